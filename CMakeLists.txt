@@ -1,0 +1,58 @@
+cmake_minimum_required(VERSION 3.25)
+project(tidelock VERSION 0.1.0 LANGUAGES CXX)
+
+set(CMAKE_CXX_STANDARD 20)
+set(CMAKE_CXX_STANDARD_REQUIRED ON)
+set(CMAKE_CXX_EXTENSIONS OFF)
+set(CMAKE_EXPORT_COMPILE_COMMANDS ON)
+set(CMAKE_POSITION_INDEPENDENT_CODE ON)
+set(CMAKE_RUNTIME_OUTPUT_DIRECTORY ${CMAKE_BINARY_DIR})
+if(NOT CMAKE_BUILD_TYPE)
+  set(CMAKE_BUILD_TYPE Release)
+endif()
+set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
+
+set(TIDELOCK_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize= takes them")
+add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -ffp-contract=off
+                    -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=)
+add_link_options(-Wl,--as-needed)
+if(TIDELOCK_SANITIZE)
+  add_compile_options(-O1 -fsanitize=${TIDELOCK_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  add_link_options(-fsanitize=${TIDELOCK_SANITIZE})
+endif()
+
+find_package(fmt REQUIRED)
+find_package(spdlog REQUIRED)
+find_package(OpenSSL REQUIRED)
+find_package(Threads REQUIRED)
+
+# Stages see the public header and nothing else.
+file(GLOB_RECURSE stage_sources CONFIGURE_DEPENDS stages/*.cpp)
+if(stage_sources)
+  add_library(tidelock_stages STATIC ${stage_sources})
+  target_include_directories(tidelock_stages PUBLIC include stages)
+  target_compile_options(tidelock_stages PRIVATE -O3)
+endif()
+
+# The protocols are handed time, network and disk, so they run unchanged on Linux and in the simulator.
+file(GLOB protocol_sources CONFIGURE_DEPENDS src/core/*.cpp src/graph/*.cpp src/clock/*.cpp src/link/*.cpp
+     src/log/*.cpp src/node/*.cpp src/checkpoint/*.cpp src/cluster/*.cpp src/coordinator/*.cpp src/agent/*.cpp
+     src/client/*.cpp)
+add_library(tidelock_protocols STATIC ${protocol_sources})
+target_include_directories(tidelock_protocols PUBLIC include src)
+target_compile_definitions(tidelock_protocols PUBLIC MSGPACK_NO_BOOST)
+target_link_libraries(tidelock_protocols PUBLIC fmt::fmt spdlog::spdlog OpenSSL::Crypto isal
+                      $<TARGET_NAME_IF_EXISTS:tidelock_stages>)
+
+file(GLOB_RECURSE linux_sources CONFIGURE_DEPENDS src/linux/*.cpp)
+if(linux_sources)
+  add_library(tidelock_linux STATIC ${linux_sources})
+  target_link_libraries(tidelock_linux PUBLIC tidelock_protocols Threads::Threads)
+endif()
+
+file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
+add_executable(tidelock ${cli_sources})
+target_link_libraries(tidelock PRIVATE tidelock_protocols $<TARGET_NAME_IF_EXISTS:tidelock_linux>)
+
+enable_testing()
+add_subdirectory(tests)

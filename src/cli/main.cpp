@@ -1,0 +1,54 @@
+#include <fmt/format.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/command.hpp"
+#include "core/error.hpp"
+
+namespace tidelock::cli {
+
+Command::Command(const char* name, const char* summary, Action (*define)(CLI::App&))
+    : name(name), summary(summary), define(define) {
+  all().push_back(this);
+}
+
+std::vector<const Command*>& Command::all() {
+  static std::vector<const Command*> commands;
+  return commands;
+}
+
+namespace {
+
+int dispatch(int argc, char** argv) {
+  CLI::App app("Runs a graph of processes across machines in lockstep logical rounds.", "tidelock");
+  app.require_subcommand(1);
+  std::map<const CLI::App*, Action> actions;
+  for (const Command* command : Command::all()) {
+    CLI::App* options = app.add_subcommand(command->name, command->summary);
+    if (*command->summary == '\0') options->group("");
+    actions[options] = command->define(*options);
+  }
+  try {
+    app.parse(argc, argv);
+  } catch (const CLI::ParseError& error) {
+    return app.exit(error) == 0 ? 0 : 2;
+  }
+  return actions.at(app.get_subcommands().front())();
+}
+
+}  // namespace
+}  // namespace tidelock::cli
+
+int main(int argc, char** argv) {
+  try {
+    spdlog::set_default_logger(spdlog::stderr_logger_mt("tidelock"));
+    spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
+    return tidelock::cli::dispatch(argc, argv);
+  } catch (const tidelock::BadInput& error) {
+    fmt::print(stderr, "{}\n", error.what());
+    return 2;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "tidelock: {}\n", error.what());
+    return 1;
+  }
+}

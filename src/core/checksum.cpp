@@ -1,0 +1,29 @@
+#include "core/checksum.hpp"
+
+#include <fmt/format.h>
+#include <isa-l/crc.h>
+#include <openssl/sha.h>
+
+#include <array>
+
+#include "core/types.hpp"
+
+namespace tidelock {
+
+std::uint32_t checksum(ByteView bytes, std::uint32_t seed) {
+  while (!bytes.empty()) {
+    const std::size_t size = std::min(bytes.size(), 1024 * kMiB);  // ISA-L takes an int.
+    auto* data = reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
+    seed = crc32_iscsi(data, static_cast<int>(size), seed);
+    bytes = bytes.subspan(size);
+  }
+  return seed;
+}
+
+std::string sha256(ByteView bytes) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+}  // namespace tidelock

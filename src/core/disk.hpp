@@ -1,0 +1,47 @@
+// One machine's folder, as the protocols are handed it. Paths are relative, and folders appear as needed.
+// Operations run in the background, in any order; their callbacks run on the loop, never inside the call.
+#pragma once
+
+#include <functional>
+#include <string>
+#include <vector>
+
+#include "core/buffer.hpp"
+
+namespace tidelock {
+
+enum class DiskResult {
+  ok,
+  full,    // Some of the bytes may be there. The same write may be tried again.
+  failed,  // A write or a sync failed. Another try could report success without being durable, so never make one.
+};
+
+struct FileInfo {
+  std::string name;
+  std::uint64_t size = 0;
+};
+
+class Disk {
+ public:
+  using Done = std::function<void(DiskResult)>;
+  virtual ~Disk() = default;
+
+  // The files directly in `folder`, by name. What an earlier process left unsynced in them is durable on return.
+  // It blocks, so it is for start-up.
+  virtual std::vector<FileInfo> list(const std::string& folder) = 0;
+
+  // Gives fewer bytes if the file is shorter, missing or unreadable. Does not wait behind writes.
+  virtual void read(const std::string& path, std::uint64_t offset, std::size_t size,
+                    std::function<void(Buffer)> done) = 0;
+  // Creates the file if need be. On `ok`, the bytes and the file's name are durable. Until then a power cut may leave
+  // any of the sectors as they were, and the file at any size between the old and the new.
+  virtual void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) = 0;
+  // Replaces the whole file, durably: a power cut leaves the old content or the new.
+  virtual void replace(const std::string& path, Buffers bytes, Done done) = 0;
+  // A power cut may bring the file back. Later calls on the same path see it gone.
+  virtual void remove(const std::string& path) = 0;
+
+  virtual std::uint64_t free_bytes() = 0;  // A recent figure.
+};
+
+}  // namespace tidelock

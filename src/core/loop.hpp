@@ -1,0 +1,66 @@
+// Time, as the protocols are handed it. Everything that one loop runs, runs on one thread, one task at a time.
+#pragma once
+
+#include <functional>
+#include <memory>
+
+#include "core/types.hpp"
+
+namespace tidelock {
+
+using Task = std::function<void()>;
+
+class Loop {
+ public:
+  virtual ~Loop() = default;
+
+  virtual Time now() const = 0;            // Never goes back.
+  virtual Duration unix_time() const = 0;  // May jump either way.
+  virtual std::uint64_t random() = 0;
+
+  virtual void after(Duration delay, Task task) = 0;
+  // Runs tasks in the order given. The one call that other threads may make.
+  virtual void post(Task task) = 0;
+};
+
+// Drops the callbacks of an object that is gone. Make it a member, and wrap whatever captures `this`.
+class Lifetime {
+ public:
+  Lifetime() = default;
+  Lifetime(const Lifetime&) = delete;
+  Lifetime& operator=(const Lifetime&) = delete;
+
+  template <class Callback>
+  auto guard(Callback callback) const {
+    return [alive = std::weak_ptr(token_), callback = std::move(callback)](auto&&... arguments) mutable {
+      if (!alive.expired()) callback(std::forward<decltype(arguments)>(arguments)...);
+    };
+  }
+  // Drops the callbacks wrapped so far.
+  void renew() { token_ = std::make_shared<char>(); }
+
+ private:
+  std::shared_ptr<char> token_ = std::make_shared<char>();
+};
+
+// Runs a task again and again, until destroyed.
+class Ticker {
+ public:
+  Ticker(Loop& loop, Duration period, Task task) : loop_(loop), period_(period), task_(std::move(task)) { arm(); }
+  void set_period(Duration period) { period_ = period; }
+
+ private:
+  void arm() {
+    loop_.after(period_, life_.guard([this] {
+      arm();
+      Task{task_}();  // A copy, since the task may destroy this.
+    }));
+  }
+
+  Loop& loop_;
+  Duration period_;
+  Task task_;
+  Lifetime life_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,29 @@
+// Where checkpoints are taken.
+//
+// Any choice of one round for each node is a consistent cut if it leaves every link holding between 0 and `bound`
+// frames. Cutting all nodes at the same round would leave `delay` frames on every link, all of which must be saved.
+// So cut c is instead where the graph would come to rest if its sources stopped at round c: most links are then empty.
+#pragma once
+
+#include "graph/graph.hpp"
+
+namespace tidelock {
+
+using PartId = std::uint32_t;  // A connected part of the graph. Parts drift apart, so each has cuts of its own.
+
+struct CutShape {
+  PartId parts = 0;
+  std::vector<PartId> part;   // By node.
+  std::vector<Round> offset;  // By node; 0 for sources.
+
+  // Cut 0 is the start of the run, which needs no checkpoint.
+  Round round_at(NodeId node, Round cut) const { return cut == 0 ? 0 : cut + offset[node]; }
+  // How many frames the link holds at any cut but 0.
+  std::uint32_t frames_held(const LinkSpec& link) const {
+    return static_cast<std::uint32_t>(offset[link.from] + link.delay - offset[link.to]);
+  }
+};
+
+CutShape cut_shape(const Graph& graph);
+
+}  // namespace tidelock
