@@ -55,4 +55,5 @@ add_executable(tidelock ${cli_sources})
 target_link_libraries(tidelock PRIVATE tidelock_protocols $<TARGET_NAME_IF_EXISTS:tidelock_linux>)
 
 enable_testing()
+add_subdirectory(sim)
 add_subdirectory(tests)

@@ -1,0 +1,10 @@
+file(GLOB_RECURSE simulator_sources CONFIGURE_DEPENDS *.cpp)
+list(REMOVE_ITEM simulator_sources ${CMAKE_CURRENT_SOURCE_DIR}/main.cpp)
+add_library(tidelock_simulator STATIC EXCLUDE_FROM_ALL ${simulator_sources})
+target_include_directories(tidelock_simulator PUBLIC .)
+target_link_libraries(tidelock_simulator PUBLIC tidelock_protocols)
+
+if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/main.cpp)
+  add_executable(tidelock_sim main.cpp)
+  target_link_libraries(tidelock_sim PRIVATE tidelock_simulator)
+endif()

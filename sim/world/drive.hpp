@@ -1,0 +1,74 @@
+// A computer's files, twice over: as a reader sees them, and as they are sure to survive a power cut.
+#pragma once
+
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "core/disk.hpp"
+#include "world/weather.hpp"
+
+namespace tidelock::sim {
+
+class Drive {
+ public:
+  using Image = std::map<std::string, std::string>;  // Contents by path.
+
+  Drive(Random& random, const Weather& weather) : random_(random), weather_(weather) {}
+
+  // For checkers. A view lasts until the world runs again.
+  std::vector<std::string> paths(std::string_view prefix = {}) const;
+  std::optional<std::string_view> visible(const std::string& path) const;
+  // Nothing unless the name is durable. While it is being replaced, the old content. Gaps between writes are zeros.
+  std::optional<std::string_view> durable(const std::string& path) const;
+  std::uint64_t used_bytes() const { return used_bytes_; }
+  std::uint64_t free_bytes() const { return capacity_bytes_ - std::min(capacity_bytes_, used_bytes_); }
+
+  // Faults.
+  void cut_power();
+  void flip_bit(const std::string& path, std::uint64_t bit);
+  // Gives the path of the file that it damaged, if any under `prefix` has bytes.
+  std::optional<std::string> flip_random_bit(std::string_view prefix = {});
+  Image snapshot() const;  // Of what is durable.
+  void restore(const Image& image);
+  void wipe() { restore({}); }
+  static constexpr std::uint64_t kAmpleBytes = std::uint64_t{1} << 40;
+  void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }
+  void fail_next_syncs(unsigned count) { syncs_to_fail_ = count; }
+
+ private:
+  friend class ProcessDisk;
+
+  struct File {
+    std::string visible;
+    std::string durable;           // Never longer than `visible`.
+    bool named = false;            // A removed file lives on while operations on it are under way.
+    std::uint64_t failed_for = 0;  // The process that was told of a failed sync.
+  };
+  using FilePtr = std::shared_ptr<File>;
+
+  struct Name {
+    FilePtr file;
+    std::vector<FilePtr> earlier;  // What else a power cut may leave under this name. Null is no file.
+    std::uint64_t removals = 0;
+  };
+
+  FilePtr find(const std::string& path) const;
+  void point(Name& name, FilePtr file);
+  bool write(File& file, std::uint64_t offset, std::string_view bytes);  // False if only a part fitted.
+  bool sync_fails();
+  void sync(File& file, std::uint64_t offset, std::size_t size);
+  void forget(File& file, std::uint64_t offset, std::size_t size);
+  void tear(File& file);
+
+  Random& random_;
+  const Weather& weather_;
+  std::map<std::string, Name, std::less<>> names_;  // Never erased, so that operations can hold on to them.
+  std::uint64_t used_bytes_ = 0;
+  std::uint64_t capacity_bytes_ = kAmpleBytes;
+  unsigned syncs_to_fail_ = 0;
+};
+
+}  // namespace tidelock::sim

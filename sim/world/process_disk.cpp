@@ -1,0 +1,100 @@
+#include "world/process_disk.hpp"
+
+#include "core/checksum.hpp"
+#include "world/world.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+constexpr double kShortWriteChance = 0.1;
+
+}  // namespace
+
+ProcessDisk::ProcessDisk(Process& process) : process_(process), drive_(process.computer().drive()) {}
+
+void ProcessDisk::later(Task step) {
+  World& world = process_.world();
+  world.at(world.now() + world.weather().disk.draw(world.random()), process_, std::move(step));
+}
+
+std::vector<FileInfo> ProcessDisk::list(const std::string& folder) {
+  const std::string prefix = folder.empty() || folder.ends_with('/') ? folder : folder + '/';
+  std::vector<FileInfo> files;
+  for (const std::string& path : drive_.paths(prefix)) {
+    if (path.find('/', prefix.size()) != std::string::npos) continue;
+    Drive::Name& name = drive_.names_[path];
+    name.file->durable = name.file->visible;
+    name.earlier.clear();
+    files.push_back({path.substr(prefix.size()), name.file->visible.size()});
+  }
+  return files;
+}
+
+void ProcessDisk::read(const std::string& path, std::uint64_t offset, std::size_t size,
+                       std::function<void(Buffer)> done) {
+  later([this, path, offset, size, done = std::move(done)]() mutable {
+    const std::string_view all = drive_.visible(path).value_or("");
+    Buffer bytes{std::string(all.substr(std::min(offset, all.size()), size))};
+    later([bytes = std::move(bytes), done = std::move(done)] { done(bytes); });
+  });
+}
+
+void ProcessDisk::write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) {
+  if (!process_.alive()) return;
+  Drive::Name& name = drive_.names_[path];
+  if (!name.file) drive_.point(name, std::make_shared<Drive::File>());
+  if (name.file->failed_for == process_.id()) {
+    throw BrokenInvariant(process_.name() + " wrote to " + path + " again after a failed sync");
+  }
+  auto write = std::make_shared<Write>(Write{name, name.file, offset, Buffer::join(bytes), std::move(done)});
+  process_.world().note(offset + checksum(write->bytes.view()));
+  later([this, write] { copy_some(write); });
+}
+
+void ProcessDisk::copy_some(const WritePtr& write) {
+  Random& random = process_.world().random();
+  std::string_view part = write->bytes.text().substr(write->written);
+  if (random.chance(kShortWriteChance)) part = part.substr(0, random.between(0, part.size()));
+  if (!drive_.write(*write->file, write->offset + write->written, part)) return write->done(DiskResult::full);
+  write->written += part.size();
+  later([this, write] { write->written < write->bytes.size() ? copy_some(write) : sync(*write); });
+}
+
+void ProcessDisk::sync(const Write& write) {
+  if (drive_.sync_fails()) {
+    write.file->failed_for = process_.id();
+    // The kernel may or may not keep showing the pages that it could not write.
+    if (process_.world().random().chance(0.5)) drive_.forget(*write.file, write.offset, write.bytes.size());
+    return write.done(DiskResult::failed);
+  }
+  drive_.sync(*write.file, write.offset, write.bytes.size());
+  if (write.name.file == write.file) write.name.earlier.clear();
+  write.done(DiskResult::ok);
+}
+
+// Writes a synced temporary file, renames it, and then syncs the folder.
+void ProcessDisk::replace(const std::string& path, Buffers bytes, Done done) {
+  Drive::Name& name = drive_.names_[path];
+  const Buffer content = Buffer::join(bytes);
+  process_.world().note(checksum(content.view()));
+  later([this, &name, removals = name.removals, content, done = std::move(done)] {
+    if (content.size() > drive_.free_bytes()) return done(DiskResult::full);
+    if (drive_.sync_fails()) return done(DiskResult::failed);
+    const auto file = std::make_shared<Drive::File>();
+    file->durable = file->visible = content.text();
+    if (name.removals == removals) drive_.point(name, file);
+    later([&name, done] {
+      if (name.file) name.earlier.clear();
+      done(DiskResult::ok);
+    });
+  });
+}
+
+void ProcessDisk::remove(const std::string& path) {
+  if (!process_.alive()) return;  // Destructors run in a killed process here, but not on a real machine.
+  Drive::Name& name = drive_.names_[path];
+  ++name.removals;
+  if (name.file) drive_.point(name, nullptr);
+}
+
+}  // namespace tidelock::sim

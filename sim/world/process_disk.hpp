@@ -1,0 +1,43 @@
+// A process's use of its computer's drive, as weak as core/disk.hpp allows. An operation is a few steps with a random
+// wait before each, so operations overtake each other, and a process can die between any two steps.
+#pragma once
+
+#include "core/loop.hpp"
+#include "world/drive.hpp"
+
+namespace tidelock::sim {
+
+class Process;
+
+class ProcessDisk final : public Disk {
+ public:
+  explicit ProcessDisk(Process& process);
+
+  std::vector<FileInfo> list(const std::string& folder) override;
+  void read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) override;
+  // Throws BrokenInvariant if this process was told that a write to the file failed.
+  void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
+  void replace(const std::string& path, Buffers bytes, Done done) override;
+  void remove(const std::string& path) override;
+  std::uint64_t free_bytes() override { return drive_.free_bytes(); }
+
+ private:
+  struct Write {
+    Drive::Name& name;
+    Drive::FilePtr file;
+    std::uint64_t offset;
+    Buffer bytes;
+    Done done;
+    std::size_t written = 0;
+  };
+  using WritePtr = std::shared_ptr<Write>;
+
+  void later(Task step);
+  void copy_some(const WritePtr& write);
+  void sync(const Write& write);
+
+  Process& process_;
+  Drive& drive_;
+};
+
+}  // namespace tidelock::sim
