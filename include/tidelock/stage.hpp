@@ -133,4 +133,16 @@ std::unique_ptr<Stage> make(const Setup& setup) {
   return std::make_unique<S>(setup);
 }
 
+// A plugin is refused unless it agrees on this. Raise the version with any change to the types above. The sizes catch
+// a plugin that was built with another C++ library, or with its debug containers.
+inline constexpr std::uint64_t kPluginVersion = 1;
+inline constexpr std::uint64_t kPluginAbi = kPluginVersion << 32 | sizeof(StageType) << 16 | sizeof(Setup);
+
 }  // namespace tidelock
+
+// Exports stage types from a plugin. Use it once: TIDELOCK_PLUGIN({.name = "mine", .make = tidelock::make<Mine>})
+#define TIDELOCK_PLUGIN(...)                                                                                         \
+  extern "C" [[gnu::visibility("default")]] const std::uint64_t tidelock_plugin_abi = ::tidelock::kPluginAbi;        \
+  extern "C" [[gnu::visibility("default")]] void tidelock_plugin_stages(std::vector<::tidelock::StageType>& types) { \
+    types = std::vector<::tidelock::StageType>{__VA_ARGS__};                                                         \
+  }

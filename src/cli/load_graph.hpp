@@ -1,0 +1,21 @@
+#pragma once
+
+#include <string>
+
+#include "graph/catalog.hpp"
+#include "graph/graph.hpp"
+
+namespace tidelock::cli {
+
+struct LoadedGraph {
+  Graph graph;
+  Catalog catalog;  // The stages built in, and those of the graph's plugins.
+};
+
+// Reads and checks a graph file, and loads the plugins that it names. Throws BadInput.
+LoadedGraph load_graph(const std::string& path);
+
+// The position of an output among the graph's outputs. Throws BadInput.
+std::uint32_t find_output(const Graph& graph, const std::string& name);
+
+}  // namespace tidelock::cli

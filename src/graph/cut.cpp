@@ -1,0 +1,62 @@
+#include "graph/cut.hpp"
+
+#include <queue>
+#include <utility>
+
+namespace tidelock {
+namespace {
+
+constexpr PartId kNoPart = std::numeric_limits<PartId>::max();
+
+// Calls visit(neighbour, lead): the neighbour can get at most `lead` rounds ahead of `node`.
+template <class Visit>
+void for_each_neighbour(const Graph& graph, NodeId node, Visit visit) {
+  for (const LinkId id : graph.nodes[node].links) visit(graph.links[id].to, graph.links[id].delay);
+  for (const LinkId id : graph.nodes[node].inputs) {
+    const LinkSpec& link = graph.links[id];
+    visit(link.from, link.bound - link.delay);
+  }
+}
+
+// Labels the part of `first`, and returns the nodes that stop at the cut's own round: its sources, or else `first`.
+std::vector<NodeId> label_part(const Graph& graph, NodeId first, CutShape& shape) {
+  std::vector<NodeId> sources;
+  std::vector<NodeId> pending{first};
+  shape.part[first] = shape.parts;
+  while (!pending.empty()) {
+    const NodeId node = pending.back();
+    pending.pop_back();
+    if (graph.nodes[node].inputs.empty()) sources.push_back(node);
+    for_each_neighbour(graph, node, [&](NodeId neighbour, Round) {
+      if (std::exchange(shape.part[neighbour], shape.parts) == kNoPart) pending.push_back(neighbour);
+    });
+  }
+  ++shape.parts;
+  return sources.empty() ? std::vector{first} : sources;
+}
+
+}  // namespace
+
+// A node comes to rest as far ahead of the sources as its tightest chain of links allows: a shortest path.
+CutShape cut_shape(const Graph& graph) {
+  CutShape shape;
+  shape.part.assign(graph.nodes.size(), kNoPart);
+  shape.offset.assign(graph.nodes.size(), kForever);
+
+  using Reached = std::pair<Round, NodeId>;
+  std::priority_queue<Reached, std::vector<Reached>, std::greater<>> nearest;
+  for (NodeId node = 0; node < graph.nodes.size(); ++node) {
+    if (shape.part[node] != kNoPart) continue;
+    for (const NodeId source : label_part(graph, node, shape)) nearest.emplace(0, source);
+  }
+  while (!nearest.empty()) {
+    const Reached next = nearest.top();
+    nearest.pop();
+    if (shape.offset[next.second] != kForever) continue;
+    shape.offset[next.second] = next.first;
+    for_each_neighbour(graph, next.second, [&](NodeId node, Round lead) { nearest.emplace(next.first + lead, node); });
+  }
+  return shape;
+}
+
+}  // namespace tidelock

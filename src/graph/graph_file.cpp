@@ -1,0 +1,220 @@
+#include "graph/graph_file.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cmath>
+#include <set>
+
+#include "core/suggest.hpp"
+#include "graph/section.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr std::string_view kFeedStage = "input";
+constexpr std::uint32_t kMaxBound = 1 << 24;
+constexpr std::uint64_t kMaxLinkBytes = 4096 * kMiB;
+
+struct Sizes {
+  std::uint32_t delay = 32;
+  std::uint32_t bound = 64;
+  std::uint32_t frame_bytes = 4096;
+};
+
+Sizes read_sizes(const Section& section, const Sizes& defaults) {
+  const auto read = [&](const char* key, std::int64_t fallback, std::int64_t min, std::int64_t max) {
+    return static_cast<std::uint32_t>(std::get<std::int64_t>(section.value({key, Kind::integer, fallback, min, max})));
+  };
+  const Sizes sizes{.delay = read("delay", defaults.delay, 1, kMaxBound - 1),
+                    .bound = read("bound", defaults.bound, 2, kMaxBound),
+                    .frame_bytes = read("frame", defaults.frame_bytes, 4, kMaxFrameBytes)};
+  if (const std::uint32_t below = sizes.frame_bytes / 4 * 4; below != sizes.frame_bytes) {
+    section.fail("frame", fmt::format("frame = {} is not a multiple of 4", sizes.frame_bytes),
+                 fmt::format("use {} or {}", below, below + 4));
+  }
+  return sizes;
+}
+
+double read_rate(const Section& file) {
+  if (!file.has("rate")) return 0;
+  const double rate = std::get<double>(file.value({"rate", Kind::real}));
+  if (!std::isfinite(rate) || rate <= 0) {
+    file.fail("rate", fmt::format("rate = {} is not a rate", rate), "use rounds per second above 0, or leave it out");
+  }
+  return rate;
+}
+
+std::map<std::string, Value> read_params(const Section& section, const StageType& type) {
+  std::vector<std::string> names(type.params.size());
+  std::ranges::transform(type.params, names.begin(), &Parameter::name);
+  section.allow_only(names);
+  std::map<std::string, Value> params;
+  for (const Parameter& parameter : type.params) params[parameter.name] = section.value(parameter);
+  return params;
+}
+
+std::string describe(Count count) {
+  if (count.min == count.max) return fmt::format("exactly {}", count.min);
+  if (count.max == SIZE_MAX) return fmt::format("at least {}", count.min);
+  return fmt::format("{} to {}", count.min, count.max);
+}
+
+class GraphReader {
+ public:
+  explicit GraphReader(const Catalog& catalog) : catalog_(catalog) {}
+
+  Graph read(const Section& file) && {
+    if (file.has("name")) graph_.name = file.name("name");
+    graph_.rate = read_rate(file);
+    file.table("defaults").allow_only({"delay", "bound", "frame"});
+    defaults_ = read_sizes(file.table("defaults"), {});
+
+    const std::vector<Section> nodes = file.tables("node");
+    if (nodes.empty()) file.fail("node", "the graph has no nodes", "add a [[node]]");
+    for (const Section& node : nodes) add_node(node);
+    for (const Section& link : file.tables("link")) add_link(link);
+    for (const Section& output : file.tables("output")) add_output(output);
+    if (graph_.outputs.empty()) file.fail("output", "the graph saves nothing", "add an [[output]]");
+
+    for (NodeId node = 0; node < nodes.size(); ++node) {
+      if (graph_.nodes[node].stage == kFeedStage) add_feed(node);
+      consult_stage(node, nodes[node]);
+    }
+    return std::move(graph_);
+  }
+
+ private:
+  void add_node(const Section& section) {
+    section.allow_only({"name", "stage", "params", "machine"});
+    NodeSpec node{.name = section.name("name"), .stage = section.text("stage")};
+    if (!node_ids_.emplace(node.name, graph_.nodes.size()).second) {
+      section.fail("name", fmt::format("there is already a node named '{}'", node.name), "rename one of them");
+    }
+    const StageType* type = catalog_.find(node.stage);
+    if (!type)
+      section.fail("stage", fmt::format("unknown stage '{}'", node.stage), suggest(node.stage, catalog_.names()));
+    node.params = read_params(section.table("params"), *type);
+    node.from_plugin = catalog_.from_plugin(node.stage);
+    if (section.has("machine")) node.machine = section.name("machine");
+    graph_.nodes.push_back(std::move(node));
+  }
+
+  NodeId find_node(const Section& section, const std::string& key) const {
+    const std::string name = section.text(key);
+    if (const auto found = node_ids_.find(name); found != node_ids_.end()) return found->second;
+    std::vector<std::string> names(graph_.nodes.size());
+    std::ranges::transform(graph_.nodes, names.begin(), &NodeSpec::name);
+    section.fail(key, fmt::format("there is no node named '{}'", name), suggest(name, names));
+  }
+
+  void add_link(const Section& section) {
+    section.allow_only({"from", "to", "delay", "bound", "frame"});
+    const Sizes sizes = read_sizes(section, defaults_);
+    const LinkSpec link{find_node(section, "from"), find_node(section, "to"), sizes.delay, sizes.bound,
+                        sizes.frame_bytes};
+    if (link.delay >= link.bound) {
+      section.fail(section.has("delay") ? "delay" : "bound",
+                   fmt::format("delay {} is not below bound {}", link.delay, link.bound),
+                   fmt::format("lower the delay, or set bound = {}", 2 * link.delay));
+    }
+    if (const std::uint64_t bytes = std::uint64_t{link.bound} * link.frame_bytes; bytes > kMaxLinkBytes) {
+      section.fail("bound",
+                   fmt::format("{} frames of {} bytes take {} MiB", link.bound, link.frame_bytes, bytes / kMiB),
+                   fmt::format("lower the bound to {} or less", kMaxLinkBytes / link.frame_bytes));
+    }
+    NodeSpec& reader = graph_.nodes[link.to];
+    if (reader.stage == kFeedStage || catalog_.find(reader.stage)->inputs.max == 0) {
+      section.fail("to", fmt::format("'{}' runs stage '{}', which takes no links in", reader.name, reader.stage),
+                   "remove this link, or point it at another node");
+    }
+    check_feed_port(section, link.from, link.frame_bytes);
+    reader.inputs.push_back(static_cast<LinkId>(graph_.links.size()));
+    graph_.nodes[link.from].links.push_back(reader.inputs.back());
+    graph_.links.push_back(link);
+  }
+
+  void add_output(const Section& section) {
+    section.allow_only({"name", "from", "frame"});
+    const LogSpec output{section.name("name"), find_node(section, "from"), read_sizes(section, defaults_).frame_bytes};
+    if (!output_names_.insert(output.name).second) {
+      section.fail("name", fmt::format("there is already an output named '{}'", output.name), "rename one of them");
+    }
+    check_feed_port(section, output.node, output.frame_bytes);
+    graph_.nodes[output.node].outputs.push_back(static_cast<std::uint32_t>(graph_.outputs.size()));
+    graph_.outputs.push_back(output);
+  }
+
+  // A feed's first port sets its frame size.
+  void check_feed_port(const Section& section, NodeId node, std::uint32_t frame_bytes) {
+    if (graph_.nodes[node].stage != kFeedStage) return;
+    const std::uint32_t first = feed_bytes_.emplace(node, frame_bytes).first->second;
+    if (first == frame_bytes) return;
+    section.fail("frame",
+                 fmt::format("feed '{}' has ports of {} and {} bytes", graph_.nodes[node].name, first, frame_bytes),
+                 fmt::format("every port carries the same frame, so set frame = {}", first));
+  }
+
+  void add_feed(NodeId node) {
+    const std::uint32_t frame_bytes = feed_bytes_.emplace(node, defaults_.frame_bytes).first->second;
+    graph_.feeds.push_back({graph_.nodes[node].name, node, frame_bytes});
+  }
+
+  // Lets the stage refuse its place in the graph, and records what it says it costs there.
+  void consult_stage(NodeId id, const Section& section) {
+    NodeSpec& node = graph_.nodes[id];
+    const StageType& type = *catalog_.find(node.stage);
+    const Setup setup = setup_of(graph_, id);
+    const auto check_count = [&](std::size_t count, Count allowed, const char* what, const char* made_by) {
+      if (count >= allowed.min && count <= allowed.max) return;
+      section.fail(
+          "name",
+          fmt::format("'{}' has {} {}, but stage '{}' takes {}", node.name, count, what, node.stage, describe(allowed)),
+          fmt::format("{} {} it", count < allowed.min ? "add" : "remove", made_by));
+    };
+    check_count(setup.input_bytes.size(), type.inputs, "inputs", "a [[link]] to");
+    check_count(setup.port_bytes.size(), type.ports, "ports", "a [[link]] or [[output]] from");
+    try {
+      if (type.check) type.check(setup);
+      const Cost cost = type.cost ? type.cost(setup) : Cost{};
+      node.round_ns = std::isfinite(cost.round_ns) && cost.round_ns >= 0 ? cost.round_ns : Cost{}.round_ns;
+      node.state_bytes = cost.state_bytes;
+    } catch (const std::exception& refusal) {
+      section.fail("name", fmt::format("stage '{}' cannot run as '{}'", node.stage, node.name), refusal.what());
+    }
+  }
+
+  const Catalog& catalog_;
+  Graph graph_;
+  Sizes defaults_;
+  std::map<std::string, NodeId> node_ids_;
+  std::set<std::string> output_names_;
+  std::map<NodeId, std::uint32_t> feed_bytes_;
+};
+
+std::vector<Plugin> load_plugins(const Section& file, const PluginLoader& load_plugin) {
+  std::vector<Plugin> plugins;
+  for (const std::string& name : file.texts("plugins")) {
+    try {
+      if (load_plugin) plugins.push_back(load_plugin(name));
+    } catch (const BadInput& error) {
+      file.fail("plugins", fmt::format("plugin '{}' is unusable", name), error.what());
+    }
+  }
+  return plugins;
+}
+
+}  // namespace
+
+Graph parse_graph(std::string_view text, const std::string& path, const Catalog& catalog,
+                  const PluginLoader& load_plugin) {
+  const Section file = Section::parse(text, path);
+  file.allow_only({"name", "rate", "plugins", "defaults", "node", "link", "output"});
+  std::vector<Plugin> plugins = load_plugins(file, load_plugin);
+  Graph graph = GraphReader(catalog).read(file);
+  graph.plugins = std::move(plugins);
+  graph.text = text;
+  return graph;
+}
+
+}  // namespace tidelock

@@ -1,0 +1,70 @@
+#include "graph/reference_run.hpp"
+
+#include "reference/reference.hpp"
+
+namespace tidelock {
+
+FeedSource synthetic_feeds(const Graph& graph, std::uint32_t seed) {
+  return [feeds = graph.feeds, seed](LogId feed, Round round, std::span<std::byte> frame) {
+    reference::fill_noise(seed + feeds[feed].node, round, frame);
+  };
+}
+
+FrameRing::FrameRing(std::size_t frames, std::size_t frame_bytes)
+    : frames_(frames),
+      frame_bytes_(frame_bytes),
+      frame_lines_((frame_bytes + sizeof(Line) - 1) / sizeof(Line)),
+      lines_(frames * frame_lines_) {}
+
+ReferenceRun::ReferenceRun(const Graph& graph, const Catalog& catalog, FeedSource feeds)
+    : nodes_(graph.nodes.size()),
+      output_ports_(graph.outputs.size()),
+      feed_count_(static_cast<LogId>(graph.feeds.size())),
+      feeds_(std::move(feeds)) {
+  TL_ASSERT(feeds_ || graph.feeds.empty());
+  for (LogId log = 0; log < graph.log_count(); ++log) channels_.push_back({{1, graph.log(log).frame_bytes}});
+  // With one frame more than the delay, a round never writes what it reads, so the order of nodes is free.
+  for (const LinkSpec& link : graph.links) channels_.push_back({{link.delay + 1, link.frame_bytes}, link.delay});
+
+  for (LogId feed = 0; feed < feed_count_; ++feed) nodes_[graph.feeds[feed].node].input_channels.push_back(feed);
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    const NodeSpec& spec = graph.nodes[id];
+    Node& node = nodes_[id];
+    const StageType* type = catalog.find(spec.stage);
+    TL_ASSERT(type);
+    node.stage = type->make(setup_of(graph, id));
+    for (const LinkId link : spec.inputs) node.input_channels.push_back(graph.log_count() + link);
+    for (const LinkId link : spec.links) node.port_channels.push_back(graph.log_count() + link);
+    for (const std::uint32_t output : spec.outputs) {
+      output_ports_[output] = {id, node.port_channels.size()};
+      node.port_channels.push_back(graph.log_of_output(output));
+    }
+    node.inputs.resize(node.input_channels.size());
+    node.ports.resize(node.port_channels.size());
+  }
+}
+
+void ReferenceRun::step() {
+  for (LogId feed = 0; feed < feed_count_; ++feed) feeds_(feed, round_, channels_[feed].frames[round_].as<std::byte>());
+  for (Node& node : nodes_) step(node);
+  ++round_;
+}
+
+void ReferenceRun::step(Node& node) {
+  for (std::size_t i = 0; i < node.inputs.size(); ++i) {
+    const PortFrame frame = channels_[node.input_channels[i]].frames[round_];
+    node.inputs[i] = {frame.data, frame.size};
+  }
+  for (std::size_t i = 0; i < node.ports.size(); ++i) {
+    Channel& channel = channels_[node.port_channels[i]];
+    node.ports[i] = channel.frames[round_ + channel.delay];
+  }
+  node.stage->step({round_, node.inputs, node.ports});
+}
+
+ByteView ReferenceRun::output(std::uint32_t output) const {
+  const auto [node, port] = output_ports_.at(output);
+  return nodes_[node].ports[port].as<std::byte>();
+}
+
+}  // namespace tidelock
