@@ -47,7 +47,9 @@ target_link_libraries(tidelock_protocols PUBLIC fmt::fmt spdlog::spdlog OpenSSL:
 file(GLOB_RECURSE linux_sources CONFIGURE_DEPENDS src/linux/*.cpp)
 if(linux_sources)
   add_library(tidelock_linux STATIC ${linux_sources})
-  target_link_libraries(tidelock_linux PUBLIC tidelock_protocols Threads::Threads)
+  find_package(PkgConfig REQUIRED)
+  pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
+  target_link_libraries(tidelock_linux PUBLIC tidelock_protocols Threads::Threads PkgConfig::httplib)
 endif()
 
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)

@@ -1,0 +1,36 @@
+// Takes an address to an authenticated socket: resolve, connect, handshake.
+#pragma once
+
+#include "linux/event_loop.hpp"
+#include "linux/handshake.hpp"
+#include "linux/socket.hpp"
+
+namespace tidelock {
+
+class Dialer {
+ public:
+  // Gets a socket, or else the reason why not. Called once, never inside the constructor, and may destroy the dialer.
+  using Done = std::function<void(Fd socket, const std::string& reason)>;
+  Dialer(EventLoop& loop, Resolver& resolver, const ClusterKey& key, const Address& address, Lane lane, Done done);
+
+ private:
+  void connect(const std::optional<SocketAddress>& address);
+  void on_ready();
+  bool shake_hands();
+  void give_up_after(Duration timeout, const char* reason);
+  void finish(Fd socket, const std::string& reason);
+
+  EventLoop& loop_;
+  ClusterKey key_;
+  Lane lane_;
+  Done done_;
+  Fd socket_;
+  Watch watch_;
+  bool connected_ = false;
+  Incoming<handshake::Challenge> challenge_;
+  handshake::Response response_;
+  Incoming<handshake::Verdict> verdict_;
+  Lifetime step_;  // Renewed with each step, which cancels the last one's timeout.
+};
+
+}  // namespace tidelock

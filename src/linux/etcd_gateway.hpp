@@ -1,0 +1,48 @@
+// Blocking calls to the JSON gateways of an etcd cluster's members. Any thread may make them.
+#pragma once
+
+#include <chrono>
+#include <list>
+#include <mutex>
+#include <optional>
+#include <string>
+#include <vector>
+
+namespace tidelock {
+
+class EtcdGateway {
+ public:
+  using Deadline = std::chrono::steady_clock::time_point;
+  struct Reply {
+    std::optional<std::string> body;  // Nothing unless the member said OK.
+    bool maybe_heard = false;         // Whether the request may have reached it.
+  };
+
+  // Throws BadInput.
+  explicit EtcdGateway(std::vector<std::string> urls);
+  ~EtcdGateway();
+
+  std::size_t members() const { return urls_.size(); }
+  // Asks the current member, once. If that fails, the next member becomes current, for all callers.
+  Reply post(const std::string& path, const std::string& body, Deadline deadline);
+  // Counts a reply that made no sense as a failure.
+  void reject(const std::string& reason);
+  // Fails the calls in progress and all later ones, at once.
+  void cancel();
+  std::string last_error() const;
+
+ private:
+  struct Session;
+  Session* borrow();
+  void give_back(Session* session, const std::string& error);
+  void blame(std::size_t member, const std::string& error);
+
+  std::vector<std::string> urls_;
+  mutable std::mutex mutex_;  // Guards all below.
+  std::list<Session> sessions_;
+  std::size_t current_ = 0;
+  std::string last_error_;
+  bool cancelled_ = false;
+};
+
+}  // namespace tidelock

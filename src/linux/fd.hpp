@@ -1,0 +1,49 @@
+#pragma once
+
+#include <unistd.h>
+
+#include <cerrno>
+#include <string>
+#include <system_error>
+#include <utility>
+
+#include "core/error.hpp"
+
+namespace tidelock {
+
+// Owns a file descriptor.
+class Fd {
+ public:
+  Fd() = default;
+  explicit Fd(int fd) : fd_(fd) {}
+  Fd(Fd&& other) noexcept : fd_(other.release()) {}
+  Fd& operator=(Fd other) noexcept {
+    std::swap(fd_, other.fd_);
+    return *this;
+  }
+  ~Fd() {
+    if (fd_ < 0) return;
+    const int error = errno;  // Clean-up must not hide why a call failed.
+    ::close(fd_);
+    errno = error;
+  }
+
+  explicit operator bool() const { return fd_ >= 0; }
+  int get() const { return fd_; }
+  int release() { return std::exchange(fd_, -1); }
+
+ private:
+  int fd_ = -1;
+};
+
+inline std::string error_text(int error = errno) { return std::generic_category().message(error); }
+
+// Passes on a system call's result, or throws the Failure "cannot <action>: <reason>".
+template <class Result>
+Result or_fail(Result result, std::string_view action) {
+  if (result >= 0) return result;
+  const std::string reason = error_text();
+  throw Failure("cannot " + std::string(action) + ": " + reason);
+}
+
+}  // namespace tidelock

@@ -1,0 +1,21 @@
+// What the system lets this process have. Asking first turns a puzzling crash later into one clear line now.
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+
+namespace tidelock {
+
+// Raises the limit on open files as far as is allowed, for this process and its children, and returns it.
+std::size_t descriptor_limit();
+// What could be used without swapping, within the limits of this process's control groups. `root` is for tests.
+std::uint64_t available_memory(const std::filesystem::path& root = "/");
+
+// Both throw Failure.
+void require_descriptors(std::size_t count);
+void require_memory(std::uint64_t bytes);
+
+// Makes malloc reuse large buffers. By default it hands them back to the kernel, and pays a fault a page next time.
+void keep_freed_memory();
+
+}  // namespace tidelock
