@@ -77,11 +77,13 @@ EtcdGateway::Reply EtcdGateway::post(const std::string& path, const std::string&
   }
   if (answered && response.status == 200) return give_back(session, {}), Reply{std::move(answer), true};
 
+  // Not `answered`: etcd ends its errors with a trailer, at which the library gives up.
+  const bool refused = response.status > 200;
   const bool connected = error != httplib::Error::Connection && error != httplib::Error::ConnectionTimeout;
-  give_back(session, answered    ? fmt::format("status {}: {}", response.status, printable(answer))
+  give_back(session, refused     ? fmt::format("status {}: {}", response.status, printable(answer))
                      : connected ? "no answer"
                                  : "cannot connect");
-  return {.maybe_heard = answered || connected};
+  return {.maybe_heard = connected};
 }
 
 void EtcdGateway::reject(const std::string& reason) {

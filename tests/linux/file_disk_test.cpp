@@ -1,0 +1,104 @@
+#include "linux/file_disk.hpp"
+
+#include <sys/resource.h>
+
+#include "linux/process.hpp"
+#include "support.hpp"
+
+namespace tidelock {
+namespace {
+
+using testing::HasSubstr;
+
+struct RealDisk : testing::Test {
+  DiskResult write(const std::string& path, std::uint64_t offset, const Buffers& bytes) {
+    return await<DiskResult>(loop, [&](auto done) { disk->write(path, offset, bytes, done); });
+  }
+  Buffer read(const std::string& path, std::uint64_t offset = 0, std::size_t size = SIZE_MAX) {
+    return await<Buffer>(loop, [&](auto done) { disk->read(path, offset, size, done); });
+  }
+  std::string listing(const std::string& path) {
+    std::string text;
+    for (const FileInfo& file : disk->list(path)) text += file.name + "=" + std::to_string(file.size) + " ";
+    return text;
+  }
+
+  ScratchFolder folder;
+  EventLoop loop;
+  std::optional<FileDisk> disk{std::in_place, loop, folder.path};
+};
+
+TEST_F(RealDisk, ReadsGiveWhatWasWrittenAndFewerBytesAtTheEnd) {
+  const Buffer bytes = patterned(3'000'003);
+  Buffers parts;  // More than one system call takes.
+  for (std::size_t at = 3; at < bytes.size(); at += 1000) parts.push_back(bytes.slice(at, 1000));
+  ASSERT_EQ(write("a/b/c", 0, {bytes.slice(0, 3)}), DiskResult::ok);
+  ASSERT_EQ(write("a/b/c", 3, parts), DiskResult::ok);
+  EXPECT_TRUE(read("a/b/c") == bytes);
+  EXPECT_EQ(read("a/b/c", 3'000'000, 10), bytes.slice(3'000'000));
+  EXPECT_TRUE(read("a/b/c", 4'000'000, 10).empty());
+  EXPECT_TRUE(read("missing", 0, 10).empty());
+  EXPECT_GT(disk->free_bytes(), 0U);
+}
+
+TEST_F(RealDisk, ManyWritesAtOnceAllLandAndAreAllReported) {
+  int reported = 0;
+  for (std::size_t offset = 0; offset < 1000; offset += 100) {
+    for (int file = 0; file < 40; ++file) {
+      disk->write("logs/" + std::to_string(file), offset, {patterned(100, offset + file)},
+                  [&](DiskResult result) { reported += result == DiskResult::ok ? 1 : 0; });
+    }
+  }
+  ASSERT_TRUE(run_until(loop, [&] { return reported == 400; }));
+  for (int file = 0; file < 40; ++file) EXPECT_EQ(read("logs/" + std::to_string(file)), patterned(1000, file));
+}
+
+TEST_F(RealDisk, CallsAfterARemoveSeeTheFileGoneEvenWithAWriteUnderWay) {
+  ASSERT_EQ(write("f", 0, {patterned(50)}), DiskResult::ok);
+  disk->write("f", 50, {patterned(50)}, [](DiskResult) {});
+  disk->remove("f");
+  EXPECT_EQ(listing(""), "");
+  EXPECT_TRUE(read("f", 0, 10).empty());
+  ASSERT_EQ(write("f", 0, {patterned(5)}), DiskResult::ok);
+  EXPECT_EQ(read("f"), patterned(5));
+}
+
+TEST_F(RealDisk, ReplaceLeavesOnlyTheNewContent) {
+  ASSERT_EQ(write("d/f", 0, {patterned(50)}), DiskResult::ok);
+  ASSERT_EQ(await<DiskResult>(loop, [&](auto done) { disk->replace("d/f", {patterned(4, 9)}, done); }), DiskResult::ok);
+  EXPECT_EQ(read("d/f"), patterned(4, 9));
+}
+
+TEST_F(RealDisk, AListIsSortedAndLeavesOutFoldersAndUnfinishedReplacements) {
+  for (const char* name : {"d/b", "d/a", "d/sub/c", "d/a.replacing"}) folder.put(name, "xy");
+  EXPECT_EQ(listing("d"), "a=2 b=2 ");
+  EXPECT_EQ(listing("none"), "");
+  EXPECT_FALSE(exists(folder.path / "d/a.replacing"));
+}
+
+TEST_F(RealDisk, AWriteWithNoRoomIsFullAndCanBeTriedAgain) {
+  rlimit limit{};
+  getrlimit(RLIMIT_FSIZE, &limit);
+  const rlimit small{kMiB, limit.rlim_max};
+  setrlimit(RLIMIT_FSIZE, &small);
+  const DiskResult first = write("f", 0, {patterned(2 * kMiB)});
+  setrlimit(RLIMIT_FSIZE, &limit);
+  EXPECT_EQ(first, DiskResult::full);
+  EXPECT_EQ(write("f", 0, {patterned(2 * kMiB)}), DiskResult::ok);
+  EXPECT_TRUE(read("f") == patterned(2 * kMiB));
+}
+
+TEST_F(RealDisk, AFailedSyncIsNeverOk) {
+  std::filesystem::create_symlink("/dev/null", folder.path / "f");  // It takes writes, and refuses to sync.
+  EXPECT_EQ(write("f", 0, {patterned(10)}), DiskResult::failed);
+}
+
+TEST_F(RealDisk, AFolderServesOneAgentAndItsChildrenDoNotKeepTheLock) {
+  EXPECT_THAT(error_of<Failure>([&] { FileDisk(loop, folder.path); }), HasSubstr("in use by another agent"));
+  const Process child(loop, {.argv = {"sleep", "600"}}, {});
+  disk.reset();
+  EXPECT_NO_THROW(FileDisk(loop, folder.path));
+}
+
+}  // namespace
+}  // namespace tidelock

@@ -1,0 +1,197 @@
+#include <netinet/in.h>
+#include <sys/resource.h>
+
+#include "linux/limits.hpp"
+#include "linux/listener.hpp"
+#include "support.hpp"
+
+namespace tidelock {
+namespace {
+
+using testing::HasSubstr;
+
+struct Peer {
+  explicit Peer(ConnectionPtr made) : connection(std::move(made)) {
+    connection->on_message = [this](Message message) { messages.push_back(std::move(message)); };
+    connection->on_close = [this](const std::string& why) { reason = why; };
+  }
+
+  ConnectionPtr connection;
+  std::vector<Message> messages;
+  std::string reason;
+};
+
+struct Tcp : testing::Test {
+  Tcp() {
+    listener.route(Lane::log, network);
+    network.serve(Lane::log, [this](ConnectionPtr connection) { accepted.emplace_back(std::move(connection)); });
+  }
+  Address address() const { return "127.0.0.1:" + std::to_string(listener.port()); }
+  Fd connect_raw() const {
+    Fd fd(socket(AF_INET, SOCK_STREAM, 0));
+    const sockaddr_in to{AF_INET, htons(listener.port()), {htonl(INADDR_LOOPBACK)}};
+    TL_ASSERT(connect(fd.get(), reinterpret_cast<const sockaddr*>(&to), sizeof to) == 0);
+    return fd;
+  }
+  Peer& await_accepted() {
+    TL_ASSERT(run_until(loop, [&] { return !accepted.empty(); }));
+    return accepted.front();
+  }
+  std::string await_close(const Peer& peer) {
+    EXPECT_TRUE(run_until(loop, [&] { return !peer.reason.empty(); }));
+    return peer.reason;
+  }
+
+  EventLoop loop;
+  ClusterKey key = ClusterKey::parse(new_key_file());
+  TcpNetwork network{loop, key};
+  Listener listener{loop, key, "127.0.0.1:0"};
+  std::list<Peer> accepted;
+};
+
+// The same promises hold over a socket and in memory.
+struct EitherWay : Tcp, testing::WithParamInterface<bool> {
+  EitherWay() { network.set_own_address(GetParam() ? address() : ""); }
+};
+INSTANTIATE_TEST_SUITE_P(InMemory, EitherWay, testing::Bool());
+
+TEST_P(EitherWay, MessagesOfAllSizesArriveWholeAndInOrder) {
+  const Peer client(network.dial(address(), Lane::log));
+  std::vector<std::size_t> sizes(3000, 40);
+  sizes.insert(sizes.begin() + 1500, {0, 1, 4096, 65'536, 7, 131'072, 131'072, 9 * kMiB, 0, 3});
+  for (std::size_t i = 0; i < sizes.size(); ++i) {
+    const Buffer body = patterned(sizes[i], i);
+    client.connection->send(i % 256, patterned(i % 9), {body.slice(0, sizes[i] / 3), body.slice(sizes[i] / 3)});
+  }
+  EXPECT_GT(client.connection->queued_bytes(), 9 * kMiB);
+  const Peer& server = await_accepted();
+  ASSERT_TRUE(run_until(loop, [&] { return server.messages.size() == sizes.size(); }));
+  for (std::size_t i = 0; i < sizes.size(); ++i) {
+    const Message& got = server.messages[i];
+    ASSERT_TRUE(got.type == i % 256 && got.head == patterned(i % 9) && got.body == patterned(sizes[i], i)) << i;
+  }
+  EXPECT_EQ(client.connection->queued_bytes(), 0U);
+}
+
+TEST_P(EitherWay, AConnectionMayBeDestroyedInsideItsCallback) {
+  const Peer client(network.dial(address(), Lane::log));
+  Peer& server = await_accepted();
+  int calls = 0;
+  server.connection->on_message = [&](const Message&) {
+    server.connection->send(9, {}, {});
+    server.connection.reset();
+    ++calls;
+  };
+  for (int i = 0; i < 3; ++i) client.connection->send(1, {}, {});
+  await_close(client);
+  EXPECT_EQ(calls, 1);
+  EXPECT_EQ(server.reason, "");
+  EXPECT_EQ(client.messages.size(), 1U);
+}
+
+TEST_P(EitherWay, ACallbackMayReplaceItself) {
+  const Peer client(network.dial(address(), Lane::log));
+  Connection& server = *await_accepted().connection;
+  std::string calls;
+  server.on_message = [&](const Message&) {
+    server.on_message = [&](const Message&) { calls += 'b'; };
+    calls += 'a';
+  };
+  for (int i = 0; i < 3; ++i) client.connection->send(1, {}, {});
+  EXPECT_TRUE(run_until(loop, [&] { return calls == "abb"; }));
+}
+
+TEST_P(EitherWay, AMalformedMessageClosesBothEnds) {
+  const Peer client(network.dial(address(), Lane::log));
+  const Peer& server = await_accepted();
+  server.connection->on_message = [](const Message&) { throw Malformed("nonsense"); };
+  client.connection->send(1, {}, {});
+  await_close(client);
+  EXPECT_EQ(server.reason, "nonsense");
+}
+
+TEST_P(EitherWay, ALaneThatNobodyServesIsClosed) {
+  network.serve(Lane::log, {});
+  EXPECT_FALSE(is_refusal(await_close(Peer(network.dial(address(), Lane::log)))));
+  EXPECT_FALSE(is_refusal(await_close(Peer(network.dial(address(), Lane::control)))));
+}
+
+TEST_F(Tcp, ADialToOneselfCopiesNothing) {
+  network.set_own_address("self:1");
+  const Peer client(network.dial("self:1", Lane::log));
+  const Buffer body = patterned(100);
+  client.connection->send(1, {}, {body});
+  const Peer& server = await_accepted();
+  ASSERT_TRUE(run_until(loop, [&] { return !server.messages.empty(); }));
+  EXPECT_EQ(server.messages[0].body.data(), body.data());
+}
+
+TEST_F(Tcp, ALaneCanBeServedOnAnotherThread) {
+  EventLoop other_loop;
+  TcpNetwork other(other_loop, key);
+  ConnectionPtr held;
+  other.serve(Lane::frames, [&, main = std::this_thread::get_id()](ConnectionPtr connection) {
+    held = std::move(connection);
+    held->send(std::this_thread::get_id() != main ? 1 : 0, {}, {});
+  });
+  listener.route(Lane::frames, other);
+  const auto thread = start_thread("frames", [&] { other_loop.run(); });
+  const Peer client(network.dial("localhost:" + std::to_string(listener.port()), Lane::frames));
+  EXPECT_TRUE(run_until(loop, [&] { return !client.messages.empty(); }) && client.messages[0].type == 1);
+  other_loop.stop();
+}
+
+TEST_F(Tcp, AWrongKeyIsRefusedForGood) {
+  TcpNetwork stranger(loop, ClusterKey::parse(new_key_file()));
+  EXPECT_TRUE(is_refusal(await_close(Peer(stranger.dial(address(), Lane::log)))));
+  EXPECT_TRUE(accepted.empty());
+}
+
+TEST_F(Tcp, AReadOnlyKeyConnectsButMayNotWrite) {
+  TcpNetwork reader(loop, key.read_only());
+  const Peer client(reader.dial(address(), Lane::log));
+  EXPECT_FALSE(await_accepted().connection->may_write());
+  accepted.clear();
+  const Peer writer(network.dial(address(), Lane::log));
+  EXPECT_TRUE(await_accepted().connection->may_write());
+}
+
+TEST_F(Tcp, ADialThatFailsSaysWhy) {
+  const std::uint16_t unused = local_port(listen_on("127.0.0.1:0"));
+  EXPECT_THAT(await_close(Peer(network.dial("127.0.0.1:" + std::to_string(unused), Lane::log))), HasSubstr("refused"));
+  EXPECT_THAT(await_close(Peer(network.dial("no port", Lane::log))), HasSubstr("unknown"));
+}
+
+TEST_F(Tcp, ABusyPortIsOneClearLine) {
+  EXPECT_THAT(error_of<Failure>([&] { Listener(loop, key, address()); }), HasSubstr("already in use"));
+}
+
+TEST_F(Tcp, IdleAndHostileConnectionsDoNotLockOutARealOne) {
+  if (descriptor_limit() < 4096) GTEST_SKIP() << "too few descriptors";
+  std::vector<Fd> strangers;
+  for (std::size_t i = 0; i < 1500; ++i) {
+    strangers.push_back(connect_raw());
+    if (i % 10 == 0) send_at_once(strangers.back(), patterned(i % 200).view());
+    if (i % 16 == 0) loop.stop(), loop.run();  // The kernel's queue may be short.
+  }
+  const Peer client(network.dial(address(), Lane::log));
+  await_accepted();
+  EXPECT_EQ(accepted.size(), 1U);
+  EXPECT_EQ(client.reason, "");
+}
+
+TEST_F(Tcp, AcceptingResumesAfterDescriptorsRanOut) {
+  const Fd waiting = connect_raw();
+  rlimit limit{};
+  getrlimit(RLIMIT_NOFILE, &limit);
+  const rlimit none{0, limit.rlim_max};
+  loop.post([&] { setrlimit(RLIMIT_NOFILE, &limit); });
+  loop.stop();
+  setrlimit(RLIMIT_NOFILE, &none);
+  loop.run();
+  const Peer client(network.dial(address(), Lane::log));
+  await_accepted();
+}
+
+}  // namespace
+}  // namespace tidelock
