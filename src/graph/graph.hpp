@@ -12,6 +12,7 @@
 namespace tidelock {
 
 inline constexpr std::size_t kMaxFrameBytes = 64 * kMiB;
+inline constexpr std::uint32_t kMaxBound = 1 << 24;
 
 struct NodeSpec {
   std::string name;

@@ -13,7 +13,6 @@ namespace tidelock {
 namespace {
 
 constexpr std::string_view kFeedStage = "input";
-constexpr std::uint32_t kMaxBound = 1 << 24;
 constexpr std::uint64_t kMaxLinkBytes = 4096 * kMiB;
 
 struct Sizes {

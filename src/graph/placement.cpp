@@ -1,11 +1,12 @@
 // Nodes are lined up depth first, so that whatever flows into a node sits just before it. The line is dealt out in one
-// run for each machine, and a run ends where few links cross. Then single nodes move while that lowers the strain.
-// journal/placement.md compares this with METIS.
+// run for each machine, and a run ends where few links cross. Then single nodes move to lower the strain, with a
+// short annealing. journal/placement.md compares this with METIS.
 #include "graph/placement.hpp"
 
 #include <algorithm>
 #include <cmath>
 #include <numeric>
+#include <random>
 #include <utility>
 
 #include "graph/load.hpp"
@@ -15,6 +16,9 @@ namespace {
 
 constexpr double kSlack = 0.15;  // How far from its share of the work a machine may be, to save links.
 constexpr int kMaxPasses = 6;
+constexpr std::size_t kMaxHotPasses = 500;
+constexpr std::size_t kHotEffort = 100'000;  // Nodes and links to visit while annealing: about 2 ms.
+constexpr double kHeat = 2;
 
 // Upstream from the outputs, each node after its writers.
 std::vector<NodeId> depth_first_order(const Graph& graph) {
@@ -62,13 +66,17 @@ class Placer {
   }
 
   std::vector<MachineId> place(std::span<const MachineId> keep) && {
-    settle_fixed(keep);
+    place_fixed(keep);
     std::vector<NodeId> line = depth_first_order(graph_);
     std::erase_if(line, [&](NodeId node) { return where_[node] != kNoMachine; });
     deal(line);
     spread_feeds(line);
-    for (int pass = 0; pass < kMaxPasses && refine(line); ++pass) continue;
-    return std::move(where_);
+    settle(line);
+    const std::vector<MachineId> settled = where_;
+    const double settled_strain = total_strain();
+    anneal(line);
+    settle(line);
+    return total_strain() < settled_strain ? where_ : settled;
   }
 
  private:
@@ -106,7 +114,7 @@ class Placer {
     load_[to] += apart_[node] - saved_[to];
   }
 
-  void settle_fixed(std::span<const MachineId> keep) {
+  void place_fixed(std::span<const MachineId> keep) {
     TL_ASSERT(keep.empty() || keep.size() == where_.size());
     std::map<std::string_view, MachineId> by_name;
     for (const MachineId machine : usable_) by_name.emplace(machines_[machine].name, machine);
@@ -187,34 +195,64 @@ class Placer {
   // Links cost so much that strain alone would heap a small graph on one machine.
   bool keeps_balance(NodeId node, MachineId from, MachineId to) const {
     if (apart_[node].feeds > 0 && load_[to].feeds + 1 > most_feeds_) return false;
+    if (apart_[node].work_ns + apart_[node].network_ns < saved_[to].network_ns) return true;  // It relieves `to`.
     const double level = (load_[to].work_ns + apart_[node].work_ns) / cores(to);
     return level <= std::max((1 + kSlack) * work_per_core_, load_[from].work_ns / cores(from));
   }
 
-  // Offers each node its neighbours' machines and the idlest one. Says whether any moved.
-  bool refine(const std::vector<NodeId>& line) {
+  // The best of the machines that hold the node's neighbours, and `idlest`. With heat, a move may add strain, up to a
+  // random multiple of what cutting the node off from its present neighbours would add.
+  MachineId best_machine(NodeId node, MachineId idlest, double heat) {
+    survey(node);
+    const auto rise = [&](MachineId m, const Load& load) { return strain(m, load) - strain(m, load_[m]); };
+    const MachineId from = where_[node];
+    const double luck = static_cast<double>(random_()) / std::minstd_rand::max();
+    double to_beat = heat * luck * rise(from, load_[from] + saved_[from]) -
+                     rise(from, load_[from] - apart_[node] + saved_[from]) - 1;
+    MachineId best = from;
+    const auto offer = [&](MachineId to) {
+      if (to == from || !keeps_balance(node, from, to)) return;
+      const double added = rise(to, load_[to] + apart_[node] - saved_[to]);
+      if (added < to_beat) std::tie(best, to_beat) = std::pair(to, added);
+    };
+    std::ranges::for_each(near_, offer);
+    if (heat == 0) offer(idlest);
+    return best;
+  }
+
+  // Says whether any node moved.
+  bool refine(const std::vector<NodeId>& line, double heat) {
     const auto find_idlest = [&] { return std::ranges::min(usable_, {}, [&](MachineId m) { return busy_ns(m); }); };
-    MachineId idlest = find_idlest();
+    MachineId idlest = heat == 0 ? find_idlest() : kNoMachine;
     bool moved = false;
     for (const NodeId node : line) {
-      const MachineId from = where_[node];
-      if (load_[from].nodes == 1) continue;
-      survey(node);
-      MachineId best = from;
-      double best_rise = strain(from, load_[from]) - strain(from, load_[from] - (apart_[node] - saved_[from])) - 1;
-      const auto offer = [&](MachineId to) {
-        if (to == from || !keeps_balance(node, from, to)) return;
-        const double rise = strain(to, load_[to] + (apart_[node] - saved_[to])) - strain(to, load_[to]);
-        if (rise < best_rise) std::tie(best, best_rise) = std::pair(to, rise);
-      };
-      std::ranges::for_each(near_, offer);
-      offer(idlest);
-      if (best == from) continue;
+      if (load_[where_[node]].nodes == 1) continue;
+      const MachineId best = best_machine(node, idlest, heat);
+      if (best == where_[node]) continue;
       move(node, best);
       moved = true;
       if (best == idlest) idlest = find_idlest();
     }
     return moved;
+  }
+
+  void settle(const std::vector<NodeId>& line) {
+    for (int pass = 0; pass < kMaxPasses; ++pass) {
+      if (!refine(line, 0)) break;
+    }
+  }
+
+  // No single move undoes a cut along two cross-linked chains, so for a while moves may add strain, ever less of it.
+  void anneal(const std::vector<NodeId>& line) {
+    const std::size_t passes = std::min(kMaxHotPasses, kHotEffort / (graph_.nodes.size() + graph_.links.size()));
+    for (std::size_t left = passes; left > 0; --left)
+      refine(line, kHeat * static_cast<double>(left) / static_cast<double>(passes));
+  }
+
+  double total_strain() const {
+    double total = 0;
+    for (const MachineId machine : usable_) total += strain(machine, load_[machine]);
+    return total;
   }
 
   const Graph& graph_;
@@ -223,6 +261,7 @@ class Placer {
   double mean_cores_ = 0;
   double work_per_core_ = 0;
   double most_feeds_ = 0;
+  std::minstd_rand random_;  // Always the same sequence.
 
   std::vector<Load> apart_;       // By node.
   std::vector<MachineId> where_;  // By node.
