@@ -21,6 +21,16 @@ if(TIDELOCK_SANITIZE)
   add_link_options(-fsanitize=${TIDELOCK_SANITIZE})
 endif()
 
+# Both only save time.
+find_program(CMAKE_CXX_COMPILER_LAUNCHER ccache)
+if(NOT CMAKE_CXX_COMPILER_LAUNCHER)
+  set(CMAKE_CXX_COMPILER_LAUNCHER "")
+endif()
+find_program(MOLD mold)
+if(MOLD AND NOT TIDELOCK_SANITIZE)
+  add_link_options(-fuse-ld=mold)
+endif()
+
 find_package(fmt REQUIRED)
 find_package(spdlog REQUIRED)
 find_package(OpenSSL REQUIRED)
@@ -55,6 +65,8 @@ endif()
 file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_executable(tidelock ${cli_sources})
 target_link_libraries(tidelock PRIVATE tidelock_protocols $<TARGET_NAME_IF_EXISTS:tidelock_linux>)
+
+include(cmake/install.cmake)
 
 enable_testing()
 add_subdirectory(sim)

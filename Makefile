@@ -1,9 +1,60 @@
-all:
-	cmake -S . -B build -G Ninja -DCMAKE_CXX_COMPILER_LAUNCHER=ccache >/dev/null
-	cmake --build build
+# make            build/tidelock, after installing any Debian packages that are missing
+# make test       all tests; TESTS=regex picks some
+# make format     rewrites the sources; `make lint` checks format, layers and clang-tidy
+# make asan tsan  the unit tests under sanitizers
+# make fuzz       each target in tests/fuzz for FUZZ_SECONDS
+# make install    the program, the stage header and its CMake package, under PREFIX
+JOBS ?= $(shell tools/jobs)
+PREFIX ?= /usr/local
+TESTS ?= .
+FUZZ_SECONDS ?= 20
 
-test: all
-	cmake --build build --target tidelock_tests
-	ctest --test-dir build --output-on-failure -j $$(nproc)
+SOURCES = $(wildcard $(shell git ls-files --cached --others --exclude-standard '*.cpp' '*.hpp'))
+CTEST = ctest --output-on-failure --no-tests=error --timeout 600 -j $(JOBS) -R '$(TESTS)'
 
-.PHONY: all test
+all: build/build.ninja
+	cmake --build build -j $(JOBS)
+
+test: test-packages all
+	cmake build >/dev/null
+	cmake --build build -j $(JOBS) --target tidelock_tests
+	$(CTEST) --test-dir build
+
+asan tsan: %: test-packages build-%/build.ninja
+	cmake --build build-$@ -j $(JOBS) --target tidelock_tests
+	$(CTEST) --test-dir build-$@ --label-exclude script
+
+fuzz: lint-packages build-fuzz/build.ninja
+	cmake -DFUZZ_SECONDS=$(FUZZ_SECONDS) build-fuzz >/dev/null
+	cmake --build build-fuzz -j $(JOBS) --target fuzzers
+	$(CTEST) --test-dir build-fuzz --timeout 0 --label-regex fuzz
+
+format: lint-packages
+	@clang-format -i $(SOURCES)
+
+lint: lint-packages test-packages build/build.ninja
+	@clang-format --dry-run --Werror $(SOURCES)
+	tools/check_layers.py
+	cmake build >/dev/null
+	@printf '%s\n' $(filter src/%.cpp stages/%.cpp sim/%.cpp,$(SOURCES)) | \
+	  xargs -P $(JOBS) -n 1 clang-tidy -p build --quiet --extra-arg=-w --extra-arg=-fno-caret-diagnostics
+
+install: all
+	cmake --install build --prefix $(PREFIX)
+
+clean:
+	rm -rf build build-asan build-tsan build-fuzz
+
+build-asan/build.ninja: OPTIONS = -DTIDELOCK_SANITIZE=address,undefined
+build-tsan/build.ninja: OPTIONS = -DTIDELOCK_SANITIZE=thread
+build-fuzz/build.ninja: OPTIONS = -DTIDELOCK_SANITIZE=fuzzer-no-link,address,undefined -DCMAKE_CXX_COMPILER=clang++
+%/build.ninja: | packages
+	cmake -S . -B $* -G Ninja $(OPTIONS) --log-level=WARNING
+
+packages:
+	@tools/install-packages tools/packages.txt
+test-packages lint-packages: %-packages:
+	@tools/install-packages tools/packages.txt tools/packages-$*.txt
+
+.NOTPARALLEL:
+.PHONY: all test asan tsan fuzz format lint install clean packages test-packages lint-packages

@@ -1,4 +1,13 @@
-find_package(GTest REQUIRED)
+if(TIDELOCK_SANITIZE MATCHES fuzzer)
+  add_subdirectory(fuzz)
+  return()
+endif()
+
+# The program builds without the tests' packages.
+find_package(GTest QUIET)
+if(NOT TARGET GTest::gmock)
+  return()
+endif()
 include(GoogleTest)
 
 file(GLOB_RECURSE unit_sources CONFIGURE_DEPENDS *_test.cpp)
@@ -6,3 +15,10 @@ add_executable(tidelock_tests EXCLUDE_FROM_ALL ${unit_sources})
 target_link_libraries(tidelock_tests PRIVATE tidelock_protocols $<TARGET_NAME_IF_EXISTS:tidelock_linux>
                       $<TARGET_NAME_IF_EXISTS:tidelock_simulator> GTest::gmock GTest::gtest_main)
 gtest_discover_tests(tidelock_tests DISCOVERY_MODE PRE_TEST)
+
+# Each *_test.py is a program that tests the command line. It finds the build in $TIDELOCK_BUILD.
+file(GLOB_RECURSE scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.py)
+foreach(script ${scripts})
+  add_test(NAME ${script} COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/${script})
+  set_tests_properties(${script} PROPERTIES LABELS script ENVIRONMENT TIDELOCK_BUILD=${CMAKE_BINARY_DIR})
+endforeach()

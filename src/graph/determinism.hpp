@@ -1,0 +1,26 @@
+// Recovery runs rounds again and trusts them to give the same bytes. This tests whether a graph's stages deserve that.
+#pragma once
+
+#include "graph/reference_run.hpp"
+
+namespace tidelock {
+
+struct Divergence {
+  enum class Cause {
+    unwritten,     // A port's leftovers showed through.
+    unrepeatable,  // Two copies of the stage, given the same inputs, disagreed.
+    lost_state,    // A copy that was saved and restored disagreed.
+  };
+  Cause cause = Cause::unrepeatable;
+  NodeId node = 0;
+  Round round = 0;
+  std::size_t port = 0;
+  std::size_t byte = 0;
+};
+
+// Runs the graph with two shadows of each of `nodes`: one that starts with it, and one that is restored from it now
+// and then. They get its inputs, and ports that hold the opposite of every bit that it wrote.
+std::optional<Divergence> find_divergence(const Graph& graph, const Catalog& catalog, const FeedSource& feeds,
+                                          std::span<const NodeId> nodes, Round rounds);
+
+}  // namespace tidelock

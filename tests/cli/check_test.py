@@ -1,0 +1,64 @@
+"""`check` and `reference` on the graphs that tools/graphs.py writes, and the check of the folders' layers."""
+import os
+import subprocess
+import sys
+import tempfile
+import unittest
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+PROGRAM = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build")) / "tidelock"
+
+
+def tidelock(command, shape, *options):
+    graph = subprocess.check_output([sys.executable, ROOT / "tools/graphs.py", *shape.split()], text=True)
+    return subprocess.run([PROGRAM, command, "/dev/stdin", *options], input=graph, capture_output=True, text=True)
+
+
+class Check(unittest.TestCase):
+    def test_every_generated_graph_can_run_at_its_rate(self):
+        for shape in ("observatory", "observatory --live --feeds 2", "chain", "all-to-all", "hub", "zipf"):
+            done = tidelock("check", shape)
+            self.assertEqual(done.returncode, 0, done.stderr)
+            self.assertNotIn("rounds/s", done.stderr)
+
+    def test_the_observatory_has_its_900_nodes_and_few_warnings(self):
+        done = tidelock("check", "observatory --live")
+        self.assertIn("nodes 900, links 915, feeds 512, outputs 2", done.stdout)
+        self.assertIn("303 TB an hour", done.stdout)
+        self.assertLessEqual(len(done.stderr.splitlines()), 4)
+
+    def test_a_long_round_trip_names_the_bound_that_fixes_it(self):
+        self.assertIn("raise every bound to at least 101", tidelock("check", "chain", "--round-trip", "5ms").stderr)
+        self.assertEqual(tidelock("check", "chain --bound 101", "--round-trip", "5").stderr, "")
+
+    def test_a_tight_feedback_loop_asks_for_delay(self):
+        self.assertRegex(tidelock("check", "observatory", "--round-trip", "5ms").stderr, "no bound allows .* total delay")
+
+    def test_reference_refuses_an_unknown_output_and_an_unfed_input(self):
+        for shape, output, message in (("chain", "otu", "did you mean 'out'"), ("chain --live", "out", "--synthetic")):
+            done = tidelock("reference", shape, "--rounds", "1", "--output", output)
+            self.assertEqual(done.returncode, 2)
+            self.assertIn(message, done.stderr)
+
+
+class Layers(unittest.TestCase):
+    def passes(self, path, header):
+        with tempfile.TemporaryDirectory() as root:
+            Path(root, path).parent.mkdir(parents=True)
+            Path(root, path).write_text(f"#include {header}\n")
+            return subprocess.run([sys.executable, ROOT / "tools/check_layers.py", root], capture_output=True).returncode == 0
+
+    def test_a_folder_includes_only_those_above_it(self):
+        self.assertTrue(self.passes("src/node/a.cpp", '"link/b.hpp"'))
+        self.assertFalse(self.passes("src/link/a.cpp", '"node/b.hpp"'))
+        self.assertFalse(self.passes("stages/mine/a.cpp", '"core/b.hpp"'))
+
+    def test_protocols_include_no_system_header(self):
+        self.assertTrue(self.passes("src/linux/a.cpp", "<unistd.h>"))
+        self.assertFalse(self.passes("src/log/a.cpp", "<unistd.h>"))
+        self.assertFalse(self.passes("src/log/a.cpp", "<thread>"))
+
+
+if __name__ == "__main__":
+    unittest.main()

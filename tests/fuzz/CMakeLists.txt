@@ -1,0 +1,20 @@
+# Each NAME_fuzz.cpp is a libFuzzer target. It starts from the files in corpus/NAME, if there are any.
+set(FUZZ_SECONDS 20 CACHE STRING "How long each fuzz target runs")
+add_custom_target(fuzzers)
+
+file(GLOB fuzz_sources CONFIGURE_DEPENDS *_fuzz.cpp)
+foreach(source ${fuzz_sources})
+  cmake_path(GET source STEM target)
+  string(REGEX REPLACE "_fuzz$" "" name ${target})
+  add_executable(${target} ${source})
+  target_link_libraries(${target} PRIVATE tidelock_linux tidelock_simulator)
+  target_link_options(${target} PRIVATE -fsanitize=fuzzer)
+  add_dependencies(fuzzers ${target})
+
+  set(corpus ${CMAKE_CURRENT_BINARY_DIR}/${name})
+  file(GLOB seeds corpus/${name}/*)
+  file(COPY ${seeds} DESTINATION ${corpus})
+  file(MAKE_DIRECTORY ${corpus})
+  add_test(NAME ${target} COMMAND ${target} -max_total_time=${FUZZ_SECONDS} -timeout=10 -verbosity=0 ${corpus})
+  set_tests_properties(${target} PROPERTIES LABELS fuzz)
+endforeach()

@@ -1,0 +1,47 @@
+#!/usr/bin/env python3
+"""Checks that each folder includes only those above it, and that only linux/ and cli/ know the operating system."""
+import re
+import sys
+from pathlib import Path
+
+LAYERS = "core graph clock link log checkpoint node cluster coordinator agent client archive linux cli".split()
+MAY_USE_THE_SYSTEM = {"linux", "cli"}
+# Any header that ends in .h or has a folder is taken for the system's, unless it is one of these.
+STAGE_LIBRARIES = ("tidelock/", "immintrin.h")
+PURE_LIBRARIES = (*STAGE_LIBRARIES, "boost/graph/", "fmt/", "isa-l/", "msgpack", "nlohmann/", "openssl/", "spdlog/", "toml++/")
+STANDARD_BUT_SYSTEM = {"csignal", "filesystem", "fstream", "future", "iostream", "thread"}
+
+
+def is_system(header, libraries):
+    return header in STANDARD_BUT_SYSTEM or (re.search("[./]", header) and not header.startswith(libraries))
+
+
+def objection(path, header, quoted):
+    """What is wrong with `path` including `header`, if anything."""
+    folder = header.split("/")[0]
+    if path.parts[0] != "src":
+        if quoted:
+            return folder in (*LAYERS, "..") and "a stage sees only include/ and its own folder"
+        return is_system(header, STAGE_LIBRARIES) and "a stage depends on nothing but its inputs"
+    layer = path.parts[1]
+    if layer not in LAYERS:
+        return f"src/{layer} is not among the layers in tools/check_layers.py"
+    if quoted:
+        return folder in ("..", *LAYERS[LAYERS.index(layer) + 1:]) and f"{layer} may use only the folders above it"
+    return layer not in MAY_USE_THE_SYSTEM and is_system(header, PURE_LIBRARIES) and "protocols are handed the system"
+
+
+def main():
+    root = Path(sys.argv[1]) if sys.argv[1:] else Path(__file__).resolve().parent.parent
+    problems = []
+    for file in sorted(file for top in ("include", "stages", "src") for file in (root / top).rglob("*.[ch]pp")):
+        path = file.relative_to(root)
+        for number, line in enumerate(file.read_text().splitlines(), start=1):
+            include = re.match(r'\s*#\s*include\s*([<"])([^>"]+)', line)
+            if include and (reason := objection(path, include[2], include[1] == '"')):
+                problems.append(f"{path}:{number}: includes {include[2]}, but {reason}")
+    sys.exit("\n".join(problems) or None)
+
+
+if __name__ == "__main__":
+    main()
