@@ -171,12 +171,14 @@ class Placer {
       const auto [machine, planned] = runs[run];
       const std::size_t latest = line.size() - (runs.size() - 1 - run);  // Leaves a node for every later run.
       const double share = (before.back() - before[next]) * planned / std::max(shares_left, planned);
-      const auto miss = [&](std::size_t end) { return std::abs(before[end] - before[next] - share); };
+      const double least = (1 - kSlack) * share;
+      const double most = std::max(share, (1 + kSlack) * planned);  // Short runs must not add up to a long one.
       const auto rank = [&](std::size_t end) {
-        return std::tuple(std::max(miss(end), kSlack * share), crossing[end], miss(end));
+        const double work = before[end] - before[next];
+        return std::tuple(std::max({least - work, work - most, 0.0}), crossing[end], std::abs(work - share));
       };
       std::size_t best = run + 1 == runs.size() ? latest : next + 1;
-      for (std::size_t end = best + 1; end <= latest && before[end - 1] - before[next] <= (1 + kSlack) * share; ++end) {
+      for (std::size_t end = best + 1; end <= latest && before[end - 1] - before[next] <= most; ++end) {
         if (rank(end) < rank(best)) best = end;
       }
       for (; next < best; ++next) move(line[next], machine);

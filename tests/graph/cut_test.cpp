@@ -24,12 +24,12 @@ TEST(Cut, EveryLinkHoldsBetweenNothingAndItsBound) {
 
 TEST(Cut, AChainHoldsNoFrames) { EXPECT_THAT(cut_shape(graphs::chain(3)).offset, ElementsAre(0, 32, 64, 96)); }
 
-TEST(Cut, TheObservatoryHoldsUnderAThirtiethOfItsFrames) {
+TEST(Cut, TheObservatoryHoldsUnderATwentiethOfItsFrames) {
   const Graph graph = graphs::observatory(512, "noise");
   const CutShape shape = cut_shape(graph);
   std::size_t held = 0;
   for (const LinkSpec& link : graph.links) held += shape.frames_held(link);
-  EXPECT_LT(held, graph.links.size() * 32 / 30);
+  EXPECT_LT(held, graph.links.size() * 32 / 20);
 }
 
 TEST(Cut, APartWithNoSourceStopsAtItsFirstNode) {

@@ -73,8 +73,11 @@ TEST(Placement, OnlyOrphansMoveAndTheyShareOutEvenly) {
 TEST(Placement, OrphansGoToASpareMachine) {
   std::vector<Candidate> machines = cluster(3);
   machines[1].usable = false;
-  const Placement before{0, 0, 0, 0, 1, 1, 1};
-  EXPECT_THAT(place(graphs::chain(6), machines, before), ElementsAre(0, 0, 0, 0, 2, 2, 2));
+  Placement before(100, 0);
+  std::fill(before.begin() + 20, before.begin() + 50, 1);
+  Placement expected = before;
+  std::ranges::replace(expected, 1U, 2U);
+  EXPECT_EQ(place(graphs::chain(99), machines, before), expected);
 }
 
 TEST(Placement, ANodeRunsOnTheMachineThatItNamesWhileThatIsUp) {

@@ -11,7 +11,8 @@ namespace tidelock::reference {
 namespace {
 
 // The definition, word by word.
-std::vector<std::vector<Word>> plain_mix(Page page, const Step& step, Word work) {
+std::vector<std::vector<Word>> plain_mix(const Page& start, const Step& step, Word work) {
+  Page page = start;
   const auto stir = [&](std::size_t j, Word value) {
     page.words[j % 1024] = std::rotl(page.words[j % 1024], 5) * 0x9E3779B1 + value;
   };
