@@ -2,11 +2,10 @@
 //
 //     g++ -O2 -std=c++20 -Iinclude -Isrc experiments/linux/stream.cpp -o stream \
 //         -Lbuild -ltidelock_linux -ltidelock_protocols -lfmt -lcrypto -lisal
-//     ./stream BODY_BYTES [trim]
+//     ./stream BODY_BYTES
 //
-// `trim` puts malloc's thresholds back to the 128 KiB that they start at.
+// To compare with glibc's defaults, preload a library whose mallopt does nothing.
 #include <fmt/format.h>
-#include <malloc.h>
 #include <sys/resource.h>
 
 #include "linux/listener.hpp"
@@ -14,11 +13,11 @@
 using namespace tidelock;
 
 int main(int argc, char** argv) {
+  if (argc != 2) return 2;
   const Buffer body(std::string(std::stoul(argv[1]), 'x'));
   const ClusterKey key = ClusterKey::parse(new_key_file());
   EventLoop near_loop, far_loop;
   TcpNetwork near(near_loop, key), far(far_loop, key);
-  if (argc > 2) mallopt(M_MMAP_THRESHOLD, 128 * kKiB), mallopt(M_TRIM_THRESHOLD, 128 * kKiB);
   Listener listener(near_loop, key, "127.0.0.1:0");
   listener.route(Lane::frames, far);
 

@@ -11,6 +11,7 @@ namespace fs = std::filesystem;
 
 constexpr std::size_t kReaders = 4;
 constexpr std::size_t kWriters = 16;
+constexpr std::size_t kRecentBytes = 256 * kMiB;
 constexpr std::size_t kMaxInlineReadBytes = kMiB;
 // Syncing the whole file system takes one call, but waits for other programs' data too. A few files go one by one.
 constexpr std::size_t kMaxSingleSyncs = 64;
@@ -18,8 +19,13 @@ constexpr Duration kFreeBytesLifetime = 100ms;
 
 }  // namespace
 
-FileDisk::FileDisk(Loop& loop, const fs::path& folder)
-    : loop_(loop), folder_(folder), readers_(loop, "disk-read", kReaders), writers_(loop, "disk-write", kWriters) {
+FileDisk::FileDisk(Loop& loop, const fs::path& folder, WriteMode mode)
+    : loop_(loop),
+      folder_(folder),
+      mode_(mode),
+      recent_(kRecentBytes),
+      readers_(loop, "disk-read", kReaders),
+      writers_(loop, "disk-write", kWriters) {
   if (!folder_.try_lock()) {
     throw Failure(fmt::format("the folder {} is in use by another agent; give each its own", folder.string()));
   }
@@ -62,12 +68,8 @@ void FileDisk::make_durable(const std::vector<std::string>& paths) {
 
 void FileDisk::read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) {
   // Most reads are of bytes just written, and copying those takes less than waking a thread.
-  std::optional<Buffer> bytes;
-  if (being_removed(path)) {
-    bytes = Buffer();
-  } else if (size <= kMaxInlineReadBytes) {
-    bytes = folder_.read_cached(path, offset, size);
-  }
+  std::optional<Buffer> bytes = being_removed(path) ? Buffer() : recent_.read(path, offset, size);
+  if (!bytes && size <= kMaxInlineReadBytes) bytes = folder_.read_cached(path, offset, size);
   if (bytes) return loop_.post(life_.guard([done = std::move(done), bytes = std::move(*bytes)] { done(bytes); }));
   readers_.submit([this, path, offset, size] { return folder_.read(path, offset, size); }, std::move(done));
 }
@@ -102,8 +104,8 @@ void FileDisk::enqueue(const std::string& path, Kind kind, Folder::Extent extent
 void FileDisk::start_next(const std::string& path) {
   Change& change = changes_.at(path).front();
   writers_.submit(
-      [this, path, kind = change.kind, extents = std::move(change.extents)] {
-        if (kind == Kind::write) return folder_.write(path, extents);
+      [this, path, kind = change.kind, extents = std::span(change.extents)] {
+        if (kind == Kind::write) return folder_.write(path, extents, mode_);
         if (kind == Kind::replace) return folder_.replace(path, extents.front().bytes);
         folder_.remove(path);
         return DiskResult::ok;
@@ -113,11 +115,16 @@ void FileDisk::start_next(const std::string& path) {
 
 void FileDisk::finish(const std::string& path, DiskResult result) {
   Changes& changes = changes_.at(path);
-  const std::vector<Done> callbacks = std::move(changes.front().callbacks);
+  const Change change = std::move(changes.front());
   changes.pop_front();
+  if (mode_ == WriteMode::direct && change.kind == Kind::write && result == DiskResult::ok) {
+    for (const Folder::Extent& extent : change.extents) recent_.add(path, extent);
+  } else {
+    recent_.forget(path);
+  }
   changes.empty() ? void(changes_.erase(path)) : start_next(path);
   auto report = life_.guard([result](const Done& done) { done(result); });  // One of them may destroy the disk.
-  for (const Done& done : callbacks) report(done);
+  for (const Done& done : change.callbacks) report(done);
 }
 
 bool FileDisk::being_removed(const std::string& path) const {

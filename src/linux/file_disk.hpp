@@ -5,6 +5,7 @@
 #include <unordered_map>
 
 #include "linux/folder.hpp"
+#include "linux/recent_writes.hpp"
 #include "linux/worker_pool.hpp"
 
 namespace tidelock {
@@ -12,7 +13,7 @@ namespace tidelock {
 class FileDisk final : public Disk {
  public:
   // Creates the folder if need be, and locks it. Throws Failure.
-  FileDisk(Loop& loop, const std::filesystem::path& folder);
+  FileDisk(Loop& loop, const std::filesystem::path& folder, WriteMode mode = WriteMode::buffered);
 
   std::vector<FileInfo> list(const std::string& folder) override;
   void read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) override;
@@ -38,6 +39,8 @@ class FileDisk final : public Disk {
 
   Loop& loop_;
   Folder folder_;
+  WriteMode mode_;
+  RecentWrites recent_;  // Empty unless writes are direct.
   std::unordered_map<std::string, Changes> changes_;
   std::size_t files_listed_ = 0;
   bool all_synced_ = false;

@@ -7,10 +7,10 @@
 #include <sys/statvfs.h>
 #include <sys/uio.h>
 
-#include <climits>
 #include <thread>
 
 #include "core/types.hpp"
+#include "linux/file_io.hpp"
 
 namespace tidelock {
 namespace {
@@ -40,38 +40,8 @@ std::uint64_t size_of(const Fd& file) {
   return fstat(file.get(), &status) == 0 ? status.st_size : UINT64_MAX;
 }
 
-bool write_all(const Fd& file, std::uint64_t offset, const Buffers& bytes) {
-  std::vector<iovec> parts;
-  for (const Buffer& part : bytes) {
-    if (!part.empty()) parts.push_back({const_cast<std::byte*>(part.data()), part.size()});
-  }
-  for (std::span rest(parts); !rest.empty();) {
-    const int count = static_cast<int>(std::min<std::size_t>(rest.size(), IOV_MAX));
-    const ssize_t written = pwritev(file.get(), rest.data(), count, static_cast<off_t>(offset));
-    if (written < 0) return false;
-    offset += written;
-    std::size_t left = written;
-    for (; !rest.empty() && left >= rest[0].iov_len; rest = rest.subspan(1)) left -= rest[0].iov_len;
-    if (left > 0) rest[0] = {static_cast<char*>(rest[0].iov_base) + left, rest[0].iov_len - left};
-  }
-  return true;
-}
-
 // After a failed sync Linux marks the pages clean, so they would read back well and pass every later sync.
 void drop_cached_pages(const Fd& file) { posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED); }
-
-Buffer read_up_to(const Fd& file, std::uint64_t offset, std::size_t size, int flags) {
-  std::size_t filled = 0;
-  const Buffer buffer = Buffer::build(size, [&](std::span<std::byte> to) {
-    while (filled < size) {
-      const iovec rest{to.data() + filled, size - filled};
-      const ssize_t count = preadv2(file.get(), &rest, 1, static_cast<off_t>(offset + filled), flags);
-      if (count <= 0) return;
-      filled += count;
-    }
-  });
-  return buffer.slice(0, filled);
-}
 
 std::size_t bytes_present(const Fd& file, std::uint64_t offset, std::size_t size) {
   const std::uint64_t end = size_of(file);
@@ -125,12 +95,12 @@ std::optional<Buffer> Folder::read_cached(const std::string& name, std::uint64_t
   return bytes;
 }
 
-DiskResult Folder::write(const std::string& name, std::span<const Extent> extents) {
+DiskResult Folder::write(const std::string& name, std::span<const Extent> extents, WriteMode mode) {
   const Fd file = create(name, 0);
   if (!file) return write_error(name);
   const std::uint64_t old_size = size_of(file);
-  const bool written = std::ranges::all_of(extents, [&](const Extent& extent) {  //
-    return write_all(file, extent.offset, extent.bytes);
+  const bool written = std::ranges::all_of(extents, [&](const Extent& extent) {
+    return (mode == WriteMode::direct ? write_direct : write_all)(file, extent.offset, extent.bytes);
   });
   DiskResult result = written ? DiskResult::ok : write_error(name);
   // Also when full: a sync that fails later, unseen, would leave these bytes looking durable.

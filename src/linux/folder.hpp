@@ -11,6 +11,9 @@
 
 namespace tidelock {
 
+// Which is faster depends on the machine: see journal/buffered-or-direct-writes.md.
+enum class WriteMode { buffered, direct };
+
 // Each operation opens its file anew. That costs microseconds, holds no descriptors, and gives every write its own
 // report of a failed sync. The caller keeps two changes to one path from running at once.
 class Folder {
@@ -32,7 +35,7 @@ class Folder {
 
   // As in Disk.
   Buffer read(const std::string& name, std::uint64_t offset, std::size_t size) const;
-  DiskResult write(const std::string& name, std::span<const Extent> extents);
+  DiskResult write(const std::string& name, std::span<const Extent> extents, WriteMode mode);
   DiskResult replace(const std::string& name, const Buffers& bytes, mode_t mode = 0666);
   void remove(const std::string& name);
   std::uint64_t free_bytes() const;

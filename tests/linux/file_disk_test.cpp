@@ -10,7 +10,7 @@ namespace {
 
 using testing::HasSubstr;
 
-struct RealDisk : testing::Test {
+struct RealDisk : testing::TestWithParam<WriteMode> {
   DiskResult write(const std::string& path, std::uint64_t offset, const Buffers& bytes) {
     return await<DiskResult>(loop, [&](auto done) { disk->write(path, offset, bytes, done); });
   }
@@ -25,10 +25,11 @@ struct RealDisk : testing::Test {
 
   ScratchFolder folder;
   EventLoop loop;
-  std::optional<FileDisk> disk{std::in_place, loop, folder.path};
+  std::optional<FileDisk> disk{std::in_place, loop, folder.path, GetParam()};
 };
+INSTANTIATE_TEST_SUITE_P(Mode, RealDisk, testing::Values(WriteMode::buffered, WriteMode::direct));
 
-TEST_F(RealDisk, ReadsGiveWhatWasWrittenAndFewerBytesAtTheEnd) {
+TEST_P(RealDisk, ReadsGiveWhatWasWrittenAndFewerBytesAtTheEnd) {
   const Buffer bytes = patterned(3'000'003);
   Buffers parts;  // More than one system call takes.
   for (std::size_t at = 3; at < bytes.size(); at += 1000) parts.push_back(bytes.slice(at, 1000));
@@ -41,7 +42,24 @@ TEST_F(RealDisk, ReadsGiveWhatWasWrittenAndFewerBytesAtTheEnd) {
   EXPECT_GT(disk->free_bytes(), 0U);
 }
 
-TEST_F(RealDisk, ManyWritesAtOnceAllLandAndAreAllReported) {
+TEST_P(RealDisk, RandomWritesAndReadsAgreeWithAStringInMemory) {
+  std::mt19937 random(1);
+  std::string model;
+  for (int step = 0; step < 60; ++step) {
+    const std::size_t offset = step % 3 == 2 ? random() % model.size() : model.size();
+    const Buffer bytes = patterned(step == 7 ? 9 * kMiB : 1 + random() % (step % 2 == 0 ? 600'000 : 5000), step);
+    model.replace(offset, bytes.size(), bytes.text());
+    ASSERT_EQ(write("f", offset, {bytes.slice(0, bytes.size() / 3), bytes.slice(bytes.size() / 3)}), DiskResult::ok);
+    for (int i = 0; i < 5; ++i) {
+      const std::size_t from = random() % model.size();
+      const std::size_t size = random() % 700'000;
+      ASSERT_TRUE(read("f", from, size).text() == model.substr(from, size)) << step;
+    }
+  }
+  EXPECT_TRUE(content_of(folder.path / "f") == model);
+}
+
+TEST_P(RealDisk, ManyWritesAtOnceAllLandAndAreAllReported) {
   int reported = 0;
   for (std::size_t offset = 0; offset < 1000; offset += 100) {
     for (int file = 0; file < 40; ++file) {
@@ -53,30 +71,32 @@ TEST_F(RealDisk, ManyWritesAtOnceAllLandAndAreAllReported) {
   for (int file = 0; file < 40; ++file) EXPECT_EQ(read("logs/" + std::to_string(file)), patterned(1000, file));
 }
 
-TEST_F(RealDisk, CallsAfterARemoveSeeTheFileGoneEvenWithAWriteUnderWay) {
+TEST_P(RealDisk, CallsAfterARemoveSeeTheFileGoneEvenWithAWriteUnderWay) {
   ASSERT_EQ(write("f", 0, {patterned(50)}), DiskResult::ok);
   disk->write("f", 50, {patterned(50)}, [](DiskResult) {});
   disk->remove("f");
   EXPECT_EQ(listing(""), "");
   EXPECT_TRUE(read("f", 0, 10).empty());
   ASSERT_EQ(write("f", 0, {patterned(5)}), DiskResult::ok);
-  EXPECT_EQ(read("f"), patterned(5));
+  EXPECT_EQ(read("f", 0, 50), patterned(5));
+  EXPECT_TRUE(read("f", 50, 10).empty());
 }
 
-TEST_F(RealDisk, ReplaceLeavesOnlyTheNewContent) {
+TEST_P(RealDisk, ReplaceLeavesOnlyTheNewContent) {
   ASSERT_EQ(write("d/f", 0, {patterned(50)}), DiskResult::ok);
   ASSERT_EQ(await<DiskResult>(loop, [&](auto done) { disk->replace("d/f", {patterned(4, 9)}, done); }), DiskResult::ok);
   EXPECT_EQ(read("d/f"), patterned(4, 9));
+  EXPECT_EQ(read("d/f", 0, 4), patterned(4, 9));
 }
 
-TEST_F(RealDisk, AListIsSortedAndLeavesOutFoldersAndUnfinishedReplacements) {
+TEST_P(RealDisk, AListIsSortedAndLeavesOutFoldersAndUnfinishedReplacements) {
   for (const char* name : {"d/b", "d/a", "d/sub/c", "d/a.replacing"}) folder.put(name, "xy");
   EXPECT_EQ(listing("d"), "a=2 b=2 ");
   EXPECT_EQ(listing("none"), "");
   EXPECT_FALSE(exists(folder.path / "d/a.replacing"));
 }
 
-TEST_F(RealDisk, AWriteWithNoRoomIsFullAndCanBeTriedAgain) {
+TEST_P(RealDisk, AWriteWithNoRoomIsFullAndCanBeTriedAgain) {
   rlimit limit{};
   getrlimit(RLIMIT_FSIZE, &limit);
   const rlimit small{kMiB, limit.rlim_max};
@@ -88,12 +108,12 @@ TEST_F(RealDisk, AWriteWithNoRoomIsFullAndCanBeTriedAgain) {
   EXPECT_TRUE(read("f") == patterned(2 * kMiB));
 }
 
-TEST_F(RealDisk, AFailedSyncIsNeverOk) {
+TEST_P(RealDisk, AFailedSyncIsNeverOk) {
   std::filesystem::create_symlink("/dev/null", folder.path / "f");  // It takes writes, and refuses to sync.
   EXPECT_EQ(write("f", 0, {patterned(10)}), DiskResult::failed);
 }
 
-TEST_F(RealDisk, AFolderServesOneAgentAndItsChildrenDoNotKeepTheLock) {
+TEST_P(RealDisk, AFolderServesOneAgentAndItsChildrenDoNotKeepTheLock) {
   EXPECT_THAT(error_of<Failure>([&] { FileDisk(loop, folder.path); }), HasSubstr("in use by another agent"));
   const Process child(loop, {.argv = {"sleep", "600"}}, {});
   disk.reset();
