@@ -105,8 +105,7 @@ std::string EtcdGateway::last_error() const {
 EtcdGateway::Session* EtcdGateway::borrow() {
   const std::lock_guard lock(mutex_);
   if (cancelled_) return nullptr;
-  sessions_.remove_if([&](const Session& session) { return !session.busy && session.member != current_; });
-  const auto idle = std::ranges::find(sessions_, false, &Session::busy);
+  const auto idle = std::ranges::find_if(sessions_, [&](const Session& s) { return !s.busy && s.member == current_; });
   Session& session = idle != sessions_.end() ? *idle : sessions_.emplace_back(urls_[current_], current_);
   session.busy = true;
   session.client.set_keep_alive(true);
@@ -121,11 +120,15 @@ EtcdGateway::Session* EtcdGateway::borrow() {
 }
 
 void EtcdGateway::give_back(Session* session, const std::string& error) {
+  std::list<Session> spent;  // Destroyed after the lock is released, since a client has locks of its own.
   const std::lock_guard lock(mutex_);
   session->busy = false;
   if (error.empty()) return;
   blame(session->member, error);
-  sessions_.remove_if([&](const Session& other) { return &other == session; });
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    const auto other = next++;
+    if (!other->busy && other->member == session->member) spent.splice(spent.end(), sessions_, other);
+  }
 }
 
 void EtcdGateway::blame(std::size_t member, const std::string& error) {

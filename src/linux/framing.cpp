@@ -71,6 +71,7 @@ std::optional<Message> Inbox::take(ByteView& bytes) {
 void Inbox::begin_payload() {
   checksum_ = checksum_of(header_);
   well_formed(static_cast<std::uint16_t>(checksum_) == header_.header_checksum, "a header was damaged on the way");
+  well_formed(header_.reserved == 0, "a header has flags that this version does not know");
   const std::size_t size = std::size_t{header_.head_bytes} + header_.body_bytes;
   well_formed(size <= kMaxMessageBytes, "a message is too large");
   const std::size_t padding = -std::size_t{header_.head_bytes} % alignof(std::max_align_t);
