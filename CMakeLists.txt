@@ -18,6 +18,8 @@ add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -ffp-c
 add_link_options(-Wl,--as-needed)
 if(TIDELOCK_SANITIZE)
   add_compile_options(-O1 -fsanitize=${TIDELOCK_SANITIZE} -fno-sanitize-recover=all -fno-omit-frame-pointer)
+  # UBSan's vptr check opens a pipe, so it raises false alarms in tests that use up all descriptors.
+  add_compile_options(-fno-sanitize=vptr)
   add_link_options(-fsanitize=${TIDELOCK_SANITIZE})
 endif()
 
