@@ -49,7 +49,7 @@ endif()
 # The protocols are handed time, network and disk, so they run unchanged on Linux and in the simulator.
 file(GLOB protocol_sources CONFIGURE_DEPENDS src/core/*.cpp src/graph/*.cpp src/clock/*.cpp src/link/*.cpp
      src/log/*.cpp src/node/*.cpp src/checkpoint/*.cpp src/cluster/*.cpp src/coordinator/*.cpp src/agent/*.cpp
-     src/client/*.cpp)
+     src/client/*.cpp src/radio/*.cpp)
 add_library(tidelock_protocols STATIC ${protocol_sources})
 target_include_directories(tidelock_protocols PUBLIC include src)
 target_compile_definitions(tidelock_protocols PUBLIC MSGPACK_NO_BOOST)
@@ -71,6 +71,8 @@ target_link_libraries(tidelock PRIVATE tidelock_protocols $<TARGET_NAME_IF_EXIST
 include(cmake/install.cmake)
 
 enable_testing()
+add_subdirectory(src/ms)
 add_subdirectory(sim)
 add_subdirectory(tests)
 add_subdirectory(model)
+add_subdirectory(bench/radio)

@@ -4,8 +4,8 @@ import re
 import sys
 from pathlib import Path
 
-LAYERS = "core graph clock link log checkpoint node cluster coordinator agent client archive linux cli".split()
-MAY_USE_THE_SYSTEM = {"linux", "cli"}
+LAYERS = "core graph clock link log checkpoint node cluster coordinator agent client archive radio linux cli ms".split()
+MAY_USE_THE_SYSTEM = {"linux", "cli", "ms"}
 # Any header that ends in .h or has a folder is taken for the system's, unless it is one of these.
 STAGE_LIBRARIES = ("tidelock/", "immintrin.h")
 PURE_LIBRARIES = (*STAGE_LIBRARIES, "boost/graph/", "fmt/", "isa-l/", "msgpack", "nlohmann/", "openssl/", "spdlog/", "toml++/")
@@ -38,6 +38,8 @@ def main():
         path = file.relative_to(root)
         for number, line in enumerate(file.read_text().splitlines(), start=1):
             include = re.match(r'\s*#\s*include\s*([<"])([^>"]+)', line)
+            if include and (root / "stages" / include[2]).is_file():
+                continue  # Stages are above every layer, and stages/radio shares its name with one.
             if include and (reason := objection(path, include[2], include[1] == '"')):
                 problems.append(f"{path}:{number}: includes {include[2]}, but {reason}")
     sys.exit("\n".join(problems) or None)

@@ -13,7 +13,6 @@
 #include "linux/plugin.hpp"
 
 namespace tidelock::cli {
-namespace {
 
 std::string read_file(const std::string& path) {
   constexpr std::size_t kMaxBytes = 64 * kMiB;  // A graph travels to agents in one message.
@@ -29,8 +28,6 @@ std::string read_file(const std::string& path) {
   if (!file.eof()) throw BadInput(fmt::format("{}: {}; check the path", path, std::strerror(errno)));
   return bytes;
 }
-
-}  // namespace
 
 LoadedGraph load_graph(const std::string& path) {
   LoadedGraph loaded{.catalog = built_in_stages()};

@@ -12,6 +12,9 @@ struct LoadedGraph {
   Catalog catalog;  // The stages built in, and those of the graph's plugins.
 };
 
+// A file that the user named. Throws BadInput.
+std::string read_file(const std::string& path);
+
 // Reads and checks a graph file, and loads the plugins that it names. Throws BadInput.
 LoadedGraph load_graph(const std::string& path);
 

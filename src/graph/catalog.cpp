@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "core/error.hpp"
+#include "radio/radio.hpp"
 #include "reference/reference.hpp"
 
 namespace tidelock {
@@ -34,6 +35,7 @@ std::vector<std::string> Catalog::names() const {
 Catalog built_in_stages() {
   Catalog catalog;
   catalog.add(reference::stages(), false);
+  catalog.add(radio::stages(), false);
   return catalog;
 }
 

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <cstdint>
+#include <ctime>
+#include <string>
+
+#include "core/error.hpp"
+
+namespace tidelock::cli {
+
+// To seconds since 1970. Throws BadInput.
+inline std::int64_t parse_utc(const std::string& text) {
+  std::tm time = {};
+  const char* rest = strptime(text.c_str(), "%Y-%m-%dT%H:%M:%S", &time);
+  if (rest == nullptr || (*rest != '\0' && std::string_view(rest) != "Z")) {
+    throw BadInput("'" + text + "' is not a time; write it in UTC, as 2027-01-31T23:59:00");
+  }
+  return timegm(&time);
+}
+
+}  // namespace tidelock::cli

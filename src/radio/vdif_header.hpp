@@ -1,0 +1,46 @@
+// The header of a frame of the VLBI Data Interchange Format, release 1.1.1.
+#pragma once
+
+#include "core/buffer.hpp"
+
+namespace tidelock::radio {
+
+// What stays the same in all the frames of a thread.
+struct VdifFormat {
+  std::uint32_t header_bytes = 0;
+  std::uint32_t frame_bytes = 0;
+  std::uint32_t version = 0;
+  std::uint32_t channels = 0;
+  std::uint32_t bits = 0;
+  std::uint32_t parts = 0;  // Of a sample: 2 if it is complex.
+  std::uint32_t station = 0;
+
+  bool operator==(const VdifFormat&) const = default;
+  std::uint64_t step_bits() const { return std::uint64_t{channels} * parts * bits; }  // One sample of every channel.
+  std::uint64_t samples() const { return std::uint64_t{frame_bytes - header_bytes} * 8 / step_bits(); }
+  std::string flaw() const;  // Empty if the payload can be decoded.
+};
+
+struct VdifHeader {
+  static constexpr std::size_t kLegacyBytes = 16;  // All that is read of any header.
+  static VdifHeader parse(ByteView bytes);
+
+  VdifFormat format;
+  bool invalid = false;
+  std::uint32_t thread = 0;
+  std::uint32_t epoch = 0;    // In half-years from 2000.
+  std::uint32_t seconds = 0;  // From the epoch, leap seconds included.
+  std::uint32_t frame = 0;    // Within the second.
+
+  // Elapsed seconds, leap seconds included, from a time given as seconds since 1970 without them.
+  std::int64_t seconds_after(std::int64_t unix_time) const;
+  std::int64_t unix_time() const;
+};
+
+// One channel of a payload, a byte for each part of each sample. Levels are scaled so that noise, sampled with the
+// usual thresholds, comes out near kNominalRms: -16, 16 for 1 bit; -24, -8, 8, 24 for 2; -45, -39, ... 45 for 4.
+// 8 bits become -127 to 127.
+std::vector<std::byte> decode_vdif(const VdifFormat& format, ByteView payload, std::uint32_t channel,
+                                   bool twos_complement);
+
+}  // namespace tidelock::radio
