@@ -20,8 +20,8 @@ constexpr std::uint32_t kLanes = 8;
 // vpmaddwd multiplies pairs of 16-bit numbers and adds each pair up. Against a broadcast (a.re, a.im), a lane holding
 // (b.re, b.im) yields the real part of a * conj(b), and one holding (-b.im, b.re) the imaginary part.
 struct alignas(32) Columns {
-  std::int16_t for_re[kTileInputs][2];
-  std::int16_t for_im[kTileInputs][2];
+  std::array<std::int16_t, 2> for_re[kTileInputs];
+  std::array<std::int16_t, 2> for_im[kTileInputs];
 };
 constexpr std::size_t kVectors = sizeof(Tile) / sizeof(Ints);
 constexpr std::size_t kRows = 2;  // 8 of the 16 registers hold sums.
@@ -30,9 +30,8 @@ void pack_strip(std::span<const Series> firsts, Columns* panel) {
   for (std::size_t column = 0; column < kTileInputs; ++column) {
     for (std::size_t t = 0; t < kBatchSpectra; ++t) {
       const Sample b = column < firsts.size() ? firsts[column][t] : Sample{};
-      panel[t].for_re[column][0] = panel[t].for_im[column][1] = b.re;
-      panel[t].for_re[column][1] = b.im;
-      panel[t].for_im[column][0] = static_cast<std::int16_t>(-b.im);
+      panel[t].for_re[column] = {b.re, b.im};
+      panel[t].for_im[column] = {static_cast<std::int16_t>(-b.im), b.re};
     }
   }
 }
