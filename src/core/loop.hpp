@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <utility>
 
 #include "core/types.hpp"
 
@@ -47,7 +48,11 @@ class Lifetime {
 class Ticker {
  public:
   Ticker(Loop& loop, Duration period, Task task) : loop_(loop), period_(period), task_(std::move(task)) { arm(); }
-  void set_period(Duration period) { period_ = period; }
+  void set_period(Duration period) {
+    if (std::exchange(period_, period) <= period) return;
+    life_.renew();
+    arm();
+  }
 
  private:
   void arm() {

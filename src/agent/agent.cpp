@@ -1,0 +1,118 @@
+#include "agent/agent.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "core/checked_file.hpp"
+
+namespace tidelock {
+namespace {
+
+struct FolderLabel {
+  static constexpr const char* kPath = "label";
+  static constexpr std::uint32_t kFormat = 1;  // Of everything in the folder.
+  std::uint32_t format = kFormat;
+  DiskId disk = 0;
+  TL_FIELDS(format, disk)
+};
+
+}  // namespace
+
+Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host, AgentConfig config)
+    : loop_(loop),
+      network_(network),
+      disk_(disk),
+      store_(store),
+      host_(host),
+      config_(std::move(config)),
+      self_{config_.name, config_.address, loop.random() | 1, 0, config_.cores, true},
+      graphs_(loop, store, [this] { run_nodes(); }) {
+  disk.read(FolderLabel::kPath, 0, kKiB, life_.guard([this](const Buffer& file) {
+    if (const auto label = decode_file<FolderLabel>(file)) {
+      if (label->format == FolderLabel::kFormat) return join(label->disk);
+      throw Failure(fmt::format("this folder has format {}, and this tidelock reads {}", label->format, FolderLabel::kFormat));
+    }
+    const FolderLabel label{.disk = loop_.random()};
+    disk_.replace(FolderLabel::kPath, encode_file(label), life_.guard([this, label](DiskResult) { join(label.disk); }));
+  }));
+}
+
+void Agent::join(DiskId disk) {
+  self_.disk = disk;
+  PlanHolder& holder = *this;
+  liaison_ = std::make_unique<Liaison>(loop_, network_, store_, holder, self_);
+  liaison_->make_report = [this] { return make_report(); };
+  liaison_->on_directive = [this](const Directive& directive) {
+    if (!share_ || !share_->runner) return;
+    share_->runner->obey(directive);
+    share_->courier.obey(directive.orders);
+  };
+}
+
+Agent::Share::Share(Agent& agent, MachineId self)
+    : access{agent.loop_, agent.network_, agent.plan_, self},
+      logs({access, agent.disk_, agent.self_.incarnation, agent.config_.log_tuning, [&agent] { agent.liaison_->report_now(); }}),
+      shelf(agent.loop_, agent.disk_, agent.plan_.run, [&agent] { agent.run_nodes(); }),
+      pieces(agent.network_, agent.plan_.run, shelf),
+      courier(agent.loop_, agent.network_, agent.plan_, shelf, [&agent] { agent.run_nodes(); }) {}
+
+// Never goes back to an older plan, whoever offers it: a holder that has fenced an epoch must not see it open again.
+void Agent::learn(const Stored& stored) {
+  if (stored.revision <= revision_) return;
+  Plan next = decode_plan(stored.value);
+  const MachineId id = next.find_machine(self_.name);
+  const bool admitted = id != kNoMachine && next.machines[id].incarnation == self_.incarnation;
+  if (share_ && !admitted) throw Failure(fmt::format("another agent has taken the name {}", self_.name));
+  if (next.run != plan_.run) share_.reset();
+  plan_ = std::move(next);
+  revision_ = stored.revision;
+  encoded_ = stored.value;
+  if (admitted && !share_ && !plan_.placement.empty()) share_ = std::make_unique<Share>(*this, id);
+  follow_plan();
+}
+
+void Agent::follow_plan() {
+  if (coordinator_) coordinator_->on_new_plan();
+  if (plan_.coordinator.incarnation != self_.incarnation) {
+    coordinator_.reset();
+  } else if (!coordinator_) {
+    PlanHolder& holder = *this;
+    coordinator_ = std::make_unique<Coordinator>(loop_, network_, store_, holder, graphs_, liaison_->deposed());
+  }
+  if (share_) share_->logs.follow_directory();
+  run_nodes();
+  liaison_->on_new_plan();
+  save_plan();
+}
+
+void Agent::run_nodes() {
+  const auto graph = graphs_.get(plan_.graph);
+  if (!graph || !share_ || !share_->shelf.loaded()) return;
+  if (!share_->runner) {
+    share_->runner = std::make_unique<Runner>(share_->access, host_, plan_, graph, share_->shelf, [this] { liaison_->report_now(); });
+    liaison_->report_now();
+  }
+  share_->runner->follow_plan();
+}
+
+void Agent::save_plan() {
+  if (!share_ || std::exchange(saving_plan_, true)) return;
+  disk_.replace(PlanFile::path(plan_.run), encode_file(PlanFile{revision_, encoded_}),
+                life_.guard([this, saved = revision_](DiskResult) {
+                  saving_plan_ = false;
+                  if (saved != revision_) save_plan();
+                }));
+}
+
+Report Agent::make_report() {
+  Report report{.machine = self_, .pid = config_.pid, .revision = revision_, .free_bytes = disk_.free_bytes()};
+  if (!share_ || !share_->runner) return report;
+  report.run = plan_.run;
+  report.disk_full = share_->logs.disk_full() || share_->shelf.disk_full();
+  report.holdings = share_->logs.holdings();
+  report.shelf = share_->shelf.inventory();
+  share_->runner->report(report);
+  return report;
+}
+
+}  // namespace tidelock

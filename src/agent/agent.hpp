@@ -1,0 +1,65 @@
+// One machine of a cluster. It has no will of its own: it makes the machine match the plan, and reports how it stands.
+#pragma once
+
+#include "agent/courier.hpp"
+#include "agent/liaison.hpp"
+#include "agent/runner.hpp"
+#include "log/service.hpp"
+
+namespace tidelock {
+
+struct AgentConfig {
+  std::string name;
+  Address address;
+  std::uint32_t cores = 1;
+  int pid = 0;
+  LogTuning log_tuning;
+};
+
+class Agent final : private PlanHolder {
+ public:
+  Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host, AgentConfig config);
+
+  const Plan& plan() const override { return plan_; }
+  Revision revision() const override { return revision_; }
+
+ private:
+  // What the machine holds and runs of one observation.
+  struct Share {
+    Share(Agent& agent, MachineId self);
+    LogAccess access;
+    LogService logs;
+    Shelf shelf;
+    PieceServer pieces;
+    Courier courier;
+    std::unique_ptr<Runner> runner;  // Once the graph has come.
+  };
+
+  const Buffer& encoded_plan() const override { return encoded_; }
+  void learn(const Stored& stored) override;
+  void join(DiskId disk);
+  void follow_plan();
+  void run_nodes();
+  void save_plan();
+  Report make_report();
+
+  Loop& loop_;
+  Network& network_;
+  Disk& disk_;
+  Store& store_;
+  Host& host_;
+  AgentConfig config_;
+  Machine self_;
+
+  Plan plan_;
+  Revision revision_ = kAbsent;
+  Buffer encoded_;
+  bool saving_plan_ = false;
+  GraphCache graphs_;
+  std::unique_ptr<Liaison> liaison_;
+  std::unique_ptr<Coordinator> coordinator_;
+  std::unique_ptr<Share> share_;
+  Lifetime life_;
+};
+
+}  // namespace tidelock

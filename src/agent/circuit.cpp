@@ -1,0 +1,58 @@
+#include "agent/circuit.hpp"
+
+namespace tidelock {
+namespace {
+constexpr std::size_t kOutputMemoryBytes = 256 * kMiB;  // Not yet saved, for all of a machine's outputs together.
+}
+
+Circuit::Circuit(LogAccess access, Host& host, const Graph& graph, Wiring wiring, Round end, const OnRefused& on_refused)
+    : host_(host), wiring_(std::move(wiring)), region_(host.make_region(wiring_.region_bytes)) {
+  region_->header().schedule_origin_ns = kNever.count();
+  for (const auto& [link, placed] : wiring_.links) Ring(*region_, placed.ring).start_at(placed.read, placed.written);
+  const auto outputs = std::ranges::count_if(wiring_.logs, [&](const auto& log) { return !graph.is_feed(log.first); });
+  for (const auto& [log, placed] : wiring_.logs) {
+    Ring ring(*region_, placed.ring);
+    ring.start_at(placed.read, placed.written);
+    if (graph.is_feed(log)) {
+      feeds_.emplace_back(access, log, ring, end);
+    } else {
+      outputs_.emplace_back(access, log, ring, kOutputMemoryBytes / outputs,
+                            [on_refused, log = log](const Refused& refused) { on_refused(log, refused); });
+    }
+  }
+  wiring_.relay.region = region_;
+  host.start_relay(wiring_.relay);
+  host.on_agent_bell = [this] { pump(); };
+  pump();
+}
+
+Circuit::~Circuit() {
+  host_.on_agent_bell = nullptr;
+  host_.start_relay({});
+  region_->header().superseded = true;
+  for (const auto& [node, assignment] : wiring_.nodes) region_->notify(assignment.bell, kAnything);
+}
+
+void Circuit::pump() {
+  region_->bell(kAgentBell).waiting_for = kAnything;
+  for (FeedPump& feed : feeds_) feed.pump();
+  for (OutputPump& output : outputs_) output.pump();
+}
+
+void Circuit::set_schedule_origin(Time origin) {
+  const Time before(region_->header().schedule_origin_ns.exchange(origin.count()));
+  if (before - origin < 10ms) return;
+  for (const auto& [node, assignment] : wiring_.nodes) region_->notify(assignment.bell, kClock);
+}
+
+std::vector<LinkReport> Circuit::links() const {
+  std::vector<LinkReport> reports;
+  for (const auto& [link, placed] : wiring_.links) {
+    if (placed.ring.writer == kRelayBell) continue;
+    const Ring ring(*region_, placed.ring);
+    reports.push_back({link, ring.occupancy(), ring.peak()});
+  }
+  return reports;
+}
+
+}  // namespace tidelock

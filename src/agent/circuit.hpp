@@ -1,0 +1,35 @@
+// One generation on one machine: its region, the relay's job and the pumps. Destroying it tells the nodes to let go.
+#pragma once
+
+#include <list>
+
+#include "agent/pumps.hpp"
+#include "agent/wiring.hpp"
+#include "cluster/report.hpp"
+#include "node/host.hpp"
+
+namespace tidelock {
+
+class Circuit {
+ public:
+  using OnRefused = std::function<void(LogId, const Refused&)>;
+  Circuit(LogAccess access, Host& host, const Graph& graph, Wiring wiring, Round end, const OnRefused& on_refused);
+  ~Circuit();
+
+  Generation generation() const { return wiring_.relay.generation; }
+  const RegionPtr& region() const { return region_; }
+  const std::map<NodeId, Assignment>& assignments() const { return wiring_.nodes; }
+  void set_schedule_origin(Time origin);
+  std::vector<LinkReport> links() const;
+
+ private:
+  void pump();
+
+  Host& host_;
+  Wiring wiring_;
+  RegionPtr region_;
+  std::list<FeedPump> feeds_;
+  std::list<OutputPump> outputs_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,144 @@
+#include "agent/crew.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kStartingSlice = 5ms;  // Then the loop gets a turn, so that the agent keeps reporting.
+constexpr int kMostCrashes = 3;
+constexpr Duration kFrozenCheckPeriod = 1s;
+constexpr int kMostFrozenChecks = 6;  // A short freeze is cheaper to wait out than a process is to replace.
+
+bool is_audited(const Graph& graph, NodeId node) {
+  const auto from_plugin = [&](LinkId link) { return graph.nodes[graph.links[link].from].from_plugin; };
+  return graph.nodes[node].from_plugin || std::ranges::any_of(graph.nodes[node].inputs, from_plugin);
+}
+
+}  // namespace
+
+Crew::Crew(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape)
+    : loop_(loop), host_(host), graph_(std::move(graph)), shape_(shape), ticker_(loop, kFrozenCheckPeriod, [this] { replace_frozen(); }) {}
+
+void Crew::employ(const std::vector<NodeId>& nodes, const std::vector<std::uint32_t>& processes) {
+  std::erase_if(members_, [&](const auto& member) { return !std::ranges::binary_search(nodes, member.first); });
+  for (const NodeId node : nodes) {
+    Member& member = members_[node];
+    if (!member.memory) member.memory = host_.make_slate(slate_bytes(is_audited(*graph_, node)));
+    member.processes = std::max(member.processes, processes[node]);
+    member.wanted = true;
+    member.waiting.reset();
+  }
+  start_soon();
+}
+
+void Crew::dismiss() {
+  for (auto& [node, member] : members_) {
+    member.wanted = false;
+    member.waiting.reset();
+    member.process.reset();
+    member.crashes = {};
+  }
+}
+
+NodeSetup Crew::setup_for(NodeId node) const {
+  Setup shape = setup_of(*graph_, node);
+  NodeSetup setup{node, graph_->nodes[node], std::move(shape.input_bytes), std::move(shape.port_bytes)};
+  if (setup.spec.from_plugin) setup.plugins = graph_->plugins;
+  setup.cut_offset = shape_.offset[node];
+  setup.audited = is_audited(*graph_, node);
+  for (const LinkId link : setup.spec.inputs) {
+    const NodeSpec& writer = graph_->nodes[graph_->links[link].from];
+    if (writer.from_plugin && std::ranges::count(setup.writers, writer.name) == 0) setup.writers.push_back(writer.name);
+  }
+  return setup;
+}
+
+void Crew::start_soon() {
+  if (std::exchange(starting_, true)) return;
+  loop_.after(0ms, life_.guard([this] {
+    starting_ = false;
+    const Time began = loop_.now();
+    for (auto& [node, member] : members_) {
+      if (!member.wanted || member.process) continue;
+      if (loop_.now() - began > kStartingSlice) return start_soon();
+      try {
+        start(node, member);
+      } catch (const Failure& failure) {
+        return on_failure(fmt::format("cannot start node {}: {}", graph_->nodes[node].name, failure.what()));
+      }
+    }
+  }));
+}
+
+void Crew::start(NodeId node, Member& member) {
+  member.process = host_.start_node(setup_for(node), member.memory);
+  member.process->on_piece = [this](Piece piece) { on_piece(std::move(piece)); };
+  member.process->on_exit = [this, node](const NodeExit& exit) { bury(node, exit); };
+  member.last_pid = member.process->pid();
+  member.assigned = 0;
+  ++member.processes;
+  hand_over(member);
+}
+
+void Crew::assign(NodeId node, const Assignment& assignment, RegionPtr region, Buffer piece) {
+  Member& member = members_.at(node);
+  member.waiting = {assignment, std::move(region), std::move(piece)};
+  hand_over(member);
+}
+
+// A generation is given to one process only. If that dies, the generation is broken.
+void Crew::hand_over(Member& member) {
+  if (!member.process || !member.waiting) return;
+  member.process->assign(member.waiting->assignment, member.waiting->region, member.waiting->piece);
+  member.assigned = member.waiting->assignment.generation;
+  member.waiting.reset();
+}
+
+void Crew::bury(NodeId node, const NodeExit& exit) {
+  Member& member = members_.at(node);
+  const std::string& name = graph_->nodes[node].name;
+  const Round round = member.slate().round;
+  spdlog::warn("node {} died in round {}: {}", name, round, exit.message);
+  std::string failure = exit.cause == NodeExit::Cause::nondeterminism ? exit.message : "";
+  if (exit.cause == NodeExit::Cause::crashed) {
+    member.crashes = {round, member.crashes.first == round ? member.crashes.second + 1 : 1};
+    if (member.crashes.second >= kMostCrashes) {
+      failure = fmt::format("node {} crashed {} times in round {}: {}", name, kMostCrashes, round, exit.message);
+    }
+  }
+  member.process.reset();
+  member.wanted = failure.empty();
+  if (!failure.empty()) return on_failure(failure);
+  start_soon();
+  on_broken(member.assigned);
+}
+
+void Crew::replace_frozen() {
+  for (auto& [node, member] : members_) {
+    member.frozen_checks = member.process && member.process->frozen() ? member.frozen_checks + 1 : 0;
+    if (member.frozen_checks >= kMostFrozenChecks) bury(node, {NodeExit::Cause::killed, "it was frozen for too long"});
+  }
+}
+
+void Crew::want_cut(NodeId node, Round cut) { members_.at(node).slate().cut_wanted = cut; }
+
+bool Crew::missed(NodeId node, Generation generation, Round cut) const {
+  const Slate& slate = members_.at(node).slate();
+  return slate.generation == generation && slate.round > shape_.round_at(node, cut) && slate.cut_taken != cut;
+}
+
+std::vector<NodeReport> Crew::report() const {
+  std::vector<NodeReport> reports;
+  reports.reserve(members_.size());
+  for (const auto& [node, member] : members_) {
+    const Slate& slate = member.slate();
+    reports.push_back({node, member.process || !member.wanted ? member.last_pid : 0, member.processes, slate.generation,
+                       slate.round, slate.ticks, slate.stalled_ticks, slate.rate, slate.capacity, slate.hold,
+                       slate.held_by, member.frozen_checks > 0});
+  }
+  return reports;
+}
+
+}  // namespace tidelock

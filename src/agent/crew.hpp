@@ -1,0 +1,64 @@
+// A machine's node processes: starts them, hands them their assignments, and starts them again when they die.
+#pragma once
+
+#include "cluster/report.hpp"
+#include "node/host.hpp"
+
+namespace tidelock {
+
+class Crew {
+ public:
+  Crew(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape);
+
+  // Exactly these nodes run here from now on. `processes` is the plan's.
+  void employ(const std::vector<NodeId>& nodes, const std::vector<std::uint32_t>& processes);
+  // Ends the processes, and keeps their last figures.
+  void dismiss();
+  void assign(NodeId node, const Assignment& assignment, RegionPtr region, Buffer piece);
+  void want_cut(NodeId node, Round cut);
+  // Whether the node is past the cut in this generation, and did not take it.
+  bool missed(NodeId node, Generation generation, Round cut) const;
+  std::vector<NodeReport> report() const;
+
+  std::function<void(Piece)> on_piece;
+  std::function<void(Generation)> on_broken;
+  std::function<void(std::string)> on_failure;  // Starting the node again would not help.
+
+ private:
+  struct Waiting {
+    Assignment assignment;
+    RegionPtr region;
+    Buffer piece;
+  };
+  struct Member {
+    std::shared_ptr<SharedMemory> memory;
+    std::unique_ptr<NodeProcess> process;
+    bool wanted = false;
+    int last_pid = 0;
+    std::uint32_t processes = 0;
+    std::optional<Waiting> waiting;
+    Generation assigned = 0;
+    std::pair<Round, int> crashes;  // At which round, and how many in a row.
+    int frozen_checks = 0;
+
+    Slate& slate() const { return memory->at<Slate>(0); }
+  };
+
+  NodeSetup setup_for(NodeId node) const;
+  void start_soon();
+  void start(NodeId node, Member& member);
+  static void hand_over(Member& member);
+  void bury(NodeId node, const NodeExit& exit);
+  void replace_frozen();
+
+  Loop& loop_;
+  Host& host_;
+  std::shared_ptr<const Graph> graph_;
+  const CutShape& shape_;
+  std::map<NodeId, Member> members_;
+  bool starting_ = false;
+  Ticker ticker_;
+  Lifetime life_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,132 @@
+#include "agent/liaison.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "core/wire.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kPulsePatience = 350ms;
+constexpr Duration kTurnLength = 150ms;
+constexpr Duration kRedial = 2s;
+}  // namespace
+
+Liaison::Liaison(Loop& loop, Network& network, Store& store, PlanHolder& holder, const Machine& self)
+    : loop_(loop),
+      network_(network),
+      store_(store),
+      holder_(holder),
+      self_(self),
+      ticked_at_(loop.now()),
+      heard_at_(loop.now()),
+      ticker_(loop, 25ms, [this] { tick(); }) {
+  poll_plan();
+}
+
+void Liaison::on_new_plan() {
+  ticker_.set_period(holder_.plan().report_period());
+  if (std::exchange(followed_, holder_.plan().coordinator.incarnation) != followed_) {
+    heard_at_ = loop_.now();
+    coordinator_has_store_ = true;
+    pulse_.reset();
+    connect();
+  }
+  report_now();
+}
+
+void Liaison::connect() {
+  dialled_at_ = loop_.now();
+  connection_ = network_.dial(holder_.plan().coordinator.address, Lane::control);
+  connection_->on_message = [this](const Message& message) { receive(message); };
+  connection_->on_close = [this](const std::string& reason) {
+    if (heard_at_ > dialled_at_) spdlog::warn("lost the coordinator: {}", reason);
+    connection_.reset();
+  };
+}
+
+void Liaison::tick() {
+  const Time now = loop_.now();
+  const Duration period = holder_.plan().report_period();
+  // If this process stood still, the silence was its own.
+  if (const Duration gap = now - std::exchange(ticked_at_, now); gap > 4 * period) heard_at_ = std::min(now, heard_at_ + gap);
+  if (followed_ != 0 && (!connection_ || now - std::max(heard_at_, dialled_at_) > kRedial)) {
+    poll_at_ = std::min(poll_at_, now + 2 * period);
+    connect();
+  }
+  report(false);
+  const bool in_touch = followed_ != 0 && coordinator_has_store_ && now - heard_at_ < 4 * period;
+  if (in_touch) pulse_.reset();
+  if (!in_touch && !polling_ && now >= poll_at_ && followed_ != self_.incarnation) poll_plan();
+}
+
+void Liaison::report_now() {
+  if (std::exchange(report_due_, true)) return;
+  loop_.post(life_.guard([this] {
+    report_due_ = false;
+    report(true);
+  }));
+}
+
+void Liaison::report(bool urgent) {
+  if (!connection_ || connection_->queued_bytes() > kMiB) return;
+  Report report = make_report();
+  report.urgent = urgent;
+  send(*connection_, report);
+}
+
+void Liaison::receive(const Message& message) {
+  if (message.type == PlanUpdate::kType) return holder_.learn({expect<PlanUpdate>(message).revision, message.body});
+  const auto directive = expect<Directive>(message);
+  heard_at_ = loop_.now();
+  coordinator_has_store_ = directive.has_store;
+  if (directive.revision == holder_.revision()) on_directive(directive);
+}
+
+// Machines take turns to step in, so that they do not all write to etcd at once.
+Duration Liaison::turn() const {
+  const Plan& plan = holder_.plan();
+  int rank = 0;
+  for (const Machine& machine : plan.machines) {
+    if (machine.name == self_.name) break;
+    rank += machine.up && machine.name != plan.coordinator.name ? 1 : 0;
+  }
+  return std::min(rank, 8) * kTurnLength + std::max(rank - 8, 0) * 5ms;
+}
+
+void Liaison::poll_plan() {
+  polling_ = true;
+  store_.get(kPlanKey, holder_.revision(), life_.guard([this](const std::optional<Stored>& stored) {
+    polling_ = false;
+    poll_at_ = loop_.now() + (turn() < 3 * kTurnLength ? 25ms : holder_.plan().report_period() * 2);
+    if (std::exchange(store_was_silent_, !stored) != !stored) spdlog::warn(stored ? "etcd answers again" : "etcd does not answer");
+    if (!stored) return pulse_.reset();
+    if (stored->revision != holder_.revision()) return holder_.learn(*stored);
+    if (stored->revision == kAbsent) return take_over();
+    if (!coordinator_has_store_ || loop_.now() - heard_at_ >= turn()) poll_pulse();
+  }));
+}
+
+void Liaison::poll_pulse() {
+  polling_ = true;
+  store_.get(kPulseKey, kAbsent, life_.guard([this, asked_at = loop_.now()](const std::optional<Stored>& stored) {
+    polling_ = false;
+    if (!stored) return pulse_.reset();
+    if (!pulse_ || pulse_->first != stored->revision) pulse_ = {stored->revision, loop_.now()};
+    if (asked_at - pulse_->second >= kPulsePatience) take_over();
+  }));
+}
+
+void Liaison::take_over() {
+  Plan next = holder_.plan();
+  deposed_ = loop_.now() - heard_at_ >= kPulsePatience ? next.coordinator.incarnation : 0;
+  next.coordinator = self_;
+  const Buffer encoded = encode(next);
+  polling_ = true;
+  pulse_.reset();
+  store_.put(kPlanKey, encoded, holder_.revision(), life_.guard([this, encoded](PutResult result, Revision revision) {
+    polling_ = false;
+    if (result == PutResult::ok) holder_.learn({revision, encoded});
+  }));
+}
+
+}  // namespace tidelock

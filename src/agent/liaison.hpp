@@ -1,0 +1,55 @@
+// An agent's tie to the coordinator: sends reports, takes plans and directives, and takes over when there is none.
+//
+// While it hears the coordinator it leaves etcd alone, so etcd's load does not grow with the cluster. When it does not,
+// it watches the coordinator's pulse in etcd, so that a machine that is merely cut off does not depose a healthy one.
+#pragma once
+
+#include "cluster/report.hpp"
+#include "coordinator/coordinator.hpp"
+
+namespace tidelock {
+
+class Liaison {
+ public:
+  Liaison(Loop& loop, Network& network, Store& store, PlanHolder& holder, const Machine& self);
+
+  void report_now();
+  void on_new_plan();
+  // The coordinator that this agent has tried to replace because of its silence.
+  Incarnation deposed() const { return deposed_; }
+
+  std::function<Report()> make_report;
+  std::function<void(const Directive&)> on_directive;
+
+ private:
+  void tick();
+  void connect();
+  void report(bool urgent);
+  void receive(const Message& message);
+  Duration turn() const;
+  void poll_plan();
+  void poll_pulse();
+  void take_over();
+
+  Loop& loop_;
+  Network& network_;
+  Store& store_;
+  PlanHolder& holder_;
+  const Machine& self_;
+  ConnectionPtr connection_;
+  Incarnation followed_ = 0;
+  Incarnation deposed_ = 0;
+  bool report_due_ = false;
+  bool polling_ = false;
+  bool coordinator_has_store_ = true;
+  bool store_was_silent_ = false;
+  Time ticked_at_;
+  Time dialled_at_{};
+  Time heard_at_;
+  Time poll_at_{};
+  std::optional<std::pair<Revision, Time>> pulse_;  // The last seen, and since when.
+  Ticker ticker_;
+  Lifetime life_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,37 @@
+// Between the logs and the rings: committed input goes to its node, and output goes to its log.
+#pragma once
+
+#include <deque>
+
+#include "link/ring.hpp"
+#include "log/reader.hpp"
+#include "log/writer.hpp"
+
+namespace tidelock {
+
+class FeedPump {
+ public:
+  FeedPump(LogAccess access, LogId log, Ring ring, Round end);
+  void pump();
+
+ private:
+  Loop& loop_;
+  Ring ring_;
+  Round end_;
+  LogReader reader_;
+  std::deque<Frames> fetched_;  // Read ahead, so that a trip to the log is never between a node and its next frame.
+  Round fetched_end_;
+  Lifetime life_;
+};
+
+class OutputPump {
+ public:
+  OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes, std::function<void(const Refused&)> on_refused);
+  void pump();
+
+ private:
+  Ring ring_;
+  LogWriter writer_;
+};
+
+}  // namespace tidelock

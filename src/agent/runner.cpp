@@ -1,0 +1,151 @@
+#include "agent/runner.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+namespace tidelock {
+namespace {
+constexpr Duration kClockDriftPerDirective = 10us;
+}
+
+Runner::Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<const Graph> graph, Shelf& shelf, Task on_news)
+    : access_(access),
+      host_(host),
+      plan_(plan),
+      graph_(std::move(graph)),
+      shape_(cut_shape(*graph_)),
+      shelf_(shelf),
+      on_news_(std::move(on_news)),
+      crew_(access.loop, host, graph_, shape_) {
+  crew_.on_piece = [this](const Piece& piece) { shelve(piece); };
+  crew_.on_failure = [this](std::string reason) { fail(std::move(reason)); };
+  crew_.on_broken = [this](Generation generation) {
+    broken_ = std::max(broken_, generation);
+    on_news_();
+  };
+}
+
+void Runner::follow_plan() {
+  const bool running = plan_.state == RunState::running;
+  if (circuit_ && (!running || plan_.halted || circuit_->generation() != plan_.generation)) end_generation();
+  if (!running) {
+    crew_.dismiss();
+    feeder_.reset();
+    return;
+  }
+  if (plan_.halted || started_ == plan_.generation || failed_submission_ == plan_.submission) return;
+  try {
+    if (employed_for_ != plan_.generation) employ();
+    begin_generation();
+  } catch (const Failure& failure) {
+    fail(fmt::format("machine {}: {}", plan_.machines[access_.self].name, failure.what()));
+  }
+}
+
+void Runner::end_generation() {
+  Report last;
+  report(last);
+  circuit_.reset();
+}
+
+// Processes start while the pieces are still on their way.
+void Runner::employ() {
+  employed_for_ = plan_.generation;
+  nodes_.clear();
+  std::vector<NodeId> mine;
+  for (NodeId node = 0; node < plan_.placement.size(); ++node) {
+    if (plan_.placement[node] == access_.self) nodes_[shape_.part[node]].push_back(mine.emplace_back(node));
+  }
+  crew_.employ(mine, plan_.processes);
+  keep_feeding();
+}
+
+void Runner::begin_generation() {
+  for (const auto& [part, nodes] : nodes_) {
+    const Round cut = plan_.cuts[part];
+    if (cut != 0 && shelf_.find(cut, nodes).size() < nodes.size()) return;
+  }
+  circuit_ = std::make_unique<Circuit>(access_, host_, *graph_, Wiring(*graph_, shape_, plan_, access_.self), plan_.options.rounds,
+                                       [this](LogId log, const Refused& refused) { output_refused(log, refused); });
+  if (schedule_.first == plan_.origin_unix_ns) circuit_->set_schedule_origin(schedule_origin_);
+  for (const auto& [node, assignment] : circuit_->assignments()) {
+    const Piece* piece = shelf_.find(assignment.cut, node);
+    crew_.assign(node, assignment, circuit_->region(), piece != nullptr ? piece->bytes : Buffer{});
+  }
+  started_ = plan_.generation;
+}
+
+void Runner::keep_feeding() {
+  std::pair<std::uint64_t, std::vector<LogId>> wanted{plan_.submission, {}};
+  for (LogId log = 0; plan_.options.synthetic && graph_->is_feed(log); ++log) {
+    if (plan_.placement[graph_->log(log).node] == access_.self) wanted.second.push_back(log);
+  }
+  const Time now = access_.loop.now();
+  if (feeder_ && wanted == fed_ && (!feeder_->crashed() || now < restart_feeder_at_)) return;
+  restart_feeder_at_ = now + 500ms;
+  fed_ = std::move(wanted);
+  feeder_ = fed_.second.empty() ? nullptr : host_.start_feeder(plan_.run, fed_.second);
+}
+
+void Runner::obey(const Directive& directive) {
+  if (plan_.origin_unix_ns != 0) keep_schedule(Duration(directive.schedule_age_ns));
+  if (feeder_ && feeder_->crashed()) keep_feeding();
+  if (directive.cuts.size() != shape_.parts) return;
+  cuts_ = directive.cuts;
+  shelf_.drop([&](const Piece& piece) { return piece.cut < cuts_[shape_.part.at(piece.node)].keep_from; });
+  for (const auto& [part, nodes] : nodes_) {
+    for (const NodeId node : nodes) crew_.want_cut(node, cuts_[part].take);
+  }
+}
+
+// Each directive is late by its own delay, so the one that puts the origin earliest is nearest to the truth.
+void Runner::keep_schedule(Duration age) {
+  const std::pair schedule{plan_.origin_unix_ns, plan_.coordinator.incarnation};
+  if (std::exchange(schedule_, schedule) != schedule) schedule_origin_ = kNever;
+  schedule_origin_ = std::min(schedule_origin_ + kClockDriftPerDirective, access_.loop.now() - age);
+  if (circuit_) circuit_->set_schedule_origin(schedule_origin_);
+}
+
+void Runner::shelve(const Piece& piece) {
+  shelf_.add(piece);
+  const std::vector<NodeId>& nodes = nodes_[shape_.part[piece.node]];
+  const auto shelved = [&](NodeId node) { return shelf_.find(piece.cut, node) != nullptr; };
+  if (std::ranges::all_of(nodes, shelved)) shelf_.persist(piece.cut, nodes);
+}
+
+void Runner::output_refused(LogId log, const Refused& refused) {
+  if (refused.reason == Refusal::conflict) {
+    return fail(fmt::format("node {}, or one before it, is not deterministic: on a replay, round {} of output {} differs "
+                            "from what was saved",
+                            graph_->nodes[graph_->log(log).node].name, refused.round, graph_->log(log).name));
+  }
+  broken_ = started_;  // The log was sealed without its holders, so the rounds in between must be made again.
+  on_news_();
+}
+
+void Runner::fail(std::string reason) {
+  if (std::exchange(failed_submission_, plan_.submission) == plan_.submission) return;
+  spdlog::error("{}", reason);
+  failure_ = std::move(reason);
+  on_news_();
+}
+
+void Runner::report(Report& report) {
+  report.started = started_;
+  report.broken = broken_;
+  report.failure = failure_;
+  report.submission = failed_submission_;
+  report.nodes = crew_.report();
+  for (const LinkReport& link : circuit_ ? circuit_->links() : std::vector<LinkReport>{}) {
+    links_[link.link] = {link.link, link.occupancy, std::max(link.peak, links_[link.link].peak)};
+  }
+  for (const auto& [id, link] : links_) report.links.push_back(link);
+  if (!circuit_ || cuts_.empty()) return;
+  for (const auto& [part, nodes] : nodes_) {
+    const Round cut = cuts_[part].take;
+    const auto missed = [&](NodeId node) { return crew_.missed(node, started_, cut) && !shelf_.find(cut, node); };
+    if (cut != 0 && std::ranges::any_of(nodes, missed)) report.missed_cuts[part] = cut;
+  }
+}
+
+}  // namespace tidelock

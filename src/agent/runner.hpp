@@ -1,0 +1,54 @@
+// Runs this machine's nodes of one observation, generation after generation, and gathers their checkpoints.
+#pragma once
+
+#include "agent/circuit.hpp"
+#include "agent/crew.hpp"
+
+namespace tidelock {
+
+class Runner {
+ public:
+  // `on_news` runs when the coordinator should hear at once.
+  Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<const Graph> graph, Shelf& shelf, Task on_news);
+
+  // Does whatever the plan and the shelf now allow.
+  void follow_plan();
+  void obey(const Directive& directive);
+  void report(Report& report);
+
+ private:
+  void end_generation();
+  void employ();
+  void begin_generation();
+  void keep_feeding();
+  void keep_schedule(Duration age);
+  void shelve(const Piece& piece);
+  void output_refused(LogId log, const Refused& refused);
+  void fail(std::string reason);
+
+  LogAccess access_;
+  Host& host_;
+  const Plan& plan_;
+  std::shared_ptr<const Graph> graph_;
+  CutShape shape_;
+  Shelf& shelf_;
+  Task on_news_;
+
+  Crew crew_;
+  Generation employed_for_ = 0;
+  std::map<PartId, std::vector<NodeId>> nodes_;
+  std::unique_ptr<Circuit> circuit_;
+  Generation started_ = 0;
+  Generation broken_ = 0;
+  std::string failure_;
+  std::uint64_t failed_submission_ = 0;
+  std::map<LinkId, LinkReport> links_;  // With their peaks over all generations.
+  std::vector<CutDirective> cuts_;
+  std::pair<std::int64_t, Incarnation> schedule_;  // Which origin, by whose clock.
+  Time schedule_origin_ = kNever;
+  std::unique_ptr<FeederProcess> feeder_;
+  std::pair<std::uint64_t, std::vector<LogId>> fed_;  // Under which submission, and which feeds.
+  Time restart_feeder_at_{};
+};
+
+}  // namespace tidelock

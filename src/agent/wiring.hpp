@@ -1,0 +1,26 @@
+// Lays out one machine's region for one generation: a ring for every link, feed and output that touches its nodes.
+#pragma once
+
+#include "cluster/plan.hpp"
+#include "graph/cut.hpp"
+#include "node/assignment.hpp"
+
+namespace tidelock {
+
+struct Wiring {
+  struct Placed {
+    RingPlace ring;
+    Round read = 0;  // Where its counters start.
+    Round written = 0;
+  };
+
+  Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self);
+
+  std::size_t region_bytes = 0;
+  std::map<LinkId, Placed> links;
+  std::map<LogId, Placed> logs;
+  std::map<NodeId, Assignment> nodes;
+  RelayJob relay;  // All but its region.
+};
+
+}  // namespace tidelock

@@ -1,0 +1,61 @@
+// The pieces that one machine has, its own nodes' and others'. They stay in memory, so that a rewind never waits for a
+// disk; the files are for when the machine restarts.
+#pragma once
+
+#include <map>
+
+#include "checkpoint/bundle.hpp"
+#include "core/disk.hpp"
+#include "core/loop.hpp"
+
+namespace tidelock {
+
+// What a machine tells the coordinator that it has of one cut.
+struct ShelvedCut {
+  Round cut = 0;
+  bool durable = false;
+  std::vector<NodeId> nodes;
+  TL_FIELDS(cut, durable, nodes)
+};
+
+class Shelf {
+ public:
+  // `on_change` runs when it has loaded, and when pieces have become durable.
+  Shelf(Loop& loop, Disk& disk, RunId run, Task on_change);
+
+  bool loaded() const { return unread_files_ == 0; }
+  bool disk_full() const { return disk_full_; }
+  const Piece* find(Round cut, NodeId node) const;
+  // Those of `nodes` that it has.
+  std::vector<Piece> find(Round cut, const std::vector<NodeId>& nodes) const;
+  std::vector<ShelvedCut> inventory() const;
+
+  void add(const Piece& piece) { pieces_.try_emplace({piece.cut, piece.node}, Shelved{piece}); }
+  // Writes those of them that are not on disk yet, as one file. If the disk is full, ask again later.
+  void persist(Round cut, const std::vector<NodeId>& nodes);
+  // Drops the pieces for which `obsolete` holds, and the files that had no others.
+  void drop(const std::function<bool(const Piece&)>& obsolete);
+
+ private:
+  enum class OnDisk : std::uint8_t { no, writing, yes };
+  struct Shelved {
+    Piece piece;
+    OnDisk on_disk = OnDisk::no;
+  };
+  using Key = std::pair<Round, NodeId>;
+
+  void mark(const std::vector<Key>& keys, OnDisk on_disk);
+
+  Loop& loop_;
+  Disk& disk_;
+  RunId run_;
+  std::string folder_;
+  Task on_change_;
+  std::map<Key, Shelved> pieces_;
+  std::map<std::string, std::vector<Key>> files_;
+  std::size_t unread_files_ = 0;
+  bool disk_full_ = false;
+  Lifetime life_;
+};
+
+}  // namespace tidelock

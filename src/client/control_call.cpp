@@ -1,0 +1,37 @@
+#include "client/control_call.hpp"
+
+#include "core/wire.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kPatience = 3s;
+}
+
+ControlCall::ControlCall(ClusterView& view, Request request, std::function<void(Answer)> done)
+    : view_(view), request_(std::move(request)), done_(std::move(done)), ticker_(view.loop(), 20ms, [this] { keep_trying(); }) {
+  keep_trying();
+}
+
+void ControlCall::keep_trying() {
+  const Machine& coordinator = view_.plan().coordinator;
+  const Duration waited = view_.loop().now() - asked_at_;
+  if (!done_) return;
+  if (asked_ != 0 && (!connection_ || waited > 200ms)) view_.hurry();
+  if (coordinator.incarnation == 0 || (connection_ && asked_ == coordinator.incarnation && waited < kPatience)) return;
+
+  asked_ = coordinator.incarnation;
+  asked_at_ = view_.loop().now();
+  connection_ = view_.network().dial(coordinator.address, Lane::control);
+  connection_->on_close = [this](const std::string& reason) {
+    last_error_ = reason;
+    connection_.reset();
+  };
+  connection_->on_message = [this](const Message& message) {
+    auto answer = expect<Answer>(message);
+    connection_.reset();
+    std::exchange(done_, nullptr)(std::move(answer));
+  };
+  send(*connection_, request_);
+}
+
+}  // namespace tidelock

@@ -1,0 +1,34 @@
+// Sends frames to an `input` node's log, through any failure.
+#pragma once
+
+#include "client/cluster_view.hpp"
+#include "log/writer.hpp"
+
+namespace tidelock {
+
+class FeedClient : public LogWriter {
+ public:
+  FeedClient(ClusterView& view, LogId log, Round first, std::size_t window_bytes = kLogWindowBytes)
+      : LogWriter(view.access(), log, first, window_bytes), ticker_(view.loop(), 50ms, [this, &view] {
+          if (view.replaced()) throw Failure("another observation has taken the place of the one that was being fed");
+          // Hundreds of feeds on a saturated disk all wait a little. Those that have lost their head wait for ever.
+          if (!connected() || waited() > 4 * view.plan().report_period()) view.hurry();
+        }) {
+    view.pin();
+  }
+
+ private:
+  Ticker ticker_;
+};
+
+// What to tell the user.
+inline std::string explain(const Refused& refused) {
+  const std::string round = std::to_string(refused.round);
+  switch (refused.reason) {
+    case Refusal::gap: return "the feed ends at round " + round + ", so this would leave a gap; use --from " + round;
+    case Refusal::conflict: return "the feed already has other bytes for round " + round + ", and they cannot be changed";
+    default: return "this key is read-only";
+  }
+}
+
+}  // namespace tidelock

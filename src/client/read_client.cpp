@@ -1,0 +1,71 @@
+#include "client/read_client.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kWatchPeriod = 50ms;
+constexpr int kMostFailedProbes = 40;  // Longer than a failover.
+}  // namespace
+
+ReadClient::ReadClient(ClusterView& view, LogId log, Rounds rounds, bool follow)
+    : view_(view),
+      log_(log),
+      rounds_(rounds),
+      follow_(follow),
+      reader_(view.access(), log),
+      prober_(view.access(), log),
+      ticker_(view.loop(), kWatchPeriod, [this] { watch(); }) {
+  view.pin();
+  if (!follow) learn_end();
+}
+
+void ReadClient::next(std::function<void(std::optional<Frames>)> done) {
+  done_ = std::move(done);
+  asked_at_ = view_.loop().now();
+  go_on();
+}
+
+void ReadClient::go_on() {
+  if (!done_) return;
+  if (rounds_.empty()) return std::exchange(done_, nullptr)(std::nullopt);
+  if (reader_.busy() || (!follow_ && !end_known_)) return;
+  reader_.read(rounds_, [this](const Frames& frames) {
+    if (frames.records.empty()) throw Failure(reader_.obstacle(rounds_.first).value_or("a round cannot be read"));
+    rounds_.first = frames.end();
+    if (done_) std::exchange(done_, nullptr)(frames);
+  });
+}
+
+void ReadClient::watch() {
+  if (view_.replaced()) throw Failure("another observation has taken the place of the one that was being read");
+  const Time now = view_.loop().now();
+  if (!done_ || now - asked_at_ < kWatchPeriod) return;
+  view_.hurry();
+  if (!follow_ || view_.plan().ended()) learn_end();
+  // While the log has no head, only the coordinator can say how much of it may be read.
+  if (now - asked_at_ < 1s || call_ || now < ask_status_at_) return;
+  call_ = std::make_unique<ControlCall>(view_, Request{}, [this](const Answer& answer) {
+    call_.reset();
+    ask_status_at_ = view_.loop().now() + 1s;
+    if (answer.status.run != view_.plan().run || log_ >= answer.status.logs.size()) return;
+    committed_ = answer.status.logs[log_].committed;
+    reader_.note_committed(committed_);
+    heard_status_ = true;
+  });
+}
+
+void ReadClient::learn_end() {
+  if (end_known_ || std::exchange(probing_, true)) return;
+  prober_.ask_end([this](std::optional<Round> end) {
+    probing_ = false;
+    if (!end && (++failed_probes_ < kMostFailedProbes || !heard_status_)) return;
+    const Plan& plan = view_.plan();
+    const bool complete = plan.state == RunState::done && !plan.logs[log_].is_feed;
+    const Round saved = std::max({end.value_or(0), committed_, complete ? plan.options.rounds : 0});
+    end_known_ = true;
+    rounds_.end = std::min(rounds_.end, saved);
+    reader_.note_committed(end.value_or(committed_));
+    go_on();
+  });
+}
+
+}  // namespace tidelock

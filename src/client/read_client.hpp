@@ -1,0 +1,41 @@
+// Reads a log's saved rounds, gap-free and in order, through any failure.
+#pragma once
+
+#include "client/control_call.hpp"
+#include "log/reader.hpp"
+
+namespace tidelock {
+
+class ReadClient {
+ public:
+  // With `follow` it waits for more until the observation ends. Otherwise it stops at what is saved now.
+  ReadClient(ClusterView& view, LogId log, Rounds rounds, bool follow);
+
+  Round position() const { return rounds_.first; }
+  // Gives the next frames, or nothing at the end. Throws Failure from the loop if a round can never be read.
+  void next(std::function<void(std::optional<Frames>)> done);
+
+ private:
+  void watch();
+  void learn_end();
+  void go_on();
+
+  ClusterView& view_;
+  LogId log_;
+  Rounds rounds_;
+  bool follow_;
+  bool end_known_ = false;
+  LogReader reader_;
+  LogReader prober_;
+  bool probing_ = false;
+  int failed_probes_ = 0;
+  std::unique_ptr<ControlCall> call_;
+  bool heard_status_ = false;
+  Round committed_ = 0;  // As the coordinator said.
+  std::function<void(std::optional<Frames>)> done_;
+  Time asked_at_{};
+  Time ask_status_at_{};
+  Ticker ticker_;
+};
+
+}  // namespace tidelock

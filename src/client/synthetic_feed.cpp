@@ -1,0 +1,57 @@
+#include "client/synthetic_feed.hpp"
+
+namespace tidelock {
+namespace {
+constexpr std::size_t kAllWindowsBytes = 512 * kMiB;
+constexpr std::size_t kLeadBytes = 256 * kMiB;  // Ahead of the graph; or a slow graph would let it fill the disk.
+}  // namespace
+
+SyntheticFeed::SyntheticFeed(ClusterView& view, LogId log, FeedSource source)
+    : view_(view),
+      log_(log),
+      source_(std::move(source)),
+      frame_bytes_(view.plan().logs[log].frame_bytes),
+      reader_(view.access(), log),
+      ticker_(view.loop(), view.plan().options.clock.rate > 0 ? 2ms : 100ms, [this] { send_more(); }) {
+  view.pin();
+  find_end();
+}
+
+void SyntheticFeed::find_end() {
+  reader_.ask_end([this](std::optional<Round> end) {
+    if (!end) {
+      view_.hurry();
+      return view_.loop().after(20ms, life_.guard([this] { find_end(); }));
+    }
+    const std::size_t window = std::clamp(kAllWindowsBytes / view_.plan().logs.size(), 2 * kMiB, 16 * kMiB);
+    client_ = std::make_unique<FeedClient>(view_, log_, *end, window);
+    client_->on_refused = [](const Refused& refused) { throw Failure(explain(refused)); };
+    client_->on_acked = [this](const Acked& acked) {
+      read_ = std::max(read_, acked.read);
+      if (view_.plan().options.clock.rate == 0 || allowed() > client_->end() + client_->room()) send_more();
+    };
+    send_more();
+  });
+}
+
+Round SyntheticFeed::allowed() const {
+  const Plan& plan = view_.plan();
+  const Round end = std::min(plan.options.rounds, read_ + std::max<Round>(2, kLeadBytes / frame_bytes_));
+  if (plan.options.clock.rate == 0) return end;
+  if (plan.origin_unix_ns == 0) return view_.hurry(), 0;
+  const double due = to_seconds(view_.loop().unix_time() - Duration(plan.origin_unix_ns)) * plan.options.clock.rate;
+  return static_cast<Round>(std::clamp(due, 0.0, static_cast<double>(end)));
+}
+
+void SyntheticFeed::send_more() {
+  if (!client_) return;
+  for (const Round end = allowed(); client_->end() < end && client_->room() > 0;) {
+    const Round first = client_->end();
+    const Round count = std::min(end - first, client_->room());
+    client_->push(Buffer::build(count * frame_bytes_, [&](std::span<std::byte> frames) {
+      for (Round i = 0; i < count; ++i) source_(log_, first + i, frames.subspan(i * frame_bytes_, frame_bytes_));
+    }));
+  }
+}
+
+}  // namespace tidelock

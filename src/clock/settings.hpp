@@ -1,0 +1,22 @@
+#pragma once
+
+#include "core/fields.hpp"
+#include "core/types.hpp"
+
+namespace tidelock {
+
+enum class Pacing : std::uint8_t {
+  elastic,  // A node runs the rounds that are due on its own clock.
+  greedy,   // A node runs whenever it can.
+  barrier,  // No node starts a round until all have finished the one before.
+};
+
+// How a run keeps time. None of it can change a byte.
+struct ClockSettings {
+  Pacing pacing = Pacing::elastic;
+  double rate = 0;  // The schedule, in rounds per second; 0 for none.
+  TL_FIELDS(pacing, rate)
+  bool operator==(const ClockSettings&) const = default;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,59 @@
+#include "cluster/blob.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "core/checksum.hpp"
+#include "core/codec.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr std::size_t kChunkBytes = Store::kMaxValueBytes / 2;
+constexpr Duration kRetry = 200ms;
+
+std::string key_of(const BlobName& name, std::size_t chunk) { return fmt::format("blobs/{}/{}", name.sha256, chunk); }
+
+}  // namespace
+
+BlobUpload::BlobUpload(Loop& loop, Store& store, Buffer blob, std::function<void(BlobName)> done)
+    : loop_(loop), store_(store), blob_(std::move(blob)), name_{sha256(blob_.view()), blob_.size()}, done_(std::move(done)) {
+  put_from(0);
+}
+
+void BlobUpload::put_from(std::size_t offset) {
+  store_.put(key_of(name_, offset / kChunkBytes), blob_.slice(offset, kChunkBytes), kAnyRevision,
+             life_.guard([this, offset](PutResult result, Revision) {
+               if (result != PutResult::ok) return loop_.after(kRetry, life_.guard([this, offset] { put_from(offset); }));
+               if (offset + kChunkBytes < blob_.size()) return put_from(offset + kChunkBytes);
+               std::exchange(done_, nullptr)(name_);
+             }));
+}
+
+std::shared_ptr<const Graph> GraphCache::get(const BlobName& name) {
+  if (name != name_) {
+    name_ = name;
+    chunks_.clear();
+    graph_.reset();
+    life_.renew();
+    if (name.size > 0) get_next();
+  }
+  return graph_;
+}
+
+void GraphCache::get_next() {
+  store_.get(key_of(name_, chunks_.size()), kAbsent, life_.guard([this](const std::optional<Stored>& stored) {
+    if (!stored || stored->value.empty()) return loop_.after(kRetry, life_.guard([this] { get_next(); }));
+    chunks_.push_back(stored->value);
+    if (Buffer::total_size(chunks_) < name_.size) return get_next();
+    const Buffer blob = Buffer::join(std::exchange(chunks_, {}));
+    if (sha256(blob.view()) != name_.sha256) {
+      spdlog::error("the graph in etcd is not the one that was submitted; submit it again");
+      return loop_.after(10 * kRetry, life_.guard([this] { get_next(); }));
+    }
+    graph_ = std::make_shared<const Graph>(decode<Graph>(blob));
+    on_loaded_();
+  }));
+}
+
+}  // namespace tidelock

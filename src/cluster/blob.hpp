@@ -1,0 +1,53 @@
+// Values of any size in etcd, named by their hash. A graph goes to the machines this way, plugins and all.
+#pragma once
+
+#include "core/fields.hpp"
+#include "core/loop.hpp"
+#include "core/store.hpp"
+#include "graph/graph.hpp"
+
+namespace tidelock {
+
+struct BlobName {
+  std::string sha256;
+  std::uint64_t size = 0;
+  TL_FIELDS(sha256, size)
+  bool operator==(const BlobName&) const = default;
+};
+
+// Keeps trying until it is done or destroyed.
+class BlobUpload {
+ public:
+  BlobUpload(Loop& loop, Store& store, Buffer blob, std::function<void(BlobName)> done);
+
+ private:
+  void put_from(std::size_t offset);
+
+  Loop& loop_;
+  Store& store_;
+  Buffer blob_;
+  BlobName name_;
+  std::function<void(BlobName)> done_;
+  Lifetime life_;
+};
+
+// Holds the graph that was last asked for.
+class GraphCache {
+ public:
+  GraphCache(Loop& loop, Store& store, Task on_loaded) : loop_(loop), store_(store), on_loaded_(std::move(on_loaded)) {}
+  // Null until it has been fetched.
+  std::shared_ptr<const Graph> get(const BlobName& name);
+
+ private:
+  void get_next();
+
+  Loop& loop_;
+  Store& store_;
+  Task on_loaded_;
+  BlobName name_;
+  Buffers chunks_;
+  std::shared_ptr<const Graph> graph_;
+  Lifetime life_;
+};
+
+}  // namespace tidelock

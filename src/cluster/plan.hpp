@@ -1,0 +1,69 @@
+// Everything that the cluster has decided, as one value in etcd. It changes only by compare-and-swap, so a deposed
+// coordinator can decide nothing. It changes only when something fails or somebody asks, never with the rounds.
+#pragma once
+
+#include <optional>
+
+#include "clock/settings.hpp"
+#include "cluster/blob.hpp"
+#include "link/relay_job.hpp"
+#include "log/layout.hpp"
+
+namespace tidelock {
+
+inline constexpr const char* kPlanKey = "plan";
+// The coordinator writes here several times a second, to show that it lives.
+inline constexpr const char* kPulseKey = "pulse";
+inline constexpr std::uint32_t kPlanFormat = 1;
+
+struct RunOptions {
+  Round rounds = kForever;
+  ClockSettings clock;
+  std::optional<std::uint32_t> synthetic;  // The seed.
+  Round retain = kForever;                 // How many of the latest rounds each log keeps, at least.
+  std::uint32_t machines = 2;              // To wait for before starting.
+  TL_FIELDS(rounds, clock, synthetic, retain, machines)
+  bool operator==(const RunOptions&) const = default;
+};
+
+enum class RunState : std::uint8_t { idle, starting, running, done, stopped, failed };
+
+struct Plan : Directory {
+  std::uint32_t format = kPlanFormat;
+  Machine coordinator;
+
+  std::uint64_t submission = 0;  // Lets a client repeat a request whose answer it missed.
+  BlobName graph;
+  RunOptions options;
+  RunState state = RunState::idle;
+  std::string failure;
+  std::int64_t origin_unix_ns = 0;  // When round 0 was due; 0 until the next generation sets it.
+
+  Generation generation = 0;
+  bool halted = true;                    // The generation has lost a node, and the next has not been chosen.
+  std::vector<Round> cuts;               // By part of the graph: where the generation starts.
+  std::vector<MachineId> placement;      // By node.
+  std::vector<MachineId> home;           // By node: where it runs when all is well.
+  std::vector<std::uint32_t> processes;  // By node: how many it had had when the generation began.
+
+  TL_FIELDS(format, run, machines, logs, coordinator, submission, graph, options, state, failure, origin_unix_ns,
+            generation, halted, cuts, placement, home, processes)
+  bool operator==(const Plan&) const = default;
+
+  bool ended() const { return state == RunState::done || state == RunState::stopped || state == RunState::failed; }
+  // Agents report less often in a large cluster, so that the coordinator's load has a bound.
+  Duration report_period() const { return std::max<Duration>(25ms, machines.size() * 250us); }
+};
+
+// Throws Failure if it is of another format, and Malformed if it contradicts itself.
+Plan decode_plan(const Buffer& bytes);
+
+// Each agent keeps the latest plan beside the logs, so that its folder can be read without a cluster.
+struct PlanFile {
+  Revision revision = kAbsent;
+  Buffer plan;
+  TL_FIELDS(revision, plan)
+  static std::string path(RunId run) { return run_folder(run) + "/plan"; }
+};
+
+}  // namespace tidelock

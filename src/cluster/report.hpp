@@ -1,0 +1,92 @@
+// What an agent and the coordinator say to each other, many times a second. Each message is the whole truth as its
+// sender sees it, so none needs to arrive and a new coordinator needs no history.
+#pragma once
+
+#include "checkpoint/shelf.hpp"
+#include "cluster/plan.hpp"
+#include "graph/cut.hpp"
+#include "log/holding.hpp"
+#include "node/slate.hpp"
+
+namespace tidelock {
+
+struct NodeReport {
+  NodeId node = 0;
+  int pid = 0;
+  std::uint32_t processes = 0;
+  Generation generation = 0;
+  Round round = 0;
+  std::uint64_t ticks = 0;
+  std::uint64_t stalled_ticks = 0;
+  float rate = 0;
+  float capacity = 0;
+  Hold hold = Hold::none;
+  std::uint32_t held_by = 0;
+  bool frozen = false;
+  TL_FIELDS(node, pid, processes, generation, round, ticks, stalled_ticks, rate, capacity, hold, held_by, frozen)
+};
+
+// From the writer's machine, which counts a frame until the credit for it has come back.
+struct LinkReport {
+  LinkId link = 0;
+  std::uint32_t occupancy = 0;
+  std::uint32_t peak = 0;
+  TL_FIELDS(link, occupancy, peak)
+};
+
+struct Report {
+  static constexpr std::uint8_t kType = 1;
+  Machine machine;
+  int pid = 0;
+  Revision revision = kAbsent;  // Of the plan that all the rest follows from.
+  bool urgent = false;
+  std::uint64_t free_bytes = 0;
+  bool disk_full = false;
+
+  RunId run = 0;           // Once it has looked at what its disk holds of it.
+  Generation started = 0;  // The last for which it had all the pieces.
+  Generation broken = 0;   // The last in which it lost a node.
+  std::string failure;     // Why the run cannot go on.
+  std::uint64_t submission = 0;  // Under which it failed.
+  std::vector<NodeReport> nodes;
+  std::vector<LinkReport> links;
+  std::vector<Holding> holdings;  // By log.
+  std::vector<ShelvedCut> shelf;
+  std::map<PartId, Round> missed_cuts;  // Asked for when a node was already past them.
+  TL_FIELDS(machine, pid, revision, urgent, free_bytes, disk_full, run, started, broken, failure, submission, nodes,
+            links, holdings, shelf, missed_cuts)
+};
+
+// The body is the plan.
+struct PlanUpdate {
+  static constexpr std::uint8_t kType = 2;
+  Revision revision = kAbsent;
+  TL_FIELDS(revision)
+};
+
+// Have these pieces on disk.
+struct PieceOrder {
+  Round cut = 0;
+  MachineId source = 0;
+  std::vector<NodeId> nodes;
+  TL_FIELDS(cut, source, nodes)
+};
+
+struct CutDirective {
+  Round take = 0;
+  Round keep_from = 0;
+  TL_FIELDS(take, keep_from)
+};
+
+// The answer to a report. Nothing in it has to be agreed, or to last.
+struct Directive {
+  static constexpr std::uint8_t kType = 3;
+  Revision revision = kAbsent;
+  bool has_store = true;  // Otherwise it can decide nothing, and another should take over if it can.
+  std::int64_t schedule_age_ns = 0;  // Since round 0 was due, so that machines' own wall clocks do not matter.
+  std::vector<CutDirective> cuts;    // By part.
+  std::vector<PieceOrder> orders;
+  TL_FIELDS(revision, has_store, schedule_age_ns, cuts, orders)
+};
+
+}  // namespace tidelock

@@ -1,0 +1,113 @@
+#include "cluster/status.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+namespace tidelock {
+namespace {
+
+using Json = nlohmann::ordered_json;
+
+const char* state_name(const Status& status) {
+  switch (status.state) {
+    case RunState::running: return status.started || status.generation > 1 ? "running" : "starting";
+    case RunState::done:
+    case RunState::stopped: return "done";
+    case RunState::failed: return "failed";
+    default: return "starting";
+  }
+}
+
+std::vector<std::string> names_of(const Status& status, const std::vector<MachineId>& ids) {
+  std::vector<std::string> names;
+  names.reserve(ids.size());
+  for (const MachineId id : ids) names.push_back(status.machines.at(id).machine.name);
+  return names;
+}
+
+Json to_json(const RoundSet& rounds) {
+  Json runs = Json::array();
+  for (const Rounds run : rounds.runs()) runs.push_back({{"from", run.first}, {"to", run.end}});
+  return runs;
+}
+
+Json to_json(const Status& status, const NodeStatus& node) {
+  const NodeReport& report = node.report;
+  return {{"name", node.name},     {"machine", status.machines.at(node.machine).machine.name},
+          {"pid", report.pid},     {"round", report.round},
+          {"restarts", std::max(report.processes, 1U) - 1},
+          {"ticks", report.ticks}, {"stalled_ticks", report.stalled_ticks},
+          {"rate", report.rate},   {"capacity", report.capacity}};
+}
+
+Json to_json(const Status& status, const LogStatus& log) {
+  return {{"name", log.name},
+          {log.is_feed ? "acked" : "saved", log.committed},
+          {"machines", names_of(status, log.machines)},
+          {"open", log.open},
+          {"first", log.trimmed},
+          {"one_copy", to_json(log.one_copy)},
+          {"no_copy", to_json(log.no_copy)}};
+}
+
+}  // namespace
+
+Round Status::progress() const {
+  Round least = kForever;
+  for (const LogStatus& log : logs) least = std::min(least, log.is_feed ? kForever : log.committed);
+  if (least != kForever) return least;
+  for (const NodeStatus& node : nodes) least = std::min(least, node.report.round);
+  return least == kForever ? 0 : least;
+}
+
+std::string to_json(const Status& status) {
+  Json json{{"state", state_name(status)},
+            {"name", status.name},
+            {"run", fmt::format("{:016x}", status.run)},
+            {"stopped", status.state == RunState::stopped},
+            {"failure", status.failure},
+            {"problems", status.problems},
+            {"coordinator", status.coordinator},
+            {"rewinds", std::max(status.generation, 1U) - 1},
+            {"checkpoint", status.checkpoint},
+            {"scheduled", status.scheduled},
+            {"history_bytes", 0}};  // A frame that has been read is never kept: a replay computes it again.
+  for (const char* list : {"machines", "nodes", "links", "inputs", "outputs"}) json[list] = Json::array();
+  for (const auto& [machine, pid, free_bytes] : status.machines) {
+    json["machines"].push_back(
+        {{"name", machine.name}, {"up", machine.up}, {"pid", pid}, {"address", machine.address}, {"free_bytes", free_bytes}});
+  }
+  for (const NodeStatus& node : status.nodes) json["nodes"].push_back(to_json(status, node));
+  for (const auto& [link, occupancy, peak] : status.links) {
+    json["links"].push_back({{"from", status.nodes.at(link.from).name},
+                             {"to", status.nodes.at(link.to).name},
+                             {"bound", link.bound},
+                             {"occupancy", occupancy},
+                             {"peak", peak}});
+  }
+  for (const LogStatus& log : status.logs) json[log.is_feed ? "inputs" : "outputs"].push_back(to_json(status, log));
+  return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string to_text(const Status& status) {
+  constexpr std::size_t kMostLogs = 12;
+  const auto up = std::ranges::count_if(status.machines, [](const MachineStatus& each) { return each.machine.up; });
+  std::string text = status.run == 0 ? "no graph has been submitted\n"
+                                     : fmt::format("{}: {}, round {}\n", status.name,
+                                                   status.state == RunState::stopped ? "stopped" : state_name(status),
+                                                   status.progress());
+  text += fmt::format("{} of {} machines up, {} nodes, {} rewinds, checkpoint at round {}\n", up, status.machines.size(),
+                      status.nodes.size(), std::max(status.generation, 1U) - 1, status.checkpoint);
+  const std::size_t hidden = status.logs.size() - std::min(status.logs.size(), kMostLogs);
+  if (hidden > 0) text += fmt::format("  ({} more in --json)\n", hidden);
+  for (const LogStatus& log : std::span(status.logs).subspan(hidden)) {
+    text += fmt::format("  {:6} {:20} {} {:>12}  on {}\n", log.is_feed ? "feed" : "output", log.name,
+                        log.is_feed ? "acked" : "saved", log.committed, fmt::join(names_of(status, log.machines), ", "));
+  }
+  if (!status.failure.empty()) text += fmt::format("failure: {}\n", status.failure);
+  for (const std::string& problem : status.problems) text += fmt::format("problem: {}\n", problem);
+  return text;
+}
+
+}  // namespace tidelock

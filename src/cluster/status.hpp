@@ -1,0 +1,68 @@
+// The cluster as the coordinator sees it, with names, so that it can be shown without the graph.
+#pragma once
+
+#include "cluster/report.hpp"
+
+namespace tidelock {
+
+struct MachineStatus {
+  Machine machine;
+  int pid = 0;
+  std::uint64_t free_bytes = 0;
+  TL_FIELDS(machine, pid, free_bytes)
+};
+
+struct NodeStatus {
+  std::string name;
+  MachineId machine = 0;
+  NodeReport report;  // Its round is the furthest that it has been, which a rewind does not take back.
+  TL_FIELDS(name, machine, report)
+};
+
+struct LinkStatus {
+  LinkSpec spec;
+  std::uint32_t occupancy = 0;
+  std::uint32_t peak = 0;
+  TL_FIELDS(spec, occupancy, peak)
+};
+
+struct LogStatus {
+  std::string name;
+  bool is_feed = false;
+  NodeId node = 0;
+  Round committed = 0;
+  Round trimmed = 0;
+  bool open = false;
+  std::vector<MachineId> machines;  // Head first.
+  RoundSet one_copy;                // On the machines that are up.
+  RoundSet no_copy;
+  TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy)
+};
+
+struct Status {
+  std::string name;
+  RunId run = 0;
+  RunState state = RunState::idle;
+  std::string failure;
+  RunOptions options;
+  std::string coordinator;
+  Generation generation = 0;
+  bool started = false;  // Every node has taken up the present generation.
+  Round scheduled = 0;   // How many rounds the schedule has asked for.
+  Round checkpoint = 0;  // The least, over the graph's parts, of the latest cut on two disks.
+  std::vector<MachineStatus> machines;
+  std::vector<NodeStatus> nodes;
+  std::vector<LinkStatus> links;
+  std::vector<LogStatus> logs;
+  std::vector<std::string> problems;  // For the operator.
+  TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
+            nodes, links, logs, problems)
+
+  // The least that any output has saved, or without outputs the least round of any node.
+  Round progress() const;
+};
+
+std::string to_json(const Status& status);
+std::string to_text(const Status& status);
+
+}  // namespace tidelock

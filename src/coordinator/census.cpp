@@ -1,0 +1,132 @@
+#include "coordinator/census.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kMostPatience = 8s;
+constexpr Duration kPatienceHalfLife = 10s;
+constexpr Duration kSettlingTime = 3s;
+constexpr Duration kFullDiskMemory = 3s;
+
+Duration least_patience(const Plan& plan) { return std::max<Duration>(500ms, 6 * plan.report_period()); }
+
+}  // namespace
+
+Census::Census(Loop& loop, const Plan& plan, Incarnation presumed_dead)
+    : loop_(loop),
+      presumed_dead_(presumed_dead),
+      least_patience_(least_patience(plan)),
+      patience_(least_patience_),
+      patience_changed_at_(loop.now()),
+      roll_call_ends_(loop.now() + 2 * least_patience_),
+      updated_at_(loop.now()) {}
+
+bool Census::lives(const Member& member) const {
+  const Time now = loop_.now();
+  // After a mere reset, an agent dials again at once.
+  return now - member.heard_at < patience_ && (!member.hung_up_at || now - *member.hung_up_at < patience_ / 5);
+}
+
+bool Census::hear(Report report) {
+  const Time now = loop_.now();
+  const auto [entry, is_new] = members_.try_emplace(report.machine.name);
+  Member& member = entry->second;
+  const bool same = !is_new && member.report.machine.incarnation == report.machine.incarnation;
+  if (!is_new && !same && !member.hung_up_at && lives(member)) return false;
+  if (same && member.written_off && now - patience_changed_at_ > patience_) {
+    patience_ = std::min(2 * patience_, kMostPatience);
+    patience_changed_at_ = now;
+  }
+  if (!same || member.written_off) member.up_since = now;
+  if (report.disk_full) member.full_at = now;
+  member.report = std::move(report);
+  member.heard_at = now;
+  member.hung_up_at.reset();
+  member.written_off = false;
+  return true;
+}
+
+void Census::hung_up(const std::string& name, Incarnation incarnation) {
+  Member& member = members_.at(name);
+  if (member.report.machine.incarnation == incarnation) member.hung_up_at = loop_.now();
+}
+
+// If this process was the one that stood still, the others' reports are waiting in its sockets.
+void Census::allow_for_own_pause() {
+  const Duration pause = loop_.now() - std::exchange(updated_at_, loop_.now());
+  if (pause < patience_ / 5) return;
+  if (roll_call_ends_ > updated_at_ - pause) roll_call_ends_ += pause;
+  for (auto& [name, member] : members_) {
+    if (member.written_off) continue;
+    member.heard_at = std::min(updated_at_, member.heard_at + pause);
+    if (member.hung_up_at) member.hung_up_at = updated_at_;
+  }
+}
+
+std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
+  allow_for_own_pause();
+  const Time now = loop_.now();
+  least_patience_ = least_patience(plan);
+  if (now - patience_changed_at_ > kPatienceHalfLife) std::tie(patience_, patience_changed_at_) = std::pair(patience_ / 2, now);
+  patience_ = std::max(patience_, least_patience_);
+  run_ = plan.run;
+  revision_ = revision;
+
+  std::map<std::string_view, MachineId> ids;
+  plan.machines.reserve(plan.machines.size() + members_.size());  // The names must not move.
+  for (MachineId id = 0; id < plan.machines.size(); ++id) ids[plan.machines[id].name] = id;
+  by_id_.assign(plan.machines.size(), nullptr);
+  alive_ = 0;
+  for (auto& [name, member] : members_) {
+    member.written_off = !lives(member);
+    if (member.written_off) continue;
+    ++alive_;
+    if (const auto known = ids.find(name); known != ids.end()) {
+      by_id_[known->second] = &member;
+    } else {
+      plan.machines.push_back(member.report.machine);
+      by_id_.push_back(&member);
+    }
+  }
+
+  std::vector<MachineId> lost;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    Machine& machine = plan.machines[id];
+    if (by_id_[id] != nullptr) {
+      if (machine.incarnation != by_id_[id]->report.machine.incarnation) lost.push_back(id);
+      machine = by_id_[id]->report.machine;
+      continue;
+    }
+    const bool missed = now >= roll_call_ends_ || members_.contains(machine.name) || machine.incarnation == presumed_dead_;
+    // A coordinator that hears nobody is more likely to be the one that is cut off.
+    if (machine.up && missed && alive_ >= 2) {
+      machine.up = false;
+      lost.push_back(id);
+    }
+  }
+  return lost;
+}
+
+const Report* Census::latest(MachineId id) const {
+  return by_id_[id] != nullptr && run_ != 0 && by_id_[id]->report.run == run_ ? &by_id_[id]->report : nullptr;
+}
+
+const Report* Census::current(MachineId id) const {
+  const Report* report = latest(id);
+  return report != nullptr && report->revision == revision_ ? report : nullptr;
+}
+
+const Report* Census::last_words(const std::string& name) const {
+  const auto found = members_.find(name);
+  return found == members_.end() ? nullptr : &found->second.report;
+}
+
+bool Census::short_of_disk(MachineId id) const {
+  return by_id_[id] != nullptr && by_id_[id]->full_at && loop_.now() - *by_id_[id]->full_at < kFullDiskMemory;
+}
+
+bool Census::settled(MachineId id) const {
+  return by_id_[id] != nullptr && loop_.now() - by_id_[id]->up_since >= kSettlingTime;
+}
+
+}  // namespace tidelock

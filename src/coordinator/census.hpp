@@ -1,0 +1,64 @@
+// The latest report from each machine, and which machines are alive.
+//
+// A wrong guess costs one rewind and nothing else, so it guesses early: a machine is dead once its connection has
+// closed or it has been silent for half a second. If the dead keep coming back, it grows more patient.
+#pragma once
+
+#include <map>
+
+#include "cluster/report.hpp"
+#include "core/loop.hpp"
+
+namespace tidelock {
+
+class Census {
+ public:
+  // `presumed_dead` is the last coordinator, if this one has taken over because of its silence.
+  Census(Loop& loop, const Plan& plan, Incarnation presumed_dead);
+
+  // False if another live agent has that name.
+  bool hear(Report report);
+  void hung_up(const std::string& name, Incarnation incarnation);
+
+  // Brings the plan's machines up to date, and says which of them have lost their processes.
+  std::vector<MachineId> update(Plan& plan, Revision revision);
+
+  // These tell how things stood at the last update.
+  std::size_t alive() const { return alive_; }
+  bool is_alive(MachineId id) const { return by_id_[id] != nullptr; }
+  // Null unless the machine is up and has looked at its share of the present run.
+  const Report* latest(MachineId id) const;
+  // Also null if it has not yet seen the present plan, and so may be about to act on it.
+  const Report* current(MachineId id) const;
+  const Report* last_words(const std::string& name) const;
+  bool short_of_disk(MachineId id) const;
+  bool settled(MachineId id) const;  // Up for long enough to be given its old work back.
+
+ private:
+  struct Member {
+    Report report;
+    Time heard_at{};
+    Time up_since{};
+    std::optional<Time> hung_up_at;
+    std::optional<Time> full_at;
+    bool written_off = false;
+  };
+
+  bool lives(const Member& member) const;
+  void allow_for_own_pause();
+
+  Loop& loop_;
+  Incarnation presumed_dead_;
+  Duration least_patience_;
+  Duration patience_;
+  Time patience_changed_at_;
+  Time roll_call_ends_;  // Until then, machines that have not called yet may still be looking for this coordinator.
+  Time updated_at_;
+  std::map<std::string, Member> members_;
+  std::vector<const Member*> by_id_;  // Those alive.
+  std::size_t alive_ = 0;
+  RunId run_ = 0;
+  Revision revision_ = kAbsent;
+};
+
+}  // namespace tidelock

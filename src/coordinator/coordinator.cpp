@@ -1,0 +1,193 @@
+#include "coordinator/coordinator.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "coordinator/describe.hpp"
+#include "core/wire.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kPulsePeriod = 100ms;
+constexpr Duration kProgressPeriod = 1s;
+constexpr Duration kStorePatience = 2s;
+constexpr Duration kProposalRetry = 50ms;
+}  // namespace
+
+Coordinator::Coordinator(Loop& loop, Network& network, Store& store, PlanHolder& holder, GraphCache& graphs,
+                         Incarnation presumed_dead)
+    : loop_(loop),
+      network_(network),
+      store_(store),
+      holder_(holder),
+      graphs_(graphs),
+      self_(holder.plan().coordinator.incarnation),
+      census_(loop, holder.plan(), presumed_dead),
+      began_at_(loop.now()),
+      store_heard_at_(loop.now()),
+      steps_(loop, 25ms, [this] { step(); }),
+      pulses_(loop, kPulsePeriod, [this] { pulse(); }) {
+  spdlog::info("this machine now coordinates the cluster");
+  network.serve(Lane::control, [this](ConnectionPtr connection) {
+    Session& session = sessions_.add(std::move(connection));
+    session.connection->on_message = [this, &session](const Message& message) { receive(session, message); };
+  });
+  sessions_.on_close = [this](const Session& session) {
+    if (session.machine) census_.hung_up(session.machine->name, session.machine->incarnation);
+  };
+  load_progress();
+  pulse();
+}
+
+Coordinator::~Coordinator() { network_.serve(Lane::control, nullptr); }
+
+void Coordinator::load_progress() {
+  store_.get(kProgressKey, kAbsent, life_.guard([this](const std::optional<Stored>& stored) {
+    if (!stored) return loop_.after(kPulsePeriod, life_.guard([this] { load_progress(); }));
+    inherited_ = stored->value.empty() ? Progress{} : decode<Progress>(stored->value);
+  }));
+}
+
+void Coordinator::receive(Session& session, const Message& message) {
+  if (message.type == Report::kType) {
+    well_formed(session.connection->may_write(), "a report under a read-only key");
+    return hear(session, expect<Report>(message));
+  }
+  well_formed(session.connection->queued_bytes() == 0, "a client that does not read");
+  session.request = expect<Request>(message);
+  if (session.request->verb == Verb::status) return;  // The next step is soon enough, and serves all who ask.
+  if (session.connection->may_write()) return step_soon();
+  session.request.reset();
+  send(*session.connection, Answer{"this key is read-only"});
+}
+
+void Coordinator::hear(Session& session, Report report) {
+  const Machine machine = report.machine;
+  if (report.urgent) step_soon();
+  session.plan_sent = std::max(session.plan_sent, report.revision);
+  if (!census_.hear(std::move(report))) return;
+  if (!session.machine) {
+    // An agent has one connection, so any other of its is dead, and its closing would say nothing.
+    for (auto& [id, other] : sessions_) {
+      if (other.machine && other.machine->name == machine.name) other.machine.reset();
+    }
+  }
+  session.machine = machine;
+  session.owed_directive = true;
+  send_plan(session);
+}
+
+void Coordinator::send_plan(Session& session) {
+  if (!session.machine || session.plan_sent >= holder_.revision() || session.connection->queued_bytes() > kMiB) return;
+  session.plan_sent = holder_.revision();
+  send(*session.connection, PlanUpdate{session.plan_sent}, {holder_.encoded_plan()});
+}
+
+void Coordinator::on_new_plan() {
+  for (auto& [id, session] : sessions_) send_plan(session);
+  step_soon();
+}
+
+// Reports come in bursts, and one step can serve them all.
+void Coordinator::step_soon() {
+  if (std::exchange(step_due_, true)) return;
+  loop_.after(holder_.plan().report_period() / 25, life_.guard([this] {
+    step_due_ = false;
+    step();
+  }));
+}
+
+bool Coordinator::follow_graph(const Plan& plan) {
+  if (plan.run != steered_run_) run_.reset();
+  const auto graph = graphs_.get(plan.graph);
+  if (!run_ && graph && inherited_) run_ = std::make_unique<RunSteering>(loop_, graph, *inherited_);
+  steered_run_ = plan.run;
+  return run_ != nullptr;
+}
+
+void Coordinator::step() {
+  const Plan& plan = holder_.plan();
+  if (plan.coordinator.incarnation != self_) return;
+  steps_.set_period(plan.report_period());
+  Plan next = plan;
+  for (const MachineId lost : census_.update(next, holder_.revision())) {
+    next.halted |= std::ranges::count(next.placement, lost) > 0;
+  }
+  if (follow_graph(plan)) run_->steer(next, census_);
+  answer_all(next);
+
+  for (auto& [id, session] : sessions_) {
+    if (!session.request) continue;
+    const std::string refusal = apply_request(*session.request, next);
+    if (refusal.empty()) continue;
+    session.request.reset();
+    send(*session.connection, Answer{refusal});
+  }
+  if (next != plan && !proposing_) propose(next);
+}
+
+// `seen` is the plan with this step's changes, which etcd does not have yet.
+void Coordinator::answer_all(const Plan& seen) {
+  const Plan& plan = holder_.plan();
+  const bool steering = run_ && !plan.placement.empty();
+  Directive directive{holder_.revision(), loop_.now() - store_heard_at_ < kStorePatience, schedule_age().count()};
+  if (steering) directive.cuts = run_->cuts().directives();
+  std::optional<Buffer> answer;
+  for (auto& [id, session] : sessions_) {
+    if (std::exchange(session.owed_directive, false) && session.machine) {
+      if (steering) directive.orders = run_->cuts().orders(seen.find_machine(session.machine->name));
+      send(*session.connection, directive);
+    }
+    if (!session.request || (plan.run != 0 && !run_)) continue;
+    const Request& request = *session.request;
+    if (request.verb == Verb::submit && request.submission != plan.submission) continue;
+    if (request.verb == Verb::stop && plan.run != 0 && !plan.ended()) continue;
+    if (request.verb == Verb::seal && run_) run_->force_seal(request.log, request.epoch);
+    if (!answer) answer = encode(Answer{{}, describe(plan, census_, run_.get(), schedule_age())});
+    session.connection->send(Answer::kType, *answer, {});
+    session.request.reset();
+  }
+}
+
+void Coordinator::propose(const Plan& next) {
+  proposing_ = true;
+  const Buffer encoded = encode(next);
+  store_.put(kPlanKey, encoded, holder_.revision(), life_.guard([this, encoded](PutResult result, Revision revision) {
+    // Otherwise the next pulse finds out what etcd has.
+    if (result != PutResult::ok) return loop_.after(kProposalRetry, life_.guard([this] { proposing_ = false; }));
+    proposing_ = false;
+    save_progress_at_ = {};
+    log_changes(holder_.plan(), decode_plan(encoded));
+    holder_.learn({revision, encoded});
+  }));
+}
+
+// The wall clock is read once, so a jump in it does not move the schedule.
+Duration Coordinator::schedule_age() {
+  const std::int64_t origin = holder_.plan().origin_unix_ns;
+  if (origin == 0) return {};
+  if (origin_.first != origin) origin_ = {origin, loop_.now() - (loop_.unix_time() - Duration(origin))};
+  return loop_.now() - origin_.second;
+}
+
+void Coordinator::pulse() {
+  if (store_calls_ > 0) return;
+  const auto put = [this](const char* key, const Buffer& value) {
+    ++store_calls_;
+    store_.put(key, value, kAnyRevision, life_.guard([this](PutResult, Revision) { --store_calls_; }));
+  };
+  // One that hears no other machine keeps quiet, so that those who hear each other take over.
+  if (census_.alive() >= 2 || holder_.plan().machines.size() < 2 || loop_.now() - began_at_ < 1s) put(kPulseKey, {});
+  if (run_ && loop_.now() >= save_progress_at_) {
+    save_progress_at_ = loop_.now() + kProgressPeriod;
+    put(kProgressKey, encode(run_->progress()));
+  }
+  ++store_calls_;
+  store_.get(kPlanKey, holder_.revision(), life_.guard([this](const std::optional<Stored>& stored) {
+    --store_calls_;
+    if (!stored) return;
+    store_heard_at_ = loop_.now();
+    holder_.learn(*stored);
+  }));
+}
+
+}  // namespace tidelock

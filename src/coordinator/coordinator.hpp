@@ -1,0 +1,74 @@
+// The agent that, for now, decides for the cluster. It compares the plan with what the agents report, writes the next
+// plan to etcd, and hands it round. It is on the path of no round, and any agent can take its place.
+#pragma once
+
+#include "coordinator/run_steering.hpp"
+#include "core/sessions.hpp"
+
+namespace tidelock {
+
+// The plan as this process knows it. It only ever moves forward.
+class PlanHolder {
+ public:
+  virtual const Plan& plan() const = 0;
+  virtual Revision revision() const = 0;
+  virtual const Buffer& encoded_plan() const = 0;
+  // May destroy the coordinator, so it must be the last thing that one does.
+  virtual void learn(const Stored& stored) = 0;
+
+ protected:
+  ~PlanHolder() = default;
+};
+
+class Coordinator {
+ public:
+  Coordinator(Loop& loop, Network& network, Store& store, PlanHolder& holder, GraphCache& graphs, Incarnation presumed_dead);
+  ~Coordinator();
+
+  void on_new_plan();
+
+ private:
+  struct Session {
+    ConnectionPtr connection;
+    std::optional<Machine> machine;  // An agent's.
+    bool owed_directive = false;
+    Revision plan_sent = kAbsent;
+    std::optional<Request> request;  // A client's.
+  };
+
+  void receive(Session& session, const Message& message);
+  void hear(Session& session, Report report);
+  void send_plan(Session& session);
+  void step_soon();
+  void step();
+  bool follow_graph(const Plan& plan);
+  void propose(const Plan& next);
+  void answer_all(const Plan& plan);
+  Duration schedule_age();
+  void pulse();
+  void load_progress();
+
+  Loop& loop_;
+  Network& network_;
+  Store& store_;
+  PlanHolder& holder_;
+  GraphCache& graphs_;
+  Incarnation self_;
+  Census census_;
+  Sessions<Session> sessions_;
+  std::optional<Progress> inherited_;
+  std::unique_ptr<RunSteering> run_;
+  RunId steered_run_ = 0;
+  bool proposing_ = false;
+  bool step_due_ = false;
+  int store_calls_ = 0;
+  Time began_at_;
+  Time store_heard_at_;
+  Time save_progress_at_{};
+  std::pair<std::int64_t, Time> origin_;  // The plan's, and the same moment on this machine's clock.
+  Ticker steps_;
+  Ticker pulses_;
+  Lifetime life_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,161 @@
+#include "coordinator/cut_keeper.hpp"
+
+#include <set>
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kShortestPeriod = 150ms;  // A rewind goes back about this far.
+constexpr double kStateBytesPerS = 200e6;    // What one node's checkpoints may cost its machine's disk.
+constexpr Round kLeastLead = 8;
+constexpr Duration kRateWindow = 100ms;
+
+// For each machine, the next one that can keep a second copy.
+std::vector<MachineId> buddies_of(const Plan& plan, const Census& census) {
+  const auto count = static_cast<MachineId>(plan.machines.size());
+  std::vector<MachineId> buddies(count, kNoMachine);
+  for (MachineId id = 0; id < count; ++id) {
+    for (MachineId step = 1; step < count && buddies[id] == kNoMachine; ++step) {
+      const MachineId other = (id + step) % count;
+      if (census.latest(other) != nullptr && !census.short_of_disk(other)) buddies[id] = other;
+    }
+  }
+  return buddies;
+}
+
+}  // namespace
+
+CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
+    : loop_(loop), graph_(std::move(graph)), shape_(cut_shape(*graph_)), parts_(shape_.parts) {
+  for (NodeId node = 0; node < graph_->nodes.size(); ++node) {
+    Part& part = parts_[shape_.part[node]];
+    part.nodes.push_back(node);
+    part.period = std::max({part.period, kShortestPeriod * (1 + shape_.parts / 8),
+                            from_seconds(static_cast<double>(graph_->nodes[node].state_bytes) / kStateBytesPerS)});
+  }
+  for (LogId log = 0; log < graph_->log_count(); ++log) parts_[shape_.part[graph_->log(log).node]].logs.push_back(log);
+}
+
+void CutKeeper::update(const Plan& plan, const Census& census, const Progress& progress) {
+  gather(plan, census);
+  const std::vector<MachineId> buddies = buddies_of(plan, census);
+  orders_.clear();
+  wants_rewind_ = false;
+  for (PartId id = 0; id < parts_.size(); ++id) {
+    Part& part = parts_[id];
+    assess(part, plan, progress);
+    measure(part, plan, progress);
+    const Round start = plan.halted ? kForever : plan.cuts[id];
+    bool missed = false;
+    bool restoring = false;
+    for (const NodeId node : part.nodes) {
+      const Report* report = census.latest(plan.placement[node]);
+      if (report == nullptr || report->started != plan.generation) {
+        restoring = true;
+        const bool gone = start != 0 && !(part.cuts.contains(start) && part.cuts[start].contains(node));
+        wants_rewind_ |= gone && report != nullptr;
+      } else if (const auto miss = report->missed_cuts.find(id); miss != report->missed_cuts.end()) {
+        missed |= miss->second == part.directive.take;
+      }
+    }
+    part.directive.keep_from = restoring ? std::min(part.safe, start) : part.safe;
+    if (plan.state != RunState::running) continue;
+    if (!restoring && !plan.halted) choose_next(part, missed, plan);
+    // A machine has come back with a checkpoint that saves replaying all the way from an old one.
+    wants_rewind_ |= !restoring && part.usable > std::max(start, part.front);
+    for (const Round cut : std::set{restoring ? start : 0, part.usable.value_or(0), part.directive.take}) {
+      order(part, cut, plan, buddies);
+    }
+  }
+}
+
+void CutKeeper::gather(const Plan& plan, const Census& census) {
+  for (Part& part : parts_) part.cuts.clear();
+  for (MachineId machine = 0; machine < plan.machines.size(); ++machine) {
+    const Report* report = census.latest(machine);
+    if (report == nullptr) continue;
+    for (const ShelvedCut& shelved : report->shelf) {
+      for (const NodeId node : shelved.nodes) {
+        parts_[shape_.part.at(node)].cuts[shelved.cut][node].push_back({machine, shelved.durable});
+      }
+    }
+  }
+}
+
+void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) const {
+  // From the cut on, every feed must still be there. Up to it, every output must be saved, for it is not made again.
+  const auto logs_allow = [&](Round cut) {
+    return std::ranges::all_of(part.logs, [&](LogId log) {
+      const Round round = shape_.round_at(graph_->log(log).node, cut);
+      return graph_->is_feed(log) ? plan.logs[log].trimmed <= round : progress.committed(log) >= round;
+    });
+  };
+  part.usable = logs_allow(0) ? std::optional<Round>(0) : std::nullopt;
+  part.safe = 0;
+  for (const auto& [cut, copies] : part.cuts) {
+    if (copies.size() < part.nodes.size() || !logs_allow(cut)) continue;
+    part.usable = cut;
+    const auto twice = [](const auto& node) { return std::ranges::count(node.second, true, &Copy::durable) >= 2; };
+    if (std::ranges::all_of(copies, twice)) part.safe = cut;
+  }
+}
+
+void CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) const {
+  part.front = 0;
+  for (const NodeId node : part.nodes) {
+    const NodeReport& report = progress.nodes[node];
+    if (report.generation != plan.generation) continue;
+    part.front = std::max(part.front, report.round - std::min(report.round, shape_.offset[node]));
+  }
+  const auto [then, front_then] = part.sample;
+  if (loop_.now() - then < kRateWindow && then != Time{}) return;
+  if (then != Time{} && part.front >= front_then) {
+    part.rate = static_cast<double>(part.front - front_then) / to_seconds(loop_.now() - then);
+  }
+  part.sample = {loop_.now(), part.front};
+}
+
+// The cut must lie far enough ahead that every node hears of it before getting there.
+void CutKeeper::choose_next(Part& part, bool missed, const Plan& plan) const {
+  if (part.directive.take > part.safe && !missed) return;
+  part.misses = missed ? std::min(part.misses + 1, 12) : 0;
+  const Duration ahead = std::max(part.period, 3 * plan.report_period());
+  const auto lead = std::max(kLeastLead << part.misses, static_cast<Round>(part.rate * to_seconds(ahead)));
+  part.directive.take = std::max(part.front, part.safe) + lead + lead * part.misses / 2;
+}
+
+// A node's piece belongs on its machine and on that machine's buddy.
+void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const std::vector<MachineId>& buddies) {
+  const auto found = part.cuts.find(cut);
+  if (found == part.cuts.end()) return;
+  const bool complete = found->second.size() == part.nodes.size();
+  for (const auto& [node, copies] : found->second) {
+    const auto durable = std::ranges::count(copies, true, &Copy::durable);
+    if (durable == 0 && !complete) continue;  // Its machine is still gathering the bundle.
+    const MachineId machine = plan.placement[node];
+    for (const MachineId keeper : {machine, durable < 2 ? buddies[machine] : kNoMachine}) {
+      const auto own = std::ranges::find(copies, keeper, &Copy::machine);
+      if (keeper == kNoMachine || (own != copies.end() && own->durable)) continue;
+      orders_[{keeper, cut, copies[0].machine}].push_back(node);
+    }
+  }
+}
+
+std::vector<CutDirective> CutKeeper::directives() const {
+  std::vector<CutDirective> directives;
+  directives.reserve(parts_.size());
+  for (const Part& part : parts_) directives.push_back(part.directive);
+  return directives;
+}
+
+std::vector<PieceOrder> CutKeeper::orders(MachineId machine) const {
+  std::vector<PieceOrder> orders;
+  for (auto order = orders_.lower_bound({machine, 0, 0}); order != orders_.end(); ++order) {
+    const auto [keeper, cut, source] = order->first;
+    if (keeper != machine) break;
+    orders.push_back({cut, source, order->second});
+  }
+  return orders;
+}
+
+}  // namespace tidelock

@@ -1,0 +1,62 @@
+// Asks for checkpoints, gets each piece onto two machines, and knows which cut a rewind can start from.
+//
+// Each part of the graph has one cut under way at a time, so memory and disk are bounded and a slow disk just makes
+// checkpoints rarer. None of this is in etcd: what the machines report having is the truth.
+#pragma once
+
+#include "coordinator/progress.hpp"
+
+namespace tidelock {
+
+class CutKeeper {
+ public:
+  CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph);
+  const CutShape& shape() const { return shape_; }
+
+  void update(const Plan& plan, const Census& census, const Progress& progress);
+
+  // The latest cut that the part could start from now. Nothing if even its start has been trimmed away.
+  std::optional<Round> usable(PartId part) const { return parts_[part].usable; }
+  // The latest that is on two disks. Nothing before it will be needed again.
+  Round safe(PartId part) const { return parts_[part].safe; }
+  // Whether some part should start afresh: it waits for pieces that nobody has, or is behind a usable cut.
+  bool wants_rewind() const { return wants_rewind_; }
+
+  std::vector<CutDirective> directives() const;
+  std::vector<PieceOrder> orders(MachineId machine) const;
+
+ private:
+  struct Copy {
+    MachineId machine = 0;
+    bool durable = false;
+  };
+  using Copies = std::map<NodeId, std::vector<Copy>>;
+  struct Part {
+    std::vector<NodeId> nodes;
+    std::vector<LogId> logs;
+    Duration period{};
+    std::map<Round, Copies> cuts;  // As reported.
+    std::optional<Round> usable;
+    Round safe = 0;
+    CutDirective directive;
+    int misses = 0;
+    Round front = 0;  // The latest cut that any of its nodes has passed.
+    std::pair<Time, Round> sample;
+    double rate = 0;
+  };
+
+  void gather(const Plan& plan, const Census& census);
+  void assess(Part& part, const Plan& plan, const Progress& progress) const;
+  void measure(Part& part, const Plan& plan, const Progress& progress) const;
+  void choose_next(Part& part, bool missed, const Plan& plan) const;
+  void order(const Part& part, Round cut, const Plan& plan, const std::vector<MachineId>& buddies);
+
+  Loop& loop_;
+  std::shared_ptr<const Graph> graph_;
+  CutShape shape_;
+  std::vector<Part> parts_;
+  bool wants_rewind_ = false;
+  std::map<std::tuple<MachineId, Round, MachineId>, std::vector<NodeId>> orders_;  // By keeper, cut and source.
+};
+
+}  // namespace tidelock

@@ -1,0 +1,133 @@
+#include "coordinator/describe.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "coordinator/log_steering.hpp"
+
+namespace tidelock {
+namespace {
+
+void count_copies(const Census& census, LogId log, const Segment& segment, LogStatus& status) {
+  const Rounds kept = segment.rounds.within({status.trimmed, status.committed});
+  RoundSet once;
+  RoundSet twice;
+  for (const MachineId machine : segment.holders) {
+    const Holding* holding = holding_in(census.latest(machine), log);
+    const RoundSet* copy = holding == nullptr ? nullptr : holding->copy_of(segment.epoch);
+    if (copy == nullptr) continue;
+    RoundSet has = *copy;
+    // Both of an open pair have all that is committed, even if one's report is a moment older.
+    if (status.open && segment.rounds.end == kForever) has.add({holding->synced_end, kForever});
+    for (const Rounds run : has.runs()) {
+      for (const Rounds other : once.runs()) twice.add(run.within(other));
+    }
+    once.add(has);
+  }
+  const RoundSet none = once.missing(kept);
+  status.no_copy.add(none);
+  status.one_copy.add(twice.missing(kept));
+  for (const Rounds run : none.runs()) status.one_copy.remove(run);
+}
+
+void describe_log(const Plan& plan, const Census& census, const RunSteering& run, LogId log, Status& status) {
+  const LogLayout& layout = plan.logs[log];
+  const Tail& tail = layout.tail;
+  LogStatus& entry = status.logs.emplace_back(LogStatus{.name = layout.name,
+                                                        .is_feed = layout.is_feed,
+                                                        .node = run.graph().log(log).node,
+                                                        .committed = run.progress().committed(log),
+                                                        .trimmed = layout.trimmed,
+                                                        .open = tail.state == TailState::open,
+                                                        .machines = {tail.pair[0].machine, tail.pair[1].machine}});
+  for (const Segment& segment : layout.sealed) count_copies(census, log, segment, entry);
+  count_copies(census, log, {tail.epoch, {tail.first, kForever}, tail.holders()}, entry);
+
+  const auto problem = [&](const std::string& text) { status.problems.push_back(layout.title() + " " + text); };
+  if (!layout.lost.empty()) {
+    problem("has lost both copies of rounds " + layout.lost.to_string());
+  } else if (!entry.no_copy.empty()) {
+    problem("has no copy of rounds " + entry.no_copy.to_string() + " on any machine that is up");
+  } else if (!entry.one_copy.empty()) {
+    problem("has only one copy of rounds " + entry.one_copy.to_string());
+  }
+  if (tail.state == TailState::sealing) {
+    problem(fmt::format("is closed until {} and {} can show where it ends; if they never will, see `tidelock seal --help`",
+                        plan.machines[tail.pair[0].machine].name, plan.machines[tail.pair[1].machine].name));
+  }
+}
+
+void describe_run(const Plan& plan, const Census& census, const RunSteering& run, Status& status) {
+  const Graph& graph = run.graph();
+  const Progress& progress = run.progress();
+  status.started = !plan.halted;
+  for (NodeId node = 0; node < graph.nodes.size(); ++node) {
+    NodeReport report = progress.nodes[node];
+    status.started &= report.generation == plan.generation;
+    report.round = progress.furthest[node];
+    report.processes = progress.processes[node];
+    if (census.latest(plan.placement[node]) == nullptr) report.pid = 0;
+    if (report.frozen) status.problems.push_back(fmt::format("node {} is frozen", graph.nodes[node].name));
+    status.nodes.push_back({graph.nodes[node].name, plan.placement[node], report});
+  }
+  for (LinkId link = 0; link < graph.links.size(); ++link) {
+    status.links.push_back({graph.links[link], progress.occupancies[link], progress.peaks[link]});
+  }
+  for (LogId log = 0; log < plan.logs.size(); ++log) describe_log(plan, census, run, log, status);
+  status.checkpoint = kForever;
+  for (PartId part = 0; part < run.cuts().shape().parts; ++part) {
+    status.checkpoint = std::min(status.checkpoint, run.cuts().safe(part));
+    if (plan.halted && !plan.ended() && !run.cuts().usable(part)) {
+      status.problems.emplace_back("no machine that is up has a checkpoint, and the input before it has been trimmed");
+    }
+  }
+}
+
+}  // namespace
+
+Status describe(const Plan& plan, const Census& census, const RunSteering* run, Duration schedule_age) {
+  Status status{.run = plan.run,
+                .state = plan.state,
+                .failure = plan.failure,
+                .options = plan.options,
+                .coordinator = plan.coordinator.name,
+                .generation = plan.generation};
+  const double due = std::max(0.0, to_seconds(schedule_age) * plan.options.clock.rate);
+  status.scheduled = static_cast<Round>(std::min(due, static_cast<double>(plan.options.rounds)));
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    MachineStatus& entry = status.machines.emplace_back(MachineStatus{plan.machines[id]});
+    const std::string& name = entry.machine.name;
+    entry.machine.up = census.is_alive(id);
+    if (const Report* report = census.last_words(name)) std::tie(entry.pid, entry.free_bytes) = std::pair(report->pid, report->free_bytes);
+    if (!entry.machine.up) status.problems.push_back(fmt::format("machine {} is down", name));
+    if (census.short_of_disk(id)) status.problems.push_back(fmt::format("the disk of machine {} is full", name));
+  }
+  if (const std::size_t wanted = plan.state == RunState::starting ? std::max(plan.options.machines, 2U) : 2;
+      census.alive() < wanted && plan.run != 0) {
+    status.problems.push_back(fmt::format("waiting for {} machines; {} up", wanted, census.alive()));
+  }
+  if (run != nullptr) status.name = run->graph().name;
+  if (run != nullptr && !plan.placement.empty()) describe_run(plan, census, *run, status);
+  return status;
+}
+
+void log_changes(const Plan& before, const Plan& after) {
+  for (MachineId id = 0; id < after.machines.size(); ++id) {
+    const Machine& machine = after.machines[id];
+    if (id >= before.machines.size() || before.machines[id] != machine) {
+      spdlog::info("machine {} is {}", machine.name, machine.up ? "up" : "down");
+    }
+  }
+  if (after.generation != before.generation && after.generation != 0) {
+    spdlog::info("generation {} starts from round {}", after.generation, std::ranges::min(after.cuts));
+  }
+  for (LogId log = 0; log < std::min(before.logs.size(), after.logs.size()); ++log) {
+    const Tail& tail = after.logs[log].tail;
+    if (tail.epoch == before.logs[log].tail.epoch) continue;
+    spdlog::info("{} goes on from round {} on {} and {}", after.logs[log].title(), tail.first,
+                 after.machines[tail.pair[0].machine].name, after.machines[tail.pair[1].machine].name);
+  }
+  if (after.ended() && !before.ended()) spdlog::info("the observation has ended{}{}", after.failure.empty() ? "" : ": ", after.failure);
+}
+
+}  // namespace tidelock

@@ -1,0 +1,168 @@
+#include "coordinator/log_steering.hpp"
+
+#include "coordinator/seal.hpp"
+
+namespace tidelock {
+
+const Holding* holding_in(const Report* report, LogId log) {
+  if (report == nullptr) return nullptr;
+  const auto found = std::ranges::lower_bound(report->holdings, log, {}, &Holding::log);
+  return found != report->holdings.end() && found->log == log ? &*found : nullptr;
+}
+
+LogSteering::LogSteering(Plan& plan, const Graph& graph, const Census& census, const Progress& progress)
+    : plan_(plan), graph_(graph), census_(census), progress_(progress), load_(plan.machines.size()) {
+  for (const LogLayout& log : plan.logs) {
+    for (const Holder& holder : log.tail.pair) load_[holder.machine] += log.frame_bytes;
+  }
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    roomy_ += census.is_alive(id) && !census.short_of_disk(id) ? 1 : 0;
+  }
+}
+
+void LogSteering::open_all() {
+  for (LogId log = 0; log < graph_.log_count(); ++log) {
+    load_[plan_.placement[graph_.log(log).node]] += graph_.log(log).frame_bytes;
+  }
+  for (LogId log = 0; log < graph_.log_count(); ++log) {
+    const LogSpec& spec = graph_.log(log);
+    const MachineId head = plan_.placement[spec.node];
+    const MachineId backup = pick({head}, {});
+    load_[backup] += spec.frame_bytes;
+    plan_.logs.push_back({.name = spec.name,
+                          .is_feed = graph_.is_feed(log),
+                          .frame_bytes = spec.frame_bytes,
+                          .tail = {.pair = {plan_.holder(head), plan_.holder(backup)}}});
+  }
+}
+
+// The best live machine that is not taken, or kNoMachine.
+MachineId LogSteering::pick(const std::vector<MachineId>& taken, const std::vector<MachineId>& preferred) {
+  const auto cost = [&](MachineId id) {
+    return std::tuple(census_.short_of_disk(id), std::ranges::find(preferred, id) - preferred.begin(), load_[id]);
+  };
+  MachineId best = kNoMachine;
+  for (MachineId id = 0; id < plan_.machines.size(); ++id) {
+    if (!census_.is_alive(id) || std::ranges::count(taken, id) > 0) continue;
+    if (best == kNoMachine || cost(id) < cost(best)) best = id;
+  }
+  return best;
+}
+
+// The old pair has the old rounds already, and a head beside its node saves a trip across the network.
+Pair LogSteering::pick_pair(LogId log) {
+  const Tail& tail = plan_.logs[log].tail;
+  const MachineId beside = plan_.placement[graph_.log(log).node];
+  const std::vector preferred{tail.pair[0].machine, tail.pair[1].machine, beside};
+  const MachineId first = pick({}, preferred);
+  const MachineId second = pick({first}, preferred);
+  for (const MachineId id : {first, second}) {
+    if (std::ranges::count(tail.pair, id, &Holder::machine) == 0) load_[id] += plan_.logs[log].frame_bytes;
+  }
+  return second == beside ? Pair{plan_.holder(second), plan_.holder(first)} : Pair{plan_.holder(first), plan_.holder(second)};
+}
+
+bool LogSteering::serves(const Holder& holder) const {
+  return plan_.machines[holder.machine].up && plan_.holder(holder.machine) == holder &&
+         !(census_.short_of_disk(holder.machine) && roomy_ >= 2);
+}
+
+// Whether any of them is up, and has yet to say what it makes of the present plan.
+bool LogSteering::awaited(const std::vector<MachineId>& machines) const {
+  return std::ranges::any_of(machines, [&](MachineId id) { return plan_.machines[id].up && !census_.current(id); });
+}
+
+const RoundSet* LogSteering::copy_on(MachineId machine, LogId log, Epoch epoch) const {
+  const Holding* holding = holding_in(census_.current(machine), log);
+  return holding == nullptr ? nullptr : holding->copy_of(epoch);
+}
+
+void LogSteering::steer(LogId log, bool forced) {
+  LogLayout& layout = plan_.logs[log];
+  std::erase_if(layout.sealed, [&](const Segment& segment) { return segment.rounds.end <= layout.trimmed; });
+  layout.lost.remove({0, layout.trimmed});
+  for (Segment& segment : layout.sealed) steer_segment(log, segment);
+
+  Tail& tail = layout.tail;
+  if (tail.state != TailState::open) return seal(log, forced);
+  if (!serves(tail.pair[0]) || !serves(tail.pair[1])) {
+    tail.state = TailState::sealing;
+    return;
+  }
+  Round on_both = kForever;
+  for (const Holder& holder : tail.pair) {
+    const Holding* holding = holding_in(census_.current(holder.machine), log);
+    on_both = std::min(on_both, holding == nullptr ? 0 : holding->synced_end);
+  }
+  note_losses(log, {tail.epoch, {tail.first, on_both}, tail.holders()});
+}
+
+void LogSteering::seal(LogId log, bool forced) {
+  LogLayout& layout = plan_.logs[log];
+  Tail& tail = layout.tail;
+  if (awaited(tail.holders())) return;
+
+  std::array<Witness, 2> witnesses;
+  for (std::size_t i = 0; i < 2; ++i) {
+    const Holder& then = tail.pair[i];
+    const Holder now = plan_.holder(then.machine);
+    const Holding* holding = holding_in(census_.current(then.machine), log);
+    if (plan_.machines[then.machine].up && (holding == nullptr || !holding->fenced)) return;  // Still reading its disk.
+    witnesses[i] = {holding, now.incarnation == then.incarnation, now.disk == then.disk};
+  }
+  // Output that is cut off is computed again, to the same bytes, so there is no need to wait for a missing witness.
+  const auto copy = choose_end(tail, witnesses, progress_.committed(log), forced || !layout.is_feed);
+  if (!copy) {
+    tail.state = TailState::sealing;
+    return;
+  }
+  if (tail.state != TailState::copying || !serves(tail.next[0]) || !serves(tail.next[1])) tail.next = pick_pair(log);
+  if (tail.state != TailState::copying || tail.copy.end != copy->end || copy->empty()) tail.copy = *copy;
+  tail.state = TailState::copying;
+  const auto has_copy = [&](const Holder& holder) {
+    const RoundSet* rounds = copy_on(holder.machine, log, tail.epoch);
+    return copy->empty() || (rounds != nullptr && rounds->covers(*copy));
+  };
+  if (!std::ranges::all_of(tail.next, has_copy)) return;
+
+  if (copy->end > tail.first) layout.sealed.push_back({tail.epoch, {tail.first, copy->end}, tail.holders()});
+  tail = {.epoch = tail.epoch + 1, .first = copy->end, .pair = tail.next};
+}
+
+void LogSteering::steer_segment(LogId log, Segment& segment) {
+  if (awaited(segment.holders)) return;
+  const Rounds kept = segment.rounds.within({plan_.logs[log].trimmed, kForever});
+  std::vector<MachineId> whole;
+  std::size_t able = 0;
+  for (const MachineId machine : segment.holders) {
+    const RoundSet* rounds = copy_on(machine, log, segment.epoch);
+    const bool is_whole = rounds != nullptr && rounds->covers(kept);
+    if (is_whole) whole.push_back(machine);
+    able += is_whole || (plan_.machines[machine].up && !census_.short_of_disk(machine)) ? 1 : 0;
+  }
+  note_losses(log, segment);
+  if (whole.size() >= 2) {
+    // Only now is a holder that is down forgotten: until here, it may have had the only sound copy of some round.
+    segment.holders = {whole[0], whole[1]};
+  } else if (able < 2 && plan_.any_up(segment.holders)) {
+    const MachineId extra = pick(segment.holders, plan_.logs[log].tail.holders());
+    if (extra != kNoMachine && !census_.short_of_disk(extra)) segment.holders.push_back(extra);
+  }
+}
+
+void LogSteering::note_losses(LogId log, const Segment& segment) {
+  LogLayout& layout = plan_.logs[log];
+  RoundSet anywhere;
+  bool all_answered = true;
+  for (const MachineId machine : segment.holders) {
+    const RoundSet* rounds = copy_on(machine, log, segment.epoch);
+    all_answered &= rounds != nullptr;
+    if (rounds != nullptr) anywhere.add(*rounds);
+  }
+  const Rounds kept = segment.rounds.within({layout.trimmed, kForever});
+  if (all_answered) layout.lost.add(anywhere.missing(kept));
+  if (layout.lost.empty()) return;
+  for (const Rounds found : anywhere.runs()) layout.lost.remove(found.within(kept));
+}
+
+}  // namespace tidelock

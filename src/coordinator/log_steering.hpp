@@ -1,0 +1,39 @@
+// Keeps every log open on two live machines, and every sealed segment on two.
+#pragma once
+
+#include "coordinator/progress.hpp"
+
+namespace tidelock {
+
+// A machine's share of a log, if the report has one.
+const Holding* holding_in(const Report* report, LogId log);
+
+class LogSteering {
+ public:
+  // Changes `plan`, which the census has just updated.
+  LogSteering(Plan& plan, const Graph& graph, const Census& census, const Progress& progress);
+
+  void open_all();
+  // `forced` seals the tail with whatever the machines that are up have of it.
+  void steer(LogId log, bool forced);
+
+ private:
+  bool serves(const Holder& holder) const;
+  bool awaited(const std::vector<MachineId>& machines) const;
+  const RoundSet* copy_on(MachineId machine, LogId log, Epoch epoch) const;
+  MachineId pick(const std::vector<MachineId>& taken, const std::vector<MachineId>& preferred);
+  Pair pick_pair(LogId log);
+
+  void seal(LogId log, bool forced);
+  void steer_segment(LogId log, Segment& segment);
+  void note_losses(LogId log, const Segment& segment);
+
+  Plan& plan_;
+  const Graph& graph_;
+  const Census& census_;
+  const Progress& progress_;
+  std::vector<double> load_;  // By machine: the bytes that it writes in a round.
+  std::size_t roomy_ = 0;     // Machines that are alive and have disk to spare.
+};
+
+}  // namespace tidelock

@@ -1,0 +1,40 @@
+#include "coordinator/progress.hpp"
+
+namespace tidelock {
+
+void Progress::update(const Plan& plan, const Graph& graph, const Census& census) {
+  if (run != plan.run) *this = {.run = plan.run};
+  logs.resize(graph.log_count());
+  peaks.resize(graph.links.size());
+  occupancies.resize(graph.links.size());
+  processes.resize(graph.nodes.size());
+  furthest.resize(graph.nodes.size());
+  nodes.resize(graph.nodes.size());
+
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const Tail& tail = plan.logs[log].tail;
+    if (logs[log].epoch != tail.epoch) logs[log] = {tail.epoch, tail.first};
+  }
+  for (NodeId node = 0; node < plan.processes.size(); ++node) {
+    processes[node] = std::max(processes[node], plan.processes[node]);
+  }
+  for (MachineId machine = 0; machine < plan.machines.size(); ++machine) {
+    const Report* report = census.latest(machine);
+    if (report == nullptr) continue;
+    for (const NodeReport& node : report->nodes) {
+      processes.at(node.node) = std::max(processes.at(node.node), node.processes);
+      furthest[node.node] = std::max(furthest[node.node], node.round);
+      if (plan.placement.at(node.node) == machine) nodes[node.node] = node;
+    }
+    for (const LinkReport& link : report->links) {
+      peaks.at(link.link) = std::max(peaks.at(link.link), link.peak);
+      if (plan.placement.at(graph.links[link.link].from) == machine) occupancies[link.link] = link.occupancy;
+    }
+    if (census.current(machine) == nullptr) continue;  // Its marks may be of an earlier epoch.
+    for (const Holding& holding : report->holdings) {
+      logs.at(holding.log).committed = std::max(logs.at(holding.log).committed, holding.committed);
+    }
+  }
+}
+
+}  // namespace tidelock

@@ -1,0 +1,33 @@
+// What the coordinator has learnt about how far the run has got. It goes to etcd about once a second, for the next
+// coordinator. All of it is lower bounds, so a stale or lost copy is harmless.
+#pragma once
+
+#include "coordinator/census.hpp"
+
+namespace tidelock {
+
+inline constexpr const char* kProgressKey = "progress";
+
+struct Progress {
+  struct Mark {
+    Epoch epoch = 0;
+    Round committed = 0;
+    TL_FIELDS(epoch, committed)
+  };
+
+  RunId run = 0;
+  std::vector<Mark> logs;
+  std::vector<std::uint32_t> peaks;      // By link.
+  std::vector<std::uint32_t> processes;  // By node.
+  std::vector<Round> furthest;           // By node.
+  TL_FIELDS(run, logs, peaks, processes, furthest)
+
+  // Not stored: the latest figures, kept for when their machine no longer gives any.
+  std::vector<NodeReport> nodes;
+  std::vector<std::uint32_t> occupancies;
+
+  void update(const Plan& plan, const Graph& graph, const Census& census);
+  Round committed(LogId log) const { return logs[log].committed; }
+};
+
+}  // namespace tidelock

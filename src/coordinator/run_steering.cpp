@@ -1,0 +1,154 @@
+#include "coordinator/run_steering.hpp"
+
+#include "coordinator/log_steering.hpp"
+#include "graph/placement.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kTrimPeriod = 2s;
+constexpr Duration kStragglerGrace = 300ms;  // For nodes on which the last saved round did not depend.
+
+std::vector<Candidate> candidates(const Plan& plan, const Census& census) {
+  std::vector<Candidate> machines;
+  machines.reserve(plan.machines.size());
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    machines.push_back({plan.machines[id].name, plan.machines[id].cores, census.is_alive(id)});
+  }
+  return machines;
+}
+
+}  // namespace
+
+RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress)
+    : loop_(loop), graph_(std::move(graph)), progress_(std::move(progress)), cuts_(loop, graph_) {}
+
+void RunSteering::steer(Plan& plan, const Census& census) {
+  if (plan.state == RunState::starting && census.alive() >= std::max(plan.options.machines, 2U)) start(plan, census);
+  if (plan.placement.empty()) return;
+  progress_.update(plan, *graph_, census);
+  cuts_.update(plan, census, progress_);
+  if (census.alive() < 2) return;  // Nothing can be saved on one machine.
+
+  if (plan.state == RunState::running) heed_reports(plan, census);
+  if (plan.state == RunState::running && finished(plan)) plan.state = RunState::done;
+  if (plan.state == RunState::running) rewind_if_needed(plan, census);
+  trim(plan);
+  LogSteering logs(plan, *graph_, census, progress_);
+  for (LogId log = 0; log < plan.logs.size(); ++log) logs.steer(log, forced_.contains({log, plan.logs[log].tail.epoch}));
+}
+
+void RunSteering::start(Plan& plan, const Census& census) const {
+  plan.placement = plan.home = place(*graph_, candidates(plan, census), {});
+  LogSteering(plan, *graph_, census, progress_).open_all();
+  plan.state = RunState::running;
+}
+
+void RunSteering::heed_reports(Plan& plan, const Census& census) const {
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const Report* report = census.latest(id);
+    if (report == nullptr) continue;
+    plan.halted |= report->broken == plan.generation;
+    if (!report->failure.empty() && report->submission == plan.submission) {
+      plan.state = RunState::failed;
+      plan.failure = report->failure;
+    }
+  }
+}
+
+// Nodes stay where they are, or go home once home has been up for a while. The rest have lost their machine.
+std::vector<MachineId> RunSteering::placement_now(Plan& plan, const Census& census) const {
+  std::vector<MachineId> keep = plan.placement;
+  for (NodeId node = 0; node < keep.size(); ++node) {
+    const std::string& pin = graph_->nodes[node].machine;
+    if (!pin.empty() && plan.machines[plan.home[node]].name != pin && plan.find_machine(pin) != kNoMachine) {
+      plan.home[node] = plan.find_machine(pin);
+    }
+    const MachineId home = plan.home[node];
+    if (census.settled(home) || (plan.halted && census.is_alive(home))) keep[node] = home;
+    if (!plan.machines[keep[node]].up) keep[node] = kNoMachine;
+  }
+  return keep;
+}
+
+void RunSteering::rewind_if_needed(Plan& plan, const Census& census) const {
+  std::vector<MachineId> placement = placement_now(plan, census);
+  if (!plan.halted && !cuts_.wants_rewind() && placement == plan.placement) return;
+  // A machine that has not spoken yet may have the best cut, or may be dead too.
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (plan.machines[id].up && census.latest(id) == nullptr) return;
+  }
+  std::vector<Round> cuts;
+  for (PartId part = 0; part < cuts_.shape().parts; ++part) {
+    if (!cuts_.usable(part)) return;
+    cuts.push_back(*cuts_.usable(part));
+  }
+  if (std::ranges::count(placement, kNoMachine) > 0) placement = place(*graph_, candidates(plan, census), placement);
+
+  plan.processes = progress_.processes;
+  for (std::uint32_t& count : plan.processes) count = std::max(count, std::min(plan.generation, 1U));
+  plan.placement = std::move(placement);
+  plan.cuts = std::move(cuts);
+  plan.halted = false;
+  ++plan.generation;
+  if (plan.origin_unix_ns == 0) {
+    const double rate = plan.options.clock.rate;
+    const auto first = static_cast<double>(std::ranges::min(plan.cuts));
+    plan.origin_unix_ns = (loop_.unix_time() - (rate > 0 ? from_seconds(first / rate) : 0ns)).count();
+  }
+}
+
+// Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says.
+void RunSteering::trim(Plan& plan) {
+  if (plan.options.retain == kForever || loop_.now() < trim_at_) return;
+  trim_at_ = loop_.now() + kTrimPeriod;
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const PartId part = cuts_.shape().part[graph_->log(log).node];
+    const Round committed = progress_.committed(log);
+    const Round needed_from = std::min(cuts_.safe(part), cuts_.directives()[part].keep_from);
+    const Round unwanted = committed - std::min(committed, plan.options.retain);
+    plan.logs[log].trimmed = std::max(plan.logs[log].trimmed, std::min(unwanted, needed_from));
+  }
+}
+
+bool RunSteering::finished(const Plan& plan) {
+  const Round end = plan.options.rounds;
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    if (!plan.logs[log].is_feed && progress_.committed(log) < end) return saved_at_.reset(), false;
+  }
+  if (std::ranges::min(progress_.furthest) >= end) return true;
+  if (!saved_at_) saved_at_ = loop_.now();
+  return !graph_->outputs.empty() && loop_.now() - *saved_at_ > kStragglerGrace;
+}
+
+std::string apply_request(const Request& request, Plan& plan) {
+  if (request.verb == Verb::stop && !plan.ended() && plan.run != 0) plan.state = RunState::stopped;
+  if (request.verb != Verb::submit || request.submission == plan.submission) return {};
+
+  const bool same = plan.graph == request.graph && plan.options.synthetic == request.options.synthetic;
+  const bool finished = plan.state == RunState::done || plan.state == RunState::failed;
+  if (plan.run == 0 || (!request.same_run_only && (same ? finished : plan.ended()))) {
+    Plan fresh;
+    fresh.run = request.submission;
+    fresh.machines = std::move(plan.machines);
+    fresh.coordinator = plan.coordinator;
+    fresh.graph = request.graph;
+    plan = std::move(fresh);
+  } else if (!same) {
+    const char* other = plan.graph == request.graph ? "this graph with other feeds" : "another graph";
+    return request.same_run_only ? std::string("that folder holds a run of ") + other + "; choose another --dir"
+                                 : std::string("the cluster is running ") + other + "; end that with `tidelock stop` first";
+  }
+  const bool unchanged = plan.options.rounds == request.options.rounds && plan.options.clock == request.options.clock;
+  if (!unchanged || plan.state != RunState::running) {
+    plan.state = plan.placement.empty() ? RunState::starting : RunState::running;
+    plan.halted = true;
+    plan.origin_unix_ns = 0;
+    plan.failure.clear();
+  }
+  plan.submission = request.submission;
+  plan.options = request.options;
+  return {};
+}
+
+}  // namespace tidelock

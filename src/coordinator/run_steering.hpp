@@ -1,0 +1,45 @@
+// Takes an observation from its submission to its end. Every failure that touches a node has the same remedy: a new
+// generation, in which every node starts again from the latest cut. In lockstep the others would have to wait for the
+// failed node's replay anyway, so they may as well join it, and no link needs to keep a history.
+#pragma once
+
+#include <set>
+
+#include "cluster/request.hpp"
+#include "coordinator/cut_keeper.hpp"
+
+namespace tidelock {
+
+class RunSteering {
+ public:
+  RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress);
+
+  // Changes `plan`, which the census has just updated.
+  void steer(Plan& plan, const Census& census);
+  void force_seal(LogId log, Epoch epoch) { forced_.emplace(log, epoch); }
+
+  const Graph& graph() const { return *graph_; }
+  const Progress& progress() const { return progress_; }
+  const CutKeeper& cuts() const { return cuts_; }
+
+ private:
+  void start(Plan& plan, const Census& census) const;
+  void heed_reports(Plan& plan, const Census& census) const;
+  std::vector<MachineId> placement_now(Plan& plan, const Census& census) const;
+  void rewind_if_needed(Plan& plan, const Census& census) const;
+  void trim(Plan& plan);
+  bool finished(const Plan& plan);
+
+  Loop& loop_;
+  std::shared_ptr<const Graph> graph_;
+  Progress progress_;
+  CutKeeper cuts_;
+  std::set<std::pair<LogId, Epoch>> forced_;
+  Time trim_at_{};
+  std::optional<Time> saved_at_;
+};
+
+// Changes `plan` as a submit or a stop asks. Returns why not, or nothing.
+std::string apply_request(const Request& request, Plan& plan);
+
+}  // namespace tidelock

@@ -1,0 +1,36 @@
+#include "coordinator/seal.hpp"
+
+namespace tidelock {
+
+std::optional<Rounds> choose_end(const Tail& tail, const std::array<Witness, 2>& witnesses, Round committed, bool forced) {
+  committed = std::max(committed, tail.first);
+  int answers = 0;
+  int trusted = 0;
+  bool a_disk_survives = false;
+  Round trusted_end = kForever;
+  RoundSet on_either;
+  for (const auto& [holding, same_process, same_disk] : witnesses) {
+    if (holding == nullptr) continue;
+    ++answers;
+    a_disk_survives |= same_disk;
+    committed = std::max(committed, holding->committed);
+    on_either.add(*holding->copy_of(tail.epoch));
+    if (!same_process) continue;
+    ++trusted;
+    trusted_end = std::min(trusted_end, holding->synced_end);
+  }
+  if (trusted == 2) return Rounds{trusted_end, trusted_end};
+  if (trusted == 1 && answers == 1) return Rounds{committed, std::max(committed, trusted_end)};
+  if (!forced && (answers < 2 || !a_disk_survives)) return std::nullopt;
+
+  // Below `committed`, a round that is missing was damaged, and is mended or reported. Above it, a round that neither
+  // has was torn, and so was never acknowledged.
+  Rounds copy{committed, std::max(committed, std::min(trusted_end, on_either.reach(committed)))};
+  if (answers == 2) {
+    const auto reach = [&](const Witness& witness) { return witness.holding->copy_of(tail.epoch)->reach(committed); };
+    copy.first = std::min({copy.end, reach(witnesses[0]), reach(witnesses[1])});
+  }
+  return copy;
+}
+
+}  // namespace tidelock

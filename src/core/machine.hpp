@@ -1,0 +1,28 @@
+#pragma once
+
+#include <string>
+
+#include "core/fields.hpp"
+#include "core/network.hpp"
+
+namespace tidelock {
+
+using RunId = std::uint64_t;        // Random, for each observation; 0 for none.
+using Incarnation = std::uint64_t;  // Random, for each start of an agent.
+using DiskId = std::uint64_t;       // Random, for each folder. An emptied folder gets a new one; an old copy does not.
+
+struct Machine {
+  std::string name;
+  Address address;
+  Incarnation incarnation = 0;
+  DiskId disk = 0;
+  std::uint32_t cores = 1;
+  bool up = false;
+  TL_FIELDS(name, address, incarnation, disk, cores, up)
+  bool operator==(const Machine&) const = default;
+};
+
+// Where a machine keeps one observation's files.
+std::string run_folder(RunId run);
+
+}  // namespace tidelock

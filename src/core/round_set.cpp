@@ -1,0 +1,59 @@
+#include "core/round_set.hpp"
+
+#include <fmt/format.h>
+
+namespace tidelock {
+
+void RoundSet::add(Rounds rounds) {
+  if (rounds.empty()) return;
+  auto touched = std::ranges::lower_bound(runs_, rounds.first, {}, &Rounds::end);
+  auto beyond = touched;
+  for (; beyond != runs_.end() && beyond->first <= rounds.end; ++beyond) {
+    rounds = {std::min(rounds.first, beyond->first), std::max(rounds.end, beyond->end)};
+  }
+  runs_.insert(runs_.erase(touched, beyond), rounds);
+}
+
+void RoundSet::add(const RoundSet& other) {
+  for (const Rounds run : other.runs_) add(run);
+}
+
+void RoundSet::remove(Rounds rounds) {
+  if (rounds.empty()) return;
+  std::vector<Rounds> left;
+  for (const Rounds run : runs_) {
+    for (const Rounds side : {run.within({0, rounds.first}), run.within({rounds.end, run.end})}) {
+      if (!side.empty()) left.push_back(side);
+    }
+  }
+  runs_ = std::move(left);
+}
+
+Round RoundSet::reach(Round round) const {
+  const auto run = std::ranges::upper_bound(runs_, round, {}, &Rounds::end);
+  return run != runs_.end() && run->first <= round ? run->end : round;
+}
+
+Round RoundSet::next(Round round) const {
+  const auto run = std::ranges::upper_bound(runs_, round, {}, &Rounds::end);
+  return run == runs_.end() ? kForever : std::max(round, run->first);
+}
+
+RoundSet RoundSet::missing(Rounds wanted) const {
+  RoundSet gaps;
+  if (covers(wanted)) return gaps;
+  gaps.add(wanted);
+  for (const Rounds run : runs_) gaps.remove(run);
+  return gaps;
+}
+
+std::string RoundSet::to_string() const {
+  std::vector<std::string> parts;
+  parts.reserve(runs_.size());
+  for (const Rounds run : runs_) {
+    parts.push_back(run.count() == 1 ? std::to_string(run.first) : fmt::format("{} to {}", run.first, run.end - 1));
+  }
+  return fmt::format("{}", fmt::join(parts, ", "));
+}
+
+}  // namespace tidelock

@@ -1,0 +1,36 @@
+// Carries a machine's frames and credits to and from the other machines. It has a loop to itself, so nothing slow that
+// the agent does can hold up a round, and nodes never see a socket or the cluster's key.
+#pragma once
+
+#include "core/sessions.hpp"
+#include "link/trunk.hpp"
+
+namespace tidelock {
+
+class Relay {
+ public:
+  Relay(Loop& loop, Network& network);
+  ~Relay();
+
+  void start(RelayJob job);
+  void on_bell();
+
+ private:
+  struct Caller {
+    ConnectionPtr connection;
+  };
+
+  void keep_connected();
+  void greet(Caller& caller, const Message& message);
+  void pass_barrier();
+
+  Loop& loop_;
+  Network& network_;
+  RelayJob job_;
+  std::map<MachineId, Trunk> trunks_;
+  Sessions<Caller> callers_;
+  Time keep_alive_at_{};
+  Ticker ticker_;
+};
+
+}  // namespace tidelock

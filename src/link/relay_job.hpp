@@ -1,0 +1,33 @@
+#pragma once
+
+#include <map>
+
+#include "core/machine.hpp"
+#include "link/ring.hpp"
+
+namespace tidelock {
+
+using Generation = std::uint32_t;  // Counts the times that a run has been started or rewound.
+
+// A link of which only one end is on this machine.
+struct Crossing {
+  LinkId link = 0;
+  MachineId peer = 0;
+  RingPlace ring;
+
+  bool outbound() const { return ring.reader == kRelayBell; }
+};
+
+// What a machine's relay does for one generation. Without a region, nothing.
+struct RelayJob {
+  RunId run = 0;
+  Generation generation = 0;
+  MachineId self = 0;
+  RegionPtr region;
+  std::vector<Crossing> crossings;
+  std::map<MachineId, Address> peers;
+  MachineId barrier_root = kNoMachine;  // Under barrier pacing, the machine that counts arrivals.
+  std::uint32_t node_count = 0;
+};
+
+}  // namespace tidelock

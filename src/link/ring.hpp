@@ -1,0 +1,97 @@
+// An elastic buffer: frames in shared memory between one writer and one reader.
+//
+// Frames are numbered by the round in which they are read. The reader's count is the writer's credit, and a ring has
+// exactly `bound` slots, so there is nowhere for a frame beyond the bound to go. A link between machines is a ring on
+// each side, and the sending side frees a slot only when the far reader has read it.
+#pragma once
+
+#include "clock/beacon.hpp"
+#include "core/buffer.hpp"
+#include "core/fields.hpp"
+#include "link/region.hpp"
+
+namespace tidelock {
+
+struct RingCounters {
+  struct alignas(kCacheLine) End {
+    std::atomic<Round> count;
+    std::atomic<std::uint64_t> beacon;
+    std::atomic<std::uint32_t> peak;  // The writer's.
+  };
+  End writer;
+  End reader;
+};
+
+struct RingPlace {
+  std::uint64_t counters_offset = 0;
+  std::uint64_t slots_offset = 0;
+  std::uint32_t slots = 0;
+  std::uint32_t frame_bytes = 0;
+  BellId writer = 0;
+  BellId reader = 0;
+  TL_FIELDS(counters_offset, slots_offset, slots, frame_bytes, writer, reader)
+
+  std::size_t stride() const { return (frame_bytes + kCacheLine - 1) / kCacheLine * kCacheLine; }
+  // Why its reader and its writer may sleep.
+  Reason frames_reason() const { return static_cast<Reason>(counters_offset / kCacheLine) + kGate; }
+  Reason room_reason() const { return frames_reason() + 1; }
+};
+
+class Ring {
+ public:
+  Ring(Region& region, const RingPlace& place)
+      : region_(&region),
+        place_(place),
+        counters_(&region.at<RingCounters>(place.counters_offset)),
+        slots_(region.bytes().data() + place.slots_offset) {
+    TL_ASSERT(place.slots_offset + place.slots * place.stride() <= region.bytes().size());
+  }
+
+  const RingPlace& place() const { return place_; }
+  std::byte* slot(Round frame) const { return slots_ + frame % place_.slots * place_.stride(); }
+  // The slots from `frame` on, up to `end` or to where the ring wraps.
+  std::span<std::byte> run(Round frame, Round end) const {
+    return {slot(frame), std::min(end - frame, place_.slots - frame % place_.slots) * place_.stride()};
+  }
+
+  Round written() const { return counters_->writer.count.load(); }
+  Round read() const { return counters_->reader.count.load(); }
+  Round room_end() const { return read() + place_.slots; }  // Frames below this may be written.
+  std::uint32_t peak() const { return counters_->writer.peak.load(std::memory_order_relaxed); }
+  // As a bystander sees it, who may be held up between the two counters.
+  std::uint32_t occupancy() const {
+    const Round end = written();
+    return static_cast<std::uint32_t>(end - std::min(end, read()));
+  }
+  Beacon writer_beacon() const { return Beacon::unpack(counters_->writer.beacon.load(std::memory_order_relaxed)); }
+  Beacon reader_beacon() const { return Beacon::unpack(counters_->reader.beacon.load(std::memory_order_relaxed)); }
+
+  // Before either side has started.
+  void start_at(Round read, Round written) {
+    counters_->reader.count = read;
+    counters_->writer.count = written;
+    counters_->writer.peak = static_cast<std::uint32_t>(written - read);
+  }
+
+  void publish_written(Round end, Beacon beacon = {}) {
+    const Round held = end - read();
+    TL_ASSERT(held <= place_.slots);
+    if (held > peak()) counters_->writer.peak.store(static_cast<std::uint32_t>(held), std::memory_order_relaxed);
+    counters_->writer.beacon.store(beacon.pack(), std::memory_order_relaxed);
+    counters_->writer.count = end;
+  }
+  void publish_read(Round end, Beacon beacon = {}) {
+    counters_->reader.beacon.store(beacon.pack(), std::memory_order_relaxed);
+    counters_->reader.count = end;
+  }
+  void notify_reader() { region_->notify(place_.reader, place_.frames_reason()); }
+  void notify_writer() { region_->notify(place_.writer, place_.room_reason()); }
+
+ private:
+  Region* region_;
+  RingPlace place_;
+  RingCounters* counters_;
+  std::byte* slots_;
+};
+
+}  // namespace tidelock

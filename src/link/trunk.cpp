@@ -1,0 +1,110 @@
+#include "link/trunk.hpp"
+
+#include <cstring>
+
+namespace tidelock {
+namespace {
+constexpr std::uint8_t kBatch = 2;
+constexpr LinkId kAnnouncement = UINT32_MAX;
+// The receiver sees nothing of a message until it has all of it, so long ones would make the round trip longer.
+constexpr std::size_t kBatchBytes = 128 * kKiB;
+}  // namespace
+
+void Trunk::add(const Crossing& crossing) {
+  TL_ASSERT(ends_.empty() || ends_.back().link < crossing.link);
+  ends_.push_back({crossing.link, Ring(*region_, crossing.ring), crossing.outbound()});
+}
+
+void Trunk::attach(ConnectionPtr connection) {
+  connection_ = std::move(connection);
+  connection_->on_message = [this](const Message& message) { receive(message); };
+  connection_->on_close = [this](const std::string&) { connection_.reset(); };
+  heard_at_ = loop_.now();
+  answered_ = false;
+  announcement_sent_ = 0;
+  for (End& end : ends_) end.told = 0;
+  flush(true);
+}
+
+void Trunk::flush(bool always) {
+  if (!connection_) return;
+  if (announcement_sent_ != announced_) entries_.push_back({kAnnouncement, 0, announcement_sent_ = announced_, 0});
+  for (End& end : ends_) {
+    if (end.outbound) continue;
+    if (const Round read = end.ring.read(); std::exchange(end.told, read) != read) {
+      entries_.push_back({end.link, 0, read, end.ring.reader_beacon().pack()});
+    }
+  }
+  for (End& end : ends_) {
+    if (end.outbound) queue_frames(end);
+  }
+  if (always || !entries_.empty()) send_queued();
+}
+
+// The slots are sent without a copy. One can be overwritten while it waits only if it is a repeat of a frame that has
+// been read, and the receiver skips those.
+void Trunk::queue_frames(End& end) {
+  const std::size_t stride = end.ring.place().stride();
+  end.told = std::max(end.told, end.ring.read());
+  for (const Round written = end.ring.written(); end.told < written;) {
+    const Round most = std::max<Round>(1, (kBatchBytes - body_bytes_) / stride);
+    const ByteView slots = end.ring.run(end.told, std::min(written, end.told + most));
+    const auto count = static_cast<std::uint32_t>(slots.size() / stride);
+    entries_.push_back({end.link, count, end.told, end.ring.writer_beacon().pack()});
+    body_.emplace_back(region_, slots);
+    body_bytes_ += slots.size();
+    end.told += count;
+    if (body_bytes_ >= kBatchBytes) send_queued();
+  }
+}
+
+void Trunk::send_queued() {
+  connection_->send(kBatch, Buffer::copy_of(std::as_bytes(std::span(entries_))), std::exchange(body_, {}));
+  entries_.clear();
+  body_bytes_ = 0;
+}
+
+void Trunk::receive(const Message& message) {
+  well_formed(message.type == kBatch && message.head.size() % sizeof(Entry) == 0, "not a batch of frames");
+  heard_at_ = loop_.now();
+  answered_ = true;
+  ByteView body = message.body.view();
+  for (std::size_t offset = 0; offset < message.head.size(); offset += sizeof(Entry)) {
+    Entry entry;
+    std::memcpy(static_cast<void*>(&entry), message.head.data() + offset, sizeof entry);
+    if (entry.link == kAnnouncement) {
+      peer_announced_ = std::max(peer_announced_, entry.round);
+      if (on_announcement) on_announcement();
+      continue;
+    }
+    const auto end = std::ranges::lower_bound(ends_, entry.link, {}, &End::link);
+    well_formed(end != ends_.end() && end->link == entry.link, "a link that does not lead here");
+    Ring& ring = end->ring;
+    if (end->outbound) {
+      well_formed(entry.round <= ring.written(), "credit for frames that were never sent");
+      ring.publish_read(std::max(entry.round, ring.read()), Beacon::unpack(entry.beacon));
+      ring.notify_writer();
+    } else {
+      const std::size_t bytes = entry.count * ring.place().stride();
+      well_formed(bytes <= body.size(), "frames that are not there");
+      take_frames(ring, entry, body.first(bytes));
+      body = body.subspan(bytes);
+    }
+  }
+}
+
+void Trunk::take_frames(Ring& ring, const Entry& entry, ByteView bytes) {
+  Round next = ring.written();
+  const Round end = entry.round + entry.count;
+  well_formed(entry.round <= next && end <= ring.room_end(), "frames out of order, or beyond the credit");
+  if (end <= next) return;
+  while (next < end) {
+    const std::span<std::byte> slots = ring.run(next, end);
+    std::memcpy(slots.data(), &bytes[(next - entry.round) * ring.place().stride()], slots.size());
+    next += slots.size() / ring.place().stride();
+  }
+  ring.publish_written(end, Beacon::unpack(entry.beacon));
+  ring.notify_reader();
+}
+
+}  // namespace tidelock

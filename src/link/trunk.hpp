@@ -1,0 +1,64 @@
+// All the links between this machine and one other, over one connection.
+//
+// Frames go one way and credits the other, and nobody waits for an answer. A frame stays in the sender's ring until it
+// has been read at the far end, so a new connection just starts again from the last credit.
+#pragma once
+
+#include "core/loop.hpp"
+#include "link/relay_job.hpp"
+
+namespace tidelock {
+
+class Trunk {
+ public:
+  Trunk(Loop& loop, RegionPtr region) : loop_(loop), region_(std::move(region)) {}
+  void add(const Crossing& crossing);
+
+  void attach(ConnectionPtr connection);
+  bool connected() const { return connection_ != nullptr; }
+  bool answered() const { return connected() && answered_; }
+  Time heard_at() const { return heard_at_; }
+
+  // Sends the frames and credits that are new, and with `always` something even if there are none.
+  void flush(bool always = false);
+
+  // Barrier pacing: the round that this side has got to, and the last one that the other side named.
+  void announce(Round round) { announced_ = round; }
+  Round peer_announced() const { return peer_announced_; }
+  Task on_announcement;
+
+ private:
+  // For frames, `count` of them from `round` follow in the body. For a credit, `round` is the reader's.
+  struct Entry {
+    LinkId link = 0;
+    std::uint32_t count = 0;
+    Round round = 0;
+    std::uint64_t beacon = 0;
+  };
+  struct End {
+    LinkId link = 0;
+    Ring ring;
+    bool outbound = false;
+    Round told = 0;  // The frames or the credit sent so far on this connection.
+  };
+
+  void queue_frames(End& end);
+  void send_queued();
+  void receive(const Message& message);
+  static void take_frames(Ring& ring, const Entry& entry, ByteView bytes);
+
+  Loop& loop_;
+  RegionPtr region_;
+  std::vector<End> ends_;  // By link.
+  ConnectionPtr connection_;
+  bool answered_ = false;
+  Time heard_at_{};
+  Round announced_ = 0;
+  Round announcement_sent_ = 0;
+  Round peer_announced_ = 0;
+  std::vector<Entry> entries_;
+  Buffers body_;
+  std::size_t body_bytes_ = 0;
+};
+
+}  // namespace tidelock

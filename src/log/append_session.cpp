@@ -1,0 +1,123 @@
+#include "log/append_session.hpp"
+
+#include <cstring>
+
+#include "core/wire.hpp"
+
+namespace tidelock {
+
+AppendSession::AppendSession(LogAccess access, LogId log, Head& head, const Round& furthest_read,
+                             ConnectionPtr connection, const Message& first)
+    : access_(access),
+      log_(log),
+      head_(head),
+      furthest_read_(furthest_read),
+      connection_(std::move(connection)),
+      next_(expect<Append>(first).first),
+      received_(next_) {
+  connection_->on_message = [this](const Message& message) { receive(message); };
+  connection_->on_close = [this](const std::string&) {
+    reader_.reset();
+    connection_.reset();
+  };
+  if (!connection_->may_write()) {
+    refuse(Refusal::read_only, next_);
+  } else if (next_ > head.end()) {
+    refuse(Refusal::gap, head.end());
+  }
+  receive(first);
+}
+
+void AppendSession::receive(const Message& message) {
+  if (refused_) return;
+  const std::size_t frame_bytes = layout().frame_bytes;
+  well_formed(expect<Append>(message).first == received_, "frames out of order");
+  well_formed(message.body.size() % frame_bytes == 0, "part of a frame");
+  well_formed((received_ - next_) * frame_bytes <= kLogWindowBytes, "frames beyond the window");
+  if (!message.body.empty()) waiting_.push_back(message.body);
+  received_ += message.body.size() / frame_bytes;
+  advance();
+}
+
+void AppendSession::advance() {
+  if (closed() || refused_) return;
+  while (!waiting_.empty() && settle_known_rounds() && head_.has_room()) {
+    reader_.reset();
+    head_.append(waiting_.front().view());
+    consume(head_.end() - next_);
+  }
+  acknowledge();
+}
+
+// Works through the waiting frames whose rounds the log has. True if a frame for a new round is next.
+bool AppendSession::settle_known_rounds() {
+  while (next_ < std::min(received_, head_.end())) {
+    const Round end = std::min(received_, head_.committed());
+    if (next_ >= end) return false;  // Someone else sent it, and it is about to be committed.
+    if (next_ < layout().trimmed) {
+      reader_.reset();
+      consume(std::min(end, layout().trimmed) - next_);
+      continue;
+    }
+    // Output is the same every time, so there is no need to wait for a copy to compare it with.
+    const Segment segment = layout().segment_of(next_);
+    const Round beyond = access_.directory.any_up(segment.holders) ? layout().lost.reach(next_) : segment.rounds.end;
+    if (!layout().is_feed && beyond > next_) {
+      reader_.reset();
+      consume(std::min(end, beyond) - next_);
+      continue;
+    }
+    if (!reader_) reader_ = std::make_unique<LogReader>(access_, log_);
+    reader_->note_committed(end);
+    if (!reader_->busy() && !reader_->obstacle(next_)) {
+      reader_->read({next_, end}, [this](const Frames& logged) { compare(logged); });
+    }
+    return false;
+  }
+  return !waiting_.empty();
+}
+
+void AppendSession::compare(const Frames& logged) {
+  while (next_ < logged.end()) {
+    const ByteView frame = logged.at(next_);
+    if (std::memcmp(frame.data(), waiting_.front().data(), frame.size()) != 0) {
+      acknowledge();
+      return refuse(Refusal::conflict, next_);
+    }
+    consume(1);
+  }
+  advance();
+}
+
+void AppendSession::consume(Round count) {
+  next_ += count;
+  for (std::size_t bytes = count * layout().frame_bytes; bytes > 0;) {
+    Buffer& oldest = waiting_.front();
+    const std::size_t taken = std::min(bytes, oldest.size());
+    bytes -= taken;
+    oldest = oldest.slice(taken);
+    if (oldest.empty()) waiting_.pop_front();
+  }
+}
+
+void AppendSession::acknowledge() {
+  Acked ack{std::min(next_, head_.committed()), furthest_read_, head_.notice()};
+  if (ack.notice.empty() && reader_) ack.notice = reader_->obstacle(next_).value_or("");
+  if (last_ack_ == ack) return;
+  send(*connection_, ack);
+  last_ack_ = std::move(ack);
+}
+
+void AppendSession::keep_alive() {
+  last_ack_.reset();
+  advance();
+}
+
+// The writer closes the connection, so that the reason is sure to reach it.
+void AppendSession::refuse(Refusal reason, Round round) {
+  refused_ = true;
+  waiting_.clear();
+  send(*connection_, Refused{reason, round});
+}
+
+}  // namespace tidelock

@@ -1,0 +1,45 @@
+// One writer's connection to a head. Frames for new rounds are appended; frames for rounds that the log has already are
+// compared with it. That one rule makes resending harmless, keeps input write-once, and checks every replayed output.
+#pragma once
+
+#include <deque>
+
+#include "log/head.hpp"
+#include "log/reader.hpp"
+
+namespace tidelock {
+
+class AppendSession {
+ public:
+  AppendSession(LogAccess access, LogId log, Head& head, const Round& furthest_read, ConnectionPtr connection,
+                const Message& first);
+
+  bool closed() const { return connection_ == nullptr; }
+  // Goes on with whatever waited for a commit.
+  void advance();
+  // Repeats the last acknowledgement, so that the writer can tell a slow head from a silent one.
+  void keep_alive();
+
+ private:
+  const LogLayout& layout() const { return access_.directory.logs[log_]; }
+  void receive(const Message& message);
+  bool settle_known_rounds();
+  void compare(const Frames& logged);
+  void consume(Round count);
+  void acknowledge();
+  void refuse(Refusal reason, Round round);
+
+  LogAccess access_;
+  LogId log_;
+  Head& head_;
+  const Round& furthest_read_;
+  ConnectionPtr connection_;
+  std::deque<Buffer> waiting_;  // Frames from `next_` up to `received_`.
+  Round next_;
+  Round received_;
+  std::unique_ptr<LogReader> reader_;
+  std::optional<Acked> last_ack_;
+  bool refused_ = false;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,81 @@
+#include "log/fetcher.hpp"
+
+#include "core/wire.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kWatchPeriod = 25ms;
+constexpr Duration kPatience = 4s;  // Longer than a head makes a follower wait.
+}  // namespace
+
+Fetcher::Fetcher(LogAccess access) : access_(access) {}
+
+void Fetcher::fetch(const Fetch& request, std::vector<MachineId> sources, Done done) {
+  TL_ASSERT(!busy());
+  request_ = request;
+  done_ = std::move(done);
+  next_held_ = kForever;
+  std::erase_if(sources, [&](MachineId id) { return !access_.directory.machines[id].up; });
+  // Asked from the back: this machine, then the one that answered last.
+  for (const MachineId preferred : {source_.machine, access_.self}) {
+    std::ranges::stable_partition(sources, [&](MachineId id) { return id != preferred; });
+  }
+  sources_ = std::move(sources);
+  ask_next();
+}
+
+void Fetcher::ask_next() {
+  asking_ = !sources_.empty();
+  if (!asking_) {
+    return access_.loop.post(
+        life_.guard([this] { std::exchange(done_, nullptr)({.next_held = next_held_}, frames_of({})); }));
+  }
+
+  const Holder source = access_.directory.holder(sources_.back());
+  sources_.pop_back();
+  if (!connection_ || source != source_) {
+    source_ = source;
+    connection_ = access_.network.dial(access_.directory.machines[source.machine].address, Lane::log);
+    connection_->on_message = [this](const Message& message) { receive(message); };
+    connection_->on_close = [this](const std::string&) { give_up_on_source(); };
+  }
+  send(*connection_, request_);
+  asked_at_ = access_.loop.now();
+  if (!std::exchange(watching_, true)) access_.loop.after(kWatchPeriod, life_.guard([this] { watch(); }));
+}
+
+Frames Fetcher::frames_of(const Buffer& records) const {
+  const RecordFormat format(request_.run, request_.log, request_.epoch,
+                            access_.directory.logs[request_.log].frame_bytes);
+  const Round first = request_.rounds.first;
+  return {first, format, format.sound_prefix(first, format.slice(records, 0, request_.rounds.count()))};
+}
+
+void Fetcher::receive(const Message& message) {
+  well_formed(asking_, "an answer to nothing");
+  const auto answer = expect<Fetched>(message);
+  const Frames frames = frames_of(message.body);
+  next_held_ = std::min(next_held_, std::max(answer.next_held, request_.rounds.first + 1));
+  if (frames.records.empty() && !answer.from_head) return ask_next();
+  asking_ = false;
+  std::exchange(done_, nullptr)(answer, frames);
+}
+
+// A frozen or cut-off source says nothing, so the directory is often the first to tell.
+void Fetcher::watch() {
+  watching_ = asking_;
+  if (!asking_) return;
+  access_.loop.after(kWatchPeriod, life_.guard([this] { watch(); }));
+  const Directory& directory = access_.directory;
+  const bool gone = !directory.machines[source_.machine].up || directory.holder(source_.machine) != source_;
+  const bool sealed = request_.follow && directory.logs[request_.log].tail.epoch != request_.epoch;
+  if (gone || sealed || access_.loop.now() - asked_at_ > kPatience) give_up_on_source();
+}
+
+void Fetcher::give_up_on_source() {
+  connection_.reset();
+  source_ = {};
+  if (asking_) ask_next();
+}
+
+}  // namespace tidelock

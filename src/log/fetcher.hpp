@@ -1,0 +1,48 @@
+// Gets records from the first of several holders that has them.
+#pragma once
+
+#include "core/loop.hpp"
+#include "log/messages.hpp"
+#include "log/record.hpp"
+
+namespace tidelock {
+
+// What every user of a log needs. All of it outlives them.
+struct LogAccess {
+  Loop& loop;
+  Network& network;
+  const Directory& directory;
+  MachineId self = kNoMachine;  // Whose copies are nearest.
+};
+
+class Fetcher {
+ public:
+  // The frames are sound. There are none if no source gave any.
+  using Done = std::function<void(Fetched, Frames)>;
+
+  explicit Fetcher(LogAccess access);
+  bool busy() const { return done_ != nullptr; }
+  // Asks each source that is up once, at most.
+  void fetch(const Fetch& request, std::vector<MachineId> sources, Done done);
+
+ private:
+  void ask_next();
+  void receive(const Message& message);
+  void watch();
+  void give_up_on_source();
+  Frames frames_of(const Buffer& records) const;
+
+  LogAccess access_;
+  Fetch request_;
+  std::vector<MachineId> sources_;
+  Done done_;
+  Round next_held_ = kForever;  // The least among the answers so far.
+  Holder source_;
+  ConnectionPtr connection_;
+  bool asking_ = false;
+  bool watching_ = false;
+  Time asked_at_{};
+  Lifetime life_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,48 @@
+// The one writer of an epoch. It writes each round to its own disk and to the backup at once, and a round is committed
+// when both have synced it. It lives while the plan shows the epoch open, and is never made twice for one epoch.
+#pragma once
+
+#include <deque>
+
+#include "log/fetcher.hpp"
+#include "log/replica.hpp"
+
+namespace tidelock {
+
+class Head {
+ public:
+  // `on_change` runs when the backup has answered.
+  Head(LogAccess access, LogId log, Replica& replica, Task on_change);
+
+  Epoch epoch() const { return tail_.epoch; }
+  Round end() const { return end_; }
+  Round committed() const { return std::min(std::max(tail_.first, replica_.synced_end()), backup_.end); }
+  bool has_room() const { return (end_ - committed()) * replica_.format().frame_bytes() < kLogWindowBytes; }
+  std::string notice() const;  // Why nothing is being committed, if the reason is known.
+
+  void append(ByteView frames);
+
+ private:
+  struct Batch {
+    Round first = 0;
+    Buffer records;
+  };
+
+  void connect();
+  void replicate(const Batch& batch);
+  void receive(const Message& message);
+
+  LogAccess access_;
+  LogId log_;
+  Tail tail_;
+  Replica& replica_;
+  Task on_change_;
+  Round end_;
+  Replicated backup_;
+  std::deque<Batch> unreplicated_;
+  ConnectionPtr connection_;
+  Time heard_at_{};
+  Ticker ticker_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,132 @@
+#include "log/held_log.hpp"
+
+namespace tidelock {
+
+HeldLog::HeldLog(const LogHost& host, LogId log, const std::map<Epoch, Replica::FileSizes>& found)
+    : host_(host), log_(log) {
+  for (const auto& [epoch, files] : found) open(epoch, files);
+}
+
+Replica& HeldLog::open(Epoch epoch, const Replica::FileSizes& found) {
+  const Replica::Place place{host_.access.directory.run, log_, epoch, layout().frame_bytes};
+  return replicas_.try_emplace(epoch, host_.access.loop, host_.disk, host_.tuning, place, found, [this] { on_change(); })
+      .first->second;
+}
+
+Replica* HeldLog::replica(Epoch epoch) {
+  const auto found = replicas_.find(epoch);
+  return found == replicas_.end() ? nullptr : &found->second;
+}
+
+// A role belongs to a process, not a machine: after a restart, the disk may have gone back in time.
+bool HeldLog::has_role(std::size_t position) const {
+  const Tail& tail = layout().tail;
+  return tail.state == TailState::open && tail.pair[position].incarnation == host_.incarnation;
+}
+
+void HeldLog::follow_layout() {
+  for (const Duty& duty : duties()) open(duty.segment.epoch);
+  take_roles();
+  drop_what_is_not_mine();
+  for (AppendSession& writer : writers_) writer.advance();
+}
+
+void HeldLog::take_roles() {
+  const Tail& tail = layout().tail;
+  const auto fence = [&](auto& role, bool still_mine) {
+    if (!role || (still_mine && role->epoch() == tail.epoch)) return;
+    replicas_.at(role->epoch()).drop_unwritten();
+    writers_.clear();
+    role.reset();
+    wake_followers();
+  };
+  fence(head_, has_role(0));
+  fence(backup_, has_role(1));
+  if (has_role(0) && !head_) {
+    head_ = std::make_unique<Head>(host_.access, log_, open(tail.epoch), [this] { on_change(); });
+  }
+  if (has_role(1) && !backup_) backup_ = std::make_unique<Backup>(tail, open(tail.epoch));
+}
+
+void HeldLog::drop_what_is_not_mine() {
+  const std::vector<Duty> mine = duties();
+  for (auto entry = replicas_.begin(); entry != replicas_.end();) {
+    auto& [epoch, replica] = *entry;
+    const bool needed = std::ranges::count(mine, epoch, [](const Duty& duty) { return duty.segment.epoch; }) > 0;
+    if (!needed) replica.drop_unwritten();
+    // The tail is spared: what an abandoned attempt to seal it left here may be of use to the next.
+    const bool doomed = !needed && epoch < layout().tail.epoch && replica.idle();
+    replica.trim(doomed ? kForever : layout().trimmed);
+    entry = doomed ? replicas_.erase(entry) : std::next(entry);
+  }
+}
+
+std::vector<Duty> HeldLog::duties() const {
+  const MachineId self = host_.access.self;
+  const Rounds kept{layout().trimmed, kForever};
+  std::vector<Duty> duties;
+  for (const Segment& segment : layout().sealed) {
+    if (std::ranges::count(segment.holders, self) == 0) continue;
+    duties.push_back({{segment.epoch, segment.rounds.within(kept), segment.holders}});
+  }
+  const Tail& tail = layout().tail;
+  if (tail.state == TailState::copying && std::ranges::count(tail.next, self, &Holder::machine) > 0) {
+    duties.push_back({{tail.epoch, tail.copy, tail.holders()}, true});
+  } else if (std::ranges::count(tail.pair, self, &Holder::machine) > 0) {
+    const auto replica = replicas_.find(tail.epoch);
+    const Round end = replica == replicas_.end() ? 0 : replica->second.synced_end();
+    duties.push_back({{tail.epoch, Rounds{tail.first, end}.within(kept), tail.holders()}});
+  }
+  return duties;
+}
+
+void HeldLog::on_change() {
+  if (backup_) backup_->answer();
+  if (layout().tail.state != TailState::open) host_.on_news();
+  if (!head_) return;
+  for (AppendSession& writer : writers_) writer.advance();
+  if (std::exchange(committed_, head_->committed()) != committed_) wake_followers();
+}
+
+void HeldLog::wake_followers() {
+  for (const Task& task : std::exchange(followers_, {})) task();
+}
+
+void HeldLog::tick() {
+  std::erase_if(writers_, [](const AppendSession& writer) { return writer.closed(); });
+  for (AppendSession& writer : writers_) writer.keep_alive();
+  if (backup_) backup_->answer();
+  wake_followers();
+  drop_what_is_not_mine();
+}
+
+void HeldLog::adopt_writer(ConnectionPtr connection, const Message& first) {
+  if (head_) writers_.emplace_back(host_.access, log_, *head_, furthest_read_, std::move(connection), first);
+}
+
+void HeldLog::adopt_head(ConnectionPtr connection, const Message& first) {
+  if (backup_ && backup_->epoch() == expect<Replicate>(first).epoch && connection->may_write()) {
+    backup_->adopt(std::move(connection), first);
+  }
+}
+
+Holding HeldLog::holding() const {
+  Holding holding{.log = log_, .committed = head_ ? committed_ : 0};
+  const Tail& tail = layout().tail;
+  for (const auto& [epoch, replica] : replicas_) {
+    if (!replica.loaded()) continue;
+    holding.copies.push_back({epoch, replica.durable()});
+    if (epoch != tail.epoch) continue;
+    holding.committed = std::max(holding.committed, replica.commit_mark());
+    // A write that is still on its way can no longer be acknowledged by this machine, so there is no need to wait.
+    holding.fenced = tail.state != TailState::open;
+    holding.synced_end = std::max(tail.first, replica.synced_end());
+  }
+  return holding;
+}
+
+bool HeldLog::disk_full() const {
+  return std::ranges::any_of(replicas_, [](const auto& entry) { return entry.second.disk_full(); });
+}
+
+}  // namespace tidelock

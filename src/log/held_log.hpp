@@ -1,0 +1,69 @@
+// One machine's share of one log: its replicas, and its role in the tail. It does whatever the layout says.
+#pragma once
+
+#include <list>
+
+#include "log/append_session.hpp"
+#include "log/backup.hpp"
+#include "log/holding.hpp"
+
+namespace tidelock {
+
+// What the logs on one machine share.
+struct LogHost {
+  LogAccess access;
+  Disk& disk;
+  Incarnation incarnation = 0;
+  LogTuning tuning;
+  Task on_news;  // The coordinator is waiting for something that has just happened.
+};
+
+// Rounds that this machine should have, and who else may have them.
+struct Duty {
+  Segment segment;
+  bool urgent = false;  // The log is closed until it has them.
+};
+
+class HeldLog {
+ public:
+  HeldLog(const LogHost& host, LogId log, const std::map<Epoch, Replica::FileSizes>& found);
+
+  void follow_layout();
+  void tick();
+
+  // Both drop the connection if this machine does not have the role.
+  void adopt_writer(ConnectionPtr connection, const Message& first);
+  void adopt_head(ConnectionPtr connection, const Message& first);
+
+  bool empty() const { return replicas_.empty(); }
+  Replica* replica(Epoch epoch);
+  const Head* head(Epoch epoch) const { return head_ && head_->epoch() == epoch ? head_.get() : nullptr; }
+  void note_read(Round end) { furthest_read_ = std::max(furthest_read_, end); }
+  // Runs `task` once, when the head commits more or stops, or within a second or so.
+  void await_commit(Task task) { followers_.push_back(std::move(task)); }
+
+  std::vector<Duty> duties() const;
+  Holding holding() const;
+  bool disk_full() const;
+
+ private:
+  const LogLayout& layout() const { return host_.access.directory.logs[log_]; }
+  bool has_role(std::size_t position) const;
+  Replica& open(Epoch epoch, const Replica::FileSizes& found = {});
+  void take_roles();
+  void drop_what_is_not_mine();
+  void on_change();
+  void wake_followers();
+
+  const LogHost& host_;
+  LogId log_;
+  std::map<Epoch, Replica> replicas_;
+  std::unique_ptr<Head> head_;
+  std::unique_ptr<Backup> backup_;
+  std::list<AppendSession> writers_;
+  std::vector<Task> followers_;
+  Round committed_ = 0;
+  Round furthest_read_ = 0;
+};
+
+}  // namespace tidelock

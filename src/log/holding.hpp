@@ -1,0 +1,28 @@
+// What a machine tells the coordinator about its share of a log.
+#pragma once
+
+#include "log/layout.hpp"
+
+namespace tidelock {
+
+struct EpochCopy {
+  Epoch epoch = 0;
+  RoundSet rounds;  // Synced, and sound as far as is known.
+  TL_FIELDS(epoch, rounds)
+};
+
+struct Holding {
+  LogId log = 0;
+  std::vector<EpochCopy> copies;  // One for each epoch that it should hold, once it has looked at its disk.
+  Round committed = 0;            // A lower bound for the tail.
+  bool fenced = false;            // It is one of the tail's pair, and will never append to that epoch again.
+  Round synced_end = 0;           // How far this process got in the tail.
+  TL_FIELDS(log, copies, committed, fenced, synced_end)
+
+  const RoundSet* copy_of(Epoch epoch) const {
+    const auto found = std::ranges::find(copies, epoch, &EpochCopy::epoch);
+    return found == copies.end() ? nullptr : &found->rounds;
+  }
+};
+
+}  // namespace tidelock

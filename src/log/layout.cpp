@@ -1,0 +1,47 @@
+#include "log/layout.hpp"
+
+#include <fmt/format.h>
+
+#include "core/suggest.hpp"
+
+namespace tidelock {
+
+std::vector<MachineId> Tail::holders() const {
+  std::vector<MachineId> machines{pair[0].machine, pair[1].machine};
+  if (state != TailState::copying) return machines;
+  for (const Holder& holder : next) {
+    if (std::ranges::count(machines, holder.machine) == 0) machines.push_back(holder.machine);
+  }
+  return machines;
+}
+
+Segment LogLayout::segment_of(Round round) const {
+  TL_ASSERT(round >= trimmed);
+  for (const Segment& segment : sealed) {
+    if (round < segment.rounds.end) return segment;
+  }
+  return {tail.epoch, {tail.first, kForever}, tail.holders()};
+}
+
+std::string LogLayout::title() const { return (is_feed ? "feed " : "output ") + name; }
+
+MachineId Directory::find_machine(const std::string& name) const {
+  const auto found = std::ranges::find(machines, name, &Machine::name);
+  return found == machines.end() ? kNoMachine : static_cast<MachineId>(found - machines.begin());
+}
+
+LogId Directory::find_log(const std::string& name, bool is_feed) const {
+  std::vector<std::string> names;
+  for (LogId log = 0; log < logs.size(); ++log) {
+    if (logs[log].is_feed != is_feed) continue;
+    if (logs[log].name == name) return log;
+    names.push_back(logs[log].name);
+  }
+  throw BadInput(fmt::format("the graph has no {} '{}'; {}", is_feed ? "input node" : "output", name, suggest(name, names)));
+}
+
+bool Directory::any_up(const std::vector<MachineId>& ids) const {
+  return std::ranges::any_of(ids, [&](MachineId id) { return machines[id].up; });
+}
+
+}  // namespace tidelock

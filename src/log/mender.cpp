@@ -1,0 +1,72 @@
+#include "log/mender.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kLookPeriod = 100ms;
+constexpr Duration kDiskPoll = 1ms;
+constexpr std::size_t kBackgroundJobs = 2;  // Leaves most of the disk and the network to the observation.
+}  // namespace
+
+Mender::Mender(const LogHost& host, HeldLogs& logs)
+    : host_(host), logs_(logs), ticker_(host.access.loop, kLookPeriod, [this] { look(); }) {}
+
+void Mender::look() {
+  std::size_t active = 0;
+  for (auto& [key, job] : jobs_) {
+    job.needed = false;
+    active += job.active ? 1 : 0;
+  }
+  for (auto& [log, held] : logs_) {
+    for (const auto& [segment, urgent] : held.duties()) {
+      const Replica* replica = held.replica(segment.epoch);
+      if (!replica->loaded() || replica->durable().covers(segment.rounds)) continue;
+      const Key key{log, segment.epoch};
+      Job& job = jobs_.try_emplace(key, host_.access).first->second;
+      job.needed = true;
+      if (job.active || (!urgent && (active >= kBackgroundJobs || host_.access.loop.now() < job.resume_at))) continue;
+      job.active = true;
+      ++active;
+      step(key, job);
+    }
+  }
+  std::erase_if(jobs_, [](const auto& entry) { return !entry.second.needed; });
+}
+
+void Mender::rest(Job& job) {
+  job.active = false;
+  job.cursor = 0;
+  job.resume_at = host_.access.loop.now() + 5 * kLookPeriod;
+  host_.access.loop.after(kDiskPoll, job.life.guard([this] { look(); }));
+}
+
+void Mender::step(Key key, Job& job) {
+  HeldLog& held = logs_.at(key.first);
+  const std::vector<Duty> duties = held.duties();
+  const auto duty = std::ranges::find(duties, key.second, [](const Duty& each) { return each.segment.epoch; });
+  if (duty == duties.end()) return rest(job);
+
+  const Replica& replica = *held.replica(key.second);
+  const auto again = job.life.guard([this, key, &job] { step(key, job); });
+  // What it fetched last is still on its way to the disk.
+  if (job.cursor > 0 && replica.queued_bytes() > 2 * kLogBatchBytes) {
+    return host_.access.loop.after(replica.disk_full() ? kLookPeriod : kDiskPoll, again);
+  }
+  const RoundSet gaps = replica.durable().missing(duty->segment.rounds.within({job.cursor, kForever}));
+  if (gaps.empty()) {
+    if (!duty->urgent || replica.idle()) return rest(job);
+    return host_.access.loop.after(kDiskPoll, again);
+  }
+
+  std::vector<MachineId> sources = duty->segment.holders;
+  std::erase(sources, host_.access.self);
+  const Rounds gap = gaps.runs().front();
+  job.fetcher.fetch({host_.access.directory.run, key.first, key.second, gap, false}, sources,
+                    [this, key, &job, gap](const Fetched& answer, const Frames& frames) {
+                      Replica* replica = logs_.at(key.first).replica(key.second);
+                      if (replica != nullptr) replica->store(frames.first, frames.records);
+                      job.cursor = frames.records.empty() ? std::min(gap.end, answer.next_held) : frames.end();
+                      step(key, job);
+                    });
+}
+
+}  // namespace tidelock

@@ -1,0 +1,80 @@
+// What is said on the log lane. A connection's first message decides what the connection is for.
+#pragma once
+
+#include "log/layout.hpp"
+
+namespace tidelock {
+
+// Writer to head. The body is whole frames, perhaps none. Each Append follows on from the last.
+struct Append {
+  static constexpr std::uint8_t kType = 1;
+  RunId run = 0;
+  LogId log = 0;
+  Round first = 0;
+  TL_FIELDS(run, log, first)
+};
+
+// Head to writer.
+struct Acked {
+  static constexpr std::uint8_t kType = 2;
+  Round end = 0;       // All rounds below it are on two disks, and those that this writer sent have its bytes.
+  Round read = 0;      // How far readers have got.
+  std::string notice;  // Why nothing more can be acknowledged for now, if that is so.
+  TL_FIELDS(end, read, notice)
+  bool operator==(const Acked&) const = default;
+};
+
+enum class Refusal : std::uint8_t {
+  gap,        // The log ends at `round`, before the first frame sent.
+  conflict,   // The log has other bytes for `round`.
+  read_only,  // The writer's key does not allow it.
+};
+
+// Head to writer, and final.
+struct Refused {
+  static constexpr std::uint8_t kType = 3;
+  Refusal reason = Refusal::gap;
+  Round round = 0;
+  TL_FIELDS(reason, round)
+};
+
+// Head to backup. The body is records.
+struct Replicate {
+  static constexpr std::uint8_t kType = 4;
+  RunId run = 0;
+  LogId log = 0;
+  Epoch epoch = 0;
+  Round first = 0;
+  TL_FIELDS(run, log, epoch, first)
+};
+
+// Backup to head.
+struct Replicated {
+  static constexpr std::uint8_t kType = 5;
+  Round end = 0;
+  bool disk_full = false;
+  TL_FIELDS(end, disk_full)
+};
+
+// Reader to holder; one at a time.
+struct Fetch {
+  static constexpr std::uint8_t kType = 6;
+  RunId run = 0;
+  LogId log = 0;
+  Epoch epoch = 0;
+  Rounds rounds;
+  // Asks the head for committed rounds only, and to wait a while for some. Otherwise the reader vouches for `rounds`.
+  bool follow = false;
+  TL_FIELDS(run, log, epoch, rounds, follow)
+};
+
+// Holder to reader. The body is records from the first round asked for; perhaps none.
+struct Fetched {
+  static constexpr std::uint8_t kType = 7;
+  bool from_head = false;
+  Round committed = 0;  // Only the head knows.
+  Round next_held = kForever;  // The first round after the one asked for that this holder has.
+  TL_FIELDS(from_head, committed, next_held)
+};
+
+}  // namespace tidelock

@@ -1,0 +1,53 @@
+#include "log/reader.hpp"
+
+#include <fmt/format.h>
+
+namespace tidelock {
+namespace {
+constexpr Duration kRetry = 15ms;
+}
+
+std::optional<std::string> LogReader::obstacle(Round round) const {
+  if (round < layout().trimmed) {
+    return fmt::format("{} starts at round {}: earlier rounds were trimmed", layout().title(), layout().trimmed);
+  }
+  if (layout().lost.covers({round, round + 1})) {
+    return fmt::format("{} has lost both copies of rounds {}", layout().title(), layout().lost.to_string());
+  }
+  return std::nullopt;
+}
+
+void LogReader::read(Rounds wanted, std::function<void(Frames)> done) {
+  TL_ASSERT(!busy() && !wanted.empty());
+  wanted_ = wanted;
+  done_ = std::move(done);
+  access_.loop.post(life_.guard([this] { attempt(); }));
+}
+
+void LogReader::attempt() {
+  const RunId run = access_.directory.run;
+  if (obstacle(wanted_.first)) {
+    return std::exchange(done_, nullptr)({wanted_.first, RecordFormat(run, log_, 0, layout().frame_bytes), {}});
+  }
+  note_committed(layout().tail.first);
+  const Segment segment = layout().segment_of(wanted_.first);
+  const bool follow = wanted_.first >= committed_;
+  const Rounds rounds = wanted_.within({segment.rounds.first, follow ? kForever : std::min(committed_, segment.rounds.end)});
+  fetcher_.fetch({run, log_, segment.epoch, rounds, follow}, follow ? std::vector{segment.holders[0]} : segment.holders,
+                 [this](const Fetched& answer, const Frames& frames) {
+                   note_committed(answer.committed);
+                   if (!frames.records.empty()) return std::exchange(done_, nullptr)(frames);
+                   access_.loop.after(answer.from_head ? 0ms : kRetry, life_.guard([this] { attempt(); }));
+                 });
+}
+
+void LogReader::ask_end(std::function<void(std::optional<Round>)> done) {
+  const Tail& tail = layout().tail;
+  fetcher_.fetch({access_.directory.run, log_, tail.epoch, {}, true}, {tail.pair[0].machine},
+                 [this, done = std::move(done)](const Fetched& answer, const Frames&) {
+                   note_committed(answer.committed);
+                   done(answer.from_head ? std::optional(answer.committed) : std::nullopt);
+                 });
+}
+
+}  // namespace tidelock

@@ -1,0 +1,37 @@
+// Reads a log's committed frames from wherever they are, through any failure.
+#pragma once
+
+#include "log/fetcher.hpp"
+
+namespace tidelock {
+
+class LogReader {
+ public:
+  LogReader(LogAccess access, LogId log) : access_(access), log_(log), fetcher_(access) {}
+
+  bool busy() const { return done_ != nullptr; }
+  // Gives one or more frames from `wanted.first` on, however long that takes. It gives none only if that round has
+  // been trimmed or lost; see obstacle().
+  void read(Rounds wanted, std::function<void(Frames)> done);
+  // Asks the head how much is committed. Gives nothing if there is no head just now.
+  void ask_end(std::function<void(std::optional<Round>)> done);
+  // Lets it read that far even while the log has no head.
+  void note_committed(Round end) { committed_ = std::max(committed_, end); }
+
+  // Why `round` can never be read, or nothing.
+  std::optional<std::string> obstacle(Round round) const;
+
+ private:
+  const LogLayout& layout() const { return access_.directory.logs[log_]; }
+  void attempt();
+
+  LogAccess access_;
+  LogId log_;
+  Fetcher fetcher_;
+  Round committed_ = 0;
+  Rounds wanted_;
+  std::function<void(Frames)> done_;
+  Lifetime life_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,72 @@
+#include "log/record.hpp"
+
+#include <bit>
+#include <cstring>
+
+#include "core/checksum.hpp"
+
+namespace tidelock {
+namespace {
+
+static_assert(std::endian::native == std::endian::little);
+constexpr std::uint64_t kFormatVersion = 1;
+
+std::uint32_t load_word(const std::byte* from) {
+  std::uint32_t word = 0;
+  std::memcpy(&word, from, sizeof word);
+  return word;
+}
+
+void store_word(std::byte* to, std::uint32_t word) { std::memcpy(to, &word, sizeof word); }
+
+}  // namespace
+
+RecordFormat::RecordFormat(RunId run, LogId log, Epoch epoch, std::uint32_t frame_bytes) : frame_bytes_(frame_bytes) {
+  const std::array<std::uint64_t, 4> place{kFormatVersion, run, log, epoch};
+  seed_ = checksum(std::as_bytes(std::span(place)));
+}
+
+std::uint32_t RecordFormat::checksum_of(Round round, const std::byte* record) const {
+  const std::uint32_t seed = checksum(std::as_bytes(std::span(&round, 1)), seed_);
+  const std::uint32_t sum = checksum({record, frame_bytes_ + 4}, seed);
+  return sum == 0 ? 1 : sum;  // So that a hole in a file is never a record.
+}
+
+Buffer RecordFormat::slice(const Buffer& records, Round skip, Round count) const {
+  return records.slice(skip * record_bytes(), std::min(count, this->count(records) - skip) * record_bytes());
+}
+
+Buffer RecordFormat::make(Round first, ByteView frames, Round committed) const {
+  const Round count = frames.size() / frame_bytes_;
+  TL_ASSERT(committed <= first && first + count - committed <= UINT32_MAX);
+  return Buffer::build(count * record_bytes(), [&](std::span<std::byte> records) {
+    for (Round i = 0; i < count; ++i) {
+      std::byte* record = &records[i * record_bytes()];
+      std::memcpy(record, &frames[i * frame_bytes_], frame_bytes_);
+      store_word(record + frame_bytes_, static_cast<std::uint32_t>(first + i - committed));
+      store_word(record + frame_bytes_ + 4, checksum_of(first + i, record));
+    }
+  });
+}
+
+ByteView RecordFormat::frame(const Buffer& records, Round index) const {
+  TL_ASSERT(index < count(records));
+  return records.view().subspan(index * record_bytes(), frame_bytes_);
+}
+
+Round RecordFormat::commit_mark(Round first, const Buffer& records, Round index) const {
+  return first + index - load_word(frame(records, index).data() + frame_bytes_);
+}
+
+bool RecordFormat::is_sound(Round first, const Buffer& records, Round index) const {
+  const std::byte* record = frame(records, index).data();
+  return load_word(record + frame_bytes_ + 4) == checksum_of(first + index, record);
+}
+
+Buffer RecordFormat::sound_prefix(Round first, const Buffer& records) const {
+  Round sound = 0;
+  while (sound < count(records) && is_sound(first, records, sound)) ++sound;
+  return slice(records, 0, sound);
+}
+
+}  // namespace tidelock

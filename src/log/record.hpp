@@ -1,0 +1,48 @@
+// A record is one frame as a log keeps it: the frame, then how far the head's commit mark was behind it, then a
+// checksum. The head makes it once, and every disk and reader after that gets the same bytes.
+//
+// Records have a fixed size, so finding one takes arithmetic and no index. The checksum also covers the format, run,
+// log, epoch and round, so a record in the wrong place is as unsound as a damaged one.
+#pragma once
+
+#include "log/layout.hpp"
+
+namespace tidelock {
+
+class RecordFormat {
+ public:
+  RecordFormat(RunId run, LogId log, Epoch epoch, std::uint32_t frame_bytes);
+
+  std::size_t frame_bytes() const { return frame_bytes_; }
+  std::size_t record_bytes() const { return frame_bytes_ + kTrailerBytes; }
+  Round count(const Buffer& records) const { return records.size() / record_bytes(); }
+  // How many records fit, but at least one.
+  Round fit(std::size_t bytes) const { return std::max<Round>(1, bytes / record_bytes()); }
+  Buffer slice(const Buffer& records, Round skip, Round count = kForever) const;
+
+  Buffer make(Round first, ByteView frames, Round committed) const;
+  ByteView frame(const Buffer& records, Round index) const;
+  // When this record was made, all rounds below the mark were on two disks.
+  Round commit_mark(Round first, const Buffer& records, Round index) const;
+  bool is_sound(Round first, const Buffer& records, Round index) const;
+  Buffer sound_prefix(Round first, const Buffer& records) const;
+
+ private:
+  static constexpr std::size_t kTrailerBytes = 8;
+  std::uint32_t checksum_of(Round round, const std::byte* record) const;
+
+  std::size_t frame_bytes_;
+  std::uint32_t seed_;
+};
+
+// Consecutive frames, as a reader gets them.
+struct Frames {
+  Round first = 0;
+  RecordFormat format;
+  Buffer records;
+
+  Round end() const { return first + format.count(records); }
+  ByteView at(Round round) const { return format.frame(records, round - first); }
+};
+
+}  // namespace tidelock

@@ -1,0 +1,165 @@
+#include "log/replica.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+namespace tidelock {
+namespace {
+constexpr Duration kFullDiskRetry = 200ms;
+}
+
+Replica::Replica(Loop& loop, Disk& disk, const LogTuning& tuning, Place place, const FileSizes& found, Task on_change)
+    : loop_(loop),
+      disk_(disk),
+      place_(place),
+      format_(place.run, place.log, place.epoch, place.frame_bytes),
+      records_per_file_(std::max<Round>(2, format_.fit(tuning.file_bytes))),
+      records_per_write_(format_.fit(tuning.write_bytes)),
+      on_change_(std::move(on_change)) {
+  for (auto file = found.begin(); file != found.end(); ++file) {
+    const Round next = std::next(file) == found.end() ? kForever : std::next(file)->first;
+    const Rounds rounds{file->first, std::min(next, file->first + file->second / format_.record_bytes())};
+    files_[rounds.first] = rounds.end;
+    durable_.add(rounds);
+    // A full file with a successor was synced before the successor was made. Any other may end in a torn write.
+    if (rounds.count() < records_per_file_ || rounds.end != next) check_end_of(rounds);
+  }
+}
+
+// A torn record looks just like a damaged one, and this does not try to tell them apart: it only says what is sound.
+// Whether the rest had been acknowledged is settled with the other holder, when the segment is sealed.
+void Replica::check_end_of(Rounds file) {
+  const Rounds end{file.end - std::min(file.count(), records_per_write_), file.end};
+  ++unchecked_files_;
+  disk_.read(path(file.first), (end.first - file.first) * format_.record_bytes(), end.count() * format_.record_bytes(),
+             life_.guard([this, end](const Buffer& records) {
+               inspect(end, records);
+               --unchecked_files_;
+               write_next();
+               on_change_();
+             }));
+}
+
+// Forgets the rounds whose records are unsound or absent, and returns the records before the first of them.
+Buffer Replica::inspect(Rounds rounds, const Buffer& records) {
+  const Round present = format_.count(records);
+  Round sound_prefix = present;
+  for (Round i = 0; i < present; ++i) {
+    if (format_.is_sound(rounds.first, records, i)) {
+      commit_mark_ = std::max(commit_mark_, format_.commit_mark(rounds.first, records, i));
+    } else {
+      durable_.remove({rounds.first + i, rounds.first + i + 1});
+      sound_prefix = std::min(sound_prefix, i);
+    }
+  }
+  durable_.remove({rounds.first + present, rounds.end});
+  return format_.slice(records, 0, sound_prefix);
+}
+
+Rounds Replica::readable(Rounds wanted) const {
+  wanted.end = std::min(wanted.end, durable_.reach(wanted.first));
+  if (wanted.empty()) return wanted;
+  const Round file_end = std::prev(files_.upper_bound(wanted.first))->second;
+  return wanted.within({0, std::min(file_end, wanted.first + format_.fit(kLogBatchBytes))});
+}
+
+void Replica::read(Rounds wanted, std::function<void(Buffer)> done) {
+  wanted = readable(wanted);
+  if (wanted.empty() || !loaded()) return loop_.post(life_.guard([done = std::move(done)] { done({}); }));
+
+  const Round file = std::prev(files_.upper_bound(wanted.first))->first;
+  disk_.read(path(file), (wanted.first - file) * format_.record_bytes(), wanted.count() * format_.record_bytes(),
+             life_.guard([this, wanted, file, done = std::move(done)](const Buffer& records) {
+               const Buffer sound = inspect(wanted, records);
+               if (format_.count(sound) < wanted.count() && files_.contains(file)) {
+                 spdlog::warn("{} is damaged at round {}", path(file), wanted.first + format_.count(sound));
+               }
+               done(sound);
+             }));
+}
+
+void Replica::store(Round first, Buffer records) {
+  if (records.empty()) return;
+  queue_.push_back({first, std::move(records)});
+  // At the end of the turn, so that what arrives together is synced together.
+  if (queue_.size() == 1 && !writing_) loop_.post(life_.guard([this] { write_next(); }));
+}
+
+std::size_t Replica::queued_bytes() const {
+  std::size_t bytes = 0;
+  for (const Batch& batch : queue_) bytes += batch.records.size();
+  return bytes;
+}
+
+// The file that `round` belongs in, and how far that file may grow.
+Rounds Replica::file_for(Round round) {
+  const auto next = files_.upper_bound(round);
+  Round first = round;
+  if (next != files_.begin()) {
+    const auto [before, before_end] = *std::prev(next);
+    if (round < before_end) return {before, before_end};
+    if (round == before_end && round + 1 < before + records_per_file_) first = before;
+    if (round == before_end && round + 1 == before + records_per_file_ && next == files_.end()) first = before;
+  }
+  files_.try_emplace(first, first);
+  if (next == files_.end()) return {first, first + records_per_file_};
+  // One short of full, since start-up trusts a full file that has a successor, and this one's is there already.
+  return {first, std::min(next->first, first + records_per_file_ - 1)};
+}
+
+void Replica::write_next() {
+  if (writing_ || queue_.empty() || !loaded()) return;
+  Rounds rounds{queue_.front().first, queue_.front().first};
+  const Rounds file = file_for(rounds.first);
+  const Round limit = std::min(file.end, rounds.first + records_per_write_);
+  Buffers parts;
+  while (!queue_.empty() && queue_.front().first == rounds.end && rounds.end < limit) {
+    Batch& batch = queue_.front();
+    const Round count = format_.count(parts.emplace_back(format_.slice(batch.records, 0, limit - rounds.end)));
+    rounds.end += count;
+    batch = {rounds.end, format_.slice(batch.records, count)};
+    if (batch.records.empty()) queue_.pop_front();
+  }
+  writing_ = true;
+  file_being_written_ = file.first;
+  disk_.write(path(file.first), (rounds.first - file.first) * format_.record_bytes(), parts,
+              life_.guard([this, file, rounds, parts](DiskResult result) { wrote(file.first, rounds, parts, result); }));
+}
+
+void Replica::wrote(Round file, Rounds rounds, const Buffers& parts, DiskResult result) {
+  if (result == DiskResult::failed) {
+    throw Failure(fmt::format("cannot write or sync {}; this machine stops, and others take its work", path(file)));
+  }
+  disk_full_ = result == DiskResult::full;
+  if (disk_full_) {
+    queue_.push_front({rounds.first, Buffer::join(parts)});
+    loop_.after(kFullDiskRetry, life_.guard([this] {
+      writing_ = false;
+      disk_full_ = !queue_.empty();
+      write_next();
+      on_change_();
+    }));
+    return on_change_();
+  }
+  writing_ = false;
+  files_[file] = std::max(files_[file], rounds.end);
+  durable_.add(rounds);
+  synced_end_ = std::max(synced_end_, rounds.end);
+  const Round last = format_.count(parts.back());
+  commit_mark_ = std::max(commit_mark_, format_.commit_mark(rounds.end - last, parts.back(), last - 1));
+  write_next();
+  on_change_();
+}
+
+void Replica::trim(Round round) {
+  TL_ASSERT(round < kForever || idle());
+  while (!files_.empty() && files_.begin()->second <= round) {
+    const auto [first, end] = *files_.begin();
+    if (!loaded() || (writing_ && first == file_being_written_)) return;
+    disk_.remove(path(first));
+    durable_.remove({first, end});
+    files_.erase(files_.begin());
+  }
+}
+
+}  // namespace tidelock

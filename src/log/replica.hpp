@@ -1,0 +1,81 @@
+// One machine's copy of one epoch of one log: files of records, and which of those records are sound and synced.
+// It takes records in any order and any number of times, so appending and repairing are the same thing to it.
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "core/disk.hpp"
+#include "core/loop.hpp"
+#include "log/file_name.hpp"
+#include "log/record.hpp"
+
+namespace tidelock {
+
+class Replica {
+ public:
+  using FileSizes = std::map<Round, std::uint64_t>;  // By first round.
+  struct Place {
+    RunId run = 0;
+    LogId log = 0;
+    Epoch epoch = 0;
+    std::uint32_t frame_bytes = 0;
+  };
+
+  // `found` are the files that an earlier process left. `on_change` runs when durable() or idle() may have changed.
+  Replica(Loop& loop, Disk& disk, const LogTuning& tuning, Place place, const FileSizes& found, Task on_change);
+
+  const RecordFormat& format() const { return format_; }
+  bool loaded() const { return unchecked_files_ == 0; }
+  bool idle() const { return loaded() && !writing_ && queue_.empty(); }
+  bool disk_full() const { return disk_full_; }
+  const RoundSet& durable() const { return durable_; }
+  // One past the last round that this process has synced, whatever has happened to it since.
+  Round synced_end() const { return synced_end_; }
+  Round commit_mark() const { return commit_mark_; }
+
+  // Throws Failure, later, if the disk fails.
+  void store(Round first, Buffer records);
+  void drop_unwritten() { queue_.clear(); }
+  std::size_t queued_bytes() const;
+  // As much from the start of `wanted` as one read can give.
+  Rounds readable(Rounds wanted) const;
+  // Gives sound records from `wanted.first` on: perhaps fewer, perhaps none. Damage that it meets leaves durable().
+  void read(Rounds wanted, std::function<void(Buffer)> done);
+  // Deletes the files that hold nothing from `round` on.
+  void trim(Round round);
+
+ private:
+  struct Batch {
+    Round first = 0;
+    Buffer records;
+  };
+
+  std::string path(Round file) const { return LogFileName{place_.log, place_.epoch, file}.path(place_.run); }
+  void check_end_of(Rounds file);
+  Buffer inspect(Rounds rounds, const Buffer& records);
+  Rounds file_for(Round round);
+  void write_next();
+  void wrote(Round file, Rounds rounds, const Buffers& parts, DiskResult result);
+
+  Loop& loop_;
+  Disk& disk_;
+  Place place_;
+  RecordFormat format_;
+  Round records_per_file_;
+  Round records_per_write_;
+  Task on_change_;
+
+  std::map<Round, Round> files_;  // First round to end. They never overlap.
+  RoundSet durable_;
+  Round synced_end_ = 0;
+  Round commit_mark_ = 0;
+  std::size_t unchecked_files_ = 0;
+  std::deque<Batch> queue_;  // Grows while a write is syncing, which is what makes a group commit.
+  bool writing_ = false;
+  Round file_being_written_ = 0;
+  bool disk_full_ = false;
+  Lifetime life_;
+};
+
+}  // namespace tidelock

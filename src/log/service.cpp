@@ -1,0 +1,97 @@
+#include "log/service.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kTickPeriod = 500ms;
+}
+
+LogService::LogService(LogHost host)
+    : host_(std::move(host)), mender_(host_, logs_), scrubber_(host_, logs_), ticker_(host_.access.loop, kTickPeriod, [this] {
+        for (auto& [log, held] : logs_) held.tick();
+      }) {
+  const Directory& directory = host_.access.directory;
+  std::map<LogId, std::map<Epoch, Replica::FileSizes>> found;
+  for (const FileInfo& file : host_.disk.list(LogFileName::folder(directory.run))) {
+    const auto name = LogFileName::parse(file.name);
+    if (name && name->log < directory.logs.size()) found[name->log][name->epoch][name->first] = file.size;
+  }
+  for (const auto& [log, epochs] : found) logs_.try_emplace(log, host_, log, epochs);
+  follow_directory();
+
+  host_.access.network.serve(Lane::log, [this](ConnectionPtr connection) {
+    Session& session = sessions_.add(std::move(connection));
+    session.connection->on_message = [this, &session](const Message& message) { receive(session, message); };
+  });
+}
+
+LogService::~LogService() { host_.access.network.serve(Lane::log, nullptr); }
+
+void LogService::follow_directory() {
+  const auto& layouts = host_.access.directory.logs;
+  const auto mine = [&](const std::vector<MachineId>& holders) {
+    return std::ranges::count(holders, host_.access.self) > 0;
+  };
+  for (LogId log = 0; log < layouts.size(); ++log) {
+    if (mine(layouts[log].tail.holders()) || std::ranges::any_of(layouts[log].sealed, mine, &Segment::holders)) {
+      logs_.try_emplace(log, host_, log, std::map<Epoch, Replica::FileSizes>{});
+    }
+  }
+  for (auto& [log, held] : logs_) held.follow_layout();
+  mender_.look();
+}
+
+HeldLog* LogService::find(RunId run, LogId log) {
+  const auto found = logs_.find(log);
+  return run == host_.access.directory.run && found != logs_.end() ? &found->second : nullptr;
+}
+
+void LogService::receive(Session& session, const Message& message) {
+  if (message.type == Fetch::kType) {
+    well_formed(session.connection->queued_bytes() <= kMaxMessageBytes, "a reader that does not read");
+    session.request.renew();
+    return serve(session, expect<Fetch>(message), true);
+  }
+  const bool from_writer = message.type == Append::kType;
+  HeldLog* held = from_writer ? find(expect<Append>(message).run, expect<Append>(message).log)
+                              : find(expect<Replicate>(message).run, expect<Replicate>(message).log);
+  ConnectionPtr connection = std::move(session.connection);
+  sessions_.close(session);
+  if (held == nullptr) return;
+  from_writer ? held->adopt_writer(std::move(connection), message) : held->adopt_head(std::move(connection), message);
+}
+
+void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
+  HeldLog* held = find(request.run, request.log);
+  Replica* replica = held != nullptr ? held->replica(request.epoch) : nullptr;
+  if (replica == nullptr) return send(*session.connection, Fetched{});
+
+  Fetched answer{.next_held = replica->durable().next(std::min(request.rounds.first, kForever) + 1)};
+  Rounds rounds = request.rounds.within({0, kForever});
+  if (request.follow) {
+    const Head* head = held->head(request.epoch);
+    if (head == nullptr) return send(*session.connection, Fetched{});
+    if (may_wait && !rounds.empty() && head->committed() <= rounds.first) {
+      return held->await_commit(session.request.guard([this, &session, request] { serve(session, request, false); }));
+    }
+    answer.from_head = true;
+    answer.committed = head->committed();
+    rounds.end = std::min(rounds.end, answer.committed);
+  }
+  held->note_read(rounds.first);
+  replica->read(rounds, session.request.guard(
+                            [&session, answer](const Buffer& records) { send(*session.connection, answer, {records}); }));
+}
+
+std::vector<Holding> LogService::holdings() const {
+  std::vector<Holding> holdings;
+  for (const auto& [log, held] : logs_) {
+    if (!held.empty()) holdings.push_back(held.holding());
+  }
+  return holdings;
+}
+
+bool LogService::disk_full() const {
+  return std::ranges::any_of(logs_, [](const auto& entry) { return entry.second.disk_full(); });
+}
+
+}  // namespace tidelock

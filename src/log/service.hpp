@@ -1,0 +1,37 @@
+// All of one machine's logs, and the log lane of its port.
+#pragma once
+
+#include "core/sessions.hpp"
+#include "log/mender.hpp"
+#include "log/scrubber.hpp"
+
+namespace tidelock {
+
+class LogService {
+ public:
+  explicit LogService(LogHost host);
+  ~LogService();
+
+  void follow_directory();
+  std::vector<Holding> holdings() const;
+  bool disk_full() const;
+
+ private:
+  struct Session {
+    ConnectionPtr connection;
+    Lifetime request;
+  };
+
+  HeldLog* find(RunId run, LogId log);
+  void receive(Session& session, const Message& message);
+  void serve(Session& session, const Fetch& request, bool may_wait);
+
+  LogHost host_;
+  HeldLogs logs_;
+  Sessions<Session> sessions_;  // Readers, and connections that have not yet said what they are for.
+  Mender mender_;
+  Scrubber scrubber_;
+  Ticker ticker_;
+};
+
+}  // namespace tidelock

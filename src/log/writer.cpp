@@ -1,0 +1,80 @@
+#include "log/writer.hpp"
+
+#include "core/wire.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kCheckPeriod = 20ms;
+constexpr Duration kPatience = 5s;  // A head repeats itself more often than this.
+}  // namespace
+
+LogWriter::LogWriter(LogAccess access, LogId log, Round first, std::size_t window_bytes)
+    : access_(access),
+      log_(log),
+      frame_bytes_(layout().frame_bytes),
+      window_(std::max<Round>(1, std::min(window_bytes, kLogWindowBytes) / frame_bytes_)),
+      acked_(first),
+      end_(first),
+      progress_at_(access.loop.now()),
+      heard_at_(progress_at_),
+      ticker_(access.loop, kCheckPeriod, [this] { keep_connected(); }) {
+  keep_connected();
+}
+
+Round LogWriter::room() const {
+  return std::min(window_ - (end_ - acked_), std::max<Round>(1, kLogBatchBytes / frame_bytes_));
+}
+
+void LogWriter::push(Buffer frames) {
+  const Round count = frames.size() / frame_bytes_;
+  TL_ASSERT(count > 0 && count <= room() && frames.size() % frame_bytes_ == 0);
+  if (settled()) progress_at_ = access_.loop.now();
+  if (connection_) send(*connection_, Append{access_.directory.run, log_, end_}, {frames});
+  unacked_.push_back(std::move(frames));
+  end_ += count;
+}
+
+void LogWriter::keep_connected() {
+  const Tail& tail = layout().tail;
+  const Time now = access_.loop.now();
+  if (epoch_ != tail.epoch || now - heard_at_ > kPatience) connection_.reset();
+  if (connection_ || refused_ || tail.state != TailState::open) return;
+
+  epoch_ = tail.epoch;
+  answered_ = false;
+  heard_at_ = now;
+  connection_ = access_.network.dial(access_.directory.machines[tail.pair[0].machine].address, Lane::log);
+  connection_->on_message = [this](const Message& message) { receive(message); };
+  connection_->on_close = [this](const std::string&) { connection_.reset(); };
+  Append append{access_.directory.run, log_, acked_};
+  send(*connection_, append);
+  for (const Buffer& frames : unacked_) {
+    send(*connection_, append, {frames});
+    append.first += frames.size() / frame_bytes_;
+  }
+}
+
+void LogWriter::receive(const Message& message) {
+  heard_at_ = access_.loop.now();
+  answered_ = true;
+  if (message.type == Refused::kType) {
+    const auto refused = expect<Refused>(message);
+    refused_ = true;
+    connection_.reset();
+    return on_refused(refused);
+  }
+  const auto acked = expect<Acked>(message);
+  well_formed(acked.end <= end_, "more was acknowledged than sent");
+  accepted_ |= acked.end >= acked_;
+  while (acked_ < acked.end) {
+    Buffer& oldest = unacked_.front();
+    const Round count = std::min<Round>(acked.end - acked_, oldest.size() / frame_bytes_);
+    oldest = oldest.slice(count * frame_bytes_);
+    if (oldest.empty()) unacked_.pop_front();
+    acked_ += count;
+    progress_at_ = heard_at_;
+  }
+  on_acked({acked_, acked.read, acked.notice});
+}
+
+}  // namespace tidelock

@@ -1,0 +1,51 @@
+// Appends frames to a log, and keeps resending them to whichever machine is its head until they are acknowledged.
+// Feeds and outputs are both written with it.
+#pragma once
+
+#include <deque>
+
+#include "log/fetcher.hpp"
+
+namespace tidelock {
+
+class LogWriter {
+ public:
+  LogWriter(LogAccess access, LogId log, Round first, std::size_t window_bytes);
+
+  Round end() const { return end_; }
+  Round acked() const { return acked_; }
+  // Whether the head has acknowledged everything, and that there is no gap before it.
+  bool settled() const { return accepted_ && acked_ == end_; }
+  bool connected() const { return connection_ != nullptr && answered_; }
+  // How long it has waited for an acknowledgement.
+  Duration waited() const { return settled() ? 0ms : access_.loop.now() - progress_at_; }
+  // How many frames the next push may have.
+  Round room() const;
+  void push(Buffer frames);
+
+  std::function<void(const Acked&)> on_acked;
+  std::function<void(const Refused&)> on_refused;  // Nothing follows it.
+
+ private:
+  const LogLayout& layout() const { return access_.directory.logs[log_]; }
+  void keep_connected();
+  void receive(const Message& message);
+
+  LogAccess access_;
+  LogId log_;
+  std::size_t frame_bytes_;
+  Round window_;
+  Round acked_;
+  Round end_;
+  std::deque<Buffer> unacked_;
+  bool answered_ = false;  // On this connection.
+  bool accepted_ = false;
+  bool refused_ = false;
+  ConnectionPtr connection_;
+  Epoch epoch_ = 0;  // That the connection was made for.
+  Time progress_at_;
+  Time heard_at_;
+  Ticker ticker_;
+};
+
+}  // namespace tidelock

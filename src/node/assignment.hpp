@@ -1,0 +1,46 @@
+// What an agent tells a node.
+#pragma once
+
+#include "clock/settings.hpp"
+#include "graph/graph.hpp"
+#include "link/relay_job.hpp"
+
+namespace tidelock {
+
+// Once, when the node's process starts.
+struct NodeSetup {
+  NodeId id = 0;
+  NodeSpec spec;
+  std::vector<std::size_t> input_bytes;
+  std::vector<std::size_t> port_bytes;
+  std::vector<Plugin> plugins;
+  Round cut_offset = 0;
+  // Code that came from outside this project has every replay checked against the first run, and so do its readers,
+  // in case its own record is lost with its machine.
+  bool audited = false;
+  std::vector<std::string> writers;  // Those of its inputs that come from plugins.
+  TL_FIELDS(id, spec, input_bytes, port_bytes, plugins, cut_offset, audited, writers)
+};
+
+// An input or a port.
+struct RingEnd {
+  RingPlace ring;
+  bool is_link = false;     // Otherwise a feed or an output, which the agent moves to or from its log.
+  std::uint32_t delay = 0;  // For a port, how far ahead of the node's round it writes.
+  std::uint32_t held = 0;   // For a port, how many frames the link holds at a cut.
+  TL_FIELDS(ring, is_link, delay, held)
+};
+
+// For each generation, with its region and the node's piece of the cut.
+struct Assignment {
+  Generation generation = 0;
+  Round cut = 0;
+  Round end = kForever;
+  ClockSettings clock;
+  BellId bell = 0;
+  std::vector<RingEnd> inputs;
+  std::vector<RingEnd> ports;
+  TL_FIELDS(generation, cut, end, clock, bell, inputs, ports)
+};
+
+}  // namespace tidelock

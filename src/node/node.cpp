@@ -1,0 +1,184 @@
+#include "node/node.hpp"
+
+#include "node/audit.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr auto kRelaxed = std::memory_order_relaxed;
+constexpr Duration kLongestSleep = 200ms;  // The agent may move the schedule.
+
+// Only the node writes its counters, so they need no atomic addition.
+void count(std::atomic<std::uint64_t>& counter) { counter.store(counter.load(kRelaxed) + 1, kRelaxed); }
+
+}  // namespace
+
+Node::Node(NodeSetup setup, const StageType& type, SharedMemory& slate, Checkpointer checkpointer)
+    : setup_(std::move(setup)),
+      type_(type),
+      slate_(slate.at<Slate>(0)),
+      fingerprints_(setup_.audited ? &slate.at<Fingerprints>(sizeof(Slate)) : nullptr),
+      checkpointer_(std::move(checkpointer)) {
+  for (const std::size_t size : setup_.input_bytes) input_frames_.push_back({nullptr, size});
+  for (const std::size_t size : setup_.port_bytes) port_frames_.push_back({nullptr, size});
+}
+
+void Node::assign(Assignment assignment, RegionPtr region, ByteView piece, Time now) {
+  assignment_ = std::move(assignment);
+  region_ = std::move(region);
+  inputs_.clear();
+  ports_.clear();
+  for (const RingEnd& end : assignment_.inputs) inputs_.emplace_back(*region_, end.ring);
+  for (const RingEnd& end : assignment_.ports) ports_.emplace_back(*region_, end.ring);
+  round_ = published_ = assignment_.cut == 0 ? 0 : assignment_.cut + setup_.cut_offset;
+  slate_.cut_taken = assignment_.cut;
+  slate_.round = round_;
+  slate_.generation = assignment_.generation;
+
+  if (!stage_ || assignment_.cut == 0) {
+    stage_.reset();
+    stage_ = type_.make({setup_.spec.params, setup_.input_bytes, setup_.port_bytes});
+  }
+  if (assignment_.cut != 0) restore(piece);
+  clock_.emplace(assignment_.clock, slack(), round_, now);
+  publish();
+}
+
+void Node::restore(ByteView piece) {
+  for (std::size_t port = 0; port < ports_.size(); ++port) {
+    const RingEnd& end = assignment_.ports[port];
+    for (Round frame = round_ + end.delay - end.held; frame < round_ + end.delay; ++frame) {
+      TL_ASSERT(piece.size() >= end.ring.frame_bytes);
+      std::memcpy(ports_[port].slot(frame), piece.data(), end.ring.frame_bytes);
+      piece = piece.subspan(end.ring.frame_bytes);
+    }
+  }
+  restore_state(*stage_, piece);
+}
+
+// The frames that a link holds at the cut are the last that this node wrote, so they are still in their slots.
+void Node::checkpoint_if_wanted() {
+  const Round cut = slate_.cut_wanted.load(kRelaxed);
+  if (cut == 0 || round_ != cut + setup_.cut_offset || slate_.cut_taken.load(kRelaxed) == cut) return;
+  slate_.cut_taken = cut;
+  std::vector<std::byte> frames;
+  for (std::size_t port = 0; port < ports_.size(); ++port) {
+    const RingEnd& end = assignment_.ports[port];
+    for (Round frame = round_ + end.delay - end.held; frame < round_ + end.delay; ++frame) {
+      frames.insert(frames.end(), ports_[port].slot(frame), ports_[port].slot(frame) + end.ring.frame_bytes);
+    }
+  }
+  checkpointer_(cut, frames, [this](const ByteSink& sink) { save_state(*stage_, sink); });
+}
+
+double Node::slack() const {
+  std::uint32_t least = UINT32_MAX;
+  for (const auto* ends : {&assignment_.inputs, &assignment_.ports}) {
+    for (const RingEnd& end : *ends) least = std::min(least, end.ring.slots);
+  }
+  return std::min(least, 1024U) / 2.0;
+}
+
+Node::Limit Node::limit() const {
+  Limit limit{.round = assignment_.end};
+  for (std::uint32_t i = 0; i < inputs_.size(); ++i) {
+    const Round round = inputs_[i].written();
+    if (round < limit.round) limit = {round, Hold::input, i, inputs_[i].place().frames_reason()};
+  }
+  for (std::uint32_t i = 0; i < ports_.size(); ++i) {
+    const Round round = ports_[i].room_end() - assignment_.ports[i].delay;
+    if (round < limit.round) limit = {round, Hold::port, i, ports_[i].place().room_reason()};
+  }
+  if (assignment_.clock.pacing == Pacing::barrier) {
+    const Round round = region_->header().gate.load();
+    if (round < limit.round) limit = {round, Hold::barrier, 0, kGate};
+  }
+  limit.round = std::max(limit.round, round_);
+  return limit;
+}
+
+ClockReading Node::read_links(Time now) const {
+  ClockReading reading{now, round_, Time(region_->header().schedule_origin_ns.load(kRelaxed))};
+  if (assignment_.clock.pacing != Pacing::elastic) return reading;
+  int links = 0;
+  const auto note = [&](const Ring& ring, double sign, Beacon heard) {
+    reading.error += sign * (ring.occupancy() - ring.place().slots / 2.0);
+    reading.heard = Beacon::slower(reading.heard, heard);
+    ++links;
+  };
+  for (std::size_t i = 0; i < inputs_.size(); ++i) {
+    if (assignment_.inputs[i].is_link) note(inputs_[i], 1, inputs_[i].writer_beacon());
+  }
+  for (std::size_t i = 0; i < ports_.size(); ++i) {
+    if (assignment_.ports[i].is_link) note(ports_[i], -1, ports_[i].reader_beacon());
+  }
+  reading.error /= std::max(1, links);
+  return reading;
+}
+
+Round Node::begin_turn(Time now) {
+  bell().waiting_for.store(kAwake, kRelaxed);
+  turn_began_ = now;
+  tick_ = clock_->tick(read_links(now));
+  const Round due = std::min({tick_.due, assignment_.end, round_ + clock_->batch()});
+  const Round possible = limit().round;
+  count(slate_.ticks);
+  if (possible < due) count(slate_.stalled_ticks);
+  slate_.hold.store(Hold::none, kRelaxed);
+
+  checkpoint_if_wanted();
+  while (round_ < std::min(due, possible)) {
+    run_round();
+    checkpoint_if_wanted();
+  }
+  return round_ - published_;
+}
+
+void Node::run_round() {
+  for (std::size_t i = 0; i < inputs_.size(); ++i) input_frames_[i].data = inputs_[i].slot(round_);
+  for (std::size_t i = 0; i < ports_.size(); ++i) {
+    port_frames_[i].data = ports_[i].slot(round_ + assignment_.ports[i].delay);
+  }
+  const Step step{round_, input_frames_, port_frames_};
+  stage_->step(step);
+  if (fingerprints_ != nullptr) audit(setup_, *fingerprints_, step);
+  slate_.round.store(++round_, std::memory_order_release);
+}
+
+// Credits first, so that a link from a node to itself is never seen to hold too much.
+void Node::publish() {
+  const Beacon beacon = clock_->beacon();
+  for (Ring& ring : inputs_) ring.publish_read(round_, beacon);
+  for (std::size_t i = 0; i < ports_.size(); ++i) ports_[i].publish_written(round_ + assignment_.ports[i].delay, beacon);
+  for (Ring& ring : ports_) ring.notify_reader();
+  for (Ring& ring : inputs_) ring.notify_writer();
+  if (assignment_.clock.pacing == Pacing::barrier) {
+    bell().round = round_;
+    region_->notify(kRelayBell, kAnything);
+  }
+  published_ = round_;
+}
+
+std::optional<Sleep> Node::end_turn(Time now) {
+  if (round_ > published_) {
+    clock_->note_work(round_ - published_, now - turn_began_);
+    publish();
+    slate_.rate.store(static_cast<float>(clock_->rate()), kRelaxed);
+    slate_.capacity.store(static_cast<float>(clock_->capacity()), kRelaxed);
+  }
+  const bool on_time = round_ >= tick_.due && round_ < assignment_.end && tick_.next > now;
+  const Limit tightest = on_time ? Limit{round_, Hold::clock} : limit();
+  if (tightest.round > round_) return std::nullopt;
+
+  slate_.hold.store(tightest.hold, kRelaxed);
+  slate_.held_by.store(tightest.end, kRelaxed);
+  bell().waiting_for = tightest.reason;
+  if (superseded()) return std::nullopt;
+  if (on_time) return Sleep{kClock, std::min(tick_.next, now + kLongestSleep)};
+  // The neighbour may have moved before it could see the bell.
+  const Limit again = limit();
+  if (again.round > round_ || again.reason != tightest.reason) return std::nullopt;
+  return Sleep{tightest.reason, kNever};
+}
+
+}  // namespace tidelock

@@ -1,0 +1,76 @@
+// The round loop around one stage, in turns. Whoever drives it calls begin_turn, end_turn and perhaps sleeps; the two
+// are apart so that a simulator can let time pass between them.
+#pragma once
+
+#include <optional>
+
+#include "clock/clock.hpp"
+#include "node/assignment.hpp"
+#include "node/slate.hpp"
+#include "node/snapshot.hpp"
+
+namespace tidelock {
+
+// Until the node's bell rings for `reason`, or `until`.
+struct Sleep {
+  Reason reason = kClock;
+  Time until = kNever;
+};
+
+class Node {
+ public:
+  // Turns a node's checkpoint into a piece for its agent. `frames` change as soon as this returns. So does what `state`
+  // gives, unless it is called in a copy of the process.
+  using Checkpointer = std::function<void(Round cut, ByteView frames, const std::function<void(const ByteSink&)>& state)>;
+
+  Node(NodeSetup setup, const StageType& type, SharedMemory& slate, Checkpointer checkpointer);
+
+  // Starts a generation from its cut. Both a first start and a rewind.
+  void assign(Assignment assignment, RegionPtr region, ByteView piece, Time now);
+  bool superseded() const { return region_->header().superseded.load(); }
+  Bell& bell() const { return region_->bell(assignment_.bell); }
+
+  // Runs the rounds that are due and possible, and says how many.
+  Round begin_turn(Time now);
+  // Shows them to the neighbours. If the node should sleep, its bell is set when this returns.
+  std::optional<Sleep> end_turn(Time now);
+
+ private:
+  // How far the links and the barrier let the node go, and which of them is the tightest.
+  struct Limit {
+    Round round = kForever;
+    Hold hold = Hold::finished;
+    std::uint32_t end = 0;
+    Reason reason = kClock;
+  };
+
+  void restore(ByteView piece);
+  double slack() const;
+  Limit limit() const;
+  ClockReading read_links(Time now) const;
+  void run_round();
+  void checkpoint_if_wanted();
+  void publish();
+
+  NodeSetup setup_;
+  const StageType& type_;
+  Slate& slate_;
+  Fingerprints* fingerprints_;
+  Checkpointer checkpointer_;
+  std::unique_ptr<Stage> stage_;
+
+  Assignment assignment_;
+  RegionPtr region_;
+  std::vector<Ring> inputs_;
+  std::vector<Ring> ports_;
+  std::vector<InputFrame> input_frames_;
+  std::vector<PortFrame> port_frames_;
+  std::optional<Clock> clock_;
+
+  Round round_ = 0;
+  Round published_ = 0;
+  Tick tick_;
+  Time turn_began_{};
+};
+
+}  // namespace tidelock

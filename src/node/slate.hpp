@@ -1,0 +1,42 @@
+// Memory that an agent shares with one node. It outlives generations and the node's processes, so it is also how the
+// agent learns what a process was doing when it died.
+#pragma once
+
+#include <array>
+
+#include "link/region.hpp"
+
+namespace tidelock {
+
+// Why a node is not running just now.
+enum class Hold : std::uint8_t { none, clock, input, port, barrier, finished };
+
+struct Slate {
+  // Written by the agent.
+  alignas(kCacheLine) std::atomic<Round> cut_wanted;
+
+  // Written by the node.
+  alignas(kCacheLine) std::atomic<Round> round;  // The one that it is in, or will run next.
+  std::atomic<Round> cut_taken;
+  std::atomic<std::uint64_t> ticks;
+  std::atomic<std::uint64_t> stalled_ticks;
+  std::atomic<std::uint32_t> generation;  // In which `round` counts.
+  std::atomic<float> rate;
+  std::atomic<float> capacity;
+  std::atomic<std::uint32_t> held_by;  // Which input or port.
+  std::atomic<Hold> hold;
+};
+
+// The checksums of what went into and came out of one round, by which a replay is checked.
+struct Fingerprint {
+  Round round_plus_one = 0;
+  std::uint32_t inputs = 0;
+  std::uint32_t ports = 0;
+};
+
+// Follows the slate, for nodes that are audited. A replay reaches back a checkpoint or two, which is far less.
+using Fingerprints = std::array<Fingerprint, 65536>;
+
+constexpr std::size_t slate_bytes(bool audited) { return sizeof(Slate) + (audited ? sizeof(Fingerprints) : 0); }
+
+}  // namespace tidelock
