@@ -30,7 +30,8 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
   disk.read(FolderLabel::kPath, 0, kKiB, life_.guard([this](const Buffer& file) {
     if (const auto label = decode_file<FolderLabel>(file)) {
       if (label->format == FolderLabel::kFormat) return join(label->disk);
-      throw Failure(fmt::format("this folder has format {}, and this tidelock reads {}", label->format, FolderLabel::kFormat));
+      throw Failure(
+          fmt::format("this folder has format {}, and this tidelock reads {}", label->format, FolderLabel::kFormat));
     }
     const FolderLabel label{.disk = loop_.random()};
     disk_.replace(FolderLabel::kPath, encode_file(label), life_.guard([this, label](DiskResult) { join(label.disk); }));
@@ -51,7 +52,8 @@ void Agent::join(DiskId disk) {
 
 Agent::Share::Share(Agent& agent, MachineId self)
     : access{agent.loop_, agent.network_, agent.plan_, self},
-      logs({access, agent.disk_, agent.self_.incarnation, agent.config_.log_tuning, [&agent] { agent.liaison_->report_now(); }}),
+      logs({access, agent.disk_, agent.self_.incarnation, agent.config_.log_tuning,
+            [&agent] { agent.liaison_->report_now(); }}),
       shelf(agent.loop_, agent.disk_, agent.plan_.run, [&agent] { agent.run_nodes(); }),
       pieces(agent.network_, agent.plan_.run, shelf),
       courier(agent.loop_, agent.network_, agent.plan_, shelf, [&agent] { agent.run_nodes(); }) {}
@@ -89,7 +91,8 @@ void Agent::run_nodes() {
   const auto graph = graphs_.get(plan_.graph);
   if (!graph || !share_ || !share_->shelf.loaded()) return;
   if (!share_->runner) {
-    share_->runner = std::make_unique<Runner>(share_->access, host_, plan_, graph, share_->shelf, [this] { liaison_->report_now(); });
+    share_->runner = std::make_unique<Runner>(share_->access, host_, plan_, graph, share_->shelf,
+                                              [this] { liaison_->report_now(); });
     liaison_->report_now();
   }
   share_->runner->follow_plan();

@@ -5,7 +5,8 @@ namespace {
 constexpr std::size_t kOutputMemoryBytes = 256 * kMiB;  // Not yet saved, for all of a machine's outputs together.
 }
 
-Circuit::Circuit(LogAccess access, Host& host, const Graph& graph, Wiring wiring, Round end, const OnRefused& on_refused)
+Circuit::Circuit(LogAccess access, Host& host, const Graph& graph, Wiring wiring, Round end,
+                 const OnRefused& on_refused)
     : host_(host), wiring_(std::move(wiring)), region_(host.make_region(wiring_.region_bytes)) {
   region_->header().schedule_origin_ns = kNever.count();
   for (const auto& [link, placed] : wiring_.links) Ring(*region_, placed.ring).start_at(placed.read, placed.written);

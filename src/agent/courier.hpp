@@ -14,7 +14,9 @@ class Courier {
   // Orders are repeated until they are met, so one that fails is simply forgotten.
   void obey(const std::vector<PieceOrder>& orders) {
     std::erase_if(requests_, [&](const auto& request) {
-      return std::ranges::none_of(orders, [&](const PieceOrder& order) { return Key{order.cut, order.source} == request.first; });
+      return std::ranges::none_of(orders, [&](const PieceOrder& order) {
+        return Key{order.cut, order.source} == request.first;
+      });
     });
     const bool may_write = !shelf_.disk_full() || loop_.now() >= retry_disk_at_;
     if (may_write) retry_disk_at_ = loop_.now() + kFullDiskRetry;

@@ -19,7 +19,9 @@ bool is_audited(const Graph& graph, NodeId node) {
 }  // namespace
 
 Crew::Crew(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape)
-    : loop_(loop), host_(host), graph_(std::move(graph)), shape_(shape), ticker_(loop, kFrozenCheckPeriod, [this] { replace_frozen(); }) {}
+    : loop_(loop), host_(host), graph_(std::move(graph)), shape_(shape), ticker_(loop, kFrozenCheckPeriod, [this] {
+        replace_frozen();
+      }) {}
 
 void Crew::employ(const std::vector<NodeId>& nodes, const std::vector<std::uint32_t>& processes) {
   std::erase_if(members_, [&](const auto& member) { return !std::ranges::binary_search(nodes, member.first); });

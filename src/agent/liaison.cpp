@@ -48,7 +48,8 @@ void Liaison::tick() {
   const Time now = loop_.now();
   const Duration period = holder_.plan().report_period();
   // If this process stood still, the silence was its own.
-  if (const Duration gap = now - std::exchange(ticked_at_, now); gap > 4 * period) heard_at_ = std::min(now, heard_at_ + gap);
+  if (const Duration gap = now - std::exchange(ticked_at_, now); gap > 4 * period)
+    heard_at_ = std::min(now, heard_at_ + gap);
   if (followed_ != 0 && (!connection_ || now - std::max(heard_at_, dialled_at_) > kRedial)) {
     poll_at_ = std::min(poll_at_, now + 2 * period);
     connect();
@@ -98,7 +99,8 @@ void Liaison::poll_plan() {
   store_.get(kPlanKey, holder_.revision(), life_.guard([this](const std::optional<Stored>& stored) {
     polling_ = false;
     poll_at_ = loop_.now() + (turn() < 3 * kTurnLength ? 25ms : holder_.plan().report_period() * 2);
-    if (std::exchange(store_was_silent_, !stored) != !stored) spdlog::warn(stored ? "etcd answers again" : "etcd does not answer");
+    if (std::exchange(store_was_silent_, !stored) != !stored)
+      spdlog::warn(stored ? "etcd answers again" : "etcd does not answer");
     if (!stored) return pulse_.reset();
     if (stored->revision != holder_.revision()) return holder_.learn(*stored);
     if (stored->revision == kAbsent) return take_over();

@@ -18,7 +18,8 @@ void FeedPump::pump() {
     ring_.publish_written(next);
     ring_.notify_reader();
   }
-  if (reader_.busy() || fetched_end_ >= end_ || (fetched_end_ - next) * ring_.place().frame_bytes >= kLogBatchBytes) return;
+  if (reader_.busy() || fetched_end_ >= end_ || (fetched_end_ - next) * ring_.place().frame_bytes >= kLogBatchBytes)
+    return;
   reader_.read({fetched_end_, end_}, [this](const Frames& frames) {
     // The round is lost. The graph waits here, and status says why: it must never go on with other bytes.
     if (frames.records.empty()) return loop_.after(1s, life_.guard([this] { pump(); }));
@@ -38,7 +39,8 @@ void OutputPump::pump() {
   const std::size_t frame_bytes = ring_.place().frame_bytes;
   while (const Round count = std::min(ring_.written() - writer_.end(), writer_.room())) {
     writer_.push(Buffer::build(count * frame_bytes, [&](std::span<std::byte> frames) {
-      for (Round i = 0; i < count; ++i) std::memcpy(&frames[i * frame_bytes], ring_.slot(writer_.end() + i), frame_bytes);
+      for (Round i = 0; i < count; ++i)
+        std::memcpy(&frames[i * frame_bytes], ring_.slot(writer_.end() + i), frame_bytes);
     }));
     ring_.publish_read(writer_.end());
     ring_.notify_writer();

@@ -26,7 +26,8 @@ class FeedPump {
 
 class OutputPump {
  public:
-  OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes, std::function<void(const Refused&)> on_refused);
+  OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes,
+             std::function<void(const Refused&)> on_refused);
   void pump();
 
  private:

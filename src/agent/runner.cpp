@@ -8,7 +8,8 @@ namespace {
 constexpr Duration kClockDriftPerDirective = 10us;
 }
 
-Runner::Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<const Graph> graph, Shelf& shelf, Task on_news)
+Runner::Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<const Graph> graph, Shelf& shelf,
+               Task on_news)
     : access_(access),
       host_(host),
       plan_(plan),
@@ -65,7 +66,8 @@ void Runner::begin_generation() {
     const Round cut = plan_.cuts[part];
     if (cut != 0 && shelf_.find(cut, nodes).size() < nodes.size()) return;
   }
-  circuit_ = std::make_unique<Circuit>(access_, host_, *graph_, Wiring(*graph_, shape_, plan_, access_.self), plan_.options.rounds,
+  circuit_ = std::make_unique<Circuit>(access_, host_, *graph_, Wiring(*graph_, shape_, plan_, access_.self),
+                                       plan_.options.rounds,
                                        [this](LogId log, const Refused& refused) { output_refused(log, refused); });
   if (schedule_.first == plan_.origin_unix_ns) circuit_->set_schedule_origin(schedule_origin_);
   for (const auto& [node, assignment] : circuit_->assignments()) {
@@ -115,9 +117,10 @@ void Runner::shelve(const Piece& piece) {
 
 void Runner::output_refused(LogId log, const Refused& refused) {
   if (refused.reason == Refusal::conflict) {
-    return fail(fmt::format("node {}, or one before it, is not deterministic: on a replay, round {} of output {} differs "
-                            "from what was saved",
-                            graph_->nodes[graph_->log(log).node].name, refused.round, graph_->log(log).name));
+    return fail(
+        fmt::format("node {}, or one before it, is not deterministic: on a replay, round {} of output {} differs "
+                    "from what was saved",
+                    graph_->nodes[graph_->log(log).node].name, refused.round, graph_->log(log).name));
   }
   broken_ = started_;  // The log was sealed without its holders, so the rounds in between must be made again.
   on_news_();

@@ -9,7 +9,8 @@ namespace tidelock {
 class Runner {
  public:
   // `on_news` runs when the coordinator should hear at once.
-  Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<const Graph> graph, Shelf& shelf, Task on_news);
+  Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<const Graph> graph, Shelf& shelf,
+         Task on_news);
 
   // Does whatever the plan and the shelf now allow.
   void follow_plan();

@@ -69,7 +69,8 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
     for (const LinkId id : spec.links) {
       assignment.ports.push_back({links[id].ring, true, graph.links[id].delay, shape.frames_held(graph.links[id])});
     }
-    for (const std::uint32_t output : spec.outputs) assignment.ports.push_back({logs[graph.log_of_output(output)].ring});
+    for (const std::uint32_t output : spec.outputs)
+      assignment.ports.push_back({logs[graph.log_of_output(output)].ring});
   }
   for (const auto& [id, placed] : links) {
     const LinkSpec& link = graph.links[id];

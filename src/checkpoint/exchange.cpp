@@ -26,7 +26,8 @@ struct Chunk {
 
 }  // namespace
 
-PieceServer::PieceServer(Network& network, RunId run, const Shelf& shelf) : network_(network), run_(run), shelf_(shelf) {
+PieceServer::PieceServer(Network& network, RunId run, const Shelf& shelf)
+    : network_(network), run_(run), shelf_(shelf) {
   network.serve(Lane::checkpoint, [this](ConnectionPtr accepted) {
     Connection& connection = *sessions_.add(std::move(accepted)).connection;
     connection.on_message = [this, &connection](const Message& message) { serve(connection, message); };

@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "linux/cluster_key.hpp"
+#include "linux/folder.hpp"
 
 namespace tidelock::cli {
 
@@ -26,6 +27,9 @@ struct ClusterOptions {
     auto* key = app.add_option("--key", key_file, "The cluster's key")->type_name("FILE");
     etcd->delimiter(',')->allow_extra_args(false)->excludes(local)->needs(key);
   }
+
+  // Whether it names the folder of a cluster that is not running now.
+  bool is_stopped() const { return !dir.empty() && !Folder::is_locked(dir); }
 
   // Throws BadInput.
   ClusterAccess resolve() const {

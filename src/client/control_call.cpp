@@ -8,7 +8,10 @@ constexpr Duration kPatience = 3s;
 }
 
 ControlCall::ControlCall(ClusterView& view, Request request, std::function<void(Answer)> done)
-    : view_(view), request_(std::move(request)), done_(std::move(done)), ticker_(view.loop(), 20ms, [this] { keep_trying(); }) {
+    : view_(view),
+      request_(std::move(request)),
+      done_(std::move(done)),
+      ticker_(view.loop(), 20ms, [this] { keep_trying(); }) {
   keep_trying();
 }
 

@@ -26,7 +26,8 @@ inline std::string explain(const Refused& refused) {
   const std::string round = std::to_string(refused.round);
   switch (refused.reason) {
     case Refusal::gap: return "the feed ends at round " + round + ", so this would leave a gap; use --from " + round;
-    case Refusal::conflict: return "the feed already has other bytes for round " + round + ", and they cannot be changed";
+    case Refusal::conflict:
+      return "the feed already has other bytes for round " + round + ", and they cannot be changed";
     default: return "this key is read-only";
   }
 }

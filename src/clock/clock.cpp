@@ -2,13 +2,14 @@
 
 #include <algorithm>
 #include <cmath>
+#include <utility>
 
 namespace tidelock {
 namespace {
 
-constexpr double kMargin = 0.97;        // Of the slowest capacity, so that the slowest node can make up a stumble.
-constexpr double kGainPerTick = 0.1;    // Of the occupancy error, corrected in one tick.
-constexpr double kCatchUpPerS = 20;     // Of the lag behind the schedule.
+constexpr double kMargin = 0.97;      // Of the slowest capacity, so that the slowest node can make up a stumble.
+constexpr double kGainPerTick = 0.1;  // Of the occupancy error, corrected in one tick.
+constexpr double kCatchUpPerS = 20;   // Of the lag behind the schedule.
 constexpr double kCapacityMemoryS = 0.03;
 constexpr Duration kBeaconLife = 150ms;
 constexpr Duration kShortestSleep = 100us;  // Less than this costs more to sleep than it saves.

@@ -19,8 +19,8 @@ struct ClockReading {
 };
 
 struct Tick {
-  Round due = 0;   // Rounds below this one may run.
-  Time next{};     // When to look again, once they have.
+  Round due = 0;  // Rounds below this one may run.
+  Time next{};    // When to look again, once they have.
 };
 
 class Clock {

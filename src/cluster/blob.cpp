@@ -17,14 +17,19 @@ std::string key_of(const BlobName& name, std::size_t chunk) { return fmt::format
 }  // namespace
 
 BlobUpload::BlobUpload(Loop& loop, Store& store, Buffer blob, std::function<void(BlobName)> done)
-    : loop_(loop), store_(store), blob_(std::move(blob)), name_{sha256(blob_.view()), blob_.size()}, done_(std::move(done)) {
+    : loop_(loop),
+      store_(store),
+      blob_(std::move(blob)),
+      name_{sha256(blob_.view()), blob_.size()},
+      done_(std::move(done)) {
   put_from(0);
 }
 
 void BlobUpload::put_from(std::size_t offset) {
   store_.put(key_of(name_, offset / kChunkBytes), blob_.slice(offset, kChunkBytes), kAnyRevision,
              life_.guard([this, offset](PutResult result, Revision) {
-               if (result != PutResult::ok) return loop_.after(kRetry, life_.guard([this, offset] { put_from(offset); }));
+               if (result != PutResult::ok)
+                 return loop_.after(kRetry, life_.guard([this, offset] { put_from(offset); }));
                if (offset + kChunkBytes < blob_.size()) return put_from(offset + kChunkBytes);
                std::exchange(done_, nullptr)(name_);
              }));

@@ -12,8 +12,9 @@ Plan decode_plan(const Buffer& bytes) {
     TL_FIELDS(version)
   };
   if (const std::uint32_t version = decode<Format>(bytes).version; version != kPlanFormat) {
-    throw Failure(fmt::format("the cluster's plan has format {}, and this tidelock reads {}; use one version everywhere",
-                              version, kPlanFormat));
+    throw Failure(
+        fmt::format("the cluster's plan has format {}, and this tidelock reads {}; use one version everywhere", version,
+                    kPlanFormat));
   }
   auto plan = decode<Plan>(bytes);
   const auto known = [&](const std::vector<MachineId>& ids) {

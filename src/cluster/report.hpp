@@ -43,10 +43,10 @@ struct Report {
   std::uint64_t free_bytes = 0;
   bool disk_full = false;
 
-  RunId run = 0;           // Once it has looked at what its disk holds of it.
-  Generation started = 0;  // The last for which it had all the pieces.
-  Generation broken = 0;   // The last in which it lost a node.
-  std::string failure;     // Why the run cannot go on.
+  RunId run = 0;                 // Once it has looked at what its disk holds of it.
+  Generation started = 0;        // The last for which it had all the pieces.
+  Generation broken = 0;         // The last in which it lost a node.
+  std::string failure;           // Why the run cannot go on.
   std::uint64_t submission = 0;  // Under which it failed.
   std::vector<NodeReport> nodes;
   std::vector<LinkReport> links;
@@ -82,7 +82,7 @@ struct CutDirective {
 struct Directive {
   static constexpr std::uint8_t kType = 3;
   Revision revision = kAbsent;
-  bool has_store = true;  // Otherwise it can decide nothing, and another should take over if it can.
+  bool has_store = true;             // Otherwise it can decide nothing, and another should take over if it can.
   std::int64_t schedule_age_ns = 0;  // Since round 0 was due, so that machines' own wall clocks do not matter.
   std::vector<CutDirective> cuts;    // By part.
   std::vector<PieceOrder> orders;

@@ -34,11 +34,15 @@ Json to_json(const RoundSet& rounds) {
 
 Json to_json(const Status& status, const NodeStatus& node) {
   const NodeReport& report = node.report;
-  return {{"name", node.name},     {"machine", status.machines.at(node.machine).machine.name},
-          {"pid", report.pid},     {"round", report.round},
+  return {{"name", node.name},
+          {"machine", status.machines.at(node.machine).machine.name},
+          {"pid", report.pid},
+          {"round", report.round},
           {"restarts", std::max(report.processes, 1U) - 1},
-          {"ticks", report.ticks}, {"stalled_ticks", report.stalled_ticks},
-          {"rate", report.rate},   {"capacity", report.capacity}};
+          {"ticks", report.ticks},
+          {"stalled_ticks", report.stalled_ticks},
+          {"rate", report.rate},
+          {"capacity", report.capacity}};
 }
 
 Json to_json(const Status& status, const LogStatus& log) {
@@ -75,8 +79,11 @@ std::string to_json(const Status& status) {
             {"history_bytes", 0}};  // A frame that has been read is never kept: a replay computes it again.
   for (const char* list : {"machines", "nodes", "links", "inputs", "outputs"}) json[list] = Json::array();
   for (const auto& [machine, pid, free_bytes] : status.machines) {
-    json["machines"].push_back(
-        {{"name", machine.name}, {"up", machine.up}, {"pid", pid}, {"address", machine.address}, {"free_bytes", free_bytes}});
+    json["machines"].push_back({{"name", machine.name},
+                                {"up", machine.up},
+                                {"pid", pid},
+                                {"address", machine.address},
+                                {"free_bytes", free_bytes}});
   }
   for (const NodeStatus& node : status.nodes) json["nodes"].push_back(to_json(status, node));
   for (const auto& [link, occupancy, peak] : status.links) {
@@ -97,13 +104,15 @@ std::string to_text(const Status& status) {
                                      : fmt::format("{}: {}, round {}\n", status.name,
                                                    status.state == RunState::stopped ? "stopped" : state_name(status),
                                                    status.progress());
-  text += fmt::format("{} of {} machines up, {} nodes, {} rewinds, checkpoint at round {}\n", up, status.machines.size(),
-                      status.nodes.size(), std::max(status.generation, 1U) - 1, status.checkpoint);
+  text +=
+      fmt::format("{} of {} machines up, {} nodes, {} rewinds, checkpoint at round {}\n", up, status.machines.size(),
+                  status.nodes.size(), std::max(status.generation, 1U) - 1, status.checkpoint);
   const std::size_t hidden = status.logs.size() - std::min(status.logs.size(), kMostLogs);
   if (hidden > 0) text += fmt::format("  ({} more in --json)\n", hidden);
   for (const LogStatus& log : std::span(status.logs).subspan(hidden)) {
-    text += fmt::format("  {:6} {:20} {} {:>12}  on {}\n", log.is_feed ? "feed" : "output", log.name,
-                        log.is_feed ? "acked" : "saved", log.committed, fmt::join(names_of(status, log.machines), ", "));
+    text +=
+        fmt::format("  {:6} {:20} {} {:>12}  on {}\n", log.is_feed ? "feed" : "output", log.name,
+                    log.is_feed ? "acked" : "saved", log.committed, fmt::join(names_of(status, log.machines), ", "));
   }
   if (!status.failure.empty()) text += fmt::format("failure: {}\n", status.failure);
   for (const std::string& problem : status.problems) text += fmt::format("problem: {}\n", problem);

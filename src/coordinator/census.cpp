@@ -67,7 +67,8 @@ std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
   allow_for_own_pause();
   const Time now = loop_.now();
   least_patience_ = least_patience(plan);
-  if (now - patience_changed_at_ > kPatienceHalfLife) std::tie(patience_, patience_changed_at_) = std::pair(patience_ / 2, now);
+  if (now - patience_changed_at_ > kPatienceHalfLife)
+    std::tie(patience_, patience_changed_at_) = std::pair(patience_ / 2, now);
   patience_ = std::max(patience_, least_patience_);
   run_ = plan.run;
   revision_ = revision;
@@ -97,7 +98,8 @@ std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
       machine = by_id_[id]->report.machine;
       continue;
     }
-    const bool missed = now >= roll_call_ends_ || members_.contains(machine.name) || machine.incarnation == presumed_dead_;
+    const bool missed =
+        now >= roll_call_ends_ || members_.contains(machine.name) || machine.incarnation == presumed_dead_;
     // A coordinator that hears nobody is more likely to be the one that is cut off.
     if (machine.up && missed && alive_ >= 2) {
       machine.up = false;

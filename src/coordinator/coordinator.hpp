@@ -22,7 +22,8 @@ class PlanHolder {
 
 class Coordinator {
  public:
-  Coordinator(Loop& loop, Network& network, Store& store, PlanHolder& holder, GraphCache& graphs, Incarnation presumed_dead);
+  Coordinator(Loop& loop, Network& network, Store& store, PlanHolder& holder, GraphCache& graphs,
+              Incarnation presumed_dead);
   ~Coordinator();
 
   void on_new_plan();

@@ -52,8 +52,9 @@ void describe_log(const Plan& plan, const Census& census, const RunSteering& run
     problem("has only one copy of rounds " + entry.one_copy.to_string());
   }
   if (tail.state == TailState::sealing) {
-    problem(fmt::format("is closed until {} and {} can show where it ends; if they never will, see `tidelock seal --help`",
-                        plan.machines[tail.pair[0].machine].name, plan.machines[tail.pair[1].machine].name));
+    problem(
+        fmt::format("is closed until {} and {} can show where it ends; if they never will, see `tidelock seal --help`",
+                    plan.machines[tail.pair[0].machine].name, plan.machines[tail.pair[1].machine].name));
   }
 }
 
@@ -98,7 +99,8 @@ Status describe(const Plan& plan, const Census& census, const RunSteering* run, 
     MachineStatus& entry = status.machines.emplace_back(MachineStatus{plan.machines[id]});
     const std::string& name = entry.machine.name;
     entry.machine.up = census.is_alive(id);
-    if (const Report* report = census.last_words(name)) std::tie(entry.pid, entry.free_bytes) = std::pair(report->pid, report->free_bytes);
+    if (const Report* report = census.last_words(name))
+      std::tie(entry.pid, entry.free_bytes) = std::pair(report->pid, report->free_bytes);
     if (!entry.machine.up) status.problems.push_back(fmt::format("machine {} is down", name));
     if (census.short_of_disk(id)) status.problems.push_back(fmt::format("the disk of machine {} is full", name));
   }
@@ -127,7 +129,8 @@ void log_changes(const Plan& before, const Plan& after) {
     spdlog::info("{} goes on from round {} on {} and {}", after.logs[log].title(), tail.first,
                  after.machines[tail.pair[0].machine].name, after.machines[tail.pair[1].machine].name);
   }
-  if (after.ended() && !before.ended()) spdlog::info("the observation has ended{}{}", after.failure.empty() ? "" : ": ", after.failure);
+  if (after.ended() && !before.ended())
+    spdlog::info("the observation has ended{}{}", after.failure.empty() ? "" : ": ", after.failure);
 }
 
 }  // namespace tidelock

@@ -59,7 +59,8 @@ Pair LogSteering::pick_pair(LogId log) {
   for (const MachineId id : {first, second}) {
     if (std::ranges::count(tail.pair, id, &Holder::machine) == 0) load_[id] += plan_.logs[log].frame_bytes;
   }
-  return second == beside ? Pair{plan_.holder(second), plan_.holder(first)} : Pair{plan_.holder(first), plan_.holder(second)};
+  return second == beside ? Pair{plan_.holder(second), plan_.holder(first)}
+                          : Pair{plan_.holder(first), plan_.holder(second)};
 }
 
 bool LogSteering::serves(const Holder& holder) const {

@@ -35,7 +35,8 @@ void RunSteering::steer(Plan& plan, const Census& census) {
   if (plan.state == RunState::running) rewind_if_needed(plan, census);
   trim(plan);
   LogSteering logs(plan, *graph_, census, progress_);
-  for (LogId log = 0; log < plan.logs.size(); ++log) logs.steer(log, forced_.contains({log, plan.logs[log].tail.epoch}));
+  for (LogId log = 0; log < plan.logs.size(); ++log)
+    logs.steer(log, forced_.contains({log, plan.logs[log].tail.epoch}));
 }
 
 void RunSteering::start(Plan& plan, const Census& census) const {
@@ -136,8 +137,9 @@ std::string apply_request(const Request& request, Plan& plan) {
     plan = std::move(fresh);
   } else if (!same) {
     const char* other = plan.graph == request.graph ? "this graph with other feeds" : "another graph";
-    return request.same_run_only ? std::string("that folder holds a run of ") + other + "; choose another --dir"
-                                 : std::string("the cluster is running ") + other + "; end that with `tidelock stop` first";
+    return request.same_run_only
+               ? std::string("that folder holds a run of ") + other + "; choose another --dir"
+               : std::string("the cluster is running ") + other + "; end that with `tidelock stop` first";
   }
   const bool unchanged = plan.options.rounds == request.options.rounds && plan.options.clock == request.options.clock;
   if (!unchanged || plan.state != RunState::running) {

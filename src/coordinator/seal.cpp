@@ -2,7 +2,8 @@
 
 namespace tidelock {
 
-std::optional<Rounds> choose_end(const Tail& tail, const std::array<Witness, 2>& witnesses, Round committed, bool forced) {
+std::optional<Rounds> choose_end(const Tail& tail, const std::array<Witness, 2>& witnesses, Round committed,
+                                 bool forced) {
   committed = std::max(committed, tail.first);
   int answers = 0;
   int trusted = 0;

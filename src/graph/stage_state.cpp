@@ -2,15 +2,19 @@
 
 namespace tidelock {
 
-Buffer save_state(Stage& stage) {
+void save_state(Stage& stage, const ByteSink& sink) {
   struct Saver final : State {
-    void bytes(std::span<std::byte> memory) override {
-      saved.append(reinterpret_cast<const char*>(memory.data()), memory.size());
-    }
-    std::string saved;
+    void bytes(std::span<std::byte> memory) override { (*sink)(memory); }
+    const ByteSink* sink = nullptr;
   } saver;
+  saver.sink = &sink;
   stage.state(saver);
-  return Buffer(std::move(saver.saved));
+}
+
+Buffer save_state(Stage& stage) {
+  std::string saved;
+  save_state(stage, [&](ByteView bytes) { saved.append(reinterpret_cast<const char*>(bytes.data()), bytes.size()); });
+  return Buffer(std::move(saved));
 }
 
 bool restore_state(Stage& stage, ByteView saved) {

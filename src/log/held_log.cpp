@@ -9,7 +9,8 @@ HeldLog::HeldLog(const LogHost& host, LogId log, const std::map<Epoch, Replica::
 
 Replica& HeldLog::open(Epoch epoch, const Replica::FileSizes& found) {
   const Replica::Place place{host_.access.directory.run, log_, epoch, layout().frame_bytes};
-  return replicas_.try_emplace(epoch, host_.access.loop, host_.disk, host_.tuning, place, found, [this] { on_change(); })
+  return replicas_
+      .try_emplace(epoch, host_.access.loop, host_.disk, host_.tuning, place, found, [this] { on_change(); })
       .first->second;
 }
 

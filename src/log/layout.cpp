@@ -37,7 +37,8 @@ LogId Directory::find_log(const std::string& name, bool is_feed) const {
     if (logs[log].name == name) return log;
     names.push_back(logs[log].name);
   }
-  throw BadInput(fmt::format("the graph has no {} '{}'; {}", is_feed ? "input node" : "output", name, suggest(name, names)));
+  throw BadInput(
+      fmt::format("the graph has no {} '{}'; {}", is_feed ? "input node" : "output", name, suggest(name, names)));
 }
 
 bool Directory::any_up(const std::vector<MachineId>& ids) const {

@@ -78,7 +78,7 @@ struct Directory {
   bool operator==(const Directory&) const = default;
 
   Holder holder(MachineId id) const { return {id, machines[id].incarnation, machines[id].disk}; }
-  MachineId find_machine(const std::string& name) const;  // kNoMachine if there is none.
+  MachineId find_machine(const std::string& name) const;        // kNoMachine if there is none.
   LogId find_log(const std::string& name, bool is_feed) const;  // Throws BadInput.
   bool any_up(const std::vector<MachineId>& ids) const;
 };

@@ -72,7 +72,7 @@ struct Fetch {
 struct Fetched {
   static constexpr std::uint8_t kType = 7;
   bool from_head = false;
-  Round committed = 0;  // Only the head knows.
+  Round committed = 0;         // Only the head knows.
   Round next_held = kForever;  // The first round after the one asked for that this holder has.
   TL_FIELDS(from_head, committed, next_held)
 };

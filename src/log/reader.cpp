@@ -32,7 +32,8 @@ void LogReader::attempt() {
   note_committed(layout().tail.first);
   const Segment segment = layout().segment_of(wanted_.first);
   const bool follow = wanted_.first >= committed_;
-  const Rounds rounds = wanted_.within({segment.rounds.first, follow ? kForever : std::min(committed_, segment.rounds.end)});
+  const Rounds rounds =
+      wanted_.within({segment.rounds.first, follow ? kForever : std::min(committed_, segment.rounds.end)});
   fetcher_.fetch({run, log_, segment.epoch, rounds, follow}, follow ? std::vector{segment.holders[0]} : segment.holders,
                  [this](const Fetched& answer, const Frames& frames) {
                    note_committed(answer.committed);

@@ -122,8 +122,9 @@ void Replica::write_next() {
   }
   writing_ = true;
   file_being_written_ = file.first;
-  disk_.write(path(file.first), (rounds.first - file.first) * format_.record_bytes(), parts,
-              life_.guard([this, file, rounds, parts](DiskResult result) { wrote(file.first, rounds, parts, result); }));
+  disk_.write(
+      path(file.first), (rounds.first - file.first) * format_.record_bytes(), parts,
+      life_.guard([this, file, rounds, parts](DiskResult result) { wrote(file.first, rounds, parts, result); }));
 }
 
 void Replica::wrote(Round file, Rounds rounds, const Buffers& parts, DiskResult result) {

@@ -6,7 +6,10 @@ constexpr Duration kTickPeriod = 500ms;
 }
 
 LogService::LogService(LogHost host)
-    : host_(std::move(host)), mender_(host_, logs_), scrubber_(host_, logs_), ticker_(host_.access.loop, kTickPeriod, [this] {
+    : host_(std::move(host)),
+      mender_(host_, logs_),
+      scrubber_(host_, logs_),
+      ticker_(host_.access.loop, kTickPeriod, [this] {
         for (auto& [log, held] : logs_) held.tick();
       }) {
   const Directory& directory = host_.access.directory;
@@ -78,8 +81,9 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
     rounds.end = std::min(rounds.end, answer.committed);
   }
   held->note_read(rounds.first);
-  replica->read(rounds, session.request.guard(
-                            [&session, answer](const Buffer& records) { send(*session.connection, answer, {records}); }));
+  replica->read(rounds, session.request.guard([&session, answer](const Buffer& records) {
+    send(*session.connection, answer, {records});
+  }));
 }
 
 std::vector<Holding> LogService::holdings() const {

@@ -32,8 +32,10 @@ inline void audit(const NodeSetup& node, Fingerprints& record, const Step& step)
     std::atomic_signal_fence(std::memory_order_seq_cst);
     first.round_plus_one = step.round + 1;
   } else if (first.inputs != inputs) {
-    throw Nondeterminism(fmt::format("node {} is not deterministic: on a replay, node {} got other bytes in round {}",
-                                     node.writers.empty() ? "upstream" : fmt::format("{}", fmt::join(node.writers, " or ")), node.spec.name, step.round));
+    throw Nondeterminism(
+        fmt::format("node {} is not deterministic: on a replay, node {} got other bytes in round {}",
+                    node.writers.empty() ? "upstream" : fmt::format("{}", fmt::join(node.writers, " or ")),
+                    node.spec.name, step.round));
   } else if (first.ports != ports) {
     throw Nondeterminism(fmt::format("node {} is not deterministic: on a replay, it wrote other bytes in round {}",
                                      node.spec.name, step.round));

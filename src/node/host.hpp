@@ -44,7 +44,8 @@ class Host {
   // These throw Failure if the machine lacks the memory or the descriptors.
   virtual RegionPtr make_region(std::size_t bytes) = 0;
   virtual std::shared_ptr<SharedMemory> make_slate(std::size_t bytes) = 0;
-  virtual std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup, const std::shared_ptr<SharedMemory>& slate) = 0;
+  virtual std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
+                                                  const std::shared_ptr<SharedMemory>& slate) = 0;
   virtual std::unique_ptr<FeederProcess> start_feeder(RunId run, const std::vector<LogId>& feeds) = 0;
   virtual void start_relay(RelayJob job) = 0;
 

@@ -1,5 +1,8 @@
 #include "node/node.hpp"
 
+#include <cstring>
+
+#include "graph/stage_state.hpp"
 #include "node/audit.hpp"
 
 namespace tidelock {
@@ -53,7 +56,7 @@ void Node::restore(ByteView piece) {
       piece = piece.subspan(end.ring.frame_bytes);
     }
   }
-  restore_state(*stage_, piece);
+  if (!restore_state(*stage_, piece)) throw Failure("the stage's state() lists other fields than when it was saved");
 }
 
 // The frames that a link holds at the cut are the last that this node wrote, so they are still in their slots.
@@ -68,7 +71,7 @@ void Node::checkpoint_if_wanted() {
       frames.insert(frames.end(), ports_[port].slot(frame), ports_[port].slot(frame) + end.ring.frame_bytes);
     }
   }
-  checkpointer_(cut, frames, [this](const ByteSink& sink) { save_state(*stage_, sink); });
+  checkpointer_(cut, frames, *stage_);
 }
 
 double Node::slack() const {
@@ -149,7 +152,8 @@ void Node::run_round() {
 void Node::publish() {
   const Beacon beacon = clock_->beacon();
   for (Ring& ring : inputs_) ring.publish_read(round_, beacon);
-  for (std::size_t i = 0; i < ports_.size(); ++i) ports_[i].publish_written(round_ + assignment_.ports[i].delay, beacon);
+  for (std::size_t i = 0; i < ports_.size(); ++i)
+    ports_[i].publish_written(round_ + assignment_.ports[i].delay, beacon);
   for (Ring& ring : ports_) ring.notify_reader();
   for (Ring& ring : inputs_) ring.notify_writer();
   if (assignment_.clock.pacing == Pacing::barrier) {

@@ -7,7 +7,6 @@
 #include "clock/clock.hpp"
 #include "node/assignment.hpp"
 #include "node/slate.hpp"
-#include "node/snapshot.hpp"
 
 namespace tidelock {
 
@@ -19,9 +18,8 @@ struct Sleep {
 
 class Node {
  public:
-  // Turns a node's checkpoint into a piece for its agent. `frames` change as soon as this returns. So does what `state`
-  // gives, unless it is called in a copy of the process.
-  using Checkpointer = std::function<void(Round cut, ByteView frames, const std::function<void(const ByteSink&)>& state)>;
+  // Makes a piece of the frames and the stage's state, and gives it to the agent. Both change once this returns.
+  using Checkpointer = std::function<void(Round cut, ByteView frames, Stage& stage)>;
 
   Node(NodeSetup setup, const StageType& type, SharedMemory& slate, Checkpointer checkpointer);
 

@@ -1,0 +1,92 @@
+#include "agent/agent.hpp"
+
+#include <fmt/format.h>
+#include <sched.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "cli/command.hpp"
+#include "linux/etcd_store.hpp"
+#include "linux/file_disk.hpp"
+#include "linux/limits.hpp"
+#include "linux/linux_host.hpp"
+#include "linux/listener.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  std::vector<std::string> urls;
+  std::string key_file;
+  std::string name;
+  std::string dir;
+  std::string listen;
+  std::string advertise;
+  bool direct_io = false;
+};
+
+std::uint32_t usable_cores() {
+  cpu_set_t cores;
+  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
+}
+
+Address advertised(const Options& options, std::uint16_t port) {
+  std::string host =
+      options.advertise.empty() ? options.listen.substr(0, options.listen.rfind(':')) : options.advertise;
+  if (host.empty() || host == "0.0.0.0" || host == "[::]") {
+    std::array<char, 256> name{};
+    gethostname(name.data(), name.size() - 1);
+    host = name.data();
+  }
+  return fmt::format("{}:{}", host, port);
+}
+
+int serve(const Options& options) {
+  constexpr std::size_t kLeastDescriptors = 256;
+  const ClusterKey key = ClusterKey::load(options.key_file);
+  if (!key.may_write()) throw BadInput("an agent needs the cluster's full key, and this one is read-only");
+  require_descriptors(kLeastDescriptors);
+  keep_freed_memory();
+  std::signal(SIGPIPE, SIG_IGN);
+
+  EventLoop loop;
+  for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [&] { loop.stop(); });
+  FileDisk disk(loop, options.dir, options.direct_io ? WriteMode::direct : WriteMode::buffered);
+  EtcdStore store(loop, options.urls);
+  TcpNetwork network(loop, key);
+  LinuxHost host(loop, key, {"--etcd", fmt::format("{}", fmt::join(options.urls, ",")), "--key", options.key_file});
+  Listener listener(loop, key, options.listen);
+  for (const Lane lane : {Lane::control, Lane::log, Lane::checkpoint}) listener.route(lane, network);
+  listener.route(Lane::frames, host.relay_network());
+
+  const Address address = advertised(options, listener.port());
+  network.set_own_address(address);
+  spdlog::info("machine {} listens on {}", options.name, address);
+  const Agent agent(loop, network, disk, store, host, {options.name, address, usable_cores(), getpid()});
+  loop.after(3s, [&] {
+    if (agent.revision() == kAbsent) spdlog::error("cannot reach {}; still trying", store.last_error());
+  });
+  loop.run();
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("--etcd", options->urls, "The cluster's etcd members")
+      ->required()
+      ->delimiter(',')
+      ->type_name("URL[,URL]");
+  app.add_option("--key", options->key_file, "The cluster's key")->required()->type_name("FILE");
+  app.add_option("--name", options->name, "This machine's name, the same at every start")->required();
+  app.add_option("--dir", options->dir, "Where to keep logs and checkpoints")->required()->type_name("DIR");
+  app.add_option("--listen", options->listen, "The one port that it serves on")->required()->type_name("HOST:PORT");
+  app.add_option("--advertise", options->advertise, "How other machines reach it")->type_name("HOST");
+  app.add_flag("--direct-io", options->direct_io, "Write past the page cache, which is faster on some disks");
+  return [options] { return serve(*options); };
+}
+
+const Command kCommand("agent", "Be one machine of a cluster", define);
+
+}  // namespace
+}  // namespace tidelock::cli

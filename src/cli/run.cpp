@@ -1,0 +1,88 @@
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "cli/command.hpp"
+#include "cli/last_status.hpp"
+#include "cli/load_graph.hpp"
+#include "cli/progress_line.hpp"
+#include "cli/run_options.hpp"
+#include "linux/client_session.hpp"
+#include "linux/limits.hpp"
+#include "linux/local_cluster.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  std::string graph;
+  std::string dir;
+  RunFlags run;
+  bool json = false;
+};
+
+struct Interrupted {};
+
+void require_room(const Graph& graph, std::size_t machines) {
+  constexpr std::size_t kProcessBytes = 2 * kMiB;
+  std::uint64_t bytes = (graph.nodes.size() + 8 * machines) * kProcessBytes;
+  for (const NodeSpec& node : graph.nodes) bytes += 3 * node.state_bytes;  // It, and a checkpoint on two machines.
+  for (const LinkSpec& link : graph.links) bytes += std::uint64_t{link.bound} * link.frame_bytes;
+  require_memory(bytes);
+  require_descriptors(256 + 2 * machines + 4 * (graph.nodes.size() + graph.log_count()) / machines);
+}
+
+// Keeps `status` up to date until the observation ends.
+void watch(ClientSession& session, Status& status) {
+  ProgressLine progress;
+  while (status.state == RunState::starting || status.state == RunState::running) {
+    session.run_until([&] { return session.view().hurry(), session.view().plan().ended(); }, 500ms);
+    status = session.ask({}, kNever);
+    progress.show(status, session.loop().now());
+  }
+}
+
+int run(const Options& options) {
+  const Graph graph = load_graph(options.graph).graph;
+  const RunOptions run = options.run.resolve(graph);
+  require_room(graph, run.machines);
+
+  EventLoop loop;
+  for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [] { throw Interrupted{}; });
+  Status status;
+  bool interrupted = false;
+  try {
+    LocalCluster cluster(loop, {.dir = options.dir, .machines = run.machines});
+    cluster.on_ready = [&] { loop.stop(); };
+    loop.run();
+    ClientSession session(loop, {cluster.etcd_url()}, cluster.key());
+    status = session.submit(graph, run, true, 300s);
+    watch(session, status);
+  } catch (const Interrupted&) {
+    interrupted = true;
+    fmt::print(stderr, "interrupted; the same command resumes it\n");
+  }
+
+  for (MachineStatus& machine : status.machines) machine.machine.up &= !interrupted;
+  if (status.run != 0) save_last_status(options.dir, status);
+  if (options.json) fmt::print("{}\n", to_json(status));
+  if (status.state == RunState::failed) throw Failure(status.failure);
+  return interrupted && run.rounds != kForever ? 1 : 0;
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  options->run.options.machines = 3;
+  app.add_option("graph", options->graph, "The graph file")->required();
+  app.add_option("--dir", options->dir, "Where the cluster keeps everything")->required()->type_name("DIR");
+  options->run.add_to(app);
+  app.add_option("--machines", options->run.options.machines, "How many machines to play (default: 3)")
+      ->check(CLI::Range(2, 10'000));
+  app.add_flag("--json", options->json, "Print the final status");
+  return [options] { return run(*options); };
+}
+
+const Command kCommand("run", "Start a whole cluster on this machine, and run a graph on it", define);
+
+}  // namespace
+}  // namespace tidelock::cli

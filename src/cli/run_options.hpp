@@ -1,0 +1,45 @@
+// The RUN OPTIONS that `run` and `submit` share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "cluster/plan.hpp"
+
+namespace tidelock::cli {
+
+// Must stay where it is from add_to() until the options are parsed.
+struct RunFlags {
+  RunOptions options;
+  std::string rate;
+
+  void add_to(CLI::App& app) {
+    const std::map<std::string, Pacing> pacings{
+        {"elastic", Pacing::elastic}, {"greedy", Pacing::greedy}, {"barrier", Pacing::barrier}};
+    app.add_option("--rounds", options.rounds, "End once every output has saved this many rounds")
+        ->check(CLI::Range(kForever).description(""));
+    app.add_option("--rate", rate, "Rounds per second, or max (default: the graph's)")->type_name("R|max");
+    app.add_option_function<std::string>(
+           "--pacing", [this, pacings](const std::string& name) { options.clock.pacing = pacings.at(name); },
+           "How nodes keep time (default: elastic)")
+        ->check(CLI::IsMember(pacings));
+    app.add_option("--synthetic", options.synthetic, "Feed every input node with noise from this seed")
+        ->type_name("SEED");
+    app.add_option("--retain", options.retain,
+                   "Delete all but the latest N rounds of input and output (default: keep all)")
+        ->type_name("N")
+        ->check(CLI::Range(kForever).description(""));
+  }
+
+  // Throws BadInput.
+  RunOptions resolve(const Graph& graph) const {
+    RunOptions resolved = options;
+    double& per_s = resolved.clock.rate;
+    per_s = rate.empty() ? graph.rate : 0;
+    if (!rate.empty() && rate != "max" && !(CLI::detail::lexical_cast(rate, per_s) && per_s > 0 && per_s < 1e12)) {
+      throw BadInput("--rate must be a positive number of rounds per second, or max");
+    }
+    return resolved;
+  }
+};
+
+}  // namespace tidelock::cli

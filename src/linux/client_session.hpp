@@ -1,0 +1,42 @@
+// What every client needs to reach a cluster, and blocking ways to use it.
+#pragma once
+
+#include "client/control_call.hpp"
+#include "linux/etcd_store.hpp"
+#include "linux/event_loop.hpp"
+#include "linux/tcp_network.hpp"
+
+namespace tidelock {
+
+class ClientSession {
+ public:
+  static constexpr Duration kPatience = 30s;
+
+  ClientSession(EventLoop& loop, const std::vector<std::string>& etcd_urls, const ClusterKey& key);
+
+  EventLoop& loop() { return loop_; }
+  ClusterView& view() { return view_; }
+
+  // Runs the loop until `done`, which is asked every few milliseconds. False if the time ran out.
+  bool run_until(const std::function<bool()>& done, Duration timeout = kNever);
+
+  // All of these throw Failure, with one line that says what they waited for.
+  void await_store(Duration timeout);
+  // Until an observation has its logs. Then the view is pinned to it.
+  void await_observation();
+  // A refusal is BadInput.
+  Status ask(const Request& request, Duration timeout = kPatience);
+  // Delivers the graph to the cluster, and returns once the plan has it.
+  Status submit(const Graph& graph, const RunOptions& options, bool same_run_only, Duration timeout);
+
+ private:
+  void check_key();
+
+  EventLoop& loop_;
+  TcpNetwork network_;
+  EtcdStore store_;
+  ClusterView view_;
+  std::vector<ConnectionPtr> probes_;
+};
+
+}  // namespace tidelock
