@@ -1,4 +1,5 @@
 # make            build/tidelock, after installing any Debian packages that are missing
+# make demo       a small radio telescope observes through a failure; the picture is build/demo/sky.png
 # make test       all tests; TESTS=regex picks some
 # make format     rewrites the sources; `make lint` checks format, layers and clang-tidy
 # make asan tsan  the unit tests under sanitizers
@@ -14,6 +15,10 @@ CTEST = ctest --output-on-failure --no-tests=error --timeout 600 -j $(JOBS) -R '
 
 all: build/build.ninja
 	cmake --build build -j $(JOBS)
+
+demo: all
+	rm -rf build/demo
+	build/tidelock demo --dir build/demo
 
 test: test-packages all
 	cmake build >/dev/null
@@ -57,4 +62,4 @@ test-packages lint-packages: %-packages:
 	@tools/install-packages tools/packages.txt tools/packages-$*.txt
 
 .NOTPARALLEL:
-.PHONY: all test asan tsan fuzz format lint install clean packages test-packages lint-packages
+.PHONY: all demo test asan tsan fuzz format lint install clean packages test-packages lint-packages

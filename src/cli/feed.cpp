@@ -5,6 +5,7 @@
 
 #include "cli/cluster_options.hpp"
 #include "cli/command.hpp"
+#include "cli/vdif_options.hpp"
 #include "client/feed_client.hpp"
 #include "linux/client_session.hpp"
 
@@ -15,17 +16,19 @@ struct Options {
   ClusterOptions cluster;
   std::string node;
   Round from = 0;
+  bool is_vdif = false;
+  VdifFlags vdif;
 };
 
-// Moves standard input to a feed, as fast as its window allows.
+// Moves a descriptor's bytes to a feed, as fast as its window allows.
 class InputPump {
  public:
-  InputPump(EventLoop& loop, FeedClient& feed, std::size_t frame_bytes)
-      : loop_(loop), feed_(feed), frame_bytes_(frame_bytes) {
+  InputPump(EventLoop& loop, int fd, FeedClient& feed, std::size_t frame_bytes)
+      : loop_(loop), fd_(fd), feed_(feed), frame_bytes_(frame_bytes) {
     struct stat info {};
-    fstat(STDIN_FILENO, &info);
-    may_block_ = S_ISFIFO(info.st_mode) || S_ISSOCK(info.st_mode) || isatty(STDIN_FILENO) != 0;
-    fcntl(STDIN_FILENO, F_SETPIPE_SZ, kLogBatchBytes);
+    fstat(fd_, &info);
+    may_block_ = S_ISFIFO(info.st_mode) || S_ISSOCK(info.st_mode) || isatty(fd_) != 0;
+    fcntl(fd_, F_SETPIPE_SZ, kLogBatchBytes);
     resume();
   }
 
@@ -35,7 +38,7 @@ class InputPump {
   void resume() {
     while (!may_block_ && wants_more()) read_some();
     if (!may_block_ || watch_ || !wants_more()) return;
-    watch_ = loop_.watch(STDIN_FILENO, EPOLLIN, [this](std::uint32_t) {
+    watch_ = loop_.watch(fd_, EPOLLIN, [this](std::uint32_t) {
       read_some();
       if (!wants_more()) watch_ = {};
     });
@@ -46,12 +49,12 @@ class InputPump {
 
   void read_some() {
     std::size_t size = feed_.room() * frame_bytes_;
-    if (int waiting = 0; may_block_ && ioctl(STDIN_FILENO, FIONREAD, &waiting) == 0) {
+    if (int waiting = 0; may_block_ && ioctl(fd_, FIONREAD, &waiting) == 0) {
       size = std::min(size, partial_.size() + std::max(waiting, 1));
     }
     const Buffer bytes = Buffer::build(size, [&](std::span<std::byte> to) {
       std::ranges::copy(partial_.view(), to.begin());
-      const ssize_t got = TEMP_FAILURE_RETRY(read(STDIN_FILENO, &to[partial_.size()], size - partial_.size()));
+      const ssize_t got = TEMP_FAILURE_RETRY(read(fd_, &to[partial_.size()], size - partial_.size()));
       ended_ = or_fail(got, "read standard input") == 0;
       size = partial_.size() + got;
     });
@@ -61,6 +64,7 @@ class InputPump {
   }
 
   EventLoop& loop_;
+  int fd_;
   FeedClient& feed_;
   std::size_t frame_bytes_;
   bool may_block_ = false;
@@ -77,8 +81,10 @@ int feed(const Options& options) {
   const LogId log = session.view().plan().find_log(options.node, true);
   const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;
 
+  std::optional<VdifPipe> vdif;
+  if (options.is_vdif) vdif.emplace(options.vdif.resolve(session.graph(), options.from, frame_bytes));
   FeedClient client(session.view(), log, options.from);
-  InputPump input(loop, client, frame_bytes);
+  InputPump input(loop, vdif ? vdif->fd() : STDIN_FILENO, client, frame_bytes);
   Acked last{.end = options.from};
   client.on_refused = [](const Refused& refused) { throw BadInput(explain(refused)); };
   client.on_acked = [&](const Acked& acked) {
@@ -95,6 +101,7 @@ int feed(const Options& options) {
     if (options.cluster.is_stopped())
       throw Failure(fmt::format("the cluster has ended; resend from round {}", last.end));
   }
+  if (vdif) vdif->finish();
   if (input.leftover_bytes() > 0) {
     throw BadInput(fmt::format("the input ends {} bytes into a frame of {}; that frame was not sent",
                                input.leftover_bytes(), frame_bytes));
@@ -108,6 +115,8 @@ Action define(CLI::App& app) {
   app.add_option("node", options->node, "The input node")->required();
   app.add_option("--from", options->from, "The round of the first frame (default: 0)")
       ->check(CLI::Range(kForever).description(""));
+  auto* vdif = app.add_flag("--vdif", options->is_vdif, "Standard input is VDIF, whose time stamps decide the rounds");
+  for (CLI::Option* option : options->vdif.add_to(app)) option->needs(vdif);
   return [options] { return feed(*options); };
 }
 

@@ -2,8 +2,8 @@
 
 #include "cli/command.hpp"
 #include "cli/load_graph.hpp"
-#include "cli/standard_output.hpp"
 #include "graph/reference_run.hpp"
+#include "linux/node_channel.hpp"
 #include "radio/correlator.hpp"
 #include "radio/radio.hpp"
 #include "radio/sky_model.hpp"
@@ -55,7 +55,7 @@ int print_frames(const Options& options) {
     }
     if (options.rate > 0)
       std::this_thread::sleep_until(began + from_seconds(static_cast<double>(round - options.from) / options.rate));
-    write_standard_output({memory[0].data, bytes});
+    write_all(STDOUT_FILENO, {memory[0].data, bytes});
   }
   return 0;
 }

@@ -1,12 +1,14 @@
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <cmath>
 
 #include "cli/command.hpp"
 #include "cli/load_graph.hpp"
-#include "cli/standard_output.hpp"
 #include "cli/utc.hpp"
 #include "cli/vdif_options.hpp"
+#include "linux/node_channel.hpp"
+#include "linux/worker_pool.hpp"
 #include "radio/correlator.hpp"
 
 namespace tidelock::cli {
@@ -38,8 +40,11 @@ radio::VdifOptions VdifFlags::resolve(const Graph& graph, Round from, std::size_
   return resolved;
 }
 
-void convert_standard_input(const radio::VdifOptions& options, radio::VdifConverter::Sink sink) {
-  radio::VdifConverter converter(options, std::move(sink));
+namespace {
+
+// Ends by saying on standard error what was flagged.
+void convert_standard_input(const radio::VdifOptions& options, int output) {
+  radio::VdifConverter converter(options, [output](ByteView frames) { write_all(output, frames); });
   std::vector<std::byte> chunk(256 * kKiB);
   while (!converter.done()) {
     const ssize_t got = ::read(STDIN_FILENO, chunk.data(), chunk.size());
@@ -53,8 +58,6 @@ void convert_standard_input(const radio::VdifOptions& options, radio::VdifConver
              static_cast<double>(counts.flagged_bytes) / static_cast<double>(options.round_bytes));
 }
 
-namespace {
-
 struct Options {
   VdifFlags vdif;
   std::string graph;
@@ -66,7 +69,7 @@ int print_frames(const Options& options) {
   const Graph graph = options.graph.empty() ? Graph() : load_graph(options.graph).graph;
   const std::size_t frame_bytes =
       options.graph.empty() ? options.frame_bytes : radio::Correlator::in(graph).channels * sizeof(radio::Cell);
-  convert_standard_input(options.vdif.resolve(graph, options.from, frame_bytes), write_standard_output);
+  convert_standard_input(options.vdif.resolve(graph, options.from, frame_bytes), STDOUT_FILENO);
   return 0;
 }
 
@@ -84,4 +87,18 @@ Action define(CLI::App& app) {
 const Command kCommand("vdif", "Print the frames that `feed --vdif` would send for standard input", define);
 
 }  // namespace
+
+VdifPipe::VdifPipe(const radio::VdifOptions& options) {
+  std::array<int, 2> ends{};
+  or_fail(pipe2(ends.data(), O_CLOEXEC), "make a pipe");
+  frames_ = Fd(ends[0]);
+  const auto convert = std::make_shared<std::packaged_task<void()>>([options, end = ends[1]] {
+    const Fd output(end);
+    convert_standard_input(options, output.get());
+  });
+  outcome_ = convert->get_future();
+  // Detached, since it may be waiting for input that never comes when the feed is refused.
+  start_thread("vdif", [convert] { (*convert)(); }).detach();
+}
+
 }  // namespace tidelock::cli

@@ -2,8 +2,10 @@
 #pragma once
 
 #include <CLI/CLI.hpp>
+#include <future>
 
 #include "graph/graph.hpp"
+#include "linux/fd.hpp"
 #include "radio/vdif_converter.hpp"
 
 namespace tidelock::cli {
@@ -18,7 +20,17 @@ struct VdifFlags {
   radio::VdifOptions resolve(const Graph& graph, Round from, std::size_t round_bytes) const;
 };
 
-// Converts all of standard input, and then says on standard error what was flagged.
-void convert_standard_input(const radio::VdifOptions& options, radio::VdifConverter::Sink sink);
+// Converts standard input in the background, so that the frames can be read from a descriptor like any others.
+class VdifPipe {
+ public:
+  explicit VdifPipe(const radio::VdifOptions& options);
+  int fd() const { return frames_.get(); }
+  // Call it once the frames have ended. Throws whatever ended them early.
+  void finish() { outcome_.get(); }
+
+ private:
+  Fd frames_;
+  std::future<void> outcome_;
+};
 
 }  // namespace tidelock::cli

@@ -41,6 +41,13 @@ void ClientSession::await_observation() {
   check_key();
 }
 
+Graph ClientSession::graph() {
+  GraphCache cache(loop_, store_, [] {});
+  std::shared_ptr<const Graph> graph;
+  if (run_until([&] { return (graph = cache.get(view_.plan().graph)) != nullptr; }, kPatience)) return *graph;
+  throw Failure("cannot fetch the graph from etcd");
+}
+
 // The protocols take every closed connection for a passing failure, and would try a wrong key for ever.
 void ClientSession::check_key() {
   const Plan& plan = view_.plan();

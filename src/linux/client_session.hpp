@@ -24,6 +24,7 @@ class ClientSession {
   void await_store(Duration timeout);
   // Until an observation has its logs. Then the view is pinned to it.
   void await_observation();
+  Graph graph();  // Of that observation.
   // A refusal is BadInput.
   Status ask(const Request& request, Duration timeout = kPatience);
   // Delivers the graph to the cluster, and returns once the plan has it.

@@ -73,6 +73,7 @@ pid_t spawn(const ProcessOptions& options) {
   launch.argv.push_back(nullptr);
   launch.fds = {options.input >= 0 ? options.input : nothing.get(), log ? log.get() : STDOUT_FILENO,
                 log ? log.get() : STDERR_FILENO};
+  if (options.output >= 0) launch.fds[STDOUT_FILENO] = options.output;
   launch.fds.insert(launch.fds.end(), options.fds.begin(), options.fds.end());
 
   const pid_t pid = or_fail(fork_and_exec(launch), action);

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <array>
+#include <cmath>
+
 #include "radio/frames.hpp"
 
 namespace tidelock::radio {
@@ -146,7 +149,11 @@ void VdifConverter::release_first() {
 }
 
 void VdifConverter::flag_up_to(Position position) {
-  static const std::vector<std::byte> kFlags(64 * kKiB, kFlagByte);
+  static constexpr auto kFlags = [] {
+    std::array<std::byte, 16 * kKiB> flags{};
+    flags.fill(kFlagByte);
+    return flags;
+  }();
   for (position = std::min(position, end_); next_ < position;) {
     const Position count = std::min(position - next_, std::ssize(kFlags));
     sink_(ByteView(kFlags).first(count));
