@@ -1,0 +1,76 @@
+#include "cluster/sim_cluster.hpp"
+
+#include "client/control_call.hpp"
+#include "core/codec.hpp"
+
+namespace tidelock::sim {
+
+void SimMachine::start() {
+  if (running()) return;
+  computer_.power_on();
+  computer_.kill_all();
+  Process& process = computer_.spawn("agent");
+  agent_ = &process;
+  process.on_failure = [this](const std::string& message) {
+    if (!on_failure) throw Failure(computer_.name() + ": " + message);
+    on_failure(message);
+  };
+  host_ = &process.emplace<SimHost>(process, workload_);
+  config_.pid = static_cast<int>(process.id());
+  process.emplace<Agent>(process.loop(), process.network(), process.disk(), process.store(), *host_, config_);
+}
+
+SimCluster::SimCluster(World& world) : world_(world), desk_(world.add_computer("desk")) {
+  world.etcd().on_write = [this](const std::string& key, const Stored& stored) {
+    if (key != kPlanKey) return;
+    const Plan before = std::exchange(plan_, decode_plan(stored.value));
+    if (on_new_plan) on_new_plan(before);
+  };
+}
+
+SimCluster::~SimCluster() {
+  world_.etcd().on_write = nullptr;
+  for (Computer& computer : world_.computers()) computer.kill_all();
+}
+
+void SimCluster::add_machines(std::size_t count, AgentConfig config) {
+  for (std::size_t i = 0; i < count; ++i) {
+    Computer& computer = world_.add_computer("m" + std::to_string(machines_.size()));
+    config.name = computer.name();
+    config.address = computer.address();
+    machines_.emplace_back(computer, workload_, config).start();
+  }
+}
+
+Process* SimCluster::node_process(NodeId node) const {
+  for (const SimMachine& machine : machines_) {
+    if (Process* process = machine.node_process(node)) return process;
+  }
+  return nullptr;
+}
+
+std::optional<Status> SimCluster::submit(const Graph& graph, const RunOptions& options, Duration timeout) {
+  if (options.synthetic) workload_.synthetic = synthetic_feeds(graph, *options.synthetic);
+  Process& client = desk_.spawn("submit");
+  std::optional<BlobName> name;
+  client.emplace<BlobUpload>(client.loop(), client.store(), encode(graph),
+                             [&](BlobName done) { name = std::move(done); });
+  world_.run_until([&] { return name.has_value(); }, world_.now() + timeout);
+  client.kill();
+  if (!name) return std::nullopt;
+  return ask({Verb::submit, world_.random().next() | 1, *name, options}, timeout);
+}
+
+std::optional<Status> SimCluster::ask(const Request& request, Duration timeout) {
+  Process& client = desk_.spawn("ask");
+  std::optional<Answer> answer;
+  auto& view = client.emplace<ClusterView>(client.loop(), client.network(), client.store());
+  client.emplace<ControlCall>(view, request, [&](Answer given) { answer = std::move(given); });
+  world_.run_until([&] { return answer.has_value(); }, world_.now() + timeout);
+  client.kill();
+  if (!answer) return std::nullopt;
+  if (!answer->refusal.empty()) throw BadInput(answer->refusal);
+  return std::move(answer->status);
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,74 @@
+#include "cluster/sim_host.hpp"
+
+#include <list>
+
+#include "client/synthetic_feed.hpp"
+#include "cluster/sim_memory.hpp"
+#include "cluster/sim_node.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+class SimFeeder final : public FeederProcess {
+ public:
+  SimFeeder(Computer& computer, RunId run, const std::vector<LogId>& logs, const FeedSource& source)
+      : process_(computer.spawn("feeder")) {
+    auto& view = process_.emplace<ClusterView>(process_.loop(), process_.network(), process_.store());
+    auto& feeds = process_.emplace<std::list<SyntheticFeed>>();
+    process_.emplace<Ticker>(process_.loop(), 20ms, [&view, &feeds, run, logs, source] {
+      if (!feeds.empty() || view.plan().run != run || view.plan().logs.empty()) return;
+      for (const LogId log : logs) feeds.emplace_back(view, log, source);
+    });
+  }
+  ~SimFeeder() override { process_.kill(); }
+  bool crashed() const override { return !process_.alive(); }
+
+ private:
+  Process& process_;
+};
+
+}  // namespace
+
+SimHost::SimHost(Process& agent, const Workload& workload)
+    : agent_(agent),
+      workload_(workload),
+      relay_thread_(agent.computer().spawn("relay")),
+      relay_(relay_thread_.emplace<Relay>(relay_thread_.loop(), relay_thread_.network())) {}
+
+SimHost::~SimHost() { relay_thread_.kill(); }
+
+Process* SimHost::node_process(NodeId node) const {
+  const auto found = nodes_.find(node);
+  return found != nodes_.end() && found->second->alive() ? found->second : nullptr;
+}
+
+RegionPtr SimHost::make_region(std::size_t bytes) {
+  auto region = std::make_shared<SimRegion>(bytes);
+  region->listen(kRelayBell, [this] { relay_thread_.after(wake_up(), [this] { relay_.on_bell(); }); });
+  region->listen(kAgentBell, [this] {
+    agent_.after(wake_up(), [this] {
+      if (on_agent_bell) on_agent_bell();
+    });
+  });
+  return region;
+}
+
+std::shared_ptr<SharedMemory> SimHost::make_slate(std::size_t bytes) {
+  return std::make_shared<HeapMemory<SharedMemory>>(bytes);
+}
+
+std::unique_ptr<NodeProcess> SimHost::start_node(const NodeSetup& setup, const std::shared_ptr<SharedMemory>& slate) {
+  auto node = std::make_unique<SimNode>(agent_, workload_, setup, slate);
+  nodes_[setup.id] = &node->process();
+  return node;
+}
+
+std::unique_ptr<FeederProcess> SimHost::start_feeder(RunId run, const std::vector<LogId>& feeds) {
+  return std::make_unique<SimFeeder>(agent_.computer(), run, feeds, workload_.synthetic);
+}
+
+void SimHost::start_relay(RelayJob job) {
+  relay_thread_.post([this, job = std::move(job)] { relay_.start(job); });
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,34 @@
+// The Host in the simulator. Nodes, feeders and the real Relay are processes of their own, and die with the agent.
+#pragma once
+
+#include "cluster/workload.hpp"
+#include "link/relay.hpp"
+#include "node/host.hpp"
+#include "world/world.hpp"
+
+namespace tidelock::sim {
+
+class SimHost final : public Host {
+ public:
+  SimHost(Process& agent, const Workload& workload);
+  ~SimHost() override;
+
+  Process* node_process(NodeId node) const;  // Null unless it is alive here.
+
+  RegionPtr make_region(std::size_t bytes) override;
+  std::shared_ptr<SharedMemory> make_slate(std::size_t bytes) override;
+  std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup, const std::shared_ptr<SharedMemory>& slate) override;
+  std::unique_ptr<FeederProcess> start_feeder(RunId run, const std::vector<LogId>& feeds) override;
+  void start_relay(RelayJob job) override;
+
+ private:
+  Duration wake_up() const { return workload_.wake_up.draw(agent_.world().random()); }
+
+  Process& agent_;
+  const Workload& workload_;
+  Process& relay_thread_;
+  Relay& relay_;
+  std::map<NodeId, Process*> nodes_;
+};
+
+}  // namespace tidelock::sim

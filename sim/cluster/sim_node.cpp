@@ -1,0 +1,128 @@
+#include "cluster/sim_node.hpp"
+
+#include "cluster/sim_memory.hpp"
+#include "graph/stage_state.hpp"
+#include "node/audit.hpp"
+#include "node/node.hpp"
+
+namespace tidelock::sim {
+
+class SimNode::Driver {
+ public:
+  struct Order {
+    Assignment assignment;
+    RegionPtr region;
+    Buffer piece;
+  };
+
+  Driver(Process& process, const Workload& workload, const NodeSetup& setup, std::shared_ptr<SharedMemory> slate)
+      : process_(process),
+        workload_(workload),
+        id_(setup.id),
+        slate_(std::move(slate)),
+        node_(setup, *workload.catalog.find(setup.spec.stage), *slate_,
+              [this](Round cut, ByteView frames, Stage& stage) { checkpoint(cut, frames, stage); }) {
+    resume_after(workload.process_start.draw(process.world().random()), &Driver::take_order);
+  }
+  ~Driver() { on_exit(exit_); }
+
+  void give(Order order) {
+    orders_.push_back(std::move(order));
+    if (std::exchange(idle_, false)) resume_after(wake_up(), &Driver::take_order);
+  }
+
+  std::function<void(Piece)> on_piece;
+  std::function<void(NodeExit)> on_exit;
+
+ private:
+  Duration wake_up() { return workload_.wake_up.draw(process_.world().random()); }
+
+  // Replaces whatever the process was going to do next.
+  void resume_after(Duration delay, void (Driver::*step)()) {
+    next_step_ = step;
+    process_.after(delay, [this, ticket = ++ticket_] {
+      if (ticket == ticket_) run_step();
+    });
+  }
+
+  void run_step() {
+    asleep_ = false;
+    try {
+      return (this->*next_step_)();
+    } catch (const BrokenInvariant&) {
+      throw;
+    } catch (const Nondeterminism& error) {
+      exit_ = {NodeExit::Cause::nondeterminism, error.what()};
+    } catch (const std::exception& error) {
+      exit_ = {NodeExit::Cause::crashed, error.what()};
+    }
+    process_.kill();
+  }
+
+  void take_order() {
+    while (!orders_.empty() && orders_.front().region->header().superseded) orders_.pop_front();
+    idle_ = orders_.empty();
+    if (idle_) return;
+    const Order order = std::move(orders_.front());
+    orders_.pop_front();
+    assignment_ = order.assignment;
+    static_cast<SimRegion&>(*order.region).listen(assignment_.bell, life_.guard([this] {
+      if (std::exchange(asleep_, false)) resume_after(wake_up(), &Driver::begin_turn);
+    }));
+    node_.assign(assignment_, order.region, order.piece.view(), process_.now());
+    begin_turn();
+  }
+
+  void begin_turn() {
+    if (node_.superseded()) return take_order();
+    const Round rounds = node_.begin_turn(process_.now());
+    if (rounds == 0) return end_turn();
+    if (workload_.on_turn) workload_.on_turn(id_, assignment_, slate_->at<Slate>(0).round);
+    resume_after(workload_.round_cost(id_) * static_cast<Duration::rep>(rounds), &Driver::end_turn);
+  }
+
+  void end_turn() {
+    constexpr Duration kEmptyTurn = 200ns;
+    const std::optional<Sleep> sleep = node_.end_turn(process_.now());
+    if (!sleep) return resume_after(kEmptyTurn, &Driver::begin_turn);
+    asleep_ = true;
+    if (sleep->until != kNever) resume_after(sleep->until - process_.now() + wake_up(), &Driver::begin_turn);
+  }
+
+  void checkpoint(Round cut, ByteView frames, Stage& stage) {
+    std::vector<std::byte> bytes(frames.begin(), frames.end());
+    save_state(stage, [&](ByteView more) { bytes.insert(bytes.end(), more.begin(), more.end()); });
+    on_piece({cut, id_, checksum(bytes), Buffer::copy_of(bytes)});
+  }
+
+  Process& process_;
+  const Workload& workload_;
+  NodeId id_;
+  std::shared_ptr<SharedMemory> slate_;
+  Node node_;
+  Assignment assignment_;
+  std::deque<Order> orders_;
+  void (Driver::*next_step_)() = nullptr;
+  std::uint64_t ticket_ = 0;
+  bool idle_ = false;    // Waiting for an order.
+  bool asleep_ = false;  // Waiting for its bell.
+  NodeExit exit_{NodeExit::Cause::killed, "it was killed"};
+  Lifetime life_;
+};
+
+SimNode::SimNode(Process& agent, const Workload& workload, const NodeSetup& setup, std::shared_ptr<SharedMemory> slate)
+    : process_(agent.computer().spawn(setup.spec.name)),
+      driver_(&process_.emplace<Driver>(process_, workload, setup, std::move(slate))) {
+  driver_->on_piece = [&agent, tell = life_.guard([this](const Piece& piece) { on_piece(piece); })](
+                          const Piece& piece) { agent.post(std::bind_front(tell, piece)); };
+  driver_->on_exit = [&agent, tell = life_.guard([this](const NodeExit& exit) { std::exchange(on_exit, {})(exit); })](
+                         const NodeExit& exit) { agent.post(std::bind_front(tell, exit)); };
+}
+
+SimNode::~SimNode() { process_.kill(); }
+
+void SimNode::assign(const Assignment& assignment, const RegionPtr& region, const Buffer& piece) {
+  if (process_.alive()) driver_->give({assignment, region, piece});
+}
+
+}  // namespace tidelock::sim

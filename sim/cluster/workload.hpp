@@ -1,0 +1,25 @@
+// What all the simulated machines of a cluster share: the stages, how long their rounds take, and who is watching.
+#pragma once
+
+#include "graph/catalog.hpp"
+#include "graph/reference_run.hpp"
+#include "node/assignment.hpp"
+#include "world/weather.hpp"
+
+namespace tidelock::sim {
+
+class Process;
+
+struct Workload {
+  Catalog catalog = built_in_stages();
+  // Asked at every turn, so a node's speed can change over time.
+  std::function<Duration(NodeId)> round_cost = [](NodeId) { return 10us; };
+  Latency wake_up{5us, 10us};  // From a bell or a timer to the sleeper's next instruction.
+  Latency process_start{1ms, 2ms};
+  FeedSource synthetic;  // What feeders send.
+
+  // The node has run all rounds below `round` in this generation.
+  std::function<void(NodeId, const Assignment&, Round round)> on_turn;
+};
+
+}  // namespace tidelock::sim
