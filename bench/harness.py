@@ -69,7 +69,7 @@ class Graph:
 @functools.cache
 def oracle():
     program = Path(SCRATCH.name) / "oracle"
-    subprocess.run(["g++", "-O3", "-std=c++20", "-march=native", "-fopenmp", ROOT / "bench/oracle.cpp", "-o", program], check=True)
+    subprocess.run(["g++", "-O3", "-std=c++20", "-march=native", "-fopenmp", "-Wno-psabi", ROOT / "bench/oracle.cpp", "-o", program], check=True)
     return program
 
 
