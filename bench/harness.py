@@ -144,6 +144,15 @@ class Cluster(Clients):
         with open(self.root / f"{name}.log", "ab") as log:
             self.groups[name] = subprocess.Popen(self.commands[name], stdout=log, stderr=log, start_new_session=True)
 
+    def add(self, name):
+        """One more machine, like the first. Returns once it has joined."""
+        like = {"m0": name, self.root / "m0": self.root / name}
+        self.commands[name] = [like.get(word, word) for word in self.commands["m0"]]
+        self.machines.append(name)
+        self.start(name)
+        while name not in (machine["name"] for machine in self.status()["machines"]):
+            time.sleep(0.1)
+
     def signal(self, name, number):
         with contextlib.suppress(ProcessLookupError):
             os.killpg(self.groups[name].pid, number)

@@ -28,6 +28,7 @@ void Liaison::on_new_plan() {
   if (std::exchange(followed_, holder_.plan().coordinator.incarnation) != followed_) {
     heard_at_ = loop_.now();
     coordinator_has_store_ = true;
+    if (followed_ != self_.incarnation) deposed_ = 0;  // The role may yet be handed to this agent, with nobody dead.
     pulse_.reset();
     connect();
   }

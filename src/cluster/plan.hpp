@@ -2,6 +2,7 @@
 // coordinator can decide nothing. It changes only when something fails or somebody asks, never with the rounds.
 #pragma once
 
+#include <map>
 #include <optional>
 
 #include "clock/settings.hpp"
@@ -28,9 +29,17 @@ struct RunOptions {
 
 enum class RunState : std::uint8_t { idle, starting, running, done, stopped, failed };
 
+// What the operator has said about a machine.
+enum class Standing : std::uint8_t {
+  in_service,
+  drained,    // It gets work only if fewer than two others are up, and may be switched off once it has none.
+  forgotten,  // It is gone for good, and status leaves it out. Should it come back, it is in service again.
+};
+
 struct Plan : Directory {
   std::uint32_t format = kPlanFormat;
   Machine coordinator;
+  std::map<MachineId, Standing> standings;  // Of those that are not in service.
 
   std::uint64_t submission = 0;  // Lets a client repeat a request whose answer it missed.
   BlobName graph;
@@ -45,11 +54,13 @@ struct Plan : Directory {
   std::vector<MachineId> placement;      // By node.
   std::vector<MachineId> home;           // By node: where it runs when all is well.
   std::vector<std::uint32_t> processes;  // By node: how many it had had when the generation began.
+  std::uint64_t rebalance = 0;           // The request that chose the homes, so that a repeat of it does nothing.
 
   TL_FIELDS(format, run, machines, logs, coordinator, submission, graph, options, state, failure, origin_unix_ns,
-            generation, halted, cuts, placement, home, processes)
+            generation, halted, cuts, placement, home, processes, standings, rebalance)
   bool operator==(const Plan&) const = default;
 
+  Standing standing(MachineId id) const { return standings.contains(id) ? standings.at(id) : Standing::in_service; }
   bool ended() const { return state == RunState::done || state == RunState::stopped || state == RunState::failed; }
   // Agents report less often in a large cluster, so that the coordinator's load has a bound.
   Duration report_period() const { return std::max<Duration>(25ms, machines.size() * 250us); }

@@ -10,6 +10,8 @@ enum class Verb : std::uint8_t {
   submit,
   stop,
   seal,  // The operator accepts that a feed ends at what the machines that are up have of it.
+  set_standing,
+  rebalance,
 };
 
 struct Request {
@@ -21,7 +23,9 @@ struct Request {
   bool same_run_only = false;  // Never replace a finished observation with a new one.
   LogId log = 0;
   Epoch epoch = 0;
-  TL_FIELDS(verb, submission, graph, options, same_run_only, log, epoch)
+  std::string machine;
+  Standing standing = Standing::in_service;
+  TL_FIELDS(verb, submission, graph, options, same_run_only, log, epoch, machine, standing)
 };
 
 // Comes once the plan in etcd shows what was asked for.

@@ -78,12 +78,15 @@ std::string to_json(const Status& status) {
             {"scheduled", status.scheduled},
             {"history_bytes", 0}};  // A frame that has been read is never kept: a replay computes it again.
   for (const char* list : {"machines", "nodes", "links", "inputs", "outputs"}) json[list] = Json::array();
-  for (const auto& [machine, pid, free_bytes] : status.machines) {
+  for (const auto& [machine, pid, free_bytes, standing, needed_for] : status.machines) {
+    if (standing == Standing::forgotten) continue;
     json["machines"].push_back({{"name", machine.name},
                                 {"up", machine.up},
                                 {"pid", pid},
                                 {"address", machine.address},
-                                {"free_bytes", free_bytes}});
+                                {"free_bytes", free_bytes},
+                                {"drained", standing == Standing::drained},
+                                {"needed_for", needed_for}});
   }
   for (const NodeStatus& node : status.nodes) json["nodes"].push_back(to_json(status, node));
   for (const auto& [link, occupancy, peak] : status.links) {
@@ -100,19 +103,25 @@ std::string to_json(const Status& status) {
 std::string to_text(const Status& status) {
   constexpr std::size_t kMostLogs = 12;
   const auto up = std::ranges::count_if(status.machines, [](const MachineStatus& each) { return each.machine.up; });
+  const auto known =
+      std::ssize(status.machines) - std::ranges::count(status.machines, Standing::forgotten, &MachineStatus::standing);
   std::string text = status.run == 0 ? "no graph has been submitted\n"
                                      : fmt::format("{}: {}, round {}\n", status.name,
                                                    status.state == RunState::stopped ? "stopped" : state_name(status),
                                                    status.progress());
-  text +=
-      fmt::format("{} of {} machines up, {} nodes, {} rewinds, checkpoint at round {}\n", up, status.machines.size(),
-                  status.nodes.size(), std::max(status.generation, 1U) - 1, status.checkpoint);
+  text += fmt::format("{} of {} machines up, {} nodes, {} rewinds, checkpoint at round {}\n", up, known,
+                      status.nodes.size(), std::max(status.generation, 1U) - 1, status.checkpoint);
   const std::size_t hidden = status.logs.size() - std::min(status.logs.size(), kMostLogs);
   if (hidden > 0) text += fmt::format("  ({} more in --json)\n", hidden);
   for (const LogStatus& log : std::span(status.logs).subspan(hidden)) {
     text +=
         fmt::format("  {:6} {:20} {} {:>12}  on {}\n", log.is_feed ? "feed" : "output", log.name,
                     log.is_feed ? "acked" : "saved", log.committed, fmt::join(names_of(status, log.machines), ", "));
+  }
+  for (const MachineStatus& each : status.machines) {
+    if (each.standing != Standing::drained) continue;
+    text += fmt::format("machine {} is {}{}\n", each.machine.name,
+                        each.needed_for.empty() ? "drained" : "draining, and still needed for ", each.needed_for);
   }
   if (!status.failure.empty()) text += fmt::format("failure: {}\n", status.failure);
   for (const std::string& problem : status.problems) text += fmt::format("problem: {}\n", problem);

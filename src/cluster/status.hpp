@@ -9,7 +9,9 @@ struct MachineStatus {
   Machine machine;
   int pid = 0;
   std::uint64_t free_bytes = 0;
-  TL_FIELDS(machine, pid, free_bytes)
+  Standing standing = Standing::in_service;
+  std::string needed_for;  // Why a drained machine cannot be switched off yet.
+  TL_FIELDS(machine, pid, free_bytes, standing, needed_for)
 };
 
 struct NodeStatus {

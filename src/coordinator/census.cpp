@@ -106,7 +106,22 @@ std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
       lost.push_back(id);
     }
   }
+  heed_standings(plan);
   return lost;
+}
+
+void Census::heed_standings(Plan& plan) {
+  std::erase_if(plan.standings,
+                [&](const auto& entry) { return entry.second == Standing::forgotten && is_alive(entry.first); });
+  // By the plan, not by who has called: a new coordinator that has heard few machines must not undo a drain.
+  std::size_t in_service = 0;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    in_service += plan.machines[id].up && plan.standing(id) == Standing::in_service ? 1 : 0;
+  }
+  takes_work_.resize(plan.machines.size());
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    takes_work_[id] = is_alive(id) && (plan.standing(id) == Standing::in_service || in_service < 2);
+  }
 }
 
 const Report* Census::latest(MachineId id) const {

@@ -26,6 +26,10 @@ class Census {
   // These tell how things stood at the last update.
   std::size_t alive() const { return alive_; }
   bool is_alive(MachineId id) const { return by_id_[id] != nullptr; }
+  // Alive, and not drained. A drain gives way when fewer than two machines would be left.
+  bool takes_work(MachineId id) const { return takes_work_[id]; }
+  std::size_t workers() const { return std::ranges::count(takes_work_, true); }
+  bool is_leaving(MachineId id) const { return is_alive(id) && !takes_work(id); }
   // Null unless the machine is up and has looked at its share of the present run.
   const Report* latest(MachineId id) const;
   // Also null if it has not yet seen the present plan, and so may be about to act on it.
@@ -46,6 +50,7 @@ class Census {
 
   bool lives(const Member& member) const;
   void allow_for_own_pause();
+  void heed_standings(Plan& plan);
 
   Loop& loop_;
   Incarnation presumed_dead_;
@@ -56,6 +61,7 @@ class Census {
   Time updated_at_;
   std::map<std::string, Member> members_;
   std::vector<const Member*> by_id_;  // Those alive.
+  std::vector<bool> takes_work_;
   std::size_t alive_ = 0;
   RunId run_ = 0;
   Revision revision_ = kAbsent;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "coordinator/describe.hpp"
+#include "coordinator/maintenance.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
@@ -114,10 +115,13 @@ void Coordinator::step() {
   }
   if (follow_graph(plan)) run_->steer(next, census_);
   answer_all(next);
+  hand_over_if_leaving(next, census_);
 
   for (auto& [id, session] : sessions_) {
     if (!session.request) continue;
-    const std::string refusal = apply_request(*session.request, next);
+    const std::string refusal = is_maintenance(*session.request)
+                                    ? apply_maintenance(*session.request, next, census_, run_.get())
+                                    : apply_request(*session.request, next);
     if (refusal.empty()) continue;
     session.request.reset();
     send(*session.connection, Answer{refusal});
@@ -141,6 +145,7 @@ void Coordinator::answer_all(const Plan& seen) {
     const Request& request = *session.request;
     if (request.verb == Verb::submit && request.submission != plan.submission) continue;
     if (request.verb == Verb::stop && plan.run != 0 && !plan.ended()) continue;
+    if (is_maintenance(request) && !is_carried_out(request, plan)) continue;
     if (request.verb == Verb::seal && run_) run_->force_seal(request.log, request.epoch);
     if (!answer) answer = encode(Answer{{}, describe(plan, census_, run_.get(), schedule_age())});
     session.connection->send(Answer::kType, *answer, {});

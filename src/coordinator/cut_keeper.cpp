@@ -17,7 +17,8 @@ std::vector<MachineId> buddies_of(const Plan& plan, const Census& census) {
   for (MachineId id = 0; id < count; ++id) {
     for (MachineId step = 1; step < count && buddies[id] == kNoMachine; ++step) {
       const MachineId other = (id + step) % count;
-      if (census.latest(other) != nullptr && !census.short_of_disk(other)) buddies[id] = other;
+      if (census.latest(other) != nullptr && census.takes_work(other) && !census.short_of_disk(other))
+        buddies[id] = other;
     }
   }
   return buddies;
@@ -76,7 +77,8 @@ void CutKeeper::gather(const Plan& plan, const Census& census) {
     if (report == nullptr) continue;
     for (const ShelvedCut& shelved : report->shelf) {
       for (const NodeId node : shelved.nodes) {
-        parts_[shape_.part.at(node)].cuts[shelved.cut][node].push_back({machine, shelved.durable});
+        parts_[shape_.part.at(node)].cuts[shelved.cut][node].push_back(
+            {machine, shelved.durable, census.is_leaving(machine)});
       }
     }
   }
@@ -133,12 +135,20 @@ void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const std::
     const auto durable = std::ranges::count(copies, true, &Copy::durable);
     if (durable == 0 && !complete) continue;  // Its machine is still gathering the bundle.
     const MachineId machine = plan.placement[node];
-    for (const MachineId keeper : {machine, durable < 2 ? buddies[machine] : kNoMachine}) {
+    for (const MachineId keeper :
+         {machine, std::ranges::count_if(copies, &Copy::lasts) < 2 ? buddies[machine] : kNoMachine}) {
       const auto own = std::ranges::find(copies, keeper, &Copy::machine);
       if (keeper == kNoMachine || (own != copies.end() && own->durable)) continue;
       orders_[{keeper, cut, copies[0].machine}].push_back(node);
     }
   }
+}
+
+bool CutKeeper::needs_leavers() const {
+  const auto at_risk = [](const auto& node) { return std::ranges::count_if(node.second, &Copy::lasts) < 2; };
+  return std::ranges::any_of(parts_, [&](const Part& part) {
+    return part.cuts.contains(part.safe) && std::ranges::any_of(part.cuts.at(part.safe), at_risk);
+  });
 }
 
 std::vector<CutDirective> CutKeeper::directives() const {

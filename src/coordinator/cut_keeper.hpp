@@ -21,6 +21,8 @@ class CutKeeper {
   Round safe(PartId part) const { return parts_[part].safe; }
   // Whether some part should start afresh: it waits for pieces that nobody has, or is behind a usable cut.
   bool wants_rewind() const { return wants_rewind_; }
+  // Whether some safe cut would not be safe without the machines that are leaving.
+  bool needs_leavers() const;
 
   std::vector<CutDirective> directives() const;
   std::vector<PieceOrder> orders(MachineId machine) const;
@@ -29,6 +31,8 @@ class CutKeeper {
   struct Copy {
     MachineId machine = 0;
     bool durable = false;
+    bool leaving = false;
+    bool lasts() const { return durable && !leaving; }
   };
   using Copies = std::map<NodeId, std::vector<Copy>>;
   struct Part {

@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "coordinator/log_steering.hpp"
+#include "coordinator/maintenance.hpp"
 
 namespace tidelock {
 namespace {
@@ -101,7 +102,10 @@ Status describe(const Plan& plan, const Census& census, const RunSteering* run, 
     entry.machine.up = census.is_alive(id);
     if (const Report* report = census.last_words(name))
       std::tie(entry.pid, entry.free_bytes) = std::pair(report->pid, report->free_bytes);
-    if (!entry.machine.up) status.problems.push_back(fmt::format("machine {} is down", name));
+    entry.standing = plan.standing(id);
+    if (entry.standing == Standing::drained) entry.needed_for = needed_for(id, plan, census, run);
+    if (!entry.machine.up && entry.standing == Standing::in_service)
+      status.problems.push_back(fmt::format("machine {} is down", name));
     if (census.short_of_disk(id)) status.problems.push_back(fmt::format("the disk of machine {} is full", name));
   }
   if (const std::size_t wanted = plan.state == RunState::starting ? std::max(plan.options.machines, 2U) : 2;

@@ -16,7 +16,7 @@ LogSteering::LogSteering(Plan& plan, const Graph& graph, const Census& census, c
     for (const Holder& holder : log.tail.pair) load_[holder.machine] += log.frame_bytes;
   }
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    roomy_ += census.is_alive(id) && !census.short_of_disk(id) ? 1 : 0;
+    roomy_ += census.takes_work(id) && !census.short_of_disk(id) ? 1 : 0;
   }
 }
 
@@ -43,7 +43,7 @@ MachineId LogSteering::pick(const std::vector<MachineId>& taken, const std::vect
   };
   MachineId best = kNoMachine;
   for (MachineId id = 0; id < plan_.machines.size(); ++id) {
-    if (!census_.is_alive(id) || std::ranges::count(taken, id) > 0) continue;
+    if (!census_.takes_work(id) || std::ranges::count(taken, id) > 0) continue;
     if (best == kNoMachine || cost(id) < cost(best)) best = id;
   }
   return best;
@@ -52,8 +52,10 @@ MachineId LogSteering::pick(const std::vector<MachineId>& taken, const std::vect
 // The old pair has the old rounds already, and a head beside its node saves a trip across the network.
 Pair LogSteering::pick_pair(LogId log) {
   const Tail& tail = plan_.logs[log].tail;
-  const MachineId beside = plan_.placement[graph_.log(log).node];
-  const std::vector preferred{tail.pair[0].machine, tail.pair[1].machine, beside};
+  const bool by_choice = serves(tail.pair[0]) && serves(tail.pair[1]);
+  const MachineId beside = (by_choice ? plan_.home : plan_.placement)[graph_.log(log).node];
+  std::vector preferred{tail.pair[0].machine, tail.pair[1].machine};
+  preferred.insert(by_choice ? preferred.begin() : preferred.end(), beside);
   const MachineId first = pick({}, preferred);
   const MachineId second = pick({first}, preferred);
   for (const MachineId id : {first, second}) {
@@ -65,7 +67,7 @@ Pair LogSteering::pick_pair(LogId log) {
 
 bool LogSteering::serves(const Holder& holder) const {
   return plan_.machines[holder.machine].up && plan_.holder(holder.machine) == holder &&
-         !(census_.short_of_disk(holder.machine) && roomy_ >= 2);
+         !census_.is_leaving(holder.machine) && !(census_.short_of_disk(holder.machine) && roomy_ >= 2);
 }
 
 // Whether any of them is up, and has yet to say what it makes of the present plan.
@@ -136,6 +138,7 @@ void LogSteering::steer_segment(LogId log, Segment& segment) {
   std::vector<MachineId> whole;
   std::size_t able = 0;
   for (const MachineId machine : segment.holders) {
+    if (census_.is_leaving(machine)) continue;
     const RoundSet* rounds = copy_on(machine, log, segment.epoch);
     const bool is_whole = rounds != nullptr && rounds->covers(kept);
     if (is_whole) whole.push_back(machine);

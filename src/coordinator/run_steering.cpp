@@ -13,7 +13,7 @@ std::vector<Candidate> candidates(const Plan& plan, const Census& census) {
   std::vector<Candidate> machines;
   machines.reserve(plan.machines.size());
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    machines.push_back({plan.machines[id].name, plan.machines[id].cores, census.is_alive(id)});
+    machines.push_back({plan.machines[id].name, plan.machines[id].cores, census.takes_work(id)});
   }
   return machines;
 }
@@ -24,11 +24,12 @@ RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progres
     : loop_(loop), graph_(std::move(graph)), progress_(std::move(progress)), cuts_(loop, graph_) {}
 
 void RunSteering::steer(Plan& plan, const Census& census) {
-  if (plan.state == RunState::starting && census.alive() >= std::max(plan.options.machines, 2U)) start(plan, census);
+  if (plan.state == RunState::starting && census.alive() >= plan.options.machines && census.workers() >= 2)
+    start(plan, census);
   if (plan.placement.empty()) return;
   progress_.update(plan, *graph_, census);
   cuts_.update(plan, census, progress_);
-  if (census.alive() < 2) return;  // Nothing can be saved on one machine.
+  if (census.workers() < 2) return;  // Nothing can be saved on one machine.
 
   if (plan.state == RunState::running) heed_reports(plan, census);
   if (plan.state == RunState::running && finished(plan)) plan.state = RunState::done;
@@ -43,6 +44,17 @@ void RunSteering::start(Plan& plan, const Census& census) const {
   plan.placement = plan.home = place(*graph_, candidates(plan, census), {});
   LogSteering(plan, *graph_, census, progress_).open_all();
   plan.state = RunState::running;
+}
+
+// Nodes go to their new homes as they would after a repair. A log that would be far from its node is closed, to reopen
+// beside it.
+void RunSteering::rebalance(Plan& plan, const Census& census) const {
+  plan.home = place(*graph_, candidates(plan, census), {});
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    Tail& tail = plan.logs[log].tail;
+    const bool beside = std::ranges::count(tail.pair, plan.home[graph_->log(log).node], &Holder::machine) > 0;
+    if (tail.state == TailState::open && !beside) tail.state = TailState::sealing;
+  }
 }
 
 void RunSteering::heed_reports(Plan& plan, const Census& census) const {
@@ -66,8 +78,8 @@ std::vector<MachineId> RunSteering::placement_now(Plan& plan, const Census& cens
       plan.home[node] = plan.find_machine(pin);
     }
     const MachineId home = plan.home[node];
-    if (census.settled(home) || (plan.halted && census.is_alive(home))) keep[node] = home;
-    if (!plan.machines[keep[node]].up) keep[node] = kNoMachine;
+    if (census.takes_work(home) && (census.settled(home) || plan.halted)) keep[node] = home;
+    if (!plan.machines[keep[node]].up || census.is_leaving(keep[node])) keep[node] = kNoMachine;
   }
   return keep;
 }
@@ -132,6 +144,7 @@ std::string apply_request(const Request& request, Plan& plan) {
     Plan fresh;
     fresh.run = request.submission;
     fresh.machines = std::move(plan.machines);
+    fresh.standings = std::move(plan.standings);
     fresh.coordinator = plan.coordinator;
     fresh.graph = request.graph;
     plan = std::move(fresh);

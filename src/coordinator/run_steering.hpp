@@ -16,6 +16,8 @@ class RunSteering {
 
   // Changes `plan`, which the census has just updated.
   void steer(Plan& plan, const Census& census);
+  // Spreads the graph afresh over the machines that take work, of which there must be one.
+  void rebalance(Plan& plan, const Census& census) const;
   void force_seal(LogId log, Epoch epoch) { forced_.emplace(log, epoch); }
 
   const Graph& graph() const { return *graph_; }

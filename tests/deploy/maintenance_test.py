@@ -1,0 +1,75 @@
+"""Draining, adding and forgetting machines while a graph runs."""
+import shutil
+import unittest
+
+from support import Cluster, Observation, Reader, attempt, eventually, small_graph
+
+RATE = 500
+
+
+def workers(status):
+    logs = status["inputs"] + status["outputs"]
+    return {node["machine"] for node in status["nodes"]} | {name for log in logs for name in log["machines"]}
+
+
+class Maintenance(unittest.TestCase):
+    def test_every_first_machine_can_be_drained_and_destroyed_without_losing_a_round(self):
+        graph, rounds = small_graph(), 12 * RATE
+        with Cluster(3) as cluster:
+            run = Observation(cluster, graph, rounds, rate=RATE, antennas=True)
+            run.reader.wait_for(RATE)
+            cluster.add("m3")
+            cluster.add("m4")
+            for name in sorted(("m0", "m1", "m2"), key=cluster.status()["coordinator"].__ne__):
+                cluster.call("drain", name)
+                status = cluster.status()
+                self.assertNotIn(name, workers(status) | {status["coordinator"]})
+                self.assertEqual([log["one_copy"] for log in status["inputs"] + status["outputs"] if log["one_copy"]], [])
+                cluster.kill(name)
+                shutil.rmtree(cluster.root / name)
+            run.finish()
+            for output in graph.outputs:
+                Reader(cluster, graph, output, rounds).check()
+            eventually(lambda: not cluster.status()["problems"])
+
+    def test_work_returns_after_undo_and_reaches_a_new_machine_after_rebalance(self):
+        with Cluster(3) as cluster:
+            run = Observation(cluster, small_graph(), 20 * RATE, rate=RATE)
+            busy = cluster.status()["nodes"][0]["machine"]
+            cluster.call("drain", busy)
+            cluster.call("drain", busy, "--undo")
+            eventually(lambda: cluster.status()["nodes"][0]["machine"] == busy)
+            cluster.add("m3")
+            self.assertNotIn("m3", {node["machine"] for node in cluster.status()["nodes"]})
+            cluster.call("rebalance")
+            eventually(lambda: "m3" in {node["machine"] for node in cluster.status()["nodes"]})
+            run.finish()
+
+    def test_a_drain_gives_way_when_another_machine_dies(self):
+        with Cluster(3) as cluster:
+            run = Observation(cluster, small_graph(), 4 * RATE, rate=RATE)
+            cluster.call("drain", "m0")
+            cluster.kill("m1")
+            self.assertEqual(workers(run.finish().status), {"m0", "m2"})
+
+    def test_only_a_dead_machine_is_forgotten_and_only_until_it_returns(self):
+        with Cluster(3) as cluster:
+            self.assertIn("is up", attempt("forget", "m2", *cluster.address).stderr)
+            cluster.kill("m2")
+            eventually(lambda: cluster.status()["problems"] == ["machine m2 is down"])
+            cluster.call("forget", "m2")
+            status = cluster.status()
+            self.assertEqual((len(status["machines"]), status["problems"]), (2, []))
+            cluster.start("m2")
+            eventually(lambda: len(cluster.status()["machines"]) == 3)
+
+    def test_a_drain_that_cannot_work_is_refused(self):
+        with Cluster(2) as cluster:
+            for name, reason in (("m0", "add one first"), ("m11", "m1")):
+                result = attempt("drain", name, *cluster.address)
+                self.assertEqual(result.returncode, 2)
+                self.assertIn(reason, result.stderr)
+
+
+if __name__ == "__main__":
+    unittest.main(warnings="ignore")
