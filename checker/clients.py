@@ -1,0 +1,134 @@
+"""The real `feed` and `read` commands, each run so that all that it is given and gives back goes into the record.
+
+A record is a folder: graph.toml, the pool, events.jsonl, and for each reader ID.crc with a digest for each frame.
+"""
+import contextlib
+import fcntl
+import itertools
+import json
+import subprocess
+import tempfile
+import threading
+import time
+
+from oracle import Pool, digests
+
+PIPE_BYTES = 1 << 20
+
+
+class Journal:
+    def __init__(self, folder, graph):
+        folder.mkdir(parents=True, exist_ok=True)
+        (folder / "graph.toml").write_text(graph.text)
+        self.folder, self.graph, self.pool = folder, graph, Pool(folder)
+        self.ids = itertools.count()
+        self.durable = dict.fromkeys(graph.frame_bytes, 0)  # The most that anybody was told, by feed or output.
+        self._events = open(folder / "events.jsonl", "w", buffering=1)
+        self._lock = threading.Lock()
+
+    def note(self, kind, **fields):
+        with self._lock:
+            if not self._events.closed:
+                self._events.write(json.dumps({"t": round(time.time(), 4), "kind": kind, **fields}) + "\n")
+
+    def told(self, log, end):
+        with self._lock:
+            self.durable[log] = max(self.durable[log], end)
+
+    def close(self):
+        with self._lock:
+            self._events.close()
+
+
+def in_background(work, *arguments):
+    thread = threading.Thread(target=work, args=arguments, daemon=True)
+    thread.start()
+    return thread
+
+
+class Client:
+    """One process. Everything in rounds [first, end) has been acknowledged to it, or read by it."""
+
+    def __init__(self, journal, command, log, first, **about):
+        self.journal, self.log, self.first, self.end = journal, log, first, first
+        self.id, self.frame_bytes = next(journal.ids), journal.graph.frame_bytes[log]
+        self.killed = False
+        self._errors = tempfile.TemporaryFile(buffering=0)
+        journal.note("start", id=self.id, log=log, first=first, **about)
+        self.process = subprocess.Popen([*command, log, "--from", str(first)], stdin=subprocess.PIPE,
+                                        stdout=subprocess.PIPE, stderr=self._errors)
+        self._thread = in_background(self._attend)
+
+    def _attend(self):
+        with self.process.stdout, self._errors:
+            findings = self.listen()
+            self.process.wait()
+            self.said = self.errors()
+        self.journal.note("exit", id=self.id, code=self.process.returncode, killed=self.killed, errors=self.said[-600:],
+                          **findings)
+
+    def advance(self, end):
+        self.journal.note("progress", id=self.id, end=end)
+        self.journal.told(self.log, end)
+        self.end = end
+
+    def errors(self):
+        with open(f"/proc/self/fd/{self._errors.fileno()}", errors="replace") as file:
+            return file.read()
+
+    def running(self):
+        return self._thread.is_alive()
+
+    def wait(self, seconds):
+        self._thread.join(seconds)
+        return not self.running()
+
+    def kill(self):
+        self.killed = self.running()
+        self.process.kill()
+        self._thread.join()
+
+
+class Feeder(Client):
+    def __init__(self, journal, cluster, feed, first, voice, role):
+        self.voice, self.sent, self.scraps = voice, first, 0
+        super().__init__(journal, cluster("feed"), feed, first, verb="feed", voice=voice, role=role)
+        with contextlib.suppress(OSError):
+            fcntl.fcntl(self.process.stdin, fcntl.F_SETPIPE_SZ, PIPE_BYTES)
+
+    def listen(self):
+        for line in self.process.stdout:
+            word, end = line.split()
+            self.advance(int(end) if word == b"acked" else -1)
+        return {"sent": self.sent, "scraps": self.scraps}
+
+    def send(self, end, scraps=0):
+        """Sends the rounds up to `end`, and then `scraps` bytes of one more."""
+        data = self.journal.pool.frames(self.voice, self.sent, end, self.frame_bytes) + bytes(scraps)
+        self.sent, self.scraps = end, scraps
+        with contextlib.suppress(BrokenPipeError):
+            self.process.stdin.write(data)
+            self.process.stdin.flush()
+
+    def end_input(self):
+        with contextlib.suppress(BrokenPipeError):
+            self.process.stdin.close()
+
+
+class Reader(Client):
+    def __init__(self, journal, cluster, log, role, first=0, to=None, follow=False):
+        flags = ["--to", str(to)] * (to is not None) + ["--follow"] * follow + ["--feed"] * (log in journal.graph.feeds)
+        super().__init__(journal, cluster("read") + flags, log, first, verb="read", role=role, to=to, follow=follow)
+        self.process.stdin.close()
+
+    def listen(self):
+        pending = b""
+        with open(self.journal.folder / f"{self.id}.crc", "wb") as file:
+            while chunk := self.process.stdout.read1(PIPE_BYTES):
+                pending += chunk
+                found = digests(pending, self.frame_bytes)
+                pending = pending[len(found) * self.frame_bytes:]
+                if found:
+                    file.write(found)
+                    self.advance(self.end + len(found))
+        return {"scraps": len(pending)}

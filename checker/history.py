@@ -1,0 +1,104 @@
+"""A record, read back: who was told what, and when."""
+import bisect
+import itertools
+import json
+import zlib
+from array import array
+from collections import defaultdict
+from functools import cached_property
+from types import SimpleNamespace
+
+from oracle import Pool, right_digests
+from shapes import Graph
+
+
+def load_digests(path):
+    return array("I", path.read_bytes() if path.exists() else b"")
+
+
+class History:
+    def __init__(self, folder):
+        self.folder = folder
+        self.graph, self.pool = Graph((folder / "graph.toml").read_text()), Pool(folder)
+        self.events = defaultdict(list)
+        with open(folder / "events.jsonl") as lines:
+            for line in lines:
+                event = SimpleNamespace(**json.loads(line))
+                self.events[event.kind].append(event)
+        self.submit = self.events["submit"][0]
+
+        clients = {start.id: start for start in self.events["start"]}
+        for client in clients.values():
+            client.steps, client.end = [], client.first
+            client.title = f"{client.verb} {client.id} ({client.role}, {client.log} from {client.first})"
+        for step in self.events["progress"]:
+            clients[step.id].steps.append(step)
+            clients[step.id].end = step.end
+        for exit_ in self.events["exit"]:
+            clients[exit_.id].exit = exit_
+        self.feeders = [client for client in clients.values() if client.verb == "feed"]
+        self.readers = [client for client in clients.values() if client.verb == "read"]
+        for reader in self.readers:
+            reader.digests = load_digests(folder / f"{reader.id}.crc")
+
+    def status_logs(self):
+        """Each feed and output in each status: the event, the entry, and its count of durable rounds."""
+        for event in self.events["status"]:
+            for log in event.status["inputs"] + event.status["outputs"]:
+                yield event, log, log.get("acked", log.get("saved"))
+
+    @cached_property
+    def _told(self):
+        told = {log: [(0, 0)] for log in self.graph.frame_bytes}
+        for client in self.feeders + self.readers:
+            told[client.log] += [(step.t, step.end) for step in client.steps]
+        for event, log, count in self.status_logs():
+            told[log["name"]].append((event.t, count))
+        return {log: list(itertools.accumulate(sorted(news), lambda most, new: (new[0], max(most[1], new[1]))))
+                for log, news in told.items()}
+
+    def durable(self, log, t=float("inf")):
+        """How many rounds anybody had been told were durable, before time t."""
+        return self._told[log][bisect.bisect_left(self._told[log], (t, 0)) - 1][1]
+
+    def lost(self, log):
+        """The rounds of which the test itself destroyed both copies."""
+        return {round_ for loss in self.events["loss"] if loss.log == log for round_ in range(loss.first, loss.end)}
+
+    def sent_digest(self, feed, voice, round_):
+        return zlib.crc32(self.pool.frame(voice, round_, self.graph.frame_bytes[feed]))
+
+    @cached_property
+    def voices(self):
+        """For each durable round of each feed, whose bytes it is.
+
+        That is whoever was first told "acked". A round that was logged while its sender heard nothing belongs to the
+        sender whose bytes were read back.
+        """
+        voices = {feed: [None] * self.durable(feed) for feed in self.graph.feeds}
+        for feeder in sorted(self.feeders, key=lambda feeder: -feeder.exit.t):
+            end = min(feeder.end, feeder.exit.sent)
+            voices[feeder.log][feeder.first:end] = [feeder.voice] * (end - feeder.first)
+        for feed, chosen in voices.items():
+            feeders = [feeder for feeder in self.feeders if feeder.log == feed]
+            readers = [reader for reader in self.readers if reader.log == feed]
+            for round_ in (round_ for round_, voice in enumerate(chosen) if voice is None):
+                senders = [feeder.voice for feeder in feeders if feeder.first <= round_ < feeder.exit.sent]
+                read = {reader.digests[round_ - reader.first] for reader in readers if reader.first <= round_ < reader.end}
+                matching = [voice for voice in senders if self.sent_digest(feed, voice, round_) in read]
+                chosen[round_] = (matching or senders or [None])[0]
+        return voices
+
+    @cached_property
+    def right(self):
+        """For each feed and output, the digest that each round must have."""
+        voices = {feed: [voice or 0 for voice in chosen] for feed, chosen in self.voices.items()}
+        # An output may be ahead of the last news of a feed, by rounds that only the antenna can have sent.
+        for voice, feed in enumerate(self.graph.feeds):
+            sent = max((each.exit.sent for each in self.feeders if (each.log, each.role) == (feed, "antenna")), default=0)
+            voices[feed] += [voice] * (sent - len(voices[feed]))
+        offsets = {feed: array("I", map(self.pool.offset, chosen, itertools.count())) for feed, chosen in voices.items()}
+        right = right_digests(self.graph, self.pool, offsets, max(map(self.durable, self.graph.outputs)))
+        for feed, chosen in voices.items():
+            right[feed] = array("I", (self.sent_digest(feed, voice, round_) for round_, voice in enumerate(chosen)))
+        return right

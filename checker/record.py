@@ -1,0 +1,262 @@
+#!/usr/bin/env python3
+"""Submits a graph to a cluster of agents, loads it with real clients, records all that they see, and judges that.
+
+Inflict the faults from elsewhere while it runs. It needs Python 3.11's standard library, and gcc.
+"""
+import argparse
+import json
+import random
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from pathlib import Path
+
+import judge
+from clients import Feeder, Journal, Reader, in_background
+from shapes import Graph, Shape, draw
+
+FOREVER = 1 << 60
+
+
+class Recorder:
+    """For each feed an antenna that sends every round once, for each output a follower, status calls, and mischief."""
+
+    def __init__(self, program, cluster_options, graph, folder, seed, patience_s=30):
+        self.command = lambda verb: [str(program), verb, *map(str, cluster_options)]
+        self.graph, self.patience_s, self.rng = graph, patience_s, random.Random(seed)
+        self.journal = Journal(folder, graph)
+        self.antennas, self.followers, self.visitors = {}, {}, []
+        self.rounds = self.limit = None
+        self.lead_s = 0  # How far the antennas run ahead of the schedule.
+        self.status = None
+        self.calm = threading.Event()  # No more mischief.
+        self._over = threading.Event()
+        self._held_until = dict.fromkeys(graph.feeds, 0)
+
+    def submit(self, machines, rounds=None, options=()):
+        """Without `rounds`, the run lasts until finish()."""
+        self.journal.note("submit", rounds=rounds, options=list(options))
+        self.rounds, self.limit = rounds, rounds or FOREVER
+        subprocess.run([*self.command("submit"), self.journal.folder / "graph.toml", "--machines", str(machines),
+                        *options, *["--rounds", str(rounds)] * bool(rounds)], check=True)
+
+    def begin(self):
+        self.began = time.time()
+        for output in self.graph.outputs:
+            self.followers[output] = Reader(self.journal, self.command, output, "follower", follow=True)
+        for voice, feed in enumerate(self.graph.feeds):
+            self.antennas[feed] = Feeder(self.journal, self.command, feed, 0, voice, "antenna")
+        self._threads = [in_background(self._transmit, feed) for feed in self.graph.feeds]
+        self._threads += [in_background(self._watch), in_background(self._make_mischief)]
+
+    def due(self):
+        return min(self.limit, int((time.time() - self.began + self.lead_s) * self.graph.rate))
+
+    def _transmit(self, feed):
+        while not self._over.wait(0.002):
+            antenna = self.antennas[feed]
+            if not antenna.running():
+                antenna.end_input()
+                if self.journal.durable[feed] >= self.limit or self._over.wait(0.05):
+                    return
+                # Only what was never acknowledged is sent again, so a loss cannot be papered over.
+                self.antennas[feed] = Feeder(self.journal, self.command, feed, self.journal.durable[feed],
+                                             antenna.voice, "antenna")
+            elif antenna.sent >= self.limit:
+                antenna.end_input()
+            elif antenna.sent < self.due() and time.time() > self._held_until[feed]:
+                antenna.send(min(self.due(), antenna.sent + 256))
+
+    def _watch(self):
+        while not self._over.wait(0.1):
+            self.status = self.ask() or self.status
+
+    def ask(self):
+        asked = time.time()
+        try:
+            done = subprocess.run([*self.command("status"), "--json"], capture_output=True, timeout=3)
+        except subprocess.TimeoutExpired:
+            return None
+        if done.returncode != 0:
+            return None
+        status = json.loads(done.stdout)
+        self.journal.note("status", asked=asked, status=status)
+        for log in status["inputs"] + status["outputs"]:
+            self.journal.told(log["name"], log.get("acked", log.get("saved")))
+        return status
+
+    def _make_mischief(self):
+        tricks = [self.reread, self.reread, self.read_the_end, self.read_the_end, self.follow_awhile, self.resend,
+                  self.contradict, self.duel, self.leave_a_gap, self.send_scraps, self.kill_antenna]
+        while not self.calm.wait(self.rng.uniform(0.05, 0.3)):
+            self.visitors = [visitor for visitor in self.visitors if visitor.running()]
+            if len(self.visitors) < 12:
+                self.rng.choice(tricks)(self.rng.choice(self.graph.feeds))
+
+    def read(self, log, role, **how):
+        self.visitors.append(reader := Reader(self.journal, self.command, log, role, **how))
+        return reader
+
+    def _visit(self, feed, role, first, end, rival=False, scraps=0):
+        voice = len(self.graph.feeds) + next(self.journal.ids) if rival else self.antennas[feed].voice
+        self.visitors.append(feeder := Feeder(self.journal, self.command, feed, first, voice, role))
+        in_background(lambda: (feeder.send(end, scraps), feeder.end_input()))
+
+    def _old_rounds(self, log, most):
+        first = self.rng.randint(0, max(0, self.journal.durable[log] - 1))
+        return first, min(self.journal.durable[log], first + self.rng.randint(1, most))
+
+    def reread(self, feed):
+        log = self.rng.choice([feed, *self.graph.outputs])
+        first, end = self._old_rounds(log, 1000)
+        self.read(log, "reread", first=first, to=end)
+
+    def read_the_end(self, feed):
+        log = self.rng.choice([feed, *self.graph.outputs])
+        self.read(log, "the end", first=max(0, self.journal.durable[log] - 20))
+
+    def follow_awhile(self, _):
+        log = self.rng.choice(list(self.graph.outputs))
+        first = self.journal.durable[log] + self.rng.randint(0, 50)
+        if first + 50 <= self.limit:
+            self.read(log, "short follower", first=first, to=first + 50, follow=True)
+
+    def resend(self, feed):
+        self._visit(feed, "resend", *self._old_rounds(feed, 100))
+
+    def contradict(self, feed):
+        self._visit(feed, "rival", *self._old_rounds(feed, 100), rival=True)
+
+    def duel(self, feed):
+        """A rival races the antenna for rounds that nobody has yet. Either may win each, but never both."""
+        self._held_until[feed] = time.time() + self.rng.uniform(0, 0.04)
+        first = self.rng.choice([self.antennas[feed].sent, self.journal.durable[feed]])
+        self._visit(feed, "rival", first, min(self.limit, first + self.rng.randint(1, 60)), rival=True)
+
+    def leave_a_gap(self, feed):
+        self._visit(feed, "gap", 1 << 40, (1 << 40) + 1)
+
+    def send_scraps(self, feed):
+        self._visit(feed, "scraps", *self._old_rounds(feed, 3), scraps=3)
+
+    def kill_antenna(self, feed):
+        self.antennas[feed].kill()
+
+    def reached(self, logs):
+        return [self.followers[log].end if log in self.followers else self.journal.durable[log] for log in logs]
+
+    def await_rounds(self, target, why, logs=None):
+        """Waits for as long as there is progress, so a slow host is no failure. The judge sees whether it got there."""
+        logs = list(logs or self.graph.frame_bytes)
+        target, least, since = min(target, self.limit), -1, time.time()
+        while least < target and time.time() - since < self.patience_s:
+            time.sleep(0.01)
+            if (now := min(self.reached(logs))) > least:
+                least, since = now, time.time()
+        self.journal.note("awaited", why=why, logs=logs, target=target)
+        return least >= target
+
+    def await_status(self, wanted):
+        """The first fresh status that is as wanted, or else the last."""
+        deadline = time.time() + self.patience_s
+        while not ((status := self.ask()) and wanted(status)) and time.time() < deadline:
+            time.sleep(0.05)
+        return status or self.status
+
+    def await_second_copies(self):
+        def lacking(status):
+            return [(log["name"], log["one_copy"], log["no_copy"]) for log in status["inputs"] + status["outputs"]
+                    if log["one_copy"] or log["no_copy"]]
+        self.expect("repair", "rounds without two copies", [], lacking(self.await_status(lambda s: not lacking(s))))
+
+    def expect(self, promise, what, expected, got):
+        self.journal.note("expect", promise=promise, what=what, expected=expected, got=got)
+
+    def await_standstill(self):
+        """With the graph at rest, the nodes' rounds say what each link holds, whatever status claims that it holds."""
+        seen = [None] * 8
+        def resting(status):
+            seen.append([node["round"] for node in status["nodes"]])
+            return all(rounds == seen[-1] for rounds in seen[-8:]) and not status["problems"]
+        if resting(status := self.await_status(resting)):
+            self.journal.note("standstill", status=status)
+
+    def finish(self):
+        """Lets the run end, and then reads everything once more."""
+        if not self.rounds:
+            self.calm.set()
+            self.limit = self.due() + self.graph.rate // 4
+        if self.await_rounds(self.limit, "the end of the run"):
+            self.calm.set()
+            if not self.rounds:
+                self.await_standstill()
+                self._await_clients(self.visitors)
+                subprocess.run(self.command("stop"), timeout=60)
+            state = self.await_status(lambda status: status["state"] == "done")["state"]
+            self.expect("progress", "the state at the end", "done", state)
+            self.await_second_copies()
+            self._await_clients([*self.followers.values(), *self.antennas.values(), *self.visitors])
+        self.read_everything()
+
+    def read_everything(self, role="final"):
+        self._await_clients([self.read(log, role) for log in self.graph.frame_bytes])
+
+    def _await_clients(self, clients):
+        ends, since = None, time.time()
+        while any(client.running() for client in clients) and time.time() - since < self.patience_s:
+            time.sleep(0.02)
+            if (now := [client.end for client in clients]) != ends:
+                ends, since = now, time.time()
+        self.expect("progress", "clients that hang", [], [client.id for client in clients if client.running()])
+
+    def close(self):
+        self.calm.set()
+        self._over.set()
+        for _ in range(2):  # Killing them frees the threads, which may have started one more meanwhile.
+            for client in [*self.antennas.values(), *self.followers.values(), *self.visitors]:
+                client.kill()
+            for thread in getattr(self, "_threads", []):
+                thread.join(4)
+        self.journal.close()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
+    parser.add_argument("--etcd", required=True)
+    parser.add_argument("--key", required=True)
+    parser.add_argument("--machines", type=int, default=3, help="agents to wait for")
+    parser.add_argument("--rounds", type=int, default=120_000, help="the length of the run")
+    parser.add_argument("--rate", type=int, default=2000, help="rounds per second")
+    parser.add_argument("--feeds", type=int, default=3, help="input nodes")
+    parser.add_argument("--mixers", type=int, default=8, help="mix nodes, 2 or more")
+    parser.add_argument("--delay", type=int, default=128, help="links get up to this much delay, and as much room")
+    parser.add_argument("--odd", action="store_true", help="odd frame sizes, tight links and a large state")
+    parser.add_argument("--graph", type=Path, help="a graph of reference stages, instead of a random one")
+    parser.add_argument("--calm", action="store_true", help="no rivals, resends or killed feeders: for timing gaps")
+    parser.add_argument("--patience", type=float, default=60, help="seconds without progress before giving up")
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6), help="for the graph and the mischief")
+    parser.add_argument("--record", type=Path, help="a folder for the record")
+    parser.add_argument("--program", default=Path(__file__).resolve().parents[1] / "build/tidelock", help="tidelock")
+    options = parser.parse_args()
+
+    shape = Shape(options.rate, options.feeds, options.mixers, options.delay, options.odd)
+    graph = Graph(options.graph.read_text()) if options.graph else draw(random.Random(options.seed), shape)
+    folder = options.record or Path(tempfile.mkdtemp(prefix="record-"))
+    recorder = Recorder(options.program, ["--etcd", options.etcd, "--key", options.key], graph, folder, options.seed,
+                        options.patience)
+    if options.calm:
+        recorder.calm.set()
+    try:
+        recorder.submit(options.machines, options.rounds)
+        recorder.begin()
+        print(f"seed {options.seed}, record in {folder}, running from {time.time():.1f}", flush=True)
+        recorder.finish()
+    finally:
+        recorder.close()
+    return judge.pronounce(folder)
+
+
+if __name__ == "__main__":
+    sys.exit(main())
