@@ -66,6 +66,7 @@ class SimNode::Driver {
     const Order order = std::move(orders_.front());
     orders_.pop_front();
     assignment_ = order.assignment;
+    region_ = order.region;
     static_cast<SimRegion&>(*order.region).listen(assignment_.bell, life_.guard([this] {
       if (std::exchange(asleep_, false)) resume_after(wake_up(), &Driver::begin_turn);
     }));
@@ -77,8 +78,19 @@ class SimNode::Driver {
     if (node_.superseded()) return take_order();
     const Round rounds = node_.begin_turn(process_.now());
     if (rounds == 0) return end_turn();
-    if (workload_.on_turn) workload_.on_turn(id_, assignment_, slate_->at<Slate>(0).round);
+    show(rounds);
     resume_after(workload_.round_cost(id_) * static_cast<Duration::rep>(rounds), &Driver::end_turn);
+  }
+
+  // The frames that it read are still in their slots, since it has not yet given credit for them.
+  void show(Round rounds) const {
+    const Round end = slate_->at<Slate>(0).round;
+    if (workload_.on_turn) workload_.on_turn(id_, assignment_, end);
+    if (!workload_.on_input || assignment_.inputs.empty() || assignment_.inputs[0].is_link) return;
+    const Ring feed(*region_, assignment_.inputs[0].ring);
+    for (Round round = end - rounds; round < end; ++round) {
+      workload_.on_input(id_, round, {feed.slot(round), feed.place().frame_bytes});
+    }
   }
 
   void end_turn() {
@@ -101,6 +113,7 @@ class SimNode::Driver {
   std::shared_ptr<SharedMemory> slate_;
   Node node_;
   Assignment assignment_;
+  RegionPtr region_;
   std::deque<Order> orders_;
   void (Driver::*next_step_)() = nullptr;
   std::uint64_t ticket_ = 0;

@@ -18,6 +18,8 @@ struct Workload {
   Latency process_start{1ms, 2ms};
   FeedSource synthetic;  // What feeders send.
 
+  // An input node has read this frame of its feed.
+  std::function<void(NodeId, Round, ByteView frame)> on_input;
   // The node has run all rounds below `round` in this generation.
   std::function<void(NodeId, const Assignment&, Round round)> on_turn;
 };

@@ -23,6 +23,8 @@ class Drive {
   std::optional<std::string_view> visible(const std::string& path) const;
   // Nothing unless the name is durable. While it is being replaced, the old content. Gaps between writes are zeros.
   std::optional<std::string_view> durable(const std::string& path) const;
+  // Called when a write has been synced, and for each file that a listing makes durable.
+  std::function<void(const std::string& path, std::uint64_t offset, std::size_t size)> on_durable;
   std::uint64_t used_bytes() const { return used_bytes_; }
   std::uint64_t free_bytes() const { return capacity_bytes_ - std::min(capacity_bytes_, used_bytes_); }
 

@@ -25,6 +25,7 @@ std::vector<FileInfo> ProcessDisk::list(const std::string& folder) {
     Drive::Name& name = drive_.names_[path];
     name.file->durable = name.file->visible;
     name.earlier.clear();
+    if (drive_.on_durable) drive_.on_durable(path, 0, name.file->durable.size());
     files.push_back({path.substr(prefix.size()), name.file->visible.size()});
   }
   return files;
@@ -46,7 +47,7 @@ void ProcessDisk::write(const std::string& path, std::uint64_t offset, Buffers b
   if (name.file->failed_for == process_.id()) {
     throw BrokenInvariant(process_.name() + " wrote to " + path + " again after a failed sync");
   }
-  auto write = std::make_shared<Write>(Write{name, name.file, offset, Buffer::join(bytes), std::move(done)});
+  auto write = std::make_shared<Write>(Write{path, name, name.file, offset, Buffer::join(bytes), std::move(done)});
   process_.world().note(offset + checksum(write->bytes.view()));
   later([this, write] { copy_some(write); });
 }
@@ -68,7 +69,10 @@ void ProcessDisk::sync(const Write& write) {
     return write.done(DiskResult::failed);
   }
   drive_.sync(*write.file, write.offset, write.bytes.size());
-  if (write.name.file == write.file) write.name.earlier.clear();
+  if (write.name.file == write.file) {
+    write.name.earlier.clear();
+    if (drive_.on_durable) drive_.on_durable(write.path, write.offset, write.bytes.size());
+  }
   write.done(DiskResult::ok);
 }
 

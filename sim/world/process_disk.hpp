@@ -23,6 +23,7 @@ class ProcessDisk final : public Disk {
 
  private:
   struct Write {
+    std::string path;
     Drive::Name& name;
     Drive::FilePtr file;
     std::uint64_t offset;

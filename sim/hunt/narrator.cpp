@@ -1,0 +1,41 @@
+#include "hunt/narrator.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+std::string names(const Plan& plan, const std::vector<MachineId>& ids) {
+  std::string text;
+  for (const MachineId id : ids) text += (text.empty() ? "" : " ") + plan.machines[id].name;
+  return text;
+}
+
+std::string describe(const Plan& plan, const LogLayout& log) {
+  static constexpr const char* kStates[] = {"open", "sealing", "copying"};
+  const Tail& tail = log.tail;
+  std::string text = fmt::format("{} trimmed {} lost [{}]", log.title(), log.trimmed, log.lost.to_string());
+  for (const auto& [epoch, rounds, holders] : log.sealed) {
+    text += fmt::format(" | e{} {}-{} {}", epoch, rounds.first, rounds.end, names(plan, holders));
+  }
+  text += fmt::format(" | e{} {}- {} {}", tail.epoch, tail.first, names(plan, tail.holders()),
+                      kStates[static_cast<int>(tail.state)]);
+  return tail.state == TailState::copying ? fmt::format("{} {}-{}", text, tail.copy.first, tail.copy.end) : text;
+}
+
+}  // namespace
+
+void narrate(const Plan& before, const Plan& plan) {
+  if (!spdlog::should_log(spdlog::level::info)) return;
+  std::vector<MachineId> up;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (plan.machines[id].up) up.push_back(id);
+  }
+  spdlog::info("PLAN by {}: up [{}], state {}, generation {}{} from {} on [{}]", plan.coordinator.name, names(plan, up),
+               static_cast<int>(plan.state), plan.generation, plan.halted ? " halted" : "", fmt::join(plan.cuts, ","),
+               names(plan, plan.placement));
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    if (log >= before.logs.size() || before.logs[log] != plan.logs[log])
+      spdlog::info("  {}", describe(plan, plan.logs[log]));
+  }
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,80 @@
+// Injects faults at random, and takes them away again. Each seed uses only some kinds, so that none hides the others,
+// and some faults come on the heels of a change of plan, when a recovery is half done.
+#pragma once
+
+#include "hunt/clients.hpp"
+#include "hunt/tally.hpp"
+
+namespace tidelock::sim {
+
+class Nemesis {
+ public:
+  Nemesis(SimCluster& cluster, const Scenario& scenario, Referee& referee, Clients& clients, Tally& tally);
+
+  void on_new_plan();
+  // Ends every fault but the loss of machines, and starts no more.
+  void relent();
+  bool is_gone(const std::string& machine) const { return gone_.contains(machine); }
+
+ private:
+  // Each gives what it did, or nothing if it could not.
+  using Fault = std::string (Nemesis::*)();
+  struct Kind {
+    const char* name;
+    Fault fault;
+  };
+
+  void strike_now_and_then();
+  void back_up_now_and_then();
+  void strike(const Kind& kind);
+  void in_a_while(Task undo);
+  SimMachine& victim();
+  Computer& any_computer();
+  void restart_later(SimMachine& machine);
+  std::string swap_drive(SimMachine& machine, const Drive::Image& image);
+
+  std::string kill_node();
+  std::string pause_node();
+  std::string change_speed();
+  std::string kill_agent();
+  std::string cut_power();
+  std::string pause_computer();
+  std::string restart_everything();
+  std::string lose_machine();
+  std::string cut_path();
+  std::string isolate();
+  std::string split();
+  std::string reset_connections();
+  std::string slow_down();
+  std::string jump_clock();
+  std::string stop_etcd();
+  std::string cut_from_etcd();
+  std::string flip_bit();
+  std::string old_disk();
+  std::string empty_disk();
+  std::string fill_disk();
+  std::string fail_sync();
+  std::string kill_client();
+  std::string start_rival();
+  std::string erase_rounds();
+
+  SimCluster& cluster_;
+  World& world_;
+  Random& random_;
+  const Scenario& scenario_;
+  Referee& referee_;
+  Clients& clients_;
+  Tally& tally_;
+  Weather usual_weather_;
+  std::vector<Duration> round_cost_;
+  std::vector<Kind> kinds_;
+  Duration mean_gap_;
+  Duration longest_fault_;
+  double chance_after_plan_;
+  std::set<std::string> gone_;
+  std::map<std::string, std::vector<Drive::Image>> backups_;
+  Lifetime storm_;
+  bool raging_ = true;
+};
+
+}  // namespace tidelock::sim

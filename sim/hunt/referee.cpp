@@ -1,0 +1,102 @@
+#include "hunt/referee.hpp"
+
+#include "hunt/violation.hpp"
+
+namespace tidelock::sim {
+
+Referee::Referee(SimCluster& cluster, const Scenario& scenario)
+    : cluster_(cluster),
+      scenario_(scenario),
+      shape_(cut_shape(scenario.graph)),
+      drives_(cluster),
+      frames_(scenario.graph.log_count(), Buffers(scenario.options.rounds)),
+      confirmed_(frames_.size()),
+      shown_(frames_.size()),
+      reference_(scenario.graph, cluster.workload().catalog, [this](LogId feed, Round round, std::span<std::byte> to) {
+        std::ranges::copy(frames_[feed][round].view(), to.begin());
+      }) {
+  cluster.workload().on_turn = std::bind_front(&Referee::check_links, this);
+  cluster.workload().on_input = [this](NodeId node, Round round, ByteView frame) {
+    const std::vector<LogSpec>& feeds = scenario_.graph.feeds;
+    confirm(std::ranges::find(feeds, node, &LogSpec::node) - feeds.begin(), round, frame, "its node");
+  };
+  run_reference();
+}
+
+void Referee::witness(LogId log, Round round, ByteView frame, const char* who) {
+  Buffer& first = frames_[log].at(round);
+  if (first.empty()) first = Buffer::copy_of(frame);
+  check(std::ranges::equal(first.view(), frame), "same-bytes", "{} has other bytes for round {} of {}", who, round,
+        scenario_.graph.log(log).name);
+}
+
+void Referee::confirm(LogId log, Round round, ByteView frame, const char* who) {
+  check(drives_.synced_twice(log, round, frame), "two-drives", "{} was given round {} of {} before two drives had it",
+        who, round, scenario_.graph.log(log).name);
+  witness(log, round, frame, who);
+  confirmed_[log] = std::max(confirmed_[log], round + 1);
+  if (scenario_.graph.is_feed(log)) run_reference();
+}
+
+void Referee::confirm_status(const Status& status) {
+  for (LogId log = 0; log < status.logs.size(); ++log) {
+    for (; shown_[log] < status.logs[log].committed; ++shown_[log]) {
+      check(drives_.synced_twice(log, shown_[log], std::nullopt), "two-drives",
+            "status counts round {} of {} before two drives had it", shown_[log], status.logs[log].name);
+    }
+    confirmed_[log] = std::max(confirmed_[log], shown_[log]);
+  }
+  for (const LinkStatus& link : status.links) {
+    check(link.peak <= link.spec.bound, "bound", "status shows {} frames on a link", link.peak);
+  }
+}
+
+void Referee::run_reference() {
+  const Graph& graph = scenario_.graph;
+  for (Round round = reference_.round(); round < scenario_.options.rounds; ++round) {
+    for (LogId feed = 0; graph.is_feed(feed); ++feed) {
+      if (frames_[feed][round].empty()) return;
+    }
+    reference_.step();
+    for (std::uint32_t output = 0; output < graph.outputs.size(); ++output) {
+      witness(graph.log_of_output(output), round, reference_.output(output), "the reference");
+    }
+  }
+}
+
+// From the rounds that the two ends have really run, whatever any ring's counters say.
+void Referee::check_links(NodeId node, const Assignment& assignment, Round round) {
+  rounds_[{assignment.generation, node}] = round;
+  const auto round_of = [&](NodeId end) {
+    const auto found = rounds_.find({assignment.generation, end});
+    return found == rounds_.end() ? shape_.round_at(end, assignment.cut) : found->second;
+  };
+  const NodeSpec& spec = scenario_.graph.nodes[node];
+  for (const auto* ids : {&spec.links, &spec.inputs}) {
+    for (const LinkId id : *ids) {
+      const LinkSpec& link = scenario_.graph.links[id];
+      const auto held = static_cast<std::int64_t>(round_of(link.from) + link.delay - round_of(link.to));
+      check(held >= 0 && held <= link.bound, "bound", "link {} holds {} frames of {}", id, held, link.bound);
+    }
+  }
+}
+
+std::vector<RoundSet> Referee::short_of(int copies) const {
+  std::vector<RoundSet> rounds = drives_.held(copies);
+  for (LogId log = 0; log < rounds.size(); ++log) {
+    rounds[log] = rounds[log].missing({cluster_.plan().logs[log].trimmed, confirmed_[log]});
+  }
+  return rounds;
+}
+
+// An output may be sealed without its holders. What that cuts off is made again, which the end of the trial checks.
+void Referee::check_nothing_lost() const {
+  std::vector<RoundSet> lost = short_of(1);
+  for (LogId log = 0; log < lost.size(); ++log) {
+    const LogLayout& layout = cluster_.plan().logs[log];
+    if (!layout.is_feed) lost[log].remove({layout.tail.first, kForever});
+    check(lost[log].empty(), "never-lost", "{} has no copy of rounds {}", layout.title(), lost[log].to_string());
+  }
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,44 @@
+// Checks the five promises from outside, as things happen.
+//
+// Whoever first sees a round of a log fixes its bytes: a client that has it acknowledged, a node that reads it, a
+// reader, or the reference run. Everyone after that must see the same.
+#pragma once
+
+#include "hunt/drives.hpp"
+#include "hunt/scenario.hpp"
+
+namespace tidelock::sim {
+
+class Referee {
+ public:
+  Referee(SimCluster& cluster, const Scenario& scenario);
+
+  // The system has told `who` that the round is durable, and has these bytes.
+  void confirm(LogId log, Round round, ByteView frame, const char* who);
+  void confirm_status(const Status& status);
+
+  Round confirmed(LogId log) const { return confirmed_[log]; }                       // One past the last such round.
+  const Buffer& frame(LogId log, Round round) const { return frames_[log][round]; }  // Empty if nobody has seen it.
+  Round compared() const { return reference_.round(); }  // Rounds of output that the reference has vouched for.
+  Drives& drives() { return drives_; }
+  // By log, the confirmed rounds that have not been trimmed and have fewer than one or two sound copies.
+  std::vector<RoundSet> short_of(int copies) const;
+  void check_nothing_lost() const;
+
+ private:
+  void witness(LogId log, Round round, ByteView frame, const char* who);
+  void run_reference();
+  void check_links(NodeId node, const Assignment& assignment, Round round);
+
+  SimCluster& cluster_;
+  const Scenario& scenario_;
+  CutShape shape_;
+  Drives drives_;
+  std::vector<Buffers> frames_;
+  std::vector<Round> confirmed_;
+  std::vector<Round> shown_;  // By status.
+  ReferenceRun reference_;
+  std::map<std::pair<Generation, NodeId>, Round> rounds_;
+};
+
+}  // namespace tidelock::sim

@@ -1,0 +1,155 @@
+#include "hunt/trial.hpp"
+
+#include "hunt/narrator.hpp"
+#include "hunt/nemesis.hpp"
+#include "hunt/violation.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+constexpr Duration kTimeToRecover = 120s;
+constexpr Duration kLookPeriod = 500ms;
+
+class Trial {
+ public:
+  Trial(World& world, Tally& tally) : world_(world), tally_(tally), cluster_(world) {}
+  ~Trial() {
+    for (Computer& computer : world_.computers()) computer.kill_all();
+  }
+
+  void run() {
+    scenario_ = Scenario::draw(world_.random(), cluster_.workload().catalog);
+    spdlog::info("{}", scenario_.describe());
+    cluster_.add_machines(scenario_.options.machines, {.cores = 2, .log_tuning = scenario_.tuning});
+    referee_.emplace(cluster_, scenario_);
+    clients_.emplace(cluster_, scenario_, *referee_);
+    world_.fabric().on_malformed = [](const Process& receiver, const Malformed& error) {
+      check(error.what() == std::string("an untimely request"), "protocol", "{} was sent {}", receiver.name(),
+            error.what());
+    };
+    cluster_.on_new_plan = [this](const Plan& before) { judge_plan(before); };
+    check(cluster_.submit(scenario_.graph, scenario_.options).has_value(), "finishes", "the graph was never taken");
+
+    nemesis_.emplace(cluster_, scenario_, *referee_, *clients_, tally_);
+    for (const Time end = world_.now() + scenario_.storm; world_.now() < end;) look();
+    nemesis_->relent();
+    recover();
+    for (LogId log = 0; log < scenario_.graph.log_count(); ++log) read_back(log);
+    tally_["generations"] += plan().generation;
+    tally_["simulated seconds"] += world_.now() / 1s;
+    tally_["events"] += world_.events();
+  }
+
+ private:
+  const Plan& plan() const { return cluster_.plan(); }
+
+  void look() {
+    world_.run_for(kLookPeriod);
+    if (!scenario_.erasure) referee_->check_nothing_lost();
+  }
+
+  void judge_plan(const Plan& before) {
+    narrate(before, plan());
+    if (nemesis_) nemesis_->on_new_plan();
+    check(plan().state != RunState::failed, "finishes", "the run failed: {}", plan().failure);
+    if (plan().coordinator != before.coordinator) ++tally_["coordinators"];
+    for (LogId log = 0; log < before.logs.size(); ++log) {
+      const LogLayout& layout = plan().logs[log];
+      const Round confirmed = referee_->confirmed(log);
+      check(layout.lost.empty() || scenario_.erasure, "false-alarm", "{} is said to have lost rounds {}",
+            layout.title(), layout.lost.to_string());
+      if (layout.tail.epoch == before.logs[log].tail.epoch) continue;
+      ++tally_["seals"];
+      if (layout.tail.first >= confirmed) continue;
+      check(!layout.is_feed, "never-lost", "{} was sealed at {} with {} confirmed", layout.title(), layout.tail.first,
+            confirmed);
+      ++tally_["seals after which saved output was made again"];
+    }
+  }
+
+  void recover() {
+    const Time began = world_.now();
+    for (std::string awaited = still_awaited(); !awaited.empty(); awaited = still_awaited()) {
+      if (world_.now() - began > kTimeToRecover) {
+        spdlog::info("{}\n{}", to_text(clients_->status()), to_json(clients_->status()));
+        check(false, "finishes", "{}", awaited);
+      }
+      look();
+      if (world_.now() - began > 10s) act_as_operator();
+    }
+  }
+
+  // A feed stays closed if all that is left of its pair may have an old disk. Only a person can say that it has not.
+  void act_as_operator() {
+    for (LogId log = 0; log < plan().logs.size(); ++log) {
+      const Tail tail = plan().logs[log].tail;
+      const auto gone = [&](const Holder& holder) { return nemesis_->is_gone(plan().machines[holder.machine].name); };
+      const auto new_disk = [&](const Holder& holder) { return plan().machines[holder.machine].disk != holder.disk; };
+      const auto restarted = [&](const Holder& holder) {
+        return plan().holder(holder.machine) != holder || gone(holder);
+      };
+      if (tail.state != TailState::sealing || !std::ranges::all_of(tail.pair, restarted)) continue;
+      if (std::ranges::none_of(tail.pair, gone) && !std::ranges::all_of(tail.pair, new_disk)) continue;
+      spdlog::warn("the operator seals {}", plan().logs[log].title());
+      ++tally_["seals by the operator"];
+      cluster_.ask({.verb = Verb::seal, .log = log, .epoch = tail.epoch}, 10s);
+    }
+  }
+
+  std::string still_awaited() const {
+    if (plan().logs.empty()) return "the run never started";
+    const bool starved =
+        std::ranges::any_of(plan().logs, [](const auto& log) { return log.is_feed && !log.lost.empty(); });
+    if (!starved && plan().state != RunState::done) return "the run is not done";
+    if (!starved && !clients_->finished()) return "a client is not done";
+    const std::vector<RoundSet> no_copy = referee_->short_of(1);
+    const std::vector<RoundSet> not_two = referee_->short_of(2);
+    for (LogId log = 0; log < plan().logs.size(); ++log) {
+      const LogLayout& layout = plan().logs[log];
+      if (layout.tail.state != TailState::open) return layout.title() + " is closed";
+      if (layout.lost != no_copy[log]) {
+        return fmt::format("{} has lost [{}], and says [{}]", layout.title(), no_copy[log].to_string(),
+                           layout.lost.to_string());
+      }
+      if (not_two[log] != no_copy[log]) return layout.title() + " has one copy of " + not_two[log].to_string();
+    }
+    return {};
+  }
+
+  // Everything must be there for a new reader, but for lost rounds, at each of which it must stop and say so.
+  void read_back(LogId log) {
+    for (Round from = plan().logs[log].trimmed;;) {
+      const Round confirmed = referee_->confirmed(log);
+      const auto [end, complaint] = clients_->read_back(log, from);
+      const LogLayout& layout = plan().logs[log];
+      if (complaint.empty()) return check(end >= confirmed, "readable", "{} ends at {}", layout.title(), end);
+      from = std::max(layout.trimmed, layout.lost.reach(end));
+      check(from > end, "readable", "at round {}: {}", end, complaint);
+      if (end >= layout.trimmed) ++tally_["losses reported exactly"];
+    }
+  }
+
+  World& world_;
+  Tally& tally_;
+  SimCluster cluster_;
+  Scenario scenario_;
+  std::optional<Referee> referee_;
+  std::optional<Clients> clients_;
+  std::optional<Nemesis> nemesis_;
+};
+
+}  // namespace
+
+Verdict run_trial(std::uint64_t seed, Tally& tally, bool verbose) {
+  World world(seed);
+  const Narrator narrator(world, verbose);
+  Trial trial(world, tally);
+  try {
+    trial.run();
+  } catch (const std::exception& error) {
+    return {fmt::format("{} (at {:.3f} s)", error.what(), to_seconds(world.now())), world.trace()};
+  }
+  return {{}, world.trace()};
+}
+
+}  // namespace tidelock::sim

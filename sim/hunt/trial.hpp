@@ -1,0 +1,16 @@
+// One seed: a random observation under random faults, then calm, in which it must finish and mend itself.
+#pragma once
+
+#include "hunt/tally.hpp"
+
+namespace tidelock::sim {
+
+struct Verdict {
+  std::string violation;    // Empty if every promise was kept.
+  std::uint64_t trace = 0;  // Differs between any two runs that differ.
+};
+
+// With `verbose`, it prints what every process logs, with simulated times. Otherwise it silences them.
+Verdict run_trial(std::uint64_t seed, Tally& tally, bool verbose = false);
+
+}  // namespace tidelock::sim

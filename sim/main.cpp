@@ -1,0 +1,90 @@
+// Runs seeds of the simulator, side by side, and names those that break a promise.
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <CLI/CLI.hpp>
+#include <atomic>
+
+#include "core/codec.hpp"
+#include "hunt/trial.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+struct Options {
+  std::uint64_t seed = 1;
+  std::uint64_t seeds = 1;
+  unsigned jobs = 1;
+  std::uint64_t most_failures = 20;
+  bool verbose = false;
+};
+
+// Workers are processes, so that one that crashes can be blamed on its seed. They share this.
+struct Board {
+  static constexpr unsigned kMostJobs = 256;
+  struct Worker {
+    std::uint64_t seed;
+    std::size_t tally_bytes;
+    std::array<char, 4096> tally;
+  };
+  std::atomic<std::uint64_t> started;
+  std::atomic<std::uint64_t> passed;
+  std::atomic<std::uint64_t> failed;
+  std::array<Worker, kMostJobs> workers;
+};
+
+void work(const Options& options, Board& board, Board::Worker& self) {
+  Tally tally;
+  for (std::uint64_t next = 0; board.failed < options.most_failures && (next = board.started++) < options.seeds;) {
+    self.seed = options.seed + next;
+    const Verdict verdict = run_trial(self.seed, tally, options.verbose);
+    ++(verdict.violation.empty() ? board.passed : board.failed);
+    if (!verdict.violation.empty()) fmt::print("seed {}: {}\n", self.seed, verdict.violation);
+    std::fflush(stdout);
+  }
+  self.tally_bytes = encode(tally).text().copy(self.tally.data(), self.tally.size());
+}
+
+int hunt(const Options& options) {
+  void* memory = mmap(nullptr, sizeof(Board), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  Board& board = *new (memory) Board();
+  std::vector<pid_t> pids;
+  for (unsigned job = 0; job < options.jobs; ++job) {
+    if (options.jobs > 1 && pids.emplace_back(fork()) != 0) continue;
+    work(options, board, board.workers[job]);
+    if (options.jobs > 1) return 0;
+  }
+  Tally tally;
+  for (unsigned job = 0; job < options.jobs; ++job) {
+    const Board::Worker& worker = board.workers[job];
+    if (int status = 0; job < pids.size() && (waitpid(pids[job], &status, 0) < 0 || status != 0)) {
+      fmt::print("seed {}: the simulator crashed\n", worker.seed);
+      ++board.failed;
+      continue;
+    }
+    for (const auto& [what, count] : decode<Tally>(Buffer(std::string(worker.tally.data(), worker.tally_bytes)))) {
+      tally[what] += count;
+    }
+  }
+  for (const auto& [what, count] : tally) fmt::print("{:>14} {}\n", count, what);
+  fmt::print("{} seeds passed, {} failed\n", board.passed.load(), board.failed.load());
+  return board.failed == 0 ? 0 : 1;
+}
+
+}  // namespace
+}  // namespace tidelock::sim
+
+int main(int argc, char** argv) {
+  tidelock::sim::Options options;
+  CLI::App app("Runs Tidelock on simulated machines under random faults, and checks its promises");
+  app.option_defaults()->always_capture_default();
+  app.add_option("--seed", options.seed, "The first seed");
+  app.add_option("--seeds", options.seeds, "How many to run");
+  app.add_option("--jobs", options.jobs, "How many at a time")->check(CLI::Range(1U, tidelock::sim::Board::kMostJobs));
+  app.add_option("--most-failures", options.most_failures, "Stop after this many");
+  app.add_flag("--verbose", options.verbose, "Show every fault, plan and log line, with simulated times");
+  CLI11_PARSE(app, argc, argv);
+  return tidelock::sim::hunt(options);
+}
