@@ -1,0 +1,44 @@
+# One set of files for each log, with fixed-size records and no index
+
+## The problem
+
+A machine may hold 128 logs (512 feeds, twice, on 8 machines) or two. Either way it must sync at the disk's full speed,
+find any round of a night's observation, and not grow in memory as the night goes on.
+
+## The options
+
+1. **One shared journal for all of a machine's logs**, as BookKeeper has. One sync serves every log. But it needs an
+   index that grows with the run or a second structure on disk, a scan at start-up, and compaction to trim one log.
+2. **Files of their own for each log and epoch.** A round's offset is arithmetic, trimming deletes files, and a repair
+   overwrites a record in place. But each log syncs by itself.
+
+The worry about 2 was the count of syncs, so we measured write and `fdatasync` on the test host first:
+
+| writers | bytes a sync | MB/s |
+|---|---|---|
+| 1 | 4 KB | 23 |
+| 8 | 128 KB | 1,129 |
+| 8 | 1 MB | 1,379 |
+| 8 | 4 MB | 2,430 |
+| 256 | 256 KB | 2,145 |
+
+Many files are as fast as few, once each sync carries a few hundred kilobytes. A replica has one write under way and
+queues the rest, so its batches grow by themselves until the disk's bandwidth is the limit. We chose 2, and did not
+build 1.
+
+## What follows from epochs
+
+Within an epoch one process writes each round once, so all copies of (epoch, round) are the same bytes and nothing is
+ever truncated. That leaves one repair mechanism, the mender: a holder fetches whatever it should have and does not.
+A new holder, an old disk, an empty disk, a torn tail and a flipped bit differ only in which rounds those are.
+
+A machine cannot tell a torn record from a damaged one, so it does not try. Each record says how far the commit mark was
+behind it, and the seal uses those marks and both holders' answers: a gap below the mark is damage, and is mended or
+reported; a gap above it that both holders have was never acknowledged.
+
+## Copy, then seal
+
+When the backup dies, the head may have rounds that only it has. Sealing at the head's end at once, and copying those
+rounds afterwards, saves a step. But if the head's disk is lost in between, the plan promises rounds that nobody has and
+that were never acknowledged, and the log is stuck. So the next pair fetches them first. It costs one more write to etcd
+in each failover. [log-seal-model.md](log-seal-model.md) has the model check.

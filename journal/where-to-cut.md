@@ -1,0 +1,31 @@
+# Cut the graph where its links are empty
+
+## The problem
+
+The starting design checkpoints every node at the same round. That is a consistent cut, but it leaves `delay` frames on
+every link, and they are part of the checkpoint: 915 links of 32 frames of 4 KB are 120 MB for the observatory, against
+1.6 MB of stage state. A rewind goes back to the last cut, so we wanted five or so a second. Written twice, that is
+1.2 GB/s, which is most of the test host's disk.
+
+## The options
+
+| cut | frames to save (of 29,280) | bytes |
+|---|---|---|
+| the same round everywhere | 29,280 | 120 MB |
+| where the graph would come to rest if its sources stopped | 1,088 | 4.5 MB |
+
+Any choice of a round for each node is consistent if it leaves every link holding between 0 and `bound` frames. This is
+retiming, from circuit design. The least number of frames is a min-cost flow problem; we did not solve it, because
+shortest paths from the sources already empty every link of a tree, and what is left is mostly the frames that circulate
+in the calibration loop, which no cut can remove. All feeds are then cut at the same round, which keeps trimming simple.
+
+## When to cut
+
+A fixed grid of rounds needs no coordination, but no one spacing suits a graph that declares 20,000 rounds/s and manages
+200, or one with 200 MB in a node; and a slow disk lets unfinished cuts pile up. So the coordinator names the next cut,
+about 150 ms ahead at the measured rate, and only once the last is on two disks. If a node has already passed it, the
+coordinator tries again further ahead. Without a coordinator there are no new cuts, which delays trimming and nothing
+else.
+
+Cuts are not recorded in etcd. A piece depends only on the run, the node and the cut, so any copy is as good as any
+other, and the coordinator just looks at what the machines say they have. An old disk then has nothing to lie about.
