@@ -12,6 +12,7 @@ constexpr Duration kPulsePeriod = 100ms;
 constexpr Duration kProgressPeriod = 1s;
 constexpr Duration kStorePatience = 2s;
 constexpr Duration kProposalRetry = 50ms;
+constexpr Duration kScheduleSlack = 100ms;  // So that a machine with a fast clock does not keep pulling it forward.
 }  // namespace
 
 Coordinator::Coordinator(Loop& loop, Network& network, Store& store, PlanHolder& holder, GraphCache& graphs,
@@ -166,11 +167,17 @@ void Coordinator::propose(const Plan& next) {
   }));
 }
 
-// The wall clock is read once, so a jump in it does not move the schedule.
+// The wall clock is read once, so a jump in it does not move the schedule. It may have been set back before that, but
+// no node runs a round that is not due.
 Duration Coordinator::schedule_age() {
   const std::int64_t origin = holder_.plan().origin_unix_ns;
   if (origin == 0) return {};
   if (origin_.first != origin) origin_ = {origin, loop_.now() - (loop_.unix_time() - Duration(origin))};
+  if (const double rate = holder_.plan().options.clock.rate; run_ && rate > 0 && !run_->progress().furthest.empty()) {
+    const Round furthest = std::ranges::max(run_->progress().furthest);
+    const Time latest = loop_.now() - from_seconds(static_cast<double>(furthest) / rate);
+    if (origin_.second > latest + kScheduleSlack) origin_.second = latest;
+  }
   return loop_.now() - origin_.second;
 }
 
