@@ -120,7 +120,9 @@ void LogSteering::seal(LogId log, bool forced) {
     return;
   }
   if (tail.state != TailState::copying || !serves(tail.next[0]) || !serves(tail.next[1])) tail.next = pick_pair(log);
-  if (tail.state != TailState::copying || tail.copy.end != copy->end || copy->empty()) tail.copy = *copy;
+  // The next pair fetches only what the plan lists, so that must include all that is waited for below.
+  if (tail.state != TailState::copying || tail.copy.end != copy->end || copy->first < tail.copy.first)
+    tail.copy = *copy;
   tail.state = TailState::copying;
   const auto has_copy = [&](const Holder& holder) {
     const RoundSet* rounds = copy_on(holder.machine, log, tail.epoch);
