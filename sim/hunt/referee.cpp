@@ -89,12 +89,10 @@ std::vector<RoundSet> Referee::short_of(int copies) const {
   return rounds;
 }
 
-// An output may be sealed without its holders. What that cuts off is made again, which the end of the trial checks.
 void Referee::check_nothing_lost() const {
   std::vector<RoundSet> lost = short_of(1);
   for (LogId log = 0; log < lost.size(); ++log) {
     const LogLayout& layout = cluster_.plan().logs[log];
-    if (!layout.is_feed) lost[log].remove({layout.tail.first, kForever});
     check(lost[log].empty(), "never-lost", "{} has no copy of rounds {}", layout.title(), lost[log].to_string());
   }
 }

@@ -60,10 +60,8 @@ class Trial {
             layout.title(), layout.lost.to_string());
       if (layout.tail.epoch == before.logs[log].tail.epoch) continue;
       ++tally_["seals"];
-      if (layout.tail.first >= confirmed) continue;
-      check(!layout.is_feed, "never-lost", "{} was sealed at {} with {} confirmed", layout.title(), layout.tail.first,
-            confirmed);
-      ++tally_["seals after which saved output was made again"];
+      check(layout.tail.first >= confirmed, "never-lost", "{} was sealed at {} with {} confirmed", layout.title(),
+            layout.tail.first, confirmed);
     }
   }
 
@@ -79,7 +77,7 @@ class Trial {
     }
   }
 
-  // A feed stays closed if all that is left of its pair may have an old disk. Only a person can say that it has not.
+  // A log stays closed if all that is left of its pair may have an old disk. Only a person can say that it has not.
   void act_as_operator() {
     for (LogId log = 0; log < plan().logs.size(); ++log) {
       const Tail tail = plan().logs[log].tail;

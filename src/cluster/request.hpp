@@ -9,7 +9,7 @@ enum class Verb : std::uint8_t {
   status,
   submit,
   stop,
-  seal,  // The operator accepts that a feed ends at what the machines that are up have of it.
+  seal,  // The operator accepts that a log ends at what the machines that are up have of it.
   set_standing,
   rebalance,
 };

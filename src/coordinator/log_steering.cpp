@@ -113,8 +113,7 @@ void LogSteering::seal(LogId log, bool forced) {
     if (plan_.machines[then.machine].up && (holding == nullptr || !holding->fenced)) return;  // Still reading its disk.
     witnesses[i] = {holding, now.incarnation == then.incarnation, now.disk == then.disk};
   }
-  // Output that is cut off is computed again, to the same bytes, so there is no need to wait for a missing witness.
-  const auto copy = choose_end(tail, witnesses, progress_.committed(log), forced || !layout.is_feed);
+  const auto copy = choose_end(tail, witnesses, progress_.committed(log), forced);
   if (!copy) {
     tail.state = TailState::sealing;
     return;
