@@ -7,7 +7,6 @@ import fcntl
 import itertools
 import json
 import subprocess
-import tempfile
 import threading
 import time
 
@@ -53,19 +52,24 @@ class Client:
         self.journal, self.log, self.first, self.end = journal, log, first, first
         self.id, self.frame_bytes = next(journal.ids), journal.graph.frame_bytes[log]
         self.killed = False
-        self._errors = tempfile.TemporaryFile(buffering=0)
+        self._errors = b""
         journal.note("start", id=self.id, log=log, first=first, **about)
         self.process = subprocess.Popen([*command, log, "--from", str(first)], stdin=subprocess.PIPE,
-                                        stdout=subprocess.PIPE, stderr=self._errors)
+                                        stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         self._thread = in_background(self._attend)
 
     def _attend(self):
-        with self.process.stdout, self._errors:
+        with self.process.stdout, self.process.stderr:
+            complaints = in_background(self._collect_errors)
             findings = self.listen()
-            self.process.wait()
-            self.said = self.errors()
-        self.journal.note("exit", id=self.id, code=self.process.returncode, killed=self.killed, errors=self.said[-600:],
-                          **findings)
+            complaints.join()
+        self.process.wait()
+        self.journal.note("exit", id=self.id, code=self.process.returncode, killed=self.killed,
+                          errors=self.errors()[-600:], **findings)
+
+    def _collect_errors(self):
+        for line in self.process.stderr:
+            self._errors += line
 
     def advance(self, end):
         self.journal.note("progress", id=self.id, end=end)
@@ -73,8 +77,7 @@ class Client:
         self.end = end
 
     def errors(self):
-        with open(f"/proc/self/fd/{self._errors.fileno()}", errors="replace") as file:
-            return file.read()
+        return self._errors.decode(errors="replace")
 
     def running(self):
         return self._thread.is_alive()

@@ -4,6 +4,7 @@
 Inflict the faults from elsewhere while it runs. It needs Python 3.11's standard library, and gcc.
 """
 import argparse
+import contextlib
 import json
 import random
 import subprocess
@@ -31,7 +32,8 @@ class Recorder:
         self.rounds = self.limit = None
         self.lead_s = 0  # How far the antennas run ahead of the schedule.
         self.status = None
-        self.calm = threading.Event()  # No more mischief.
+        self.calm = False  # No mischief.
+        self._mischief = threading.Lock()
         self._over = threading.Event()
         self._held_until = dict.fromkeys(graph.feeds, 0)
 
@@ -90,10 +92,28 @@ class Recorder:
     def _make_mischief(self):
         tricks = [self.reread, self.reread, self.read_the_end, self.read_the_end, self.follow_awhile, self.resend,
                   self.contradict, self.duel, self.leave_a_gap, self.send_scraps, self.kill_antenna]
-        while not self.calm.wait(self.rng.uniform(0.05, 0.3)):
-            self.visitors = [visitor for visitor in self.visitors if visitor.running()]
-            if len(self.visitors) < 12:
-                self.rng.choice(tricks)(self.rng.choice(self.graph.feeds))
+        while not self._over.wait(self.rng.uniform(0.05, 0.3)):
+            with self._mischief:
+                if not self.calm and sum(visitor.running() for visitor in self.visitors) < 12:
+                    self.rng.choice(tricks)(self.rng.choice(self.graph.feeds))
+
+    def calm_down(self):
+        with self._mischief:
+            self.calm = True
+        self._await_clients(self.visitors)
+
+    @contextlib.contextmanager
+    def undisturbed(self):
+        self.calm_down()
+        yield
+        self.calm = False
+
+    @contextlib.contextmanager
+    def silence(self):
+        """The antennas send nothing meanwhile, and afterwards go on at their usual rate."""
+        since, self.began = time.time(), self.began + 1e6
+        yield
+        self.began += time.time() - since - 1e6
 
     def read(self, log, role, **how):
         self.visitors.append(reader := Reader(self.journal, self.command, log, role, **how))
@@ -178,27 +198,29 @@ class Recorder:
         """With the graph at rest, the nodes' rounds say what each link holds, whatever status claims that it holds."""
         seen = [None] * 8
         def resting(status):
-            seen.append([node["round"] for node in status["nodes"]])
-            return all(rounds == seen[-1] for rounds in seen[-8:]) and not status["problems"]
+            seen.append((status["rewinds"], [node["round"] for node in status["nodes"]]))
+            down = {machine["name"] for machine in status["machines"] if not machine["up"]}
+            return len(set(map(str, seen[-8:]))) == 1 and not any(node["machine"] in down for node in status["nodes"])
         if resting(status := self.await_status(resting)):
             self.journal.note("standstill", status=status)
 
-    def finish(self):
-        """Lets the run end, and then reads everything once more."""
+    def finish(self, whole=True):
+        """Lets the run end, reads everything once more, and says whether it did end. If not `whole`, rounds were lost."""
         if not self.rounds:
-            self.calm.set()
+            self.calm_down()
             self.limit = self.due() + self.graph.rate // 4
-        if self.await_rounds(self.limit, "the end of the run"):
-            self.calm.set()
+        if ended := self.await_rounds(self.limit, "the end of the run"):
+            self.calm_down()
             if not self.rounds:
                 self.await_standstill()
-                self._await_clients(self.visitors)
                 subprocess.run(self.command("stop"), timeout=60)
             state = self.await_status(lambda status: status["state"] == "done")["state"]
             self.expect("progress", "the state at the end", "done", state)
-            self.await_second_copies()
-            self._await_clients([*self.followers.values(), *self.antennas.values(), *self.visitors])
+            if whole:
+                self.await_second_copies()
+            self._await_clients([*self.followers.values(), *self.antennas.values()])
         self.read_everything()
+        return ended
 
     def read_everything(self, role="final"):
         self._await_clients([self.read(log, role) for log in self.graph.frame_bytes])
@@ -212,7 +234,6 @@ class Recorder:
         self.expect("progress", "clients that hang", [], [client.id for client in clients if client.running()])
 
     def close(self):
-        self.calm.set()
         self._over.set()
         for _ in range(2):  # Killing them frees the threads, which may have started one more meanwhile.
             for client in [*self.antennas.values(), *self.followers.values(), *self.visitors]:
@@ -246,8 +267,7 @@ def main():
     folder = options.record or Path(tempfile.mkdtemp(prefix="record-"))
     recorder = Recorder(options.program, ["--etcd", options.etcd, "--key", options.key], graph, folder, options.seed,
                         options.patience)
-    if options.calm:
-        recorder.calm.set()
+    recorder.calm = options.calm
     try:
         recorder.submit(options.machines, options.rounds)
         recorder.begin()

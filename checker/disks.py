@@ -1,0 +1,100 @@
+"""A machine's disk, and what can happen to it.
+
+This is the one place that knows how the files are laid out: LOG-EPOCH-FIRST.log holds frames, each with a trailer.
+"""
+import contextlib
+import errno
+import fcntl
+import os
+import shutil
+import struct
+import subprocess
+from collections import namedtuple
+
+TRAILER_BYTES = 8
+EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
+
+LogFile = namedtuple("LogFile", "path first record_bytes")
+
+
+def flip_bit(path, offset, bit=0):
+    with open(path, "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1 << bit]), offset)
+        os.fsync(file.fileno())
+
+
+class Disk:
+    """A plain folder, a small "tmpfs", or an "ext4" of its own, which forgets unsynced writes when it loses power."""
+
+    def __init__(self, root, kind):
+        self.root, self.kind, self.folder = root, kind, root / "data"
+        self.image, self.copy = root.with_suffix(".image"), root.with_suffix(".old")
+        root.mkdir()
+        if kind == "ext4":
+            subprocess.run(["mkfs.ext4", "-q", "-m0", "-E", "lazy_journal_init", self.image, "4G"], check=True,
+                           stdout=subprocess.DEVNULL)
+        self._mount()
+
+    def _mount(self):
+        if self.kind != "folder":
+            source = ["-o", "loop,noinit_itable", self.image] if self.kind == "ext4" else ["-t", "tmpfs", "-o", "size=768m", "disk"]
+            subprocess.run(["mount", *source, self.root], check=True)
+
+    def unmount(self):
+        if self.kind != "folder":
+            subprocess.run(["umount", self.root], check=True)
+
+    def cut_power(self):
+        """From now on every write and sync fails, and what was not synced is gone."""
+        if self.kind == "ext4":
+            root = os.open(self.root, os.O_RDONLY)
+            fcntl.ioctl(root, EXT4_IOC_SHUTDOWN, struct.pack("I", WITHOUT_FLUSHING))
+            os.close(root)
+
+    def restore_power(self):
+        self.unmount()
+        self._mount()
+
+    def erase(self):
+        shutil.rmtree(self.folder, ignore_errors=True)
+
+    def take_copy(self):
+        shutil.rmtree(self.copy, ignore_errors=True)
+        with contextlib.suppress(shutil.Error):  # Files come and go meanwhile.
+            shutil.copytree(self.folder, self.copy)
+
+    def go_back_to_copy(self):
+        self.erase()
+        shutil.move(self.copy, self.folder)
+        subprocess.run(["sync", "-f", self.folder], check=True)
+
+    def fill(self):
+        with open(self.root / "ballast", "ab", buffering=0) as ballast:
+            step = 1 << 30
+            while step >= 4096:
+                try:
+                    os.posix_fallocate(ballast.fileno(), os.fstat(ballast.fileno()).st_size, step)
+                except OSError as error:
+                    if error.errno != errno.ENOSPC:
+                        raise
+                    step //= 4
+
+    def make_room(self):
+        (self.root / "ballast").unlink()
+
+    def checkpoints(self):
+        return sorted(self.folder.glob("runs/*/checkpoints/*.cut"))
+
+    def log_files(self, graph, log):
+        index = list(graph.frame_bytes).index(log)
+        files = [LogFile(path, int(path.stem.split("-")[2]), graph.frame_bytes[log] + TRAILER_BYTES)
+                 for path in self.folder.glob(f"runs/*/logs/{index}-*.log")]
+        return sorted(files, key=lambda file: file.first)
+
+    def records(self, graph, log, round_):
+        """The file, offset and bytes of each record that this disk has for a round."""
+        for file in self.log_files(graph, log):
+            offset = (round_ - file.first) * file.record_bytes
+            with contextlib.suppress(FileNotFoundError), open(file.path, "rb") as opened:
+                if offset >= 0 and len(record := os.pread(opened.fileno(), file.record_bytes, offset)) == file.record_bytes:
+                    yield file.path, offset, record

@@ -1,0 +1,207 @@
+"""What the nemesis can do to a lab. A fault that lasts is a context manager, and is undone on the way out."""
+import os
+import signal
+import time
+from contextlib import ExitStack, contextmanager, suppress
+
+from disks import TRAILER_BYTES, flip_bit
+from lab import CLIENTS
+from oracle import digests
+
+# An output can be ahead of its feeds by the delays on the way, so only rounds beyond that prove that input flows.
+MARGIN_ROUNDS = 300
+
+
+class Stuck(Exception):
+    """There is no point in going on. The record says why."""
+
+
+def names(servers):
+    return " ".join(server.name for server in servers)
+
+
+class Nemesis:
+    def __init__(self, lab, recorder, rng):
+        self.lab, self.recorder, self.rng = lab, recorder, rng
+        self.graph, self.journal = recorder.graph, recorder.journal
+        self.last = "the start"
+
+    def announce(self, what):
+        self.last = what
+        self.journal.note("fault", what=what)
+
+    def pause(self, most_s):
+        time.sleep(self.rng.uniform(0, most_s))
+
+    def flows(self, logs=None):
+        """Demands progress on rounds that were not yet sent."""
+        if not self.recorder.await_rounds(self.recorder.due() + MARGIN_ROUNDS, self.last, logs):
+            raise Stuck
+
+    def settle(self):
+        """Demands progress, every running machine back and two copies of everything. Any one disk may go after that."""
+        self.flows()
+        running = sorted(machine.name for machine in self.lab.machines if machine.process)
+        def state(status):
+            logs = status["inputs"] + status["outputs"]
+            return [sorted(machine["name"] for machine in status["machines"] if machine["up"]),
+                    [log for log in logs if log["one_copy"] or log["no_copy"] or not log["open"]]]
+        got = state(self.recorder.await_status(lambda status: state(status) == [running, []]))
+        self.recorder.expect("repair", f"machines up, and logs in want, after {self.last}", [running, []], got)
+        if got != [running, []]:
+            raise Stuck
+
+    def status(self):
+        return self.recorder.await_status(lambda status: status["nodes"])
+
+    def coordinator(self):
+        return self.lab.machine(self.status()["coordinator"])
+
+    def holders(self, log):
+        status = self.status()
+        entry = next(entry for entry in status["inputs"] + status["outputs"] if entry["name"] == log)
+        return [self.lab.machine(name) for name in entry["machines"]]
+
+    def victim(self):
+        """Mostly a machine that matters."""
+        return self.rng.choice([self.coordinator(), *self.holders(self.rng.choice(self.graph.feeds)),
+                                self.holders(self.rng.choice(list(self.graph.outputs)))[0]])
+
+    def signal_nodes(self, nodes, number):
+        groups = {machine.process.pid for machine in self.lab.machines if machine.process}
+        hit = []
+        for node in nodes:
+            with suppress(ProcessLookupError):
+                if node["pid"] and os.getpgid(node["pid"]) in groups:
+                    os.kill(node["pid"], number)
+                    hit.append(node)
+        return hit
+
+    def kill_nodes(self, chosen, status=None):
+        nodes = [node for node in (status or self.status())["nodes"] if node["name"] in chosen]
+        self.announce("kill node " + " ".join(chosen))
+        return self.signal_nodes(nodes, signal.SIGKILL)
+
+    @contextmanager
+    def frozen_nodes(self, chosen):
+        nodes = [node for node in self.status()["nodes"] if node["name"] in chosen]
+        self.announce("freeze node " + " ".join(chosen))
+        self.signal_nodes(nodes, signal.SIGSTOP)
+        yield
+        self.signal_nodes(nodes, signal.SIGCONT)
+
+    def kill(self, server):
+        if (code := server.kill()) is not None:
+            self.recorder.expect("isolation", f"the exit code of {server.name}, which nobody killed", None, code)
+
+    @contextmanager
+    def killed(self, *servers, why="kill"):
+        self.announce(f"{why} {names(servers)}")
+        for server in servers:
+            server.signal(signal.SIGSTOP)
+        for server in servers:
+            self.kill(server)
+        yield
+        self.announce(f"start {names(servers)}")
+        for server in servers:
+            server.start()
+
+    @contextmanager
+    def frozen(self, *servers):
+        self.announce(f"freeze {names(servers)}")
+        for server in servers:
+            server.signal(signal.SIGSTOP)
+        yield
+        self.announce(f"thaw {names(servers)}")
+        for server in servers:
+            server.signal(signal.SIGCONT)
+
+    @contextmanager
+    def powerless(self, *servers):
+        """Where the disks are ext4, they lose what was not synced."""
+        machines = [server for server in servers if server in self.lab.machines]
+        for server in servers:
+            server.signal(signal.SIGSTOP)
+        for machine in machines:
+            machine.disk.cut_power()
+        with self.killed(*servers, why="cut the power of"):
+            for machine in machines:
+                machine.disk.restore_power()
+            yield
+
+    @contextmanager
+    def filtered(self, what, servers, incoming=None, outgoing=None):
+        self.announce(what)
+        with ExitStack() as stack:
+            for server in servers:
+                stack.enter_context(self.lab.firewall(server, incoming, outgoing))
+            yield
+            self.announce(f"heal {names(servers)}")
+
+    def cut(self, side, others, hears=False, speaks=False, clients=False):
+        hosts = ", ".join([server.host for server in others if server not in side] + [CLIENTS] * clients)
+        way = "one way (it hears) " * hears + "one way (it speaks) " * speaks
+        whom = names(server for server in others if server not in side) + " clients" * clients
+        return self.filtered(f"cut {names(side)} {way}from {whom.strip()}", side,
+                             None if hears else f"ip saddr {{ {hosts} }} drop",
+                             None if speaks else f"ip daddr {{ {hosts} }} drop")
+
+    def isolated(self, server, **ways):
+        return self.cut([server], self.lab.machines + self.lab.members, clients=True, **ways)
+
+    def lossy(self, machine):
+        return self.filtered(f"lose 10% of packets to {machine.name}", [machine], "numgen random mod 10 == 0 drop")
+
+    def resetting(self, machine):
+        return self.filtered(f"reset connections to {machine.name} at random", [machine],
+                             "ip protocol tcp numgen random mod 300 == 0 reject with tcp reset")
+
+    def unreachable(self, machine):
+        return self.filtered(f"refuse new connections to {machine.name}", [machine], "tcp flags & (syn|ack) == syn drop")
+
+    @contextmanager
+    def full(self, *machines):
+        self.announce(f"fill the disk of {names(machines)}")
+        for machine in machines:
+            machine.disk.fill()
+        yield
+        self.announce(f"make room on {names(machines)}")
+        for machine in machines:
+            machine.disk.make_room()
+
+    def damage(self, machines, log, rounds):
+        """Flips a bit in each of these machines' records of these rounds, and returns what the frames were."""
+        frames = {}
+        for machine in machines:
+            for round_ in rounds:
+                for path, offset, record in machine.disk.records(self.graph, log, round_):
+                    frames[round_] = record[:-TRAILER_BYTES]
+                    flip_bit(path, offset + self.rng.randrange(len(frames[round_])), self.rng.randrange(8))
+        return frames
+
+    def damage_checkpoints(self, machine):
+        for path in machine.disk.checkpoints():
+            if (size := path.stat().st_size) and self.rng.random() < 0.7:
+                flip_bit(path, self.rng.randrange(size))
+            else:
+                os.truncate(path, size // 2)
+
+    def tear_tails(self, machine, cut=False):
+        """Adds rubbish to the end of each log, as a write that was under way would. With `cut`, takes some off first."""
+        for log in self.graph.frame_bytes:
+            for file in machine.disk.log_files(self.graph, log)[-1:]:
+                with open(file.path, "r+b") as opened:
+                    size = opened.seek(0, os.SEEK_END)
+                    opened.seek(opened.truncate(max(0, size - cut * self.rng.randrange(20 * file.record_bytes))))
+                    opened.write(self.rng.choice([bytes, self.rng.randbytes])(self.rng.randrange(3 * file.record_bytes)))
+
+    def audit(self, why):
+        """Records every frame on every disk, for the judge to count copies. The machines must be stopped."""
+        began, found = time.time(), {log: {} for log in self.graph.frame_bytes}
+        for log, frame_bytes in self.graph.frame_bytes.items():
+            for machine in self.lab.machines:
+                for file in machine.disk.log_files(self.graph, log):
+                    name = f"disk{next(self.journal.ids)}.crc"
+                    (self.journal.folder / name).write_bytes(digests(file.path.read_bytes(), frame_bytes, file.record_bytes))
+                    found[log].setdefault(machine.name, []).append((file.first, name))
+        self.journal.note("audit", why=why, began=began, found=found)

@@ -1,0 +1,105 @@
+#!/usr/bin/env python3
+"""Runs one scenario on a cluster on this host, under a recorder, and judges the record.
+
+The seed draws the graph, the pacing and the faults. It cannot fix the timing, nor the input.
+"""
+import argparse
+import os
+import random
+import shutil
+import sys
+import tempfile
+from dataclasses import dataclass
+from pathlib import Path
+
+import judge
+from faults import Nemesis, Stuck
+from lab import INSIDE, Lab, best_disks, enter_namespaces
+from record import Recorder
+from scenarios import SCENARIOS
+from shapes import Shape, draw
+
+PROGRAM = Path(os.environ.get("TIDELOCK_BUILD", Path(__file__).resolve().parents[1] / "build")) / "tidelock"
+SKIPPED = 77
+
+
+@dataclass
+class Setting:
+    machines: int = None  # By default, drawn.
+    members: int = 1  # Of etcd.
+    disks: str = None  # By default, the best that this host permits.
+    network: bool = False
+    rounds: int = None  # By default, until the story is told.
+    ends: str = "whole"  # Or "lossy", with rounds gone for good, or "stalled" by that.
+
+    def obstacle(self):
+        if (self.network or self.disks) and INSIDE not in os.environ:
+            return "this host does not permit private network and mount namespaces with nftables"
+        if self.disks == "ext4" and best_disks() != "ext4":
+            return "this host does not permit mounting ext4 on a loop device"
+
+
+def tell(story, setting, nemesis):
+    try:
+        story(nemesis)
+    except Stuck:
+        return nemesis.recorder.read_everything()
+    if setting.ends == "stalled":
+        return nemesis.recorder.read_everything()
+    whole = nemesis.recorder.finish(whole=setting.ends == "whole")
+    for machine in nemesis.lab.machines:
+        nemesis.kill(machine)
+    if whole:
+        nemesis.audit("at the end")
+
+
+def play(name, seed, rate, folder, program=PROGRAM):
+    """Leaves a record in `folder`, with the agents' logs."""
+    story, needs = SCENARIOS[name]
+    setting, rng = Setting(**needs), random.Random(f"{name} {seed}")
+    graph = draw(rng, Shape(rate, feeds=rng.randint(2, 3), mixers=rng.randint(3, 7)))
+    machines = setting.machines or rng.randint(3, 5)
+    pacing = rng.choice(["elastic", "elastic", "elastic", "greedy"])
+    disks = setting.disks or best_disks()
+    agent_options = ["--direct-io"] * (rng.random() < 0.25 and disks == "ext4")
+    print(f"{name}, seed {seed}: {machines} machines on {disks}, {pacing}", *agent_options, flush=True)
+    with tempfile.TemporaryDirectory(prefix="lab-") as scratch:
+        folder.mkdir(parents=True, exist_ok=True)
+        lab = Lab(program, Path(scratch), folder, machines, disks, setting.members, agent_options)
+        recorder = Recorder(program, lab.cluster_options, graph, folder, seed)
+        recorder.lead_s = rng.choice([0, 0, 0.3])
+        try:
+            for server in lab.members + lab.machines:
+                server.start()
+            recorder.submit(machines, setting.rounds, ["--pacing", pacing])
+            recorder.begin()
+            tell(story, setting, Nemesis(lab, recorder, rng))
+        finally:
+            recorder.close()
+            lab.close()
+
+
+def run(name, seed, rate=1000, keep=None, program=PROGRAM):
+    """Returns an exit code. The record is kept if asked for, or if a promise is broken."""
+    enter_namespaces()
+    if obstacle := Setting(**SCENARIOS[name][1]).obstacle():
+        print(f"verdict: skipped, since {obstacle}")
+        return SKIPPED
+    folder = keep or Path(tempfile.mkdtemp(prefix=f"record-{name}-{seed}-"))
+    play(name, seed, rate, folder, program)
+    if code := judge.pronounce(folder):
+        print(f"the record is in {folder}")
+    elif not keep:
+        shutil.rmtree(folder)
+    return code
+
+
+if __name__ == "__main__":
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("scenario", choices=SCENARIOS)
+    parser.add_argument("--seed", type=int, default=random.randrange(10**6))
+    parser.add_argument("--rate", type=int, default=1000, help="rounds per second")
+    parser.add_argument("--record", type=Path, help="keep the record here")
+    parser.add_argument("--program", type=Path, default=PROGRAM)
+    options = parser.parse_args()
+    sys.exit(run(options.scenario, options.seed, options.rate, options.record, options.program))
