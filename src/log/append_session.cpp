@@ -5,6 +5,9 @@
 #include "core/wire.hpp"
 
 namespace tidelock {
+namespace {
+constexpr Duration kComparePatience = 1s;
+}
 
 AppendSession::AppendSession(LogAccess access, LogId log, Head& head, const Round& furthest_read,
                              ConnectionPtr connection, const Message& first)
@@ -61,7 +64,9 @@ bool AppendSession::settle_known_rounds() {
     }
     // Output is the same every time, so there is no need to wait for a copy to compare it with.
     const Segment segment = layout().segment_of(next_);
-    const Round beyond = access_.directory.any_up(segment.holders) ? layout().lost.reach(next_) : segment.rounds.end;
+    const bool overdue = reader_ && reader_->busy() && access_.loop.now() - asked_at_ > kComparePatience;
+    const bool available = access_.directory.any_up(segment.holders) && !overdue;
+    const Round beyond = available ? layout().lost.reach(next_) : segment.rounds.end;
     if (!layout().is_feed && beyond > next_) {
       reader_.reset();
       consume(std::min(end, beyond) - next_);
@@ -70,6 +75,7 @@ bool AppendSession::settle_known_rounds() {
     if (!reader_) reader_ = std::make_unique<LogReader>(access_, log_);
     reader_->note_committed(end);
     if (!reader_->busy() && !reader_->obstacle(next_)) {
+      asked_at_ = access_.loop.now();
       reader_->read({next_, end}, [this](const Frames& logged) { compare(logged); });
     }
     return false;

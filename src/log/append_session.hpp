@@ -38,6 +38,7 @@ class AppendSession {
   Round next_;
   Round received_;
   std::unique_ptr<LogReader> reader_;
+  Time asked_at_{};
   std::optional<Acked> last_ack_;
   bool refused_ = false;
 };
