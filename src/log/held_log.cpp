@@ -4,7 +4,11 @@ namespace tidelock {
 
 HeldLog::HeldLog(const LogHost& host, LogId log, const std::map<Epoch, Replica::FileSizes>& found)
     : host_(host), log_(log) {
-  for (const auto& [epoch, files] : found) open(epoch, files);
+  for (const auto& [epoch, files] : found) {
+    Replica& replica = open(epoch, files);
+    // Damage is forgotten at a restart, and a loss must not be called off on the word of a file's size.
+    for (const Rounds lost : layout().lost.runs()) replica.doubt(lost);
+  }
 }
 
 Replica& HeldLog::open(Epoch epoch, const Replica::FileSizes& found) {

@@ -22,19 +22,24 @@ Replica::Replica(Loop& loop, Disk& disk, const LogTuning& tuning, Place place, c
     files_[rounds.first] = rounds.end;
     durable_.add(rounds);
     // A full file with a successor was synced before the successor was made. Any other may end in a torn write.
-    if (rounds.count() < records_per_file_ || rounds.end != next) check_end_of(rounds);
+    if (rounds.count() < records_per_file_ || rounds.end != next) {
+      doubt({rounds.end - std::min(rounds.count(), records_per_write_), rounds.end});
+    }
   }
 }
 
 // A torn record looks just like a damaged one, and this does not try to tell them apart: it only says what is sound.
 // Whether the rest had been acknowledged is settled with the other holder, when the segment is sealed.
-void Replica::check_end_of(Rounds file) {
-  const Rounds end{file.end - std::min(file.count(), records_per_write_), file.end};
-  ++unchecked_files_;
-  disk_.read(path(file.first), (end.first - file.first) * format_.record_bytes(), end.count() * format_.record_bytes(),
-             life_.guard([this, end](const Buffer& records) {
-               inspect(end, records);
-               --unchecked_files_;
+void Replica::doubt(Rounds rounds) {
+  const Rounds batch = readable({durable_.next(rounds.first), rounds.end});
+  if (batch.empty()) return;
+  ++doubts_;
+  const Round file = std::prev(files_.upper_bound(batch.first))->first;
+  disk_.read(path(file), (batch.first - file) * format_.record_bytes(), batch.count() * format_.record_bytes(),
+             life_.guard([this, batch, rounds](const Buffer& records) {
+               inspect(batch, records);
+               doubt({batch.end, rounds.end});
+               --doubts_;
                write_next();
                on_change_();
              }));

@@ -26,7 +26,7 @@ class Replica {
   Replica(Loop& loop, Disk& disk, const LogTuning& tuning, Place place, const FileSizes& found, Task on_change);
 
   const RecordFormat& format() const { return format_; }
-  bool loaded() const { return unchecked_files_ == 0; }
+  bool loaded() const { return doubts_ == 0; }
   bool idle() const { return loaded() && !writing_ && queue_.empty(); }
   bool disk_full() const { return disk_full_; }
   const RoundSet& durable() const { return durable_; }
@@ -42,6 +42,8 @@ class Replica {
   Rounds readable(Rounds wanted) const;
   // Gives sound records from `wanted.first` on: perhaps fewer, perhaps none. Damage that it meets leaves durable().
   void read(Rounds wanted, std::function<void(Buffer)> done);
+  // Reads what it has of these rounds, and is not loaded() until it has.
+  void doubt(Rounds rounds);
   // Deletes the files that hold nothing from `round` on.
   void trim(Round round);
 
@@ -52,7 +54,6 @@ class Replica {
   };
 
   std::string path(Round file) const { return LogFileName{place_.log, place_.epoch, file}.path(place_.run); }
-  void check_end_of(Rounds file);
   Buffer inspect(Rounds rounds, const Buffer& records);
   Rounds file_for(Round round);
   void write_next();
@@ -70,7 +71,7 @@ class Replica {
   RoundSet durable_;
   Round synced_end_ = 0;
   Round commit_mark_ = 0;
-  std::size_t unchecked_files_ = 0;
+  std::size_t doubts_ = 0;
   std::deque<Batch> queue_;  // Grows while a write is syncing, which is what makes a group commit.
   bool writing_ = false;
   Round file_being_written_ = 0;
