@@ -152,9 +152,11 @@ void Drives::erase(LogId log, Round round) {
     for (const std::string& path : drive.paths()) {
       const auto file = log_file(path);
       if (!file || file->log != log || file->first > round) continue;
-      const std::size_t record_bytes = format_of(cluster_.plan(), *file).record_bytes();
+      const RecordFormat format = format_of(cluster_.plan(), *file);
+      const std::size_t record_bytes = format.record_bytes();
       const std::uint64_t offset = (round - file->first) * record_bytes;
       if (offset + record_bytes > drive.visible(path)->size()) continue;
+      if (!format.is_sound(file->first, borrow(*drive.visible(path)), round - file->first)) continue;
       drive.flip_bit(path, 8 * offset + cluster_.world().random().below(8 * record_bytes));
     }
   }

@@ -43,6 +43,8 @@ class Trial {
  private:
   const Plan& plan() const { return cluster_.plan(); }
 
+  bool is_gone(MachineId id) const { return nemesis_->is_gone(plan().machines[id].name); }
+
   void look() {
     world_.run_for(kLookPeriod);
     if (!scenario_.erasure) referee_->check_nothing_lost();
@@ -81,7 +83,7 @@ class Trial {
   void act_as_operator() {
     for (LogId log = 0; log < plan().logs.size(); ++log) {
       const Tail tail = plan().logs[log].tail;
-      const auto gone = [&](const Holder& holder) { return nemesis_->is_gone(plan().machines[holder.machine].name); };
+      const auto gone = [&](const Holder& holder) { return is_gone(holder.machine); };
       const auto new_disk = [&](const Holder& holder) { return plan().machines[holder.machine].disk != holder.disk; };
       const auto restarted = [&](const Holder& holder) {
         return plan().holder(holder.machine) != holder || gone(holder);
@@ -94,28 +96,45 @@ class Trial {
     }
   }
 
+  // Rounds that a machine which is gone might still have. They are reported, but the system cannot call them lost.
+  RoundSet in_doubt(const LogLayout& layout, const RoundSet& no_copy) const {
+    RoundSet rounds;
+    for (const Rounds run : no_copy.runs()) {
+      for (Round round = run.first; round < run.end; ++round) {
+        const bool gone = std::ranges::any_of(layout.segment_of(round).holders, std::bind_front(&Trial::is_gone, this));
+        if (gone && layout.lost.reach(round) == round) rounds.add({round, round + 1});
+      }
+    }
+    return rounds;
+  }
+
   std::string still_awaited() const {
-    if (plan().logs.empty()) return "the run never started";
-    const bool starved =
-        std::ranges::any_of(plan().logs, [](const auto& log) { return log.is_feed && !log.lost.empty(); });
-    if (!starved && plan().state != RunState::done) return "the run is not done";
-    if (!starved && !clients_->finished()) return "a client is not done";
+    if (plan().logs.empty() || clients_->status().logs.empty()) return "the run never started";
     const std::vector<RoundSet> no_copy = referee_->short_of(1);
     const std::vector<RoundSet> not_two = referee_->short_of(2);
+    bool starved = false;
+    bool readers_wait = false;
     for (LogId log = 0; log < plan().logs.size(); ++log) {
       const LogLayout& layout = plan().logs[log];
       if (layout.tail.state != TailState::open) return layout.title() + " is closed";
-      if (layout.lost != no_copy[log]) {
-        return fmt::format("{} has lost [{}], and says [{}]", layout.title(), no_copy[log].to_string(),
-                           layout.lost.to_string());
+      RoundSet expected = in_doubt(layout, no_copy[log]);
+      readers_wait |= !expected.empty();
+      expected.add(layout.lost);
+      if (expected != no_copy[log] || clients_->status().logs[log].no_copy != no_copy[log]) {
+        return fmt::format("{} has lost [{}]; the plan says [{}], and status [{}]", layout.title(),
+                           no_copy[log].to_string(), layout.lost.to_string(),
+                           clients_->status().logs[log].no_copy.to_string());
       }
       if (not_two[log] != no_copy[log]) return layout.title() + " has one copy of " + not_two[log].to_string();
+      starved |= layout.is_feed && !no_copy[log].empty();
     }
-    return {};
+    if (!starved && plan().state != RunState::done) return "the run is not done";
+    return starved || readers_wait || clients_->finished() ? "" : "a client is not done";
   }
 
   // Everything must be there for a new reader, but for lost rounds, at each of which it must stop and say so.
   void read_back(LogId log) {
+    if (!in_doubt(plan().logs[log], referee_->short_of(1)[log]).empty()) return;  // A reader rightly waits.
     for (Round from = plan().logs[log].trimmed;;) {
       const Round confirmed = referee_->confirmed(log);
       const auto [end, complaint] = clients_->read_back(log, from);
