@@ -91,6 +91,7 @@ void Agent::run_nodes() {
   const auto graph = graphs_.get(plan_.graph);
   if (!graph || !share_ || !share_->shelf.loaded()) return;
   if (!share_->runner) {
+    disk_.replace(graph_path(plan_.run), encode_file(*graph), [](DiskResult) {});
     share_->runner = std::make_unique<Runner>(share_->access, host_, plan_, graph, share_->shelf,
                                               [this] { liaison_->report_now(); });
     liaison_->report_now();

@@ -94,7 +94,9 @@ void Runner::obey(const Directive& directive) {
   if (feeder_ && feeder_->crashed()) keep_feeding();
   if (directive.cuts.size() != shape_.parts) return;
   cuts_ = directive.cuts;
-  shelf_.drop([&](const Piece& piece) { return piece.cut < cuts_[shape_.part.at(piece.node)].keep_from; });
+  shelf_.drop([&](const Piece& piece) {
+    return piece.node >= shape_.part.size() || !cuts_[shape_.part[piece.node]].keeps(piece.cut);
+  });
   for (const auto& [part, nodes] : nodes_) {
     for (const NodeId node : nodes) crew_.want_cut(node, cuts_[part].take);
   }

@@ -5,8 +5,6 @@
 namespace tidelock {
 namespace {
 
-constexpr std::size_t kChunkBytes = 1 * kMiB;  // So that a large state never holds up the agent's loop for long.
-constexpr std::uint64_t kMaxBundleBytes = std::uint64_t{1} << 38;
 constexpr Duration kPatience = 3s;
 
 struct WantPieces {
@@ -17,42 +15,31 @@ struct WantPieces {
   TL_FIELDS(run, cut, nodes)
 };
 
-// The body is the next part of a bundle.
-struct Chunk {
-  static constexpr std::uint8_t kType = 2;
-  std::uint64_t bundle_bytes = 0;
-  TL_FIELDS(bundle_bytes)
-};
-
 }  // namespace
 
-PieceServer::PieceServer(Network& network, RunId run, const Shelf& shelf)
-    : network_(network), run_(run), shelf_(shelf) {
+PieceServer::PieceServer(Network& network, RunId run, Shelf& shelf) : network_(network), run_(run), shelf_(shelf) {
   network.serve(Lane::checkpoint, [this](ConnectionPtr accepted) {
-    Connection& connection = *sessions_.add(std::move(accepted)).connection;
-    connection.on_message = [this, &connection](const Message& message) { serve(connection, message); };
+    Session& session = sessions_.add(std::move(accepted));
+    session.connection->on_message = [this, &session](const Message& message) {
+      message.type == Chunk::kType ? accept_gift(session, message) : serve(*session.connection, message);
+    };
   });
 }
 
 PieceServer::~PieceServer() { network_.serve(Lane::checkpoint, nullptr); }
 
+void PieceServer::accept_gift(Session& session, const Message& chunk) {
+  well_formed(session.connection->may_write(), "pieces under a read-only key");
+  const auto pieces = session.gift.receive(run_, chunk);
+  if (!pieces) return;
+  well_formed(!pieces->empty(), "pieces of another observation");
+  for (const Piece& piece : *pieces) shelf_.add(piece);
+}
+
 void PieceServer::serve(Connection& connection, const Message& message) const {
   const auto request = expect<WantPieces>(message);
   well_formed(request.run == run_ && shelf_.loaded() && connection.queued_bytes() == 0, "an untimely request");
-  const Buffers bundle = make_bundle(run_, shelf_.find(request.cut, request.nodes));
-  const Chunk chunk{Buffer::total_size(bundle)};
-  Buffers body;
-  std::size_t room = kChunkBytes;
-  for (Buffer rest : bundle) {
-    while (!rest.empty()) {
-      const std::size_t taken = body.emplace_back(rest.slice(0, room)).size();
-      rest = rest.slice(taken);
-      if ((room -= taken) > 0) continue;
-      send(connection, chunk, std::exchange(body, {}));
-      room = kChunkBytes;
-    }
-  }
-  if (!body.empty()) send(connection, chunk, body);
+  send_bundle(connection, run_, shelf_.find(request.cut, request.nodes));
 }
 
 PieceRequest::PieceRequest(Loop& loop, Network& network, const Address& source, RunId run, Round cut,
@@ -70,15 +57,7 @@ PieceRequest::PieceRequest(Loop& loop, Network& network, const Address& source, 
 
 void PieceRequest::receive(const Message& message) {
   heard_ = true;
-  if (!bundle_) {
-    size_ = expect<Chunk>(message).bundle_bytes;
-    well_formed(size_ <= kMaxBundleBytes, "an absurd bundle");
-    bundle_.reset(new std::byte[size_]);
-  }
-  well_formed(message.body.size() <= size_ - received_, "more than the bundle");
-  std::ranges::copy(message.body.view(), bundle_.get() + received_);
-  received_ += message.body.size();
-  if (received_ == size_) finish(open_bundle(run_, Buffer(bundle_, {bundle_.get(), size_})));
+  if (auto pieces = bundle_.receive(run_, message)) finish(std::move(pieces));
 }
 
 void PieceRequest::finish(std::optional<std::vector<Piece>> pieces) {

@@ -1,8 +1,9 @@
 // The checkpoint lane. A machine that wants pieces asks for them: a buddy does so to keep the second copy, and a node's
-// new machine does so to restore it.
+// new machine does so to restore it. Only a replay's client gives them unasked.
 #pragma once
 
 #include "checkpoint/shelf.hpp"
+#include "checkpoint/transfer.hpp"
 #include "core/sessions.hpp"
 
 namespace tidelock {
@@ -10,18 +11,20 @@ namespace tidelock {
 // Answers requests from a shelf.
 class PieceServer {
  public:
-  PieceServer(Network& network, RunId run, const Shelf& shelf);
+  PieceServer(Network& network, RunId run, Shelf& shelf);
   ~PieceServer();
 
  private:
   struct Session {
     ConnectionPtr connection;
+    BundleReceiver gift;
   };
+  void accept_gift(Session& session, const Message& chunk);
   void serve(Connection& connection, const Message& message) const;
 
   Network& network_;
   RunId run_;
-  const Shelf& shelf_;
+  Shelf& shelf_;
   Sessions<Session> sessions_;
 };
 
@@ -40,9 +43,7 @@ class PieceRequest {
   RunId run_;
   Done done_;
   ConnectionPtr connection_;
-  std::shared_ptr<std::byte[]> bundle_;
-  std::size_t size_ = 0;
-  std::size_t received_ = 0;
+  BundleReceiver bundle_;
   bool heard_ = false;
   Ticker watchdog_;
 };

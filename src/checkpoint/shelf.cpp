@@ -5,7 +5,7 @@
 namespace tidelock {
 
 Shelf::Shelf(Loop& loop, Disk& disk, RunId run, Task on_change)
-    : loop_(loop), disk_(disk), run_(run), folder_(run_folder(run) + "/checkpoints"), on_change_(std::move(on_change)) {
+    : loop_(loop), disk_(disk), run_(run), folder_(folder(run)), on_change_(std::move(on_change)) {
   for (const FileInfo& file : disk.list(folder_)) {
     ++unread_files_;
     const std::string path = folder_ + "/" + file.name;

@@ -23,6 +23,8 @@ class Shelf {
   // `on_change` runs when it has loaded, and when pieces have become durable.
   Shelf(Loop& loop, Disk& disk, RunId run, Task on_change);
 
+  static std::string folder(RunId run) { return run_folder(run) + "/checkpoints"; }
+
   bool loaded() const { return unread_files_ == 0; }
   bool disk_full() const { return disk_full_; }
   const Piece* find(Round cut, NodeId node) const;

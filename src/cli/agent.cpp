@@ -1,7 +1,6 @@
 #include "agent/agent.hpp"
 
 #include <fmt/format.h>
-#include <sched.h>
 #include <spdlog/spdlog.h>
 
 #include <csignal>
@@ -25,11 +24,6 @@ struct Options {
   std::string advertise;
   bool direct_io = false;
 };
-
-std::uint32_t usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
-}
 
 Address advertised(const Options& options, std::uint16_t port) {
   std::string host =

@@ -5,10 +5,8 @@
 #include "cli/command.hpp"
 #include "cli/last_status.hpp"
 #include "cli/load_graph.hpp"
-#include "cli/progress_line.hpp"
 #include "cli/run_options.hpp"
-#include "linux/client_session.hpp"
-#include "linux/limits.hpp"
+#include "cli/watch_run.hpp"
 #include "linux/local_cluster.hpp"
 
 namespace tidelock::cli {
@@ -22,25 +20,6 @@ struct Options {
 };
 
 struct Interrupted {};
-
-void require_room(const Graph& graph, std::size_t machines) {
-  constexpr std::size_t kProcessBytes = 2 * kMiB;
-  std::uint64_t bytes = (graph.nodes.size() + 8 * machines) * kProcessBytes;
-  for (const NodeSpec& node : graph.nodes) bytes += 3 * node.state_bytes;  // It, and a checkpoint on two machines.
-  for (const LinkSpec& link : graph.links) bytes += std::uint64_t{link.bound} * link.frame_bytes;
-  require_memory(bytes);
-  require_descriptors(256 + 2 * machines + 4 * (graph.nodes.size() + graph.log_count()) / machines);
-}
-
-// Keeps `status` up to date until the observation ends.
-void watch(ClientSession& session, Status& status) {
-  ProgressLine progress;
-  while (status.state == RunState::starting || status.state == RunState::running) {
-    session.run_until([&] { return session.view().hurry(), session.view().plan().ended(); }, 500ms);
-    status = session.ask({}, kNever);
-    progress.show(status, session.loop().now());
-  }
-}
 
 int run(const Options& options) {
   const Graph graph = load_graph(options.graph).graph;
@@ -57,7 +36,7 @@ int run(const Options& options) {
     loop.run();
     ClientSession session(loop, {cluster.etcd_url()}, cluster.key());
     status = session.submit(graph, run, true, 300s);
-    watch(session, status);
+    watch_run(session, status);
   } catch (const Interrupted&) {
     interrupted = true;
     fmt::print(stderr, "interrupted; the same command resumes it\n");

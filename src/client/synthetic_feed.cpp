@@ -6,12 +6,14 @@ constexpr std::size_t kAllWindowsBytes = 512 * kMiB;
 constexpr std::size_t kLeadBytes = 256 * kMiB;  // Ahead of the graph; or a slow graph would let it fill the disk.
 }  // namespace
 
-SyntheticFeed::SyntheticFeed(ClusterView& view, LogId log, FeedSource source)
+SyntheticFeed::SyntheticFeed(ClusterView& view, LogId log, FeedSource source, Round end)
     : view_(view),
       log_(log),
       source_(std::move(source)),
+      end_(end),
       frame_bytes_(view.plan().logs[log].frame_bytes),
       reader_(view.access(), log),
+      read_(view.plan().logs[log].trimmed),
       ticker_(view.loop(), view.plan().options.clock.rate > 0 ? 2ms : 100ms, [this] { send_more(); }) {
   view.pin();
   find_end();
@@ -36,7 +38,7 @@ void SyntheticFeed::find_end() {
 
 Round SyntheticFeed::allowed() const {
   const Plan& plan = view_.plan();
-  const Round end = std::min(plan.options.rounds, read_ + std::max<Round>(2, kLeadBytes / frame_bytes_));
+  const Round end = std::min(this->end(), read_ + std::max<Round>(2, kLeadBytes / frame_bytes_));
   if (plan.options.clock.rate == 0) return end;
   if (plan.origin_unix_ns == 0) return view_.hurry(), 0;
   const double due = to_seconds(view_.loop().unix_time() - Duration(plan.origin_unix_ns)) * plan.options.clock.rate;

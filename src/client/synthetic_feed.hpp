@@ -1,4 +1,4 @@
-// An antenna for tests and benchmarks: feeds seeded noise through the same path as any other client.
+// An antenna for tests, benchmarks and replays: feeds what a source makes, by the same path as any other client.
 #pragma once
 
 #include "client/feed_client.hpp"
@@ -9,10 +9,11 @@ namespace tidelock {
 
 class SyntheticFeed {
  public:
-  SyntheticFeed(ClusterView& view, LogId log, FeedSource source);
-  bool finished() const { return client_ && client_->acked() >= view_.plan().options.rounds; }
+  SyntheticFeed(ClusterView& view, LogId log, FeedSource source, Round end = kForever);
+  bool finished() const { return client_ && client_->acked() >= end(); }
 
  private:
+  Round end() const { return std::min(end_, view_.plan().options.rounds); }
   void find_end();
   void send_more();
   Round allowed() const;
@@ -20,10 +21,11 @@ class SyntheticFeed {
   ClusterView& view_;
   LogId log_;
   FeedSource source_;
+  Round end_;
   std::size_t frame_bytes_;
   LogReader reader_;
   std::unique_ptr<FeedClient> client_;
-  Round read_ = 0;
+  Round read_;
   Ticker ticker_;
   Lifetime life_;
 };

@@ -17,13 +17,22 @@ inline constexpr const char* kPlanKey = "plan";
 inline constexpr const char* kPulseKey = "pulse";
 inline constexpr std::uint32_t kPlanFormat = 1;
 
+// An observation that is run again from an archive. Its client hands the machines the checkpoint that it starts from.
+struct Replay {
+  std::uint64_t id = 0;     // Random, so that it is never taken for the resumption of something else.
+  std::vector<Round> cuts;  // By part of the graph.
+  TL_FIELDS(id, cuts)
+  bool operator==(const Replay&) const = default;
+};
+
 struct RunOptions {
   Round rounds = kForever;
   ClockSettings clock;
   std::optional<std::uint32_t> synthetic;  // The seed.
   Round retain = kForever;                 // How many of the latest rounds each log keeps, at least.
   std::uint32_t machines = 2;              // To wait for before starting.
-  TL_FIELDS(rounds, clock, synthetic, retain, machines)
+  std::optional<Replay> replay;
+  TL_FIELDS(rounds, clock, synthetic, retain, machines, replay)
   bool operator==(const RunOptions&) const = default;
 };
 
@@ -69,7 +78,9 @@ struct Plan : Directory {
 // Throws Failure if it is of another format, and Malformed if it contradicts itself.
 Plan decode_plan(const Buffer& bytes);
 
-// Each agent keeps the latest plan beside the logs, so that its folder can be read without a cluster.
+// Each agent keeps the graph and the latest plan beside the logs, so that its folder can be read without a cluster.
+inline std::string graph_path(RunId run) { return run_folder(run) + "/graph"; }
+
 struct PlanFile {
   Revision revision = kAbsent;
   Buffer plan;

@@ -75,7 +75,10 @@ struct PieceOrder {
 struct CutDirective {
   Round take = 0;
   Round keep_from = 0;
-  TL_FIELDS(take, keep_from)
+  std::vector<Round> landmarks;  // Earlier cuts to keep all the same, in order.
+  TL_FIELDS(take, keep_from, landmarks)
+
+  bool keeps(Round cut) const { return cut >= keep_from || std::ranges::binary_search(landmarks, cut); }
 };
 
 // The answer to a report. Nothing in it has to be agreed, or to last.

@@ -57,8 +57,9 @@ struct Status {
   std::vector<LinkStatus> links;
   std::vector<LogStatus> logs;
   std::vector<std::string> problems;  // For the operator.
+  std::vector<CutDirective> cuts;     // By part.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
-            nodes, links, logs, problems)
+            nodes, links, logs, problems, cuts)
 
   // The least that any output has saved, or without outputs the least round of any node.
   Round progress() const;

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kShortestPeriod = 150ms;  // A rewind goes back about this far.
 constexpr double kStateBytesPerS = 200e6;    // What one node's checkpoints may cost its machine's disk.
 constexpr Round kLeastLead = 8;
+constexpr Round kLandmarksRetained = 3;
+constexpr std::size_t kMostLandmarks = 5;  // Trimming may lag far behind a short retention.
 constexpr Duration kRateWindow = 100ms;
 
 // For each machine, the next one that can keep a second copy.
@@ -45,6 +47,7 @@ void CutKeeper::update(const Plan& plan, const Census& census, const Progress& p
   for (PartId id = 0; id < parts_.size(); ++id) {
     Part& part = parts_[id];
     assess(part, plan, progress);
+    choose_landmarks(part, plan);
     measure(part, plan, progress);
     const Round start = plan.halted ? kForever : plan.cuts[id];
     bool missed = false;
@@ -64,9 +67,9 @@ void CutKeeper::update(const Plan& plan, const Census& census, const Progress& p
     if (!restoring && !plan.halted) choose_next(part, missed, plan);
     // A machine has come back with a checkpoint that saves replaying all the way from an old one.
     wants_rewind_ |= !restoring && part.usable > std::max(start, part.front);
-    for (const Round cut : std::set{restoring ? start : 0, part.usable.value_or(0), part.directive.take}) {
-      order(part, cut, plan, buddies);
-    }
+    std::set wanted{restoring ? start : 0, part.usable.value_or(0), part.directive.take};
+    wanted.insert(part.directive.landmarks.begin(), part.directive.landmarks.end());
+    for (const Round cut : wanted) order(part, cut, plan, buddies);
   }
 }
 
@@ -100,6 +103,23 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
     const auto twice = [](const auto& node) { return std::ranges::count(node.second, true, &Copy::durable) >= 2; };
     if (std::ranges::all_of(copies, twice)) part.safe = cut;
   }
+}
+
+// A log that has been trimmed can be run again only from a checkpoint, and the latest leaves nothing to run. So a few
+// older ones stay, spread over what is retained. They follow from what the machines have, and need no record.
+void CutKeeper::choose_landmarks(Part& part, const Plan& plan) {
+  std::vector<Round>& landmarks = part.directive.landmarks;
+  landmarks.clear();
+  if (plan.options.retain == kForever) return;
+  const Round spacing = plan.options.retain / kLandmarksRetained + 1;
+  Round next = 0;
+  for (const LogId log : part.logs) next = std::max(next, plan.logs[log].trimmed);
+  for (const auto& [cut, copies] : part.cuts) {
+    if (cut < next || cut > part.safe || copies.size() < part.nodes.size()) continue;
+    landmarks.push_back(cut);
+    next = cut + spacing;
+  }
+  if (landmarks.size() > kMostLandmarks) landmarks.resize(kMostLandmarks);
 }
 
 void CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) const {

@@ -51,6 +51,7 @@ class CutKeeper {
 
   void gather(const Plan& plan, const Census& census);
   void assess(Part& part, const Plan& plan, const Progress& progress) const;
+  static void choose_landmarks(Part& part, const Plan& plan);
   void measure(Part& part, const Plan& plan, const Progress& progress) const;
   void choose_next(Part& part, bool missed, const Plan& plan) const;
   void order(const Part& part, Round cut, const Plan& plan, const std::vector<MachineId>& buddies);

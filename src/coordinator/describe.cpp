@@ -76,6 +76,7 @@ void describe_run(const Plan& plan, const Census& census, const RunSteering& run
     status.links.push_back({graph.links[link], progress.occupancies[link], progress.peaks[link]});
   }
   for (LogId log = 0; log < plan.logs.size(); ++log) describe_log(plan, census, run, log, status);
+  status.cuts = run.cuts().directives();
   status.checkpoint = kForever;
   for (PartId part = 0; part < run.cuts().shape().parts; ++part) {
     status.checkpoint = std::min(status.checkpoint, run.cuts().safe(part));

@@ -44,6 +44,16 @@ void RunSteering::start(Plan& plan, const Census& census) const {
   plan.placement = plan.home = place(*graph_, candidates(plan, census), {});
   LogSteering(plan, *graph_, census, progress_).open_all();
   plan.state = RunState::running;
+  if (!plan.options.replay) return;
+
+  // As far as the logs are concerned, the rounds before a replay's checkpoint have been trimmed.
+  const CutShape& shape = cuts_.shape();
+  std::vector<Round> cuts = plan.options.replay->cuts;
+  cuts.resize(shape.parts);
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const NodeId node = graph_->log(log).node;
+    plan.logs[log].trimmed = plan.logs[log].tail.first = shape.round_at(node, cuts[shape.part[node]]);
+  }
 }
 
 // Nodes go to their new homes as they would after a repair. A log that would be far from its node is closed, to reopen
@@ -138,7 +148,8 @@ std::string apply_request(const Request& request, Plan& plan) {
   if (request.verb == Verb::stop && !plan.ended() && plan.run != 0) plan.state = RunState::stopped;
   if (request.verb != Verb::submit || request.submission == plan.submission) return {};
 
-  const bool same = plan.graph == request.graph && plan.options.synthetic == request.options.synthetic;
+  const bool same = plan.graph == request.graph && plan.options.synthetic == request.options.synthetic &&
+                    plan.options.replay == request.options.replay;
   const bool finished = plan.state == RunState::done || plan.state == RunState::failed;
   if (plan.run == 0 || (!request.same_run_only && (same ? finished : plan.ended()))) {
     Plan fresh;

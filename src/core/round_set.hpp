@@ -17,6 +17,7 @@ struct Rounds {
   bool operator==(const Rounds&) const = default;
 
   bool empty() const { return end <= first; }
+  bool contains(Round round) const { return first <= round && round < end; }
   Round count() const { return empty() ? 0 : end - first; }
   Rounds within(Rounds other) const { return {std::max(first, other.first), std::min(end, other.end)}; }
 };

@@ -1,0 +1,12 @@
+# An archive records which built-in stages made it, as a hash of the names and contents of their sources.
+foreach(family reference radio)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_SOURCE_DIR} stages/${family}/*.[ch]pp stages/${family}/*.inl)
+  set(listing "")
+  foreach(source ${sources})
+    file(SHA256 ${CMAKE_SOURCE_DIR}/${source} hash)
+    string(APPEND listing "${hash}  ${source}\n")
+  endforeach()
+  string(SHA256 hash "${listing}")
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${sources})
+  set_property(SOURCE src/archive/stage_code.cpp APPEND PROPERTY COMPILE_DEFINITIONS TIDELOCK_CODE_${family}="${hash}")
+endforeach()

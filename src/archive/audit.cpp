@@ -1,0 +1,143 @@
+#include "archive/audit.hpp"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "core/checksum.hpp"
+
+namespace tidelock::archive {
+namespace {
+
+constexpr std::size_t kSumBytes = sizeof(std::uint32_t);
+
+std::uint32_t sum_in(ByteView record, std::size_t index) {
+  std::uint32_t sum = 0;
+  std::memcpy(&sum, &record[index * kSumBytes], kSumBytes);
+  return sum;
+}
+
+// Takes one output's frames, in order.
+class OutputCheck {
+ public:
+  OutputCheck(const Archive& archive, const LogSpec& output)
+      : output_(output),
+        frames_(archive, output_path(output.name), output.frame_bytes),
+        sums_(archive, output_sums_path(output.name), kSumBytes) {
+    if (frames_.series().rounds() != sums_.series().rounds() || sums_.series().end != archive.manifest().rounds) {
+      throw BadInput(fmt::format("the archive has no hashes for some rounds of output {}", output.name));
+    }
+  }
+
+  Verdict take(Round round, ByteView frame) {
+    if (checksum(frame) != sum_in(sums_.at(round), 0))
+      return Difference{output_.node, {round, round + 1}, output_.name};
+    const std::uint64_t index = frames_.series().block_of(round);
+    const Rounds block = frames_.series().block(index);
+    block_.insert(block_.end(), frame.begin(), frame.end());
+    if (round + 1 < block.end) return std::nullopt;
+    // A re-run from the middle may begin inside a block.
+    const bool same = block_.size() < block.count() * frame.size() || sha256(block_) == frames_.hash_of(index);
+    block_.clear();
+    return same ? Verdict() : Difference{output_.node, block, output_.name};
+  }
+
+ private:
+  const LogSpec& output_;
+  SeriesReader frames_;
+  SeriesReader sums_;
+  std::vector<std::byte> block_;
+};
+
+// `look` sees each round before its outputs are compared.
+Verdict compare(const Archive& archive, const Graph& graph, Rerun& rerun, const std::function<Verdict(Round)>& look) {
+  std::vector<OutputCheck> checks;
+  checks.reserve(graph.outputs.size());
+  for (const LogSpec& output : graph.outputs) {
+    checks.emplace_back(archive, output);
+    if (rerun.rounds_of(output.node).end < archive.manifest().rounds) {
+      throw BadInput(fmt::format("the archive lacks some of the input that output {} was made from", output.name));
+    }
+  }
+  while (!rerun.rounds().empty()) {
+    const Rounds rounds = rerun.step();
+    for (Round round = rounds.first; round < rounds.end; ++round) {
+      if (Verdict verdict = look(round)) return verdict;
+      for (std::uint32_t output = 0; output < checks.size(); ++output) {
+        if (!rerun.rounds_of(graph.outputs[output].node).contains(round)) continue;
+        if (Verdict verdict = checks[output].take(round, rerun.output(output, round))) return verdict;
+      }
+    }
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string describe(const Graph& graph, const Difference& difference) {
+  const auto& [node, rounds, output] = difference;
+  const std::string when = rounds.count() == 1 ? fmt::format("round {}", rounds.first)
+                                               : fmt::format("one of rounds {} to {}", rounds.first, rounds.end - 1);
+  if (output.empty()) return fmt::format("node {} is the first to differ, in {}", graph.nodes[node].name, when);
+  return fmt::format("output {} of node {} first differs in {}", output, graph.nodes[node].name, when);
+}
+
+Verdict audit(const Archive& archive, const Graph& graph, Rerun& rerun) {
+  std::optional<SeriesReader> trace;
+  if (archive.manifest().series.contains(kTracePath))
+    trace.emplace(archive, kTracePath, graph.nodes.size() * kSumBytes);
+  return compare(archive, graph, rerun, [&](Round round) -> Verdict {
+    for (NodeId node = 0; trace && node < graph.nodes.size(); ++node) {
+      if (rerun.rounds_of(node).contains(round) && rerun.sum(node, round) != sum_in(trace->at(round), node)) {
+        return Difference{node, {round, round + 1}};
+      }
+    }
+    return std::nullopt;
+  });
+}
+
+Verdict audit(const Archive& archive, const Checkpoint& start, Observation& replay) {
+  const Graph& graph = replay.graph();
+  const CutShape shape = cut_shape(graph);
+  Verdict first;
+  for (LogId log = graph.log_of_output(0); log < graph.log_count(); ++log) {
+    const LogSpec& output = graph.log(log);
+    const Rounds rounds{shape.round_at(output.node, start.cuts.at(shape.part[output.node])), archive.manifest().rounds};
+    if (const Round end = replay.end(log); end < rounds.end) {
+      throw Failure(fmt::format("output {} has saved only {} rounds of {}", output.name, end, rounds.end));
+    }
+    OutputCheck check(archive, output);
+    Verdict verdict;
+    replay.read(log, rounds, [&](Round round, ByteView frame) {
+      if (!verdict) verdict = check.take(round, frame);
+    });
+    if (verdict && (!first || verdict->rounds.first < first->rounds.first)) first = verdict;
+  }
+  return first;
+}
+
+Verdict trace(Archive& archive, const Graph& graph, Rerun& rerun, unsigned checkpoints) {
+  const Rounds rounds = rerun.rounds();
+  for (unsigned i = 1; i <= checkpoints; ++i) rerun.want_cut(rounds.first + rounds.count() / (checkpoints + 1) * i);
+  const std::size_t parts = archive.manifest().checkpoints[0].cuts.size();
+
+  std::vector<std::uint32_t> record(graph.nodes.size());
+  SeriesWriter sums(archive, kTracePath, rounds.first, record.size() * kSumBytes);
+  std::map<Round, std::vector<Piece>> cuts;
+  Verdict verdict = compare(archive, graph, rerun, [&](Round round) {
+    for (NodeId node = 0; node < record.size(); ++node) record[node] = rerun.sum(node, round);
+    sums.append(std::as_bytes(std::span(record)));
+    for (const Piece& piece : rerun.take_pieces()) cuts[piece.cut].push_back(piece);
+    while (!cuts.empty() && cuts.begin()->second.size() == graph.nodes.size()) {
+      add_checkpoint(archive, std::vector(parts, cuts.begin()->first), cuts.begin()->second);
+      cuts.erase(cuts.begin());
+    }
+    return Verdict();
+  });
+  if (verdict) return verdict;  // The manifest on disk knows nothing of what this run added.
+  sums.finish();
+  archive.commit();
+  return std::nullopt;
+}
+
+}  // namespace tidelock::archive

@@ -1,0 +1,31 @@
+// Compares a re-run with its archive.
+//
+// "Identical" rests on the SHA-256 of the outputs that the observation saved. The checksums for each round and node
+// only serve to say where a difference began.
+#pragma once
+
+#include "archive/observation.hpp"
+#include "archive/rerun.hpp"
+
+namespace tidelock::archive {
+
+struct Difference {
+  NodeId node = 0;
+  Rounds rounds;       // One, unless only a block's hash showed it.
+  std::string output;  // Where it showed, if that is all that is known: the cause may then lie upstream.
+};
+
+using Verdict = std::optional<Difference>;  // Nothing if identical.
+
+std::string describe(const Graph& graph, const Difference& difference);
+
+// Runs it to its end, or to the first difference.
+Verdict audit(const Archive& archive, const Graph& graph, Rerun& rerun);
+
+// Compares what a cluster has saved from `start` on. Throws Failure if some of that is not there.
+Verdict audit(const Archive& archive, const Checkpoint& start, Observation& replay);
+
+// Audits a new archive, and if it is identical adds every node's checksums and some evenly spaced checkpoints to it.
+Verdict trace(Archive& archive, const Graph& graph, Rerun& rerun, unsigned checkpoints);
+
+}  // namespace tidelock::archive

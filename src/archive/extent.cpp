@@ -1,0 +1,61 @@
+#include "archive/extent.hpp"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "checkpoint/bundle.hpp"
+
+namespace tidelock::archive {
+namespace {
+constexpr RunId kAnyRun = 0;  // An archive's pieces serve every re-run.
+}
+
+std::vector<Round> furthest_rounds(const Graph& graph, const std::vector<Round>& feed_ends, Round end) {
+  std::vector<Round> ends(graph.nodes.size(), end);
+  for (LogId feed = 0; feed < graph.feeds.size(); ++feed) ends[graph.feeds[feed].node] = std::min(end, feed_ends[feed]);
+  for (bool changed = true; std::exchange(changed, false);) {
+    for (const LinkSpec& link : graph.links) {
+      if (ends[link.from] + link.delay >= ends[link.to]) continue;
+      ends[link.to] = ends[link.from] + link.delay;
+      changed = true;
+    }
+  }
+  return ends;
+}
+
+const Checkpoint& checkpoint_before(const Manifest& manifest, Round round) {
+  const auto& all = manifest.checkpoints;
+  const auto found = std::find_if(all.rbegin(), all.rend(), [&](const auto& each) { return each.round() <= round; });
+  if (found == all.rend()) throw BadInput(fmt::format("the archive starts at round {}", all.front().round()));
+  return *found;
+}
+
+std::vector<Piece> pieces_of(const Archive& archive, const Graph& graph, const Checkpoint& checkpoint) {
+  std::vector<Piece> pieces;
+  if (!checkpoint.file.empty()) pieces = open_bundle(kAnyRun, archive.read(checkpoint.file));
+  std::ranges::sort(pieces, {}, &Piece::node);
+
+  const CutShape shape = cut_shape(graph);
+  bool fits = checkpoint.cuts.size() == shape.parts;
+  auto next = pieces.begin();
+  for (NodeId node = 0; fits && node < graph.nodes.size(); ++node) {
+    const Round cut = checkpoint.cuts[shape.part[node]];
+    if (cut == 0) continue;
+    fits = next != pieces.end() && next->node == node && next->cut == cut;
+    if (fits) ++next;
+  }
+  if (fits && next == pieces.end()) return pieces;
+  throw BadInput(fmt::format("the archive's checkpoint at round {} does not fit its graph", checkpoint.round()));
+}
+
+void add_checkpoint(Archive& archive, std::vector<Round> cuts, const std::vector<Piece>& pieces) {
+  Checkpoint checkpoint{std::move(cuts)};
+  if (!pieces.empty()) {
+    checkpoint.file = fmt::format("checkpoints/{}.cut", checkpoint.round());
+    archive.add(checkpoint.file, Buffer::join(make_bundle(kAnyRun, pieces)));
+  }
+  archive.add(std::move(checkpoint));
+}
+
+}  // namespace tidelock::archive

@@ -1,0 +1,24 @@
+// Which rounds each node runs in a re-run.
+#pragma once
+
+#include <vector>
+
+#include "archive/archive.hpp"
+#include "checkpoint/piece.hpp"
+#include "graph/cut.hpp"
+
+namespace tidelock::archive {
+
+// By node: how far it can get, up to `end`, on feeds that stop at `feed_ends`. An output is ahead of its feeds by the
+// delays between them, so the feeds of a finished observation may well be shorter than its outputs.
+std::vector<Round> furthest_rounds(const Graph& graph, const std::vector<Round>& feed_ends, Round end);
+
+// The last checkpoint at or before `round`. Throws BadInput if the archive starts later.
+const Checkpoint& checkpoint_before(const Manifest& manifest, Round round);
+
+// The pieces of the nodes that do not start from round 0. Throws BadInput.
+std::vector<Piece> pieces_of(const Archive& archive, const Graph& graph, const Checkpoint& checkpoint);
+
+void add_checkpoint(Archive& archive, std::vector<Round> cuts, const std::vector<Piece>& pieces);
+
+}  // namespace tidelock::archive

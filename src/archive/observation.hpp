@@ -1,0 +1,30 @@
+// What a cluster has saved of one observation, whether or not it is running. The calls block, and throw Failure.
+#pragma once
+
+#include <functional>
+
+#include "checkpoint/piece.hpp"
+#include "cluster/plan.hpp"
+#include "graph/cut.hpp"
+
+namespace tidelock::archive {
+
+class Observation {
+ public:
+  using FrameSink = std::function<void(Round, ByteView)>;
+
+  virtual ~Observation() = default;
+
+  virtual const Plan& plan() const = 0;
+  virtual const Graph& graph() const = 0;
+
+  // How many rounds have been saved.
+  virtual Round end(LogId log) = 0;
+  virtual void read(LogId log, Rounds rounds, const FrameSink& sink) = 0;
+
+  // The cuts of which the part may have a checkpoint, in order, and what there is of one.
+  virtual std::vector<Round> cuts(PartId part) = 0;
+  virtual std::vector<Piece> pieces(Round cut, const std::vector<NodeId>& nodes) = 0;
+};
+
+}  // namespace tidelock::archive

@@ -1,0 +1,48 @@
+// Hands a replay's first checkpoint to the machines that run its nodes, through any failure, until destroyed.
+#pragma once
+
+#include <map>
+
+#include "checkpoint/transfer.hpp"
+#include "client/cluster_view.hpp"
+
+namespace tidelock::archive {
+
+class Seeder {
+ public:
+  Seeder(ClusterView& view, std::vector<Piece> pieces)
+      : view_(view), pieces_(std::move(pieces)), ticker_(view.loop(), 50ms, [this] { keep_giving(); }) {}
+
+ private:
+  // It stays open for as long as the agent that took the pieces lives, and so has them.
+  struct Gift {
+    Incarnation to = 0;
+    ConnectionPtr connection;
+  };
+
+  void keep_giving() {
+    view_.hurry();
+    const Plan& plan = view_.plan();
+    const auto any_up = std::ranges::find(plan.machines, true, &Machine::up);
+    if (any_up == plan.machines.end()) return;
+
+    std::map<MachineId, std::vector<Piece>> shares;
+    for (const Piece& piece : pieces_) shares[plan.placement.at(piece.node)].push_back(piece);
+    for (const auto& [id, pieces] : shares) {
+      const Machine& machine = plan.machines[id].up ? plan.machines[id] : *any_up;
+      Gift& gift = gifts_[id];
+      if (gift.connection && gift.to == machine.incarnation) continue;
+      gift = {machine.incarnation, view_.network().dial(machine.address, Lane::checkpoint)};
+      gift.connection->on_message = [](const Message&) { throw Malformed("an answer to a gift"); };
+      gift.connection->on_close = [&gift](const std::string&) { gift.connection.reset(); };
+      send_bundle(*gift.connection, plan.run, pieces);
+    }
+  }
+
+  ClusterView& view_;
+  std::vector<Piece> pieces_;
+  std::map<MachineId, Gift> gifts_;
+  Ticker ticker_;
+};
+
+}  // namespace tidelock::archive

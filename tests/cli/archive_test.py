@@ -1,0 +1,168 @@
+"""Export, replay and audit, with real clusters."""
+import hashlib
+import json
+import random
+import shutil
+import signal
+import unittest
+
+from support import Case, Run, attempt, build_plugin, tidelock
+
+ROUNDS, FRAME = 3000, 1024
+
+# Two parts, a cycle, and links that hold frames at a cut.
+GRAPH = """
+name = "night"
+rate = 2000
+plugins = ["lib/sum.so"]
+defaults = { frame = 1024 }
+node = [{ name = "dish", stage = "input" }, { name = "sum", stage = "sum" },
+        { name = "a", stage = "mix", params = { seed = 1, pages = 3 } }, { name = "b", stage = "mix", params = { seed = 2 } },
+        { name = "alone", stage = "noise", params = { seed = 3 } }, { name = "c", stage = "mix", params = { seed = 4 } }]
+link = [{ from = "dish", to = "sum" }, { from = "sum", to = "a", delay = 5, bound = 90 }, { from = "dish", to = "b", delay = 7 },
+        { from = "a", to = "b" }, { from = "b", to = "a", delay = 11 }, { from = "alone", to = "c" }]
+output = [{ name = "out", from = "b" }, { name = "aside", from = "c" }]
+"""
+
+
+def rewrite_manifest(archive, change):
+    manifest = json.loads((archive / "manifest.json").read_text())
+    change(manifest)
+    text = json.dumps(manifest).encode()
+    (archive / "manifest.json").write_bytes(text)
+    (archive / "manifest.json.sha256").write_text(f"{hashlib.sha256(text).hexdigest()}  manifest.json\n")
+
+
+class Archives(Case):
+    @classmethod
+    def setUpClass(cls):
+        """One observation, which loses a machine, and is fed no more than its outputs need."""
+        super().setUpClass()
+        cls.plugin = build_plugin(cls.shared / "lib/sum.so")
+        cls.other_plugin = build_plugin(cls.shared / "other/sum.so", "-DOFF_BY_ONE_AT=1234")
+        (cls.shared / "graph.toml").write_text(GRAPH)
+        cls.fed = random.Random(1).randbytes((ROUNDS - 7) * FRAME)
+        cls.cluster, cls.archive = cls.shared / "cluster", cls.shared / "archive"
+        run = Run(cls.shared / "graph.toml", cls.cluster, "--rounds", ROUNDS + 1)
+        cls.addClassCleanup(run.close)
+        run.wait_until(lambda status: True)
+        tidelock("feed", "--dir", cls.cluster, "dish", input=cls.fed[:1000 * FRAME])
+        run.kill_machine_of("a")
+        tidelock("feed", "--dir", cls.cluster, "dish", input=cls.fed)
+        run.wait_for_round(ROUNDS)
+        cls.hash_while_running = tidelock("export", "--dir", cls.cluster, "--to", cls.shared / "early")
+        tidelock("stop", "--dir", cls.cluster)
+        cls.hash = tidelock("export", "--dir", cls.cluster, "--to", cls.archive)
+        cls.saved = tidelock("read", "--dir", cls.cluster, "out")
+
+    def copy(self):
+        return shutil.copytree(self.archive, self.scratch / "copy")
+
+    def assert_verdict(self, done, code, verdict):
+        self.assertEqual((done.returncode, done.stdout.decode().split("\n")[0]), (code, verdict), done.stderr)
+
+    def test_a_running_and_a_stopped_cluster_give_the_same_archive(self):
+        self.assertEqual(self.hash, self.hash_while_running)
+
+    def test_it_can_be_checked_without_tidelock(self):
+        self.assertEqual(hashlib.sha256((self.archive / "manifest.json").read_bytes()).hexdigest(), self.hash.decode().strip())
+        self.assertTrue((self.archive / "inputs/dish.frames").read_bytes() == self.fed)
+        blocks = [self.saved[at:at + 2**20] for at in range(0, ROUNDS * FRAME, 2**20)]
+        self.assertEqual((self.archive / "outputs/out.frames.sha256").read_text().split(),
+                         [hashlib.sha256(block).hexdigest() for block in blocks])
+
+    def test_the_audit_says_identical_from_every_checkpoint(self):
+        for round in (0, 750, 1500, 2250):
+            done = attempt("audit", self.archive, "--from", round + 10)
+            self.assert_verdict(done, 0, "identical")
+            self.assertIn(f"from round {round} up to {ROUNDS}", done.stderr)
+
+    def test_a_replay_on_other_machines_saves_the_same_bytes(self):
+        self.assert_verdict(attempt("replay", self.archive, "--dir", self.scratch, "--machines", 4), 0, "identical")
+        self.assertTrue(tidelock("read", "--dir", self.scratch, "out") == self.saved)
+
+    def test_a_replay_from_the_middle_does_not_run_what_came_before(self):
+        done = attempt("replay", self.archive, "--from", 1500, "--plugin", self.other_plugin, "--dir", self.scratch)
+        self.assert_verdict(done, 0, "identical")
+        self.assertTrue(tidelock("read", "--dir", self.scratch, "out", "--from", 1600) == self.saved[1600 * FRAME:])
+
+    def test_other_code_is_reported_with_the_first_node_and_round_that_differ(self):
+        done = attempt("audit", self.archive, "--plugin", self.other_plugin)
+        self.assert_verdict(done, 1, "different: node sum is the first to differ, in round 1234")
+        self.assertIn(b"with other code for plugin lib/sum.so", done.stdout)
+
+    def test_without_the_nodes_checksums_the_output_is_named(self):
+        verdict = f"different: output out of node b first differs in round {1234 + 5 + 32}"
+        tidelock("export", "--dir", self.cluster, "--to", self.scratch, "--quick")
+        for command in ("audit", "replay"):
+            self.assert_verdict(attempt(command, self.scratch, "--plugin", self.other_plugin), 1, verdict)
+
+    def test_identical_rests_on_the_sha256_and_not_on_the_checksums(self):
+        hashes = self.copy() / "outputs/out.frames.sha256"
+        hashes.write_text(hashes.read_text()[:65] + "0" * 64 + hashes.read_text()[129:])
+        rewrite_manifest(hashes.parents[1], lambda manifest: manifest["files"]["outputs/out.frames.sha256"].update(
+            sha256=hashlib.sha256(hashes.read_bytes()).hexdigest()))
+        self.assert_verdict(attempt("audit", hashes.parents[1]), 1,
+                            "different: output out of node b first differs in one of rounds 1024 to 2047")
+
+    def test_any_change_to_any_file_is_reported(self):
+        archive, choose = self.copy(), random.Random(2)
+        for file in sorted(path for path in archive.rglob("*") if path.is_file()):
+            sound = file.read_bytes()
+            at = choose.randrange(len(sound))
+            for command, damaged in (("audit", sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1:]),
+                                     ("replay", sound[:-1]), ("audit", sound + b"\n"), ("audit", None)):
+                file.unlink() if damaged is None else file.write_bytes(damaged)
+                self.assert_one_line(attempt(command, archive, "--from", 2250), 2, str(file.relative_to(archive)))
+            file.write_bytes(sound)
+
+    def test_other_built_in_code_is_used_only_on_request(self):
+        archive = self.copy()
+        rewrite_manifest(archive, lambda manifest: manifest["stages"].update(mix="0" * 64))
+        for command in ("audit", "replay"):
+            self.assert_one_line(attempt(command, archive), 2, "other code for stage mix")
+        self.assertEqual(tidelock("audit", archive, "--other-code"), b"identical\nwith other code for stage mix\n")
+
+    def test_another_format_is_refused(self):
+        archive = self.copy()
+        rewrite_manifest(archive, lambda manifest: manifest.update(format=2))
+        self.assert_one_line(attempt("audit", archive), 2, "format 2")
+
+    def test_nothing_is_written_over(self):
+        self.assert_one_line(attempt("export", "--dir", self.cluster, "--to", self.archive), 2, "not empty")
+        self.assert_one_line(attempt("replay", self.archive, "--dir", self.cluster), 2, "not empty")
+
+    def test_a_replay_on_the_observations_own_cluster_runs_afresh(self):
+        run = self.start(self.shared / "graph.toml")
+        first = run.wait_until(lambda status: True)["run"]
+        access = ("--etcd", (run.dir / "etcd.url").read_text().strip(), "--key", run.dir / "key")
+        self.assert_one_line(attempt("replay", self.archive, *access), 2, "tidelock stop")
+        run.process.send_signal(signal.SIGSTOP)  # Frozen, it leaves its cluster standing when the observation ends.
+        tidelock("stop", *access)
+        self.assert_verdict(attempt("replay", self.archive, "--from", 750, *access), 0, "identical")
+        self.assertNotEqual(run.status()["run"], first)
+
+    def test_a_trimmed_observation_is_archived_from_a_checkpoint(self):
+        run = self.start(self.shared / "graph.toml", "--synthetic", 1, "--retain", 4000)
+        run.wait_until(lambda status: all(log["first"] > 0 for log in status["inputs"] + status["outputs"]))
+        tidelock("stop", "--dir", run.dir)
+        tidelock("export", "--dir", run.dir, "--to", self.scratch / "stopped")
+        manifest = json.loads((self.scratch / "stopped/manifest.json").read_text())
+        status = run.status()
+        self.assertGreater(min(manifest["checkpoints"][0]["cuts"]), 0)
+        self.assertLess(max(manifest["checkpoints"][0]["cuts"]), status["checkpoint"])
+        for command in ("audit", "replay"):
+            self.assert_verdict(attempt(command, self.scratch / "stopped"), 0, "identical")
+        self.assert_one_line(attempt("audit", self.scratch / "stopped", "--from", 0), 2, "starts at round")
+
+    def test_an_observation_that_cannot_be_repeated_is_archived_with_a_warning(self):
+        text = GRAPH.replace('stage = "sum"', 'stage = "sum", params = { fault = "clock", at = 100 }')
+        graph = self.graph(text.replace("lib/sum.so", str(self.plugin)))
+        tidelock("run", graph, "--dir", self.scratch / "cluster", "--rounds", 200, "--synthetic", 1)
+        self.assert_one_line(attempt("export", "--dir", self.scratch / "cluster", "--to", self.scratch / "archive"), 1,
+                             "archive is written, but .* round 137")
+        self.assertEqual(attempt("audit", self.scratch / "archive").returncode, 1)
+
+
+if __name__ == "__main__":
+    unittest.main()
