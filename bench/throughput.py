@@ -5,6 +5,7 @@
     bench/throughput.py hub zipf --pacing elastic --rate 20000
 """
 import argparse
+import time
 
 from harness import Cluster, Clients, Graph, Observation
 
@@ -22,12 +23,13 @@ CASES = {
 
 
 def measure(case, pacing, options):
-    shape, machines, rounds, barrier_rounds = CASES[case]
+    shape, machines, rounds, barrier_rounds = CASES.get(case, (case, 8, 100_000, 3000))
     machines = options.machines or machines
     rounds = options.rounds or (barrier_rounds if pacing == "barrier" else rounds)
     graph = Graph.generate(f"{shape} --bound {options.bound}")
     with Clients(options.etcd, options.key) if options.etcd else Cluster(machines) as cluster:
-        run = Observation(cluster, graph, rounds, "--pacing", pacing, machines=machines, rate=options.rate)
+        run = Observation(cluster, graph, rounds, "--pacing", pacing, *(("--retain", options.retain) if options.retain else ()),
+                          machines=machines, rate=options.rate)
         usage = ""
         if not options.etcd:
             run.reader.wait_for(rounds // 5)
@@ -39,16 +41,27 @@ def measure(case, pacing, options):
         run.finish()
     print(f"{case}, {len(graph.nodes)} nodes on {machines} machines, {pacing}: started in {run.start_up_s:.1f} s{usage}, "
           f"{run.status['rewinds']} rewinds, all bytes right, {run.reader.rate():.0f} rounds/s", flush=True)
+    if options.gaps:
+        print_gaps(run.reader, options.gaps)
+
+
+def print_gaps(reader, least_s):
+    to_unix = time.time() - time.monotonic()
+    for (before, rounds), (after, _) in zip(reader.arrivals, reader.arrivals[1:]):
+        if after - before >= least_s:
+            print(f"  gap of {after - before:.2f} s at round {rounds}, unix time {before + to_unix:.1f}")
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("cases", nargs="*", metavar="CASE", help=", ".join(CASES))
+    parser.add_argument("cases", nargs="*", metavar="CASE", help=", ".join(CASES) + ", or arguments for tools/graphs.py")
     parser.add_argument("--pacing", action="append")
     parser.add_argument("--rate", default="max")
     parser.add_argument("--bound", type=int, default=64)
     parser.add_argument("--machines", type=int)
     parser.add_argument("--rounds", type=int)
+    parser.add_argument("--retain", type=int)
+    parser.add_argument("--gaps", type=float, metavar="SECONDS", help="list the gaps in the output that are this long")
     parser.add_argument("--memory", action="store_true", help="also measure memory, which slows the run a little")
     parser.add_argument("--etcd", help="use this cluster of agents, instead of starting one here")
     parser.add_argument("--key")

@@ -24,7 +24,8 @@ An agent that stops hearing it cannot tell which of the two is cut off, and if i
 could depose a healthy coordinator again and again. We considered asking other agents first. Writing a pulse to etcd ten
 times a second is simpler: an agent takes over only if the pulse has stopped too, and a coordinator that hears no other
 machine stops its pulse. In steady state etcd therefore sees about 21 requests a second from the whole cluster, plus one
-every 2 s from each client.
+every 2 s from each client, and one for each `status`: its counts are written down before they are shown, because the
+first version let `acked` fall back by a second's worth when the coordinator and a feed's holders died together.
 
 ## What it costs
 

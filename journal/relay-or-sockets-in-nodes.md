@@ -20,8 +20,9 @@ sockets in nodes; the bare yardstick is that design without the rest of the runt
 ## What it showed
 
 With 900 nodes on 8 machines on one host, all the relays together took 5% of the CPU. The first version ran at 19,400
-rounds/s with greedy pacing while the yardstick gave 23,500 to 25,600. We suspected the relay's extra hops, wrongly: with
-2 machines, and so almost no crossings, it gave 21,400, and the yardstick left as many cores idle as we did (25%).
+rounds/s with greedy pacing while the yardstick gave 23,500 to 25,600. We suspected the relay's extra hops, but the
+evidence was against it: with 2 machines, and so almost no crossings, it was no faster than with 8 under the same
+settings (21,400 against 21,700 to 23,400), and the yardstick left as many cores idle as we did (25%).
 
 One thread is a limit: a connection carried about 30 Gbit/s on this host, so a machine whose links to others need more
 than that would need several relays. The observatory's need about 1.3 Gbit/s each.

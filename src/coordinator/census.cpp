@@ -91,6 +91,7 @@ std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
   }
 
   std::vector<MachineId> lost;
+  calling_roll_ = false;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     Machine& machine = plan.machines[id];
     if (by_id_[id] != nullptr) {
@@ -100,6 +101,7 @@ std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
     }
     const bool missed =
         now >= roll_call_ends_ || members_.contains(machine.name) || machine.incarnation == presumed_dead_;
+    calling_roll_ |= machine.up && !missed;
     // A coordinator that hears nobody is more likely to be the one that is cut off.
     if (machine.up && missed && alive_ >= 2) {
       machine.up = false;

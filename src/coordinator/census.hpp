@@ -25,6 +25,7 @@ class Census {
 
   // These tell how things stood at the last update.
   std::size_t alive() const { return alive_; }
+  bool calling_roll() const { return calling_roll_; }  // Some machine has yet to find this coordinator.
   bool is_alive(MachineId id) const { return by_id_[id] != nullptr; }
   // Alive, and not drained. A drain gives way when fewer than two machines would be left.
   bool takes_work(MachineId id) const { return takes_work_[id]; }
@@ -63,6 +64,7 @@ class Census {
   std::vector<const Member*> by_id_;  // Those alive.
   std::vector<bool> takes_work_;
   std::size_t alive_ = 0;
+  bool calling_roll_ = true;
   RunId run_ = 0;
   Revision revision_ = kAbsent;
 };

@@ -24,6 +24,7 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, PlanHolder&
       graphs_(graphs),
       self_(holder.plan().coordinator.incarnation),
       census_(loop, holder.plan(), presumed_dead),
+      note_(loop, store),
       began_at_(loop.now()),
       store_heard_at_(loop.now()),
       steps_(loop, 25ms, [this] { step(); }),
@@ -36,18 +37,10 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, PlanHolder&
   sessions_.on_close = [this](const Session& session) {
     if (session.machine) census_.hung_up(session.machine->name, session.machine->incarnation);
   };
-  load_progress();
   pulse();
 }
 
 Coordinator::~Coordinator() { network_.serve(Lane::control, nullptr); }
-
-void Coordinator::load_progress() {
-  store_.get(kProgressKey, kAbsent, life_.guard([this](const std::optional<Stored>& stored) {
-    if (!stored) return loop_.after(kPulsePeriod, life_.guard([this] { load_progress(); }));
-    inherited_ = stored->value.empty() ? Progress{} : decode<Progress>(stored->value);
-  }));
-}
 
 void Coordinator::receive(Session& session, const Message& message) {
   if (message.type == Report::kType) {
@@ -56,6 +49,7 @@ void Coordinator::receive(Session& session, const Message& message) {
   }
   well_formed(session.connection->queued_bytes() == 0, "a client that does not read");
   session.request = expect<Request>(message);
+  session.asked_at = loop_.now();
   if (session.request->verb == Verb::status) return;  // The next step is soon enough, and serves all who ask.
   if (session.connection->may_write()) return step_soon();
   session.request.reset();
@@ -101,7 +95,7 @@ void Coordinator::step_soon() {
 bool Coordinator::follow_graph(const Plan& plan) {
   if (plan.run != steered_run_) run_.reset();
   const auto graph = graphs_.get(plan.graph);
-  if (!run_ && graph && inherited_) run_ = std::make_unique<RunSteering>(loop_, graph, *inherited_);
+  if (!run_ && graph && note_.inherited()) run_ = std::make_unique<RunSteering>(loop_, graph, *note_.inherited());
   steered_run_ = plan.run;
   return run_ != nullptr;
 }
@@ -115,7 +109,8 @@ void Coordinator::step() {
     next.halted |= std::ranges::count(next.placement, lost) > 0;
   }
   if (follow_graph(plan)) run_->steer(next, census_);
-  answer_all(next);
+  direct_agents(next);
+  answer_clients();
   hand_over_if_leaving(next, census_);
 
   for (auto& [id, session] : sessions_) {
@@ -131,27 +126,41 @@ void Coordinator::step() {
 }
 
 // `seen` is the plan with this step's changes, which etcd does not have yet.
-void Coordinator::answer_all(const Plan& seen) {
-  const Plan& plan = holder_.plan();
-  const bool steering = run_ && !plan.placement.empty();
-  Directive directive{holder_.revision(), loop_.now() - store_heard_at_ < kStorePatience, schedule_age().count()};
+void Coordinator::direct_agents(const Plan& seen) {
+  const bool steering = run_ && !holder_.plan().placement.empty();
+  Directive directive{holder_.revision(), has_store(), schedule_age().count()};
   if (steering) directive.cuts = run_->cuts().directives();
+  for (auto& [id, session] : sessions_) {
+    if (!std::exchange(session.owed_directive, false) || !session.machine) continue;
+    if (steering) directive.orders = run_->cuts().orders(seen.find_machine(session.machine->name));
+    send(*session.connection, directive);
+  }
+}
+
+bool Coordinator::has_store() const { return loop_.now() - store_heard_at_ < kStorePatience; }
+
+// A status is never behind an acknowledgement that came before the question, since it waits for the next reports. Nor
+// is it ever behind an earlier status, even another coordinator's, since its counts go to etcd before it goes out.
+void Coordinator::answer_clients() {
+  const Plan& plan = holder_.plan();
+  if ((plan.run != 0 && !run_) || census_.calling_roll()) return;
+  std::vector<Task> answers;
   std::optional<Buffer> answer;
   for (auto& [id, session] : sessions_) {
-    if (std::exchange(session.owed_directive, false) && session.machine) {
-      if (steering) directive.orders = run_->cuts().orders(seen.find_machine(session.machine->name));
-      send(*session.connection, directive);
-    }
-    if (!session.request || (plan.run != 0 && !run_)) continue;
+    if (!session.request || loop_.now() - session.asked_at < plan.report_period() * 5 / 4) continue;
     const Request& request = *session.request;
     if (request.verb == Verb::submit && request.submission != plan.submission) continue;
     if (request.verb == Verb::stop && plan.run != 0 && !plan.ended()) continue;
     if (is_maintenance(request) && !is_carried_out(request, plan)) continue;
     if (request.verb == Verb::seal && run_) run_->force_seal(request.log, request.epoch);
     if (!answer) answer = encode(Answer{{}, describe(plan, census_, run_.get(), schedule_age())});
-    session.connection->send(Answer::kType, *answer, {});
+    answers.emplace_back(
+        session.life.guard([to = session.connection.get(), bytes = *answer] { to->send(Answer::kType, bytes, {}); }));
     session.request.reset();
   }
+  if (answers.empty()) return;
+  const Task send_all = [answers] { std::ranges::for_each(answers, &Task::operator()); };
+  run_&& has_store() ? note_.save(run_->progress(), send_all) : send_all();
 }
 
 void Coordinator::propose(const Plan& next) {
@@ -161,7 +170,6 @@ void Coordinator::propose(const Plan& next) {
     // Otherwise the next pulse finds out what etcd has.
     if (result != PutResult::ok) return loop_.after(kProposalRetry, life_.guard([this] { proposing_ = false; }));
     proposing_ = false;
-    save_progress_at_ = {};
     log_changes(holder_.plan(), decode_plan(encoded));
     holder_.learn({revision, encoded});
   }));
@@ -183,16 +191,12 @@ Duration Coordinator::schedule_age() {
 
 void Coordinator::pulse() {
   if (store_calls_ > 0) return;
-  const auto put = [this](const char* key, const Buffer& value) {
-    ++store_calls_;
-    store_.put(key, value, kAnyRevision, life_.guard([this](PutResult, Revision) { --store_calls_; }));
-  };
   // One that hears no other machine keeps quiet, so that those who hear each other take over.
-  if (census_.alive() >= 2 || holder_.plan().machines.size() < 2 || loop_.now() - began_at_ < 1s) put(kPulseKey, {});
-  if (run_ && loop_.now() >= save_progress_at_) {
-    save_progress_at_ = loop_.now() + kProgressPeriod;
-    put(kProgressKey, encode(run_->progress()));
+  if (census_.alive() >= 2 || holder_.plan().machines.size() < 2 || loop_.now() - began_at_ < 1s) {
+    ++store_calls_;
+    store_.put(kPulseKey, {}, kAnyRevision, life_.guard([this](PutResult, Revision) { --store_calls_; }));
   }
+  if (run_ && loop_.now() - note_.saved_at() >= kProgressPeriod) note_.save(run_->progress());
   ++store_calls_;
   store_.get(kPlanKey, holder_.revision(), life_.guard([this](const std::optional<Stored>& stored) {
     --store_calls_;

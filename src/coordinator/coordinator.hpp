@@ -2,6 +2,7 @@
 // plan to etcd, and hands it round. It is on the path of no round, and any agent can take its place.
 #pragma once
 
+#include "coordinator/progress_note.hpp"
 #include "coordinator/run_steering.hpp"
 #include "core/sessions.hpp"
 
@@ -35,6 +36,8 @@ class Coordinator {
     bool owed_directive = false;
     Revision plan_sent = kAbsent;
     std::optional<Request> request;  // A client's.
+    Time asked_at{};
+    Lifetime life;
   };
 
   void receive(Session& session, const Message& message);
@@ -44,10 +47,11 @@ class Coordinator {
   void step();
   bool follow_graph(const Plan& plan);
   void propose(const Plan& next);
-  void answer_all(const Plan& plan);
+  void direct_agents(const Plan& seen);
+  void answer_clients();
+  bool has_store() const;
   Duration schedule_age();
   void pulse();
-  void load_progress();
 
   Loop& loop_;
   Network& network_;
@@ -57,7 +61,7 @@ class Coordinator {
   Incarnation self_;
   Census census_;
   Sessions<Session> sessions_;
-  std::optional<Progress> inherited_;
+  ProgressNote note_;
   std::unique_ptr<RunSteering> run_;
   RunId steered_run_ = 0;
   bool proposing_ = false;
@@ -65,7 +69,6 @@ class Coordinator {
   int store_calls_ = 0;
   Time began_at_;
   Time store_heard_at_;
-  Time save_progress_at_{};
   std::pair<std::int64_t, Time> origin_;  // The plan's, and the same moment on this machine's clock.
   Ticker steps_;
   Ticker pulses_;
