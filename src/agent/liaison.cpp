@@ -40,7 +40,8 @@ void Liaison::connect() {
   connection_ = network_.dial(holder_.plan().coordinator.address, Lane::control);
   connection_->on_message = [this](const Message& message) { receive(message); };
   connection_->on_close = [this](const std::string& reason) {
-    if (heard_at_ > dialled_at_) spdlog::warn("lost the coordinator: {}", reason);
+    const bool is_news = std::exchange(close_reason_, reason) != reason;
+    if (heard_at_ > dialled_at_ || is_news) spdlog::warn("lost the coordinator: {}", reason);
     connection_.reset();
   };
 }

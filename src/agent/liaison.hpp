@@ -37,6 +37,7 @@ class Liaison {
   PlanHolder& holder_;
   const Machine& self_;
   ConnectionPtr connection_;
+  std::string close_reason_;
   Incarnation followed_ = 0;
   Incarnation deposed_ = 0;
   bool report_due_ = false;

@@ -6,23 +6,25 @@
 #include <csignal>
 
 #include "cli/command.hpp"
-#include "linux/etcd_store.hpp"
+#include "cli/etcd_options.hpp"
 #include "linux/file_disk.hpp"
 #include "linux/limits.hpp"
 #include "linux/linux_host.hpp"
 #include "linux/listener.hpp"
+#include "linux/signed_store.hpp"
 
 namespace tidelock::cli {
 namespace {
 
 struct Options {
-  std::vector<std::string> urls;
+  EtcdAccess etcd;
   std::string key_file;
   std::string name;
   std::string dir;
   std::string listen;
   std::string advertise;
   bool direct_io = false;
+  bool encrypt = false;
 };
 
 Address advertised(const Options& options, std::uint16_t port) {
@@ -47,10 +49,13 @@ int serve(const Options& options) {
   EventLoop loop;
   for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [&] { loop.stop(); });
   FileDisk disk(loop, options.dir, options.direct_io ? WriteMode::direct : WriteMode::buffered);
-  EtcdStore store(loop, options.urls);
+  SignedStore store(loop, options.etcd, key);
   TcpNetwork network(loop, key);
-  LinuxHost host(loop, key, {"--etcd", fmt::format("{}", fmt::join(options.urls, ",")), "--key", options.key_file});
+  std::vector<std::string> cluster_arguments = etcd_arguments(options.etcd);
+  cluster_arguments.insert(cluster_arguments.end(), {"--key", options.key_file});
+  LinuxHost host(loop, key, cluster_arguments);
   Listener listener(loop, key, options.listen);
+  if (options.encrypt) listener.demand_encryption();
   for (const Lane lane : {Lane::control, Lane::log, Lane::checkpoint}) listener.route(lane, network);
   listener.route(Lane::frames, host.relay_network());
 
@@ -67,15 +72,13 @@ int serve(const Options& options) {
 
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  app.add_option("--etcd", options->urls, "The cluster's etcd members")
-      ->required()
-      ->delimiter(',')
-      ->type_name("URL[,URL]");
+  add_etcd_options(app, options->etcd)->required();
   app.add_option("--key", options->key_file, "The cluster's key")->required()->type_name("FILE");
   app.add_option("--name", options->name, "This machine's name, the same at every start")->required();
   app.add_option("--dir", options->dir, "Where to keep logs and checkpoints")->required()->type_name("DIR");
   app.add_option("--listen", options->listen, "The one port that it serves on")->required()->type_name("HOST:PORT");
   app.add_option("--advertise", options->advertise, "How other machines reach it")->type_name("HOST");
+  app.add_flag("--encrypt", options->encrypt, "Encrypt every connection made to it; give this to all agents");
   app.add_flag("--direct-io", options->direct_io, "Write past the page cache, which is faster on some disks");
   return [options] { return serve(*options); };
 }

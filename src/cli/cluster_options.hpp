@@ -5,27 +5,27 @@
 #include <filesystem>
 #include <fstream>
 
+#include "cli/etcd_options.hpp"
 #include "linux/cluster_key.hpp"
 #include "linux/folder.hpp"
 
 namespace tidelock::cli {
 
 struct ClusterAccess {
-  std::vector<std::string> urls;
+  EtcdAccess etcd;
   ClusterKey key;
 };
 
 // Must stay where it is from add_to() until the options are parsed.
 struct ClusterOptions {
   std::string dir;
-  std::vector<std::string> urls;
+  EtcdAccess etcd;
   std::string key_file;
 
   void add_to(CLI::App& app) {
     auto* local = app.add_option("--dir", dir, "The folder of a cluster that `run` started here")->type_name("DIR");
-    auto* etcd = app.add_option("--etcd", urls, "The cluster's etcd members")->type_name("URL[,URL]");
     auto* key = app.add_option("--key", key_file, "The cluster's key")->type_name("FILE");
-    etcd->delimiter(',')->allow_extra_args(false)->excludes(local)->needs(key);
+    add_etcd_options(app, etcd)->excludes(local)->needs(key);
   }
 
   // Whether it names the folder of a cluster that is not running now.
@@ -33,7 +33,7 @@ struct ClusterOptions {
 
   // Throws BadInput.
   ClusterAccess resolve() const {
-    if (!urls.empty()) return {urls, ClusterKey::load(key_file)};
+    if (!etcd.urls.empty()) return {etcd, ClusterKey::load(key_file)};
     if (dir.empty()) throw BadInput("name a cluster, with --dir DIR or with --etcd URL --key FILE");
     const std::filesystem::path folder = dir;
     std::string url;

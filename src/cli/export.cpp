@@ -35,11 +35,11 @@ int export_to_folder(const Options& options) {
   if (std::filesystem::exists(options.folder) && !std::filesystem::is_empty(options.folder)) {
     throw BadInput(options.folder + " is not empty; choose a new folder");
   }
-  const auto [urls, key] = options.cluster.resolve();
+  const auto [etcd, key] = options.cluster.resolve();
   EventLoop loop;
   std::optional<ClientSession> session;
   const auto observation = options.cluster.is_stopped() ? stored_observation(options.cluster.dir)
-                                                        : served_observation(session.emplace(loop, urls, key));
+                                                        : served_observation(session.emplace(loop, etcd, key));
   ArchiveFolder folder(options.folder);
   archive::Archive archive = export_observation(*observation, folder, options.rounds);
   if (!options.quick) trace(archive, observation->graph(), options.checkpoints);

@@ -74,9 +74,9 @@ class InputPump {
 };
 
 int feed(const Options& options) {
-  const auto [urls, key] = options.cluster.resolve();
+  const auto [etcd, key] = options.cluster.resolve();
   EventLoop loop;
-  ClientSession session(loop, urls, key);
+  ClientSession session(loop, etcd, key);
   session.await_observation();
   const LogId log = session.view().plan().find_log(options.node, true);
   const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;

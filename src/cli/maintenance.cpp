@@ -31,9 +31,9 @@ void await_drained(ClientSession& session, const std::string& name, Status statu
 }
 
 int set_standing(const Options& options, Standing standing) {
-  const auto [urls, key] = options.cluster.resolve();
+  const auto [etcd, key] = options.cluster.resolve();
   EventLoop loop;
-  ClientSession session(loop, urls, key);
+  ClientSession session(loop, etcd, key);
   Status status = session.ask({.verb = Verb::set_standing, .machine = options.machine, .standing = standing});
   if (standing != Standing::drained) return 0;
   await_drained(session, options.machine, std::move(status));
@@ -42,9 +42,9 @@ int set_standing(const Options& options, Standing standing) {
 }
 
 int rebalance(const ClusterOptions& cluster) {
-  const auto [urls, key] = cluster.resolve();
+  const auto [etcd, key] = cluster.resolve();
   EventLoop loop;
-  ClientSession session(loop, urls, key);
+  ClientSession session(loop, etcd, key);
   session.ask({.verb = Verb::rebalance, .submission = loop.random() | 1});
   return 0;
 }

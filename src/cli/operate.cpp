@@ -138,9 +138,9 @@ class Console {
 };
 
 int operate(const Options& options) {
-  const auto [urls, key] = options.cluster.resolve();
+  const auto [etcd, key] = options.cluster.resolve();
   EventLoop loop;
-  ClientSession session(loop, urls, key);
+  ClientSession session(loop, etcd, key);
   session.await_observation();
   Console console(session, options);
   session.run_until([&] { return console.ended() || options.cluster.is_stopped(); });

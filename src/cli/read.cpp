@@ -28,10 +28,10 @@ void print(const Frames& frames) {
 
 // Advances `rounds`, and says whether it came to the end. It does not if the cluster in --dir stops first.
 bool read_from_cluster(const Options& options, Rounds& rounds) {
-  const auto [urls, key] = options.cluster.resolve();
+  const auto [etcd, key] = options.cluster.resolve();
   if (options.cluster.is_stopped()) return false;
   EventLoop loop;
-  ClientSession session(loop, urls, key);
+  ClientSession session(loop, etcd, key);
   session.run_until([&] {
     return !session.view().plan().logs.empty() || options.cluster.dir.empty() || options.cluster.is_stopped();
   });

@@ -68,9 +68,9 @@ int replay_and_compare(const Options& options) {
   EventLoop loop;
   for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [] { throw Failure("interrupted"); });
 
-  if (!options.cluster.urls.empty()) {
-    const auto [urls, key] = options.cluster.resolve();
-    ClientSession session(loop, urls, key);
+  if (!options.cluster.etcd.urls.empty()) {
+    const auto [etcd, key] = options.cluster.resolve();
+    ClientSession session(loop, etcd, key);
     replay(open, session, options.machines.value_or(2));
     return compare(session);
   }

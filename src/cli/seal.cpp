@@ -15,9 +15,9 @@ struct Options {
 };
 
 int seal(const Options& options) {
-  const auto [urls, key] = options.cluster.resolve();
+  const auto [etcd, key] = options.cluster.resolve();
   EventLoop loop;
-  ClientSession session(loop, urls, key);
+  ClientSession session(loop, etcd, key);
   session.await_observation();
   const LogId log = session.view().plan().find_log(options.name, !options.is_output);
   const std::string title = session.view().plan().logs[log].title();

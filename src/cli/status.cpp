@@ -14,10 +14,10 @@ struct Options {
 };
 
 Status fetch(const ClusterOptions& cluster) {
-  const auto [urls, key] = cluster.resolve();
+  const auto [etcd, key] = cluster.resolve();
   if (cluster.is_stopped()) return load_last_status(cluster.dir);
   EventLoop loop;
-  return ClientSession(loop, urls, key).ask({});
+  return ClientSession(loop, etcd, key).ask({});
 }
 
 Action define(CLI::App& app) {

@@ -19,9 +19,9 @@ struct Options {
 int submit(const Options& options) {
   const Graph graph = load_graph(options.graph).graph;
   const RunOptions run = options.run.resolve(graph);
-  const auto [urls, key] = options.cluster.resolve();
+  const auto [etcd, key] = options.cluster.resolve();
   EventLoop loop;
-  ClientSession session(loop, urls, key);
+  ClientSession session(loop, etcd, key);
   const Time deadline = loop.now() + from_seconds(options.wait_s);
   Time complain_at = loop.now() + 5s;
   Status status = session.submit(graph, run, false, from_seconds(options.wait_s));

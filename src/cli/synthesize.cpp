@@ -16,9 +16,9 @@ struct Options {
 
 // The client process that an agent starts for --synthetic.
 int synthesize(const Options& options) {
-  const auto [urls, key] = options.cluster.resolve();
+  const auto [etcd, key] = options.cluster.resolve();
   EventLoop loop;
-  ClientSession session(loop, urls, key);
+  ClientSession session(loop, etcd, key);
   session.await_observation();
   const Plan& plan = session.view().plan();
   if (plan.run != options.run || !plan.options.synthetic) return 0;

@@ -8,8 +8,12 @@
 
 namespace tidelock {
 
-ClientSession::ClientSession(EventLoop& loop, const std::vector<std::string>& etcd_urls, const ClusterKey& key)
-    : loop_(loop), network_(loop, key), store_(loop, etcd_urls), view_(loop, network_, store_) {
+ClientSession::ClientSession(EventLoop& loop, const EtcdAccess& etcd, const ClusterKey& key)
+    : loop_(loop),
+      may_write_(key.may_write()),
+      network_(loop, key),
+      store_(loop, etcd, key),
+      view_(loop, network_, store_) {
   keep_freed_memory();
 }
 
@@ -38,7 +42,7 @@ void ClientSession::await_observation() {
       throw Failure("this cluster has no observation; submit a graph first");
   }
   view_.pin();
-  check_key();
+  check_version();
 }
 
 Graph ClientSession::graph() {
@@ -48,8 +52,8 @@ Graph ClientSession::graph() {
   throw Failure("cannot fetch the graph from etcd");
 }
 
-// The protocols take every closed connection for a passing failure, and would try a wrong key for ever.
-void ClientSession::check_key() {
+// The protocols take every closed connection for a passing failure, and would try agents of another version for ever.
+void ClientSession::check_version() {
   const Plan& plan = view_.plan();
   for (const Holder& holder : plan.logs[loop_.random() % plan.logs.size()].tail.pair) {
     probes_.push_back(network_.dial(plan.machines[holder.machine].address, Lane::log));
@@ -75,6 +79,7 @@ Status ClientSession::ask(const Request& request, Duration timeout) {
 
 Status ClientSession::submit(const Graph& graph, const RunOptions& options, bool same_run_only, Duration timeout) {
   await_store(std::min(timeout, kPatience));
+  if (!may_write_) throw BadInput("this key is read-only");
   std::optional<BlobName> name;
   const BlobUpload upload(loop_, store_, encode(graph), [&](BlobName done) { name = std::move(done); });
   if (!run_until([&] { return name.has_value(); }, timeout)) throw Failure("cannot write to " + store_.last_error());

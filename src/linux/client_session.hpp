@@ -2,8 +2,8 @@
 #pragma once
 
 #include "client/control_call.hpp"
-#include "linux/etcd_store.hpp"
 #include "linux/event_loop.hpp"
+#include "linux/signed_store.hpp"
 #include "linux/tcp_network.hpp"
 
 namespace tidelock {
@@ -12,7 +12,7 @@ class ClientSession {
  public:
   static constexpr Duration kPatience = 30s;
 
-  ClientSession(EventLoop& loop, const std::vector<std::string>& etcd_urls, const ClusterKey& key);
+  ClientSession(EventLoop& loop, const EtcdAccess& etcd, const ClusterKey& key);
 
   EventLoop& loop() { return loop_; }
   ClusterView& view() { return view_; }
@@ -31,11 +31,12 @@ class ClientSession {
   Status submit(const Graph& graph, const RunOptions& options, bool same_run_only, Duration timeout);
 
  private:
-  void check_key();
+  void check_version();
 
   EventLoop& loop_;
+  bool may_write_;
   TcpNetwork network_;
-  EtcdStore store_;
+  SignedStore store_;
   ClusterView view_;
   std::vector<ConnectionPtr> probes_;
 };

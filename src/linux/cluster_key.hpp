@@ -2,15 +2,14 @@
 // from it one way, so every agent can check both kinds and no list of users has to be kept anywhere.
 #pragma once
 
-#include <array>
 #include <filesystem>
 
-#include "core/buffer.hpp"
+#include "linux/public_key.hpp"
 
 namespace tidelock {
 
-using Digest = std::array<std::byte, 32>;
-
+// HMAC-SHA-256. A result for one purpose is worthless for any other.
+Digest hmac(ByteView key, std::string_view purpose, ByteView bytes);
 Digest random_digest();
 bool equal_in_constant_time(const Digest& a, const Digest& b);
 
@@ -28,13 +27,18 @@ class ClusterKey {
   // The content of a file that loads as read_only().
   std::string read_only_file() const;
 
-  // HMAC-SHA-256. A signature made for one purpose is worthless for any other.
+  // Whoever can check one of these can also make it.
   Digest sign(std::string_view purpose, ByteView bytes) const;
+  // Only the full key can certify, and both kinds can check.
+  Signature certify(std::string_view purpose, ByteView bytes) const;
+  bool is_certified(std::string_view purpose, ByteView bytes, const Signature& signature) const;
 
  private:
-  ClusterKey(const Digest& secret, bool may_write) : secret_(secret), may_write_(may_write) {}
+  ClusterKey(const Digest& secret, const Digest& public_key, bool may_write)
+      : secret_(secret), public_key_(public_key), may_write_(may_write) {}
 
   Digest secret_;
+  Digest public_key_;
   bool may_write_;
 };
 

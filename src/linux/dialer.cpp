@@ -47,12 +47,12 @@ void Dialer::on_ready() {
 bool Dialer::shake_hands() {
   if (!challenge_.complete()) {
     if (!receive(challenge_, socket_)) return false;
-    response_ = handshake::respond(key_, challenge_.record, lane_);
+    response_ = handshake::respond(key_, challenge_.record, lane_, secret_);
     well_formed(send_at_once(socket_, handshake::bytes_of(response_)), kHungUp);
     return false;
   }
   if (!receive(verdict_, socket_)) return false;
-  handshake::confirm(key_, challenge_.record, response_, verdict_.record);
+  keys_ = handshake::confirm(key_, challenge_.record, response_, verdict_.record, secret_);
   return true;
 }
 

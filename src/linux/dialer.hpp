@@ -13,6 +13,8 @@ class Dialer {
   using Done = std::function<void(Fd socket, const std::string& reason)>;
   Dialer(EventLoop& loop, Resolver& resolver, const ClusterKey& key, const Address& address, Lane lane, Done done);
 
+  const std::optional<SessionKeys>& keys() const { return keys_; }  // If the listener asked to encrypt.
+
  private:
   void connect(const std::optional<SocketAddress>& address);
   void on_ready();
@@ -28,7 +30,9 @@ class Dialer {
   Watch watch_;
   bool connected_ = false;
   Incoming<handshake::Challenge> challenge_;
+  Digest secret_ = random_digest();
   handshake::Response response_;
+  std::optional<SessionKeys> keys_;
   Incoming<handshake::Verdict> verdict_;
   Lifetime step_;  // Renewed with each step, which cancels the last one's timeout.
 };

@@ -6,7 +6,8 @@
 #include <mutex>
 #include <optional>
 #include <string>
-#include <vector>
+
+#include "linux/etcd_access.hpp"
 
 namespace tidelock {
 
@@ -16,13 +17,14 @@ class EtcdGateway {
   struct Reply {
     std::optional<std::string> body;  // Nothing unless the member said OK.
     bool maybe_heard = false;         // Whether the request may have reached it.
+    bool needs_login = false;
   };
 
   // Throws BadInput.
-  explicit EtcdGateway(std::vector<std::string> urls);
+  explicit EtcdGateway(EtcdAccess access);
   ~EtcdGateway();
 
-  std::size_t members() const { return urls_.size(); }
+  std::size_t members() const { return access_.urls.size(); }
   // Asks the current member, once. If that fails, the next member becomes current, for all callers.
   Reply post(const std::string& path, const std::string& body, Deadline deadline);
   // Counts a reply that made no sense as a failure.
@@ -33,11 +35,16 @@ class EtcdGateway {
 
  private:
   struct Session;
+  Reply exchange(const std::string& path, const std::string& body, const std::string& token, Deadline deadline);
+  std::string token(const std::string& refused, Deadline deadline);
   Session* borrow();
   void give_back(Session* session, const std::string& error);
   void blame(std::size_t member, const std::string& error);
 
-  std::vector<std::string> urls_;
+  EtcdAccess access_;
+  std::string login_request_;
+  std::mutex login_mutex_;  // Guards the token, so that only one caller logs in.
+  std::string token_;
   mutable std::mutex mutex_;  // Guards all below.
   std::list<Session> sessions_;
   std::size_t current_ = 0;

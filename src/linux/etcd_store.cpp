@@ -56,10 +56,17 @@ std::string transaction(const std::string& key, Revision expected, const std::op
   return request.dump();
 }
 
+// No revision is kAnyRevision, so this always takes the branch that reads.
+std::string past_read(const std::string& key, Revision when) {
+  json request = json::parse(transaction(key, kAnyRevision, {}));
+  request["failure"][0]["request_range"]["revision"] = when;
+  return request.dump();
+}
+
 struct Outcome {
   bool matched = false;
   Revision store_revision = 0;
-  Stored found;                 // If it did not match.
+  EtcdStore::Entry found;       // If it did not match.
   bool maybe_repeated = false;  // An earlier try got no answer.
 };
 
@@ -71,7 +78,9 @@ Outcome parse_outcome(const std::string& body) {
   const json& range = reply.at("responses").at(0).at("response_range");
   if (!range.contains("kvs")) return outcome;
   const json& entry = range.at("kvs").at(0);
-  outcome.found = {to_revision(entry.at("mod_revision")), Buffer(from_base64(entry.value("value", "")))};
+  outcome.found = {
+      {to_revision(entry.at("mod_revision")), Buffer(from_base64(entry.value("value", "")))},
+      {to_revision(entry.value("create_revision", json("1"))), to_revision(entry.value("version", json("1")))}};
   return outcome;
 }
 
@@ -98,15 +107,26 @@ std::optional<Outcome> transact(EtcdGateway& gateway, const std::string& request
 
 }  // namespace
 
-EtcdStore::EtcdStore(Loop& loop, std::vector<std::string> urls)
-    : gateway_(std::move(urls)), workers_(loop, "etcd", kWorkers) {}
+EtcdStore::EtcdStore(Loop& loop, EtcdAccess access) : gateway_(std::move(access)), workers_(loop, "etcd", kWorkers) {}
 
 void EtcdStore::get(const std::string& key, Revision known, std::function<void(std::optional<Stored>)> done) {
+  look_up(key, known, std::move(done));
+}
+
+void EtcdStore::look_up(const std::string& key, Revision known, std::function<void(std::optional<Entry>)> done) {
+  read(transaction(key, known, {}), known, std::move(done));
+}
+
+void EtcdStore::look_back(const std::string& key, Revision when, std::function<void(std::optional<Entry>)> done) {
+  read(past_read(key, when), kAbsent, std::move(done));
+}
+
+void EtcdStore::read(std::string request, Revision known, std::function<void(std::optional<Entry>)> done) {
   workers_.submit(
-      [=, this, deadline = new_deadline()]() -> std::optional<Stored> {
-        const auto outcome = transact(gateway_, transaction(key, known, {}), true, deadline);
+      [this, request = std::move(request), known, deadline = new_deadline()]() -> std::optional<Entry> {
+        const auto outcome = transact(gateway_, request, true, deadline);
         if (!outcome) return {};
-        return outcome->matched ? Stored{known} : outcome->found;
+        return outcome->matched ? Entry{{known}} : outcome->found;
       },
       std::move(done));
 }
@@ -115,7 +135,7 @@ void EtcdStore::get(const std::string& key, Revision known, std::function<void(s
 // cause may be the first. An unconditional one may not: a late first copy could undo a newer write.
 void EtcdStore::put(const std::string& key, Buffer value, Revision expected,
                     std::function<void(PutResult, Revision)> done) {
-  TL_ASSERT(value.size() <= kMaxValueBytes);
+  TL_ASSERT(value.size() <= kMaxValueBytes + kSpareBytes);
   workers_.submit(
       [=, this, deadline = new_deadline()] {
         return transact(gateway_, transaction(key, expected, value), expected != kAnyRevision, deadline);

@@ -1,10 +1,12 @@
 // Messages as a stream of bytes: a header, the head, the body. No system call is made here.
+// On an encrypted connection the header stays readable, and a tag after the body takes the place of its checksum.
 #pragma once
 
 #include <deque>
 #include <optional>
 
 #include "core/network.hpp"
+#include "linux/cipher.hpp"
 
 namespace tidelock {
 
@@ -23,11 +25,16 @@ class Outbox {
  public:
   void push(std::uint8_t type, const Buffer& head, Buffers body);
   void pop(std::size_t bytes);
+  // What is queued, of which nothing may have been popped, and all that follows.
+  void encrypt(const Digest& key);
 
   const std::deque<Buffer>& parts() const { return parts_; }
   std::size_t bytes() const { return bytes_; }
 
  private:
+  void push_encrypted(const MessageHeader& header, const Buffers& parts);
+
+  std::optional<Cipher> cipher_;
   std::deque<Buffer> parts_;
   std::size_t bytes_ = 0;
 };
@@ -35,6 +42,9 @@ class Outbox {
 // Puts messages together again, each in memory of its own, with the body aligned for any scalar.
 class Inbox {
  public:
+  void decrypt(const Digest& key) { cipher_.emplace(key); }
+  void limit(std::size_t message_bytes) { limit_ = message_bytes; }
+
   // Where the stream's next bytes belong; never empty. Write some there, and then say how many.
   std::span<std::byte> space();
   // Gives the message that these bytes complete. Throws Malformed.
@@ -48,6 +58,8 @@ class Inbox {
  private:
   void begin_payload();
 
+  std::optional<Cipher> cipher_;
+  std::size_t limit_ = kMaxMessageBytes;
   MessageHeader header_;
   std::shared_ptr<std::byte[]> memory_;  // Null while the header is incomplete.
   std::span<std::byte> payload_;

@@ -17,40 +17,74 @@ bool is_refusal(std::string_view close_reason) {
 namespace handshake {
 namespace {
 
-// The role is signed too, so that neither end's signature can be reflected back at it.
-Digest sign(const ClusterKey& key, std::string_view role, const Challenge& challenge, Response response) {
-  response.signature = {};
-  const struct {
-    Challenge challenge;
-    Response response;
-  } transcript{challenge, response};
-  return key.sign(role, bytes_of(transcript));
+// All that is said, less the proofs. Each proof also names its role, so that none can be reflected back.
+struct Transcript {
+  Transcript(const Challenge& challenge, const Response& response, const Digest& listeners_nonce = {})
+      : challenge(challenge), response(response), listeners_nonce(listeners_nonce) {
+    this->response.signature = {};
+  }
+  Challenge challenge;
+  Response response;
+  Digest listeners_nonce;
+};
+
+// Nodes' states and the frames between them are for agents only.
+bool is_open_to_readers(Lane lane) { return lane == Lane::control || lane == Lane::log; }
+
+std::optional<SessionKeys> agree(const Digest& secret, const Digest& theirs, const Transcript& said, bool dialer) {
+  const auto shared = x25519::agree(secret, theirs);
+  if (!shared) return std::nullopt;
+  const Digest out = hmac(*shared, "from the dialer", bytes_of(said));
+  const Digest back = hmac(*shared, "from the listener", bytes_of(said));
+  return dialer ? SessionKeys{out, back} : SessionKeys{back, out};
 }
 
 }  // namespace
 
-Response respond(const ClusterKey& key, const Challenge& challenge, Lane lane) {
+Response respond(const ClusterKey& key, const Challenge& challenge, Lane lane, const Digest& secret) {
   well_formed(challenge.preamble.magic == Preamble{}.magic, "the peer is not a Tidelock agent");
   if (challenge.preamble.version != kWireVersion) {
     throw Malformed(fmt::format("{}: the peer speaks version {} and this program {}; install one release everywhere",
                                 kWrongVersion, challenge.preamble.version, kWireVersion));
   }
-  Response response{.lane = lane, .may_write = key.may_write(), .nonce = random_digest()};
-  response.signature = sign(key, "dialer", challenge, response);
+  Response response{.lane = lane,
+                    .may_write = key.may_write(),
+                    .nonce = challenge.encrypt != 0 ? x25519::public_key(secret) : secret};
+  response.signature = key.sign("dialer", bytes_of(Transcript(challenge, response)));
   return response;
 }
 
-void confirm(const ClusterKey& key, const Challenge& challenge, const Response& response, const Verdict& verdict) {
-  if (!equal_in_constant_time(verdict.signature, sign(key, "listener", challenge, response))) {
+std::optional<SessionKeys> confirm(const ClusterKey& key, const Challenge& challenge, const Response& response,
+                                   const Verdict& verdict, const Digest& secret) {
+  const Transcript said(challenge, response, verdict.nonce);
+  if (!equal_in_constant_time(verdict.signature, key.sign("listener", bytes_of(said))) ||
+      !(key.may_write() || key.is_certified("listener", bytes_of(said), verdict.certificate))) {
     throw Malformed(fmt::format("{}: the peer holds another; use the cluster's key file", kWrongKey));
   }
+  if (challenge.encrypt == 0) return std::nullopt;
+  const auto keys = agree(secret, verdict.nonce, said, true);
+  well_formed(keys.has_value(), "the peer offered a weak key");
+  return keys;
 }
 
-std::optional<Verdict> judge(const ClusterKey& key, const Challenge& challenge, const Response& response) {
+std::optional<Admission> judge(const ClusterKey& key, const Challenge& challenge, const Response& response) {
   if (response.preamble != Preamble{} || static_cast<std::size_t>(response.lane) >= kLaneCount) return {};
-  const ClusterKey claimed = response.may_write != 0 ? key : key.read_only();
-  if (!equal_in_constant_time(response.signature, sign(claimed, "dialer", challenge, response))) return {};
-  return Verdict{sign(claimed, "listener", challenge, response)};
+  const bool reader = response.may_write == 0;
+  if (reader && !is_open_to_readers(response.lane)) return {};
+  const ClusterKey claimed = reader ? key.read_only() : key;
+  Transcript said(challenge, response);
+  if (!equal_in_constant_time(response.signature, claimed.sign("dialer", bytes_of(said)))) return {};
+
+  Admission admission;
+  if (challenge.encrypt != 0) {
+    const Digest secret = random_digest();
+    said.listeners_nonce = x25519::public_key(secret);
+    admission.keys = agree(secret, response.nonce, said, false);
+    if (!admission.keys) return {};
+  }
+  admission.verdict = {claimed.sign("listener", bytes_of(said)), said.listeners_nonce,
+                       reader ? key.certify("listener", bytes_of(said)) : Signature{}};
+  return admission;
 }
 
 }  // namespace handshake

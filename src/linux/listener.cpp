@@ -47,7 +47,7 @@ bool Listener::make_room() {
 }
 
 void Listener::greet(Fd socket) {
-  const handshake::Challenge challenge{.nonce = random_digest()};
+  const handshake::Challenge challenge{.nonce = random_digest(), .encrypt = encrypt_};
   if (!send_at_once(socket, handshake::bytes_of(challenge))) return;
   const auto stranger = strangers_.insert(strangers_.end(), {loop_.now(), std::move(socket), {}, challenge});
   stranger->watch = loop_.watch(stranger->socket.get(), EPOLLIN, [this, stranger](std::uint32_t) { hear(stranger); });
@@ -60,10 +60,12 @@ void Listener::hear(Strangers::iterator stranger) {
   stranger->watch = {};
   if (status == Status::complete) {
     const handshake::Response& response = stranger->response.record;
-    const auto verdict = handshake::judge(key_, stranger->challenge, response);
-    if (send_at_once(stranger->socket, handshake::bytes_of(verdict.value_or(handshake::Verdict{}))) && verdict) {
+    const auto admission = handshake::judge(key_, stranger->challenge, response);
+    const handshake::Verdict verdict = admission ? admission->verdict : handshake::Verdict{};
+    if (send_at_once(stranger->socket, handshake::bytes_of(verdict)) && admission) {
       TcpNetwork* network = routes_.at(static_cast<std::size_t>(response.lane));
-      if (network != nullptr) network->adopt(std::move(stranger->socket), response.lane, response.may_write != 0);
+      if (network != nullptr)
+        network->adopt(std::move(stranger->socket), response.lane, response.may_write != 0, admission->keys);
     }
   }
   strangers_.erase(stranger);

@@ -9,20 +9,24 @@ namespace {
 
 constexpr std::size_t kBytesPerTurn = kMiB;  // Each way, so that one busy connection cannot starve the others.
 constexpr std::size_t kReadAheadBytes = 64 * kKiB;
-constexpr std::size_t kBulkReadAheadBytes = 512;  // Enough for the next header, and little to copy.
+constexpr std::size_t kBulkReadAheadBytes = 512;        // Enough for the next header, and little to copy.
+constexpr std::size_t kReadersMessageBytes = 2 * kMiB;  // Room for a batch of frames, to be told that it may not feed.
 
 }  // namespace
 
-TcpConnection::TcpConnection(EventLoop& loop, Fd socket, bool may_write) : loop_(loop), may_write_(may_write) {
-  start(std::move(socket));
+TcpConnection::TcpConnection(EventLoop& loop, Fd socket, bool may_write, const std::optional<SessionKeys>& keys)
+    : loop_(loop), may_write_(may_write) {
+  if (!may_write) inbox_.limit(kReadersMessageBytes);
+  start(std::move(socket), keys);
 }
 
 TcpConnection::TcpConnection(EventLoop& loop, Resolver& resolver, const ClusterKey& key, const Address& address,
                              Lane lane)
     : loop_(loop), may_write_(key.may_write()) {
   dialer_ = std::make_unique<Dialer>(loop, resolver, key, address, lane, [this](Fd socket, const std::string& reason) {
+    const auto keys = dialer_->keys();
     dialer_.reset();
-    socket ? start(std::move(socket)) : close(reason);
+    socket ? start(std::move(socket), keys) : close(reason);
   });
 }
 
@@ -30,8 +34,12 @@ TcpConnection::~TcpConnection() {
   if (socket_ && outbox_.bytes() > 0) write_some();  // Last words often say why.
 }
 
-void TcpConnection::start(Fd socket) {
+void TcpConnection::start(Fd socket, const std::optional<SessionKeys>& keys) {
   socket_ = std::move(socket);
+  if (keys) {
+    outbox_.encrypt(keys->sending);
+    inbox_.decrypt(keys->receiving);
+  }
   watch_ = loop_.watch(socket_.get(), EPOLLIN, [this](std::uint32_t events) {
     if ((events & EPOLLOUT) != 0) flush();
     if ((events & ~EPOLLOUT) != 0) receive();

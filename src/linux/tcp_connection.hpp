@@ -10,7 +10,7 @@ namespace tidelock {
 class TcpConnection final : public Endpoint {
  public:
   // One that was accepted.
-  TcpConnection(EventLoop& loop, Fd socket, bool may_write);
+  TcpConnection(EventLoop& loop, Fd socket, bool may_write, const std::optional<SessionKeys>& keys);
   // One that is yet to be made.
   TcpConnection(EventLoop& loop, Resolver& resolver, const ClusterKey& key, const Address& address, Lane lane);
   ~TcpConnection() override;
@@ -20,7 +20,7 @@ class TcpConnection final : public Endpoint {
   bool may_write() const override { return may_write_; }
 
  private:
-  void start(Fd socket);
+  void start(Fd socket, const std::optional<SessionKeys>& keys);
   void release() override;
   void flush();
   bool write_some();

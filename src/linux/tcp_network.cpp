@@ -24,9 +24,9 @@ ConnectionPtr TcpNetwork::dial(const Address& address, Lane lane) {
 
 void TcpNetwork::serve(Lane lane, std::function<void(ConnectionPtr)> accept) { server(lane) = std::move(accept); }
 
-void TcpNetwork::adopt(Fd socket, Lane lane, bool may_write) {
-  loop_.post(life_.guard([this, lane, may_write, socket = std::make_shared<Fd>(std::move(socket))] {
-    offer(lane, std::make_unique<TcpConnection>(loop_, std::move(*socket), may_write));
+void TcpNetwork::adopt(Fd socket, Lane lane, bool may_write, const std::optional<SessionKeys>& keys) {
+  loop_.post(life_.guard([this, lane, may_write, keys, socket = std::make_shared<Fd>(std::move(socket))] {
+    offer(lane, std::make_unique<TcpConnection>(loop_, std::move(*socket), may_write, keys));
   }));
 }
 

@@ -80,7 +80,7 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
     answer.committed = head->committed();
     rounds.end = std::min(rounds.end, answer.committed);
   }
-  held->note_read(rounds.first);
+  if (session.connection->may_write()) held->note_read(rounds.first);
   replica->read(rounds, session.request.guard([&session, answer](const Buffer& records) {
     send(*session.connection, answer, {records});
   }));

@@ -43,6 +43,58 @@ TEST(Framing, EveryFlippedBitIsCaughtWithoutWaitingForMore) {
   }
 }
 
+struct Encrypted : testing::Test {
+  Encrypted() {
+    Outbox outbox;
+    outbox.push(7, Buffer("early"), {Buffer("a secret")});  // Before the handshake has ended.
+    outbox.encrypt(key);
+    outbox.push(8, {}, {});
+    for (const Buffer& part : outbox.parts()) messages.emplace_back(part.text());
+  }
+  std::vector<Message> receive(const std::string& stream) const {
+    Inbox inbox;
+    inbox.decrypt(key);
+    std::vector<Message> received;
+    ByteView bytes = std::as_bytes(std::span(stream));
+    while (auto message = inbox.take(bytes)) received.push_back(*message);
+    return received;
+  }
+
+  Digest key = random_digest();
+  std::vector<std::string> messages;
+};
+
+TEST_F(Encrypted, MessagesArriveButCannotBeReadOnTheWay) {
+  EXPECT_THAT(messages.at(0), testing::Not(testing::AnyOf(HasSubstr("early"), HasSubstr("secret"))));
+  const std::vector<Message> received = receive(messages[0] + messages.at(1));
+  EXPECT_EQ(received.at(0).head.text(), "early");
+  EXPECT_EQ(received.at(0).body.text(), "a secret");
+  EXPECT_EQ(received.at(1).type, 8);
+}
+
+TEST_F(Encrypted, AMessageCannotBeAlteredRepeatedOrLeftOut) {
+  EXPECT_THROW(receive(messages[0] + messages[0]), Malformed);
+  EXPECT_THROW(receive(messages[1]), Malformed);
+  for (std::size_t i = 0; i < messages[0].size(); ++i) {
+    std::string altered = messages[0];
+    altered[i] ^= 1;
+    EXPECT_THROW(receive(altered), Malformed) << i;
+  }
+}
+
+TEST_F(Encrypted, BothEndsChangeKeysTogether) {
+  Cipher sender(key, 100);
+  Cipher receiver(key, 100);
+  Cipher unchanging(key);
+  for (int i = 0; i < 10; ++i) {
+    std::array<std::byte, 40 + Cipher::kTagBytes> bytes{};
+    sender.encrypt({}, {patterned(40)}, bytes);
+    auto copy = bytes;
+    EXPECT_TRUE(receiver.decrypt({}, bytes));
+    EXPECT_EQ(unchanging.decrypt({}, copy), i < 2);
+  }
+}
+
 TEST(Handshake, AResponseCannotBeReplayedOrAltered) {
   const Challenge challenge{.nonce = random_digest()};
   const Response response = respond(key_of('a'), challenge, Lane::log);
@@ -66,9 +118,42 @@ TEST(Handshake, AReadOnlyKeyCannotClaimToWrite) {
   EXPECT_TRUE(judge(key_of('a'), {}, response));
   response.may_write = 1;
   response.signature = {};
-  const Buffers transcript{Buffer::copy_of(bytes_of(Challenge{})), Buffer::copy_of(bytes_of(response))};
+  const Buffers transcript{Buffer::copy_of(bytes_of(Challenge{})), Buffer::copy_of(bytes_of(response)),
+                           Buffer::copy_of(Digest{})};
   response.signature = reader.sign("dialer", Buffer::join(transcript).view());
   EXPECT_FALSE(judge(key_of('a'), {}, response));
+}
+
+TEST(Handshake, OneReaderCannotPoseAsAnAgentToAnother) {
+  const ClusterKey reader = key_of('a').read_only();
+  const Response response = respond(reader, {}, Lane::log);
+  Verdict verdict = judge(key_of('a'), {}, response).value().verdict;
+  confirm(reader, {}, response, verdict);
+  verdict.certificate = key_of('b').certify("listener", {});  // The rest, any reader could have made.
+  EXPECT_THROW(confirm(reader, {}, response, verdict), Malformed);
+}
+
+TEST(Handshake, AReadOnlyKeyOpensNoLaneThatIsForAgents) {
+  for (const Lane lane : {Lane::checkpoint, Lane::frames}) {
+    EXPECT_TRUE(judge(key_of('a'), {}, respond(key_of('a'), {}, lane)));
+    EXPECT_FALSE(judge(key_of('a'), {}, respond(key_of('a').read_only(), {}, lane)));
+  }
+}
+
+TEST(Handshake, EncryptionCannotBeTurnedOffOnTheWay) {
+  EXPECT_FALSE(judge(key_of('a'), {.encrypt = 1}, respond(key_of('a'), {.encrypt = 0}, Lane::log)));
+}
+
+TEST(Handshake, EachConnectionAndDirectionHasAKeyOfItsOwn) {
+  const Challenge challenge{.encrypt = 1};
+  const Digest secret = random_digest();
+  const Response response = respond(key_of('a'), challenge, Lane::log, secret);
+  const Admission admission = judge(key_of('a'), challenge, response).value();
+  const SessionKeys keys = confirm(key_of('a'), challenge, response, admission.verdict, secret).value();
+  EXPECT_EQ(keys.sending, admission.keys->receiving);
+  EXPECT_EQ(keys.receiving, admission.keys->sending);
+  EXPECT_NE(keys.sending, keys.receiving);
+  EXPECT_NE(keys.sending, judge(key_of('a'), challenge, response)->keys->receiving);
 }
 
 TEST(Handshake, AnotherWireVersionIsARefusalThatNamesIt) {

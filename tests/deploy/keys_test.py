@@ -1,0 +1,116 @@
+"""What somebody can do with the read-only key, with a wrong key, or with a way into etcd and no key."""
+import base64
+import json
+import os
+import unittest
+import urllib.request
+
+from impostor import CHECKPOINT, CONTROL, FRAMES, LOG, Impostor
+from support import Clients, Cluster, Observation, Reader, attempt, eventually, small_graph
+
+RATE = 200
+REPORT, REQUEST, ANSWER = 1, 4, 5
+APPEND, REFUSED, REPLICATE, FETCH, FETCHED = 1, 3, 4, 6, 7
+
+
+class OnARunningGraph(unittest.TestCase):
+    @classmethod
+    def setUpClass(cls):
+        cls.graph = small_graph()
+        cls.cluster = cls.enterClassContext(Cluster(3))
+        cls.etcd = cls.cluster.address[1]
+        cls.observation = Observation(cls.cluster, cls.graph, 1000 * RATE, rate=RATE)
+        cls.observation.reader.wait_for(RATE)
+        cls.readers_key = cls.cluster.root / "readers.key"
+        cls.readers_key.write_text(attempt("key", "read-only", cls.cluster.root / "key").stdout)
+
+    def tearDown(self):
+        """Whatever was tried, the agents live, and the graph goes on to the right bytes."""
+        self.assertEqual([self.cluster.groups[name].poll() for name in self.cluster.machines], [None] * 3)
+        Reader(self.cluster, self.graph, "science", self.observation.reader.seen() + RATE).check()
+        status = self.cluster.status()
+        self.assertEqual((status["state"], len(status["machines"])), ("running", 3))
+        self.assertFalse(any(machine["drained"] for machine in status["machines"]))
+
+    def changes(self):
+        agent = ("agent", "--name", "m9", "--dir", self.cluster.root / "m9", "--listen", "127.0.0.1:0")
+        return [("submit", self.graph.path), ("stop",), ("drain", "m0"), ("forget", "m0"), ("rebalance",), ("feed", "feed0"), agent]
+
+    def test_the_read_only_key_reads_and_watches(self):
+        with Clients(self.etcd, self.readers_key) as astronomer:
+            Reader(astronomer, self.graph, "science", RATE).check()
+            self.assertEqual(astronomer.status()["state"], "running")
+
+    def test_the_read_only_key_is_refused_by_every_command_that_changes_something(self):
+        for command in self.changes():
+            result = attempt(*command, "--etcd", self.etcd, "--key", self.readers_key, input="x" * 4096 * 1000)
+            self.assertEqual(result.returncode, 2, command)
+            self.assertIn("read-only", result.stderr)
+
+    def test_the_read_only_key_changes_nothing_on_any_lane(self):
+        status = self.cluster.status()
+        addresses = {machine["name"]: machine["address"] for machine in status["machines"]}
+        head, backup = (addresses[name] for name in status["inputs"][0]["machines"])
+        coordinator, run = addresses[status["coordinator"]], int(status["run"], 16)
+
+        def peer(address, lane, **claims):
+            return Impostor(address, self.readers_key, lane, **claims)
+
+        self.assertEqual([peer(head, lane).admitted for lane in (CONTROL, LOG, CHECKPOINT, FRAMES)], [True, True, False, False])
+        self.assertFalse(any(peer(head, lane, claims_to_write=True).admitted for lane in range(4)))
+        self.assertIsNone(peer(coordinator, CONTROL).ask(REPORT, [["m9", "127.0.0.1:1", 9, 9, 1, True]]))
+        for verb in range(1, 12):
+            self.assertIn(b"read-only", peer(coordinator, CONTROL).ask(REQUEST, [verb])[1])
+        self.assertEqual(peer(head, LOG).ask(APPEND, [run, 0, 0], bytes(4096))[0], REFUSED)
+        for epoch in range(status["rewinds"] + 2):
+            self.assertIsNone(peer(backup, LOG).ask(REPLICATE, [run, 0, epoch, 0]))
+        edges = (0, 7, 2**62, 2**64 - 1)
+        for fields in ([run, log, 0, [a, b], follow] for log in (0, 2**32 - 1) for a in edges for b in edges for follow in (False, True)):
+            self.assertEqual(peer(head, LOG).ask(FETCH, fields)[0], FETCHED)
+
+    def test_a_wrong_key_gets_one_line_from_every_command(self):
+        wrong = self.cluster.root / "wrong.key"
+        wrong.write_bytes(os.urandom(32))
+        for command in [*self.changes(), ("status",), ("read", "science", "--follow"), ("seal", "feed0")]:
+            result = attempt(*command, "--etcd", self.etcd, "--key", wrong)
+            lines = [line for line in result.stderr.splitlines() if " info: " not in line]
+            self.assertEqual((result.returncode, len(lines)), (1, 1), (command, lines))
+            self.assertIn("wrong key", lines[0])
+
+    def call_etcd(self, verb, **fields):
+        request = {name: base64.b64encode(value).decode() for name, value in fields.items()}
+        with urllib.request.urlopen(f"{self.etcd}/v3/kv/{verb}", json.dumps(request).encode()) as reply:
+            return json.load(reply)
+
+    def test_garbage_and_old_values_in_etcd_do_not_even_stop_a_failover(self):
+        old_plan = base64.b64decode(self.call_etcd("range", key=b"/tidelock/plan")["kvs"][0]["value"])
+        self.cluster.call("drain", "m1")
+        for value in (b"", os.urandom(300), old_plan[:-1], old_plan):
+            for name in (b"plan", b"pulse", b"progress"):
+                self.call_etcd("put", key=b"/tidelock/" + name, value=value)
+        status = self.cluster.status()
+        self.assertEqual([machine["name"] for machine in status["machines"] if machine["drained"]], ["m1"])
+        self.cluster.call("drain", "m1", "--undo")
+        self.cluster.kill(status["coordinator"])
+        self.call_etcd("put", key=b"/tidelock/plan", value=old_plan)
+        self.cluster.start(status["coordinator"])
+        eventually(lambda: not self.cluster.status()["problems"])
+
+
+class WithoutThePlan(unittest.TestCase):
+    call_etcd = OnARunningGraph.call_etcd
+
+    def test_a_healthy_graph_goes_on_when_everything_in_etcd_is_deleted(self):
+        with Cluster(3) as cluster:
+            self.etcd = cluster.address[1]
+            run = Observation(cluster, small_graph(), 4 * RATE, rate=RATE)
+            for reader in run.readers:
+                reader.wait_for(RATE)
+            self.call_etcd("deleterange", key=b"/tidelock/", range_end=b"/tidelock0")
+            for reader in run.readers:
+                reader.check()
+            self.assertEqual([cluster.groups[name].poll() for name in cluster.machines], [None] * 3)
+
+
+if __name__ == "__main__":
+    unittest.main(warnings="ignore")

@@ -1,0 +1,99 @@
+#include "linux/signed_store.hpp"
+
+#include <httplib.h>
+
+#include "cluster/plan.hpp"
+#include "linux/local_cluster.hpp"
+#include "support.hpp"
+
+namespace tidelock {
+namespace {
+
+using testing::HasSubstr;
+
+// A real etcd that holds the plans "first" and then "second", and somebody who can write to it without the key.
+struct Signed : testing::Test {
+  Signed() {
+    await<std::tuple<>>(loop, [&](auto done) { cluster.on_ready = done; });
+    revision = put(member, kPlanKey, Buffer("first"), kAbsent);
+    old_plan = get(intruder, kPlanKey)->value;
+    revision = put(member, kPlanKey, Buffer("second"), revision);
+  }
+  std::optional<Stored> get(Store& store, const std::string& name) {
+    return await<std::optional<Stored>>(loop, [&](auto done) { store.get(name, kAbsent, done); });
+  }
+  Revision put(Store& store, const std::string& name, const Buffer& value, Revision expected = kAnyRevision) {
+    return await<std::pair<PutResult, Revision>>(loop, [&](auto done) { store.put(name, value, expected, done); })
+        .second;
+  }
+  // By a reader that has only just started, and so has nothing to compare with.
+  std::string plan_as_read() {
+    SignedStore reader(loop, {cluster.etcd_url()}, cluster.key().read_only());
+    try {
+      return std::string(get(reader, kPlanKey).value().value.text());
+    } catch (const Failure& failure) {
+      return failure.what();
+    }
+  }
+  void call_etcd(const std::string& path, const std::string& body) const {
+    ASSERT_EQ(httplib::Client(cluster.etcd_url()).Post(path, body, "application/json")->status, 200);
+  }
+
+  ScratchFolder folder;
+  EventLoop loop;
+  LocalCluster cluster{loop, {folder.path, 0}};
+  SignedStore member{loop, {cluster.etcd_url()}, cluster.key()};
+  EtcdStore intruder{loop, {cluster.etcd_url()}};
+  Revision revision = kAbsent;
+  Buffer old_plan;
+};
+
+TEST_F(Signed, AnOldPlanCannotBeBroughtBack) {
+  put(intruder, kPlanKey, old_plan);
+  EXPECT_EQ(plan_as_read(), "second");
+}
+
+TEST_F(Signed, APlanSignedWithAnotherKeyIsNotBelieved) {
+  SignedStore forger(loop, {cluster.etcd_url()}, ClusterKey::parse(new_key_file()));
+  EXPECT_THAT(error_of<Failure>([&] { get(forger, kPlanKey); }), HasSubstr("wrong key"));
+  ASSERT_GT(put(forger, kPlanKey, Buffer("forged"), revision), revision);
+  EXPECT_EQ(plan_as_read(), "second");
+}
+
+TEST_F(Signed, AValueIsWorthlessUnderAnotherName) {
+  put(member, "here", Buffer("value"));
+  put(intruder, "there", get(intruder, "here")->value);
+  EXPECT_EQ(get(member, "here")->value.text(), "value");
+  EXPECT_EQ(get(member, "there")->revision, kAbsent);
+}
+
+TEST_F(Signed, ABuriedPlanIsPutBackAndCanBeChanged) {
+  for (const std::size_t size : {0, 5, 500}) put(intruder, kPlanKey, patterned(size));
+  EXPECT_EQ(get(member, kPlanKey)->value.text(), "second");
+  ASSERT_TRUE(run_until(loop, [&] { return get(intruder, kPlanKey)->value.text().ends_with("second"); }));
+  put(member, kPlanKey, Buffer("third"), get(member, kPlanKey)->revision);
+  EXPECT_EQ(plan_as_read(), "third");
+}
+
+TEST_F(Signed, WithoutHistoryAnOldPlanIsStillRefused) {
+  const Revision replayed = put(intruder, kPlanKey, old_plan);
+  call_etcd("/v3/kv/compaction", R"({"revision": )" + std::to_string(replayed) + "}");
+  EXPECT_THAT(plan_as_read(), HasSubstr("not signed"));
+}
+
+TEST_F(Signed, AMemberDoesNotFollowAPlanThatWasDeletedAndBegunAgain) {
+  call_etcd("/v3/kv/deleterange", R"({"key": "L3RpZGVsb2NrL3BsYW4="})");  // /tidelock/plan
+  EXPECT_FALSE(get(member, kPlanKey));
+  put(intruder, kPlanKey, old_plan);
+  EXPECT_FALSE(get(member, kPlanKey));
+}
+
+TEST_F(Signed, AnotherFormatIsNamed) {
+  std::string newer(old_plan.text());
+  newer[8] = 9;
+  call_etcd("/v3/kv/compaction", R"({"revision": )" + std::to_string(put(intruder, kPlanKey, Buffer(newer))) + "}");
+  EXPECT_THAT(plan_as_read(), HasSubstr("format 9"));
+}
+
+}  // namespace
+}  // namespace tidelock
