@@ -3,10 +3,30 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <set>
+
 namespace tidelock {
 namespace {
 constexpr Duration kClockDriftPerDirective = 10us;
+
+// Who may be to blame for what `node` wrote: the nearest plugins' nodes, if any lead to it.
+std::string suspects(const Graph& graph, NodeId node) {
+  constexpr std::size_t kMostNamed = 4;
+  std::vector<NodeId> upstream{node};
+  std::set<NodeId> seen{node};
+  std::vector<std::string> names;
+  for (std::size_t i = 0; i < upstream.size() && names.size() < kMostNamed; ++i) {
+    const NodeSpec& spec = graph.nodes[upstream[i]];
+    if (spec.from_plugin) names.push_back(spec.name);
+    for (const LinkId link : spec.inputs) {
+      if (seen.insert(graph.links[link].from).second) upstream.push_back(graph.links[link].from);
+    }
+  }
+  if (names.empty()) return graph.nodes[node].name + ", or one before it,";
+  return fmt::format("{}{}", fmt::join(names, " or "), names.size() < kMostNamed ? "" : ", or one before them,");
 }
+
+}  // namespace
 
 Runner::Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<const Graph> graph, Shelf& shelf,
                Task on_news)
@@ -120,9 +140,8 @@ void Runner::shelve(const Piece& piece) {
 void Runner::output_refused(LogId log, const Refused& refused) {
   if (refused.reason == Refusal::conflict) {
     return fail(
-        fmt::format("node {}, or one before it, is not deterministic: on a replay, round {} of output {} differs "
-                    "from what was saved",
-                    graph_->nodes[graph_->log(log).node].name, refused.round, graph_->log(log).name));
+        fmt::format("node {} is not deterministic: on a replay, round {} of output {} differs from what was saved",
+                    suspects(*graph_, graph_->log(log).node), refused.round, graph_->log(log).name));
   }
   broken_ = started_;  // The log was sealed without its holders, so the rounds in between must be made again.
   on_news_();

@@ -59,6 +59,8 @@ std::shared_ptr<SharedMemory> LinuxHost::make_slate(std::size_t bytes) {
 }
 
 std::unique_ptr<NodeProcess> LinuxHost::start_node(const NodeSetup& setup, const std::shared_ptr<SharedMemory>& slate) {
+  if (setup.spec.state_bytes > 16 * kMiB)
+    require_memory(setup.spec.state_bytes);  // Asking is slow, for many small ones.
   return std::make_unique<ChildNode>(loop_, setup, static_cast<const MappedSlate&>(*slate).fd(),
                                      MappedRegion::LoopBells{agent_bell_.get(), relay_bell_.get()});
 }

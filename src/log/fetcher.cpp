@@ -18,7 +18,7 @@ void Fetcher::fetch(const Fetch& request, std::vector<MachineId> sources, Done d
   std::erase_if(sources, [&](MachineId id) { return !access_.directory.machines[id].up; });
   // Asked from the back: this machine, then the one that answered last.
   for (const MachineId preferred : {source_.machine, access_.self}) {
-    std::ranges::stable_partition(sources, [&](MachineId id) { return id != preferred; });
+    std::stable_partition(sources.begin(), sources.end(), [&](MachineId id) { return id != preferred; });
   }
   sources_ = std::move(sources);
   ask_next();

@@ -3,7 +3,6 @@ import hashlib
 import json
 import random
 import shutil
-import signal
 import unittest
 
 from support import Case, Run, attempt, build_plugin, tidelock
@@ -135,10 +134,8 @@ class Archives(Case):
     def test_a_replay_on_the_observations_own_cluster_runs_afresh(self):
         run = self.start(self.shared / "graph.toml")
         first = run.wait_until(lambda status: True)["run"]
-        access = ("--etcd", (run.dir / "etcd.url").read_text().strip(), "--key", run.dir / "key")
-        self.assert_one_line(attempt("replay", self.archive, *access), 2, "tidelock stop")
-        run.process.send_signal(signal.SIGSTOP)  # Frozen, it leaves its cluster standing when the observation ends.
-        tidelock("stop", *access)
+        self.assert_one_line(attempt("replay", self.archive, *run.access()), 2, "tidelock stop")
+        access = run.leave_cluster_idle()
         self.assert_verdict(attempt("replay", self.archive, "--from", 750, *access), 0, "identical")
         self.assertNotEqual(run.status()["run"], first)
 

@@ -56,6 +56,14 @@ class Tutorial(unittest.TestCase):
             expected.append(expected[-words] + ((sample - expected[-words]) >> 4))
         self.assertTrue(smoothed.tolist() == expected)
 
+    def test_the_tutorials_run_delivers_the_plugin_to_every_machine(self):
+        line = next(line for line in (ROOT / "docs/tutorial-stage.md").read_text().splitlines() if "tidelock run" in line)
+        folder = self.scratch / "cluster"
+        words = line.replace("graph.toml", str(self.graph)).replace("/tmp/smooth", str(folder)).split()
+        succeed(self.program, *words[1:])
+        self.assertTrue(succeed(self.program, "read", "--dir", folder, "smoothed") ==
+                        succeed(self.program, "reference", self.graph, "--rounds", words[-1], "--output", "smoothed"))
+
     def test_the_stage_is_deterministic(self):
         self.assertIn(b"deterministic", succeed(self.program, "verify-stage", self.graph))
 

@@ -10,7 +10,16 @@ from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[2]
 PROGRAM = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build")) / "tidelock"
-PATIENCE_S = 90
+PATIENCE_S = int(os.environ.get("TIDELOCK_PATIENCE_S", 90))
+
+CHAIN = """
+name = "chain"
+rate = 2000
+defaults = { frame = 64 }
+node = [{ name = "dish", stage = "input", machine = "m0" }, { name = "sum", stage = "mix", params = { seed = 1 }, machine = "m1" }]
+link = [{ from = "dish", to = "sum" }]
+output = [{ name = "out", from = "sum" }]
+"""
 
 
 def attempt(*arguments, **options):
@@ -72,6 +81,15 @@ class Run:
     def kill_machine_of(self, node):
         status = self.wait_until(lambda status: True)
         os.killpg(named(status["machines"], named(status["nodes"], node)["machine"])["pid"], signal.SIGKILL)
+
+    def access(self):
+        return "--etcd", (self.dir / "etcd.url").read_text().strip(), "--key", self.dir / "key"
+
+    def leave_cluster_idle(self):
+        """Ends the observation with `run` frozen, so that the agents stay."""
+        self.process.send_signal(signal.SIGSTOP)
+        tidelock("stop", *self.access())
+        return self.access()
 
     def finish(self):
         """Its exit code and what it said."""
