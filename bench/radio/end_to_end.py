@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """The correlator on a cluster on this host.
 
-    end_to_end.py live     8 logged feeds, paced as antennas are: does the saved output keep up?
+    end_to_end.py live     8 logged feeds, paced as antennas are: does the saved output keep up? It writes 13 GB.
     end_to_end.py large    512 simulated inputs at any rate, then again while machines are killed: the same bytes?
 """
 import argparse
@@ -64,7 +64,7 @@ def rate_of(samples):
 
 
 def live(folder, args):
-    inputs, rounds = args.inputs or 8, args.rounds or 20 * RATE
+    inputs, rounds = args.inputs or 8, args.rounds or 10 * RATE
     graph = write_graph(folder / "live.toml", "--inputs", inputs)
     with Cluster(graph, rounds, "--machines", args.machines or 3) as cluster:
         statuses = cluster.statuses()
@@ -73,10 +73,12 @@ def live(folder, args):
         for index in range(inputs):
             sky = cluster.start("sky", graph, f"ant{index}", "--until", rounds, "--rate", RATE, stdout=subprocess.PIPE)
             cluster.start("feed", "--dir", cluster.dir, f"ant{index}", stdin=sky.stdout, stdout=subprocess.DEVNULL)
-        samples = [(now, saved) for now, saved, _ in statuses if saved < rounds]
-        behind = sorted(now - began - saved / RATE for now, saved in samples)
-        print(f"{inputs} logged feeds: {rate_of(samples):.0f} rounds/s saved; behind the antennas by "
-              f"{behind[len(behind) // 2]:.3f} s (median), {behind[-1]:.3f} s at worst")
+        seen = [(now, saved, min(feed["acked"] for feed in status["inputs"])) for now, saved, status in statuses]
+        for what, column in (("logged", 2), ("saved", 1)):
+            samples = [(row[0], row[column]) for row in seen if row[column] < rounds]
+            behind = sorted(now - began - done / RATE for now, done in samples)
+            print(f"{inputs} feeds, {what}: {rate_of(samples):.0f} rounds/s, behind the antennas by "
+                  f"{behind[len(behind) // 2]:.3f} s (median), {behind[-1]:.3f} s at worst")
         got = cluster.digest()
     simulated = write_graph(folder / "simulated.toml", "--inputs", inputs, "--simulate")
     assert got == digest("reference", simulated, "--rounds", rounds, "--output", "visibilities"), "other bytes"
