@@ -37,7 +37,7 @@ class Demo {
     plan();
     observe();
     make_picture();
-    return 0;
+    return audit();
   }
 
  private:
@@ -114,6 +114,15 @@ class Demo {
     fmt::print(stderr, "the sky, with a ring where each source should be: {}\n", path("sky.png"));
   }
 
+  int audit() {
+    script_.start({{self_exe(), "export", "--dir", path("cluster"), "--to", path("archive")}});
+    script_.wait();
+    const auto verdict = script_.output_of({self_exe(), "audit", path("archive")});
+    if (!verdict) throw Failure("the audit failed; run `tidelock audit " + path("archive") + "` to see why");
+    fmt::print("audit of {}: {}", path("archive"), *verdict);
+    return 0;
+  }
+
   std::filesystem::path dir_;
   Script script_;
   radio::Correlator correlator_;
@@ -130,7 +139,7 @@ Action define(CLI::App& app) {
   };
 }
 
-const Command kCommand("demo", "Observe a simulated sky, lose a machine midway, then draw the result",
+const Command kCommand("demo", "Observe a simulated sky, lose a machine midway, then draw and audit the result",
                        define);
 
 }  // namespace

@@ -1,4 +1,4 @@
-"""A night in miniature, on a real cluster: VDIF with holes, a dead antenna, corrections, and a machine that is killed."""
+"""A night in miniature, on a real cluster: VDIF with holes, a dead antenna, corrections and a killed machine."""
 import json
 import os
 import signal
@@ -57,7 +57,8 @@ class Observation(unittest.TestCase):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.dir, graph, orders = folder / "cluster", folder / "graph.toml", folder / "orders"
         graph.write_bytes(tidelock("correlator", "--inputs", 3, "--real", "--bandwidth", RATE // 2, "--channels", 32,
-                                   "--centre", "170,-50", "--radius", 3000, "--integration", 400, "--spare-delay", 50, "--control"))
+                                   "--centre", "170,-50", "--radius", 3000, "--integration", 400, "--spare-delay", 50,
+                                   "--control"))
         orders.write_text("correct ant1 from=250 gain=1.5 phase=40\n")
         self.array = Array(graph)
         self.rounds = self.array.rounds_for(INTEGRATIONS)
@@ -88,7 +89,8 @@ class Observation(unittest.TestCase):
         self.assertEqual(damaged.returncode, 2)
         self.assertIn(b"byte offset 5160", damaged.stderr)
         for antenna, first in ((0, 0), (1, 1000), (2, 1100)):
-            self.assertEqual(self.feed(f"ant{antenna}", streams[antenna], "--from", first, "--until", self.rounds).returncode, 0)
+            fed = self.feed(f"ant{antenna}", streams[antenna], "--from", first, "--until", self.rounds)
+            self.assertEqual(fed.returncode, 0, fed.stderr)
         self.assertEqual((self.cluster.wait(), self.operator.wait()), (0, 0))
 
         signals = 16.0 * codes - 24
@@ -104,6 +106,10 @@ class Observation(unittest.TestCase):
 
         records = self.array.read(tidelock("read", "--dir", self.dir, "visibilities"), INTEGRATIONS)
         self.array.assert_agrees(records, *self.array.correlate(signals, INTEGRATIONS, correction))
+
+        # The flags and the corrections are input, so a re-run repeats them with no operator.
+        tidelock("export", "--dir", self.dir, "--to", self.dir.with_name("archive"))
+        self.assertIn(b"identical", tidelock("audit", self.dir.with_name("archive")))
 
 
 if __name__ == "__main__":

@@ -47,8 +47,8 @@ class Array:
 
     def read(self, output, integrations):
         """The program's output as records by [integration, channel, baseline]."""
-        frames = np.frombuffer(output, RECORD).reshape(-1, len(self.engines), self.frame_bytes // 12 // len(self.engines))
-        slices = frames[self.rounds_for(0):self.rounds_for(integrations)].reshape(integrations, self.integration, *frames.shape[1:])
+        frames = output[self.rounds_for(0) * self.frame_bytes:self.rounds_for(integrations) * self.frame_bytes]
+        slices = np.frombuffer(frames, RECORD).reshape(integrations, self.integration, len(self.engines), -1)
         by_engine = slices.transpose(0, 2, 1, 3).reshape(integrations, len(self.engines), -1)
         return by_engine[:, :, :self.engines[0]["channels"] * len(self.first)].reshape(integrations, self.channels, -1)
 
@@ -77,7 +77,8 @@ class Array:
         rows = []
         for r in range(rounds):
             gain, late = correction(r)
-            sampled = (r + 0.5) * self.round_seconds - (self.shared["max_delay"] + (taps - 1) * self.channels / 2) / bandwidth
+            held_back = self.shared["max_delay"] + (taps - 1) * self.channels / 2
+            sampled = (r + 0.5) * self.round_seconds - held_back / bandwidth
             early = self.advances(*self.shared["centre"], sampled)[index] - late
             whole = round(early * bandwidth)
             ends = margin + (r * SPECTRA_PER_ROUND + 1 + np.arange(SPECTRA_PER_ROUND)) * points
@@ -114,6 +115,7 @@ class Array:
         np.testing.assert_array_equal(error[weights == 0], 0)
         sigmas = error[weights > 0] / sigma[weights > 0]
         rms = np.sqrt(np.mean(sigmas ** 2))
-        relative = np.max(error[weights > 0] / (weights * np.sqrt(power[:, :, self.first] * power[:, :, self.second]))[weights > 0])
+        relative = np.max(error[weights > 0]
+                          / (weights * np.sqrt(power[:, :, self.first] * power[:, :, self.second]))[weights > 0])
         print(f"error: {rms:.3f} of the prediction; at worst {sigmas.max():.1f} sigma, {relative:.1e} of the power")
         assert rms < 1.05 and sigmas.max() < 5.5

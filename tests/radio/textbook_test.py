@@ -22,21 +22,25 @@ class Simulated(unittest.TestCase):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.sky, self.graph = self.folder / "sky.json", self.folder / "graph.toml"
         self.sky.write_text(json.dumps({"sources": [dict(zip(("ra_deg", "dec_deg", "flux"), s)) for s in sources]}))
-        self.graph.write_bytes(tidelock("correlator", "--simulate", "--sky", self.sky, "--centre", "{},{}".format(*CENTRE), *options.split()))
+        self.graph.write_bytes(tidelock("correlator", "--simulate", "--sky", self.sky, "--centre",
+                                        "{},{}".format(*CENTRE), *options.split()))
         self.array = Array(self.graph)
-        self.output = tidelock("reference", self.graph, "--output", "visibilities", "--rounds", self.array.rounds_for(integrations))
+        self.output = tidelock("reference", self.graph, "--output", "visibilities", "--rounds",
+                               self.array.rounds_for(integrations))
         return self.array.read(self.output, integrations)
 
     def test_visibilities_are_those_of_a_float64_correlator(self):
-        for options in ("--inputs 6 --integration 64", "--inputs 19 --channels 16 --taps 8 --engines 4 --integration 128"):
+        for options in ("--inputs 6 --integration 64",
+                        "--inputs 19 --channels 16 --taps 8 --engines 4 --integration 128"):
             records = self.observe(SOURCES, options, 2)
             signals = [voltages(tidelock("sky", self.graph, f"ant{index}", "--sky", self.sky, "--until", 256))
                        for index in range(len(self.array.antennas))]
             self.array.assert_agrees(records, *self.array.correlate(signals, 2))
 
     def test_fringes_turn_with_the_earth_as_theory_says(self):
-        # A narrow band makes rounds long: these 16 integrations span 16 s, in which the centre's fringes turn several times.
-        records = self.observe(SOURCES[:2], "--inputs 5 --radius 2000 --frequency 1.4e9 --bandwidth 32768 --channels 4 --integration 512", 16)
+        # A narrow band makes rounds long: in these 16 s the centre's fringes turn several times.
+        options = "--inputs 5 --radius 2000 --frequency 1.4e9 --bandwidth 32768 --channels 4 --integration 512"
+        records = self.observe(SOURCES[:2], options, 16)
         self.assert_follows_theory(records, SOURCES[:2])
 
     def test_fringes_cross_the_band_as_theory_says(self):
@@ -90,8 +94,10 @@ class Simulated(unittest.TestCase):
         np.testing.assert_array_equal(rows.getcol("FLAG")[:, :, 0], weights == 0)
         np.testing.assert_allclose(rows.getcol("TIME"), 61406 * 86400, rtol=0, atol=0.002)
         places, advances = antennas.getcol("POSITION"), self.array.advances(*CENTRE, 0)
-        np.testing.assert_allclose(rows.getcol("UVW")[:, 2], LIGHT_SPEED * (advances[second] - advances[first]), atol=1e-3)
-        np.testing.assert_allclose(np.linalg.norm(rows.getcol("UVW"), axis=1), np.linalg.norm(places[second] - places[first], axis=1), atol=1e-6)
+        np.testing.assert_allclose(rows.getcol("UVW")[:, 2], LIGHT_SPEED * (advances[second] - advances[first]),
+                                   atol=1e-3)
+        np.testing.assert_allclose(np.linalg.norm(rows.getcol("UVW"), axis=1),
+                                   np.linalg.norm(places[second] - places[first], axis=1), atol=1e-6)
         np.testing.assert_allclose(places[0], [-2562000, 5094000, -2848600], atol=1000)
 
 
