@@ -60,6 +60,9 @@ void Coordinator::hear(Session& session, Report report) {
   const Machine machine = report.machine;
   if (report.urgent) step_soon();
   session.plan_sent = std::max(session.plan_sent, report.revision);
+  // A stranger counts only once it has seen the present plan. It may be a late message from an agent that has since
+  // been restarted, and admitting that would throw out its successor.
+  if (report.revision < holder_.revision() && holder_.plan().has_other(machine)) return send_plan(session);
   if (!census_.hear(std::move(report))) return;
   if (!session.machine) {
     // An agent has one connection, so any other of its is dead, and its closing would say nothing.
@@ -73,13 +76,15 @@ void Coordinator::hear(Session& session, Report report) {
 }
 
 void Coordinator::send_plan(Session& session) {
-  if (!session.machine || session.plan_sent >= holder_.revision() || session.connection->queued_bytes() > kMiB) return;
+  if (session.plan_sent >= holder_.revision() || session.connection->queued_bytes() > kMiB) return;
   session.plan_sent = holder_.revision();
   send(*session.connection, PlanUpdate{session.plan_sent}, {holder_.encoded_plan()});
 }
 
 void Coordinator::on_new_plan() {
-  for (auto& [id, session] : sessions_) send_plan(session);
+  for (auto& [id, session] : sessions_) {
+    if (session.machine) send_plan(session);
+  }
   step_soon();
 }
 

@@ -41,6 +41,11 @@ LogId Directory::find_log(const std::string& name, bool is_feed) const {
       fmt::format("the graph has no {} '{}'; {}", is_feed ? "input node" : "output", name, suggest(name, names)));
 }
 
+bool Directory::has_other(const Machine& machine) const {
+  const MachineId id = find_machine(machine.name);
+  return id != kNoMachine && machines[id].incarnation != machine.incarnation;
+}
+
 bool Directory::any_up(const std::vector<MachineId>& ids) const {
   return std::ranges::any_of(ids, [&](MachineId id) { return machines[id].up; });
 }

@@ -80,6 +80,7 @@ struct Directory {
   Holder holder(MachineId id) const { return {id, machines[id].incarnation, machines[id].disk}; }
   MachineId find_machine(const std::string& name) const;        // kNoMachine if there is none.
   LogId find_log(const std::string& name, bool is_feed) const;  // Throws BadInput.
+  bool has_other(const Machine& machine) const;                 // Of that name.
   bool any_up(const std::vector<MachineId>& ids) const;
 };
 
