@@ -16,10 +16,15 @@ Replica::Replica(Loop& loop, Disk& disk, const LogTuning& tuning, Place place, c
       records_per_file_(std::max<Round>(2, format_.fit(tuning.file_bytes))),
       records_per_write_(format_.fit(tuning.write_bytes)),
       on_change_(std::move(on_change)) {
-  for (auto file = found.begin(); file != found.end(); ++file) {
-    const Round next = std::next(file) == found.end() ? kForever : std::next(file)->first;
-    const Rounds rounds{file->first, std::min(next, file->first + file->second / format_.record_bytes())};
-    files_[rounds.first] = rounds.end;
+  // A power cut can bring back a deleted file. It must not hide the rest of one that it lies within.
+  for (const auto& [first, bytes] : found) {
+    const Round end = first + bytes / format_.record_bytes();
+    if (files_.empty() || first >= files_.rbegin()->second || end > files_.rbegin()->second) files_[first] = end;
+  }
+  for (auto file = files_.begin(); file != files_.end(); ++file) {
+    const Round next = std::next(file) == files_.end() ? kForever : std::next(file)->first;
+    file->second = std::min(file->second, next);
+    const Rounds rounds{file->first, file->second};
     durable_.add(rounds);
     // A full file with a successor was synced before the successor was made. Any other may end in a torn write.
     if (rounds.count() < records_per_file_ || rounds.end != next) {
