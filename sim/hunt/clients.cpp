@@ -61,7 +61,14 @@ void Clients::start_rival() {
     const Round first = referee_.confirmed(log) + random_.between(0, 4);
     feed(process, view, log, std::clamp<Round>(first, 2, scenario_.options.rounds) - 2, ++rivals_);
   });
-  cluster_.world().after(random_.any_scale(20ms, 3s), [&rival] { rival.kill(); });
+  cluster_.world().after(random_.any_scale(50ms, 16s), [&rival] { rival.kill(); });
+}
+
+void Clients::request(const Request& request) {
+  Process& client = start("operator", [request](Process& process, ClusterView& view) {
+    process.emplace<ControlCall>(view, request, [&process](const Answer&) { process.kill(); });
+  });
+  cluster_.world().after(2s, [&client] { client.kill(); });
 }
 
 void Clients::feed(Process& process, ClusterView& view, LogId log, Round first, std::uint32_t rival) {

@@ -149,6 +149,7 @@ bool Drives::can_spare(const SimMachine& machine, const Drive::Image& after, boo
 void Drives::erase(LogId log, Round round) {
   for (const SimMachine& machine : cluster_.machines()) {
     Drive& drive = machine.computer().drive();
+    drive.settle_removals();
     for (const std::string& path : drive.paths()) {
       const auto file = log_file(path);
       if (!file || file->log != log || file->first > round) continue;

@@ -206,6 +206,21 @@ std::string Nemesis::start_rival() {
   return "one";
 }
 
+std::string Nemesis::drain() {
+  const std::string& name = victim().computer().name();
+  const auto set = [this, name](Standing standing) {
+    clients_.request({.verb = Verb::set_standing, .machine = name, .standing = standing});
+  };
+  set(Standing::drained);
+  in_a_while([set] { set(Standing::in_service); });
+  return name;
+}
+
+std::string Nemesis::rebalance() {
+  clients_.request({.verb = Verb::rebalance, .submission = random_.next() | 1});
+  return "all";
+}
+
 // Only rounds that etcd knows of. Both copies of a later one can look just like a write that a power cut tore.
 std::string Nemesis::erase_rounds() {
   const Buffer stored = world_.etcd().peek(kProgressKey).value;

@@ -19,35 +19,8 @@ Nemesis::Nemesis(SimCluster& cluster, const Scenario& scenario, Referee& referee
       mean_gap_(random_.any_scale(100ms, 1500ms)),
       longest_fault_(random_.any_scale(200ms, 8s)),
       chance_after_plan_(random_.chance(0.5) ? 0.15 : 0) {
-  const std::vector<Kind> passing{{"kill a node", &Nemesis::kill_node},
-                                  {"pause a node", &Nemesis::pause_node},
-                                  {"change a speed", &Nemesis::change_speed},
-                                  {"kill an agent", &Nemesis::kill_agent},
-                                  {"cut the power", &Nemesis::cut_power},
-                                  {"pause a computer", &Nemesis::pause_computer},
-                                  {"restart all", &Nemesis::restart_everything},
-                                  {"cut a path", &Nemesis::cut_path},
-                                  {"isolate", &Nemesis::isolate},
-                                  {"split the network", &Nemesis::split},
-                                  {"reset connections", &Nemesis::reset_connections},
-                                  {"slow down", &Nemesis::slow_down},
-                                  {"jump a clock", &Nemesis::jump_clock},
-                                  {"stop etcd", &Nemesis::stop_etcd},
-                                  {"cut from etcd", &Nemesis::cut_from_etcd},
-                                  {"fill a disk", &Nemesis::fill_disk},
-                                  {"fail a sync", &Nemesis::fail_sync},
-                                  {"kill a client", &Nemesis::kill_client}};
-  const std::vector<Kind> destructive{{"flip a bit", &Nemesis::flip_bit},
-                                      {"old disk", &Nemesis::old_disk},
-                                      {"empty disk", &Nemesis::empty_disk},
-                                      {"lose a machine", &Nemesis::lose_machine}};
-  const double share = random_.chance(0.5) ? 0.2 : 0.6;
-  kinds_.push_back(random_.pick(passing));
-  std::ranges::copy_if(passing, std::back_inserter(kinds_), [&](const Kind&) { return random_.chance(share); });
-  std::ranges::copy_if(destructive, std::back_inserter(kinds_), [&](const Kind&) { return random_.chance(0.5); });
-  if (scenario.rivals) kinds_.insert(kinds_.end(), 1 + kinds_.size() / 4, {"start a rival", &Nemesis::start_rival});
-  if (scenario.erasure) kinds_.insert(kinds_.end(), 1 + kinds_.size() / 3, {"erase rounds", &Nemesis::erase_rounds});
-
+  choose_kinds();
+  if (scenario.lasting) plan_lasting_fault();
   cluster.workload().round_cost = [this](NodeId node) { return round_cost_[node]; };
   for (SimMachine& machine : cluster.machines()) {
     machine.on_failure = [this, &machine](const std::string& message) {
@@ -60,6 +33,59 @@ Nemesis::Nemesis(SimCluster& cluster, const Scenario& scenario, Referee& referee
   back_up_now_and_then();
 }
 
+void Nemesis::choose_kinds() {
+  const auto add_some = [&](double share, const std::vector<Kind>& kinds) {
+    std::ranges::copy_if(kinds, std::back_inserter(kinds_), [&](const Kind&) { return random_.chance(share); });
+  };
+  const double share = random_.chance(0.5) ? 0.2 : 0.6;
+  while (kinds_.empty()) {
+    add_some(share, {{"kill a node", &Nemesis::kill_node},
+                     {"pause a node", &Nemesis::pause_node},
+                     {"change a speed", &Nemesis::change_speed},
+                     {"reset connections", &Nemesis::reset_connections},
+                     {"jump a clock", &Nemesis::jump_clock},
+                     {"kill a client", &Nemesis::kill_client}});
+    if (scenario_.lasting) continue;
+    add_some(share, {{"kill an agent", &Nemesis::kill_agent},
+                     {"cut the power", &Nemesis::cut_power},
+                     {"pause a computer", &Nemesis::pause_computer},
+                     {"restart all", &Nemesis::restart_everything},
+                     {"cut a path", &Nemesis::cut_path},
+                     {"isolate", &Nemesis::isolate},
+                     {"split the network", &Nemesis::split},
+                     {"slow down", &Nemesis::slow_down},
+                     {"stop etcd", &Nemesis::stop_etcd},
+                     {"cut from etcd", &Nemesis::cut_from_etcd},
+                     {"fill a disk", &Nemesis::fill_disk},
+                     {"fail a sync", &Nemesis::fail_sync},
+                     {"drain", &Nemesis::drain},
+                     {"rebalance", &Nemesis::rebalance}});
+    add_some(0.5, {{"flip a bit", &Nemesis::flip_bit},
+                   {"old disk", &Nemesis::old_disk},
+                   {"empty disk", &Nemesis::empty_disk},
+                   {"lose a machine", &Nemesis::lose_machine}});
+  }
+  if (scenario_.rivals) kinds_.insert(kinds_.end(), 1 + kinds_.size() / 4, {"start a rival", &Nemesis::start_rival});
+  if (scenario_.erasure) kinds_.insert(kinds_.end(), 1 + kinds_.size() / 3, {"erase rounds", &Nemesis::erase_rounds});
+}
+
+void Nemesis::plan_lasting_fault() {
+  static constexpr Kind kLasting[] = {{"lasting: cut a path", &Nemesis::cut_path},
+                                      {"lasting: cut a path", &Nemesis::cut_path},
+                                      {"lasting: isolate", &Nemesis::isolate},
+                                      {"lasting: pause a computer", &Nemesis::pause_computer},
+                                      {"lasting: pause a node", &Nemesis::pause_node},
+                                      {"lasting: fill a disk", &Nemesis::fill_disk},
+                                      {"lasting: cut from etcd", &Nemesis::cut_from_etcd},
+                                      {"lasting: cut the power", &Nemesis::cut_power}};
+  world_.after(random_.between(0ms, scenario_.storm / 3), striking_.guard([this] {
+    never_undo_ = true;
+    const bool struck = !cluster_.plan().logs.empty() && strike(random_.pick(kLasting));
+    never_undo_ = false;
+    if (!struck) plan_lasting_fault();
+  }));
+}
+
 void Nemesis::back_up_now_and_then() {
   for (const SimMachine& machine : cluster_.machines()) {
     backups_[machine.computer().name()].push_back(machine.computer().drive().snapshot());
@@ -68,25 +94,27 @@ void Nemesis::back_up_now_and_then() {
 }
 
 void Nemesis::strike_now_and_then() {
-  world_.after(random_.between(0ms, 2 * mean_gap_), storm_.guard([this] {
+  world_.after(random_.between(0ms, 2 * mean_gap_), striking_.guard([this] {
     strike(random_.pick(kinds_));
     strike_now_and_then();
   }));
 }
 
 void Nemesis::on_new_plan() {
-  if (!raging_ || !random_.chance(chance_after_plan_)) return;
-  world_.after(random_.any_scale(10us, 50ms), storm_.guard([this] { strike(random_.pick(kinds_)); }));
+  if (!random_.chance(chance_after_plan_)) return;
+  world_.after(random_.any_scale(10us, 50ms), striking_.guard([this] { strike(random_.pick(kinds_)); }));
 }
 
-void Nemesis::strike(const Kind& kind) {
+bool Nemesis::strike(const Kind& kind) {
   const std::string what = (this->*kind.fault)();
-  if (what.empty()) return;
+  if (what.empty()) return false;
   spdlog::warn("FAULT {}: {}", kind.name, what);
   ++tally_[std::string("fault: ") + kind.name];
+  return true;
 }
 
 void Nemesis::in_a_while(Task undo) {
+  if (never_undo_) return;
   const Duration delay =
       random_.chance(0.5) ? random_.any_scale(1ms, longest_fault_) : random_.between(1ms, longest_fault_);
   world_.after(delay, storm_.guard(std::move(undo)));
@@ -110,16 +138,22 @@ SimMachine& Nemesis::victim() {
 }
 
 Computer& Nemesis::any_computer() {
-  return random_.chance(0.15) ? *random_.pick(clients_.computers()) : victim().computer();
+  return !never_undo_ && random_.chance(0.15) ? *random_.pick(clients_.computers()) : victim().computer();
+}
+
+void Nemesis::ease_off() {
+  chance_after_plan_ = 0;
+  striking_.renew();
+  round_cost_ = scenario_.round_cost;
+  world_.weather() = usual_weather_;
+  world_.weather().calm();
 }
 
 void Nemesis::relent() {
   spdlog::warn("FAULTS END");
+  ease_off();
   raging_ = false;
   storm_.renew();
-  round_cost_ = scenario_.round_cost;
-  world_.weather() = usual_weather_;
-  world_.weather().calm();
   world_.fabric().heal_all();
   world_.etcd().heal_all();
   for (Computer& computer : world_.computers()) {

@@ -12,6 +12,8 @@ class Nemesis {
   Nemesis(SimCluster& cluster, const Scenario& scenario, Referee& referee, Clients& clients, Tally& tally);
 
   void on_new_plan();
+  // Leaves nothing but the lasting fault.
+  void ease_off();
   // Ends every fault but the loss of machines, and starts no more.
   void relent();
   bool is_gone(const std::string& machine) const { return gone_.contains(machine); }
@@ -24,9 +26,11 @@ class Nemesis {
     Fault fault;
   };
 
+  void choose_kinds();
+  void plan_lasting_fault();
   void strike_now_and_then();
   void back_up_now_and_then();
-  void strike(const Kind& kind);
+  bool strike(const Kind& kind);
   void in_a_while(Task undo);
   SimMachine& victim();
   Computer& any_computer();
@@ -57,6 +61,8 @@ class Nemesis {
   std::string kill_client();
   std::string start_rival();
   std::string erase_rounds();
+  std::string drain();
+  std::string rebalance();
 
   SimCluster& cluster_;
   World& world_;
@@ -73,7 +79,9 @@ class Nemesis {
   double chance_after_plan_;
   std::set<std::string> gone_;
   std::map<std::string, std::vector<Drive::Image>> backups_;
+  Lifetime striking_;
   Lifetime storm_;
+  bool never_undo_ = false;
   bool raging_ = true;
 };
 

@@ -90,6 +90,7 @@ Scenario Scenario::draw(Random& random, const Catalog& catalog) {
   scenario.graph = parse_graph(GraphWriter(random, options.machines, most_frame_bytes).text(), "hunt.toml", catalog);
   scenario.storm = random.between(2s, 9s);
   scenario.erasure = random.chance(0.08);
+  scenario.lasting = !scenario.erasure && options.machines >= 3 && random.chance(0.1);
   scenario.rivals = !scenario.erasure && random.chance(0.4);
   if (!scenario.erasure && random.chance(0.35)) options.retain = random.any_scale(1, 64) - 1;
 
@@ -109,10 +110,11 @@ Scenario Scenario::draw(Random& random, const Catalog& catalog) {
 }
 
 std::string Scenario::describe() const {
-  return fmt::format("{}{} machines, {} rounds, pacing {}, rate {:.0f}, retain {}, faults for {:.1f} s{}{}", graph.text,
-                     options.machines, options.rounds, static_cast<int>(options.clock.pacing), options.clock.rate,
-                     options.retain == kForever ? "all" : std::to_string(options.retain), to_seconds(storm),
-                     rivals ? ", rival clients" : "", erasure ? ", both copies destroyed" : "");
+  return fmt::format("{}{} machines, {} rounds, pacing {}, rate {:.0f}, retain {}, faults for {:.1f} s{}{}{}",
+                     graph.text, options.machines, options.rounds, static_cast<int>(options.clock.pacing),
+                     options.clock.rate, options.retain == kForever ? "all" : std::to_string(options.retain),
+                     to_seconds(storm), rivals ? ", rival clients" : "", erasure ? ", both copies destroyed" : "",
+                     lasting ? ", one lasts" : "");
 }
 
 }  // namespace tidelock::sim

@@ -15,6 +15,7 @@ struct Scenario {
   std::vector<Duration> round_cost;  // By node.
   bool rivals = false;               // Clients compete for the feeds, with different bytes.
   bool erasure = false;              // Every copy of some rounds is destroyed.
+  bool lasting = false;              // One fault does not end until the run has. The others are mild.
 
   static Scenario draw(Random& random, const Catalog& catalog);
   std::string describe() const;

@@ -32,6 +32,7 @@ class Trial {
 
     nemesis_.emplace(cluster_, scenario_, *referee_, *clients_, tally_);
     for (const Time end = world_.now() + scenario_.storm; world_.now() < end;) look();
+    if (scenario_.lasting) outlast();
     nemesis_->relent();
     recover();
     for (LogId log = 0; log < scenario_.graph.log_count(); ++log) read_back(log);
@@ -67,6 +68,13 @@ class Trial {
     }
   }
 
+  void outlast() {
+    nemesis_->ease_off();
+    for (const Time began = world_.now(); plan().state != RunState::done; look()) {
+      check(world_.now() - began < kTimeToRecover, "outlasts", "one fault has held the run up for good");
+    }
+  }
+
   void recover() {
     const Time began = world_.now();
     for (std::string awaited = still_awaited(); !awaited.empty(); awaited = still_awaited()) {
@@ -77,6 +85,7 @@ class Trial {
       look();
       if (world_.now() - began > 10s) act_as_operator();
     }
+    if (world_.now() - began > 20s) ++tally_["recoveries of over 20 s"];
   }
 
   // A log stays closed if all that is left of its pair may have an old disk. Only a person can say that it has not.

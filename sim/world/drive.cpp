@@ -113,6 +113,12 @@ std::optional<std::string> Drive::flip_random_bit(std::string_view prefix) {
   return path;
 }
 
+void Drive::settle_removals() {
+  for (auto& [path, name] : names_)
+    std::ranges::replace_if(
+        name.earlier, [&](const FilePtr& file) { return file && (!name.file || name.removals > 0); }, nullptr);
+}
+
 Drive::Image Drive::snapshot() const {
   Image image;
   for (const std::string& path : paths()) {

@@ -33,6 +33,7 @@ class Drive {
   void flip_bit(const std::string& path, std::uint64_t bit);
   // Gives the path of the file that it damaged, if any under `prefix` has bytes.
   std::optional<std::string> flip_random_bit(std::string_view prefix = {});
+  void settle_removals();  // No power cut will bring back what has been removed so far.
   Image snapshot() const;  // Of what is durable.
   void restore(const Image& image);
   void wipe() { restore({}); }
