@@ -1,6 +1,7 @@
 """What the nemesis can do to a lab. A fault that lasts is a context manager, and is undone on the way out."""
 import os
 import signal
+import subprocess
 import time
 from contextlib import ExitStack, contextmanager, suppress
 
@@ -66,6 +67,16 @@ class Nemesis:
         """Mostly a machine that matters."""
         return self.rng.choice([self.coordinator(), *self.holders(self.rng.choice(self.graph.feeds)),
                                 self.holders(self.rng.choice(list(self.graph.outputs)))[0]])
+
+    def order(self, *words):
+        """Runs one of the operator's commands, which must succeed."""
+        self.announce(" ".join(words))
+        with suppress(subprocess.TimeoutExpired):
+            done = subprocess.run([*self.recorder.command(words[0]), *words[1:]], capture_output=True, text=True,
+                                  timeout=2 * self.recorder.patience_s)
+            return self.recorder.expect("progress", f"the exit code of {self.last}: {done.stderr}", 0, done.returncode)
+        self.recorder.expect("progress", self.last, "an end", "none")
+        raise Stuck
 
     def signal_nodes(self, nodes, number):
         groups = {machine.process.pid for machine in self.lab.machines if machine.process}

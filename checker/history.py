@@ -65,6 +65,9 @@ class History:
         """The rounds of which the test itself destroyed both copies."""
         return {round_ for loss in self.events["loss"] if loss.log == log for round_ in range(loss.first, loss.end)}
 
+    def trimmed(self, log):
+        return max((entry["first"] for _, entry, _ in self.status_logs() if entry["name"] == log), default=0)
+
     def sent_digest(self, feed, voice, round_):
         return zlib.crc32(self.pool.frame(voice, round_, self.graph.frame_bytes[feed]))
 
@@ -76,9 +79,10 @@ class History:
         sender whose bytes were read back.
         """
         voices = {feed: [None] * self.durable(feed) for feed in self.graph.feeds}
-        for feeder in sorted(self.feeders, key=lambda feeder: -feeder.exit.t):
-            end = min(feeder.end, feeder.exit.sent)
-            voices[feeder.log][feeder.first:end] = [feeder.voice] * (end - feeder.first)
+        claims = [(step.t, first, min(step.end, feeder.exit.sent), feeder) for feeder in self.feeders
+                  for first, step in zip([feeder.first] + [step.end for step in feeder.steps], feeder.steps)]
+        for _, first, end, feeder in sorted(claims, key=lambda claim: -claim[0]):
+            voices[feeder.log][first:end] = [feeder.voice] * (end - first)
         for feed, chosen in voices.items():
             feeders = [feeder for feeder in self.feeders if feeder.log == feed]
             readers = [reader for reader in self.readers if reader.log == feed]

@@ -30,6 +30,10 @@ class Setting:
     disks: str = None  # By default, the best that this host permits.
     network: bool = False
     rounds: int = None  # By default, until the story is told.
+    mixers: int = None  # By default, drawn.
+    pages: int = 300  # Of the largest state.
+    pacing: str = None  # By default, drawn.
+    retain: int = None
     ends: str = "whole"  # Or "lossy", with rounds gone for good, or "stalled" by that.
 
     def obstacle(self):
@@ -57,9 +61,11 @@ def play(name, seed, rate, folder, program=PROGRAM):
     """Leaves a record in `folder`, with the agents' logs."""
     story, needs = SCENARIOS[name]
     setting, rng = Setting(**needs), random.Random(f"{name} {seed}")
-    graph = draw(rng, Shape(rate, feeds=rng.randint(2, 3), mixers=rng.randint(3, 7)))
+    graph = draw(rng, Shape(rate, feeds=rng.randint(2, 3), mixers=setting.mixers or rng.randint(3, 7),
+                            pages=setting.pages))
     machines = setting.machines or rng.randint(3, 5)
     pacing = rng.choice(["elastic", "elastic", "elastic", "greedy"])
+    pacing = setting.pacing or pacing
     disks = setting.disks or best_disks()
     agent_options = ["--direct-io"] * (rng.random() < 0.25 and disks == "ext4")
     print(f"{name}, seed {seed}: {machines} machines on {disks}, {pacing}", *agent_options, flush=True)
@@ -71,7 +77,7 @@ def play(name, seed, rate, folder, program=PROGRAM):
         try:
             for server in lab.members + lab.machines:
                 server.start()
-            recorder.submit(machines, setting.rounds, ["--pacing", pacing])
+            recorder.submit(machines, setting.rounds, setting.retain, pacing)
             recorder.begin()
             tell(story, setting, Nemesis(lab, recorder, rng))
         finally:

@@ -37,12 +37,13 @@ class Recorder:
         self._over = threading.Event()
         self._held_until = dict.fromkeys(graph.feeds, 0)
 
-    def submit(self, machines, rounds=None, options=()):
+    def submit(self, machines, rounds=None, retain=None, pacing="elastic"):
         """Without `rounds`, the run lasts until finish()."""
-        self.journal.note("submit", rounds=rounds, options=list(options))
+        self.journal.note("submit", rounds=rounds, retain=retain, pacing=pacing)
         self.rounds, self.limit = rounds, rounds or FOREVER
-        subprocess.run([*self.command("submit"), self.journal.folder / "graph.toml", "--machines", str(machines),
-                        *options, *["--rounds", str(rounds)] * bool(rounds)], check=True)
+        flags = {"machines": machines, "rounds": rounds, "retain": retain, "pacing": pacing}
+        subprocess.run([*self.command("submit"), self.journal.folder / "graph.toml",
+                        *(f"--{flag}={value}" for flag, value in flags.items() if value)], check=True)
 
     def begin(self):
         self.began = time.time()
@@ -73,7 +74,7 @@ class Recorder:
 
     def _watch(self):
         while not self._over.wait(0.1):
-            self.status = self.ask() or self.status
+            self.ask()
 
     def ask(self):
         asked = time.time()
@@ -83,7 +84,7 @@ class Recorder:
             return None
         if done.returncode != 0:
             return None
-        status = json.loads(done.stdout)
+        self.status = status = json.loads(done.stdout)
         self.journal.note("status", asked=asked, status=status)
         for log in status["inputs"] + status["outputs"]:
             self.journal.told(log["name"], log.get("acked", log.get("saved")))
@@ -222,8 +223,9 @@ class Recorder:
         self.read_everything()
         return ended
 
-    def read_everything(self, role="final"):
-        self._await_clients([self.read(log, role) for log in self.graph.frame_bytes])
+    def read_everything(self):
+        firsts = {log["name"]: log["first"] for log in self.status["inputs"] + self.status["outputs"]}
+        self._await_clients([self.read(log, "final", first=firsts.get(log, 0)) for log in self.graph.frame_bytes])
 
     def _await_clients(self, clients):
         ends, since = None, time.time()

@@ -26,6 +26,13 @@ def outlast(n, fault, seconds=1.5):
     n.settle()
 
 
+@scenario()
+def quiet(n):
+    """Only the clients' mischief."""
+    for _ in range(3):
+        n.settle()
+
+
 def kill_only(n, chosen):
     before = n.status()
     hit = [node["name"] for node in n.kill_nodes(chosen, before)]
@@ -346,6 +353,51 @@ def storm(n, squalls=3):
     for _ in range(squalls):
         squall(n)
         n.rng.choice([lambda n: n.settle(), black_out, lambda n: (n.settle(), erase_one(n))])(n)
+
+
+@scenario(machines=8, mixers=30)
+def crowd(n):
+    storm(n, squalls=2)
+
+
+@scenario(pages=50_000)
+def large_state(n):
+    """One node has 200 MB of state, so faults land in the middle of its checkpoints."""
+    n.recorder.await_status(lambda status: status["checkpoint"] > 0)
+    storm(n, squalls=2)
+
+
+@scenario(pacing="barrier", mixers=3)
+def barrier(n):
+    storm(n, squalls=1)
+
+
+@scenario(retain=1500)
+def trimming(n):
+    """Input that a replay may need must outlive --retain."""
+    n.recorder.await_status(lambda status: all(log["first"] > 0 for log in status["inputs"]))
+    storm(n)
+    with n.killed(*n.lab.machines, why="spoil the checkpoints of one machine after killing"):
+        n.damage_checkpoints(n.rng.choice(n.lab.machines))
+    n.settle()
+
+
+@scenario(machines=5)
+def maintenance(n):
+    """When `drain` returns, two other machines have everything, so the drained one and any other may both go."""
+    n.settle()
+    squall(n)
+    n.order("drain", (drained := n.victim()).name)
+    other = n.rng.choice([machine for machine in n.lab.machines if machine is not drained])
+    with n.killed(drained, other, why="erase the disks of"):
+        drained.disk.erase()
+        other.disk.erase()
+        n.settle()
+        n.recorder.read_everything()
+    n.order("drain", drained.name, "--undo")
+    n.order("rebalance")
+    squall(n)
+    n.settle()
 
 
 @scenario(rounds=6000)

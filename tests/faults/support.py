@@ -1,0 +1,21 @@
+"""Runs the checker's scenarios with fixed seeds, at a rate that two busy cores can carry."""
+import os
+import subprocess
+import sys
+import unittest
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+PROGRAM = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build")) / "tidelock"
+sys.path.insert(0, str(ROOT / "checker"))
+
+from nemesis import SKIPPED
+
+
+class Scenario(unittest.TestCase):
+    def holds(self, name, *options, seed=1):
+        done = subprocess.run([sys.executable, ROOT / "checker/nemesis.py", name, f"--seed={seed}", "--rate=400", *options],
+                              stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+        if done.returncode == SKIPPED:
+            self.skipTest(done.stdout.strip())
+        self.assertEqual(done.returncode, 0, done.stdout)
