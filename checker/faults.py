@@ -21,6 +21,10 @@ def names(servers):
     return " ".join(server.name for server in servers)
 
 
+def entry(status, log):
+    return next(each for each in status["inputs"] + status["outputs"] if each["name"] == log)
+
+
 class Nemesis:
     def __init__(self, lab, recorder, rng):
         self.lab, self.recorder, self.rng = lab, recorder, rng
@@ -59,9 +63,7 @@ class Nemesis:
         return self.lab.machine(self.status()["coordinator"])
 
     def holders(self, log):
-        status = self.status()
-        entry = next(entry for entry in status["inputs"] + status["outputs"] if entry["name"] == log)
-        return [self.lab.machine(name) for name in entry["machines"]]
+        return [self.lab.machine(name) for name in entry(self.status(), log)["machines"]]
 
     def victim(self):
         """Mostly a machine that matters."""

@@ -2,6 +2,8 @@
 import time
 from contextlib import ExitStack
 
+from faults import entry
+
 SCENARIOS = {}
 
 
@@ -210,15 +212,17 @@ def destroy(n, log, first, end):
 
 
 def expect_named(n, log, first, end):
+    def missing(status):
+        return entry(status, log)["no_copy"]
+    wanted = [{"from": first, "to": end}]
+    n.recorder.read(log, "into the loss")  # Which may get the right bytes from memory; then the scrub must find it.
+    with n.recorder.silence():
+        n.recorder.expect("messages", f"the rounds of {log} that status calls lost", wanted,
+                          missing(n.recorder.await_status(lambda status: missing(status) == wanted)))
     reader = n.recorder.read(log, "into the loss")
     reader.wait(n.recorder.patience_s)
-    n.recorder.expect("messages", f"where a reader of {log} stops, and its exit code", [first, 1],
-                      [reader.end, reader.process.returncode])
-    def missing(status):
-        return next(each["no_copy"] for each in status["inputs"] + status["outputs"] if each["name"] == log)
-    wanted = [{"from": first, "to": end}]
-    n.recorder.expect("messages", f"the rounds of {log} that status calls lost", wanted,
-                      missing(n.recorder.await_status(lambda status: missing(status) == wanted)))
+    n.recorder.expect("messages", f"where a reader of {log} stops, its exit code, and whether it names the rounds",
+                      [first, 1, True], [reader.end, reader.process.returncode, str(first) in reader.errors()])
     n.recorder.read(log, "final", first=end).wait(n.recorder.patience_s)
 
 
@@ -258,6 +262,25 @@ def lost_input(n):
 def lost_tail(n):
     """Damage to the very last acknowledged rounds must not be taken for a torn tail."""
     lose_unread_input(n, behind=0)
+
+
+@scenario(machines=8)
+def absent_output(n):
+    """Output can be computed again, so the graph must not wait for the machines that hold it."""
+    for restarted in (False, True):
+        n.settle()
+        feeds = [set(n.holders(feed)) for feed in n.graph.feeds]
+        for output in [each for each in n.graph.outputs if not any(set(n.holders(each)) & pair for pair in feeds)][:1]:
+            gone, other = n.holders(output)
+            with n.killed(gone), ExitStack() as stack:
+                stack.enter_context(n.killed(other))
+                if restarted:
+                    stack.close()
+                target = n.recorder.due() + 1000
+                status = n.recorder.await_status(lambda status: entry(status, output)["saved"] > target)
+                n.recorder.expect("progress", f"{output} goes on after {n.last}; status says {status['problems']}", True,
+                                  entry(status, output)["saved"] > target)
+    n.settle()
 
 
 @scenario(disks="tmpfs")
