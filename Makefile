@@ -5,6 +5,7 @@
 # make asan tsan  the unit tests under sanitizers
 # make fuzz       each target in tests/fuzz for FUZZ_SECONDS
 # make install    the program, the stage header and its CMake package, under PREFIX
+# make deb        a Debian package, in build/
 JOBS ?= $(shell tools/jobs)
 PREFIX ?= /usr/local
 TESTS ?= .
@@ -47,6 +48,9 @@ lint: lint-packages test-packages build/build.ninja
 install: all
 	cmake --install build --prefix $(PREFIX)
 
+deb: deb-packages all
+	cd build && cpack
+
 clean:
 	rm -rf build build-asan build-tsan build-fuzz
 
@@ -58,8 +62,8 @@ build-fuzz/build.ninja: OPTIONS = -DTIDELOCK_SANITIZE=fuzzer-no-link,address,und
 
 packages:
 	@tools/install-packages tools/packages.txt
-test-packages lint-packages: %-packages:
+test-packages lint-packages deb-packages: %-packages:
 	@tools/install-packages tools/packages.txt tools/packages-$*.txt
 
 .NOTPARALLEL:
-.PHONY: all demo test asan tsan fuzz format lint install clean packages test-packages lint-packages
+.PHONY: all demo test asan tsan fuzz format lint install deb clean packages deb-packages test-packages lint-packages

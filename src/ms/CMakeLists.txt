@@ -14,3 +14,4 @@ target_link_libraries(tidelock_casacore PRIVATE ${CASACORE_MS} casa_measures cas
 
 add_executable(tidelock-ms commands.cpp conversion.cpp picture.cpp ../cli/load_graph.cpp ../cli/main.cpp)
 target_link_libraries(tidelock-ms PRIVATE tidelock_linux tidelock_casacore ${CFITSIO} PNG::PNG)
+install(TARGETS tidelock-ms)

@@ -23,7 +23,9 @@ def pack(value):
     if isinstance(value, int):
         return b"\xcf" + struct.pack(">Q", value)
     if isinstance(value, str):
-        return b"\xda" + struct.pack(">H", len(value)) + value.encode()
+        return pack(value.encode())
+    if isinstance(value, bytes):
+        return b"\xda" + struct.pack(">H", len(value)) + value
     return b"\xdc" + struct.pack(">H", len(value)) + b"".join(map(pack, value))
 
 
