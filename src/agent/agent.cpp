@@ -26,7 +26,8 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
       host_(host),
       config_(std::move(config)),
       self_{config_.name, config_.address, loop.random() | 1, 0, config_.cores, true},
-      graphs_(loop, store, [this] { run_nodes(); }) {
+      graphs_(loop, store, [this] { run_nodes(); }),
+      prober_(loop, network, plan_) {
   disk.read(FolderLabel::kPath, 0, kKiB, life_.guard([this](const Buffer& file) {
     if (const auto label = decode_file<FolderLabel>(file)) {
       if (label->format == FolderLabel::kFormat) return join(label->disk);
@@ -47,6 +48,9 @@ void Agent::join(DiskId disk) {
     if (!share_ || !share_->runner) return;
     share_->runner->obey(directive);
     share_->courier.obey(directive.orders);
+    for (const PieceOrder& order : directive.orders) {
+      if (order.source != share_->access.self) prober_.also_watch(order.source);
+    }
   };
 }
 
@@ -97,6 +101,7 @@ void Agent::run_nodes() {
     liaison_->report_now();
   }
   share_->runner->follow_plan();
+  if (std::exchange(probed_revision_, revision_) != revision_) prober_.follow_plan(*graph, share_->access.self);
 }
 
 void Agent::save_plan() {
@@ -110,6 +115,7 @@ void Agent::save_plan() {
 
 Report Agent::make_report() {
   Report report{.machine = self_, .pid = config_.pid, .revision = revision_, .free_bytes = disk_.free_bytes()};
+  report.unreachable = prober_.unreachable();
   if (!share_ || !share_->runner) return report;
   report.run = plan_.run;
   report.disk_full = share_->logs.disk_full() || share_->shelf.disk_full();

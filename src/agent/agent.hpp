@@ -3,6 +3,7 @@
 
 #include "agent/courier.hpp"
 #include "agent/liaison.hpp"
+#include "agent/prober.hpp"
 #include "agent/runner.hpp"
 #include "log/service.hpp"
 
@@ -56,6 +57,8 @@ class Agent final : private PlanHolder {
   Buffer encoded_;
   bool saving_plan_ = false;
   GraphCache graphs_;
+  Prober prober_;
+  Revision probed_revision_ = kAbsent;
   std::unique_ptr<Liaison> liaison_;
   std::unique_ptr<Coordinator> coordinator_;
   std::unique_ptr<Share> share_;

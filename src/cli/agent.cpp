@@ -56,7 +56,7 @@ int serve(const Options& options) {
   LinuxHost host(loop, key, cluster_arguments);
   Listener listener(loop, key, options.listen);
   if (options.encrypt) listener.demand_encryption();
-  for (const Lane lane : {Lane::control, Lane::log, Lane::checkpoint}) listener.route(lane, network);
+  for (const Lane lane : {Lane::control, Lane::log, Lane::checkpoint, Lane::echo}) listener.route(lane, network);
   listener.route(Lane::frames, host.relay_network());
 
   const Address address = advertised(options, listener.port());

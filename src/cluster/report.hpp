@@ -52,9 +52,10 @@ struct Report {
   std::vector<LinkReport> links;
   std::vector<Holding> holdings;  // By log.
   std::vector<ShelvedCut> shelf;
-  std::map<PartId, Round> missed_cuts;  // Asked for when a node was already past them.
+  std::map<PartId, Round> missed_cuts;   // Asked for when a node was already past them.
+  std::vector<Incarnation> unreachable;  // Peers that it works with, and that do not answer it.
   TL_FIELDS(machine, pid, revision, urgent, free_bytes, disk_full, run, started, broken, failure, submission, nodes,
-            links, holdings, shelf, missed_cuts)
+            links, holdings, shelf, missed_cuts, unreachable)
 };
 
 // The body is the plan.

@@ -89,6 +89,7 @@ std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
       by_id_.push_back(&member);
     }
   }
+  heed_rifts(plan);
 
   std::vector<MachineId> lost;
   calling_roll_ = false;
@@ -110,6 +111,18 @@ std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
   }
   heed_standings(plan);
   return lost;
+}
+
+void Census::heed_rifts(const Plan& plan) {
+  std::vector<const Report*> reports;
+  reports.reserve(by_id_.size());
+  for (const Member* member : by_id_) reports.push_back(member != nullptr ? &member->report : nullptr);
+  rifts_.update(plan, reports, loop_.now());
+  for (const auto& [id, peer] : rifts_.set_aside()) {
+    members_.at(plan.machines[id].name).up_since = loop_.now();
+    by_id_[id] = nullptr;
+    --alive_;
+  }
 }
 
 void Census::heed_standings(Plan& plan) {

@@ -7,6 +7,7 @@
 #include <map>
 
 #include "cluster/report.hpp"
+#include "coordinator/rifts.hpp"
 #include "core/loop.hpp"
 
 namespace tidelock {
@@ -35,6 +36,7 @@ class Census {
   const Report* latest(MachineId id) const;
   // Also null if it has not yet seen the present plan, and so may be about to act on it.
   const Report* current(MachineId id) const;
+  const Rifts& rifts() const { return rifts_; }
   const Report* last_words(const std::string& name) const;
   bool short_of_disk(MachineId id) const;
   bool settled(MachineId id) const;  // Up for long enough to be given its old work back.
@@ -51,6 +53,7 @@ class Census {
 
   bool lives(const Member& member) const;
   void allow_for_own_pause();
+  void heed_rifts(const Plan& plan);
   void heed_standings(Plan& plan);
 
   Loop& loop_;
@@ -62,6 +65,7 @@ class Census {
   Time updated_at_;
   std::map<std::string, Member> members_;
   std::vector<const Member*> by_id_;  // Those alive.
+  Rifts rifts_;
   std::vector<bool> takes_work_;
   std::size_t alive_ = 0;
   bool calling_roll_ = true;

@@ -107,6 +107,10 @@ Status describe(const Plan& plan, const Census& census, const RunSteering* run, 
     if (entry.standing == Standing::drained) entry.needed_for = needed_for(id, plan, census, run);
     if (!entry.machine.up && entry.standing == Standing::in_service)
       status.problems.push_back(fmt::format("machine {} is down", name));
+    if (const auto& aside = census.rifts().set_aside(); aside.contains(id) && aside.at(id) < plan.machines.size()) {
+      status.problems.push_back(
+          fmt::format("machine {} is set aside while it is cut off from {}", name, plan.machines[aside.at(id)].name));
+    }
     if (census.short_of_disk(id)) status.problems.push_back(fmt::format("the disk of machine {} is full", name));
   }
   if (const std::size_t wanted = plan.state == RunState::starting ? std::max(plan.options.machines, 2U) : 2;

@@ -14,7 +14,7 @@ namespace tidelock {
 using Address = std::string;  // "host:port"
 
 // What a connection is for. An agent serves all lanes on its one port.
-enum class Lane : std::uint8_t { control, log, checkpoint, frames };
+enum class Lane : std::uint8_t { control, log, checkpoint, frames, echo };
 
 inline constexpr std::size_t kMaxMessageBytes = 80 * kMiB;  // Head and body together.
 

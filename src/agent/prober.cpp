@@ -1,0 +1,86 @@
+#include "agent/prober.hpp"
+
+#include <set>
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kPingPeriod = 400ms;
+constexpr int kPingsPerConnection = 2;  // Then it dials again, instead of waiting out TCP's growing timeouts.
+
+std::set<MachineId> peers_of(const Graph& graph, const Plan& plan, MachineId self) {
+  std::set<MachineId> peers;
+  const auto join = [&](MachineId from, MachineId to) {
+    if (from == self && to != self) peers.insert(to);
+  };
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const Tail& tail = plan.logs[log].tail;
+    if (tail.state == TailState::open) join(tail.pair[0].machine, tail.pair[1].machine);
+    if (tail.state == TailState::open) join(plan.placement[graph.log(log).node], tail.pair[0].machine);
+    if (tail.state != TailState::copying) continue;
+    for (const Holder& next : tail.next) {
+      for (const Holder& holder : tail.pair) join(next.machine, holder.machine);
+    }
+  }
+  if (plan.state != RunState::running) return peers;
+  for (const LinkSpec& link : graph.links) join(plan.placement[link.from], plan.placement[link.to]);
+  if (plan.options.clock.pacing == Pacing::barrier && std::ranges::count(plan.placement, self) > 0) {
+    join(self, std::ranges::min(plan.placement));
+  }
+  return peers;
+}
+
+}  // namespace
+
+bool Prober::Peer::unreachable() const { return unanswered > kPingsPerConnection; }
+
+Prober::Prober(Loop& loop, Network& network, const Plan& plan)
+    : network_(network), plan_(plan), ticker_(loop, kPingPeriod, [this] { ping_all(); }) {
+  network.serve(Lane::echo, [this](ConnectionPtr accepted) {
+    Connection& connection = *callers_.add(std::move(accepted)).connection;
+    connection.on_message = [&connection](const Message&) {
+      if (connection.queued_bytes() == 0) connection.send(0, {}, {});
+    };
+  });
+}
+
+Prober::~Prober() { network_.serve(Lane::echo, nullptr); }
+
+// A peer that has been set aside because of this machine stays watched, or it would be taken back at once.
+void Prober::follow_plan(const Graph& graph, MachineId self) {
+  const std::set<MachineId> wanted = peers_of(graph, plan_, self);
+  std::erase_if(peers_, [&](const auto& entry) {
+    const auto& [id, peer] = entry;
+    const Machine& machine = plan_.machines[id];
+    return peer.incarnation != machine.incarnation || !(peer.unreachable() || (machine.up && wanted.contains(id)));
+  });
+  for (const MachineId id : wanted) also_watch(id);
+}
+
+void Prober::also_watch(MachineId peer) {
+  if (peer >= plan_.machines.size() || !plan_.machines[peer].up) return;
+  peers_.try_emplace(peer, Peer{plan_.machines[peer].incarnation});
+}
+
+void Prober::ping_all() {
+  for (auto& entry : peers_) {
+    Peer& peer = entry.second;
+    if (!peer.connection || (peer.unanswered > 0 && peer.unanswered % kPingsPerConnection == 0)) {
+      peer.connection = network_.dial(plan_.machines[entry.first].address, Lane::echo);
+      peer.connection->on_message = [&peer](const Message&) { peer.unanswered = 0; };
+      peer.connection->on_close = [&peer](const std::string&) { peer.connection.reset(); };
+    }
+    peer.connection->send(0, {}, {});
+    ++peer.unanswered;
+  }
+}
+
+std::vector<Incarnation> Prober::unreachable() const {
+  std::vector<Incarnation> silent;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.unreachable()) silent.push_back(peer.incarnation);
+  }
+  return silent;
+}
+
+}  // namespace tidelock

@@ -1,0 +1,40 @@
+// Finds the peers that this machine works with and cannot reach. Both may still hear the coordinator, which would
+// otherwise see two healthy machines and a graph that has stopped.
+#pragma once
+
+#include "cluster/plan.hpp"
+#include "core/sessions.hpp"
+
+namespace tidelock {
+
+class Prober {
+ public:
+  Prober(Loop& loop, Network& network, const Plan& plan);
+  ~Prober();
+
+  // From now on it watches the machines that this one shares a link or an open log with, and any that are silent.
+  void follow_plan(const Graph& graph, MachineId self);
+  void also_watch(MachineId peer);
+  std::vector<Incarnation> unreachable() const;
+
+ private:
+  struct Peer {
+    Incarnation incarnation = 0;
+    ConnectionPtr connection;
+    int unanswered = 0;  // Counting pings instead of time, so that a pause of this process blames nobody.
+    bool unreachable() const;
+  };
+  struct Caller {
+    ConnectionPtr connection;
+  };
+
+  void ping_all();
+
+  Network& network_;
+  const Plan& plan_;
+  std::map<MachineId, Peer> peers_;
+  Sessions<Caller> callers_;
+  Ticker ticker_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,52 @@
+#include "coordinator/rifts.hpp"
+
+namespace tidelock {
+namespace {
+
+// When a partition heals, complaints outlive it until the next ping.
+constexpr Duration kStaleComplaint = 1s;
+
+bool is_witness(const Plan& plan, MachineId machine) {
+  return std::ranges::any_of(plan.logs, [&](const LogLayout& log) {
+    return log.tail.state != TailState::open && std::ranges::count(log.tail.pair, machine, &Holder::machine) > 0;
+  });
+}
+
+}  // namespace
+
+void Rifts::gather(const std::vector<const Report*>& reports, Time now) {
+  const std::map<Rift, Time> before = std::exchange(since_, {});
+  for (MachineId id = 0; id < reports.size(); ++id) {
+    if (reports[id] == nullptr || reports[id]->unreachable.empty()) continue;
+    for (MachineId peer = 0; peer < reports.size(); ++peer) {
+      if (reports[peer] == nullptr ||
+          std::ranges::count(reports[id]->unreachable, reports[peer]->machine.incarnation) == 0)
+        continue;
+      const Rift rift = std::minmax(id, peer);
+      since_[rift] = before.contains(rift) ? before.at(rift) : now;
+    }
+  }
+}
+
+void Rifts::update(const Plan& plan, const std::vector<const Report*>& reports, Time now) {
+  gather(reports, now);
+  std::map<MachineId, int> rifts_of;
+  for (const auto& [rift, since] : since_) ++rifts_of[rift.first], ++rifts_of[rift.second];
+  // One that is down already costs nothing to keep down, and one that a seal waits for costs the most.
+  const auto worth = [&](MachineId id) {
+    const Machine& machine = plan.machines[id];
+    return std::tuple(machine.name == plan.coordinator.name, machine.up, -rifts_of[id], is_witness(plan, id),
+                      std::ranges::count(plan.placement, id));
+  };
+
+  set_aside_.clear();
+  const std::size_t heard = reports.size() - std::ranges::count(reports, nullptr);
+  for (const auto& [rift, since] : since_) {
+    auto [aside, kept] = rift;
+    if (set_aside_.contains(aside) || set_aside_.contains(kept) || heard - set_aside_.size() <= 2) continue;
+    if (worth(kept) < worth(aside)) std::swap(aside, kept);
+    if (!plan.machines[aside].up || now - since >= kStaleComplaint) set_aside_[aside] = kept;
+  }
+}
+
+}  // namespace tidelock
