@@ -49,13 +49,14 @@ endif()
 # The protocols are handed time, network and disk, so they run unchanged on Linux and in the simulator.
 file(GLOB protocol_sources CONFIGURE_DEPENDS src/core/*.cpp src/graph/*.cpp src/clock/*.cpp src/link/*.cpp
      src/log/*.cpp src/node/*.cpp src/checkpoint/*.cpp src/cluster/*.cpp src/coordinator/*.cpp src/agent/*.cpp
-     src/client/*.cpp src/archive/*.cpp src/radio/*.cpp)
+     src/client/*.cpp src/watch/*.cpp src/archive/*.cpp src/radio/*.cpp)
 add_library(tidelock_protocols STATIC ${protocol_sources})
 target_include_directories(tidelock_protocols PUBLIC include src)
 target_compile_definitions(tidelock_protocols PUBLIC MSGPACK_NO_BOOST)
 target_link_libraries(tidelock_protocols PUBLIC fmt::fmt spdlog::spdlog OpenSSL::Crypto isal
                       $<TARGET_NAME_IF_EXISTS:tidelock_stages>)
 
+include(cmake/page.cmake)
 include(cmake/stage_code.cmake)
 
 file(GLOB_RECURSE linux_sources CONFIGURE_DEPENDS src/linux/*.cpp)
@@ -74,6 +75,7 @@ include(cmake/install.cmake)
 
 enable_testing()
 add_subdirectory(src/ms)
+add_subdirectory(python)
 add_subdirectory(sim)
 add_subdirectory(tests)
 add_subdirectory(model)

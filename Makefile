@@ -1,10 +1,11 @@
 # make            build/tidelock, after installing any Debian packages that are missing
 # make demo       a small radio telescope observes through a failure; the picture is build/demo/sky.png
+# make python     the Python package, in build/python
 # make test       all tests; TESTS=regex picks some
 # make format     rewrites the sources; `make lint` checks format, layers and clang-tidy
 # make asan tsan  the unit tests under sanitizers
 # make fuzz       each target in tests/fuzz for FUZZ_SECONDS
-# make install    the program, the stage header and its CMake package, under PREFIX
+# make install    the program, the stage header, its CMake package and the Python package, under PREFIX
 # make deb        a Debian package, in build/
 JOBS ?= $(shell tools/jobs)
 PREFIX ?= /usr/local
@@ -21,7 +22,11 @@ demo: all
 	rm -rf build/demo
 	build/tidelock demo --dir build/demo
 
-test: test-packages all
+python: python-packages all
+	cmake build >/dev/null
+	cmake --build build -j $(JOBS) --target python
+
+test: test-packages python
 	cmake build >/dev/null
 	cmake --build build -j $(JOBS) --target tidelock_tests
 	$(CTEST) --test-dir build
@@ -45,10 +50,10 @@ lint: lint-packages test-packages build/build.ninja
 	@printf '%s\n' $(filter src/%.cpp stages/%.cpp sim/%.cpp,$(SOURCES)) | \
 	  xargs -P $(JOBS) -n 1 clang-tidy -p build --quiet --extra-arg=-w --extra-arg=-fno-caret-diagnostics
 
-install: all
+install: python
 	cmake --install build --prefix $(PREFIX)
 
-deb: deb-packages all
+deb: deb-packages python
 	cd build && cpack
 
 clean:
@@ -62,8 +67,8 @@ build-fuzz/build.ninja: OPTIONS = -DTIDELOCK_SANITIZE=fuzzer-no-link,address,und
 
 packages:
 	@tools/install-packages tools/packages.txt
-test-packages lint-packages deb-packages: %-packages:
+test-packages lint-packages deb-packages python-packages: %-packages:
 	@tools/install-packages tools/packages.txt tools/packages-$*.txt
 
 .NOTPARALLEL:
-.PHONY: all demo test asan tsan fuzz format lint install deb clean packages deb-packages test-packages lint-packages
+.PHONY: all python python-packages demo test asan tsan fuzz format lint install deb clean packages deb-packages test-packages lint-packages

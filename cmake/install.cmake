@@ -15,6 +15,7 @@ install(FILES cmake/tidelock-config.cmake ${CMAKE_BINARY_DIR}/tidelock-config-ve
 
 install(FILES deploy/tidelock-agent.service DESTINATION lib/systemd/system)
 install(PROGRAMS deploy/agents.sbatch deploy/make-certificates tools/graphs.py DESTINATION ${CMAKE_INSTALL_DATADIR}/tidelock)
+install(FILES deploy/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/tidelock)
 install(DIRECTORY docs/ TYPE DOC)
 install(FILES README.md SECURITY.md TYPE DOC)
 
@@ -27,6 +28,6 @@ set(CPACK_DEBIAN_FILE_NAME DEB-DEFAULT)
 set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_DEPENDS adduser)
-set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, openssl, python3")
+set(CPACK_DEBIAN_PACKAGE_SUGGESTS "etcd-server, openssl, python3-numpy")
 set(CPACK_DEBIAN_PACKAGE_CONTROL_EXTRA ${CMAKE_SOURCE_DIR}/deploy/debian/postinst ${CMAKE_SOURCE_DIR}/deploy/debian/prerm)
 include(CPack)

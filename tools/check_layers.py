@@ -4,7 +4,7 @@ import re
 import sys
 from pathlib import Path
 
-LAYERS = "core graph clock link log checkpoint node cluster coordinator agent client archive radio linux cli ms".split()
+LAYERS = "core graph clock link log checkpoint node cluster coordinator agent client watch archive radio linux cli ms".split()
 MAY_USE_THE_SYSTEM = {"linux", "cli", "ms"}
 # Any header that ends in .h or has a folder is taken for the system's, unless it is one of these.
 STAGE_LIBRARIES = ("tidelock/", "immintrin.h")

@@ -57,7 +57,7 @@ void Agent::join(DiskId disk) {
 Agent::Share::Share(Agent& agent, MachineId self)
     : access{agent.loop_, agent.network_, agent.plan_, self},
       logs({access, agent.disk_, agent.self_.incarnation, agent.config_.log_tuning,
-            [&agent] { agent.liaison_->report_now(); }}),
+            [&agent] { agent.liaison_->report_now(); }, agent.latencies_}),
       shelf(agent.loop_, agent.disk_, agent.plan_.run, [&agent] { agent.run_nodes(); }),
       pieces(agent.network_, agent.plan_.run, shelf),
       courier(agent.loop_, agent.network_, agent.plan_, shelf, [&agent] { agent.run_nodes(); }) {}
@@ -115,6 +115,7 @@ void Agent::save_plan() {
 
 Report Agent::make_report() {
   Report report{.machine = self_, .pid = config_.pid, .revision = revision_, .free_bytes = disk_.free_bytes()};
+  report.page = config_.page;
   report.unreachable = prober_.unreachable();
   if (!share_ || !share_->runner) return report;
   report.run = plan_.run;

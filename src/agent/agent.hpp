@@ -15,6 +15,7 @@ struct AgentConfig {
   std::uint32_t cores = 1;
   int pid = 0;
   LogTuning log_tuning;
+  std::string page;  // The URL at which it can be watched.
 };
 
 class Agent final : private PlanHolder {
@@ -23,6 +24,7 @@ class Agent final : private PlanHolder {
 
   const Plan& plan() const override { return plan_; }
   Revision revision() const override { return revision_; }
+  const CommitLatencies& latencies() const { return *latencies_; }
 
  private:
   // What the machine holds and runs of one observation.
@@ -51,6 +53,7 @@ class Agent final : private PlanHolder {
   Host& host_;
   AgentConfig config_;
   Machine self_;
+  std::shared_ptr<CommitLatencies> latencies_ = std::make_shared<CommitLatencies>();
 
   Plan plan_;
   Revision revision_ = kAbsent;

@@ -11,6 +11,7 @@
 #include "linux/limits.hpp"
 #include "linux/linux_host.hpp"
 #include "linux/listener.hpp"
+#include "linux/monitor.hpp"
 #include "linux/signed_store.hpp"
 
 namespace tidelock::cli {
@@ -23,6 +24,7 @@ struct Options {
   std::string dir;
   std::string listen;
   std::string advertise;
+  std::string http = "127.0.0.1:0";
   bool direct_io = false;
   bool encrypt = false;
 };
@@ -36,6 +38,19 @@ Address advertised(const Options& options, std::uint16_t port) {
     host = name.data();
   }
   return fmt::format("{}:{}", host, port);
+}
+
+// Where a browser finds the page, of an agent that other machines reach at `advertised`.
+std::string page_url(HostPort http, const Fd& socket, const Address& advertised) {
+  if (http.host.empty() || http.host == "0.0.0.0" || http.host == "::")
+    http = HostPort::parse(advertised).value_or(http);
+  return "http://" + HostPort{http.host, local_port(socket)}.text();
+}
+
+Monitor::Glance glance_at(const Agent& agent, const std::string& name, Disk& disk) {
+  Monitor::Glance glance{{name, disk.free_bytes(), agent.latencies()}, agent.plan().coordinator.address};
+  for (const Machine& machine : agent.plan().machines) glance.machines.push_back(machine.address);
+  return glance;
 }
 
 int serve(const Options& options) {
@@ -61,8 +76,13 @@ int serve(const Options& options) {
 
   const Address address = advertised(options, listener.port());
   network.set_own_address(address);
-  spdlog::info("machine {} listens on {}", options.name, address);
-  const Agent agent(loop, network, disk, store, host, {options.name, address, usable_cores(), getpid()});
+  Fd http_socket = listen_on(options.http);
+  const HostPort http = *HostPort::parse(options.http);
+  const std::string page = page_url(http, http_socket, address);
+  spdlog::info("machine {} listens on {}, and has its page and metrics at {}", options.name, address, page);
+  const Agent agent(loop, network, disk, store, host, {options.name, address, usable_cores(), getpid(), {}, page});
+  const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host),
+                        [&] { return glance_at(agent, options.name, disk); });
   loop.after(3s, [&] {
     if (agent.revision() == kAbsent) spdlog::error("cannot reach {}; still trying", store.last_error());
   });
@@ -79,6 +99,8 @@ Action define(CLI::App& app) {
   app.add_option("--listen", options->listen, "The one port that it serves on")->required()->type_name("HOST:PORT");
   app.add_option("--advertise", options->advertise, "How other machines reach it")->type_name("HOST");
   app.add_flag("--encrypt", options->encrypt, "Encrypt every connection made to it; give this to all agents");
+  app.add_option("--http", options->http, "Where to serve the web page and /metrics (default: a free loopback port)")
+      ->type_name("HOST:PORT");
   app.add_flag("--direct-io", options->direct_io, "Write past the page cache, which is faster on some disks");
   return [options] { return serve(*options); };
 }

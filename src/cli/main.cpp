@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/command.hpp"
+#include "cli/help.hpp"
 #include "core/error.hpp"
 
 namespace tidelock::cli {
@@ -22,12 +23,14 @@ namespace {
 int dispatch(int argc, char** argv) {
   CLI::App app("Runs a graph of processes across machines in lockstep logical rounds.", "tidelock");
   app.require_subcommand(1);
+  app.failure_message(explain_usage);
   std::map<const CLI::App*, Action> actions;
   for (const Command* command : Command::all()) {
     CLI::App* options = app.add_subcommand(command->name, command->summary);
     if (*command->summary == '\0') options->group("");
     actions[options] = command->define(*options);
   }
+  add_examples(app);
   try {
     app.parse(argc, argv);
   } catch (const CLI::ParseError& error) {

@@ -16,6 +16,7 @@ struct Options {
   std::string graph;
   std::string dir;
   RunFlags run;
+  std::string http;
   bool json = false;
 };
 
@@ -31,11 +32,12 @@ int run(const Options& options) {
   Status status;
   bool interrupted = false;
   try {
-    LocalCluster cluster(loop, {.dir = options.dir, .machines = run.machines});
+    LocalCluster cluster(loop, {.dir = options.dir, .machines = run.machines, .http = options.http});
     cluster.on_ready = [&] { loop.stop(); };
     loop.run();
     ClientSession session(loop, {cluster.etcd_url()}, cluster.key());
     status = session.submit(graph, run, true, 300s);
+    fmt::print(stderr, "watch it at {}\n", cluster.page_url());
     watch_run(session, status);
   } catch (const Interrupted&) {
     interrupted = true;
@@ -57,6 +59,8 @@ Action define(CLI::App& app) {
   options->run.add_to(app);
   app.add_option("--machines", options->run.options.machines, "How many machines to play (default: 3)")
       ->check(CLI::Range(2, 10'000));
+  app.add_option("--http", options->http, "Where to serve the web page (default: a free loopback port)")
+      ->type_name("HOST:PORT");
   app.add_flag("--json", options->json, "Print the final status");
   return [options] { return run(*options); };
 }

@@ -54,8 +54,9 @@ struct Report {
   std::vector<ShelvedCut> shelf;
   std::map<PartId, Round> missed_cuts;   // Asked for when a node was already past them.
   std::vector<Incarnation> unreachable;  // Peers that it works with, and that do not answer it.
+  std::string page;                      // The URL at which it can be watched.
   TL_FIELDS(machine, pid, revision, urgent, free_bytes, disk_full, run, started, broken, failure, submission, nodes,
-            links, holdings, shelf, missed_cuts, unreachable)
+            links, holdings, shelf, missed_cuts, unreachable, page)
 };
 
 // The body is the plan.

@@ -48,6 +48,7 @@ Json to_json(const Status& status, const NodeStatus& node) {
 Json to_json(const Status& status, const LogStatus& log) {
   return {{"name", log.name},
           {log.is_feed ? "acked" : "saved", log.committed},
+          {"node", status.nodes.at(log.node).name},
           {"machines", names_of(status, log.machines)},
           {"open", log.open},
           {"first", log.trimmed},
@@ -65,6 +66,20 @@ Round Status::progress() const {
   return least == kForever ? 0 : least;
 }
 
+double Status::lag_s() const {
+  if (state != RunState::running || options.clock.rate == 0) return 0;
+  return static_cast<double>(scheduled - std::min(scheduled, progress())) / options.clock.rate;
+}
+
+std::size_t Status::machines_up() const {
+  return std::ranges::count_if(machines, [](const MachineStatus& each) { return each.machine.up; });
+}
+
+std::size_t Status::machines_down() const {
+  return std::ranges::count_if(
+      machines, [](const MachineStatus& each) { return !each.machine.up && each.standing == Standing::in_service; });
+}
+
 std::string to_json(const Status& status) {
   Json json{{"state", state_name(status)},
             {"name", status.name},
@@ -76,9 +91,13 @@ std::string to_json(const Status& status) {
             {"rewinds", std::max(status.generation, 1U) - 1},
             {"checkpoint", status.checkpoint},
             {"scheduled", status.scheduled},
+            {"scheduled_rate", status.options.clock.rate},
+            {"round", status.progress()},
+            {"lag_s", status.lag_s()},
+            {"unix_ms", status.unix_ms},
             {"history_bytes", 0}};  // A frame that has been read is never kept: a replay computes it again.
-  for (const char* list : {"machines", "nodes", "links", "inputs", "outputs"}) json[list] = Json::array();
-  for (const auto& [machine, pid, free_bytes, standing, needed_for] : status.machines) {
+  for (const char* list : {"machines", "nodes", "links", "inputs", "outputs", "events"}) json[list] = Json::array();
+  for (const auto& [machine, pid, free_bytes, standing, needed_for, page] : status.machines) {
     if (standing == Standing::forgotten) continue;
     json["machines"].push_back({{"name", machine.name},
                                 {"up", machine.up},
@@ -86,31 +105,42 @@ std::string to_json(const Status& status) {
                                 {"address", machine.address},
                                 {"free_bytes", free_bytes},
                                 {"drained", standing == Standing::drained},
-                                {"needed_for", needed_for}});
+                                {"needed_for", needed_for},
+                                {"page", page}});
   }
   for (const NodeStatus& node : status.nodes) json["nodes"].push_back(to_json(status, node));
   for (const auto& [link, occupancy, peak] : status.links) {
     json["links"].push_back({{"from", status.nodes.at(link.from).name},
                              {"to", status.nodes.at(link.to).name},
+                             {"delay", link.delay},
                              {"bound", link.bound},
                              {"occupancy", occupancy},
                              {"peak", peak}});
   }
   for (const LogStatus& log : status.logs) json[log.is_feed ? "inputs" : "outputs"].push_back(to_json(status, log));
+  for (const auto& [unix_ms, kind, text] : status.events) {
+    constexpr std::array kKinds{"note", "failure", "recovery"};
+    json["events"].push_back({{"unix_ms", unix_ms}, {"kind", kKinds.at(static_cast<int>(kind))}, {"text", text}});
+  }
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string headline(const Status& status) {
+  if (status.run == 0) return "no graph has been submitted";
+  return fmt::format("{}: {}, round {}", status.name,
+                     status.state == RunState::stopped ? "stopped" : state_name(status), status.progress());
+}
+
+std::string head_count(const Status& status) {
+  const auto known =
+      std::ssize(status.machines) - std::ranges::count(status.machines, Standing::forgotten, &MachineStatus::standing);
+  return fmt::format("{} of {} machines up, {} nodes, {} rewinds, checkpoint at round {}", status.machines_up(), known,
+                     status.nodes.size(), std::max(status.generation, 1U) - 1, status.checkpoint);
 }
 
 std::string to_text(const Status& status) {
   constexpr std::size_t kMostLogs = 12;
-  const auto up = std::ranges::count_if(status.machines, [](const MachineStatus& each) { return each.machine.up; });
-  const auto known =
-      std::ssize(status.machines) - std::ranges::count(status.machines, Standing::forgotten, &MachineStatus::standing);
-  std::string text = status.run == 0 ? "no graph has been submitted\n"
-                                     : fmt::format("{}: {}, round {}\n", status.name,
-                                                   status.state == RunState::stopped ? "stopped" : state_name(status),
-                                                   status.progress());
-  text += fmt::format("{} of {} machines up, {} nodes, {} rewinds, checkpoint at round {}\n", up, known,
-                      status.nodes.size(), std::max(status.generation, 1U) - 1, status.checkpoint);
+  std::string text = fmt::format("{}\n{}\n", headline(status), head_count(status));
   const std::size_t hidden = status.logs.size() - std::min(status.logs.size(), kMostLogs);
   if (hidden > 0) text += fmt::format("  ({} more in --json)\n", hidden);
   for (const LogStatus& log : std::span(status.logs).subspan(hidden)) {
@@ -123,6 +153,8 @@ std::string to_text(const Status& status) {
     text += fmt::format("machine {} is {}{}\n", each.machine.name,
                         each.needed_for.empty() ? "drained" : "draining, and still needed for ", each.needed_for);
   }
+  const auto live = std::ranges::find_if(status.machines, [](const MachineStatus& each) { return each.machine.up; });
+  if (live != status.machines.end() && status.state == RunState::running) text += fmt::format("page: {}\n", live->page);
   if (!status.failure.empty()) text += fmt::format("failure: {}\n", status.failure);
   for (const std::string& problem : status.problems) text += fmt::format("problem: {}\n", problem);
   return text;

@@ -1,6 +1,7 @@
 // The cluster as the coordinator sees it, with names, so that it can be shown without the graph.
 #pragma once
 
+#include "cluster/event.hpp"
 #include "cluster/report.hpp"
 
 namespace tidelock {
@@ -11,7 +12,8 @@ struct MachineStatus {
   std::uint64_t free_bytes = 0;
   Standing standing = Standing::in_service;
   std::string needed_for;  // Why a drained machine cannot be switched off yet.
-  TL_FIELDS(machine, pid, free_bytes, standing, needed_for)
+  std::string page;        // The URL of its web page and metrics.
+  TL_FIELDS(machine, pid, free_bytes, standing, needed_for, page)
 };
 
 struct NodeStatus {
@@ -38,7 +40,8 @@ struct LogStatus {
   std::vector<MachineId> machines;  // Head first.
   RoundSet one_copy;                // On the machines that are up.
   RoundSet no_copy;
-  TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy)
+  std::uint32_t one_copy_segments = 0;
+  TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments)
 };
 
 struct Status {
@@ -58,14 +61,23 @@ struct Status {
   std::vector<LogStatus> logs;
   std::vector<std::string> problems;  // For the operator.
   std::vector<CutDirective> cuts;     // By part.
+  std::vector<Event> events;          // The latest, oldest first.
+  std::int64_t unix_ms = 0;           // When this was so, on the coordinator's clock.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
-            nodes, links, logs, problems, cuts)
+            nodes, links, logs, problems, cuts, events, unix_ms)
 
   // The least that any output has saved, or without outputs the least round of any node.
   Round progress() const;
+  // How far that is behind the schedule of a running observation.
+  double lag_s() const;
+  std::size_t machines_up() const;
+  std::size_t machines_down() const;  // Of those in service.
 };
 
 std::string to_json(const Status& status);
 std::string to_text(const Status& status);
+// The first two lines of that.
+std::string headline(const Status& status);
+std::string head_count(const Status& status);
 
 }  // namespace tidelock

@@ -24,6 +24,7 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, PlanHolder&
       graphs_(graphs),
       self_(holder.plan().coordinator.incarnation),
       census_(loop, holder.plan(), presumed_dead),
+      chronicle_(loop, store),
       note_(loop, store),
       began_at_(loop.now()),
       store_heard_at_(loop.now()),
@@ -114,6 +115,7 @@ void Coordinator::step() {
     next.halted |= std::ranges::count(next.placement, lost) > 0;
   }
   if (follow_graph(plan)) run_->steer(next, census_);
+  if (run_) chronicle_.note_progress(plan, run_->graph(), run_->progress());
   direct_agents(next);
   answer_clients();
   hand_over_if_leaving(next, census_);
@@ -158,7 +160,7 @@ void Coordinator::answer_clients() {
     if (request.verb == Verb::stop && plan.run != 0 && !plan.ended()) continue;
     if (is_maintenance(request) && !is_carried_out(request, plan)) continue;
     if (request.verb == Verb::seal && run_) run_->force_seal(request.log, request.epoch);
-    if (!answer) answer = encode(Answer{{}, describe(plan, census_, run_.get(), schedule_age())});
+    if (!answer) answer = encode(Answer{{}, status()});
     answers.emplace_back(
         session.life.guard([to = session.connection.get(), bytes = *answer] { to->send(Answer::kType, bytes, {}); }));
     session.request.reset();
@@ -168,6 +170,13 @@ void Coordinator::answer_clients() {
   run_&& has_store() ? note_.save(run_->progress(), send_all) : send_all();
 }
 
+Status Coordinator::status() {
+  Status status = describe(holder_.plan(), census_, run_.get(), schedule_age());
+  status.events = chronicle_.events();
+  status.unix_ms = loop_.unix_time() / 1ms;
+  return status;
+}
+
 void Coordinator::propose(const Plan& next) {
   proposing_ = true;
   const Buffer encoded = encode(next);
@@ -175,7 +184,7 @@ void Coordinator::propose(const Plan& next) {
     // Otherwise the next pulse finds out what etcd has.
     if (result != PutResult::ok) return loop_.after(kProposalRetry, life_.guard([this] { proposing_ = false; }));
     proposing_ = false;
-    log_changes(holder_.plan(), decode_plan(encoded));
+    chronicle_.note_decision(holder_.plan(), decode_plan(encoded));
     holder_.learn({revision, encoded});
   }));
 }

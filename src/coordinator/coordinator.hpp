@@ -2,6 +2,7 @@
 // plan to etcd, and hands it round. It is on the path of no round, and any agent can take its place.
 #pragma once
 
+#include "coordinator/chronicle.hpp"
 #include "coordinator/progress_note.hpp"
 #include "coordinator/run_steering.hpp"
 #include "core/sessions.hpp"
@@ -50,6 +51,7 @@ class Coordinator {
   void direct_agents(const Plan& seen);
   void answer_clients();
   bool has_store() const;
+  Status status();
   Duration schedule_age();
   void pulse();
 
@@ -60,6 +62,7 @@ class Coordinator {
   GraphCache& graphs_;
   Incarnation self_;
   Census census_;
+  Chronicle chronicle_;
   Sessions<Session> sessions_;
   ProgressNote note_;
   std::unique_ptr<RunSteering> run_;

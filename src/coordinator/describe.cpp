@@ -1,7 +1,6 @@
 #include "coordinator/describe.hpp"
 
 #include <fmt/format.h>
-#include <spdlog/spdlog.h>
 
 #include "coordinator/log_steering.hpp"
 #include "coordinator/maintenance.hpp"
@@ -27,8 +26,10 @@ void count_copies(const Census& census, LogId log, const Segment& segment, LogSt
   }
   const RoundSet none = once.missing(kept);
   status.no_copy.add(none);
-  status.one_copy.add(twice.missing(kept));
-  for (const Rounds run : none.runs()) status.one_copy.remove(run);
+  RoundSet one = twice.missing(kept);
+  for (const Rounds run : none.runs()) one.remove(run);
+  status.one_copy.add(one);
+  if (!one.empty()) ++status.one_copy_segments;
 }
 
 void describe_log(const Plan& plan, const Census& census, const RunSteering& run, LogId log, Status& status) {
@@ -102,7 +103,7 @@ Status describe(const Plan& plan, const Census& census, const RunSteering* run, 
     const std::string& name = entry.machine.name;
     entry.machine.up = census.is_alive(id);
     if (const Report* report = census.last_words(name))
-      std::tie(entry.pid, entry.free_bytes) = std::pair(report->pid, report->free_bytes);
+      std::tie(entry.pid, entry.free_bytes, entry.page) = std::tie(report->pid, report->free_bytes, report->page);
     entry.standing = plan.standing(id);
     if (entry.standing == Standing::drained) entry.needed_for = needed_for(id, plan, census, run);
     if (!entry.machine.up && entry.standing == Standing::in_service)
@@ -120,26 +121,6 @@ Status describe(const Plan& plan, const Census& census, const RunSteering* run, 
   if (run != nullptr) status.name = run->graph().name;
   if (run != nullptr && !plan.placement.empty()) describe_run(plan, census, *run, status);
   return status;
-}
-
-void log_changes(const Plan& before, const Plan& after) {
-  for (MachineId id = 0; id < after.machines.size(); ++id) {
-    const Machine& machine = after.machines[id];
-    if (id >= before.machines.size() || before.machines[id] != machine) {
-      spdlog::info("machine {} is {}", machine.name, machine.up ? "up" : "down");
-    }
-  }
-  if (after.generation != before.generation && after.generation != 0) {
-    spdlog::info("generation {} starts from round {}", after.generation, std::ranges::min(after.cuts));
-  }
-  for (LogId log = 0; log < std::min(before.logs.size(), after.logs.size()); ++log) {
-    const Tail& tail = after.logs[log].tail;
-    if (tail.epoch == before.logs[log].tail.epoch) continue;
-    spdlog::info("{} goes on from round {} on {} and {}", after.logs[log].title(), tail.first,
-                 after.machines[tail.pair[0].machine].name, after.machines[tail.pair[1].machine].name);
-  }
-  if (after.ended() && !before.ended())
-    spdlog::info("the observation has ended{}{}", after.failure.empty() ? "" : ": ", after.failure);
 }
 
 }  // namespace tidelock

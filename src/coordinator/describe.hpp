@@ -8,7 +8,4 @@ namespace tidelock {
 // `run` is null until the graph has been loaded.
 Status describe(const Plan& plan, const Census& census, const RunSteering* run, Duration schedule_age);
 
-// Says in the agent's log what the coordinator has just decided.
-void log_changes(const Plan& before, const Plan& after);
-
 }  // namespace tidelock

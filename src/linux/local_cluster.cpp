@@ -39,6 +39,13 @@ Fd reserve_port() {
   return fd;
 }
 
+// Gives an address with a definite port, so that the page stays where it is when its agent restarts.
+Address settle_port(const Address& wanted, Fd& reserved) {
+  if (wanted.empty()) return fmt::format("127.0.0.1:{}", local_port(reserved = reserve_port()));
+  const std::uint16_t port = local_port(listen_on(wanted));
+  return HostPort{HostPort::parse(wanted)->host, port}.text();
+}
+
 }  // namespace
 
 LocalCluster::LocalCluster(EventLoop& loop, Options options)
@@ -49,6 +56,7 @@ LocalCluster::LocalCluster(EventLoop& loop, Options options)
       etcd_port_(reserve_port()),
       etcd_url_(fmt::format("http://127.0.0.1:{}", local_port(etcd_port_))) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // A dead agent's nodes become ours, so that we can wait for them to be gone.
+  options_.http = settle_port(options_.http, page_port_);
   save(folder_, "etcd.url", etcd_url_ + "\n", 0666);
   start_etcd();
   probe_.emplace(loop_, std::vector{etcd_url_});
@@ -95,6 +103,7 @@ void LocalCluster::start_agent(const std::string& name) {
   std::vector<std::string> argv = options_.agent_command;
   argv.insert(argv.end(), {"--etcd", etcd_url_, "--key", options_.dir / "key", "--name", name, "--dir",
                            options_.dir / name, "--listen", "127.0.0.1:0"});
+  if (name == "m0") argv.insert(argv.end(), {"--http", options_.http});
   start_service(name, std::move(argv));
 }
 

@@ -20,6 +20,7 @@ class LocalCluster {
     std::filesystem::path dir;
     std::size_t machines = 3;
     std::vector<std::string> agent_command{self_exe(), "agent"};  // The agent's options are added to it.
+    std::string http;  // Where the first agent serves its page. By default, a free loopback port.
   };
 
   // Starts etcd now, and the agents once it answers. Throws Failure.
@@ -28,6 +29,8 @@ class LocalCluster {
   static bool is_running(const std::filesystem::path& dir) { return Folder::is_locked(dir); }
 
   const std::string& etcd_url() const { return etcd_url_; }
+  // The same after its agent has been restarted.
+  std::string page_url() const { return "http://" + options_.http; }
   const ClusterKey& key() const { return key_; }
 
   // etcd answers, and the agents have been started.
@@ -46,6 +49,7 @@ class LocalCluster {
   Folder folder_;
   ClusterKey key_;
   Fd etcd_port_;
+  Fd page_port_;
   std::string etcd_url_;
   std::optional<EtcdStore> probe_;
   std::list<Service> services_;

@@ -80,6 +80,11 @@ void Resolver::resolve(const Address& address, Done done) {
                   });
 }
 
+bool is_loopback(const std::string& host) {
+  const bool numeric = host.find_first_not_of("0123456789.") == std::string::npos;
+  return host == "localhost" || host == "::1" || (numeric && host.starts_with("127."));
+}
+
 Fd listen_on(const Address& address) {
   const auto name = HostPort::parse(address);
   if (!name) throw BadInput(fmt::format("cannot listen on '{}': write it as HOST:PORT", address));

@@ -20,6 +20,9 @@ struct HostPort {
   Address text() const;
 };
 
+// By its spelling alone: no name is looked up.
+bool is_loopback(const std::string& host);
+
 struct SocketAddress {
   sockaddr_storage storage{};
   socklen_t size = 0;

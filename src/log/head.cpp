@@ -27,6 +27,7 @@ Head::Head(LogAccess access, LogId log, Replica& replica, Task on_change)
 void Head::append(ByteView frames) {
   const Batch batch{end_, replica_.format().make(end_, frames, committed())};
   end_ += replica_.format().count(batch.records);
+  uncommitted_.push_back({{batch.first, end_}, access_.loop.now()});
   replica_.store(batch.first, batch.records);
   unreplicated_.push_back(batch);
   if (unreplicated_.size() == 1) heard_at_ = access_.loop.now();
@@ -34,6 +35,13 @@ void Head::append(ByteView frames) {
     replicate(batch);
   } else if (unreplicated_.size() == 1) {
     connect();
+  }
+}
+
+void Head::time_commits(LatencyHistogram& latency) {
+  for (; !uncommitted_.empty() && uncommitted_.front().rounds.end <= committed(); uncommitted_.pop_front()) {
+    const auto& [rounds, time] = uncommitted_.front();
+    latency.add(access_.loop.now() - time, rounds.end - rounds.first);
   }
 }
 

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "log/fetcher.hpp"
+#include "log/latency.hpp"
 #include "log/replica.hpp"
 
 namespace tidelock {
@@ -21,11 +22,18 @@ class Head {
   std::string notice() const;  // Why nothing is being committed, if the reason is known.
 
   void append(ByteView frames);
+  // Counts what has been committed since the last call.
+  void time_commits(LatencyHistogram& latency);
 
  private:
   struct Batch {
     Round first = 0;
     Buffer records;
+  };
+
+  struct Arrival {
+    Rounds rounds;
+    Time time{};
   };
 
   void connect();
@@ -40,6 +48,7 @@ class Head {
   Round end_;
   Replicated backup_;
   std::deque<Batch> unreplicated_;
+  std::deque<Arrival> uncommitted_;
   ConnectionPtr connection_;
   Time heard_at_{};
   Ticker ticker_;

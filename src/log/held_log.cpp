@@ -89,6 +89,7 @@ void HeldLog::on_change() {
   if (backup_) backup_->answer();
   if (layout().tail.state != TailState::open) host_.on_news();
   if (!head_) return;
+  head_->time_commits(layout().is_feed ? host_.latencies->feeds : host_.latencies->outputs);
   for (AppendSession& writer : writers_) writer.advance();
   if (std::exchange(committed_, head_->committed()) != committed_) wake_followers();
 }

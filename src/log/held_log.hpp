@@ -16,6 +16,7 @@ struct LogHost {
   Incarnation incarnation = 0;
   LogTuning tuning;
   Task on_news;  // The coordinator is waiting for something that has just happened.
+  std::shared_ptr<CommitLatencies> latencies = std::make_shared<CommitLatencies>();
 };
 
 // Rounds that this machine should have, and who else may have them.

@@ -1,0 +1,76 @@
+# Prometheus alert rules. docs/alerts.md says what to do about each. Every agent reports the cluster's figures, so these
+# take one value for each job: give each cluster a job of its own, with "tidelock" in its name.
+groups:
+  - name: tidelock
+    rules:
+      - alert: TidelockObservationFailed
+        expr: max by (job) (tidelock_failed) == 1
+        labels: {severity: critical}
+        annotations: {summary: The observation has failed}
+
+      - alert: TidelockStalled
+        expr: max by (job) (changes(tidelock_rounds_total[1m])) == 0 and max by (job) (tidelock_running) == 1
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: No output is being saved}
+
+      - alert: TidelockDataUnavailable
+        expr: max by (job) (tidelock_no_copy_rounds) > 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: Some saved rounds are on no machine that is up}
+
+      - alert: TidelockLogClosed
+        expr: max by (job) (tidelock_closed_logs) > 0 and max by (job) (tidelock_running) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: A feed or an output takes no frames}
+
+      - alert: TidelockNoCoordinator
+        expr: max by (job) (tidelock_coordinator_reachable) == 0
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: No agent can reach a coordinator}
+
+      - alert: TidelockDiskFilling
+        expr: predict_linear(tidelock_disk_free_bytes[10m], 3600) < 0 or tidelock_disk_free_bytes < 1e9
+        for: 2m
+        labels: {severity: critical}
+        annotations: {summary: A disk is full or will be within an hour}
+
+      - alert: TidelockBehindSchedule
+        expr: max by (job) (tidelock_lag_seconds) > 10
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: The output is more than 10 s behind the schedule}
+
+      - alert: TidelockOneCopy
+        expr: max by (job) (tidelock_one_copy_segments) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: Some saved rounds have only one copy}
+
+      - alert: TidelockMachineDown
+        expr: max by (job) (tidelock_machines_down) > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations: {summary: A machine that is in service is down}
+
+      - alert: TidelockAgentNotScraped
+        expr: up{job=~".*tidelock.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: Prometheus cannot reach an agent}
+
+      - alert: TidelockRewindingOften
+        expr: max by (job) (delta(tidelock_rewinds_total[10m])) > 5
+        labels: {severity: warning}
+        annotations: {summary: The graph has rewound more than 5 times in 10 minutes}
+
+      - alert: TidelockSlowCommits
+        expr: >
+          histogram_quantile(0.99, rate(tidelock_ack_latency_seconds_bucket[2m])) > 0.5
+          or histogram_quantile(0.99, rate(tidelock_save_latency_seconds_bucket[2m])) > 0.5
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: Frames take over half a second to reach two disks}

@@ -1,0 +1,21 @@
+# The program builds without Python's packages. `make python` leaves the package in build/python.
+set(Python_EXECUTABLE /usr/bin/python3 CACHE FILEPATH "The Python to build the package for")
+find_package(Python QUIET COMPONENTS Interpreter Development.Module)
+find_package(pybind11 QUIET CONFIG)
+if(NOT Python_FOUND OR NOT pybind11_FOUND OR TIDELOCK_SANITIZE)
+  add_custom_target(python)
+  return()
+endif()
+
+set(package ${CMAKE_CURRENT_BINARY_DIR}/tidelock)
+file(GLOB native_sources CONFIGURE_DEPENDS native/*.cpp)
+pybind11_add_module(_native MODULE EXCLUDE_FROM_ALL NO_EXTRAS ${native_sources} ../src/cli/load_graph.cpp)
+target_link_libraries(_native PRIVATE tidelock_linux)
+set_target_properties(_native PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${package} CXX_VISIBILITY_PRESET default)
+
+file(GLOB modules CONFIGURE_DEPENDS tidelock/*.py)
+add_custom_target(python COMMAND ${CMAKE_COMMAND} -E copy_if_different ${modules} ${package} DEPENDS _native tidelock)
+
+# Debian's Python looks here under both /usr and /usr/local.
+install(DIRECTORY ${package} DESTINATION lib/python${Python_VERSION_MAJOR}.${Python_VERSION_MINOR}/dist-packages
+        OPTIONAL PATTERN __pycache__ EXCLUDE)

@@ -1,0 +1,110 @@
+#include "client.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+namespace tidelock::python {
+namespace {
+constexpr Duration kPausePeriod = 50ms;
+constexpr Duration kFolderCheckPeriod = 200ms;
+}  // namespace
+
+Client::Client(const ClusterOptions& cluster, Task pause) : Client(cluster.resolve(), std::move(pause)) {}
+
+Client::Client(const cli::ClusterAccess& access, Task pause)
+    : session_(loop_, access.etcd, access.key), pauses_(loop_, kPausePeriod, std::move(pause)) {}
+
+Reader::Reader(ClusterOptions cluster, std::string name, bool is_feed, Rounds rounds, bool follow, Task pause)
+    : cluster_(std::move(cluster)), name_(std::move(name)), is_feed_(is_feed), rounds_(rounds) {
+  Client& client = client_.emplace(cluster_, std::move(pause));
+  if (cluster_.is_stopped()) {
+    turn_to_folders();
+    return;
+  }
+  client->await_observation();
+  const LogId log = client->view().plan().find_log(name_, is_feed);
+  frame_bytes_ = client->view().plan().logs[log].frame_bytes;
+  live_.emplace(client->view(), log, rounds, follow);
+  ask_for_more();
+}
+
+void Reader::turn_to_folders() {
+  live_.reset();
+  client_.reset();
+  const Plan plan = stored_plan(cluster_.dir);
+  const LogId log = plan.find_log(name_, is_feed_);
+  frame_bytes_ = plan.logs[log].frame_bytes;
+  rounds_.end = std::min(rounds_.end, stored_.emplace(cluster_.dir, plan, log).end());
+}
+
+void Reader::ask_for_more() {
+  live_->next([this](std::optional<Frames> frames) {
+    answer_.emplace(std::move(frames));
+    (*client_)->loop().stop();
+  });
+}
+
+std::optional<Frames> Reader::next() {
+  while (live_ && !(*client_)->run_until([this] { return answer_.has_value(); }, kFolderCheckPeriod)) {
+    if (cluster_.is_stopped()) turn_to_folders();
+  }
+  if (rounds_.empty() || (live_ && !*answer_)) return std::nullopt;
+  const Frames frames = live_ ? **std::exchange(answer_, std::nullopt) : stored_.value().read(rounds_);
+  rounds_.first = frames.end();
+  if (live_) ask_for_more();
+  return frames;
+}
+
+Feeder::Feeder(ClusterOptions cluster, const std::string& node, Round first, Task pause)
+    : cluster_(std::move(cluster)), client_(cluster_, std::move(pause)) {
+  client_->await_observation();
+  const LogId log = client_->view().plan().find_log(node, true);
+  frame_bytes_ = client_->view().plan().logs[log].frame_bytes;
+  feed_.emplace(client_->view(), log, first);
+  feed_->on_refused = [](const Refused& refused) { throw BadInput(explain(refused)); };
+  feed_->on_acked = [this](const Acked&) { client_->loop().stop(); };
+}
+
+void Feeder::write(ByteView frames) {
+  if (frames.size() % frame_bytes_ != 0) {
+    throw BadInput(fmt::format("{} bytes are not a whole number of frames of {}", frames.size(), frame_bytes_));
+  }
+  if (std::exchange(interrupted_, true)) {
+    throw Failure(fmt::format("a write did not finish; open the feed again, and resend from round {}", acked()));
+  }
+  while (!frames.empty()) {
+    await([this] { return feed_->room() > 0; });
+    const std::size_t size = std::min(frames.size(), feed_->room() * frame_bytes_);
+    feed_->push(Buffer::copy_of(frames.first(size)));
+    frames = frames.subspan(size);
+  }
+  await([this] { return feed_->settled(); });
+  interrupted_ = false;
+}
+
+void Feeder::await(const std::function<bool()>& done) {
+  while (!done() && !client_->run_until(done, kFolderCheckPeriod)) {
+    if (cluster_.is_stopped()) throw Failure(fmt::format("the cluster has ended; resend from round {}", acked()));
+  }
+}
+
+BackgroundCluster::BackgroundCluster(const LocalCluster::Options& options) {
+  thread_ = start_thread("cluster", [this, options] {
+    bool is_ready = false;
+    try {
+      LocalCluster cluster(loop_, options);
+      cluster.on_ready = [&] { is_ready = true, ready_.set_value(cluster.page_url()); };
+      loop_.run();
+    } catch (const std::exception& error) {
+      is_ready ? spdlog::error("{}", error.what()) : ready_.set_exception(std::current_exception());
+    }
+  });
+  page_url_ = ready_.get_future().get();
+}
+
+void BackgroundCluster::close() {
+  loop_.stop();
+  thread_ = {};
+}
+
+}  // namespace tidelock::python

@@ -1,0 +1,91 @@
+// The C++ clients as blocking calls. Each has a loop of its own, which runs on the calling thread and only during a
+// call. Nothing here knows Python: callers let go of the GIL, and `pause` is their chance to raise KeyboardInterrupt.
+#pragma once
+
+#include <future>
+
+#include "cli/cluster_options.hpp"
+#include "client/feed_client.hpp"
+#include "client/read_client.hpp"
+#include "linux/client_session.hpp"
+#include "linux/local_cluster.hpp"
+#include "linux/stored_log.hpp"
+
+namespace tidelock::python {
+
+using cli::ClusterOptions;
+
+class Client {
+ public:
+  // `pause` runs many times a second during any call, and may throw.
+  Client(const ClusterOptions& cluster, Task pause);
+  ClientSession* operator->() { return &session_; }
+
+ private:
+  Client(const cli::ClusterAccess& access, Task pause);
+
+  EventLoop loop_;
+  ClientSession session_;
+  Ticker pauses_;
+};
+
+// Reads from the cluster, or from its folders once a cluster on this machine has stopped.
+class Reader {
+ public:
+  Reader(ClusterOptions cluster, std::string name, bool is_feed, Rounds rounds, bool follow, Task pause);
+
+  std::size_t frame_bytes() const { return frame_bytes_; }
+  // Nothing at the end.
+  std::optional<Frames> next();
+
+ private:
+  void turn_to_folders();
+  void ask_for_more();
+
+  ClusterOptions cluster_;
+  std::string name_;
+  bool is_feed_;
+  Rounds rounds_;  // Those not yet given out.
+  std::size_t frame_bytes_ = 0;
+  std::optional<Client> client_;
+  std::optional<ReadClient> live_;
+  std::optional<std::optional<Frames>> answer_;
+  std::optional<StoredLog> stored_;
+};
+
+class Feeder {
+ public:
+  Feeder(ClusterOptions cluster, const std::string& node, Round first, Task pause);
+
+  std::size_t frame_bytes() const { return frame_bytes_; }
+  Round acked() const { return feed_->acked(); }
+  // Returns once all the frames are on two disks. After it has thrown, the feeder is of no more use.
+  void write(ByteView frames);
+
+ private:
+  void await(const std::function<bool()>& done);
+
+  ClusterOptions cluster_;
+  Client client_;
+  std::size_t frame_bytes_ = 0;
+  std::optional<FeedClient> feed_;
+  bool interrupted_ = false;
+};
+
+// A LocalCluster with a thread to look after it, so that it restarts its agents while Python does other things.
+class BackgroundCluster {
+ public:
+  explicit BackgroundCluster(const LocalCluster::Options& options);
+  ~BackgroundCluster() { close(); }
+
+  void close();
+  const std::string& page_url() const { return page_url_; }
+
+ private:
+  EventLoop loop_;
+  std::promise<std::string> ready_;
+  std::string page_url_;
+  std::jthread thread_;
+};
+
+}  // namespace tidelock::python

@@ -1,0 +1,131 @@
+// tidelock._native: only what Python cannot do for itself. The public face is in python/tidelock.
+#include <pybind11/numpy.h>
+#include <pybind11/pybind11.h>
+#include <pybind11/stl.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+
+#include "cli/last_status.hpp"
+#include "cli/load_graph.hpp"
+#include "client.hpp"
+
+namespace tidelock::python {
+namespace {
+
+namespace py = pybind11;
+using WithoutGil = py::call_guard<py::gil_scoped_release>;
+using Bytes = py::array_t<std::uint8_t, py::array::c_style>;
+
+void heed_signals() {
+  const py::gil_scoped_acquire gil;
+  if (PyErr_CheckSignals() != 0) throw py::error_already_set();
+}
+
+std::string status(const ClusterOptions& cluster) {
+  Client client(cluster, heed_signals);
+  return to_json(cluster.is_stopped() ? cli::load_last_status(cluster.dir) : client->ask({}));
+}
+
+void stop(const ClusterOptions& cluster) {
+  Client client(cluster, heed_signals);
+  if (!cluster.is_stopped()) client->ask({Verb::stop});
+}
+
+void submit(const ClusterOptions& cluster, const std::string& path, std::optional<Round> rounds,
+            std::optional<double> rate, Pacing pacing, std::optional<std::uint32_t> synthetic,
+            std::optional<Round> retain, std::uint32_t machines, double timeout_s) {
+  const Graph graph = cli::load_graph(path).graph;
+  const RunOptions options{.rounds = std::min(rounds.value_or(kForever), kForever),
+                           .clock = {.pacing = pacing, .rate = rate.value_or(graph.rate)},
+                           .synthetic = synthetic,
+                           .retain = std::min(retain.value_or(kForever), kForever),
+                           .machines = machines};
+  Client(cluster, heed_signals)->submit(graph, options, false, from_seconds(timeout_s));
+}
+
+// A row for each round, or None at the end.
+std::optional<Bytes> next_rows(Reader& reader) {
+  heed_signals();
+  const std::optional<Frames> frames = [&] {
+    const py::gil_scoped_release release;
+    return reader.next();
+  }();
+  if (!frames) return std::nullopt;
+  Bytes rows({static_cast<std::size_t>(frames->end() - frames->first), reader.frame_bytes()});
+  auto* to = reinterpret_cast<std::byte*>(rows.mutable_data());
+  for (Round round = frames->first; round < frames->end(); ++round) to = std::ranges::copy(frames->at(round), to).out;
+  return rows;
+}
+
+void write_rows(Feeder& feeder, const Bytes& rows) {
+  const ByteView frames = std::as_bytes(std::span(rows.data(), rows.size()));
+  const py::gil_scoped_release release;
+  feeder.write(frames);
+}
+
+}  // namespace
+
+PYBIND11_MODULE(_native, module) {
+  spdlog::set_default_logger(spdlog::stderr_logger_mt("tidelock"));
+  py::register_exception<BadInput>(module, "BadInput", PyExc_ValueError);
+  py::register_exception<Failure>(module, "Failure", PyExc_RuntimeError);
+  py::enum_<Pacing>(module, "Pacing")
+      .value("elastic", Pacing::elastic)
+      .value("greedy", Pacing::greedy)
+      .value("barrier", Pacing::barrier);
+
+  module.def(
+      "check", [](const std::string& path) { cli::load_graph(path); }, WithoutGil());
+
+  py::class_<EtcdAccess>(module, "EtcdAccess")
+      .def(py::init<std::vector<std::string>>())
+      .def_readwrite("ca", &EtcdAccess::ca_file)
+      .def_readwrite("cert", &EtcdAccess::cert_file)
+      .def_readwrite("cert_key", &EtcdAccess::cert_key_file)
+      .def_readwrite("login", &EtcdAccess::login_file);
+
+  py::class_<ClusterOptions>(module, "Cluster")
+      .def(py::init([](std::string dir, EtcdAccess etcd, std::string key_file) {
+        const ClusterOptions cluster{.dir = std::move(dir), .etcd = std::move(etcd), .key_file = std::move(key_file)};
+        cluster.resolve();
+        return cluster;
+      }))
+      .def("status", status, WithoutGil())
+      .def("stop", stop, WithoutGil())
+      .def("submit", submit, WithoutGil())
+      .def(
+          "reader",
+          [](const ClusterOptions& cluster, std::string name, bool is_feed, Round first, std::optional<Round> end,
+             bool follow) {
+            const Rounds rounds{first, std::min(end.value_or(kForever), kForever)};
+            return std::make_unique<Reader>(cluster, std::move(name), is_feed, rounds, follow, heed_signals);
+          },
+          WithoutGil())
+      .def(
+          "feeder",
+          [](const ClusterOptions& cluster, const std::string& node, Round first) {
+            return std::make_unique<Feeder>(cluster, node, first, heed_signals);
+          },
+          WithoutGil());
+
+  py::class_<Reader>(module, "Reader")
+      .def_property_readonly("frame_bytes", &Reader::frame_bytes)
+      .def("next", next_rows);
+
+  py::class_<Feeder>(module, "Feeder")
+      .def_property_readonly("frame_bytes", &Feeder::frame_bytes)
+      .def_property_readonly("acked", &Feeder::acked)
+      .def("write", write_rows);
+
+  py::class_<BackgroundCluster>(module, "LocalCluster")
+      .def(py::init(
+          [](const std::string& dir, std::size_t machines, const std::string& program, const std::string& http) {
+            const py::gil_scoped_release release;
+            return std::make_unique<BackgroundCluster>(LocalCluster::Options{
+                .dir = dir, .machines = machines, .agent_command = {program, "agent"}, .http = http});
+          }))
+      .def_property_readonly("page_url", &BackgroundCluster::page_url)
+      .def("close", &BackgroundCluster::close, WithoutGil());
+}
+
+}  // namespace tidelock::python

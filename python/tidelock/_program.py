@@ -1,0 +1,19 @@
+"""Finds the `tidelock` program that was built or installed with this package."""
+import shutil
+from pathlib import Path
+
+from ._native import Failure
+
+
+def program():
+    folders = Path(__file__).resolve().parents
+    beside = [folder / name for folder in folders[2:5] for name in ("tidelock", "bin/tidelock")]
+    found = next((path for path in beside if path.is_file()), None) or shutil.which("tidelock")
+    if not found:
+        raise Failure("cannot find the tidelock program; add its folder to PATH")
+    return Path(found)
+
+
+def include_folder():
+    """Holds tidelock/stage.hpp, both in the source tree and under a prefix."""
+    return program().resolve().parents[1] / "include"

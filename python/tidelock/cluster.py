@@ -1,0 +1,136 @@
+"""Clusters. Every call that waits lets other threads run, and Ctrl-C ends it."""
+import json
+import math
+import os
+import threading
+import time
+
+import numpy as np
+
+from . import _native
+from ._native import BadInput, Failure
+from ._program import program
+from .graph import graph_file
+
+
+def connect(dir=None, *, etcd=(), key=None, etcd_ca="", etcd_cert="", etcd_cert_key="", etcd_login=""):
+    """The cluster in a folder on this machine, running or not; or any cluster, by its etcd's URLs and its key file."""
+    if bool(dir) == bool(etcd) or (etcd and not key):
+        raise BadInput("name a cluster, with connect(DIR) or with connect(etcd=URLS, key=FILE)")
+    access = _native.EtcdAccess(etcd.split(",") if isinstance(etcd, str) else list(etcd))
+    access.ca, access.cert, access.cert_key, access.login = map(os.fspath, (etcd_ca, etcd_cert, etcd_cert_key, etcd_login))
+    return Cluster(dir, access, key)
+
+
+class Cluster:
+    """Threads may share one: each call makes its own connections."""
+
+    _machines = 2
+
+    def __init__(self, dir=None, etcd=None, key=None):
+        self._native = _native.Cluster(os.fspath(dir or ""), etcd or _native.EtcdAccess([]), os.fspath(key or ""))
+
+    def submit(self, graph, *, rounds=None, rate=None, pacing="elastic", synthetic=None, retain=None, machines=None,
+               timeout=300):
+        """Starts a Graph or a graph file, and returns once it runs. The options are those of `tidelock submit`."""
+        pacings = _native.Pacing.__members__
+        if pacing not in pacings:
+            raise BadInput(f"there is no pacing {pacing!r}; use one of: {', '.join(pacings)}")
+        if rate not in (None, "max") and not 0 < rate < 1e12:
+            raise BadInput("the rate must be a positive number of rounds per second, or 'max'")
+        with graph_file(graph) as path:
+            self._native.submit(path, rounds, 0 if rate == "max" else rate, pacings[pacing], synthetic, retain,
+                                machines or self._machines, timeout)
+        self._await_state({"running", "done"}, timeout)
+
+    def status(self):
+        """What `tidelock status --json` prints."""
+        return json.loads(self._native.status())
+
+    def wait(self, timeout=None):
+        """Returns the status once the observation has ended. Raises Failure if it failed."""
+        return self._await_state({"done"}, math.inf if timeout is None else timeout)
+
+    def stop(self):
+        self._native.stop()
+
+    def open_feed(self, node, start=0):
+        return Feed(self._native.feeder(node, start))
+
+    def feed(self, node, frames, start=0):
+        """Feeds rounds `start` and on, and returns the next round once all are on two disks."""
+        return self.open_feed(node, start).write(frames)
+
+    def follow(self, output, start=0, stop=None, *, dtype=np.uint32, feed=False):
+        """Yields (first round, rows) as rounds are saved, through any failure, until `stop` or the observation's end."""
+        reader = self._native.reader(output, feed, start, stop, True)
+        while (rows := reader.next()) is not None:
+            yield start, rows.view(dtype)
+            start += len(rows)
+
+    def read(self, output, start=0, stop=None, *, dtype=np.uint32, feed=False):
+        """A row for each round. It waits for the rounds before `stop`; with no `stop`, it gives what is saved now."""
+        reader = self._native.reader(output, feed, start, stop, stop is not None)
+        blocks = [np.empty((0, reader.frame_bytes), np.uint8)]
+        while (rows := reader.next()) is not None:
+            blocks.append(rows)
+        return np.concatenate(blocks).view(dtype)
+
+    def _await_state(self, states, timeout):
+        deadline = time.monotonic() + timeout
+        while (status := self.status())["state"] not in states:
+            if status["state"] == "failed":
+                raise Failure(status["failure"])
+            if time.monotonic() > deadline:
+                raise TimeoutError("; ".join([f"the observation is still {status['state']}", *status["problems"]]))
+            time.sleep(0.1)
+        return status
+
+
+class Feed:
+    """A connection to one `input` node, which resends by itself after a failure."""
+
+    def __init__(self, feeder):
+        self._feeder = feeder
+        self._writing = threading.Lock()
+
+    @property
+    def acked(self):
+        """All rounds below this are on two disks."""
+        with self._writing:
+            return self._feeder.acked
+
+    def write(self, frames):
+        """Sends bytes or an array of whole frames, and returns `acked` once that covers them."""
+        if isinstance(frames, (bytes, bytearray, memoryview)):
+            frames = np.frombuffer(frames, np.uint8)
+        frames = np.ascontiguousarray(frames)
+        # Rows of the wrong type would still be whole frames, only twice as many.
+        if frames.ndim > 1 and len(frames) and frames[0].nbytes != self._feeder.frame_bytes:
+            raise BadInput(f"a row of {frames.shape[1:]} {frames.dtype} has {frames[0].nbytes} bytes, "
+                           f"and this feed's frames have {self._feeder.frame_bytes}")
+        with self._writing:
+            self._feeder.write(frames.reshape(-1).view(np.uint8))
+            return self._feeder.acked
+
+
+class LocalCluster(Cluster):
+    """A whole cluster in `dir`, until close() or the end of this process. What it has saved stays readable."""
+
+    def __init__(self, dir, machines=3, *, http=""):
+        if machines < 2:
+            raise BadInput("a cluster needs at least 2 machines, since everything is saved twice")
+        dir = os.path.abspath(dir)
+        self._machines = machines
+        self._processes = _native.LocalCluster(dir, machines, os.fspath(program()), http)
+        self.page_url = self._processes.page_url
+        super().__init__(dir)
+
+    def close(self):
+        self._processes.close()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *error):
+        self.close()

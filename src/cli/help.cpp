@@ -1,0 +1,100 @@
+#include "cli/help.hpp"
+
+#include <fmt/format.h>
+
+#include <optional>
+
+#include "core/suggest.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Example {
+  std::string_view command;  // Empty for the program itself.
+  std::string_view line;
+};
+
+constexpr Example kExamples[] = {
+    {"", "tidelock demo --dir demo"},
+    {"", "tidelock run graph.toml --dir night --rounds 100000"},
+    {"", "tidelock read --dir night out > out.bin"},
+    {"", "tidelock run --help"},
+    {"agent", "tidelock agent --etcd http://etcd0:2379 --key key --name m0 --dir /data/tidelock --listen 0.0.0.0:7420"},
+    {"check", "tidelock check graph.toml --round-trip 200us --machines 8"},
+    {"correlator", "tidelock correlator --inputs 24 --channels 64 --simulate > graph.toml"},
+    {"demo", "tidelock demo --dir demo"},
+    {"drain", "tidelock drain --etcd http://etcd0:2379 --key key m17"},
+    {"feed", "tidelock feed --dir night dish0 < frames.bin"},
+    {"feed", "receiver | tidelock feed --etcd http://etcd0:2379 --key key dish0 --from 120000"},
+    {"forget", "tidelock forget --etcd http://etcd0:2379 --key key m17"},
+    {"ms", "tidelock read --dir night visibilities | tidelock ms graph.toml --to night.ms"},
+    {"operate", "tidelock operate --dir night --orders orders.txt"},
+    {"picture", "tidelock picture sky-image.fits --to sky.png"},
+    {"read", "tidelock read --dir night out --from 1000 --to 2000 > out.bin"},
+    {"read", "tidelock read --etcd http://etcd0:2379 --key key out --follow | sha256sum"},
+    {"rebalance", "tidelock rebalance --etcd http://etcd0:2379 --key key"},
+    {"reference", "tidelock reference graph.toml --rounds 1000 --output out | sha256sum"},
+    {"run", "tidelock run graph.toml --dir night --rounds 100000"},
+    {"run", "tidelock run graph.toml --dir trial --machines 8 --rate max --synthetic 1 --http 127.0.0.1:8080"},
+    {"seal", "tidelock seal --etcd http://etcd0:2379 --key key dish0 --accept-loss"},
+    {"sky", "tidelock sky graph.toml ant0 --rate 20000 | tidelock feed --dir night ant0"},
+    {"status", "tidelock status --dir night --watch"},
+    {"status", "tidelock status --etcd http://etcd0:2379 --key key --json | jq .outputs"},
+    {"stop", "tidelock stop --dir night"},
+    {"submit", "tidelock submit graph.toml --etcd http://etcd0:2379 --key key --machines 600"},
+    {"vdif", "tidelock vdif graph.toml --thread 1 < recording.vdif > frames.bin"},
+    {"verify-stage", "tidelock verify-stage graph.toml --stage moving_average"},
+};
+
+void add_examples_of(CLI::App& app, std::string_view command) {
+  std::string lines;
+  for (const Example& example : kExamples) {
+    if (example.command == command) lines += fmt::format("\n  {}", example.line);
+  }
+  const std::string footer = app.get_footer();
+  if (!lines.empty()) app.footer(footer + (footer.empty() ? "" : "\n\n") + "Examples:" + lines);
+}
+
+std::vector<std::string> names_in(const CLI::App& app, bool of_options) {
+  std::vector<std::string> names;
+  if (of_options) {
+    for (const CLI::Option* option : app.get_options()) {
+      if (option->nonpositional()) names.push_back(option->get_name());
+    }
+    return names;
+  }
+  for (const CLI::App* command : app.get_subcommands({})) {
+    if (!command->get_group().empty()) names.push_back(command->get_name());
+  }
+  return names;
+}
+
+// A word that nothing took is the likeliest cause of any error: a mistyped option also leaves a required one missing.
+std::optional<std::string> explain_leftover(const CLI::App& app) {
+  for (const std::string& leftover : app.remaining()) {
+    const bool is_option = leftover.starts_with("--");
+    const std::string word = leftover.substr(0, leftover.find('='));
+    const std::vector<std::string> known = names_in(app, is_option);
+    if (known.empty() || word == "--") continue;
+    return fmt::format("there is no {} '{}'; {}", is_option ? "option" : "command", word, suggest(word, known));
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void add_examples(CLI::App& program) {
+  for (CLI::App* command : program.get_subcommands({})) add_examples_of(*command, command->get_name());
+  add_examples_of(program, "");
+}
+
+std::string explain_usage(const CLI::App* program, const CLI::Error& error) {
+  std::string path;
+  for (const CLI::App* app = program;; app = app->get_subcommands().front()) {
+    path += (path.empty() ? "" : " ") + app->get_name();
+    if (const auto problem = explain_leftover(*app)) return fmt::format("{}: {}\n", path, *problem);
+    if (app->get_subcommands().empty()) return fmt::format("{0}: {1}; see `{0} --help`\n", path, error.what());
+  }
+}
+
+}  // namespace tidelock::cli

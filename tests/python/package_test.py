@@ -1,0 +1,110 @@
+"""The Python package against real clusters."""
+import os
+import shutil
+import signal
+import subprocess
+import sys
+import tempfile
+import threading
+import unittest
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+
+ROOT = Path(__file__).resolve().parents[2]
+BUILD = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build"))
+sys.path.insert(0, str(BUILD / "python"))
+import tidelock  # noqa: E402
+
+
+def chain(source, rate=None, **params):
+    graph = tidelock.Graph("chain", rate=rate)
+    graph.output("raw", graph.node("dish", source, **params))
+    graph.output("out", graph.node("sum", "mix", ["dish"], seed=np.uint32(2)))
+    return graph
+
+
+def frames(count):
+    return np.random.default_rng(count).integers(0, 2**32, (count, 1024), dtype=np.uint32)
+
+
+class Package(unittest.TestCase):
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+
+    def start(self, graph, **options):
+        cluster = self.enterContext(tidelock.LocalCluster(self.folder))
+        cluster.submit(graph, **options)
+        return cluster
+
+    def test_the_documented_example_runs_against_an_installed_package(self):
+        example = ROOT / "examples/python/smooth.py"
+        self.assertIn(example.read_text(), (ROOT / "docs/python.md").read_text())
+        subprocess.run(["cmake", "--install", BUILD, "--prefix", self.folder], check=True, stdout=subprocess.DEVNULL)
+        shutil.copy(ROOT / "examples/moving_average/moving_average.cpp", self.folder)
+        environment = {**os.environ, "PYTHONPATH": str(next(self.folder.glob("lib/python*/dist-packages")))}
+        printed = subprocess.check_output([sys.executable, example], cwd=self.folder, env=environment, text=True)
+        self.assertRegex(printed, "(?s)node smooth died.*all 6000 rounds are right")
+
+    def test_a_mistake_in_a_graph_is_quoted_with_its_remedy(self):
+        graph = chain("noise", seed=1)
+        graph.check()
+        graph.link("dihs", "sum")
+        self.assertRaisesRegex(tidelock.BadInput, "in `from = \"dihs\"`.*did you mean 'dish'", graph.check)
+
+    def test_following_goes_on_when_the_machine_being_read_dies(self):
+        graph = chain("noise", rate=1000, seed=1)
+        cluster = self.start(graph, rounds=4000)
+        blocks = []
+        for first, rows in cluster.follow("out"):
+            self.assertEqual(first, sum(map(len, blocks)))
+            if not blocks:
+                status = cluster.status()
+                head = status["outputs"][1]["machines"][0]
+                os.kill(next(machine["pid"] for machine in status["machines"] if machine["name"] == head), signal.SIGKILL)
+            blocks.append(rows)
+        np.testing.assert_array_equal(np.concatenate(blocks), graph.reference("out", 4000))
+
+    def test_what_was_saved_can_be_read_after_the_cluster_has_gone(self):
+        graph = chain("noise", seed=1)
+        cluster = self.start(graph, rounds=1000)
+        cluster.wait()
+        begun = cluster.follow("out")
+        blocks = [next(begun)[1]]
+        cluster.close()
+        expected = graph.reference("out", 1000)
+        np.testing.assert_array_equal(np.concatenate(blocks + [rows for _, rows in begun]), expected)
+        np.testing.assert_array_equal(tidelock.connect(self.folder).read("out", 10, 900), expected[10:900])
+
+    def test_one_thread_feeds_while_another_waits_to_read(self):
+        self.start(chain("input"))
+        cluster = tidelock.connect(etcd=(self.folder / "etcd.url").read_text().strip(), key=self.folder / "key")
+        sent = frames(10_000)  # More than a feed's window.
+        with ThreadPoolExecutor() as pool:
+            received = pool.submit(cluster.read, "raw", stop=len(sent))
+            feed = cluster.open_feed("dish")
+            self.assertEqual([feed.write(part) for part in (sent[:1].tobytes(), sent[1:])], [1, len(sent)])
+            np.testing.assert_array_equal(received.result(), sent)
+
+    def test_wrong_input_is_refused_and_changes_nothing(self):
+        cluster = self.start(chain("input"))
+        sent = frames(10)
+        for _ in range(2):
+            self.assertEqual(cluster.feed("dish", sent), 10)
+        for remedy, *arguments in (("other bytes", "dish", sent + 1), ("gap", "dish", sent, 11), ("whole", "dish", b"abc", 10),
+                                   ("8192 bytes", "dish", sent.astype(float), 10), ("did you mean", "dihs", sent)):
+            self.assertRaisesRegex(tidelock.BadInput, remedy, cluster.feed, *arguments)
+        np.testing.assert_array_equal(cluster.read("dish", feed=True), sent)
+
+    def test_ctrl_c_ends_a_wait_and_leaves_the_cluster_usable(self):
+        cluster = self.start(chain("input"))
+        self.addCleanup(signal.signal, signal.SIGINT, signal.signal(signal.SIGINT, signal.default_int_handler))
+        threading.Timer(0.5, os.kill, (os.getpid(), signal.SIGINT)).start()
+        self.assertRaises(KeyboardInterrupt, cluster.read, "raw", stop=1)
+        cluster.feed("dish", frames(1))
+        np.testing.assert_array_equal(cluster.read("raw", stop=1), frames(1))
+
+
+if __name__ == "__main__":
+    unittest.main()

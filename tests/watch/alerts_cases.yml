@@ -1,0 +1,74 @@
+# For `promtool test rules`. Each case lists all the alerts that fire, so it also shows that the others keep quiet.
+rule_files: [../../deploy/alerts.yml]
+evaluation_interval: 15s
+tests:
+  - name: a cluster that mends a failure by itself wakes nobody
+    interval: 15s
+    input_series:
+      - {series: 'tidelock_running{job="tidelock"}', values: 1x60}
+      - {series: 'tidelock_failed{job="tidelock"}', values: 0x60}
+      - {series: 'tidelock_rounds_total{job="tidelock"}', values: 0+300000x60}
+      - {series: 'tidelock_rewinds_total{job="tidelock"}', values: 0x10 2x49}
+      - {series: 'tidelock_machines_down{job="tidelock"}', values: 0x10 1 1 0x47}
+      - {series: 'tidelock_closed_logs{job="tidelock"}', values: 0x10 3 0x48}
+      - {series: 'tidelock_lag_seconds{job="tidelock"}', values: 0x10 12 5 0x47}
+      - {series: 'tidelock_one_copy_segments{job="tidelock"}', values: 0x10 4x20 0x28}
+      - {series: 'tidelock_coordinator_reachable{job="tidelock"}', values: 1x10 0 1x48}
+      - {series: 'tidelock_disk_free_bytes{job="tidelock"}', values: 1000000000000-100000000x60}
+      - {series: 'tidelock_save_latency_seconds_bucket{job="tidelock",le="0.5"}', values: 0+1000x60}
+      - {series: 'tidelock_save_latency_seconds_bucket{job="tidelock",le="+Inf"}', values: 0+1001x60}
+    promql_expr_test:
+      - {expr: 'count_over_time(ALERTS{alertstate="firing"}[15m])', eval_time: 15m, exp_samples: []}
+
+  - name: an observation that has ended is not stalled
+    interval: 15s
+    input_series:
+      - {series: 'tidelock_running{job="tidelock"}', values: 0x60}
+      - {series: 'tidelock_rounds_total{job="tidelock"}', values: 1000x60}
+    promql_expr_test:
+      - {expr: ALERTS, eval_time: 15m, exp_samples: []}
+
+  - name: trouble that lasts is told once, however many agents report it
+    interval: 15s
+    input_series:
+      - {series: 'tidelock_running{job="tidelock",instance="m0"}', values: 1x60}
+      - {series: 'tidelock_rounds_total{job="tidelock",instance="m0"}', values: 1000x60}
+      - {series: 'tidelock_lag_seconds{job="tidelock",instance="m0"}', values: 0+15x60}
+      - {series: 'tidelock_machines_down{job="tidelock",instance="m0"}', values: 2x60}
+      - {series: 'tidelock_machines_down{job="tidelock",instance="m1"}', values: 2x60}
+      - {series: 'tidelock_closed_logs{job="tidelock",instance="m0"}', values: 1x60}
+      - {series: 'tidelock_one_copy_segments{job="tidelock",instance="m0"}', values: 1x60}
+      - {series: 'tidelock_no_copy_rounds{job="tidelock",instance="m0"}', values: 100x60}
+      - {series: 'up{job="tidelock",instance="m2"}', values: 0x60}
+    promql_expr_test:
+      - expr: &firing count by (alertname) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TidelockStalled"}', value: 1}
+          - {labels: '{alertname="TidelockBehindSchedule"}', value: 1}
+          - {labels: '{alertname="TidelockMachineDown"}', value: 1}
+          - {labels: '{alertname="TidelockLogClosed"}', value: 1}
+          - {labels: '{alertname="TidelockOneCopy"}', value: 1}
+          - {labels: '{alertname="TidelockDataUnavailable"}', value: 1}
+          - {labels: '{alertname="TidelockAgentNotScraped"}', value: 1}
+
+  - name: bad disks and a lost coordinator are told
+    interval: 15s
+    input_series:
+      - {series: 'tidelock_failed{job="tidelock"}', values: 1x60}
+      - {series: 'tidelock_coordinator_reachable{job="tidelock"}', values: 0x60}
+      - {series: 'tidelock_rewinds_total{job="tidelock"}', values: 0+1x60}
+      - {series: 'tidelock_disk_free_bytes{job="tidelock",instance="m0"}', values: 200000000000-1000000000x60}
+      - {series: 'tidelock_disk_free_bytes{job="tidelock",instance="m1"}', values: 1000x60}
+      - {series: 'tidelock_ack_latency_seconds_bucket{job="tidelock",le="0.5"}', values: 0+900x60}
+      - {series: 'tidelock_ack_latency_seconds_bucket{job="tidelock",le="1"}', values: 0+1000x60}
+      - {series: 'tidelock_ack_latency_seconds_bucket{job="tidelock",le="+Inf"}', values: 0+1000x60}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TidelockObservationFailed"}', value: 1}
+          - {labels: '{alertname="TidelockNoCoordinator"}', value: 1}
+          - {labels: '{alertname="TidelockRewindingOften"}', value: 1}
+          - {labels: '{alertname="TidelockDiskFilling"}', value: 2}
+          - {labels: '{alertname="TidelockSlowCommits"}', value: 1}

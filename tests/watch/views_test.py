@@ -1,0 +1,62 @@
+"""What an operator sees while things fail: the events, the terminal view and the page."""
+import importlib.util
+import shutil
+import subprocess
+import unittest
+
+from rig import PROGRAM, Run, eventually
+
+HAS_BROWSER = shutil.which("chromedriver") and importlib.util.find_spec("selenium")
+
+
+class Views(unittest.TestCase):
+    def setUp(self):
+        self.cluster = self.enterContext(Run())
+
+    def test_events_outlive_the_coordinator_that_saw_them(self):
+        def told():
+            return "\n".join(event["text"] for event in self.cluster.status()["events"])
+
+        self.cluster.kill("nodes", "hop1")
+        eventually(lambda: "node hop1 died" in told() and "back where it was" in told())
+        saved = self.cluster.status()["round"]
+        eventually(lambda: self.cluster.status()["round"] > saved + 400)  # Events reach etcd a moment later.
+        coordinator = self.cluster.status()["coordinator"]
+        self.cluster.kill("machines", coordinator)
+        eventually(lambda: f"{coordinator} went down" in told() and "node hop1 died" in told())
+
+    def test_the_terminal_view_fits_the_screen_and_gives_it_back(self):
+        def tmux(*words):
+            return subprocess.check_output(["tmux", "-u", "-S", self.cluster.folder / "tmux", *words], text=True)
+
+        command = f"trap : INT; {PROGRAM} status --dir {self.cluster.dir} --watch; echo exit code $?; sleep 600"
+        tmux("-f", "/dev/null", "new-session", "-d", "-x", "70", "-y", "18", "sh", "-c", command)
+        self.addCleanup(tmux, "kill-server")
+        self.cluster.kill("nodes", "hop1")
+        screen = eventually(lambda: "1 rewinds" in (text := tmux("capture-pane", "-p")) and "back where" in text and text)
+        self.assertRegex(screen, r"(?s)\Achain: running, round \d+, \d+ rounds/s.*The fullest links\n.* of 64")
+        tmux("send-keys", "C-c")
+        self.assertNotIn("fullest", eventually(lambda: "exit code 0" in (text := tmux("capture-pane", "-p")) and text))
+
+    @unittest.skipUnless(HAS_BROWSER, "needs chromium-driver and python3-selenium")
+    def test_the_page_shows_a_failure_and_outlives_its_agent(self):
+        from selenium import webdriver
+        options = webdriver.ChromeOptions()
+        for flag in ("--headless", "--no-sandbox", "--no-proxy-server"):
+            options.add_argument(flag)
+        browser = self.enterContext(webdriver.Chrome(options=options))
+
+        def shows(text):
+            return eventually(lambda: text in browser.execute_script("return document.body.innerText"))
+
+        browser.get(self.cluster.status()["machines"][1]["page"])  # Unlike m0's, this port does not come back.
+        shows("4 nodes, 3 links")
+        self.cluster.kill("nodes", "hop1")
+        shows("node hop1 died")
+        self.assertEqual([entry for entry in browser.get_log("browser") if entry["source"] != "network"], [])
+        self.cluster.kill("machines", "m1")
+        shows("m1 came back")
+
+
+if __name__ == "__main__":
+    unittest.main()

@@ -1,0 +1,120 @@
+// Asks an agent for the status twice a second, and shows it. If that agent dies, it asks the others.
+import {count} from "./canvas.js";
+import {GraphView} from "./graph.js";
+import {RateChart} from "./rate.js";
+
+const PERIOD_MS = 500, PATIENCE_MS = 2500;
+const RESTART_SHOWN_MS = 8000;
+const MOST_LINES = 6;
+
+const byId = id => document.getElementById(id);
+const graph = new GraphView(byId("graph"), byId("tip"));
+const chart = new RateChart(byId("rate"));
+const restarts = new Map();  // By node: how many, and when that last changed.
+
+function make(tag, content, className = "", title = "") {
+  const element = Object.assign(document.createElement(tag), {className, title});
+  element.append(...[content].flat());
+  return element;
+}
+
+function showState(text, className) {
+  Object.assign(byId("state"), {textContent: text, className});
+  document.title = `${byId("name").textContent}: ${text}`;
+}
+
+function showFigures(status) {
+  const up = status.machines.filter(machine => machine.up).length;
+  const figures = [
+    ["saved round", count(status.round)],
+    ["rounds/s", chart.latest === undefined ? "–" : count(chart.latest)],
+    ["behind schedule", status.scheduled_rate ? `${status.lag_s.toFixed(2)} s` : "–", status.lag_s > 1 ? "warn" : ""],
+    ["machines up", `${up} of ${status.machines.length}`, status.machines.some(each => !each.up && !each.drained) ? "failure" : ""],
+    ["rewinds", count(status.rewinds)],
+  ];
+  byId("figures").replaceChildren(...figures.map(([name, ...value]) => make("div", [make("dt", name), make("dd", ...value)])));
+}
+
+function showHolds(status) {
+  const lines = [status.failure, ...status.problems].filter(Boolean).map(text => make("li", text, "failure"));
+  const hidden = lines.splice(MOST_LINES).length;
+  if (hidden) lines.push(make("li", `and ${hidden} more`, "note"));
+  byId("holds").replaceChildren(...lines);
+}
+
+function showMachines({machines, coordinator}) {
+  byId("machines").className = machines.length > 40 ? "many" : "";
+  machines.sort((a, b) => a.name.localeCompare(b.name, "en", {numeric: true}));
+  byId("machines").replaceChildren(...machines.map(({name, up, drained, address, free_bytes}) => {
+    const about = `${name} at ${address}, ${count(free_bytes / 1e9)} GB free${name === coordinator ? ", coordinates" : ""}`;
+    if (drained) return make("span", `${name} drained`, "note", about);
+    return make("span", up ? name : `${name} down`, up ? "good" : "failure", about);
+  }));
+}
+
+// Every output matters, but of hundreds of feeds only those that are furthest behind.
+function showLogs({outputs, inputs}) {
+  const logs = [...outputs, ...[...inputs].sort((a, b) => inputs.length > MOST_LINES ? a.acked - b.acked : 0)];
+  byId("logs").replaceChildren(...logs.slice(0, MOST_LINES).map(log => {
+    const health = log.no_copy.length || !log.open ? "failure" : log.one_copy.length ? "warn" : "";
+    const rounds = "saved" in log ? `${count(log.saved)} saved` : `${count(log.acked)} acked`;
+    return make("tr", [make("td", log.name), make("td", `on ${log.machines.join(", ")}`, health), make("td", rounds)]);
+  }));
+}
+
+function showEvents({events}) {
+  byId("events").replaceChildren(...[...events].reverse().map(({unix_ms, kind, text}) => {
+    const time = new Date(unix_ms);
+    return make("tr", [make("td", time.toLocaleTimeString("en-GB"), "", time.toISOString()), make("td", text, kind)]);
+  }));
+}
+
+function marksOf(status) {
+  const marks = new Map();
+  for (const node of status.nodes) {
+    const known = restarts.get(node.name) ?? {count: node.restarts, time: 0};
+    restarts.set(node.name, {count: node.restarts, time: node.restarts > known.count ? Date.now() : known.time});
+    if (Date.now() - restarts.get(node.name).time < RESTART_SHOWN_MS) marks.set(node.name, {colour: "bad", word: "restarted"});
+    if (node.pid === 0 && status.state === "running") marks.set(node.name, {colour: "bad", word: "is down"});
+  }
+  return marks;
+}
+
+function show(status, source) {
+  const troubled = status.state === "running" && status.problems.length > 0;
+  byId("name").textContent = status.name || "Tidelock";
+  byId("size").textContent = `${count(status.nodes.length)} nodes, ${count(status.links.length)} links; scroll to zoom`;
+  byId("source").textContent = `seen through ${status.machines.find(({page}) => page === source)?.name ?? source}`;
+  if (Number(`0x${status.run}`) === 0) showState("no graph yet", "note");
+  else if (troubled) showState("running, with problems", "warn");
+  else showState(status.stopped ? "stopped" : status.state, status.state === "failed" ? "failure" : "good");
+  chart.show(status);
+  graph.show(status, marksOf(status));
+  for (const part of [showFigures, showHolds, showMachines, showLogs, showEvents]) part(status);
+}
+
+async function ask(source) {
+  const response = await fetch(`${source}/status.json`, {signal: AbortSignal.timeout(PATIENCE_MS)});
+  if (!response.ok) throw new Error(response.statusText);
+  return [await response.json(), source];
+}
+
+// Home is always among those tried, since through a tunnel it may be the only one within reach.
+function askOthers(pages) {
+  const some = Array.from({length: Math.min(4, pages.length)}, () => pages[Math.floor(Math.random() * pages.length)]);
+  return Promise.any([...new Set([location.origin, ...some])].map(ask));
+}
+
+let source = location.origin, pages = [], heardAt;
+for (;;) {
+  const answer = await ask(source).catch(() => askOthers(pages)).catch(() => null);
+  if (answer) {
+    [heardAt, source] = [new Date(), answer[1]];
+    pages = answer[0].machines.filter(machine => machine.up && machine.page).map(machine => machine.page);
+    show(...answer);
+  } else {
+    showState(heardAt ? `no answer since ${heardAt.toLocaleTimeString("en-GB")}` : "no answer", "failure");
+  }
+  document.body.classList.toggle("stale", !answer && new Date() - heardAt > PATIENCE_MS);
+  await new Promise(resolve => setTimeout(resolve, PERIOD_MS));
+}
