@@ -29,8 +29,10 @@ struct SimClusterTest : testing::Test {
 TEST_F(SimClusterTest, RunsAsFastAsItsSlowestNodeAllows) {
   cluster.workload().round_cost = [](NodeId node) { return node == 1 ? 1000us : 10us; };
   submit(100'000);
+  const Time began = world.now();
   world.run_for(2s);
-  EXPECT_NEAR(static_cast<double>(cluster.status().value().progress()), 1850, 200);
+  const auto saved = static_cast<double>(cluster.status().value().progress());  // Asking takes time too.
+  EXPECT_NEAR(saved / to_seconds(world.now() - began), 925, 100);
 }
 
 TEST_F(SimClusterTest, RestartsOnlyTheNodeThatWasKilled) {
