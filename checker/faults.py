@@ -71,13 +71,20 @@ class Nemesis:
                                 self.holders(self.rng.choice(list(self.graph.outputs)))[0]])
 
     def order(self, *words):
-        """Runs one of the operator's commands, which must succeed."""
+        """Runs one of the operator's commands. It may be refused while machines look down, but must succeed in the end."""
         self.announce(" ".join(words))
+        deadline, outcome = time.time() + 2 * self.recorder.patience_s, "no answer"
         with suppress(subprocess.TimeoutExpired):
-            done = subprocess.run([*self.recorder.command(words[0]), *words[1:]], capture_output=True, text=True,
-                                  timeout=2 * self.recorder.patience_s)
-            return self.recorder.expect("progress", f"the exit code of {self.last}: {done.stderr}", 0, done.returncode)
-        self.recorder.expect("progress", self.last, "an end", "none")
+            while time.time() < deadline:
+                done = subprocess.run([*self.recorder.command(words[0]), *words[1:]], capture_output=True, text=True,
+                                      timeout=deadline - time.time())
+                if done.returncode == 0:
+                    return
+                outcome = done.stderr
+                if done.returncode != 2:
+                    break
+                time.sleep(0.2)
+        self.recorder.expect("progress", self.last, "success", outcome)
         raise Stuck
 
     def signal_nodes(self, nodes, number):

@@ -82,12 +82,28 @@ class Lab:
         self.machines = [Server(f"m{i}", self._host(f"m{i}", 10 + i), logs) for i in range(machines)]
         self._describe_etcd(scratch)
         self.cluster_options = ["--etcd", ",".join(member.url for member in self.members), "--key", self.key]
+        self._agent = [program, "agent", *self.cluster_options, *agent_options]
         for machine in self.machines:
-            machine.disk = Disk(scratch / machine.name, disks)
-            machine.command = [*self._on(machine), program, "agent", *self.cluster_options, "--name", machine.name,
-                               "--dir", machine.disk.folder, "--listen", f"{machine.host}:{7000 * self.networked}",
-                               *agent_options]
+            self._equip(machine, Disk(scratch / machine.name, disks), 7000)
         self._tables = 0
+
+    def _equip(self, machine, disk, port):
+        machine.disk = disk
+        machine.command = [*self._on(machine), *self._agent, "--name", machine.name, "--dir", disk.folder,
+                           "--listen", f"{machine.host}:{port if self.networked else 0}"]
+
+    def add_twin(self, machine):
+        """Another agent of the same name, with a disk of its own."""
+        twin = Server(machine.name, machine.host, machine.log.parent)
+        self._equip(twin, Disk(machine.disk.root.with_name(f"twin{len(self.machines)}"), machine.disk.kind),
+                    7000 + len(self.machines))
+        self.machines.append(twin)
+        return twin
+
+    def remove(self, machine):
+        machine.kill()
+        machine.disk.unmount()
+        self.machines.remove(machine)
 
     def _host(self, name, number):
         if not self.networked:
@@ -106,7 +122,8 @@ class Lab:
                                            for port in (2379, 2380))
         peers = ",".join(f"{member.name}={member.peer_url}" for member in self.members)
         for member in self.members:
-            member.command = [*self._on(member), "etcd", "--name", member.name, "--data-dir", scratch / member.name,
+            member.disk = Disk(scratch / member.name, "folder")
+            member.command = [*self._on(member), "etcd", "--name", member.name, "--data-dir", member.disk.folder,
                               "--listen-client-urls", member.url, "--advertise-client-urls", member.url,
                               "--listen-peer-urls", member.peer_url, "--initial-advertise-peer-urls", member.peer_url,
                               "--initial-cluster", peers, "--logger=zap", "--log-level=error"]

@@ -164,6 +164,37 @@ def old_disks(n):
     n.settle()
 
 
+@scenario()
+def twins(n):
+    """A machine is replaced by a new one of the same name, and then turns out to be alive."""
+    for survivor in ("new", "old"):
+        n.settle()
+        old = n.victim()
+        with n.frozen(old):
+            n.pause(1)
+            n.announce(f"start another {old.name}")
+            (new := n.lab.add_twin(old)).start()
+            n.flows()
+        time.sleep(2)
+        n.announce(f"keep only the {survivor} {old.name}")
+        n.lab.remove(old if survivor == "new" else new)
+    n.settle()
+
+
+@scenario()
+def old_etcd(n):
+    """All of etcd comes back from a backup that knows nothing of the last failovers."""
+    n.settle()
+    member = n.lab.members[0]
+    with n.frozen(member):
+        member.disk.take_copy()
+    for _ in range(2):
+        survive(n, n.killed(n.holders(n.graph.feeds[0])[0]))
+    with n.killed(*n.lab.machines, member, why="give etcd an old disk after killing"):
+        member.disk.go_back_to_copy()
+    n.settle()
+
+
 def await_mending(n, frames):
     def wanting():
         return [(log, round_) for (log, round_), frame in frames.items()
