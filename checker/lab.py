@@ -1,5 +1,6 @@
 """A cluster on this host, whose machines each have their own process group, disk and network namespace."""
 import contextlib
+import itertools
 import json
 import os
 import signal
@@ -85,7 +86,7 @@ class Lab:
         self._agent = [program, "agent", *self.cluster_options, *agent_options]
         for machine in self.machines:
             self._equip(machine, Disk(scratch / machine.name, disks), 7000)
-        self._tables = 0
+        self._numbers = itertools.count(1)
 
     def _equip(self, machine, disk, port):
         machine.disk = disk
@@ -94,9 +95,8 @@ class Lab:
 
     def add_twin(self, machine):
         """Another agent of the same name, with a disk of its own."""
-        twin = Server(machine.name, machine.host, machine.log.parent)
-        self._equip(twin, Disk(machine.disk.root.with_name(f"twin{len(self.machines)}"), machine.disk.kind),
-                    7000 + len(self.machines))
+        number, twin = next(self._numbers), Server(machine.name, machine.host, machine.log.parent)
+        self._equip(twin, Disk(machine.disk.root.with_name(f"twin{number}"), machine.disk.kind), 7000 + number)
         self.machines.append(twin)
         return twin
 
@@ -143,8 +143,7 @@ class Lab:
     @contextlib.contextmanager
     def firewall(self, server, incoming=None, outgoing=None):
         """Applies nftables rules to what a server receives and sends. Dropped packets vanish without an error."""
-        self._tables += 1
-        table = f"ip fault{self._tables}"
+        table = f"ip fault{next(self._numbers)}"
         chains = [f'chain {hook} {{ type filter hook {hook} priority 0; {way} "eth0" {rule}; }}'
                   for hook, way, rule in (("input", "iifname", incoming), ("output", "oifname", outgoing)) if rule]
         subprocess.run([*self._on(server), "nft", "-f", "-"], check=True, text=True,

@@ -67,7 +67,7 @@ def play(name, seed, rate, folder, program=PROGRAM):
     pacing = rng.choice(["elastic", "elastic", "elastic", "greedy"])
     pacing = setting.pacing or pacing
     disks = setting.disks or best_disks()
-    agent_options = ["--direct-io"] * (rng.random() < 0.25 and disks == "ext4")
+    agent_options = ["--direct-io"] * (rng.random() < 0.25 and disks == "ext4") + ["--encrypt"] * (seed % 5 == 3)
     print(f"{name}, seed {seed}: {machines} machines on {disks}, {pacing}", *agent_options, flush=True)
     with tempfile.TemporaryDirectory(prefix="lab-") as scratch:
         folder.mkdir(parents=True, exist_ok=True)

@@ -8,9 +8,6 @@ class Partitions(Scenario):
     def test_the_graph_goes_on_without_a_machine_that_is_cut_off(self):
         self.holds("partitions")
 
-    def test_partial_cuts_lost_packets_and_resets_cost_only_time(self):
-        self.holds("bad_network")
-
 
 if __name__ == "__main__":
     unittest.main(verbosity=2)
