@@ -3,6 +3,9 @@
 #include <fmt/format.h>
 
 namespace tidelock {
+namespace {
+constexpr Duration kFullDiskMemory = 1s;
+}
 
 Shelf::Shelf(Loop& loop, Disk& disk, RunId run, Task on_change)
     : loop_(loop), disk_(disk), run_(run), folder_(folder(run)), on_change_(std::move(on_change)) {
@@ -66,9 +69,10 @@ void Shelf::persist(Round cut, const std::vector<NodeId>& nodes) {
     if (result == DiskResult::failed) {
       throw Failure(fmt::format("cannot write or sync {}; this machine stops, and others take its work", path));
     }
-    disk_full_ = result == DiskResult::full;
-    mark(keys, disk_full_ ? OnDisk::no : OnDisk::yes);
-    if (disk_full_) return disk_.remove(path);
+    const bool full = result == DiskResult::full;
+    full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
+    mark(keys, full ? OnDisk::no : OnDisk::yes);
+    if (full) return disk_.remove(path);
     files_[path] = keys;
     on_change_();
   }));
@@ -81,7 +85,6 @@ void Shelf::drop(const std::function<bool(const Piece&)>& obsolete) {
     disk_.remove(file.first);
     return true;
   });
-  disk_full_ &= std::ranges::any_of(pieces_, [](const auto& entry) { return entry.second.on_disk != OnDisk::yes; });
 }
 
 }  // namespace tidelock

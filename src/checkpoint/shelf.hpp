@@ -26,7 +26,8 @@ class Shelf {
   static std::string folder(RunId run) { return run_folder(run) + "/checkpoints"; }
 
   bool loaded() const { return unread_files_ == 0; }
-  bool disk_full() const { return disk_full_; }
+  // It lapses, since nothing may ever ask for another try.
+  bool disk_full() const { return loop_.now() < full_until_; }
   const Piece* find(Round cut, NodeId node) const;
   // Those of `nodes` that it has.
   std::vector<Piece> find(Round cut, const std::vector<NodeId>& nodes) const;
@@ -56,7 +57,7 @@ class Shelf {
   std::map<Key, Shelved> pieces_;
   std::map<std::string, std::vector<Key>> files_;
   std::size_t unread_files_ = 0;
-  bool disk_full_ = false;
+  Time full_until_{};
   Lifetime life_;
 };
 
