@@ -69,7 +69,7 @@ void CutKeeper::update(const Plan& plan, const Census& census, const Progress& p
     wants_rewind_ |= !restoring && part.usable > std::max(start, part.front);
     std::set wanted{restoring ? start : 0, part.usable.value_or(0), part.directive.take};
     wanted.insert(part.directive.landmarks.begin(), part.directive.landmarks.end());
-    for (const Round cut : wanted) order(part, cut, plan, buddies);
+    for (const Round cut : wanted) order(part, cut, plan, census, buddies);
   }
 }
 
@@ -146,8 +146,9 @@ void CutKeeper::choose_next(Part& part, bool missed, const Plan& plan) const {
   part.directive.take = std::max(part.front, part.safe) + lead + lead * part.misses / 2;
 }
 
-// A node's piece belongs on its machine and on that machine's buddy.
-void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const std::vector<MachineId>& buddies) {
+// A node's piece belongs on its machine and on that machine's buddy. If its own disk is full, the next one stands in.
+void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const Census& census,
+                      const std::vector<MachineId>& buddies) {
   const auto found = part.cuts.find(cut);
   if (found == part.cuts.end()) return;
   const bool complete = found->second.size() == part.nodes.size();
@@ -155,8 +156,9 @@ void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const std::
     const auto durable = std::ranges::count(copies, true, &Copy::durable);
     if (durable == 0 && !complete) continue;  // Its machine is still gathering the bundle.
     const MachineId machine = plan.placement[node];
-    for (const MachineId keeper :
-         {machine, std::ranges::count_if(copies, &Copy::lasts) < 2 ? buddies[machine] : kNoMachine}) {
+    const MachineId buddy = std::ranges::count_if(copies, &Copy::lasts) < 2 ? buddies[machine] : kNoMachine;
+    const MachineId stand_in = buddy != kNoMachine && census.short_of_disk(machine) ? buddies[buddy] : kNoMachine;
+    for (const MachineId keeper : {machine, buddy, stand_in}) {
       const auto own = std::ranges::find(copies, keeper, &Copy::machine);
       if (keeper == kNoMachine || (own != copies.end() && own->durable)) continue;
       orders_[{keeper, cut, copies[0].machine}].push_back(node);

@@ -54,7 +54,8 @@ class CutKeeper {
   static void choose_landmarks(Part& part, const Plan& plan);
   void measure(Part& part, const Plan& plan, const Progress& progress) const;
   void choose_next(Part& part, bool missed, const Plan& plan) const;
-  void order(const Part& part, Round cut, const Plan& plan, const std::vector<MachineId>& buddies);
+  void order(const Part& part, Round cut, const Plan& plan, const Census& census,
+             const std::vector<MachineId>& buddies);
 
   Loop& loop_;
   std::shared_ptr<const Graph> graph_;
