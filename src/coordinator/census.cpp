@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kMostPatience = 8s;
 constexpr Duration kPatienceHalfLife = 10s;
+constexpr Duration kTimeToGiveWay = 2500ms;  // Enough for any machine's turn to take over.
 constexpr Duration kSettlingTime = 3s;
 constexpr Duration kFullDiskMemory = 3s;
 
@@ -89,6 +90,7 @@ std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
       by_id_.push_back(&member);
     }
   }
+  count_heads(plan);
   heed_rifts(plan);
 
   std::vector<MachineId> lost;
@@ -103,8 +105,7 @@ std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
     const bool missed =
         now >= roll_call_ends_ || members_.contains(machine.name) || machine.incarnation == presumed_dead_;
     calling_roll_ |= machine.up && !missed;
-    // A coordinator that hears nobody is more likely to be the one that is cut off.
-    if (machine.up && missed && alive_ >= 2) {
+    if (machine.up && missed && may_judge()) {
       machine.up = false;
       lost.push_back(id);
     }
@@ -112,6 +113,30 @@ std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
   heed_standings(plan);
   return lost;
 }
+
+// Those that are merely late count as silent, or a partition could be written off a few machines at a time.
+void Census::count_heads(const Plan& plan) {
+  const Time now = loop_.now();
+  int majority = 0;
+  bool any_missing = false;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const Member* member = by_id_[id];
+    if (member == nullptr && !plan.machines[id].up) continue;
+    majority += member != nullptr && now - member->heard_at < patience_ / 2 ? 1 : -1;
+    any_missing |= member == nullptr;
+  }
+  if (majority >= 0 || !any_missing) {
+    outnumbered_since_.reset();
+  } else if (!outnumbered_since_) {
+    outnumbered_since_ = std::max(now, roll_call_ends_);
+  }
+}
+
+bool Census::may_judge() const {
+  return alive_ >= 2 && (!outnumbered_since_ || loop_.now() - *outnumbered_since_ > kTimeToGiveWay);
+}
+
+bool Census::gives_way() const { return !may_judge() && (alive_ < 2 || loop_.now() >= *outnumbered_since_); }
 
 void Census::heed_rifts(const Plan& plan) {
   std::vector<const Report*> reports;

@@ -36,6 +36,9 @@ class Census {
   const Report* latest(MachineId id) const;
   // Also null if it has not yet seen the present plan, and so may be about to act on it.
   const Report* current(MachineId id) const;
+  // A coordinator that has lost most of the cluster at once is probably the one that is cut off. For a while it
+  // declares nobody dead and lets its pulse stop, so that the others take over. If none does, they are dead after all.
+  bool gives_way() const;
   const Rifts& rifts() const { return rifts_; }
   const Report* last_words(const std::string& name) const;
   bool short_of_disk(MachineId id) const;
@@ -53,6 +56,8 @@ class Census {
 
   bool lives(const Member& member) const;
   void allow_for_own_pause();
+  void count_heads(const Plan& plan);
+  bool may_judge() const;
   void heed_rifts(const Plan& plan);
   void heed_standings(Plan& plan);
 
@@ -65,6 +70,7 @@ class Census {
   Time updated_at_;
   std::map<std::string, Member> members_;
   std::vector<const Member*> by_id_;  // Those alive.
+  std::optional<Time> outnumbered_since_;
   Rifts rifts_;
   std::vector<bool> takes_work_;
   std::size_t alive_ = 0;

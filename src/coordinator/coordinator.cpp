@@ -205,8 +205,7 @@ Duration Coordinator::schedule_age() {
 
 void Coordinator::pulse() {
   if (store_calls_ > 0) return;
-  // One that hears no other machine keeps quiet, so that those who hear each other take over.
-  if (census_.alive() >= 2 || holder_.plan().machines.size() < 2 || loop_.now() - began_at_ < 1s) {
+  if (!census_.gives_way() || holder_.plan().machines.size() < 2 || loop_.now() - began_at_ < 1s) {
     ++store_calls_;
     store_.put(kPulseKey, {}, kAnyRevision, life_.guard([this](PutResult, Revision) { --store_calls_; }));
   }
