@@ -139,11 +139,16 @@ void CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) 
 
 // The cut must lie far enough ahead that every node hears of it before getting there.
 void CutKeeper::choose_next(Part& part, bool missed, const Plan& plan) const {
-  if (part.directive.take > part.safe && !missed) return;
-  part.misses = missed ? std::min(part.misses + 1, 12) : 0;
   const Duration ahead = std::max(part.period, 3 * plan.report_period());
+  const bool under_way = part.directive.take > part.safe && !missed;
+  if (under_way && loop_.now() - part.chosen_at < 2 * ahead) return;
+  if (!under_way) part.misses = missed ? std::min(part.misses + 1, 12) : 0;
   const auto lead = std::max(kLeastLead << part.misses, static_cast<Round>(part.rate * to_seconds(ahead)));
-  part.directive.take = std::max(part.front, part.safe) + lead + lead * part.misses / 2;
+  const Round take = std::max(part.front, part.safe) + lead + lead * part.misses / 2;
+  // A cut that was chosen during a burst, such as a replay, can be minutes away at the present rate.
+  if (under_way && take + lead >= part.directive.take) return;
+  part.directive.take = take;
+  part.chosen_at = loop_.now();
 }
 
 // A node's piece belongs on its machine and on that machine's buddy. If its own disk is full, the next one stands in.

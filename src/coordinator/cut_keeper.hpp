@@ -43,6 +43,7 @@ class CutKeeper {
     std::optional<Round> usable;
     Round safe = 0;
     CutDirective directive;
+    Time chosen_at{};
     int misses = 0;
     Round front = 0;  // The latest cut that any of its nodes has passed.
     std::pair<Time, Round> sample;
