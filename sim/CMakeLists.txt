@@ -4,7 +4,8 @@ add_library(tidelock_simulator STATIC EXCLUDE_FROM_ALL ${simulator_sources})
 target_include_directories(tidelock_simulator PUBLIC .)
 target_link_libraries(tidelock_simulator PUBLIC tidelock_protocols)
 
-if(EXISTS ${CMAKE_CURRENT_SOURCE_DIR}/main.cpp)
-  add_executable(tidelock_sim main.cpp)
-  target_link_libraries(tidelock_sim PRIVATE tidelock_simulator)
-endif()
+add_executable(tidelock_sim main.cpp)
+target_link_libraries(tidelock_sim PRIVATE tidelock_simulator)
+
+add_test(NAME simulator_keeps_the_promises_for_2000_seeds COMMAND tidelock_sim --seeds 2000 --jobs 2)
+set_tests_properties(simulator_keeps_the_promises_for_2000_seeds PROPERTIES LABELS script PROCESSORS 2)

@@ -1,0 +1,106 @@
+// Faults whose right outcome is more than "the run finishes", which is all that the random hunt asks.
+#include <gmock/gmock.h>
+
+#include "cluster/sim_cluster.hpp"
+#include "graph/graph_file.hpp"
+#include "hunt/narrator.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr const char* kPair = R"(
+name = "pair"
+defaults = { frame = 16 }
+node = [{ name = "dish", stage = "noise", params = { seed = 1 }, machine = "m1" },
+        { name = "sum", stage = "mix", params = { seed = 2 }, machine = "m2" }]
+link = [{ from = "dish", to = "sum" }]
+output = [{ name = "out", from = "sum" }]
+)";
+
+struct Failover : testing::Test {
+  World world{1, Weather{}};
+  Narrator narrator{world, false};
+  SimCluster cluster{world};
+
+  // m0 starts first, and so coordinates.
+  void start(std::uint32_t machines) {
+    cluster.add_machines(1);
+    world.run_for(100ms);
+    cluster.add_machines(machines - 1);
+    const Graph graph = parse_graph(kPair, "pair.toml", cluster.workload().catalog);
+    ASSERT_TRUE(cluster.submit(graph, {.clock = {.rate = 1000}, .machines = machines}));
+    world.run_for(2s);
+  }
+  Computer& computer(std::size_t index) { return cluster.machines()[index].computer(); }
+  Status status() { return cluster.status().value(); }
+  std::ptrdiff_t up() { return std::ranges::count(cluster.plan().machines, true, &Machine::up); }
+  void expect_on_schedule() {
+    const Status now = status();
+    EXPECT_GT(now.progress() + 100, now.scheduled);
+    EXPECT_GT(now.checkpoint + 1000, now.scheduled);
+  }
+};
+
+TEST_F(Failover, RoutesRoundARiftUntilItHeals) {
+  start(4);
+  world.fabric().cut(computer(1), computer(2));
+  world.run_for(3500ms);
+  expect_on_schedule();
+  const Generation generation = cluster.plan().generation;
+  world.run_for(20s);
+  EXPECT_EQ(cluster.plan().generation, generation);
+  EXPECT_THAT(status().problems, Contains(HasSubstr("is set aside")));
+
+  world.fabric().heal_all();
+  world.run_for(6s);
+  EXPECT_EQ(cluster.plan().placement, cluster.plan().home);
+  EXPECT_EQ(up(), 4);
+}
+
+TEST_F(Failover, ACoordinatorInTheMinorityGivesWay) {
+  start(7);
+  for (const std::size_t few : {0, 6}) {
+    for (std::size_t many = 1; many < 6; ++many) world.fabric().cut(computer(few), computer(many));
+  }
+  world.run_for(5s);
+  const Plan settled = cluster.plan();
+  EXPECT_EQ(up(), 5);
+  world.run_for(20s);
+  EXPECT_TRUE(cluster.plan() == settled);
+  expect_on_schedule();
+}
+
+TEST_F(Failover, AMinorityGoesOnIfTheRestAreDead) {
+  start(7);
+  for (const std::size_t dead : {1, 3, 4, 5, 6}) {
+    const Pair& pair = cluster.plan().logs[0].tail.pair;
+    ASSERT_NE(cluster.plan().machines[pair[0].machine].name, computer(dead).name());
+    computer(dead).cut_power();
+  }
+  world.run_for(6s);
+  expect_on_schedule();
+}
+
+TEST_F(Failover, CheckpointsGoOnWhileANodesOwnDiskIsFull) {
+  start(4);
+  computer(1).drive().set_capacity(0);
+  world.run_for(10s);
+  expect_on_schedule();
+}
+
+TEST_F(Failover, AFullDiskIsForgottenOnceThereIsRoom) {
+  start(3);
+  computer(0).drive().set_capacity(0);
+  computer(1).drive().set_capacity(0);
+  world.run_for(2s);
+  cluster.ask({.verb = Verb::stop}, 1s);
+  for (Computer& each : world.computers()) each.drive().set_capacity(Drive::kAmpleBytes);
+  world.run_for(6s);
+  EXPECT_THAT(status().problems, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace tidelock::sim

@@ -1,0 +1,21 @@
+#include <gtest/gtest.h>
+
+#include "hunt/trial.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+TEST(Hunt, ASeedReproducesItsRunExactly) {
+  Tally tally;
+  std::set<std::uint64_t> traces;
+  for (std::uint64_t seed = 1; seed <= 20; ++seed) {
+    const Verdict verdict = run_trial(seed, tally);
+    EXPECT_EQ(verdict.violation, "") << "seed " << seed;
+    EXPECT_EQ(run_trial(seed, tally).trace, verdict.trace) << "seed " << seed;
+    traces.insert(verdict.trace);
+  }
+  EXPECT_EQ(traces.size(), 20);
+}
+
+}  // namespace
+}  // namespace tidelock::sim
