@@ -177,7 +177,10 @@ def twins(n):
             n.flows()
         time.sleep(2)
         n.announce(f"keep only the {survivor} {old.name}")
-        n.lab.remove(old if survivor == "new" else new)
+        gone, kept = (old, new) if survivor == "new" else (new, old)
+        n.lab.remove(gone)
+        if kept.process.poll() is not None and "has taken the name" in kept.log.read_text():
+            kept.start()  # As its supervisor would.
     n.settle()
 
 
@@ -350,7 +353,7 @@ def partitions(n):
 @scenario(network=True, machines=5)
 def bad_network(n):
     head, backup = n.holders(n.graph.feeds[0])
-    outlast(n, n.cut([head], [backup]))
+    survive(n, n.cut([head], [backup]))
     outlast(n, n.cut(n.rng.sample(n.lab.machines, 2), n.lab.machines))
     outlast(n, n.cut([n.victim()], [], clients=True))
     outlast(n, n.lossy(n.victim()))
@@ -360,6 +363,15 @@ def bad_network(n):
         with n.killed(n.rng.choice(n.lab.machines)):
             time.sleep(1)
     n.settle()
+
+
+@scenario(network=True, machines=5)
+def cut_pairs(n):
+    """Both ends of the cut still reach everything else, so neither looks dead."""
+    for _ in range(4):
+        n.settle()
+        one, other = n.rng.sample(n.lab.machines, 2)
+        survive(n, n.cut([one], [other], hears=n.rng.random() < 0.3))
 
 
 def draw_fault(n, machine):
