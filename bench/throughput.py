@@ -27,7 +27,7 @@ def measure(case, pacing, options):
     machines = options.machines or machines
     rounds = options.rounds or (barrier_rounds if pacing == "barrier" else rounds)
     graph = Graph.generate(f"{shape} --bound {options.bound}")
-    with Clients(options.etcd, options.key) if options.etcd else Cluster(machines) as cluster:
+    with Clients(options.etcd, options.key) if options.etcd else Cluster(machines, ["--encrypt"] * options.encrypt) as cluster:
         run = Observation(cluster, graph, rounds, "--pacing", pacing, *(("--retain", options.retain) if options.retain else ()),
                           machines=machines, rate=options.rate)
         usage = ""
@@ -63,6 +63,7 @@ def main():
     parser.add_argument("--retain", type=int)
     parser.add_argument("--gaps", type=float, metavar="SECONDS", help="list the gaps in the output that are this long")
     parser.add_argument("--memory", action="store_true", help="also measure memory, which slows the run a little")
+    parser.add_argument("--encrypt", action="store_true")
     parser.add_argument("--etcd", help="use this cluster of agents, instead of starting one here")
     parser.add_argument("--key")
     options = parser.parse_args()

@@ -69,7 +69,8 @@ int serve(const Options& options) {
   std::vector<std::string> cluster_arguments = etcd_arguments(options.etcd);
   cluster_arguments.insert(cluster_arguments.end(), {"--key", options.key_file});
   LinuxHost host(loop, key, cluster_arguments);
-  Listener listener(loop, key, options.listen);
+  EventLoop door_loop;  // So that strangers cost the agent's loop nothing.
+  Listener listener(door_loop, key, options.listen);
   if (options.encrypt) listener.demand_encryption();
   for (const Lane lane : {Lane::control, Lane::log, Lane::checkpoint, Lane::echo}) listener.route(lane, network);
   listener.route(Lane::frames, host.relay_network());
@@ -86,6 +87,7 @@ int serve(const Options& options) {
   loop.after(3s, [&] {
     if (agent.revision() == kAbsent) spdlog::error("cannot reach {}; still trying", store.last_error());
   });
+  const LoopThread door("listener", door_loop);
   loop.run();
   return 0;
 }

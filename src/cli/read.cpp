@@ -31,7 +31,7 @@ bool read_from_cluster(const Options& options, Rounds& rounds) {
   const auto [etcd, key] = options.cluster.resolve();
   if (options.cluster.is_stopped()) return false;
   EventLoop loop;
-  ClientSession session(loop, etcd, key);
+  ClientSession session(loop, etcd, key.read_only());  // Agents serve such clients from a thread of their own.
   session.run_until([&] {
     return !session.view().plan().logs.empty() || options.cluster.dir.empty() || options.cluster.is_stopped();
   });

@@ -26,7 +26,10 @@ void TcpNetwork::serve(Lane lane, std::function<void(ConnectionPtr)> accept) { s
 
 void TcpNetwork::adopt(Fd socket, Lane lane, bool may_write, const std::optional<SessionKeys>& keys) {
   loop_.post(life_.guard([this, lane, may_write, keys, socket = std::make_shared<Fd>(std::move(socket))] {
-    offer(lane, std::make_unique<TcpConnection>(loop_, std::move(*socket), may_write, keys));
+    if (may_write || lane != Lane::log)
+      return offer(lane, std::make_unique<TcpConnection>(loop_, std::move(*socket), may_write, keys));
+    if (!readers_) readers_.emplace(loop_);
+    offer(lane, readers_->adopt_reader(std::move(*socket), keys));
   }));
 }
 

@@ -3,6 +3,7 @@
 
 #include "linux/event_loop.hpp"
 #include "linux/handshake.hpp"
+#include "linux/side_thread.hpp"
 #include "linux/socket.hpp"
 
 namespace tidelock {
@@ -29,6 +30,7 @@ class TcpNetwork final : public Network {
   Resolver resolver_;
   Address own_address_;
   std::array<std::function<void(ConnectionPtr)>, kLaneCount> servers_;
+  std::optional<SideThread> readers_;  // From the first reader on.
   Lifetime life_;
 };
 

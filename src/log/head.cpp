@@ -29,6 +29,7 @@ void Head::append(ByteView frames) {
   end_ += replica_.format().count(batch.records);
   uncommitted_.push_back({{batch.first, end_}, access_.loop.now()});
   replica_.store(batch.first, batch.records);
+  recent_.add({batch.first, replica_.format(), batch.records}, access_.loop.now());
   unreplicated_.push_back(batch);
   if (unreplicated_.size() == 1) heard_at_ = access_.loop.now();
   if (connection_) {

@@ -6,6 +6,7 @@
 
 #include "log/fetcher.hpp"
 #include "log/latency.hpp"
+#include "log/recent_records.hpp"
 #include "log/replica.hpp"
 
 namespace tidelock {
@@ -22,6 +23,8 @@ class Head {
   std::string notice() const;  // Why nothing is being committed, if the reason is known.
 
   void append(ByteView frames);
+  // Committed records from `wanted.first` on, if they are still in memory.
+  Buffers recent(Rounds wanted) { return recent_.find(wanted.within({0, committed()}), access_.loop.now()); }
   // Counts what has been committed since the last call.
   void time_commits(LatencyHistogram& latency);
 
@@ -49,6 +52,7 @@ class Head {
   Replicated backup_;
   std::deque<Batch> unreplicated_;
   std::deque<Arrival> uncommitted_;
+  RecentRecords recent_;
   ConnectionPtr connection_;
   Time heard_at_{};
   Ticker ticker_;

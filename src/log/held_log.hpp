@@ -38,7 +38,7 @@ class HeldLog {
 
   bool empty() const { return replicas_.empty(); }
   Replica* replica(Epoch epoch);
-  const Head* head(Epoch epoch) const { return head_ && head_->epoch() == epoch ? head_.get() : nullptr; }
+  Head* head(Epoch epoch) const { return head_ && head_->epoch() == epoch ? head_.get() : nullptr; }
   void note_read(Round end) { furthest_read_ = std::max(furthest_read_, end); }
   // Runs `task` once, when the head commits more or stops, or within a second or so.
   void await_commit(Task task) { followers_.push_back(std::move(task)); }

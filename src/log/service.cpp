@@ -70,8 +70,8 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
 
   Fetched answer{.next_held = replica->durable().next(std::min(request.rounds.first, kForever) + 1)};
   Rounds rounds = request.rounds.within({0, kForever});
+  Head* head = held->head(request.epoch);
   if (request.follow) {
-    const Head* head = held->head(request.epoch);
     if (head == nullptr) return send(*session.connection, Fetched{});
     if (may_wait && !rounds.empty() && head->committed() <= rounds.first) {
       return held->await_commit(session.request.guard([this, &session, request] { serve(session, request, false); }));
@@ -80,7 +80,11 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
     answer.committed = head->committed();
     rounds.end = std::min(rounds.end, answer.committed);
   }
-  if (session.connection->may_write()) held->note_read(rounds.first);
+  if (session.connection->may_write()) {
+    held->note_read(rounds.first);
+  } else if (Buffers recent = head != nullptr ? head->recent(rounds) : Buffers{}; !recent.empty()) {
+    return send(*session.connection, answer, std::move(recent));
+  }
   replica->read(rounds, session.request.guard([&session, answer](const Buffer& records) {
     send(*session.connection, answer, {records});
   }));

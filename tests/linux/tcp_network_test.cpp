@@ -156,6 +156,20 @@ TEST_F(Tcp, AReadOnlyKeyConnectsButMayNotWrite) {
   EXPECT_TRUE(await_accepted().connection->may_write());
 }
 
+TEST_F(Tcp, AnEncryptedReaderIsHeardAndAnsweredAndMissed) {
+  listener.demand_encryption();
+  TcpNetwork reader(loop, key.read_only());
+  std::optional<Peer> client(reader.dial(address(), Lane::log));
+  client->connection->send(1, patterned(5), {});
+  const Peer& server = await_accepted();
+  server.connection->send(2, {}, {patterned(3 * kMiB)});
+  ASSERT_TRUE(run_until(loop, [&] { return !client->messages.empty() && !server.messages.empty(); }));
+  EXPECT_EQ(server.messages[0].head, patterned(5));
+  EXPECT_EQ(client->messages[0].body, patterned(3 * kMiB));
+  client.reset();
+  await_close(server);
+}
+
 TEST_F(Tcp, ADialThatFailsSaysWhy) {
   const std::uint16_t unused = local_port(listen_on("127.0.0.1:0"));
   EXPECT_THAT(await_close(Peer(network.dial("127.0.0.1:" + std::to_string(unused), Lane::log))), HasSubstr("refused"));
