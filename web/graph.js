@@ -63,9 +63,11 @@ export class GraphView {
 
   drawLinks(pen) {
     const paths = Array.from({length: SHADES + 1}, () => ({thin: new Path2D(), thick: new Path2D()}));
+    const dense = this.ends.length > 4 * this.points.length;
     this.status.links.forEach((link, i) => {
       const [a, b] = this.ends[i].map(node => this.points[node]);
-      const path = paths[Math.min(SHADES, Math.round(SHADES * link.occupancy / link.bound))][a.height < 12 || b.x <= a.x ? "thin" : "thick"];
+      const weight = dense || a.height < 12 || b.x <= a.x ? "thin" : "thick";
+      const path = paths[Math.min(SHADES, Math.round(SHADES * link.occupancy / link.bound))][weight];
       if (b.x > a.x) {
         path.moveTo(a.x, a.y);
         path.bezierCurveTo((a.x + b.x) / 2, a.y, (a.x + b.x) / 2, b.y, b.x, b.y);
@@ -75,7 +77,7 @@ export class GraphView {
     });
     paths.forEach(({thin, thick}, index) => {
       pen.strokeStyle = shade(index);
-      pen.lineWidth = .7;
+      pen.lineWidth = dense ? .3 : .7;
       pen.stroke(thin);
       pen.lineWidth = 1.8;
       pen.stroke(thick);

@@ -8,26 +8,22 @@
 #include "cli/last_status.hpp"
 #include "cli/load_graph.hpp"
 #include "client.hpp"
+#include "gil.hpp"
 
 namespace tidelock::python {
 namespace {
 
 namespace py = pybind11;
-using WithoutGil = py::call_guard<py::gil_scoped_release>;
+using WithoutGil = py::call_guard<Unlocked>;
 using Bytes = py::array_t<std::uint8_t, py::array::c_style>;
 
-void heed_signals() {
-  const py::gil_scoped_acquire gil;
-  if (PyErr_CheckSignals() != 0) throw py::error_already_set();
-}
-
 std::string status(const ClusterOptions& cluster) {
-  Client client(cluster, heed_signals);
+  Client client(cluster, Unlocked::heed_signals);
   return to_json(cluster.is_stopped() ? cli::load_last_status(cluster.dir) : client->ask({}));
 }
 
 void stop(const ClusterOptions& cluster) {
-  Client client(cluster, heed_signals);
+  Client client(cluster, Unlocked::heed_signals);
   if (!cluster.is_stopped()) client->ask({Verb::stop});
 }
 
@@ -40,14 +36,13 @@ void submit(const ClusterOptions& cluster, const std::string& path, std::optiona
                            .synthetic = synthetic,
                            .retain = std::min(retain.value_or(kForever), kForever),
                            .machines = machines};
-  Client(cluster, heed_signals)->submit(graph, options, false, from_seconds(timeout_s));
+  Client(cluster, Unlocked::heed_signals)->submit(graph, options, false, from_seconds(timeout_s));
 }
 
 // A row for each round, or None at the end.
 std::optional<Bytes> next_rows(Reader& reader) {
-  heed_signals();
   const std::optional<Frames> frames = [&] {
-    const py::gil_scoped_release release;
+    const Unlocked unlocked;
     return reader.next();
   }();
   if (!frames) return std::nullopt;
@@ -59,7 +54,7 @@ std::optional<Bytes> next_rows(Reader& reader) {
 
 void write_rows(Feeder& feeder, const Bytes& rows) {
   const ByteView frames = std::as_bytes(std::span(rows.data(), rows.size()));
-  const py::gil_scoped_release release;
+  const Unlocked unlocked;
   feeder.write(frames);
 }
 
@@ -98,13 +93,13 @@ PYBIND11_MODULE(_native, module) {
           [](const ClusterOptions& cluster, std::string name, bool is_feed, Round first, std::optional<Round> end,
              bool follow) {
             const Rounds rounds{first, std::min(end.value_or(kForever), kForever)};
-            return std::make_unique<Reader>(cluster, std::move(name), is_feed, rounds, follow, heed_signals);
+            return std::make_unique<Reader>(cluster, std::move(name), is_feed, rounds, follow, Unlocked::heed_signals);
           },
           WithoutGil())
       .def(
           "feeder",
           [](const ClusterOptions& cluster, const std::string& node, Round first) {
-            return std::make_unique<Feeder>(cluster, node, first, heed_signals);
+            return std::make_unique<Feeder>(cluster, node, first, Unlocked::heed_signals);
           },
           WithoutGil());
 
@@ -120,7 +115,7 @@ PYBIND11_MODULE(_native, module) {
   py::class_<BackgroundCluster>(module, "LocalCluster")
       .def(py::init(
           [](const std::string& dir, std::size_t machines, const std::string& program, const std::string& http) {
-            const py::gil_scoped_release release;
+            const Unlocked unlocked;
             return std::make_unique<BackgroundCluster>(LocalCluster::Options{
                 .dir = dir, .machines = machines, .agent_command = {program, "agent"}, .http = http});
           }))

@@ -9,14 +9,10 @@ namespace tidelock {
 namespace {
 
 // One failure can touch hundreds of things, and must not push all other events out.
-std::string list_of(const std::vector<std::string>& names) {
-  const std::size_t shown = std::min<std::size_t>(names.size(), 3);
-  const std::string list = fmt::format("{}", fmt::join(std::span(names).first(shown), ", "));
-  return shown == names.size() ? list : fmt::format("{} and {} more", list, names.size() - shown);
-}
-
 std::string list_of(std::string_view noun, const std::vector<std::string>& names) {
-  return fmt::format("{}{} {}", noun, names.size() > 1 ? "s" : "", list_of(names));
+  const auto shown = std::span(names).first(std::min<std::size_t>(names.size(), 3));
+  const std::string list = fmt::format("{}{} {}", noun, names.size() > 1 ? "s" : "", fmt::join(shown, ", "));
+  return shown.size() == names.size() ? list : fmt::format("{} and {} more", list, names.size() - shown.size());
 }
 
 void drop_oldest(std::vector<Event>& events) {
@@ -39,8 +35,7 @@ void Chronicle::note_decision(const Plan& before, const Plan& after) {
   }
   if (after.generation == 1 && before.generation != 1) add(Event::Kind::note, "the graph starts");
   if (after.generation > 1 && after.generation != before.generation) {
-    add(Event::Kind::note,
-        fmt::format("the graph rewinds to round {} (generation {})", std::ranges::min(after.cuts), after.generation));
+    add(Event::Kind::note, fmt::format("the graph rewinds to round {}", std::ranges::min(after.cuts)));
     rewound_at_ = rewound_at_.value_or(loop_.now());
   }
   if (!after.ended() || before.ended()) return;
@@ -71,11 +66,11 @@ void Chronicle::note_logs(const Plan& before, const Plan& after) {
   for (LogId log = 0; log < std::min(before.logs.size(), after.logs.size()); ++log) {
     const Tail& tail = after.logs[log].tail;
     if (tail.epoch == before.logs[log].tail.epoch) continue;
-    reopened.push_back(after.logs[log].title());
-    spdlog::info("{} goes on from round {} on {} and {}", reopened.back(), tail.first,
+    reopened.push_back(after.logs[log].name);
+    spdlog::info("{} goes on from round {} on {} and {}", after.logs[log].title(), tail.first,
                  after.machines[tail.pair[0].machine].name, after.machines[tail.pair[1].machine].name);
   }
-  if (!reopened.empty()) add(Event::Kind::recovery, list_of(reopened) + " reopened on two machines");
+  if (!reopened.empty()) add(Event::Kind::recovery, list_of("log", reopened) + " reopened on two machines");
 }
 
 void Chronicle::note_progress(const Plan& plan, const Graph& graph, const Progress& progress) {

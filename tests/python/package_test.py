@@ -105,6 +105,15 @@ class Package(unittest.TestCase):
         cluster.feed("dish", frames(1))
         np.testing.assert_array_equal(cluster.read("raw", stop=1), frames(1))
 
+    def test_a_script_can_end_while_a_daemon_thread_follows(self):
+        self.start(chain("noise", rate=1000, seed=1))
+        script = f"""if True:
+            import threading, tidelock
+            blocks = tidelock.connect("{self.folder}").follow("out")
+            next(blocks)
+            threading.Thread(target=list, args=[blocks], daemon=True).start()"""
+        subprocess.run([sys.executable, "-c", script], cwd=BUILD / "python", check=True)
+
 
 if __name__ == "__main__":
     unittest.main()
