@@ -31,9 +31,12 @@ def main():
     parser.add_argument("--rate", type=int, default=5000)
     parser.add_argument("--machines", type=int, default=4)
     parser.add_argument("--seconds", type=int, default=30)
+    parser.add_argument("--pages", type=int, default=1, help="the state of one node, in pages of 4 KB")
     options = parser.parse_args()
+    text = Graph.generate(options.shape).path.read_text()
+    graph = Graph(text.replace('stage = "mix"\nparams = { ', f'stage = "mix"\nparams = {{ pages = {options.pages}, ', 1))
     with Cluster(options.machines) as cluster:
-        run = Observation(cluster, Graph.generate(options.shape), options.seconds * options.rate, rate=options.rate, antennas=True)
+        run = Observation(cluster, graph, options.seconds * options.rate, rate=options.rate, antennas=True)
         run.reader.wait_for(2 * options.rate)
         spans = {}
         for name, step in steps(cluster).items():

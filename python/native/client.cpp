@@ -16,7 +16,9 @@ Client::Client(const cli::ClusterAccess& access, Task pause)
 
 Reader::Reader(ClusterOptions cluster, std::string name, bool is_feed, Rounds rounds, bool follow, Task pause)
     : cluster_(std::move(cluster)), name_(std::move(name)), is_feed_(is_feed), rounds_(rounds) {
-  Client& client = client_.emplace(cluster_, std::move(pause));
+  const auto [etcd, key] = cluster_.resolve();
+  // Agents serve holders of the read-only key from a thread of their own.
+  Client& client = client_.emplace(cli::ClusterAccess{etcd, key.read_only()}, std::move(pause));
   if (cluster_.is_stopped()) {
     turn_to_folders();
     return;

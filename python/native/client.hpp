@@ -19,11 +19,10 @@ class Client {
  public:
   // `pause` runs many times a second during any call, and may throw.
   Client(const ClusterOptions& cluster, Task pause);
+  Client(const cli::ClusterAccess& access, Task pause);
   ClientSession* operator->() { return &session_; }
 
  private:
-  Client(const cli::ClusterAccess& access, Task pause);
-
   EventLoop loop_;
   ClientSession session_;
   Ticker pauses_;

@@ -28,8 +28,8 @@ struct Transcript {
   Digest listeners_nonce;
 };
 
-// Nodes' states and the frames between them are for agents only.
-bool is_open_to_readers(Lane lane) { return lane == Lane::control || lane == Lane::log; }
+// A new lane is for agents only, until it is listed here. Readers need checkpoints to export an observation.
+bool is_open_to_readers(Lane lane) { return lane == Lane::control || lane == Lane::log || lane == Lane::checkpoint; }
 
 std::optional<SessionKeys> agree(const Digest& secret, const Digest& theirs, const Transcript& said, bool dialer) {
   const auto shared = x25519::agree(secret, theirs);

@@ -4,7 +4,7 @@ import os
 import socket
 import struct
 
-CONTROL, LOG, CHECKPOINT, FRAMES = range(4)
+CONTROL, LOG, CHECKPOINT, FRAMES, ECHO = LANES = range(5)
 
 
 def crc32c(data):

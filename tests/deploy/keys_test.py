@@ -5,12 +5,13 @@ import os
 import unittest
 import urllib.request
 
-from impostor import CHECKPOINT, CONTROL, FRAMES, LOG, Impostor
+from impostor import CHECKPOINT, CONTROL, LANES, LOG, Impostor
 from support import Clients, Cluster, Observation, Reader, attempt, eventually, small_graph
 
 RATE = 200
 REPORT, REQUEST, ANSWER = 1, 4, 5
 APPEND, REFUSED, REPLICATE, FETCH, FETCHED = 1, 3, 4, 6, 7
+WANT_PIECES, CHUNK = 1, 2
 
 
 class OnARunningGraph(unittest.TestCase):
@@ -56,14 +57,16 @@ class OnARunningGraph(unittest.TestCase):
         def peer(address, lane, **claims):
             return Impostor(address, self.readers_key, lane, **claims)
 
-        self.assertEqual([peer(head, lane).admitted for lane in (CONTROL, LOG, CHECKPOINT, FRAMES)], [True, True, False, False])
-        self.assertFalse(any(peer(head, lane, claims_to_write=True).admitted for lane in range(4)))
+        self.assertEqual([peer(head, lane).admitted for lane in LANES], [True, True, True, False, False])
+        self.assertFalse(any(peer(head, lane, claims_to_write=True).admitted for lane in LANES))
         self.assertIsNone(peer(coordinator, CONTROL).ask(REPORT, [["m9", "127.0.0.1:1", 9, 9, 1, True]]))
         for verb in range(1, 12):
             self.assertIn(b"read-only", peer(coordinator, CONTROL).ask(REQUEST, [verb])[1])
         self.assertEqual(peer(head, LOG).ask(APPEND, [run, 0, 0], bytes(4096))[0], REFUSED)
         for epoch in range(status["rewinds"] + 2):
             self.assertIsNone(peer(backup, LOG).ask(REPLICATE, [run, 0, epoch, 0]))
+        self.assertIsNone(peer(head, CHECKPOINT).ask(CHUNK, [4], b"junk"))
+        self.assertEqual(peer(head, CHECKPOINT).ask(WANT_PIECES, [run, 2**64 - 1, [0, 2**32 - 1]])[0], CHUNK)
         edges = (0, 7, 2**62, 2**64 - 1)
         for fields in ([run, log, 0, [a, b], follow] for log in (0, 2**32 - 1) for a in edges for b in edges for follow in (False, True)):
             self.assertEqual(peer(head, LOG).ask(FETCH, fields)[0], FETCHED)
