@@ -25,7 +25,7 @@ class History:
             for line in lines:
                 event = SimpleNamespace(**json.loads(line))
                 self.events[event.kind].append(event)
-        self.submit = self.events["submit"][0]
+        self.submit = SimpleNamespace(**{"retain": None} | vars(self.events["submit"][0]))
 
         clients = {start.id: start for start in self.events["start"]}
         for client in clients.values():
@@ -67,6 +67,10 @@ class History:
 
     def trimmed(self, log):
         return max((entry["first"] for _, entry, _ in self.status_logs() if entry["name"] == log), default=0)
+
+    def expendable(self, log, t=float("inf")):
+        """The rounds below this may have been trimmed by time t, even if no status had yet said so."""
+        return max(0, self.durable(log, t) - self.submit.retain) if self.submit.retain else 0
 
     def sent_digest(self, feed, voice, round_):
         return zlib.crc32(self.pool.frame(voice, round_, self.graph.frame_bytes[feed]))

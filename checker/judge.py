@@ -56,10 +56,11 @@ def feeds(h):
             continue
         conflict = contradicted(h, feeder, end.sent)
         maybe_gap = feeder.first > h.durable(feeder.log, feeder.t)
+        too_late = feeder.role != "antenna" and feeder.first < h.expendable(feeder.log) and "trimmed" in end.errors
         unacknowledged = end.sent > max(feeder.end, feeder.first)
         if end.code == 0 and (conflict or end.scraps or unacknowledged):
             yield f"{feeder.title} exited 0 at {feeder.end} of {end.sent} (conflict: {conflict}, scraps: {end.scraps})"
-        if end.code != 0 and not (end.code == 2 and (conflict or maybe_gap or end.scraps or feeder.first < h.trimmed(feeder.log))):
+        if end.code != 0 and not (end.code == 2 and (conflict or maybe_gap or end.scraps or too_late)):
             yield f"{feeder.title} exited {end.code} with nothing wrong in its input: {end.errors.strip()}"
 
 
@@ -77,12 +78,13 @@ def kept(h):
         if end.code == 0 and reader.end < promised:
             yield f"{reader.title} ended at {reader.end} with exit code 0, but {promised} rounds were durable"
         must_succeed = reader.role == "final" or (reader.follow and not end.killed and not could_not_start(reader))
-        if end.code != 0 and must_succeed and reader.end not in h.lost(reader.log) and reader.end >= h.trimmed(reader.log):
+        gone = reader.end in h.lost(reader.log) or (reader.end < h.expendable(reader.log) and "trimmed" in end.errors)
+        if end.code != 0 and must_succeed and not gone:
             yield f"{reader.title} failed at {reader.end} with code {end.code}: {end.errors.strip()}"
         if end.code not in (0, 1) and not end.killed:
             yield f"{reader.title} exited {end.code}: {end.errors.strip()}"
     for log in h.graph.frame_bytes:
-        if h.trimmed(log) > max(0, h.durable(log) - (getattr(h.submit, "retain", None) or h.durable(log))):
+        if h.trimmed(log) > h.expendable(log):
             yield f"{log} was trimmed to {h.trimmed(log)} of {h.durable(log)}, which --retain does not allow"
     if {reader.log for reader in h.readers if reader.role == "final"} != set(h.graph.frame_bytes):
         yield "the record does not end with a reading of everything"
@@ -150,8 +152,8 @@ def copies(h):
                                 for round_, digest in enumerate(load_digests(h.folder / name), first)
                                 if round_ < len(h.right[log]) and h.right[log][round_] == digest})
             lost = h.lost(log)
-            short = [r for r in range(h.trimmed(log), h.durable(log, audit.began))
-                     if holders[r] < 2 and r not in lost]
+            first = max(h.trimmed(log), h.expendable(log, audit.began))
+            short = [r for r in range(first, h.durable(log, audit.began)) if holders[r] < 2 and r not in lost]
             if short:
                 yield f"{audit.why}: {len(short)} rounds of {log}, {short[0]} to {short[-1]}, are not on two disks"
 

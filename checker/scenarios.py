@@ -359,7 +359,7 @@ def bad_network(n):
     outlast(n, n.lossy(n.victim()))
     outlast(n, n.resetting(n.victim()))
     with n.unreachable(n.victim()):
-        n.kill_nodes([n.rng.choice(n.graph.nodes)["name"]])
+        n.kill_nodes([n.rng.choice(n.graph.nodes)["name"]], n.recorder.status)
         with n.killed(n.rng.choice(n.lab.machines)):
             time.sleep(1)
     n.settle()
