@@ -3,6 +3,7 @@ import {colour, count, freshPen} from "./canvas.js";
 import {layOut} from "./layout.js";
 
 const SHADES = 8;  // Links of one shade are drawn in one stroke.
+const MARGIN = 6;
 const MOST_ZOOM = 200;
 
 function shade(index) {
@@ -51,9 +52,9 @@ export class GraphView {
   draw() {
     if (!this.status) return;
     const {pen, width, height} = freshPen(this.canvas);
-    const [across, down] = [width * this.view.zoom, height * this.view.zoom];
+    const [across, down] = [width * this.view.zoom, height * this.view.zoom - 2 * MARGIN];
     this.points = this.places.map(({x, y, room}) => ({
-      x: this.view.x + x * across, y: this.view.y + y * down, width: room.x * across, height: room.y * down,
+      x: this.view.x + x * across, y: this.view.y + MARGIN + y * down, width: room.x * across, height: room.y * down,
       radius: Math.max(.8, Math.min(room.x * across / 5, room.y * down / 3, 6)),
     }));
     this.drawLinks(pen);

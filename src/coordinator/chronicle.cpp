@@ -28,11 +28,12 @@ Chronicle::Chronicle(Loop& loop, Store& store)
 
 void Chronicle::note_decision(const Plan& before, const Plan& after) {
   note_machines(before, after);
-  note_logs(before, after);
   if (after.run != before.run) {
+    reopened_.clear();
     processes_.clear();
     rewound_at_.reset();
   }
+  note_logs(before, after);
   if (after.generation == 1 && before.generation != 1) add(Event::Kind::note, "the graph starts");
   if (after.generation > 1 && after.generation != before.generation) {
     add(Event::Kind::note, fmt::format("the graph rewinds to round {}", std::ranges::min(after.cuts)));
@@ -62,15 +63,18 @@ void Chronicle::note_machines(const Plan& before, const Plan& after) {
 }
 
 void Chronicle::note_logs(const Plan& before, const Plan& after) {
-  std::vector<std::string> reopened;
+  bool all_open = true;
   for (LogId log = 0; log < std::min(before.logs.size(), after.logs.size()); ++log) {
     const Tail& tail = after.logs[log].tail;
+    all_open &= tail.state == TailState::open;
     if (tail.epoch == before.logs[log].tail.epoch) continue;
-    reopened.push_back(after.logs[log].name);
+    reopened_.insert(after.logs[log].name);
     spdlog::info("{} goes on from round {} on {} and {}", after.logs[log].title(), tail.first,
                  after.machines[tail.pair[0].machine].name, after.machines[tail.pair[1].machine].name);
   }
-  if (!reopened.empty()) add(Event::Kind::recovery, list_of("log", reopened) + " reopened on two machines");
+  if (!all_open || reopened_.empty()) return;
+  add(Event::Kind::recovery, list_of("log", {reopened_.begin(), reopened_.end()}) + " reopened on two machines");
+  reopened_.clear();
 }
 
 void Chronicle::note_progress(const Plan& plan, const Graph& graph, const Progress& progress) {

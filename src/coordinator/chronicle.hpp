@@ -2,6 +2,8 @@
 // etcd, since the failure that an operator most wants to read about is often the last coordinator's own.
 #pragma once
 
+#include <set>
+
 #include "cluster/event.hpp"
 #include "coordinator/progress.hpp"
 
@@ -32,6 +34,7 @@ class Chronicle {
   std::vector<Event> events_;
   std::vector<std::uint32_t> processes_;  // By node: how many it is known to have needed.
   std::optional<Time> rewound_at_;        // Until every node is back where it was.
+  std::set<std::string> reopened_;        // Logs, to be told of together once none is closed.
   bool loaded_ = false;
   bool unsaved_ = false;
   bool calling_ = false;
