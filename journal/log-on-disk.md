@@ -32,9 +32,23 @@ Within an epoch one process writes each round once, so all copies of (epoch, rou
 ever truncated. That leaves one repair mechanism, the mender: a holder fetches whatever it should have and does not.
 A new holder, an old disk, an empty disk, a torn tail and a flipped bit differ only in which rounds those are.
 
-A machine cannot tell a torn record from a damaged one, so it does not try. Each record says how far the commit mark was
+A machine cannot always tell a torn record from a damaged one. So each record says how far the commit mark was
 behind it, and the seal uses those marks and both holders' answers: a gap below the mark is damage, and is mended or
 reported; a gap above it that both holders have was never acknowledged.
+
+That was not quite true, as an independent check showed: no record vouches for the last batch. It flipped a bit in the
+last three acknowledged records on both machines, and the feed quietly reopened three rounds short. Waiting for a second
+sync before each acknowledgement would close that, at twice the latency. Waiting for the operator whenever both tails end
+in a bad record would make every power cut a phone call. Instead a holder now looks at a bad record: sectors that a write
+missed read as zeros, so one without zeros in the right places was written whole, and counts as lost rather than torn.
+What remains is damage to both copies of the same last record, within a second of a crash of both machines, where the
+frame itself has zeros that look like a tear.
+
+## Trimming and resending
+
+A resent frame is compared with the log, and a trimmed one cannot be. The first version acknowledged it unseen, so a
+client with other bytes was told that they were durable. Now it is refused, and so that an honest client never meets
+that, a feed is not trimmed beyond what its writer has said it knows to be acknowledged.
 
 ## Copy, then seal
 

@@ -28,6 +28,9 @@ inline std::string explain(const Refused& refused) {
     case Refusal::gap: return "the feed ends at round " + round + ", so this would leave a gap; use --from " + round;
     case Refusal::conflict:
       return "the feed already has other bytes for round " + round + ", and they cannot be changed";
+    case Refusal::trimmed:
+      return "rounds below " + round +
+             " were acknowledged and have been trimmed, so they cannot be compared; use --from " + round;
     default: return "this key is read-only";
   }
 }

@@ -34,7 +34,7 @@ void RunSteering::steer(Plan& plan, const Census& census) {
   if (plan.state == RunState::running) heed_reports(plan, census);
   if (plan.state == RunState::running && finished(plan)) plan.state = RunState::done;
   if (plan.state == RunState::running) rewind_if_needed(plan, census);
-  trim(plan);
+  trim(plan, census);
   LogSteering logs(plan, *graph_, census, progress_);
   for (LogId log = 0; log < plan.logs.size(); ++log)
     logs.steer(log, forced_.contains({log, plan.logs[log].tail.epoch}));
@@ -122,14 +122,19 @@ void RunSteering::rewind_if_needed(Plan& plan, const Census& census) const {
 }
 
 // Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says.
-void RunSteering::trim(Plan& plan) {
+// So does input that its writer may yet resend, which could not be compared once it was gone.
+void RunSteering::trim(Plan& plan, const Census& census) {
   if (plan.options.retain == kForever || loop_.now() < trim_at_) return;
   trim_at_ = loop_.now() + kTrimPeriod;
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const PartId part = cuts_.shape().part[graph_->log(log).node];
     const Round committed = progress_.committed(log);
     const Round needed_from = std::min(cuts_.safe(part), cuts_.directives()[part].keep_from);
-    const Round unwanted = committed - std::min(committed, plan.options.retain);
+    Round unwanted = committed - std::min(committed, plan.options.retain);
+    if (graph_->is_feed(log)) {
+      const Holding* head = holding_in(census.current(plan.logs[log].tail.pair[0].machine), log);
+      unwanted = std::min(unwanted, head == nullptr ? 0 : head->heard);
+    }
     plan.logs[log].trimmed = std::max(plan.logs[log].trimmed, std::min(unwanted, needed_from));
   }
 }

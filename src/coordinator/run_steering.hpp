@@ -29,7 +29,7 @@ class RunSteering {
   void heed_reports(Plan& plan, const Census& census) const;
   std::vector<MachineId> placement_now(Plan& plan, const Census& census) const;
   void rewind_if_needed(Plan& plan, const Census& census) const;
-  void trim(Plan& plan);
+  void trim(Plan& plan, const Census& census);
   bool finished(const Plan& plan);
 
   Loop& loop_;

@@ -1,6 +1,23 @@
 #include "coordinator/seal.hpp"
 
 namespace tidelock {
+namespace {
+
+// The last rounds to be acknowledged have no later record to vouch for them. If every surviving disk had such a round
+// whole, it may have been acknowledged, so its decay is a loss to report and not a torn tail to drop.
+Round end_of_decay(const Tail& tail, const std::array<Witness, 2>& witnesses, Round from, const RoundSet& sound) {
+  Round written_end = kForever;
+  for (const Witness& witness : witnesses) {
+    if (witness.holding == nullptr || !witness.same_disk) continue;
+    RoundSet written = *witness.holding->copy_of(tail.epoch);
+    written.add(witness.holding->decayed);
+    written_end = std::min(written_end, written.reach(from));
+  }
+  const RoundSet decayed = sound.missing({from, written_end == kForever ? from : written_end});
+  return decayed.empty() ? from : decayed.runs().back().end;
+}
+
+}  // namespace
 
 std::optional<Rounds> choose_end(const Tail& tail, const std::array<Witness, 2>& witnesses, Round committed,
                                  bool forced) {
@@ -24,6 +41,7 @@ std::optional<Rounds> choose_end(const Tail& tail, const std::array<Witness, 2>&
   if (trusted == 1 && answers == 1) return Rounds{committed, std::max(committed, trusted_end)};
   if (!forced && (answers < 2 || !a_disk_survives)) return std::nullopt;
 
+  committed = std::max(committed, end_of_decay(tail, witnesses, committed, on_either));
   // Below `committed`, a round that is missing was damaged, and is mended or reported. Above it, a round that neither
   // has was torn, and so was never acknowledged.
   Rounds copy{committed, std::max(committed, std::min(trusted_end, on_either.reach(committed)))};

@@ -33,6 +33,11 @@ class Disk {
   // Gives fewer bytes if the file is shorter, missing or unreadable. Does not wait behind writes.
   virtual void read(const std::string& path, std::uint64_t offset, std::size_t size,
                     std::function<void(Buffer)> done) = 0;
+  // The same, from the medium itself and not from any cache of it.
+  virtual void read_afresh(const std::string& path, std::uint64_t offset, std::size_t size,
+                           std::function<void(Buffer)> done) {
+    read(path, offset, size, std::move(done));
+  }
   // Creates the file if need be. On `ok`, the bytes and the file's name are durable. Until then a power cut may leave
   // any of the sectors as they were, and the file at any size between the old and the new.
   virtual void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) = 0;

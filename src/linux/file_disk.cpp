@@ -74,6 +74,11 @@ void FileDisk::read(const std::string& path, std::uint64_t offset, std::size_t s
   readers_.submit([this, path, offset, size] { return folder_.read(path, offset, size); }, std::move(done));
 }
 
+void FileDisk::read_afresh(const std::string& path, std::uint64_t offset, std::size_t size,
+                           std::function<void(Buffer)> done) {
+  readers_.submit([this, path, offset, size] { return folder_.read_afresh(path, offset, size); }, std::move(done));
+}
+
 void FileDisk::write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) {
   enqueue(path, Kind::write, {offset, std::move(bytes)}, std::move(done));
 }

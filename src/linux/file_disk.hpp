@@ -17,6 +17,8 @@ class FileDisk final : public Disk {
 
   std::vector<FileInfo> list(const std::string& folder) override;
   void read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) override;
+  void read_afresh(const std::string& path, std::uint64_t offset, std::size_t size,
+                   std::function<void(Buffer)> done) override;
   void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
   void replace(const std::string& path, Buffers bytes, Done done) override;
   void remove(const std::string& path) override;

@@ -86,6 +86,16 @@ Buffer Folder::read(const std::string& name, std::uint64_t offset, std::size_t s
   return file ? read_up_to(file, offset, bytes_present(file, offset, size), 0) : Buffer();
 }
 
+Buffer Folder::read_afresh(const std::string& name, std::uint64_t offset, std::size_t size) const {
+  constexpr std::size_t kLargestPage = 2 * kMiB;  // The kernel drops only pages that lie wholly in the range.
+  const Fd file = open_patiently(name, O_RDONLY);
+  if (!file) return {};
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+  posix_fadvise(file.get(), static_cast<off_t>(offset / kLargestPage * kLargestPage),
+                static_cast<off_t>(size + 2 * kLargestPage), POSIX_FADV_DONTNEED);
+  return read_up_to(file, offset, bytes_present(file, offset, size), 0);
+}
+
 std::optional<Buffer> Folder::read_cached(const std::string& name, std::uint64_t offset, std::size_t size) const {
   const Fd file(openat(fd_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return {};

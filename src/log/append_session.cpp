@@ -36,7 +36,9 @@ AppendSession::AppendSession(LogAccess access, LogId log, Head& head, const Roun
 void AppendSession::receive(const Message& message) {
   if (refused_) return;
   const std::size_t frame_bytes = layout().frame_bytes;
-  well_formed(expect<Append>(message).first == received_, "frames out of order");
+  const auto append = expect<Append>(message);
+  head_.note_heard(append.heard);
+  well_formed(append.first == received_, "frames out of order");
   well_formed(message.body.size() % frame_bytes == 0, "part of a frame");
   well_formed((received_ - next_) * frame_bytes <= kLogWindowBytes, "frames beyond the window");
   if (!message.body.empty()) waiting_.push_back(message.body);
@@ -51,7 +53,7 @@ void AppendSession::advance() {
     head_.append(waiting_.front().view());
     consume(head_.end() - next_);
   }
-  acknowledge();
+  if (!refused_) acknowledge();
 }
 
 // Works through the waiting frames whose rounds the log has. True if a frame for a new round is next.
@@ -59,6 +61,7 @@ bool AppendSession::settle_known_rounds() {
   while (next_ < std::min(received_, head_.end())) {
     const Round end = std::min(received_, head_.committed());
     if (next_ >= end) return false;  // Someone else sent it, and it is about to be committed.
+    if (next_ < layout().trimmed && layout().is_feed) return refuse(Refusal::trimmed, layout().trimmed), false;
     if (next_ < layout().trimmed) {
       reader_.reset();
       consume(std::min(end, layout().trimmed) - next_);

@@ -22,6 +22,8 @@ class Head {
   bool has_room() const { return (end_ - committed()) * replica_.format().frame_bytes() < kLogWindowBytes; }
   std::string notice() const;  // Why nothing is being committed, if the reason is known.
 
+  Round heard() const { return heard_; }
+  void note_heard(Round end) { heard_ = std::max(heard_, std::min(end, committed())); }
   void append(ByteView frames);
   // Committed records from `wanted.first` on, if they are still in memory.
   Buffers recent(Rounds wanted) { return recent_.find(wanted.within({0, committed()}), access_.loop.now()); }
@@ -49,6 +51,7 @@ class Head {
   Replica& replica_;
   Task on_change_;
   Round end_;
+  Round heard_ = 0;
   Replicated backup_;
   std::deque<Batch> unreplicated_;
   std::deque<Arrival> uncommitted_;

@@ -126,6 +126,8 @@ Holding HeldLog::holding() const {
     holding.committed = std::max(holding.committed, replica.commit_mark());
     // A write that is still on its way can no longer be acknowledged by this machine, so there is no need to wait.
     holding.fenced = tail.state != TailState::open;
+    holding.decayed = replica.decayed();
+    holding.heard = head_ ? head_->heard() : 0;
     holding.synced_end = std::max(tail.first, replica.synced_end());
   }
   return holding;

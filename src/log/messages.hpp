@@ -11,7 +11,8 @@ struct Append {
   RunId run = 0;
   LogId log = 0;
   Round first = 0;
-  TL_FIELDS(run, log, first)
+  Round heard = 0;  // How much the writer knows to be acknowledged, and so will never send again.
+  TL_FIELDS(run, log, first, heard)
 };
 
 // Head to writer.
@@ -28,6 +29,7 @@ enum class Refusal : std::uint8_t {
   gap,        // The log ends at `round`, before the first frame sent.
   conflict,   // The log has other bytes for `round`.
   read_only,  // The writer's key does not allow it.
+  trimmed,    // The feed now starts at `round`, so earlier frames cannot be compared with it.
 };
 
 // Head to writer, and final.

@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstring>
+#include <utility>
 
 #include "core/checksum.hpp"
 
@@ -61,6 +62,17 @@ Round RecordFormat::commit_mark(Round first, const Buffer& records, Round index)
 bool RecordFormat::is_sound(Round first, const Buffer& records, Round index) const {
   const std::byte* record = frame(records, index).data();
   return load_word(record + frame_bytes_ + 4) == checksum_of(first + index, record);
+}
+
+// A missing sector takes the record's first word, or its last, or at least two in a row.
+bool RecordFormat::may_be_torn(const Buffer& records, Round index) const {
+  const std::byte* record = frame(records, index).data();
+  bool after_zero = true;
+  for (std::size_t at = 0; at < record_bytes(); at += 4) {
+    const bool zero = load_word(record + at) == 0;
+    if (std::exchange(after_zero, zero) && zero) return true;
+  }
+  return after_zero;
 }
 
 Buffer RecordFormat::sound_prefix(Round first, const Buffer& records) const {

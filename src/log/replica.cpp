@@ -33,8 +33,7 @@ Replica::Replica(Loop& loop, Disk& disk, const LogTuning& tuning, Place place, c
   }
 }
 
-// A torn record looks just like a damaged one, and this does not try to tell them apart: it only says what is sound.
-// Whether the rest had been acknowledged is settled with the other holder, when the segment is sealed.
+// This only finds what is sound. Whether the rest had been acknowledged is settled with the other holder, at the seal.
 void Replica::doubt(Rounds rounds) {
   const Rounds batch = readable({durable_.next(rounds.first), rounds.end});
   if (batch.empty()) return;
@@ -59,6 +58,7 @@ Buffer Replica::inspect(Rounds rounds, const Buffer& records) {
       commit_mark_ = std::max(commit_mark_, format_.commit_mark(rounds.first, records, i));
     } else {
       durable_.remove({rounds.first + i, rounds.first + i + 1});
+      if (!format_.may_be_torn(records, i)) decayed_.add({rounds.first + i, rounds.first + i + 1});
       sound_prefix = std::min(sound_prefix, i);
     }
   }
@@ -73,19 +73,20 @@ Rounds Replica::readable(Rounds wanted) const {
   return wanted.within({0, std::min(file_end, wanted.first + format_.fit(kLogBatchBytes))});
 }
 
-void Replica::read(Rounds wanted, std::function<void(Buffer)> done) {
+void Replica::read(Rounds wanted, std::function<void(Buffer)> done, bool afresh) {
   wanted = readable(wanted);
   if (wanted.empty() || !loaded()) return loop_.post(life_.guard([done = std::move(done)] { done({}); }));
 
   const Round file = std::prev(files_.upper_bound(wanted.first))->first;
-  disk_.read(path(file), (wanted.first - file) * format_.record_bytes(), wanted.count() * format_.record_bytes(),
-             life_.guard([this, wanted, file, done = std::move(done)](const Buffer& records) {
-               const Buffer sound = inspect(wanted, records);
-               if (format_.count(sound) < wanted.count() && files_.contains(file)) {
-                 spdlog::warn("{} is damaged at round {}", path(file), wanted.first + format_.count(sound));
-               }
-               done(sound);
-             }));
+  (disk_.*(afresh ? &Disk::read_afresh : &Disk::read))(
+      path(file), (wanted.first - file) * format_.record_bytes(), wanted.count() * format_.record_bytes(),
+      life_.guard([this, wanted, file, done = std::move(done)](const Buffer& records) {
+        const Buffer sound = inspect(wanted, records);
+        if (format_.count(sound) < wanted.count() && files_.contains(file)) {
+          spdlog::warn("{} is damaged at round {}", path(file), wanted.first + format_.count(sound));
+        }
+        done(sound);
+      }));
 }
 
 void Replica::store(Round first, Buffer records) {
@@ -155,6 +156,7 @@ void Replica::wrote(Round file, Rounds rounds, const Buffers& parts, DiskResult 
   writing_ = false;
   files_[file] = std::max(files_[file], rounds.end);
   durable_.add(rounds);
+  decayed_.remove(rounds);
   synced_end_ = std::max(synced_end_, rounds.end);
   const Round last = format_.count(parts.back());
   commit_mark_ = std::max(commit_mark_, format_.commit_mark(rounds.end - last, parts.back(), last - 1));

@@ -30,6 +30,8 @@ class Replica {
   bool idle() const { return loaded() && !writing_ && queue_.empty(); }
   bool disk_full() const { return disk_full_; }
   const RoundSet& durable() const { return durable_; }
+  // Records that were written whole, and have been damaged since.
+  const RoundSet& decayed() const { return decayed_; }
   // One past the last round that this process has synced, whatever has happened to it since.
   Round synced_end() const { return synced_end_; }
   Round commit_mark() const { return commit_mark_; }
@@ -41,7 +43,7 @@ class Replica {
   // As much from the start of `wanted` as one read can give.
   Rounds readable(Rounds wanted) const;
   // Gives sound records from `wanted.first` on: perhaps fewer, perhaps none. Damage that it meets leaves durable().
-  void read(Rounds wanted, std::function<void(Buffer)> done);
+  void read(Rounds wanted, std::function<void(Buffer)> done, bool afresh = false);
   // Reads what it has of these rounds, and is not loaded() until it has.
   void doubt(Rounds rounds);
   // Deletes the files that hold nothing from `round` on.
@@ -69,6 +71,7 @@ class Replica {
 
   std::map<Round, Round> files_;  // First round to end. They never overlap.
   RoundSet durable_;
+  RoundSet decayed_;
   Round synced_end_ = 0;
   Round commit_mark_ = 0;
   std::size_t doubts_ = 0;

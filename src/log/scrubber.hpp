@@ -11,34 +11,35 @@ class Scrubber {
       : logs_(logs), ticker_(host.access.loop, host.tuning.scrub_pause, [this] { read_next(); }) {}
 
  private:
-  // Reading is all it takes: a replica forgets what is damaged, and the mender fetches it again.
+  using Key = std::pair<LogId, Epoch>;
+
+  // Reading is all it takes: a replica forgets what is damaged, and the mender fetches it again. Segments take turns,
+  // so that one which grows faster than this reads cannot keep it from the others.
   void read_next() {
-    for (auto held = logs_.lower_bound(log_); held != logs_.end(); ++held) {
-      for (const Duty& duty : held->second.duties()) {
-        if (std::pair(held->first, duty.segment.epoch) < std::pair(log_, epoch_)) continue;
-        if (std::pair(held->first, duty.segment.epoch) > std::pair(log_, epoch_)) {
-          std::tie(log_, epoch_, left_) = std::tuple(held->first, duty.segment.epoch, Rounds{});
-          started_ = false;
-        }
-        // The end is fixed now, or an open segment that grows faster than this reads would keep it for ever.
-        if (!std::exchange(started_, true)) left_ = duty.segment.rounds;
-        Replica& replica = *held->second.replica(epoch_);
-        left_.first = replica.durable().next(left_.first);
-        if (left_.empty()) continue;
-        const Rounds batch = replica.readable(left_);
-        left_.first = batch.end;
-        return replica.read(batch, [](const Buffer&) {});
+    std::map<Key, Rounds> passes;
+    for (const auto& [log, held] : logs_) {
+      for (const Duty& duty : held.duties()) {
+        const Key key{log, duty.segment.epoch};
+        const Rounds left = passes_[key].within(duty.segment.rounds);
+        if (!duty.segment.rounds.empty()) passes[key] = left.empty() ? duty.segment.rounds : left;
       }
     }
-    log_ = epoch_ = 0;
-    started_ = false;
+    passes_ = std::move(passes);
+    if (passes_.empty()) return;
+    auto& [key, left] = passes_.upper_bound(last_) == passes_.end() ? *passes_.begin() : *passes_.upper_bound(last_);
+    last_ = key;
+    Replica& replica = *logs_.at(key.first).replica(key.second);
+    left.first = replica.durable().next(left.first);
+    const Rounds batch = replica.readable(left);
+    if (batch.empty()) return;
+    left.first = batch.end;
+    replica.read(
+        batch, [](const Buffer&) {}, true);
   }
 
   HeldLogs& logs_;
-  LogId log_ = 0;
-  Epoch epoch_ = 0;
-  bool started_ = false;
-  Rounds left_;
+  std::map<Key, Rounds> passes_;  // What is left of each segment's present pass.
+  Key last_;
   Ticker ticker_;
 };
 

@@ -29,7 +29,7 @@ void LogWriter::push(Buffer frames) {
   const Round count = frames.size() / frame_bytes_;
   TL_ASSERT(count > 0 && count <= room() && frames.size() % frame_bytes_ == 0);
   if (settled()) progress_at_ = access_.loop.now();
-  if (connection_) send(*connection_, Append{access_.directory.run, log_, end_}, {frames});
+  if (connection_) send(*connection_, Append{access_.directory.run, log_, end_, acked_}, {frames});
   unacked_.push_back(std::move(frames));
   end_ += count;
 }
@@ -46,7 +46,7 @@ void LogWriter::keep_connected() {
   connection_ = access_.network.dial(access_.directory.machines[tail.pair[0].machine].address, Lane::log);
   connection_->on_message = [this](const Message& message) { receive(message); };
   connection_->on_close = [this](const std::string&) { connection_.reset(); };
-  Append append{access_.directory.run, log_, acked_};
+  Append append{access_.directory.run, log_, acked_, acked_};
   send(*connection_, append);
   for (const Buffer& frames : unacked_) {
     send(*connection_, append, {frames});
