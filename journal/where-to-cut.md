@@ -27,5 +27,10 @@ about 150 ms ahead at the measured rate, and only once the last is on two disks.
 coordinator tries again further ahead. Without a coordinator there are no new cuts, which delays trimming and nothing
 else.
 
+The first version of this went wrong after a power cut on real machines: a new coordinator saw the front jump from 0 to
+112,860 in 100 ms, took that for the rate, and named a cut more than a minute ahead. Nothing was lost, but each of the
+next three failures replayed further, and the gaps grew from 0.6 s to 2.3 s. The rate is now measured only within a
+generation, and a cut that proves too far ahead is pulled in.
+
 Cuts are not recorded in etcd. A piece depends only on the run, the node and the cut, so any copy is as good as any
 other, and the coordinator just looks at what the machines say they have. An old disk then has nothing to lie about.

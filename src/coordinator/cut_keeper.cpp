@@ -48,7 +48,7 @@ void CutKeeper::update(const Plan& plan, const Census& census, const Progress& p
     Part& part = parts_[id];
     assess(part, plan, progress);
     choose_landmarks(part, plan);
-    measure(part, plan, progress);
+    const bool measured = measure(part, plan, progress);
     const Round start = plan.halted ? kForever : plan.cuts[id];
     bool missed = false;
     bool restoring = false;
@@ -64,9 +64,9 @@ void CutKeeper::update(const Plan& plan, const Census& census, const Progress& p
     }
     part.directive.keep_from = restoring ? std::min(part.safe, start) : part.safe;
     if (plan.state != RunState::running) continue;
-    if (!restoring && !plan.halted) choose_next(part, missed, plan);
+    if (measured && !restoring && !plan.halted) choose_next(part, missed, plan);
     // A machine has come back with a checkpoint that saves replaying all the way from an old one.
-    wants_rewind_ |= !restoring && part.usable > std::max(start, part.front);
+    wants_rewind_ |= measured && !restoring && part.usable > std::max(start, part.front);
     std::set wanted{restoring ? start : 0, part.usable.value_or(0), part.directive.take};
     wanted.insert(part.directive.landmarks.begin(), part.directive.landmarks.end());
     for (const Round cut : wanted) order(part, cut, plan, census, buddies);
@@ -122,19 +122,21 @@ void CutKeeper::choose_landmarks(Part& part, const Plan& plan) {
   if (landmarks.size() > kMostLandmarks) landmarks.resize(kMostLandmarks);
 }
 
-void CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) const {
+// False until every node of the part has been heard from in this generation.
+bool CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) const {
   part.front = 0;
   for (const NodeId node : part.nodes) {
     const NodeReport& report = progress.nodes[node];
-    if (report.generation != plan.generation) continue;
+    if (report.generation != plan.generation) return part.sample.reset(), false;
     part.front = std::max(part.front, report.round - std::min(report.round, shape_.offset[node]));
   }
-  const auto [then, front_then] = part.sample;
-  if (loop_.now() - then < kRateWindow && then != Time{}) return;
-  if (then != Time{} && part.front >= front_then) {
-    part.rate = static_cast<double>(part.front - front_then) / to_seconds(loop_.now() - then);
+  if (part.sample) {
+    const auto [then, front_then] = *part.sample;
+    if (loop_.now() - then < kRateWindow) return true;
+    part.rate = static_cast<double>(part.front - std::min(part.front, front_then)) / to_seconds(loop_.now() - then);
   }
   part.sample = {loop_.now(), part.front};
+  return true;
 }
 
 // The cut must lie far enough ahead that every node hears of it before getting there.

@@ -45,15 +45,15 @@ class CutKeeper {
     CutDirective directive;
     Time chosen_at{};
     int misses = 0;
-    Round front = 0;  // The latest cut that any of its nodes has passed.
-    std::pair<Time, Round> sample;
+    Round front = 0;                               // The latest cut that any of its nodes has passed.
+    std::optional<std::pair<Time, Round>> sample;  // Of the front.
     double rate = 0;
   };
 
   void gather(const Plan& plan, const Census& census);
   void assess(Part& part, const Plan& plan, const Progress& progress) const;
   static void choose_landmarks(Part& part, const Plan& plan);
-  void measure(Part& part, const Plan& plan, const Progress& progress) const;
+  bool measure(Part& part, const Plan& plan, const Progress& progress) const;
   void choose_next(Part& part, bool missed, const Plan& plan) const;
   void order(const Part& part, Round cut, const Plan& plan, const Census& census,
              const std::vector<MachineId>& buddies);
