@@ -41,6 +41,8 @@ last three acknowledged records on both machines, and the feed quietly reopened 
 sync before each acknowledgement would close that, at twice the latency. Waiting for the operator whenever both tails end
 in a bad record would make every power cut a phone call. Instead a holder now looks at a bad record: sectors that a write
 missed read as zeros, so one without zeros in the right places was written whole, and counts as lost rather than torn.
+The same check then appended random rubbish to both tails, which that rule took for a loss; so the record must also have
+a plausible commit mark.
 What remains is damage to both copies of the same last record, within a second of a crash of both machines, where the
 frame itself has zeros that look like a tear.
 

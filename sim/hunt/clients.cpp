@@ -77,7 +77,6 @@ void Clients::feed(Process& process, ClusterView& view, LogId log, Round first, 
   auto& unacked = process.emplace<std::deque<Buffer>>();
   client.on_acked = [=, this, &unacked, &client](const Acked& acked) {
     for (Round round = client.end() - unacked.size(); round < acked.end; ++round, unacked.pop_front()) {
-      if (round < cluster_.plan().logs[log].trimmed && !acked.notice.empty()) continue;  // It has been warned.
       referee_.confirm(log, round, unacked.front().view(), "a feed's client");
     }
     if (rival != 0) return;

@@ -26,6 +26,9 @@ void ReadClient::next(std::function<void(std::optional<Frames>)> done) {
 
 void ReadClient::go_on() {
   if (!done_) return;
+  if (rounds_.empty() && end_in_doubt_) {
+    throw Failure(view_.plan().logs[log_].title() + " is closed for now, and may have more rounds than were read");
+  }
   if (rounds_.empty()) return std::exchange(done_, nullptr)(std::nullopt);
   if (reader_.busy() || (!follow_ && !end_known_)) return;
   reader_.read(rounds_, [this](const Frames& frames) {
@@ -62,6 +65,7 @@ void ReadClient::learn_end() {
     const bool complete = plan.state == RunState::done && !plan.logs[log_].is_feed;
     const Round saved = std::max({end.value_or(0), committed_, complete ? plan.options.rounds : 0});
     end_known_ = true;
+    end_in_doubt_ = !end && !complete && saved < rounds_.end;
     rounds_.end = std::min(rounds_.end, saved);
     reader_.note_committed(end.value_or(committed_));
     go_on();

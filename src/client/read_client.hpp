@@ -25,6 +25,7 @@ class ReadClient {
   Rounds rounds_;
   bool follow_;
   bool end_known_ = false;
+  bool end_in_doubt_ = false;  // The log had no head, so only a lower bound was to be had.
   LogReader reader_;
   LogReader prober_;
   bool probing_ = false;

@@ -124,7 +124,7 @@ void RunSteering::rewind_if_needed(Plan& plan, const Census& census) const {
 // Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says.
 // So does input that its writer may yet resend, which could not be compared once it was gone.
 void RunSteering::trim(Plan& plan, const Census& census) {
-  if (plan.options.retain == kForever || loop_.now() < trim_at_) return;
+  if (plan.options.retain == kForever || plan.ended() || loop_.now() < trim_at_) return;
   trim_at_ = loop_.now() + kTrimPeriod;
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const PartId part = cuts_.shape().part[graph_->log(log).node];

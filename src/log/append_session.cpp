@@ -1,7 +1,5 @@
 #include "log/append_session.hpp"
 
-#include <fmt/format.h>
-
 #include <cstring>
 
 #include "core/wire.hpp"
@@ -65,7 +63,6 @@ bool AppendSession::settle_known_rounds() {
     if (next_ < layout().trimmed) {
       reader_.reset();
       consume(std::min(end, layout().trimmed) - next_);
-      unchecked_end_ = next_;
       continue;
     }
     // Output is the same every time, so there is no need to wait for a copy to compare it with.
@@ -115,11 +112,6 @@ void AppendSession::consume(Round count) {
 void AppendSession::acknowledge() {
   Acked ack{std::min(next_, head_.committed()), furthest_read_, head_.notice()};
   if (ack.notice.empty() && reader_) ack.notice = reader_->obstacle(next_).value_or("");
-  // Refusing these would fail an honest client that merely missed an acknowledgement.
-  if (ack.notice.empty() && unchecked_end_ > 0) {
-    ack.notice = fmt::format("rounds below {} had been acknowledged and trimmed, so what was sent for them was ignored",
-                             unchecked_end_);
-  }
   if (last_ack_ == ack) return;
   send(*connection_, ack);
   last_ack_ = std::move(ack);

@@ -37,7 +37,6 @@ class AppendSession {
   std::deque<Buffer> waiting_;  // Frames from `next_` up to `received_`.
   Round next_;
   Round received_;
-  Round unchecked_end_ = 0;
   std::unique_ptr<LogReader> reader_;
   Time asked_at_{};
   std::optional<Acked> last_ack_;

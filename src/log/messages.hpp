@@ -20,7 +20,7 @@ struct Acked {
   static constexpr std::uint8_t kType = 2;
   Round end = 0;       // All rounds below it are on two disks, and those that this writer sent have its bytes.
   Round read = 0;      // How far readers have got.
-  std::string notice;  // For the user: why nothing more is acknowledged, or that some frames came too late to compare.
+  std::string notice;  // Why nothing more can be acknowledged for now, if that is so.
   TL_FIELDS(end, read, notice)
   bool operator==(const Acked&) const = default;
 };

@@ -64,9 +64,10 @@ bool RecordFormat::is_sound(Round first, const Buffer& records, Round index) con
   return load_word(record + frame_bytes_ + 4) == checksum_of(first + index, record);
 }
 
-// A missing sector takes the record's first word, or its last, or at least two in a row.
-bool RecordFormat::may_be_torn(const Buffer& records, Round index) const {
+// Rubbish has no plausible commit mark. Zeros take the record's first word, or its last, or at least two in a row.
+bool RecordFormat::may_be_torn(Round first, const Buffer& records, Round index) const {
   const std::byte* record = frame(records, index).data();
+  if (load_word(record + frame_bytes_) > std::min(first + index, 2 * fit(kLogWindowBytes))) return true;
   bool after_zero = true;
   for (std::size_t at = 0; at < record_bytes(); at += 4) {
     const bool zero = load_word(record + at) == 0;

@@ -25,8 +25,8 @@ class RecordFormat {
   // When this record was made, all rounds below the mark were on two disks.
   Round commit_mark(Round first, const Buffer& records, Round index) const;
   bool is_sound(Round first, const Buffer& records, Round index) const;
-  // Whether a write that was cut short could have left it so. The sectors that such a write missed read as zeros.
-  bool may_be_torn(const Buffer& records, Round index) const;
+  // Whether a write that was cut short could have left it so. What such a write missed is zeros or rubbish.
+  bool may_be_torn(Round first, const Buffer& records, Round index) const;
   Buffer sound_prefix(Round first, const Buffer& records) const;
 
  private:

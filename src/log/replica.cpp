@@ -58,7 +58,7 @@ Buffer Replica::inspect(Rounds rounds, const Buffer& records) {
       commit_mark_ = std::max(commit_mark_, format_.commit_mark(rounds.first, records, i));
     } else {
       durable_.remove({rounds.first + i, rounds.first + i + 1});
-      if (!format_.may_be_torn(records, i)) decayed_.add({rounds.first + i, rounds.first + i + 1});
+      if (!format_.may_be_torn(rounds.first, records, i)) decayed_.add({rounds.first + i, rounds.first + i + 1});
       sound_prefix = std::min(sound_prefix, i);
     }
   }
