@@ -131,13 +131,14 @@ bool Crew::missed(NodeId node, Generation generation, Round cut) const {
   return slate.generation == generation && slate.round > shape_.round_at(node, cut) && slate.cut_taken != cut;
 }
 
-std::vector<NodeReport> Crew::report() const {
+std::vector<NodeReport> Crew::report() {
   std::vector<NodeReport> reports;
   reports.reserve(members_.size());
-  for (const auto& [node, member] : members_) {
+  for (auto& [node, member] : members_) {
     const Slate& slate = member.slate();
+    member.speed.note(slate.round, loop_.now());
     reports.push_back({node, member.process || !member.wanted ? member.last_pid : 0, member.processes, slate.generation,
-                       slate.round, slate.ticks, slate.stalled_ticks, slate.rate, slate.capacity, slate.hold,
+                       slate.round, slate.ticks, slate.stalled_ticks, member.speed.rate(), slate.capacity, slate.hold,
                        slate.held_by, member.frozen_checks > 0});
   }
   return reports;

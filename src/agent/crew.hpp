@@ -1,6 +1,7 @@
 // A machine's node processes: starts them, hands them their assignments, and starts them again when they die.
 #pragma once
 
+#include "clock/speedometer.hpp"
 #include "cluster/report.hpp"
 #include "node/host.hpp"
 
@@ -18,7 +19,7 @@ class Crew {
   void want_cut(NodeId node, Round cut);
   // Whether the node is past the cut in this generation, and did not take it.
   bool missed(NodeId node, Generation generation, Round cut) const;
-  std::vector<NodeReport> report() const;
+  std::vector<NodeReport> report();
 
   std::function<void(Piece)> on_piece;
   std::function<void(Generation)> on_broken;
@@ -40,6 +41,7 @@ class Crew {
     Generation assigned = 0;
     std::pair<Round, int> crashes;  // At which round, and how many in a row.
     int frozen_checks = 0;
+    Speedometer speed;
 
     Slate& slate() const { return memory->at<Slate>(0); }
   };

@@ -65,7 +65,8 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
   }
   for (auto& [node, assignment] : nodes) {
     const NodeSpec& spec = graph.nodes[node];
-    for (const LinkId id : spec.inputs) assignment.inputs.push_back({links[id].ring, true});
+    assignment.nodes_per_core = static_cast<double>(nodes.size()) / plan.machines[self].cores;
+    for (const LinkId id : spec.inputs) assignment.inputs.push_back({links[id].ring, true, graph.links[id].delay});
     for (const LinkId id : spec.links) {
       assignment.ports.push_back({links[id].ring, true, graph.links[id].delay, shape.frames_held(graph.links[id])});
     }

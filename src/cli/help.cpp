@@ -45,6 +45,7 @@ constexpr Example kExamples[] = {
     {"status", "tidelock status --etcd http://etcd0:2379 --key key --json | jq .outputs"},
     {"stop", "tidelock stop --dir night"},
     {"submit", "tidelock submit graph.toml --etcd http://etcd0:2379 --key key --machines 600"},
+    {"trace", "tidelock trace --dir night --seconds 10 > clocks.jsonl"},
     {"vdif", "tidelock vdif graph.toml --thread 1 < recording.vdif > frames.bin"},
     {"verify-stage", "tidelock verify-stage graph.toml --stage moving_average"},
 };

@@ -13,15 +13,17 @@ struct RunFlags {
   std::string rate;
 
   void add_to(CLI::App& app) {
-    const std::map<std::string, Pacing> pacings{
-        {"elastic", Pacing::elastic}, {"greedy", Pacing::greedy}, {"barrier", Pacing::barrier}};
     app.add_option("--rounds", options.rounds, "End once every output has saved this many rounds")
         ->check(CLI::Range(kForever).description(""));
     app.add_option("--rate", rate, "Rounds per second, or max (default: the graph's)")->type_name("R|max");
     app.add_option_function<std::string>(
-           "--pacing", [this, pacings](const std::string& name) { options.clock.pacing = pacings.at(name); },
+           "--pacing", [this](const std::string& name) { options.clock.pacing = kPacings.at(name); },
            "How nodes keep time (default: elastic)")
-        ->check(CLI::IsMember(pacings));
+        ->check(CLI::IsMember(kPacings));
+    app.add_option_function<std::string>(
+           "--law", [this](const std::string& name) { options.clock.law = kLaws.at(name); },
+           "What steers elastic clocks (default: floor; the others are for comparison)")
+        ->check(CLI::IsMember(kLaws));
     app.add_option("--synthetic", options.synthetic, "Feed every input node with noise from this seed")
         ->type_name("SEED");
     app.add_option("--retain", options.retain,

@@ -7,21 +7,32 @@
 
 namespace tidelock {
 
-// The slowest capacity that a node has heard of. It rides on frames and credits, from neighbour to neighbour, and ages
-// on the way, so that the memory of a node that is no longer slow dies out.
+// What a clock tells its neighbour, on the back of frames and credits.
 struct Beacon {
-  float capacity = 0;  // Rounds per second; 0 for none.
-  std::uint32_t age_us = 0;
+  using Age = std::chrono::duration<std::uint16_t, std::ratio<1, 100'000>>;
+  static constexpr Duration kDoubling = 250ms;
+
+  // The slowest capacity that the sender has heard of, in rounds per second; 0 for none. It passes from neighbour to
+  // neighbour and ages on the way, so that the memory of a node that is no longer slow dies out.
+  float capacity = 0;
+  Age age{};
+  std::uint16_t fill = 0;  // How full the link looked to the sender; see Gauge.
 
   // One word, so that it can be handed over atomically.
   std::uint64_t pack() const { return std::bit_cast<std::uint64_t>(*this); }
   static Beacon unpack(std::uint64_t word) { return std::bit_cast<Beacon>(word); }
 
-  // The one to believe.
-  static Beacon slower(Beacon a, Beacon b) {
-    if (!(a.capacity > 0) || !(b.capacity > 0)) return a.capacity > 0 ? a : b;
-    return a.capacity < b.capacity || (a.capacity == b.capacity && a.age_us < b.age_us) ? a : b;
+  // The rate that it allows. Old news fades instead of ending: it hides all higher capacities while it lasts, so at a
+  // sudden end far nodes would race until the next slowest had been heard of.
+  double limit() const {
+    if (!(capacity > 0)) return std::numeric_limits<double>::infinity();
+    const double x = to_seconds(age) / to_seconds(kDoubling);
+    return capacity * (1 + x * x * x * x);
   }
+  Beacon aged(Duration more) const {
+    return age + more < 2 * kDoubling ? Beacon{capacity, std::chrono::ceil<Age>(age + more)} : Beacon{};
+  }
+  static Beacon slower(Beacon a, Beacon b) { return a.limit() <= b.limit() ? a : b; }
 };
 
 }  // namespace tidelock

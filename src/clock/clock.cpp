@@ -1,6 +1,5 @@
 #include "clock/clock.hpp"
 
-#include <algorithm>
 #include <cmath>
 #include <utility>
 
@@ -8,69 +7,101 @@ namespace tidelock {
 namespace {
 
 constexpr double kMargin = 0.97;      // Of the slowest capacity, so that the slowest node can make up a stumble.
-constexpr double kGainPerTick = 0.1;  // Of the occupancy error, corrected in one tick.
+constexpr double kGain = 0.3;         // The share of the error that is corrected before the correction can be seen.
 constexpr double kCatchUpPerS = 20;   // Of the lag behind the schedule.
-constexpr double kCapacityMemoryS = 0.03;
-constexpr Duration kBeaconLife = 150ms;
-constexpr Duration kShortestSleep = 100us;  // Less than this costs more to sleep than it saves.
-constexpr Duration kLongestBatch = 1ms;
+constexpr double kTicksPerSlack = 8;  // Where ticks are cheap.
+
+constexpr double kHysteresis = 1.5;       // Against starting to steer, which loses a tick.
+constexpr Duration kWorkPerTick = 200us;  // At the slowest node, to be worth a wake-up.
+constexpr Duration kShortestTick = 250us;
+constexpr Duration kCoreTimePerTick = 500us;  // A wake-up takes about a hundredth of that.
+constexpr Duration kLongestTick = 4ms;        // Unless a single round takes longer.
+constexpr Duration kShortestTurn = 100us;
+constexpr Duration kLongestTurn = 1ms;
+constexpr Round kTightLead = 16;
+
+// A power of two, so that the ticks of nodes with different links still fall together.
+Round coasting_step(double rate, double slack) {
+  return std::bit_floor(static_cast<Round>(std::clamp(rate * to_seconds(kLongestTick), 1.0, std::max(1.0, slack))));
+}
 
 }  // namespace
 
-Clock::Clock(ClockSettings settings, double slack, Round round, Time now)
+Clock::Clock(ClockSettings settings, ClockSite site, Round round, Time now)
     : settings_(settings),
-      slack_(slack),
-      rounds_per_tick_(std::max(1.0, slack / 4)),
+      site_(site),
+      coasting_step_(coasting_step(settings.rate, site.slack)),
+      controller_(settings.law),
       phase_(static_cast<double>(round)),
-      last_tick_(now) {
-  // A slow schedule is not worth batching for.
-  if (settings.rate > 0) rounds_per_tick_ = std::clamp(settings.rate * to_seconds(2ms), 1.0, rounds_per_tick_);
+      last_tick_(now) {}
+
+Round Clock::rounds_per_tick() const {
+  const double most = coasting() ? 2 * site_.slack : std::ceil(1.5 * step_);
+  return static_cast<Round>(std::clamp(capacity() * to_seconds(kLongestTurn), 1.0, most));
 }
 
-void Clock::note_work(Round rounds, Duration took) {
-  const double keep = kCapacityMemoryS / (kCapacityMemoryS + to_seconds(took));
-  worked_rounds_ = worked_rounds_ * keep + static_cast<double>(rounds);
-  busy_s_ = busy_s_ * keep + std::max(to_seconds(took), 1e-9);
+// A loop that holds only a few frames would run one node at a time, if each took them all at once.
+Round Clock::rounds_per_turn() const {
+  if (site_.least_lead >= kTightLead) return kForever;
+  return std::max(site_.least_lead, static_cast<Round>(capacity() * to_seconds(kShortestTurn)));
 }
 
-Round Clock::batch() const {
-  return static_cast<Round>(std::clamp(capacity() * to_seconds(kLongestBatch), 1.0, std::max(1.0, 2 * slack_)));
+double Clock::scheduled_at(const ClockReading& reading) const {
+  constexpr auto kAll = static_cast<double>(kForever);
+  if (settings_.rate == 0) return kAll;
+  return std::clamp(to_seconds(reading.now - reading.schedule_origin) * settings_.rate, 0.0, kAll);
 }
 
-void Clock::update_floor(Beacon heard, Duration elapsed) {
-  const Duration age = std::chrono::microseconds(heard.age_us) + elapsed + 1us;
-  heard = age < kBeaconLife ? Beacon{heard.capacity, static_cast<std::uint32_t>(age / 1us)} : Beacon{};
-  floor_ = Beacon::slower({static_cast<float>(capacity()), 0}, heard);
+// When the schedule allows the rounds below this one.
+Time Clock::time_of(double round, const ClockReading& reading) const {
+  return settings_.rate == 0 ? reading.now : reading.schedule_origin + from_seconds(round / settings_.rate) + 1us;
 }
 
-double Clock::choose_rate(double error, double lag) const {
-  double base = kMargin * floor_.capacity;
-  if (settings_.rate > 0) base = std::min(base, settings_.rate + kCatchUpPerS * lag);
-  return base * std::max(0.1, 1 + kGainPerTick * error / rounds_per_tick_);
+double Clock::choose_step(double rate, double slack) const {
+  const double worth_waking = std::min(floor_.limit() * to_seconds(kWorkPerTick), slack / 2);
+  const double wanted = std::min(std::max(slack / kTicksPerSlack, worth_waking), rate * to_seconds(kLongestTick));
+  const double shortest_s = std::max(to_seconds(kShortestTick), site_.nodes_per_core * to_seconds(kCoreTimePerTick));
+  return std::max({1.0, wanted, rate * shortest_s * (coasting() ? kHysteresis : 1)});
+}
+
+// All nodes step at the same moments, so each finds the frames of the step before waiting for it.
+Tick Clock::coast(const ClockReading& reading) {
+  const Round due = static_cast<Round>(scheduled_at(reading)) / coasting_step_ * coasting_step_;
+  rate_ = 0;
+  phase_ = static_cast<double>(std::min({due, reading.possible, reading.round + rounds_per_tick()}));
+  return {due, time_of(static_cast<double>(due + coasting_step_), reading)};
 }
 
 Tick Clock::tick(const ClockReading& reading) {
-  const auto round = static_cast<double>(reading.round);
+  if (settings_.pacing != Pacing::elastic) return coast(reading);
   const Duration elapsed = reading.now - std::exchange(last_tick_, reading.now);
-  double scheduled = static_cast<double>(kForever);
-  Time next = reading.now;
-  if (settings_.rate > 0) {
-    scheduled = std::clamp(to_seconds(reading.now - reading.schedule_origin) * settings_.rate, 0.0, scheduled);
-    const double wanted = std::max(round, std::floor(scheduled)) + rounds_per_tick_;
-    if (scheduled < round + 4 * slack_) next = reading.schedule_origin + from_seconds(wanted / settings_.rate);
-  }
-  if (settings_.pacing != Pacing::elastic) return {static_cast<Round>(scheduled), next};
+  // On average, a neighbour spoke half a tick ago.
+  floor_ = Beacon::slower({static_cast<float>(capacity())}, reading.links.heard.aged(elapsed / 2));
+  if (capacity() == 0) return coast(reading);
 
-  update_floor(reading.heard, elapsed);
+  const auto round = static_cast<double>(reading.round);
+  const double scheduled = scheduled_at(reading);
+  const double owed = std::max(0.0, std::floor(phase_) - round);
   // A stalled node does not save up its rounds, or it would come back with a burst.
-  phase_ = std::min({phase_ + rate_ * to_seconds(elapsed), round + 2 * slack_ + 1, scheduled});
-  rate_ = choose_rate(reading.error, std::max(0.0, scheduled - phase_));
-  const Duration period = from_seconds(rounds_per_tick_ / std::max(rate_, 1e-3));
-  if (capacity() == 0 || period < kShortestSleep) {
-    phase_ = std::min(round + 2 * slack_ + 1, scheduled);
-    return {static_cast<Round>(phase_), next};
-  }
-  return {static_cast<Round>(phase_), reading.now + std::min<Duration>(period, 100ms)};
+  const double furthest = std::min(scheduled, static_cast<double>(reading.possible) + step_);
+  phase_ = std::min(std::max(round, phase_ + rate_ * to_seconds(elapsed)), furthest);
+
+  const double asked = settings_.rate + kCatchUpPerS * (scheduled - phase_);
+  const double shared_rate = std::min(asked, kMargin * floor_.limit());
+  const double free_slack = site_.slack - reading.links.in_flight / 2;
+  step_ = choose_step(shared_rate, free_slack);
+  if (step_ > free_slack / 2) return coast(reading);
+
+  // Rounds that are due already must not be asked for a second time.
+  double error = site_.slack * reading.links.pull / std::max(1, reading.links.links);
+  error -= std::clamp(error, 0.0, owed);
+  const double gain = kGain * shared_rate / (step_ + reading.links.in_flight);
+  rate_ = controller_.steer({shared_rate, std::min(asked, capacity()), error, gain, to_seconds(elapsed)});
+
+  const double due = std::floor(phase_);
+  const Time next =
+      phase_ == scheduled ? time_of(due + std::round(step_), reading) : reading.now + from_seconds(step_ / shared_rate);
+  return {static_cast<Round>(due), std::max(next, time_of(due + 1, reading))};
 }
 
 }  // namespace tidelock

@@ -1,21 +1,30 @@
-// A node's own clock. It says how many rounds are due, and a control loop sets its rate from how full the links are.
+// A node's own clock. It says how many rounds are due, at a rate that the control law sets. Credits keep the links
+// within their bounds whatever the clock does, so a bad rate can cost time and nothing else.
 //
-// A node whose inputs fill up is too slow, and one whose outputs fill up is too fast: that is bittide's law. It cannot
-// speed up a node that is at its limit, so every clock also starts from just under the slowest capacity heard of.
-// Credits keep the links within their bounds whatever the clock does, so a bad rate can cost time and nothing else.
+// Steering needs several ticks for each linkful of frames, and every tick is a wake-up. Where those would cost more
+// than they give, because rounds are cheap, the machine is crowded or the links have no room to play with, the clock
+// coasts: it follows the schedule alone, in the largest steps that the links allow, exactly as under greedy pacing.
 #pragma once
 
-#include "clock/beacon.hpp"
-#include "clock/settings.hpp"
+#include "clock/capacity.hpp"
+#include "clock/gauge.hpp"
+#include "clock/law.hpp"
 
 namespace tidelock {
 
+// What is fixed about a node's surroundings.
+struct ClockSite {
+  double slack = 0;      // The fewest frames that any of its links can gain or lose from half full.
+  Round least_lead = 0;  // The least that any of its links lets one end lead the other: `delay`, or `bound - delay`.
+  double nodes_per_core = 0;
+};
+
 struct ClockReading {
   Time now{};
-  Round round = 0;
   Time schedule_origin{};  // When round 0 was due.
-  double error = 0;        // Frames above half the bound on inputs and below it on outputs, averaged over the links.
-  Beacon heard;
+  Round round = 0;
+  Round possible = 0;  // The links allow the rounds below this one.
+  LinkReading links;
 };
 
 struct Tick {
@@ -25,31 +34,34 @@ struct Tick {
 
 class Clock {
  public:
-  // `slack` is the fewest frames that any of the node's links can gain or lose from half full.
-  Clock(ClockSettings settings, double slack, Round round, Time now);
+  Clock(ClockSettings settings, ClockSite site, Round round, Time now);
 
   Tick tick(const ClockReading& reading);
-  void note_work(Round rounds, Duration took);
+  void note_work(Round rounds, Duration took) { capacity_.note(rounds, took); }
 
   Beacon beacon() const { return floor_; }
-  double rate() const { return rate_; }
-  double capacity() const { return busy_s_ > 0 ? worked_rounds_ / busy_s_ : 0; }
-  // The most rounds to run before telling the neighbours.
-  Round batch() const;
+  double capacity() const { return capacity_.rounds_per_s(); }
+  bool coasting() const { return rate_ == 0; }
+  // The most rounds to run before looking at the links again, and before telling the neighbours.
+  Round rounds_per_tick() const;
+  Round rounds_per_turn() const;
 
  private:
-  void update_floor(Beacon heard, Duration elapsed);
-  double choose_rate(double error, double lag) const;
+  double scheduled_at(const ClockReading& reading) const;
+  Time time_of(double round, const ClockReading& reading) const;
+  double choose_step(double rate, double slack) const;
+  Tick coast(const ClockReading& reading);
 
   ClockSettings settings_;
-  double slack_;
-  double rounds_per_tick_;
-  double phase_;  // Rounds that have come due, with their fraction.
-  double rate_ = 0;
-  Time last_tick_;
+  ClockSite site_;
+  Round coasting_step_;
+  Controller controller_;
+  Capacity capacity_;
   Beacon floor_;
-  double worked_rounds_ = 0;  // Both fade, so that their ratio follows the node's present speed.
-  double busy_s_ = 0;
+  double phase_;     // Rounds that have come due, with their fraction.
+  double rate_ = 0;  // In rounds per second.
+  double step_ = 1;  // Rounds in a tick.
+  Time last_tick_;
 };
 
 }  // namespace tidelock

@@ -18,8 +18,8 @@ struct NodeReport {
   Round round = 0;
   std::uint64_t ticks = 0;
   std::uint64_t stalled_ticks = 0;
-  float rate = 0;
-  float capacity = 0;
+  float rate = 0;      // Rounds per second, just now.
+  float capacity = 0;  // What that would be if it never had to wait.
   Hold hold = Hold::none;
   std::uint32_t held_by = 0;
   bool frozen = false;

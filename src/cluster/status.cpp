@@ -32,6 +32,11 @@ Json to_json(const RoundSet& rounds) {
   return runs;
 }
 
+Json to_json(const std::optional<Holdback>& holdback) {
+  if (!holdback) return nullptr;
+  return {{"kind", holdback->kind}, {"name", holdback->name}, {"reason", holdback->reason}};
+}
+
 Json to_json(const Status& status, const NodeStatus& node) {
   const NodeReport& report = node.report;
   return {{"name", node.name},
@@ -94,6 +99,7 @@ std::string to_json(const Status& status) {
             {"scheduled_rate", status.options.clock.rate},
             {"round", status.progress()},
             {"lag_s", status.lag_s()},
+            {"held_back_by", to_json(status.held_back_by)},
             {"unix_ms", status.unix_ms},
             {"history_bytes", 0}};  // A frame that has been read is never kept: a replay computes it again.
   for (const char* list : {"machines", "nodes", "links", "inputs", "outputs", "events"}) json[list] = Json::array();
@@ -155,6 +161,8 @@ std::string to_text(const Status& status) {
   }
   const auto live = std::ranges::find_if(status.machines, [](const MachineStatus& each) { return each.machine.up; });
   if (live != status.machines.end() && status.state == RunState::running) text += fmt::format("page: {}\n", live->page);
+  if (const auto& by = status.held_back_by)
+    text += fmt::format("held back by {} {}, which {}\n", by->kind, by->name, by->reason);
   if (!status.failure.empty()) text += fmt::format("failure: {}\n", status.failure);
   for (const std::string& problem : status.problems) text += fmt::format("problem: {}\n", problem);
   return text;

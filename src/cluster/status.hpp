@@ -44,6 +44,14 @@ struct LogStatus {
   TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments)
 };
 
+// What keeps a graph from running faster.
+struct Holdback {
+  std::string kind;  // node, link, feed, output or machine.
+  std::string name;
+  std::string reason;  // The rest of a sentence that starts with those two.
+  TL_FIELDS(kind, name, reason)
+};
+
 struct Status {
   std::string name;
   RunId run = 0;
@@ -63,8 +71,9 @@ struct Status {
   std::vector<CutDirective> cuts;     // By part.
   std::vector<Event> events;          // The latest, oldest first.
   std::int64_t unix_ms = 0;           // When this was so, on the coordinator's clock.
+  std::optional<Holdback> held_back_by;
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
-            nodes, links, logs, problems, cuts, events, unix_ms)
+            nodes, links, logs, problems, cuts, events, unix_ms, held_back_by)
 
   // The least that any output has saved, or without outputs the least round of any node.
   Round progress() const;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/holdback.hpp"
 #include "coordinator/log_steering.hpp"
 #include "coordinator/maintenance.hpp"
 
@@ -77,6 +78,7 @@ void describe_run(const Plan& plan, const Census& census, const RunSteering& run
     status.links.push_back({graph.links[link], progress.occupancies[link], progress.peaks[link]});
   }
   for (LogId log = 0; log < plan.logs.size(); ++log) describe_log(plan, census, run, log, status);
+  status.held_back_by = find_holdback(graph, run.cuts().shape(), status, plan.report_period());
   status.cuts = run.cuts().directives();
   status.checkpoint = kForever;
   for (PartId part = 0; part < run.cuts().shape().parts; ++part) {

@@ -10,6 +10,7 @@
 #include "graph/stage_state.hpp"
 #include "linux/node_channel.hpp"
 #include "linux/plugin.hpp"
+#include "linux/time_slice.hpp"
 #include "node/audit.hpp"
 #include "node/host.hpp"
 #include "node/node.hpp"
@@ -18,6 +19,7 @@ namespace tidelock {
 namespace {
 
 constexpr std::size_t kForkAboveBytes = 2 * kMiB;  // Copying more than this takes longer than a fork.
+constexpr Duration kShortSlice = 200us;
 
 Packet expect_packet(Packet::Kind kind) {
   auto packet = receive_packet(kChannelFd);
@@ -88,7 +90,11 @@ void run_generation(Node& node) {
       Packet assignment = expect_packet(Packet::Kind::assignment);
       Packet piece = expect_packet(Packet::Kind::piece);
       if (region->header().superseded) continue;
-      node.assign(decode<Assignment>(payload_of(assignment)), region, payload_of(piece).view(), monotonic_now());
+      auto decoded = decode<Assignment>(payload_of(assignment));
+      // Two nodes that land on one core should take turns before their links run dry. On a crowded machine they all
+      // share, and switching less often matters more.
+      ask_for_time_slice(decoded.nodes_per_core <= 1 ? kShortSlice : 0us);
+      node.assign(std::move(decoded), region, payload_of(piece).view(), monotonic_now());
     }
     run_generation(node);
   }

@@ -26,7 +26,7 @@ struct NodeSetup {
 struct RingEnd {
   RingPlace ring;
   bool is_link = false;     // Otherwise a feed or an output, which the agent moves to or from its log.
-  std::uint32_t delay = 0;  // For a port, how far ahead of the node's round it writes.
+  std::uint32_t delay = 0;  // How far ahead of its own round the writer writes.
   std::uint32_t held = 0;   // For a port, how many frames the link holds at a cut.
   TL_FIELDS(ring, is_link, delay, held)
 };
@@ -40,7 +40,8 @@ struct Assignment {
   BellId bell = 0;
   std::vector<RingEnd> inputs;
   std::vector<RingEnd> ports;
-  TL_FIELDS(generation, cut, end, clock, bell, inputs, ports)
+  double nodes_per_core = 0;  // On this machine.
+  TL_FIELDS(generation, cut, end, clock, bell, inputs, ports, nodes_per_core)
 };
 
 }  // namespace tidelock

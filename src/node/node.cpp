@@ -10,6 +10,7 @@ namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr Duration kLongestSleep = 200ms;  // The agent may move the schedule.
+constexpr double kMostSlack = 512;
 
 // Only the node writes its counters, so they need no atomic addition.
 void count(std::atomic<std::uint64_t>& counter) { counter.store(counter.load(kRelaxed) + 1, kRelaxed); }
@@ -33,7 +34,7 @@ void Node::assign(Assignment assignment, RegionPtr region, ByteView piece, Time 
   ports_.clear();
   for (const RingEnd& end : assignment_.inputs) inputs_.emplace_back(*region_, end.ring);
   for (const RingEnd& end : assignment_.ports) ports_.emplace_back(*region_, end.ring);
-  round_ = published_ = assignment_.cut == 0 ? 0 : assignment_.cut + setup_.cut_offset;
+  round_ = published_ = goal_ = assignment_.cut == 0 ? 0 : assignment_.cut + setup_.cut_offset;
   slate_.cut_taken = assignment_.cut;
   slate_.round = round_;
   slate_.generation = assignment_.generation;
@@ -43,7 +44,10 @@ void Node::assign(Assignment assignment, RegionPtr region, ByteView piece, Time 
     stage_ = type_.make({setup_.spec.params, setup_.input_bytes, setup_.port_bytes});
   }
   if (assignment_.cut != 0) restore(piece);
-  clock_.emplace(assignment_.clock, slack(), round_, now);
+  gauges_.clear();
+  for (const Ring& ring : inputs_) gauges_.emplace_back(Gauge::End::reader, ring.place().slots);
+  for (const Ring& ring : ports_) gauges_.emplace_back(Gauge::End::writer, ring.place().slots);
+  clock_.emplace(assignment_.clock, site(), round_, now);
   publish();
 }
 
@@ -74,12 +78,15 @@ void Node::checkpoint_if_wanted() {
   checkpointer_(cut, frames, *stage_);
 }
 
-double Node::slack() const {
-  std::uint32_t least = UINT32_MAX;
+ClockSite Node::site() const {
+  ClockSite site{kMostSlack, kForever, assignment_.nodes_per_core};
   for (const auto* ends : {&assignment_.inputs, &assignment_.ports}) {
-    for (const RingEnd& end : *ends) least = std::min(least, end.ring.slots);
+    for (const RingEnd& end : *ends) {
+      site.slack = std::min(site.slack, end.ring.slots / 2.0);
+      if (end.is_link) site.least_lead = std::min<Round>({site.least_lead, end.delay, end.ring.slots - end.delay});
+    }
   }
-  return std::min(least, 1024U) / 2.0;
+  return site;
 }
 
 Node::Limit Node::limit() const {
@@ -100,37 +107,36 @@ Node::Limit Node::limit() const {
   return limit;
 }
 
-ClockReading Node::read_links(Time now) const {
-  ClockReading reading{now, round_, Time(region_->header().schedule_origin_ns.load(kRelaxed))};
+LinkReading Node::read_links() {
+  LinkReading reading;
   if (assignment_.clock.pacing != Pacing::elastic) return reading;
-  int links = 0;
-  const auto note = [&](const Ring& ring, double sign, Beacon heard) {
-    reading.error += sign * (ring.occupancy() - ring.place().slots / 2.0);
-    reading.heard = Beacon::slower(reading.heard, heard);
-    ++links;
-  };
   for (std::size_t i = 0; i < inputs_.size(); ++i) {
-    if (assignment_.inputs[i].is_link) note(inputs_[i], 1, inputs_[i].writer_beacon());
+    if (assignment_.inputs[i].is_link) gauges_[i].read(inputs_[i].occupancy(), inputs_[i].writer_beacon(), reading);
   }
   for (std::size_t i = 0; i < ports_.size(); ++i) {
-    if (assignment_.ports[i].is_link) note(ports_[i], -1, ports_[i].reader_beacon());
+    if (assignment_.ports[i].is_link) port_gauge(i).read(ports_[i].occupancy(), ports_[i].reader_beacon(), reading);
   }
-  reading.error /= std::max(1, links);
   return reading;
+}
+
+void Node::tick(Time now) {
+  const Round possible = limit().round;
+  const Time origin(region_->header().schedule_origin_ns.load(kRelaxed));
+  tick_ = clock_->tick({now, origin, round_, possible, read_links()});
+  const Round due = std::min({tick_.due, assignment_.end, round_ + clock_->rounds_per_tick()});
+  goal_ = std::min(due, possible);
+  count(slate_.ticks);
+  if (possible < due) count(slate_.stalled_ticks);
 }
 
 Round Node::begin_turn(Time now) {
   bell().waiting_for.store(kAwake, kRelaxed);
-  turn_began_ = now;
-  tick_ = clock_->tick(read_links(now));
-  const Round due = std::min({tick_.due, assignment_.end, round_ + clock_->batch()});
-  const Round possible = limit().round;
-  count(slate_.ticks);
-  if (possible < due) count(slate_.stalled_ticks);
   slate_.hold.store(Hold::none, kRelaxed);
+  turn_began_ = now;
+  if (round_ >= goal_) tick(now);
 
   checkpoint_if_wanted();
-  while (round_ < std::min(due, possible)) {
+  for (const Round end = std::min(goal_, round_ + clock_->rounds_per_turn()); round_ < end;) {
     run_round();
     checkpoint_if_wanted();
   }
@@ -151,9 +157,9 @@ void Node::run_round() {
 // Credits first, so that a link from a node to itself is never seen to hold too much.
 void Node::publish() {
   const Beacon beacon = clock_->beacon();
-  for (Ring& ring : inputs_) ring.publish_read(round_, beacon);
+  for (std::size_t i = 0; i < inputs_.size(); ++i) inputs_[i].publish_read(round_, gauges_[i].stamp(beacon));
   for (std::size_t i = 0; i < ports_.size(); ++i)
-    ports_[i].publish_written(round_ + assignment_.ports[i].delay, beacon);
+    ports_[i].publish_written(round_ + assignment_.ports[i].delay, port_gauge(i).stamp(beacon));
   for (Ring& ring : ports_) ring.notify_reader();
   for (Ring& ring : inputs_) ring.notify_writer();
   if (assignment_.clock.pacing == Pacing::barrier) {
@@ -167,7 +173,6 @@ std::optional<Sleep> Node::end_turn(Time now) {
   if (round_ > published_) {
     clock_->note_work(round_ - published_, now - turn_began_);
     publish();
-    slate_.rate.store(static_cast<float>(clock_->rate()), kRelaxed);
     slate_.capacity.store(static_cast<float>(clock_->capacity()), kRelaxed);
   }
   const bool on_time = round_ >= tick_.due && round_ < assignment_.end && tick_.next > now;

@@ -43,9 +43,11 @@ class Node {
   };
 
   void restore(ByteView piece);
-  double slack() const;
+  ClockSite site() const;
   Limit limit() const;
-  ClockReading read_links(Time now) const;
+  Gauge& port_gauge(std::size_t port) { return gauges_[inputs_.size() + port]; }
+  LinkReading read_links();
+  void tick(Time now);
   void run_round();
   void checkpoint_if_wanted();
   void publish();
@@ -63,10 +65,12 @@ class Node {
   std::vector<Ring> ports_;
   std::vector<InputFrame> input_frames_;
   std::vector<PortFrame> port_frames_;
+  std::vector<Gauge> gauges_;  // Inputs, then ports.
   std::optional<Clock> clock_;
 
   Round round_ = 0;
   Round published_ = 0;
+  Round goal_ = 0;  // Of the present tick.
   Tick tick_;
   Time turn_began_{};
 };

@@ -21,7 +21,6 @@ struct Slate {
   std::atomic<std::uint64_t> ticks;
   std::atomic<std::uint64_t> stalled_ticks;
   std::atomic<std::uint32_t> generation;  // In which `round` counts.
-  std::atomic<float> rate;
   std::atomic<float> capacity;
   std::atomic<std::uint32_t> held_by;  // Which input or port.
   std::atomic<Hold> hold;

@@ -1,0 +1,2 @@
+add_executable(clocks_bench EXCLUDE_FROM_ALL simulated.cpp)
+target_link_libraries(clocks_bench PRIVATE tidelock_simulator)

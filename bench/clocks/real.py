@@ -1,0 +1,228 @@
+#!/usr/bin/env python3
+"""The clocks on real processes, with every byte checked. Meant for an idle host of 32 cores. Prints Markdown tables.
+
+    bench/clocks/real.py drift step pause contention      greedy and the default law
+    bench/clocks/real.py drift --with pi --with floor     other contenders: a law, greedy or barrier
+    bench/clocks/real.py chain live_chain observatory     what the three pacings cost
+    bench/clocks/real.py step --traces DIR                keep the traces, for tools/plot_trace.py
+"""
+import argparse
+import contextlib
+import json
+import os
+import random
+import re
+import signal
+import statistics
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
+from harness import SCRATCH, SEED, Cluster, Graph, Observation, delays, percentile
+
+PACINGS = ("floor", "greedy", "barrier")
+
+
+def drifting_chain():
+    """30 hops that take from about 50 to about 100 us a round, shuffled."""
+    works = random.Random(SEED).sample(range(500, 1001, 17), 30)
+    text = Graph.generate("chain").path.read_text()
+    return Graph(re.sub(r'(stage = "mix"\nparams = \{ seed = \d+)', lambda found: f"{found[1]}, work = {works.pop()}", text))
+
+
+class Trace:
+    """Records while it is entered."""
+
+    def __init__(self, cluster, path):
+        self.cluster, self.path = cluster, path
+
+    def __enter__(self):
+        with open(self.path, "w") as file:
+            self.process = self.cluster.spawn("trace", "--seconds", 600, stdout=file)
+        while not self.path.stat().st_size:
+            time.sleep(0.005)
+        self.began, self.cpu_s = time.monotonic(), self.cluster.cpu_seconds()
+        return self
+
+    def __exit__(self, *_):
+        self.cpu_s, self.seconds = self.cluster.cpu_seconds() - self.cpu_s, self.now()
+        self.process.kill()
+        self.process.wait()
+        self.heading, *self.samples = map(json.loads, self.path.read_text().split("\n")[:-1])
+
+    def now(self):
+        return time.monotonic() - self.began
+
+    def stalled(self):
+        ticks, stalled = (self.samples[-1][key] - self.samples[0][key] for key in ("ticks", "stalled_ticks"))
+        return f"{stalled / max(1, ticks):.1%}"
+
+    def centred(self):
+        return f"{statistics.mean(16 <= frames <= 48 for sample in self.samples for frames in sample['occupancies']):.0%}"
+
+    def settling(self, start, end):
+        """How long after `start` some node's rate, over 200 ms, was last 5% off the median node's, and off the final rate."""
+        samples = [sample for sample in self.samples if start <= sample["time_s"] < end]
+        final = statistics.mean(rate for sample in samples[len(samples) // 2:] for rate in sample["rates"])
+        apart = unsettled = start
+        for i in range(8, len(samples) + 1):
+            rates = [statistics.mean(node) for node in zip(*(sample["rates"] for sample in samples[i - 8:i]))]
+            def off(aim): return any(abs(rate - aim) > 0.05 * aim for rate in rates)
+            apart = samples[i - 1]["time_s"] if off(statistics.median(rates)) else apart
+            unsettled = samples[i - 1]["time_s"] if off(final) else unsettled
+        return f"{final:.0f}", f"{apart - start:.2f} s", f"{unsettled - start:.2f} s"
+
+
+class Bench:
+    def __init__(self, name, contender, traces):
+        self.contender, self.trace_path = contender, traces / f"{name}, {contender}.jsonl"
+
+    @contextlib.contextmanager
+    def observe(self, graph, machines, rounds, **options):
+        choice = "--pacing" if self.contender in ("greedy", "barrier") else "--law"
+        with Cluster(machines) as self.cluster:
+            self.run = Observation(self.cluster, graph, rounds, choice, self.contender, **options)
+            yield self.run.reader
+            self.run.finish()
+
+    def trace(self):
+        return Trace(self.cluster, self.trace_path)
+
+    def pids(self, *names):
+        return [node["pid"] for node in self.cluster.status()["nodes"] if node["name"] in names]
+
+
+DRIFTING = drifting_chain()
+
+
+def drift(bench):
+    """30 hops, speeds 2x apart | rounds/s | stalled | centred"""
+    with bench.observe(DRIFTING, 3, 45_000) as reader:
+        reader.wait_for(9000)
+        with bench.trace() as trace:
+            reader.wait_for(43_000)
+    return f"{reader.rate():.0f}", trace.stalled(), trace.centred()
+
+
+def step(bench):
+    """three nodes get one core | rounds/s | together after | steady after | then freed: rounds/s | together after | steady after"""
+    cores = os.sched_getaffinity(0)
+    with bench.observe(DRIFTING, 3, 70_000) as reader:
+        reader.wait_for(8000)
+        pids, marks = bench.pids("hop4", "hop5", "hop6"), []
+        with bench.trace() as trace:
+            time.sleep(1)
+            for allowed in ({max(cores)}, cores):
+                marks.append(trace.now())
+                for pid in pids:
+                    os.sched_setaffinity(pid, allowed)
+                time.sleep(2.5)
+    return *trace.settling(*marks), *trace.settling(marks[1], trace.seconds)
+
+
+def pause(bench):
+    """3 s freeze at 20,000 rounds/s | on schedule after | longest gap in acknowledgements | cores used while frozen"""
+    with bench.observe(Graph.generate("observatory --feeds 2 --live"), 4, 170_000, rate=20_000, antennas=True) as reader:
+        reader.wait_for(10_000)
+        [pid] = bench.pids("science15")
+        with bench.trace():
+            time.sleep(1)
+            usual_lag = reader.arrivals[-1][0] - reader.seen() / 20_000
+            os.kill(pid, signal.SIGSTOP)
+            time.sleep(1)
+            cpu_s = bench.cluster.cpu_seconds()
+            time.sleep(2)
+            os.kill(pid, signal.SIGCONT)
+            woke, cpu_s = time.monotonic(), bench.cluster.cpu_seconds() - cpu_s
+            reader.wait_for(168_000)
+    last_late = max(at for at, seen in reader.arrivals if at - seen / 20_000 > usual_lag + 0.25)
+    gap = max(b[0] - a[0] for antenna in bench.run.antennas for a, b in zip(antenna.acked, antenna.acked[1:]))
+    return f"{last_late - woke:.2f} s", f"{gap:.2f} s", f"{cpu_s / 2:.2f}"
+
+
+def contention(bench):
+    """half as many busy loops as cores, on and off every 0.4 s | rounds/s | stalled | centred"""
+    with bench.observe(DRIFTING, 3, 45_000) as reader:
+        loops = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(len(os.sched_getaffinity(0)) // 2)]
+        bench.cluster.children += loops
+        with bench.trace() as trace:
+            while reader.seen() < 45_000 and reader.is_alive():
+                for loop in loops:
+                    loop.send_signal(signal.SIGSTOP if trace.now() % 0.8 < 0.4 else signal.SIGCONT)
+                time.sleep(0.02)
+        for loop in loops:
+            loop.kill()
+    return f"{reader.rate():.0f}", trace.stalled(), trace.centred()
+
+
+def costs(bench, graph, machines, rounds, **options):
+    with bench.observe(graph, machines, rounds, **options) as reader:
+        reader.wait_for(rounds // 5)
+        with bench.trace() as trace:
+            reader.wait_for(rounds * 9 // 10)
+    cpu_us = trace.cpu_s / trace.seconds / reader.rate() / len(graph.nodes) * 1e6
+    row = f"{reader.rate():.0f}", f"{cpu_us:.2f}", trace.stalled()
+    if not bench.run.antennas:
+        return row
+    latencies = [min(each) for each in zip(*(delays(antenna.acked, reader.arrivals) for antenna in bench.run.antennas))]
+    return *row, *(f"{1e3 * percentile(latencies, share):.1f} ms" for share in (0.5, 0.99))
+
+
+CHAIN, OBSERVATORY = Graph.generate("chain"), Graph.generate("observatory")
+
+
+def chain(bench):
+    """chain, no schedule | rounds/s | CPU us a node and round | stalled"""
+    return costs(bench, CHAIN, 3, 10_000 if bench.contender == "barrier" else 300_000)
+
+
+def observatory(bench):
+    """900 nodes, no schedule | rounds/s | CPU us a node and round | stalled"""
+    return costs(bench, OBSERVATORY, 8, 1500 if bench.contender == "barrier" else 60_000)
+
+
+def live_chain(bench):
+    """chain, fed at 20,000 rounds/s | rounds/s | CPU us a node and round | stalled | acked to saved: median | p99"""
+    rounds = 10_000 if bench.contender == "barrier" else 80_000
+    return costs(bench, Graph.generate("chain --live"), 3, rounds, rate=20_000, antennas=True)
+
+
+TWO_LIVE = Graph(re.sub(r'"noise"\nparams = .*', '"input"', OBSERVATORY.path.read_text(), count=2))
+
+
+def live_observatory(bench):
+    """900 nodes, 2 feeds logged at 10,000 rounds/s | rounds/s | CPU us a node and round | stalled | acked to saved: median | p99"""
+    return costs(bench, TWO_LIVE, 8, 1500 if bench.contender == "barrier" else 40_000, rate=10_000, antennas=True)
+
+
+def idle(bench):
+    """900 nodes on 8 machines that wait for a feed | cores used by agents and nodes | ticks a second"""
+    with Cluster(8) as bench.cluster:
+        bench.cluster.call("submit", TWO_LIVE.path, "--machines", 8)
+        time.sleep(2)
+        def read(): return bench.cluster.cpu_seconds(), sum(node["ticks"] for node in bench.cluster.status()["nodes"])
+        before, _, after = read(), time.sleep(3), read()
+    return f"{(after[0] - before[0]) / 3:.2f}", f"{(after[1] - before[1]) / 3:.0f}"
+
+
+CASES = {case: ("greedy", "floor") for case in (drift, step, pause, contention)}
+CASES |= {case: PACINGS for case in (chain, observatory, live_chain, live_observatory)} | {idle: ("floor",)}
+
+
+def main():
+    names = {case.__name__: case for case in CASES}
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("cases", nargs="+", choices=names)
+    parser.add_argument("--with", dest="contenders", action="append")
+    parser.add_argument("--traces", type=Path, default=Path(SCRATCH.name))
+    options = parser.parse_args()
+    for case in map(names.get, options.cases):
+        print(f"\n| {case.__doc__} |\n" + "|---" * (case.__doc__.count("|") + 1) + "|")
+        for contender in options.contenders or CASES[case]:
+            print("|", " | ".join([contender, *case(Bench(case.__name__, contender, options.traces))]), "|", flush=True)
+
+
+if __name__ == "__main__":
+    main()

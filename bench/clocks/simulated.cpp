@@ -1,0 +1,100 @@
+// The control laws and greedy pacing, compared in the simulator. Prints Markdown tables.
+//
+//   cmake --build build --target clocks_bench && build/clocks_bench [drift] [steps] [pause] [awkward]
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include "clocks/trial.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+std::vector<std::pair<std::string, ClockSettings>> contenders(double rate = 0) {
+  std::vector<std::pair<std::string, ClockSettings>> all{{"greedy", {Pacing::greedy, rate}}};
+  for (const auto& [name, law] : kLaws) all.push_back({name, {Pacing::elastic, rate, law}});
+  return all;
+}
+
+void heading(std::string_view columns) {
+  fmt::print("\n| {} |\n|", columns);
+  for (auto bars = std::ranges::count(columns, '|'); bars >= 0; --bars) fmt::print("---|");
+  fmt::print("\n");
+}
+
+std::string cells(const Figures& figures) {
+  return fmt::format("{:.0f} | {:.1f}% | {:.0f}%", figures.rate, 100 * figures.stalled, 100 * figures.centred);
+}
+
+void drift() {
+  heading("30 hops | law | rounds/s | stalled | centred");
+  for (const std::string_view host : {"quiet", "1 wake-up in 200 up to 5 ms late", "2 ms round trip"}) {
+    for (const auto& [name, clock] : contenders()) {
+      Trial trial({.sketch = Sketch::of_chain(30), .clock = clock, .one_way = host.starts_with('2') ? 1ms : 30us});
+      if (host.starts_with('1')) trial.cluster().workload().wake_up = {10us, 40us, 0.005, 5ms};
+      trial.run_for(2s);
+      fmt::print("| {} | {} | {} |\n", host, name, cells(trial.run_for(3s)));
+    }
+  }
+}
+
+void steps() {
+  heading("hops | law | settled after a node slows | rounds/s | stalled | centred | after it recovers");
+  for (const int hops : {30, 100}) {
+    for (const auto& [name, clock] : contenders()) {
+      Trial trial({.sketch = Sketch::of_chain(hops), .clock = clock});
+      trial.run_for(2s);
+      const Duration usual = std::exchange(trial.costs()[hops / 4], 200us);
+      const Figures slow = trial.run_for(3s);
+      const Duration slowing = trial.settling_time();
+      trial.costs()[hops / 4] = usual;
+      trial.run_for(3s);
+      fmt::print("| {} | {} | {:.2f} s | {} | {:.2f} s |\n", hops, name, to_seconds(slowing), cells(slow),
+                 to_seconds(trial.settling_time()));
+    }
+  }
+}
+
+void pause() {
+  constexpr double kRate = 4000;
+  heading(
+      "law, at 4,000 rounds/s | ticks a second while frozen | on schedule after | then rounds/s | stalled | centred");
+  for (const auto& [name, clock] : contenders(kRate)) {
+    Trial trial({.sketch = Sketch::of_chain(30), .clock = clock});
+    trial.run_for(1s);
+    trial.cluster().node_process(15)->pause();
+    trial.run_for(1s);
+    const Figures frozen = trial.run_for(2s);
+    trial.cluster().node_process(15)->resume();
+    trial.run_for(5s);
+    const Duration recovery = trial.settling_time();
+    fmt::print("| {} | {:.0f} | {:.2f} s | {} |\n", name, frozen.ticks, to_seconds(recovery), cells(trial.run_for(1s)));
+  }
+}
+
+void awkward() {
+  heading("graph | greedy's rounds/s | elastic's | stalled | centred | at 2,000 rounds/s | stalled | centred");
+  for (auto& [name, setup] : awkward_setups()) {
+    auto run = [setup = setup](ClockSettings clock) mutable {
+      setup.clock = clock;
+      Trial trial(setup);
+      trial.run_for(2s);
+      return trial.run_for(1s);
+    };
+    fmt::print("| {} | {:.0f} | {} | {} |\n", name, run({Pacing::greedy}).rate, cells(run({})),
+               cells(run({.rate = 2000})));
+  }
+}
+
+}  // namespace
+}  // namespace tidelock::sim
+
+int main(int argc, char** argv) {
+  using namespace tidelock::sim;
+  spdlog::set_level(spdlog::level::off);
+  const std::vector<std::string_view> wanted(argv + 1, argv + argc);
+  const std::vector<std::pair<std::string_view, void (*)()>> tables{
+      {"drift", drift}, {"steps", steps}, {"pause", tidelock::sim::pause}, {"awkward", awkward}};
+  for (const auto& [name, print] : tables) {
+    if (wanted.empty() || std::ranges::count(wanted, name) > 0) print();
+  }
+}

@@ -1,0 +1,64 @@
+// An experiment on the clocks: a graph runs on a simulated cluster while its nodes' speeds follow a script, and status
+// is sampled as `tidelock trace` does it.
+#pragma once
+
+#include "cluster/sim_cluster.hpp"
+
+namespace tidelock::sim {
+
+// A graph of nodes n0, n1, ... with small frames, since the bytes take no simulated time. The last node has the output.
+class Sketch {
+ public:
+  static Sketch of_chain(int hops, std::uint32_t delay = 32, std::uint32_t bound = 64);
+
+  NodeId node(std::string_view stage = "mix");
+  void link(NodeId from, NodeId to, std::uint32_t delay = 32, std::uint32_t bound = 64);
+  void chain(int hops, std::uint32_t delay, std::uint32_t bound);  // A new source, and `hops` nodes after it.
+  Graph graph() const;
+
+ private:
+  std::string text_;
+  NodeId count_ = 0;
+};
+
+// Over a span of time.
+struct Figures {
+  double rate = 0;     // Of the node that ran the fewest rounds.
+  double ticks = 0;    // For each node and second.
+  double stalled = 0;  // The share of ticks.
+  double centred = 0;  // The share of occupancy samples in the middle half of their bound.
+};
+
+class Trial {
+ public:
+  struct Setup {
+    Sketch sketch;
+    ClockSettings clock;
+    std::uint64_t seed = 1;
+    std::uint32_t machines = 3;
+    std::uint32_t cores = 32;
+    Duration one_way = 30us;
+  };
+
+  // Nodes cost between 50 and 100 us a round, spread evenly and shuffled; each turn varies by a further 10%.
+  explicit Trial(const Setup& setup);
+
+  SimCluster& cluster() { return cluster_; }
+  std::vector<Duration>& costs() { return costs_; }
+  const Status& status() const { return samples_.back().second; }
+
+  Figures run_for(Duration duration);
+  // How long into the last run_for() some node's rate was last more than 5% away from the final one.
+  Duration settling_time() const;
+
+ private:
+  World world_;
+  SimCluster cluster_{world_};
+  std::vector<Duration> costs_;
+  std::vector<std::pair<Time, Status>> samples_;
+};
+
+// Graphs and networks that a clock was not tuned on, by name.
+std::vector<std::pair<std::string, Trial::Setup>> awkward_setups();
+
+}  // namespace tidelock::sim

@@ -1,0 +1,50 @@
+// How far one link is from half full, as one of its ends should see it.
+//
+// The writer counts the frames and credits that are on the wire, and the reader does not. Left alone, the writer would
+// always think itself too fast and the reader itself too, and the whole graph would slow down. So the two swap what
+// they see, and each takes half of the usual difference: what one is told to give up, the other is told to gain.
+#pragma once
+
+#include <algorithm>
+
+#include "clock/beacon.hpp"
+
+namespace tidelock {
+
+// The sum of a node's gauges.
+struct LinkReading {
+  int links = 0;
+  double pull = 0;       // Each link adds from -1, "wait for me", to 1, "I am waiting for you".
+  double in_flight = 0;  // The most frames' worth of round trip on any link.
+  Beacon heard;
+};
+
+class Gauge {
+ public:
+  enum class End { writer = -1, reader = 1 };
+
+  Gauge(End end, std::uint32_t bound) : sign_(static_cast<float>(end)), bound_(static_cast<float>(bound)) {}
+
+  void read(std::uint32_t occupancy, Beacon heard, LinkReading& sum) {
+    fill_ = static_cast<float>(occupancy) / bound_;
+    if (heard.capacity > 0) gap_ += kLearning * (static_cast<float>(heard.fill) / kFull - fill_ - gap_);
+    ++sum.links;
+    sum.pull += sign_ * (2 * fill_ + gap_ - 1);
+    sum.in_flight = std::max<double>(sum.in_flight, sign_ * gap_ * bound_);
+    sum.heard = Beacon::slower(sum.heard, heard);
+  }
+
+  // What to send to the other end.
+  Beacon stamp(Beacon floor) const { return {floor.capacity, floor.age, static_cast<std::uint16_t>(fill_ * kFull)}; }
+
+ private:
+  static constexpr float kFull = UINT16_MAX;
+  static constexpr float kLearning = 1.0F / 64;  // For each tick: far slower than the law, so that they do not fight.
+
+  float sign_;
+  float bound_;
+  float fill_ = 0.5F;
+  float gap_ = 0;  // How much fuller the link usually looks from the other end.
+};
+
+}  // namespace tidelock

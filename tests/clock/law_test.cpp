@@ -1,0 +1,120 @@
+#include "clock/law.hpp"
+
+#include <gtest/gtest.h>
+
+#include "clock/clock.hpp"
+#include "clock/speedometer.hpp"
+
+namespace tidelock {
+namespace {
+
+// The error that is left when a node that could do 1,500 rounds a second follows one that does 1,000.
+double lasting_error(Law law) {
+  Controller controller(law);
+  double error = 0;
+  for (int tick = 0; tick < 20'000; ++tick) error += (1000 - controller.steer({1000, 1500, error, 50, 1e-3})) * 1e-3;
+  return error;
+}
+
+TEST(Law, ProportionalHoldsAFastNodeBackOnlyByLeavingItsLinkOffCentre) {
+  EXPECT_NEAR(lasting_error(Law::proportional), -10, 0.01);
+}
+
+TEST(Law, TheOthersBringTheLinkBackToItsCentre) {
+  for (const Law law : {Law::floor, Law::integral, Law::reframing}) EXPECT_NEAR(lasting_error(law), 0, 0.01);
+}
+
+TEST(Law, NoErrorStopsAClockOrWindsItUp) {
+  for (const auto& [name, law] : kLaws) {
+    Controller controller(law);
+    for (int tick = 0; tick < 10'000; ++tick) ASSERT_GT(controller.steer({1000, 1000, -1e6, 50, 3}), 0) << name;
+    EXPECT_GT(controller.steer({1000, 1000, 32, 50, 1e-3}), 1000) << name;
+  }
+}
+
+TEST(Gauge, FramesOnTheWireSlowNeitherEnd) {
+  Gauge writer(Gauge::End::writer, 64);
+  Gauge reader(Gauge::End::reader, 64);
+  LinkReading at_writer;
+  LinkReading at_reader;
+  for (int tick = 0; tick < 1000; ++tick) {
+    writer.read(50, reader.stamp({1000}), at_writer = {});
+    reader.read(30, writer.stamp({1000}), at_reader = {});
+  }
+  EXPECT_NEAR(at_reader.pull, 0.25, 0.001);
+  EXPECT_NEAR(at_writer.pull, -0.25, 0.001);
+  EXPECT_NEAR(at_writer.in_flight, 20, 0.1);
+}
+
+TEST(Beacon, OldNewsGivesWayToNewAndThenEnds) {
+  const Beacon slow{1000};
+  EXPECT_EQ(Beacon::slower(slow.aged(50ms), {1100}).capacity, 1000);
+  EXPECT_EQ(Beacon::slower(slow.aged(200ms), {1100}).capacity, 1100);
+  EXPECT_EQ(Beacon::slower(slow.aged(1h), {1e9}).capacity, 1e9);
+}
+
+TEST(Capacity, OneLostTimeSliceHardlyCountsButALastingChangeDoes) {
+  Capacity capacity;
+  capacity.note(1, 20ms);
+  for (int turn = 0; turn < 4; ++turn) capacity.note(10, 1ms);
+  EXPECT_NEAR(capacity.rounds_per_s(), 10'000, 100);
+  capacity.note(10, 3s);
+  EXPECT_GT(capacity.rounds_per_s(), 9000);
+  for (int turn = 0; turn < 100; ++turn) capacity.note(10, 5ms);
+  EXPECT_NEAR(capacity.rounds_per_s(), 2000, 50);
+}
+
+TEST(Speedometer, ShowsASlowNodeAsSlowAndAStoppedOneAsStopped) {
+  Speedometer speed;
+  Time now = 1h;
+  for (int look = 0; look < 200; ++look) speed.note(look / 20, now += 25ms);
+  EXPECT_NEAR(speed.rate(), 2, 0.3);
+  for (int look = 0; look < 80; ++look) speed.note(9, now += 25ms);
+  EXPECT_EQ(speed.rate(), 0);
+}
+
+struct Lone {
+  Round rounds = 0;
+  int ticks = 0;
+};
+
+// A second of a node whose links never hold it up.
+Lone run_alone(ClockSettings settings, double nodes_per_core, Duration cost) {
+  Clock clock(settings, {32, 32, nodes_per_core}, 0, {});
+  Lone lone;
+  for (Time now{}; now < 1s; ++lone.ticks) {
+    const Tick tick = clock.tick({now, {}, lone.rounds, kForever});
+    const auto rounds = static_cast<int>(std::min(tick.due - std::min(tick.due, lone.rounds), clock.rounds_per_tick()));
+    if (rounds > 0) clock.note_work(rounds, cost * rounds);
+    lone.rounds += rounds;
+    if (settings.rate > 0) {
+      EXPECT_LE(static_cast<double>(lone.rounds), to_seconds(now) * settings.rate);
+    }
+    now = std::max(now + cost * rounds, lone.rounds < tick.due ? now : tick.next);
+  }
+  return lone;
+}
+
+TEST(Clock, KeepsToAnyScheduleWithoutGettingAheadOrSpinning) {
+  for (const double rate : {3.0, 100.0, 2500.0, 20'000.0, 300'000.0}) {
+    const Lone lone = run_alone({.rate = rate}, 0.1, 1us);
+    EXPECT_NEAR(static_cast<double>(lone.rounds), rate, 1 + rate / 200);
+    EXPECT_LE(lone.ticks, 5 + std::min(2 * rate, 10'000.0));
+  }
+}
+
+TEST(Clock, OnACrowdedMachineWakesOnceForEachHalfLinkOfRounds) {
+  EXPECT_LE(run_alone({.rate = 20'000}, 4, 1us).ticks, 20'000 / 32 + 10);
+  EXPECT_LE(run_alone({.rate = 10'000}, 4, 1us).ticks, 10'000 / 32 + 10);
+}
+
+TEST(Clock, CheapRoundsWithoutAScheduleRunAsUnderGreedy) {
+  EXPECT_EQ(run_alone({}, 0.1, 1us).rounds, run_alone({Pacing::greedy}, 0.1, 1us).rounds);
+}
+
+TEST(Clock, CostlyRoundsWithoutAScheduleRunJustUnderCapacity) {
+  EXPECT_NEAR(static_cast<double>(run_alone({}, 0.1, 100us).rounds), 9700, 100);
+}
+
+}  // namespace
+}  // namespace tidelock

@@ -1,0 +1,63 @@
+// The clocks of whole graphs, in simulated time, which the host's speed cannot affect.
+#include <gtest/gtest.h>
+
+#include "clocks/trial.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+Figures steady_figures(const Trial::Setup& setup) {
+  Trial trial(setup);
+  trial.run_for(1500ms);
+  return trial.run_for(1s);
+}
+
+TEST(Clocks, HoldThirtyHopsCentredWhoseSpeedsDifferTwofold) {
+  for (const Duration one_way : {30us, 1000us}) {
+    const Figures elastic = steady_figures({.sketch = Sketch::of_chain(30), .one_way = one_way});
+    const Figures greedy =
+        steady_figures({.sketch = Sketch::of_chain(30), .clock = {Pacing::greedy}, .one_way = one_way});
+    EXPECT_LE(elastic.stalled, 0.02);
+    EXPECT_GE(elastic.centred, 0.9);
+    EXPECT_GE(elastic.rate, 0.9 * greedy.rate);
+    EXPECT_LT(greedy.centred, 0.5);
+  }
+}
+
+TEST(Clocks, SettleWithinASecondWhenANodeSlowsAndWhenItRecovers) {
+  for (const int hops : {30, 100}) {
+    Trial trial({.sketch = Sketch::of_chain(hops)});
+    trial.run_for(1s);
+    const Duration usual = std::exchange(trial.costs()[hops / 4], 200us);
+    EXPECT_LT(trial.run_for(2s).rate, 5500);
+    EXPECT_LT(trial.settling_time(), 1s);
+    trial.costs()[hops / 4] = usual;
+    EXPECT_GT(trial.run_for(2s).rate, 8000);
+    EXPECT_LT(trial.settling_time(), 1s);
+  }
+}
+
+TEST(Clocks, SleepThroughAPauseAndThenCatchUpWithoutRinging) {
+  Trial trial({.sketch = Sketch::of_chain(30), .clock = {.rate = 4000}});
+  trial.run_for(500ms);
+  trial.cluster().node_process(15)->pause();
+  trial.run_for(1s);
+  EXPECT_EQ(trial.run_for(2s).ticks, 0);
+  trial.cluster().node_process(15)->resume();
+  trial.run_for(4s);
+  EXPECT_LT(trial.settling_time(), 3s);
+  EXPECT_LT(trial.status().scheduled - trial.status().progress(), 400);
+}
+
+TEST(Clocks, CostAwkwardGraphsLittleOfGreedysRateAndKeepTheirSchedule) {
+  for (auto [name, setup] : awkward_setups()) {
+    const double elastic = steady_figures(setup).rate;
+    setup.clock = {Pacing::greedy};
+    EXPECT_GE(elastic, 0.9 * steady_figures(setup).rate) << name;
+    setup.clock = {.rate = 2000};
+    EXPECT_NEAR(steady_figures(setup).rate, 2000, 100) << name;
+  }
+}
+
+}  // namespace
+}  // namespace tidelock::sim
