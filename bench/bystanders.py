@@ -127,7 +127,7 @@ def main():
     parser.add_argument("--machines", type=int, default=3)
     parser.add_argument("--rate", default="max")
     parser.add_argument("--seconds", type=float, default=1.5, help="the length of a spell")
-    parser.add_argument("--repeats", type=int, default=4)
+    parser.add_argument("--repeats", type=int, default=5)
     options = parser.parse_args()
     resource.setrlimit(resource.RLIMIT_NOFILE, [resource.getrlimit(resource.RLIMIT_NOFILE)[1]] * 2)
     measure_nuisances(Graph.generate(options.shape), options)

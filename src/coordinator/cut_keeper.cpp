@@ -176,7 +176,10 @@ void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const Censu
 bool CutKeeper::needs_leavers() const {
   const auto at_risk = [](const auto& node) { return std::ranges::count_if(node.second, &Copy::lasts) < 2; };
   return std::ranges::any_of(parts_, [&](const Part& part) {
-    return part.cuts.contains(part.safe) && std::ranges::any_of(part.cuts.at(part.safe), at_risk);
+    const auto exposed = [&](Round cut) {
+      return part.cuts.contains(cut) && std::ranges::any_of(part.cuts.at(cut), at_risk);
+    };
+    return exposed(part.safe) || std::ranges::any_of(part.directive.landmarks, exposed);
   });
 }
 

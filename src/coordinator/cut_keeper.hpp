@@ -21,7 +21,7 @@ class CutKeeper {
   Round safe(PartId part) const { return parts_[part].safe; }
   // Whether some part should start afresh: it waits for pieces that nobody has, or is behind a usable cut.
   bool wants_rewind() const { return wants_rewind_; }
-  // Whether some safe cut would not be safe without the machines that are leaving.
+  // Whether some cut that is kept would not be on two disks without the machines that are leaving.
   bool needs_leavers() const;
 
   std::vector<CutDirective> directives() const;

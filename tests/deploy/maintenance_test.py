@@ -4,7 +4,8 @@ import unittest
 
 from support import Cluster, Observation, Reader, attempt, eventually, small_graph
 
-RATE = 500
+RATE = 300
+ENDLESS = 10**9
 
 
 def workers(status):
@@ -12,11 +13,21 @@ def workers(status):
     return {node["machine"] for node in status["nodes"]} | {name for log in logs for name in log["machines"]}
 
 
+def check_every_byte(cluster, run):
+    """Ends the run a little later. Then checks what the followers got on the way, and what can be read now."""
+    run.reader.wait_for(cluster.status()["outputs"][0]["saved"] + RATE)
+    cluster.call("stop")
+    for follower in run.readers:
+        follower.join(60)
+        follower.rounds = follower.seen()
+        follower.check()
+        Reader(cluster, follower.graph, follower.output, follower.rounds).check()
+
+
 class Maintenance(unittest.TestCase):
     def test_every_first_machine_can_be_drained_and_destroyed_without_losing_a_round(self):
-        graph, rounds = small_graph(), 12 * RATE
         with Cluster(3) as cluster:
-            run = Observation(cluster, graph, rounds, rate=RATE, antennas=True)
+            run = Observation(cluster, small_graph(), ENDLESS, rate=RATE, antennas=True)
             run.reader.wait_for(RATE)
             cluster.add("m3")
             cluster.add("m4")
@@ -27,14 +38,12 @@ class Maintenance(unittest.TestCase):
                 self.assertEqual([log["one_copy"] for log in status["inputs"] + status["outputs"] if log["one_copy"]], [])
                 cluster.kill(name)
                 shutil.rmtree(cluster.root / name)
-            run.finish()
-            for output in graph.outputs:
-                Reader(cluster, graph, output, rounds).check()
             eventually(lambda: not cluster.status()["problems"])
+            check_every_byte(cluster, run)
 
     def test_work_returns_after_undo_and_reaches_a_new_machine_after_rebalance(self):
         with Cluster(3) as cluster:
-            run = Observation(cluster, small_graph(), 20 * RATE, rate=RATE)
+            run = Observation(cluster, small_graph(), ENDLESS, "--retain", 300 * RATE, rate=RATE)
             busy = cluster.status()["nodes"][0]["machine"]
             cluster.call("drain", busy)
             cluster.call("drain", busy, "--undo")
@@ -43,14 +52,15 @@ class Maintenance(unittest.TestCase):
             self.assertNotIn("m3", {node["machine"] for node in cluster.status()["nodes"]})
             cluster.call("rebalance")
             eventually(lambda: "m3" in {node["machine"] for node in cluster.status()["nodes"]})
-            run.finish()
+            check_every_byte(cluster, run)
 
     def test_a_drain_gives_way_when_another_machine_dies(self):
         with Cluster(3) as cluster:
-            run = Observation(cluster, small_graph(), 4 * RATE, rate=RATE)
+            run = Observation(cluster, small_graph(), ENDLESS, rate=RATE)
             cluster.call("drain", "m0")
             cluster.kill("m1")
-            self.assertEqual(workers(run.finish().status), {"m0", "m2"})
+            eventually(lambda: workers(cluster.status()) == {"m0", "m2"})
+            check_every_byte(cluster, run)
 
     def test_only_a_dead_machine_is_forgotten_and_only_until_it_returns(self):
         with Cluster(3) as cluster:
