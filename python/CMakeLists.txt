@@ -17,5 +17,6 @@ file(GLOB modules CONFIGURE_DEPENDS tidelock/*.py)
 add_custom_target(python COMMAND ${CMAKE_COMMAND} -E copy_if_different ${modules} ${package} DEPENDS _native tidelock)
 
 # Debian's Python looks here under both /usr and /usr/local.
-install(DIRECTORY ${package} DESTINATION lib/python${Python_VERSION_MAJOR}.${Python_VERSION_MINOR}/dist-packages
-        OPTIONAL PATTERN __pycache__ EXCLUDE)
+set(destination lib/python${Python_VERSION_MAJOR}.${Python_VERSION_MINOR}/dist-packages/tidelock)
+install(TARGETS _native DESTINATION ${destination} OPTIONAL)
+install(DIRECTORY ${package}/ DESTINATION ${destination} OPTIONAL FILES_MATCHING PATTERN *.py PATTERN __pycache__ EXCLUDE)

@@ -39,15 +39,19 @@ function showHolds(status) {
   const lines = [status.failure, ...status.problems].filter(Boolean).map(text => make("li", text, "failure"));
   const hidden = lines.splice(MOST_LINES).length;
   if (hidden) lines.push(make("li", `and ${hidden} more`, "note"));
+  const by = status.held_back_by;
+  if (by) lines.unshift(make("li", `${by.kind} ${by.name} ${by.reason}`, "warn"));
+  if (lines.length === 0) lines.push(make("li", status.state === "running" ? "Nothing: it is on schedule." : "It is not running.", "note"));
   byId("holds").replaceChildren(...lines);
 }
 
-function showMachines({machines, coordinator}) {
+function showMachines({machines, coordinator, held_back_by: by}) {
   byId("machines").className = machines.length > 40 ? "many" : "";
   machines.sort((a, b) => a.name.localeCompare(b.name, "en", {numeric: true}));
   byId("machines").replaceChildren(...machines.map(({name, up, drained, address, free_bytes}) => {
     const about = `${name} at ${address}, ${count(free_bytes / 1e9)} GB free${name === coordinator ? ", coordinates" : ""}`;
     if (drained) return make("span", `${name} drained`, "note", about);
+    if (up && by?.kind === "machine" && by.name === name) return make("span", name, "warn", about);
     return make("span", up ? name : `${name} down`, up ? "good" : "failure", about);
   }));
 }
@@ -71,6 +75,9 @@ function showEvents({events}) {
 
 function marksOf(status) {
   const marks = new Map();
+  const {kind, name} = status.held_back_by ?? {};
+  const culprit = kind === "output" ? status.outputs.find(output => output.name === name).node : name?.split(" -> ").at(-1);
+  if (culprit && kind !== "machine") marks.set(culprit, {colour: "warn", word: kind === "link" ? "waits" : "holds it back"});
   for (const node of status.nodes) {
     const known = restarts.get(node.name) ?? {count: node.restarts, time: 0};
     restarts.set(node.name, {count: node.restarts, time: node.restarts > known.count ? Date.now() : known.time});

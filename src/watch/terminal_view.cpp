@@ -7,7 +7,7 @@ namespace tidelock {
 namespace {
 
 constexpr std::size_t kMostRates = 500;
-constexpr std::string_view kBold = "1", kDim = "2", kRed = "31", kGreen = "32", kPlain = "0";
+constexpr std::string_view kBold = "1", kDim = "2", kRed = "31", kGreen = "32", kYellow = "33", kPlain = "0";
 
 struct Line {
   std::string text;
@@ -30,6 +30,8 @@ std::string sparkline(const std::deque<double>& rates, std::size_t columns) {
 
 Panel holds(const Status& status) {
   Panel panel{"What holds it back"};
+  if (const auto& by = status.held_back_by)
+    panel.lines.push_back({by->kind + " " + by->name + " " + by->reason, kYellow});
   if (!status.failure.empty()) panel.lines.push_back({status.failure, kRed});
   for (const std::string& problem : status.problems) panel.lines.push_back({problem, kRed});
   return panel;

@@ -3,6 +3,7 @@ import contextlib
 import json
 import os
 import re
+import signal
 import subprocess
 import tempfile
 import time
@@ -51,6 +52,6 @@ class Run(contextlib.ExitStack):
     def status(self):
         return json.loads(subprocess.check_output([PROGRAM, "status", "--dir", self.dir, "--json"]))
 
-    def kill(self, kind, name):
+    def kill(self, kind, name, number=signal.SIGKILL):
         pid = eventually(lambda: next(each["pid"] for each in self.status()[kind] if each["name"] == name))
-        os.kill(pid, 9)
+        os.kill(pid, number)

@@ -1,6 +1,7 @@
 """What an operator sees while things fail: the events, the terminal view and the page."""
 import importlib.util
 import shutil
+import signal
 import subprocess
 import unittest
 
@@ -35,6 +36,8 @@ class Views(unittest.TestCase):
         self.cluster.kill("nodes", "hop1")
         screen = eventually(lambda: "1 rewinds" in (text := tmux("capture-pane", "-p")) and "back where" in text and text)
         self.assertRegex(screen, r"(?s)\Achain: running, round \d+, \d+ rounds/s.*The fullest links\n.* of 64")
+        self.cluster.kill("nodes", "hop2", signal.SIGSTOP)
+        eventually(lambda: "What holds it back\n  node hop2 " in tmux("capture-pane", "-p"))
         tmux("send-keys", "C-c")
         self.assertNotIn("fullest", eventually(lambda: "exit code 0" in (text := tmux("capture-pane", "-p")) and text))
 
@@ -56,6 +59,9 @@ class Views(unittest.TestCase):
         self.assertEqual([entry for entry in browser.get_log("browser") if entry["source"] != "network"], [])
         self.cluster.kill("machines", "m1")
         shows("m1 came back")
+        shows("Nothing: it is on schedule.")
+        self.cluster.kill("nodes", "hop2", signal.SIGSTOP)
+        shows("What holds it back\nnode hop2 ")
 
 
 if __name__ == "__main__":
