@@ -12,8 +12,11 @@ def longest_gap(records, start, end):
 
 
 def steps(cluster):
-    first = cluster.status()["coordinator"]
-    other = next(name for name in reversed(cluster.machines) if name != first)
+    status = cluster.status()
+    first = status["coordinator"]
+    # The first `mix` node is the one that --pages makes large, so one of the two drains moves it.
+    mixers = [node["machine"] for node, spec in zip(status["nodes"], graph.nodes) if spec["stage"] == "mix"]
+    other = next(name for name in mixers + cluster.machines if name != first)
     return {
         "nothing": lambda: None,
         "drain a machine": lambda: cluster.call("drain", other),

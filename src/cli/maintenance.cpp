@@ -74,7 +74,7 @@ Action define_forget(CLI::App& app) {
 Action define_rebalance(CLI::App& app) {
   const auto cluster = std::make_shared<ClusterOptions>();
   cluster->add_to(app);
-  app.footer("Use it after adding a machine. Nodes move to a machine once it has been up for three seconds.");
+  app.footer("Use it after adding a machine. It first waits until every machine has been up for three seconds.");
   return [cluster] { return rebalance(*cluster); };
 }
 

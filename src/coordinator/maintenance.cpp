@@ -37,13 +37,21 @@ bool all_have_reported(const Plan& plan, const Census& census) {
   return true;
 }
 
+// Nodes go home only to a settled machine, so moving sooner would cost a second rewind.
+bool all_have_settled(const Plan& plan, const Census& census) {
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (census.takes_work(id) && !census.settled(id)) return false;
+  }
+  return all_have_reported(plan, census);
+}
+
 }  // namespace
 
 std::string apply_maintenance(const Request& request, Plan& plan, const Census& census, const RunSteering* run) {
   if (request.verb == Verb::set_standing) return set_standing(request.machine, request.standing, plan);
   if (plan.rebalance == request.submission) return {};
   if (plan.state != RunState::running) return "no observation is running; the next one will use every machine";
-  if (run == nullptr || census.workers() < 2 || !all_have_reported(plan, census)) return {};  // Not yet.
+  if (run == nullptr || census.workers() < 2 || !all_have_settled(plan, census)) return {};  // Not yet.
   plan.rebalance = request.submission;
   run->rebalance(plan, census);
   return {};
