@@ -25,7 +25,7 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
       store_(store),
       host_(host),
       config_(std::move(config)),
-      self_{config_.name, config_.address, loop.random() | 1, 0, config_.cores, true},
+      self_{config_.name, config_.address, loop.random() | 1, 0, config_.cores, true, config_.core_set},
       graphs_(loop, store, [this] { run_nodes(); }),
       prober_(loop, network, plan_) {
   disk.read(FolderLabel::kPath, 0, kKiB, life_.guard([this](const Buffer& file) {

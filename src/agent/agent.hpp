@@ -15,7 +15,8 @@ struct AgentConfig {
   std::uint32_t cores = 1;
   int pid = 0;
   LogTuning log_tuning;
-  std::string page;  // The URL at which it can be watched.
+  std::string page;            // The URL at which it can be watched.
+  std::uint64_t core_set = 0;  // See Machine.
 };
 
 class Agent final : private PlanHolder {

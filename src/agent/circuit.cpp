@@ -3,11 +3,15 @@
 namespace tidelock {
 namespace {
 constexpr std::size_t kOutputMemoryBytes = 256 * kMiB;  // Not yet saved, for all of a machine's outputs together.
-}
+constexpr Duration kTendPeriod = 20ms;
+}  // namespace
 
 Circuit::Circuit(LogAccess access, Host& host, const Graph& graph, Wiring wiring, Round end,
                  const OnRefused& on_refused)
     : host_(host), wiring_(std::move(wiring)), region_(host.make_region(wiring_.region_bytes)) {
+  region_->header().rota = wiring_.rota;
+  region_->header().loans = wiring_.loans;
+  if (wiring_.rota.cores > 0) tender_.emplace(access.loop, kTendPeriod, [this] { region_->tend(); });
   region_->header().schedule_origin_ns = kNever.count();
   for (const auto& [link, placed] : wiring_.links) Ring(*region_, placed.ring).start_at(placed.read, placed.written);
   const auto outputs = std::ranges::count_if(wiring_.logs, [&](const auto& log) { return !graph.is_feed(log.first); });
@@ -30,8 +34,7 @@ Circuit::Circuit(LogAccess access, Host& host, const Graph& graph, Wiring wiring
 Circuit::~Circuit() {
   host_.on_agent_bell = nullptr;
   host_.start_relay({});
-  region_->header().superseded = true;
-  for (const auto& [node, assignment] : wiring_.nodes) region_->notify(assignment.bell, kAnything);
+  region_->supersede(wiring_.rota.bells);
 }
 
 void Circuit::pump() {

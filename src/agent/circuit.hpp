@@ -30,6 +30,7 @@ class Circuit {
   RegionPtr region_;
   std::list<FeedPump> feeds_;
   std::list<OutputPump> outputs_;
+  std::optional<Ticker> tender_;
 };
 
 }  // namespace tidelock

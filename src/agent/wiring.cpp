@@ -1,9 +1,16 @@
 #include "agent/wiring.hpp"
 
+#include "agent/crowding.hpp"
+#include "link/loans.hpp"
+#include "link/rota.hpp"
+
 namespace tidelock {
 namespace {
 
 constexpr std::size_t kPageBytes = 4 * kKiB;
+constexpr std::size_t kMostLoanBytes = 2 * kMiB;  // A larger ring would not stay in the cache anyway.
+
+std::size_t page_aligned(std::size_t offset) { return (offset + kPageBytes - 1) / kPageBytes * kPageBytes; }
 
 // The agent's loop does other work too, so the rings that it serves are deep enough to ride that out.
 std::uint32_t log_slots(std::uint32_t frame_bytes, bool is_feed) {
@@ -15,10 +22,43 @@ std::uint32_t log_slots(std::uint32_t frame_bytes, bool is_feed) {
 std::size_t lay_out(const std::vector<RingPlace*>& rings, std::size_t offset) {
   for (RingPlace* ring : rings) ring->counters_offset = std::exchange(offset, offset + sizeof(RingCounters));
   for (RingPlace* ring : rings) {
-    if (ring->stride() >= kPageBytes) offset = (offset + kPageBytes - 1) / kPageBytes * kPageBytes;
+    if (ring->stride() >= kPageBytes) offset = page_aligned(offset);
     ring->slots_offset = std::exchange(offset, offset + ring->slots * ring->stride());
   }
   return offset;
+}
+
+void name_reasons(const Graph& graph, NodeId node, Wiring& wiring) {
+  const NodeSpec& spec = graph.nodes[node];
+  std::size_t next = 1;  // The first is for a feed.
+  for (const LinkId id : spec.inputs) wiring.links[id].ring.frames_reason = reason_for_ring(next++);
+  for (const LinkId id : spec.links) wiring.links[id].ring.room_reason = reason_for_ring(next++);
+  for (const std::uint32_t output : spec.outputs)
+    wiring.logs[graph.log_of_output(output)].ring.room_reason = reason_for_ring(next++);
+}
+
+// A link that holds frames at a cut does not borrow: its writer may have to save them after they have been read.
+void let_borrow(RingPlace& ring, std::uint32_t frames_held, LoanPlace& loans) {
+  const std::size_t bytes = ring.slots * ring.stride();
+  ring.borrows = frames_held == 0 && bytes <= kMostLoanBytes;
+  if (ring.borrows) loans.buffer_bytes = std::max(loans.buffer_bytes, bytes);
+}
+
+void join(const Graph& graph, const CutShape& shape, const Branch& branch, Wiring& wiring) {
+  const NodeSpec& root = graph.nodes[branch.root];
+  RingPlace& outlet =
+      (root.links.empty() ? wiring.logs[graph.log_of_output(root.outputs[0])] : wiring.links[root.links[0]]).ring;
+  BellId first = outlet.writer;
+  for (const auto& [node, lag] : branch.lags) first = std::min(first, wiring.nodes[node].bell);
+  outlet.branch_bells = outlet.writer - first;
+
+  for (const auto& [node, lag] : branch.lags) {
+    wiring.nodes[node].outlet = {outlet, graph.nodes[node].inputs.empty(), lag};
+    wiring.nodes[node].clock.pacing = Pacing::greedy;  // The clock of the outlet's reader paces the whole branch.
+    for (const LinkId id : graph.nodes[node].inputs) {
+      let_borrow(wiring.links[id].ring, shape.frames_held(graph.links[id]), wiring.loans);
+    }
+  }
 }
 
 void add_barrier_peers(const Plan& plan, RelayJob& relay) {
@@ -34,7 +74,8 @@ void add_barrier_peers(const Plan& plan, RelayJob& relay) {
 
 Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self)
     : relay{.run = plan.run, .generation = plan.generation, .self = self} {
-  for (NodeId node = 0; node < graph.nodes.size(); ++node) {
+  const Crowding crowding(graph, plan, self);
+  for (const NodeId node : depth_first_order(graph)) {  // As the rota wants its bells.
     if (plan.placement[node] != self) continue;
     nodes[node] = {plan.generation, plan.cuts[shape.part[node]], plan.options.rounds, plan.options.clock,
                    kFirstNodeBell + relay.node_count++};
@@ -55,10 +96,17 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
     if (!nodes.contains(log.node)) continue;
     RingPlace ring{0, 0, log_slots(log.frame_bytes, graph.is_feed(id)), log.frame_bytes, kAgentBell, kAgentBell};
     (graph.is_feed(id) ? ring.reader : ring.writer) = bell(log.node);
+    if (graph.is_feed(id)) ring.frames_reason = reason_for_ring(0);
     logs[id] = {ring, start(log.node), start(log.node)};
     rings.push_back(&logs[id].ring);
   }
-  region_bytes = lay_out(rings, Region::offset_of(kFirstNodeBell + relay.node_count));
+  const BellId bells = kFirstNodeBell + relay.node_count;
+  rota = {Region::offset_of(bells), crowding.first_core, crowding.cores, bells};
+  loans.ledger_offset = rota.offset + Rota::bytes(rota);
+  loans.buffers_offset = page_aligned(lay_out(rings, loans.ledger_offset + Loans::ledger_bytes(rota.cores)));
+  for (const auto& [node, assignment] : nodes) name_reasons(graph, node, *this);
+  for (const Branch& branch : crowding.branches) join(graph, shape, branch, *this);
+  region_bytes = loans.buffers_offset + loans.buffer_bytes * Loans::kBuffersPerCore * rota.cores;
 
   for (const auto& [id, placed] : logs) {
     if (graph.is_feed(id)) nodes[graph.log(id).node].inputs.push_back({placed.ring});

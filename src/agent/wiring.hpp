@@ -17,6 +17,8 @@ struct Wiring {
   Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self);
 
   std::size_t region_bytes = 0;
+  RotaPlace rota;
+  LoanPlace loans;
   std::map<LinkId, Placed> links;
   std::map<LogId, Placed> logs;
   std::map<NodeId, Assignment> nodes;

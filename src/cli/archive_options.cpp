@@ -5,6 +5,7 @@
 #include "archive/stage_code.hpp"
 #include "core/checksum.hpp"
 #include "graph/graph_file.hpp"
+#include "linux/cores.hpp"
 #include "linux/limits.hpp"
 #include "linux/plugin.hpp"
 #include "linux/thread_team.hpp"

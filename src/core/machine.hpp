@@ -18,7 +18,8 @@ struct Machine {
   DiskId disk = 0;
   std::uint32_t cores = 1;
   bool up = false;
-  TL_FIELDS(name, address, incarnation, disk, cores, up)
+  std::uint64_t core_set = 0;  // Equal for agents that share their cores. With 0, the kernel alone schedules its nodes.
+  TL_FIELDS(name, address, incarnation, disk, cores, up, core_set)
   bool operator==(const Machine&) const = default;
 };
 

@@ -14,4 +14,28 @@ Setup setup_of(const Graph& graph, NodeId node) {
   return setup;
 }
 
+std::vector<NodeId> depth_first_order(const Graph& graph) {
+  std::vector<NodeId> order;
+  std::vector<bool> seen(graph.nodes.size());
+  std::vector<std::pair<NodeId, std::size_t>> path;  // A node, and how many of its inputs are done.
+  const auto enter = [&](NodeId node) {
+    if (!seen[node]) path.emplace_back(node, 0);
+    seen[node] = true;
+  };
+  const auto walk_from = [&](NodeId root) {
+    for (enter(root); !path.empty();) {
+      auto& [node, done] = path.back();
+      if (const auto& inputs = graph.nodes[node].inputs; done < inputs.size()) {
+        enter(graph.links[inputs[done++]].from);
+      } else {
+        order.push_back(node);
+        path.pop_back();
+      }
+    }
+  };
+  for (const LogSpec& output : graph.outputs) walk_from(output.node);
+  for (NodeId node = 0; node < graph.nodes.size(); ++node) walk_from(node);
+  return order;
+}
+
 }  // namespace tidelock

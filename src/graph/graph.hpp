@@ -72,4 +72,7 @@ struct Graph {
 // What the node's stage is made from. An `input` node has one input: its feed.
 Setup setup_of(const Graph& graph, NodeId node);
 
+// Upstream from the outputs, each node after its writers.
+std::vector<NodeId> depth_first_order(const Graph& graph);
+
 }  // namespace tidelock

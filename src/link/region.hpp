@@ -18,22 +18,58 @@ inline constexpr BellId kAgentBell = 0;
 inline constexpr BellId kRelayBell = 1;
 inline constexpr BellId kFirstNodeBell = 2;
 
-// What a sleeper is waiting for, so that nothing else wakes it. Other values name one end of one ring.
-using Reason = std::uint32_t;
-inline constexpr Reason kAwake = 0;
-inline constexpr Reason kAnything = 1;
-inline constexpr Reason kClock = 2;
-inline constexpr Reason kGate = 3;
+// What a sleeper is waiting for, a bit for each thing. It is woken when the last of them has happened, since a node
+// that has only some of its frames can do nothing but go back to sleep.
+using Reasons = std::uint32_t;
+inline constexpr Reasons kAwake = 0;
+inline constexpr Reasons kAnything = ~kAwake;
+inline constexpr Reasons kClock = 1;
+inline constexpr Reasons kGate = 2;  // The barrier, or a branch's outlet.
+// For a node's inputs and ports, counted together. Rings that share a bit may wake it early, which is harmless.
+constexpr Reasons reason_for_ring(std::size_t index) { return 4U << index % 30; }
+
+// A node's part in the rota.
+struct Seat {
+  std::atomic<std::int32_t> pid;      // 0 if it has none.
+  std::atomic<std::uint32_t> called;  // 1 once it may start its next turn.
+  std::atomic<std::uint32_t> core;    // Of that turn, or its last.
+  std::atomic<bool> pinned;
+  std::atomic<BellId> branch_begin;  // The bells of its branch, or just its own.
+  std::atomic<BellId> branch_end;
+};
+
+struct RotaPlace {
+  std::uint64_t offset = 0;
+  std::uint32_t first_core = 0;  // Among the machine's.
+  std::uint32_t cores = 0;       // 0 if there is no rota.
+  BellId bells = 0;
+};
+
+struct LoanPlace {
+  std::uint64_t ledger_offset = 0;
+  std::uint64_t buffers_offset = 0;
+  std::uint64_t buffer_bytes = 0;
+};
 
 struct alignas(kCacheLine) Bell {
-  std::atomic<Reason> waiting_for;
+  std::atomic<Reasons> waiting_for;
   std::atomic<Round> round;  // A node's, under barrier pacing.
+  Seat seat;
+
+  // True for the one caller that strikes off the last reason, and so has to end the sleep.
+  bool strike_off(Reasons happened) {
+    if ((waiting_for.load() & happened) == 0) return false;
+    const Reasons before = waiting_for.fetch_and(~happened);
+    return before != kAwake && (before & ~happened) == kAwake;
+  }
 };
 
 struct alignas(kCacheLine) RegionHeader {
   std::atomic<bool> superseded;
   std::atomic<std::int64_t> schedule_origin_ns;  // On this machine's clock.
   std::atomic<Round> gate;                       // Under barrier pacing, rounds below it may run.
+  RotaPlace rota;
+  LoanPlace loans;
 };
 
 // Starts zeroed.
@@ -55,13 +91,18 @@ class Region : public SharedMemory {
   RegionHeader& header() const { return at<RegionHeader>(0); }
   Bell& bell(BellId id) const { return at<Bell>(offset_of(id)); }
 
-  // A sleeper sets its reason and then looks once more; a waker makes its change and then calls this. Both use
+  // A sleeper sets its reasons and then looks once more; a waker makes its change and then calls this. Both use
   // sequentially consistent operations, so at least one of them sees what the other did.
-  void notify(BellId id, Reason reason) {
-    std::atomic<Reason>& waiting_for = bell(id).waiting_for;
-    const Reason wanted = waiting_for.load();
-    if (wanted == kAwake || (wanted != reason && wanted != kAnything && reason != kAnything)) return;
-    if (waiting_for.exchange(kAwake) != kAwake) wake(id);
+  void notify(BellId id, Reasons happened) {
+    if (bell(id).strike_off(happened)) wake(id);
+  }
+
+  // The agent calls this several times a second.
+  virtual void tend() {}
+  // Tells the nodes to let go.
+  virtual void supersede(BellId bells) {
+    header().superseded = true;
+    for (BellId node = kFirstNodeBell; node < bells; ++node) notify(node, kAnything);
   }
 
  protected:

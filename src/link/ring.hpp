@@ -20,6 +20,8 @@ struct RingCounters {
   };
   End writer;
   End reader;
+  alignas(kCacheLine) std::atomic<std::uint64_t> loan;  // See loans.hpp.
+  std::atomic<Round> loan_start;                        // The frame in the borrowed buffer's first slot.
 };
 
 struct RingPlace {
@@ -29,12 +31,14 @@ struct RingPlace {
   std::uint32_t frame_bytes = 0;
   BellId writer = 0;
   BellId reader = 0;
-  TL_FIELDS(counters_offset, slots_offset, slots, frame_bytes, writer, reader)
+  Reasons room_reason = kAnything;  // What the ring is to its writer's bell, and to its reader's.
+  Reasons frames_reason = kAnything;
+  std::uint32_t branch_bells = 0;  // If it is a branch's outlet, how many bells before its writer's may wait for room.
+  bool borrows = false;            // It keeps its frames in a loan when it can.
+  TL_FIELDS(counters_offset, slots_offset, slots, frame_bytes, writer, reader, room_reason, frames_reason, branch_bells,
+            borrows)
 
   std::size_t stride() const { return (frame_bytes + kCacheLine - 1) / kCacheLine * kCacheLine; }
-  // Why its reader and its writer may sleep.
-  Reason frames_reason() const { return static_cast<Reason>(counters_offset / kCacheLine) + kGate; }
-  Reason room_reason() const { return frames_reason() + 1; }
 };
 
 class Ring {
@@ -48,10 +52,15 @@ class Ring {
   }
 
   const RingPlace& place() const { return place_; }
-  std::byte* slot(Round frame) const { return slots_ + frame % place_.slots * place_.stride(); }
+  RingCounters& counters() const { return *counters_; }
+  void keep_frames_at(std::uint64_t offset, Round first) {
+    slots_ = region_->bytes().data() + offset;
+    first_ = first;
+  }
+  std::byte* slot(Round frame) const { return slots_ + index(frame) * place_.stride(); }
   // The slots from `frame` on, up to `end` or to where the ring wraps.
   std::span<std::byte> run(Round frame, Round end) const {
-    return {slot(frame), std::min(end - frame, place_.slots - frame % place_.slots) * place_.stride()};
+    return {slot(frame), std::min(end - frame, place_.slots - index(frame)) * place_.stride()};
   }
 
   Round written() const { return counters_->writer.count.load(); }
@@ -84,14 +93,20 @@ class Ring {
     counters_->reader.beacon.store(beacon.pack(), std::memory_order_relaxed);
     counters_->reader.count = end;
   }
-  void notify_reader() { region_->notify(place_.reader, place_.frames_reason()); }
-  void notify_writer() { region_->notify(place_.writer, place_.room_reason()); }
+  void notify_reader() { region_->notify(place_.reader, place_.frames_reason); }
+  void notify_writer() {
+    for (BellId bell = place_.writer - place_.branch_bells; bell < place_.writer; ++bell) region_->notify(bell, kGate);
+    region_->notify(place_.writer, place_.room_reason);
+  }
 
  private:
+  Round index(Round frame) const { return (frame - first_) % place_.slots; }
+
   Region* region_;
   RingPlace place_;
   RingCounters* counters_;
   std::byte* slots_;
+  Round first_ = 0;
 };
 
 }  // namespace tidelock

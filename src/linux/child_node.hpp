@@ -1,6 +1,7 @@
 // A node's process, as its agent sees it.
 #pragma once
 
+#include "linux/mapped_region.hpp"
 #include "linux/node_channel.hpp"
 #include "linux/process.hpp"
 #include "node/host.hpp"

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <malloc.h>
-#include <sched.h>
 #include <sys/resource.h>
 
 #include <fstream>
@@ -67,11 +66,6 @@ std::uint64_t available_memory(const fs::path& root) {
     }
   }
   return room;
-}
-
-std::uint32_t usable_cores() {
-  cpu_set_t cores;
-  return sched_getaffinity(0, sizeof cores, &cores) == 0 ? CPU_COUNT(&cores) : 1;
 }
 
 void require_descriptors(std::size_t count) {

@@ -11,8 +11,6 @@ std::size_t descriptor_limit();
 // What could be used without swapping, within the limits of this process's control groups. `root` is for tests.
 std::uint64_t available_memory(const std::filesystem::path& root = "/");
 
-std::uint32_t usable_cores();
-
 // Both throw Failure.
 void require_descriptors(std::size_t count);
 void require_memory(std::uint64_t bytes);

@@ -9,6 +9,8 @@
 namespace tidelock {
 namespace {
 
+constexpr std::size_t kMostHugeBytes = 256 * kMiB;  // The loop waits while they are cleared, and must keep reporting.
+
 Fd make_bell() { return Fd(or_fail(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")); }
 
 Watch watch_bell(EventLoop& loop, const Fd& bell, Task task) {
@@ -48,10 +50,15 @@ LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, std::vector<std::st
 
 LinuxHost::~LinuxHost() { relay_loop_.stop(); }
 
+// A process comes back to an empty TLB after each switch, so with small pages every frame costs a page walk.
 RegionPtr LinuxHost::make_region(std::size_t bytes) {
+  const bool huge = bytes >= kHugePageBytes && bytes <= kMostHugeBytes;
+  if (huge) bytes += -bytes % kHugePageBytes;
   require_memory(bytes);
-  return std::make_shared<MappedRegion>(Mapping::create("tidelock-region", bytes),
-                                        MappedRegion::LoopBells{agent_bell_.get(), relay_bell_.get()});
+  auto region = std::make_shared<MappedRegion>(Mapping::create("tidelock-region", bytes),
+                                               MappedRegion::LoopBells{agent_bell_.get(), relay_bell_.get()});
+  if (huge) region->use_huge_pages();
+  return region;
 }
 
 std::shared_ptr<SharedMemory> LinuxHost::make_slate(std::size_t bytes) {

@@ -8,6 +8,8 @@
 
 #include "core/codec.hpp"
 #include "graph/stage_state.hpp"
+#include "linux/cores.hpp"
+#include "linux/mapped_region.hpp"
 #include "linux/node_channel.hpp"
 #include "linux/plugin.hpp"
 #include "linux/time_slice.hpp"
@@ -49,7 +51,10 @@ void checkpoint(Round cut, ByteView frames, Stage& stage) {
   save_state(stage, [&](ByteView bytes) { state_bytes += bytes.size(); });
   const pid_t child = state_bytes > kForkAboveBytes ? fork() : -1;
   if (child > 0) return;
-  if (child == 0) prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (child == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    unpin(0);
+  }
   send_piece(cut, frames, stage, frames.size() + state_bytes);
   if (child == 0) _exit(0);
 }
@@ -63,11 +68,13 @@ void reap_copies(int /*signal*/) {
   errno = error;
 }
 
-void run_generation(Node& node) {
+void run_generation(Node& node, MappedRegion& region) {
   while (!node.superseded()) {
     node.begin_turn(monotonic_now());
-    if (const auto sleep = node.end_turn(monotonic_now())) sleep_on(node.bell(), sleep->reason, sleep->until);
+    const std::optional<Sleep> sleep = node.end_turn(monotonic_now());
+    sleep ? region.sleep(sleep->until) : region.carry_on();
   }
+  region.leave();
 }
 
 [[noreturn]] void serve() {
@@ -84,9 +91,9 @@ void run_generation(Node& node) {
   MappedSlate slate{Fd(kSlateFd)};
   Node node(std::move(setup), *type, slate, checkpoint);
   for (;;) {
+    const auto region = std::make_shared<MappedRegion>(expect_packet(Packet::Kind::region).memory,
+                                                       MappedRegion::LoopBells{kAgentBellFd, kRelayBellFd});
     {
-      auto region = std::make_shared<MappedRegion>(expect_packet(Packet::Kind::region).memory,
-                                                   MappedRegion::LoopBells{kAgentBellFd, kRelayBellFd});
       Packet assignment = expect_packet(Packet::Kind::assignment);
       Packet piece = expect_packet(Packet::Kind::piece);
       if (region->header().superseded) continue;
@@ -94,9 +101,10 @@ void run_generation(Node& node) {
       // Two nodes that land on one core should take turns before their links run dry. On a crowded machine they all
       // share, and switching less often matters more.
       ask_for_time_slice(decoded.nodes_per_core <= 1 ? kShortSlice : 0us);
+      region->enter(decoded);
       node.assign(std::move(decoded), region, payload_of(piece).view(), monotonic_now());
     }
-    run_generation(node);
+    run_generation(node, *region);
   }
 }
 

@@ -1,12 +1,25 @@
 #include "linux/shared_memory.hpp"
 
-#include <linux/futex.h>
-#include <sys/eventfd.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
 
 namespace tidelock {
+namespace {
+
+// A huge page can be mapped whole only at an address that is a multiple of its size.
+void* map_aligned(int fd, std::size_t bytes) {
+  constexpr int kAccess = PROT_READ | PROT_WRITE;
+  if (bytes == 0 || bytes % kHugePageBytes != 0) return mmap(nullptr, bytes, kAccess, MAP_SHARED, fd, 0);
+  void* room = mmap(nullptr, bytes + kHugePageBytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (room == MAP_FAILED) return room;
+  const std::size_t before = -reinterpret_cast<std::uintptr_t>(room) % kHugePageBytes;
+  std::byte* start = static_cast<std::byte*>(room) + before;
+  if (before > 0) munmap(room, before);
+  munmap(start + bytes, kHugePageBytes - before);
+  return mmap(start, bytes, kAccess, MAP_SHARED | MAP_FIXED, fd, 0);
+}
+
+}  // namespace
 
 Fd Mapping::create(const char* name, std::size_t bytes) {
   Fd fd(or_fail(memfd_create(name, MFD_CLOEXEC), "make shared memory"));
@@ -14,30 +27,21 @@ Fd Mapping::create(const char* name, std::size_t bytes) {
   return fd;
 }
 
+void Mapping::use_huge_pages() const {
+  constexpr int kCollapse = 25;  // MADV_COLLAPSE, which Debian 12's headers lack.
+  const std::size_t bytes = bytes_.size() / kHugePageBytes * kHugePageBytes;
+  for (std::size_t at = 0; at < bytes; at += kHugePageBytes) bytes_[at] = {};  // Only a page that exists can grow.
+  madvise(bytes_.data(), bytes, kCollapse);
+}
+
 Mapping::Mapping(Fd fd) : fd_(std::move(fd)) {
   struct stat info {};
   or_fail(fstat(fd_.get(), &info), "inspect shared memory");
-  void* memory = mmap(nullptr, info.st_size, PROT_READ | PROT_WRITE, MAP_SHARED, fd_.get(), 0);
+  void* memory = map_aligned(fd_.get(), info.st_size);
   or_fail(memory == MAP_FAILED ? -1 : 0, "map shared memory");
   bytes_ = {static_cast<std::byte*>(memory), static_cast<std::size_t>(info.st_size)};
 }
 
 Mapping::~Mapping() { munmap(bytes_.data(), bytes_.size()); }
-
-void MappedRegion::wake(BellId id) {
-  if (id < kFirstNodeBell) {
-    eventfd_write(loop_bells_[id], 1);
-  } else {
-    syscall(SYS_futex, &bell(id).waiting_for, FUTEX_WAKE, 1, nullptr, nullptr, 0);
-  }
-}
-
-Time monotonic_now() { return std::chrono::steady_clock::now().time_since_epoch(); }
-
-void sleep_on(Bell& bell, Reason reason, Time until) {
-  const timespec deadline{until / 1s, (until % 1s).count()};
-  syscall(SYS_futex, &bell.waiting_for, FUTEX_WAIT_BITSET, reason, until == kNever ? nullptr : &deadline, nullptr,
-          FUTEX_BITSET_MATCH_ANY);
-}
 
 }  // namespace tidelock

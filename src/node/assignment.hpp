@@ -31,6 +31,14 @@ struct RingEnd {
   TL_FIELDS(ring, is_link, delay, held)
 };
 
+// For a node in a branch (agent/crowding.hpp): the ring by which frames leave the branch.
+struct Outlet {
+  RingPlace ring;
+  bool holds_back = false;  // The node is a source, and may write only what will find room there,
+  Round lag = 0;            // this many rounds later.
+  TL_FIELDS(ring, holds_back, lag)
+};
+
 // For each generation, with its region and the node's piece of the cut.
 struct Assignment {
   Generation generation = 0;
@@ -41,7 +49,8 @@ struct Assignment {
   std::vector<RingEnd> inputs;
   std::vector<RingEnd> ports;
   double nodes_per_core = 0;  // On this machine.
-  TL_FIELDS(generation, cut, end, clock, bell, inputs, ports, nodes_per_core)
+  std::optional<Outlet> outlet;
+  TL_FIELDS(generation, cut, end, clock, bell, inputs, ports, nodes_per_core, outlet)
 };
 
 }  // namespace tidelock

@@ -34,6 +34,9 @@ void Node::assign(Assignment assignment, RegionPtr region, ByteView piece, Time 
   ports_.clear();
   for (const RingEnd& end : assignment_.inputs) inputs_.emplace_back(*region_, end.ring);
   for (const RingEnd& end : assignment_.ports) ports_.emplace_back(*region_, end.ring);
+  loans_.emplace(*region_);
+  outlet_.reset();
+  if (assignment_.outlet && assignment_.outlet->holds_back) outlet_.emplace(*region_, assignment_.outlet->ring);
   round_ = published_ = goal_ = assignment_.cut == 0 ? 0 : assignment_.cut + setup_.cut_offset;
   slate_.cut_taken = assignment_.cut;
   slate_.round = round_;
@@ -90,18 +93,21 @@ ClockSite Node::site() const {
 }
 
 Node::Limit Node::limit() const {
-  Limit limit{.round = assignment_.end};
+  Limit limit{.round = assignment_.end, .blockers = round_ < assignment_.end ? kAwake : kClock};
+  const auto note = [&](Round round, Hold hold, std::uint32_t end, Reasons reason) {
+    if (round < limit.round) limit = {round, hold, end, limit.blockers};
+    if (round <= round_) limit.blockers |= reason;
+  };
   for (std::uint32_t i = 0; i < inputs_.size(); ++i) {
-    const Round round = inputs_[i].written();
-    if (round < limit.round) limit = {round, Hold::input, i, inputs_[i].place().frames_reason()};
+    note(inputs_[i].written(), Hold::input, i, inputs_[i].place().frames_reason);
   }
   for (std::uint32_t i = 0; i < ports_.size(); ++i) {
-    const Round round = ports_[i].room_end() - assignment_.ports[i].delay;
-    if (round < limit.round) limit = {round, Hold::port, i, ports_[i].place().room_reason()};
+    note(ports_[i].room_end() - assignment_.ports[i].delay, Hold::port, i, ports_[i].place().room_reason);
   }
-  if (assignment_.clock.pacing == Pacing::barrier) {
-    const Round round = region_->header().gate.load();
-    if (round < limit.round) limit = {round, Hold::barrier, 0, kGate};
+  if (assignment_.clock.pacing == Pacing::barrier) note(region_->header().gate.load(), Hold::barrier, 0, kGate);
+  // Towards the end of the run the outlet stops moving, and every node still has to get there.
+  if (const Round room_end = outlet_ ? outlet_->room_end() : kForever; room_end < assignment_.end) {
+    note(room_end - std::min(room_end, assignment_.outlet->lag), Hold::outlet, 0, kGate);
   }
   limit.round = std::max(limit.round, round_);
   return limit;
@@ -136,11 +142,20 @@ Round Node::begin_turn(Time now) {
   if (round_ >= goal_) tick(now);
 
   checkpoint_if_wanted();
-  for (const Round end = std::min(goal_, round_ + clock_->rounds_per_turn()); round_ < end;) {
+  const Round end = std::min(goal_, round_ + clock_->rounds_per_turn());
+  if (round_ < end) run_rounds(end);
+  return round_ - published_;
+}
+
+void Node::run_rounds(Round end) {
+  for (Ring& ring : inputs_) loans_->follow(ring);
+  for (std::size_t i = 0; i < ports_.size(); ++i) {
+    loans_->borrow(ports_[i], end + assignment_.ports[i].delay, bell().seat.core);
+  }
+  while (round_ < end) {
     run_round();
     checkpoint_if_wanted();
   }
-  return round_ - published_;
 }
 
 void Node::run_round() {
@@ -160,6 +175,7 @@ void Node::publish() {
   for (std::size_t i = 0; i < inputs_.size(); ++i) inputs_[i].publish_read(round_, gauges_[i].stamp(beacon));
   for (std::size_t i = 0; i < ports_.size(); ++i)
     ports_[i].publish_written(round_ + assignment_.ports[i].delay, port_gauge(i).stamp(beacon));
+  for (Ring& ring : inputs_) loans_->give_back_if_drained(ring);
   for (Ring& ring : ports_) ring.notify_reader();
   for (Ring& ring : inputs_) ring.notify_writer();
   if (assignment_.clock.pacing == Pacing::barrier) {
@@ -176,18 +192,16 @@ std::optional<Sleep> Node::end_turn(Time now) {
     slate_.capacity.store(static_cast<float>(clock_->capacity()), kRelaxed);
   }
   const bool on_time = round_ >= tick_.due && round_ < assignment_.end && tick_.next > now;
-  const Limit tightest = on_time ? Limit{round_, Hold::clock} : limit();
+  const Limit tightest = on_time ? Limit{round_, Hold::clock, 0, kClock} : limit();
   if (tightest.round > round_) return std::nullopt;
 
   slate_.hold.store(tightest.hold, kRelaxed);
   slate_.held_by.store(tightest.end, kRelaxed);
-  bell().waiting_for = tightest.reason;
-  if (superseded()) return std::nullopt;
-  if (on_time) return Sleep{kClock, std::min(tick_.next, now + kLongestSleep)};
-  // The neighbour may have moved before it could see the bell.
-  const Limit again = limit();
-  if (again.round > round_ || again.reason != tightest.reason) return std::nullopt;
-  return Sleep{tightest.reason, kNever};
+  bell().waiting_for = tightest.blockers;
+  // The agent or a neighbour may have moved before it could see the bell.
+  const Reasons still = superseded() ? kAwake : on_time ? kClock : limit().blockers;
+  if (bell().strike_off(~still)) return std::nullopt;
+  return Sleep{on_time ? std::min(tick_.next, now + kLongestSleep) : kNever};
 }
 
 }  // namespace tidelock

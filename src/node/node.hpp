@@ -5,14 +5,14 @@
 #include <optional>
 
 #include "clock/clock.hpp"
+#include "link/loans.hpp"
 #include "node/assignment.hpp"
 #include "node/slate.hpp"
 
 namespace tidelock {
 
-// Until the node's bell rings for `reason`, or `until`.
+// Until the node's bell has no reasons left, or `until`.
 struct Sleep {
-  Reason reason = kClock;
   Time until = kNever;
 };
 
@@ -39,7 +39,7 @@ class Node {
     Round round = kForever;
     Hold hold = Hold::finished;
     std::uint32_t end = 0;
-    Reason reason = kClock;
+    Reasons blockers = kAwake;  // All that keep it from its next round.
   };
 
   void restore(ByteView piece);
@@ -48,6 +48,7 @@ class Node {
   Gauge& port_gauge(std::size_t port) { return gauges_[inputs_.size() + port]; }
   LinkReading read_links();
   void tick(Time now);
+  void run_rounds(Round end);
   void run_round();
   void checkpoint_if_wanted();
   void publish();
@@ -63,6 +64,8 @@ class Node {
   RegionPtr region_;
   std::vector<Ring> inputs_;
   std::vector<Ring> ports_;
+  std::optional<Ring> outlet_;
+  std::optional<Loans> loans_;
   std::vector<InputFrame> input_frames_;
   std::vector<PortFrame> port_frames_;
   std::vector<Gauge> gauges_;  // Inputs, then ports.

@@ -9,7 +9,7 @@
 namespace tidelock {
 
 // Why a node is not running just now.
-enum class Hold : std::uint8_t { none, clock, input, port, barrier, finished };
+enum class Hold : std::uint8_t { none, clock, input, port, barrier, finished, outlet };
 
 struct Slate {
   // Written by the agent.

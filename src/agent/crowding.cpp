@@ -1,0 +1,81 @@
+#include "agent/crowding.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "graph/load.hpp"
+#include "link/rota.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr double kLeastNodesPerCore = 8;
+constexpr double kMostRoundingLoss = 0.15;  // Of a machine's share of the cores.
+
+// The nodes that could be the root of a branch. It runs on one core, so it may not have more than one core's work.
+std::vector<bool> possible_roots(const Graph& graph, const std::vector<NodeId>& upstream_first,
+                                 const std::vector<Load>& loads, double most_ns) {
+  std::vector<bool> possible(graph.nodes.size());
+  std::vector<double> tree_ns(graph.nodes.size(), INFINITY);
+  for (const NodeId node : upstream_first) {
+    const NodeSpec& spec = graph.nodes[node];
+    if (spec.links.size() + spec.outputs.size() != 1) continue;
+    double total_ns = loads[node].work_ns;
+    for (const LinkId link : spec.inputs) total_ns += tree_ns[graph.links[link].from];
+    tree_ns[node] = total_ns;
+    possible[node] = total_ns <= most_ns;
+  }
+  return possible;
+}
+
+void grow(const Graph& graph, NodeId node, Round lag, Branch& branch) {
+  for (const LinkId link : graph.nodes[node].links) lag += graph.links[link].delay;
+  branch.lags[node] = lag;
+  for (const LinkId link : graph.nodes[node].inputs) grow(graph, graph.links[link].from, lag, branch);
+}
+
+std::vector<Branch> find_branches(const Graph& graph, const Plan& plan, MachineId self, const std::vector<Load>& loads,
+                                  double most_ns) {
+  std::vector<NodeId> mine = depth_first_order(graph);
+  std::erase_if(mine, [&](NodeId node) { return plan.placement[node] != self; });
+  const std::vector<bool> possible = possible_roots(graph, mine, loads, most_ns);
+  std::vector<Branch> branches;
+  for (const NodeId node : mine) {
+    const NodeSpec& spec = graph.nodes[node];
+    if (!possible[node] || spec.inputs.empty()) continue;
+    if (spec.links.empty() || !possible[graph.links[spec.links[0]].to])
+      grow(graph, node, 0, branches.emplace_back(Branch{node}));
+  }
+  return branches;
+}
+
+}  // namespace
+
+// Agents that share cores divide them by how much work each has.
+Crowding::Crowding(const Graph& graph, const Plan& plan, MachineId self) {
+  const Machine& machine = plan.machines[self];
+  if (machine.core_set == 0 || plan.options.clock.pacing == Pacing::barrier) return;
+  const std::vector<Load> loads = loads_apart(graph);
+  Load before;
+  Load mine;
+  Load all;
+  for (NodeId node = 0; node < graph.nodes.size(); ++node) {
+    const MachineId where = plan.placement[node];
+    if (plan.machines[where].core_set != machine.core_set) continue;
+    if (where < self) before += loads[node];
+    if (where == self) mine += loads[node];
+    all += loads[node];
+  }
+  if (mine.nodes < kLeastNodesPerCore || all.nodes < kLeastNodesPerCore * machine.cores) return;
+
+  const double ns_per_core = all.work_ns / machine.cores;
+  const double begin = before.work_ns / ns_per_core;
+  const double share = mine.work_ns / ns_per_core;
+  first_core = std::min<std::uint32_t>(std::lround(begin), machine.cores - 1);
+  const double wanted = std::max(std::round(begin + share) - first_core, std::ceil((1 - kMostRoundingLoss) * share));
+  if (wanted > Rota::kMostCores) return;
+  cores = static_cast<std::uint32_t>(wanted);
+  branches = find_branches(graph, plan, self, loads, ns_per_core);
+}
+
+}  // namespace tidelock

@@ -1,0 +1,69 @@
+// Decides which node runs next on each core, on a machine with many more nodes than cores.
+//
+// The kernel runs a woken node late and anywhere, so its frames have left the cache by the time that it reads them.
+// Here a node that ends its turn hands its core straight to the next. Bells are numbered depth first, each node after
+// its writers, so taking the next ready bell runs a reader just after its writers and on their core. A core with
+// nothing ready takes a whole branch from another.
+//
+// There is no scheduler process and no lock: the rota is words in the region, and whoever ends a turn works it. Holding
+// a core is only a convention. If two nodes think that they hold one, the kernel shares it between them.
+#pragma once
+
+#include <functional>
+#include <optional>
+
+#include "link/region.hpp"
+
+namespace tidelock {
+
+class Rota {
+ public:
+  using Core = std::uint32_t;  // From 0, among the rota's own.
+  static constexpr Core kMostCores = 64;
+  // Starts a ready node's turn on a core.
+  using Resume = std::function<void(BellId, Core)>;
+
+  static std::size_t bytes(const RotaPlace& place);
+  Rota(const Region& region, Resume resume);
+
+  // Each call leads to one Resume, on `core` if that gets to it first. Follow it with staff_idle_cores or hand_over.
+  void make_ready(BellId node, Core core);
+  void staff_idle_cores();
+  void hand_over(BellId node, Core core);
+  // Takes back cores whose turn has not changed since the last call, so that a frozen node holds up only its own links.
+  void reclaim_stuck_cores();
+
+ private:
+  using Word = std::atomic<std::uint64_t>;
+  struct alignas(kCacheLine) Desk {
+    std::atomic<BellId> holder;
+    std::atomic<std::uint32_t> turns;
+    std::uint32_t turns_when_checked;
+  };
+
+  // A ready node that is not in the branch that its core is running.
+  struct Spare {
+    Core core;
+    BellId node;
+  };
+
+  static std::size_t core_bytes(const RotaPlace& place);
+  Desk& desk(Core core) const { return *reinterpret_cast<Desk*>(cores_ + core * core_bytes_); }
+  Word& ready(Core core, BellId node) const;
+  std::optional<BellId> first_ready(Core core, BellId begin, BellId end) const;
+  std::optional<Spare> find_spare(std::uint64_t among) const;
+  std::optional<BellId> take_next(Core core, BellId from);
+  void move_branch(const Spare& spare, Core to);
+  void staff(Core core);
+  void leave_idle(Core core);
+
+  const Region& region_;
+  Word& busy_;  // A bit for each core.
+  std::byte* cores_;
+  std::size_t core_bytes_;
+  BellId bells_;
+  std::uint64_t all_cores_;
+  Resume resume_;
+};
+
+}  // namespace tidelock
