@@ -12,6 +12,8 @@ import subprocess
 from collections import namedtuple
 
 TRAILER_BYTES = 8
+BLOCK_BYTES = 4096
+FIBMAP = 1
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 
 LogFile = namedtuple("LogFile", "path first record_bytes")
@@ -31,8 +33,8 @@ class Disk:
         self.image, self.copy = root.with_suffix(".image"), root.with_suffix(".old")
         root.mkdir()
         if kind == "ext4":
-            subprocess.run(["mkfs.ext4", "-q", "-m0", "-E", "lazy_journal_init", self.image, "4G"], check=True,
-                           stdout=subprocess.DEVNULL)
+            subprocess.run(["mkfs.ext4", "-q", "-m0", f"-b{BLOCK_BYTES}", "-Elazy_journal_init", self.image, "4G"],
+                           check=True, stdout=subprocess.DEVNULL)
         self._mount()
 
     def _mount(self):
@@ -81,6 +83,16 @@ class Disk:
 
     def make_room(self):
         (self.root / "ballast").unlink()
+
+    def on_medium(self, path, offset):
+        """Where a byte of a file is in the ext4 image, beneath the page cache."""
+        with open(path, "rb") as file:
+            block, = struct.unpack("I", fcntl.ioctl(file, FIBMAP, struct.pack("I", offset // BLOCK_BYTES)))
+        return block * BLOCK_BYTES + offset % BLOCK_BYTES
+
+    def byte_on_medium(self, path, offset):
+        with open(self.image, "rb") as image:
+            return os.pread(image.fileno(), 1, self.on_medium(path, offset))
 
     def checkpoints(self):
         return sorted(self.folder.glob("runs/*/checkpoints/*.cut"))

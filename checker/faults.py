@@ -38,6 +38,12 @@ class Nemesis:
     def pause(self, most_s):
         time.sleep(self.rng.uniform(0, most_s))
 
+    def eventually(self, holds):
+        deadline = time.time() + 2 * self.recorder.patience_s
+        while not holds() and time.time() < deadline:
+            time.sleep(0.2)
+        return holds()
+
     def flows(self, logs=None):
         """Demands progress on rounds that were not yet sent."""
         if not self.recorder.await_rounds(self.recorder.due() + MARGIN_ROUNDS, self.last, logs):

@@ -2,6 +2,7 @@
 import time
 from contextlib import ExitStack
 
+from disks import flip_bit
 from faults import entry
 
 SCENARIOS = {}
@@ -203,9 +204,7 @@ def await_mending(n, frames):
         return [(log, round_) for (log, round_), frame in frames.items()
                 if sum(any(record.startswith(frame) for _, _, record in machine.disk.records(n.graph, log, round_))
                        for machine in n.lab.machines) < 2]
-    deadline = time.time() + 2 * n.recorder.patience_s
-    while wanting() and time.time() < deadline:
-        time.sleep(0.2)
+    n.eventually(lambda: not wanting())
     n.recorder.expect("repair", "damaged rounds that were not mended", [], wanting())
 
 
@@ -237,6 +236,30 @@ def damage(n):
         time.sleep(0.2)
         n.damage([machine], feed, range(n.journal.durable[feed] - 3, n.journal.durable[feed]))
     n.settle()
+
+
+@scenario(disks="ext4")
+def rot(n):
+    """A bit flips on the medium while the page cache still has it right, so no reader can notice."""
+    n.settle()
+    log = n.rng.choice(n.graph.feeds)
+    disk, round_ = n.rng.choice(n.holders(log)).disk, n.rng.randrange(100)
+    n.announce(f"flip a bit of {log} beneath the page cache")
+    path, offset, record = next(disk.records(n.graph, log, round_))
+    flip_bit(disk.image, disk.on_medium(path, offset))
+    def mended():
+        return sum(any(machine.disk.byte_on_medium(path, offset) == record[:1]
+                       for path, offset, _ in machine.disk.records(n.graph, log, round_)) for machine in n.lab.machines) >= 2
+    with n.recorder.silence():
+        n.recorder.expect("repair", "the bit is mended on the medium", True, n.eventually(mended))
+
+
+@scenario(disks="ext4", ends="stalled")
+def one_power_cut(n):
+    """Ends before anything could be recomputed, to try the checker itself on agents that do not sync."""
+    n.settle()
+    with n.powerless(*n.lab.machines):
+        n.audit("after a power cut")
 
 
 def destroy(n, log, first, end):

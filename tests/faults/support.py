@@ -13,9 +13,13 @@ from nemesis import SKIPPED
 
 
 class Scenario(unittest.TestCase):
-    def holds(self, name, *options, seed=1):
-        done = subprocess.run([sys.executable, ROOT / "checker/nemesis.py", name, f"--seed={seed}", "--rate=400", *options],
+    def play(self, name, *options):
+        done = subprocess.run([sys.executable, ROOT / "checker/nemesis.py", name, "--seed=1", "--rate=400", *options],
                               stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
         if done.returncode == SKIPPED:
             self.skipTest(done.stdout.strip())
+        return done
+
+    def holds(self, name, *options):
+        done = self.play(name, *options)
         self.assertEqual(done.returncode, 0, done.stdout)
