@@ -36,11 +36,11 @@ function showFigures(status) {
 }
 
 function showHolds(status) {
-  const lines = [status.failure, ...status.problems].filter(Boolean).map(text => make("li", text, "failure"));
+  const by = status.held_back_by, holdback = by && `${by.kind} ${by.name} ${by.reason}`;
+  const texts = [...new Set([holdback, status.failure, ...status.problems])].filter(Boolean);
+  const lines = texts.map(text => make("li", text, text === holdback ? "warn" : "failure"));
   const hidden = lines.splice(MOST_LINES).length;
   if (hidden) lines.push(make("li", `and ${hidden} more`, "note"));
-  const by = status.held_back_by;
-  if (by) lines.unshift(make("li", `${by.kind} ${by.name} ${by.reason}`, "warn"));
   if (lines.length === 0) lines.push(make("li", status.state === "running" ? "Nothing: it is on schedule." : "It is not running.", "note"));
   byId("holds").replaceChildren(...lines);
 }

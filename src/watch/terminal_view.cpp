@@ -33,7 +33,9 @@ Panel holds(const Status& status) {
   if (const auto& by = status.held_back_by)
     panel.lines.push_back({by->kind + " " + by->name + " " + by->reason, kYellow});
   if (!status.failure.empty()) panel.lines.push_back({status.failure, kRed});
-  for (const std::string& problem : status.problems) panel.lines.push_back({problem, kRed});
+  for (const std::string& problem : status.problems) {
+    if (panel.lines.empty() || panel.lines.front().text != problem) panel.lines.push_back({problem, kRed});
+  }
   return panel;
 }
 
