@@ -44,8 +44,8 @@ have their own key in etcd, written within a quarter of a second; a coordinator 
 
 ## The page
 
-One canvas, with links batched by colour: 900 nodes take 3 to 6 ms to lay out, and 5 to 36 ms to parse and draw in headless
-Chromium with no GPU, over three runs.
+One canvas, with links batched by colour: 900 nodes take 3 to 17 ms to lay out, and 5 to 36 ms to parse and draw in headless
+Chromium with no GPU, over four runs.
 The first layout put each node at the mean height of all its writers. That made the observatory's two chains weave across
 each other, so now only the previous column counts. Feedback links were first drawn as curves, which cut through
 everything; they now run underneath. The rate's history is kept by the page, so it starts empty: Prometheus is for history.
