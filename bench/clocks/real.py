@@ -67,8 +67,8 @@ class Trace:
         samples = [sample for sample in self.samples if start <= sample["time_s"] < end]
         final = statistics.mean(rate for sample in samples[len(samples) // 2:] for rate in sample["rates"])
         apart = unsettled = start
-        for i in range(8, len(samples) + 1):
-            rates = [statistics.mean(node) for node in zip(*(sample["rates"] for sample in samples[i - 8:i]))]
+        for i in range(4, len(samples) + 1):
+            rates = [statistics.mean(node) for node in zip(*(sample["rates"] for sample in samples[i - 4:i]))]
             def off(aim): return any(abs(rate - aim) > 0.05 * aim for rate in rates)
             apart = samples[i - 1]["time_s"] if off(statistics.median(rates)) else apart
             unsettled = samples[i - 1]["time_s"] if off(final) else unsettled

@@ -1,8 +1,12 @@
 // The control laws and greedy pacing, compared in the simulator. Prints Markdown tables.
 //
 //   cmake --build build --target clocks_bench && build/clocks_bench [drift] [steps] [pause] [awkward]
+//
+// With TRACES=folder it also leaves traces there, for tools/plot_trace.py.
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
+
+#include <fstream>
 
 #include "clocks/trial.hpp"
 
@@ -25,6 +29,11 @@ std::string cells(const Figures& figures) {
   return fmt::format("{:.0f} | {:.1f}% | {:.0f}%", figures.rate, 100 * figures.stalled, 100 * figures.centred);
 }
 
+void keep(const Trial& trial, const std::string& name) {
+  if (const char* folder = std::getenv("TRACES"))
+    std::ofstream(fmt::format("{}/{}.jsonl", folder, name)) << trial.trace();
+}
+
 void drift() {
   heading("30 hops | law | rounds/s | stalled | centred");
   for (const std::string_view host : {"quiet", "1 wake-up in 200 up to 5 ms late", "2 ms round trip"}) {
@@ -33,6 +42,7 @@ void drift() {
       if (host.starts_with('1')) trial.cluster().workload().wake_up = {10us, 40us, 0.005, 5ms};
       trial.run_for(2s);
       fmt::print("| {} | {} | {} |\n", host, name, cells(trial.run_for(3s)));
+      keep(trial, fmt::format("{}, {}", host, name));
     }
   }
 }
@@ -50,6 +60,7 @@ void steps() {
       trial.run_for(3s);
       fmt::print("| {} | {} | {:.2f} s | {} | {:.2f} s |\n", hops, name, to_seconds(slowing), cells(slow),
                  to_seconds(trial.settling_time()));
+      keep(trial, fmt::format("{} hops, {}", hops, name));
     }
   }
 }
@@ -68,6 +79,7 @@ void pause() {
     trial.run_for(5s);
     const Duration recovery = trial.settling_time();
     fmt::print("| {} | {:.0f} | {:.2f} s | {} |\n", name, frozen.ticks, to_seconds(recovery), cells(trial.run_for(1s)));
+    keep(trial, "pause, " + name);
   }
 }
 

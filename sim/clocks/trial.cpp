@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "cluster/trace.hpp"
 #include "graph/graph_file.hpp"
 
 namespace tidelock::sim {
@@ -56,6 +57,8 @@ Figures Trial::run_for(Duration duration) {
     for (const LinkStatus& link : sample.links) {
       centred += 4 * link.occupancy >= link.spec.bound && 4 * link.occupancy <= 3 * link.spec.bound ? 1 : 0;
     }
+    if (trace_.empty()) trace_ = trace_heading(sample) + "\n";
+    trace_ += trace_sample(sample, world_.now()) + "\n";
     samples_.emplace_back(world_.now(), std::move(sample));
   }
   const auto& [began, first] = samples_.front();
@@ -77,7 +80,7 @@ Figures Trial::run_for(Duration duration) {
 
 // Rounds come in batches, so a rate is the mean of 200 ms of samples. The whole of that counts as time to settle.
 Duration Trial::settling_time() const {
-  constexpr std::size_t kWindow = 8;
+  constexpr std::size_t kWindow = 4;
   const auto rate = [&](NodeId node, std::size_t end) {
     double sum = 0;
     for (const auto& [at, sample] : std::span(samples_).subspan(end - kWindow, kWindow))

@@ -47,6 +47,9 @@ class Trial {
   std::vector<Duration>& costs() { return costs_; }
   const Status& status() const { return samples_.back().second; }
 
+  // Of all calls of run_for().
+  const std::string& trace() const { return trace_; }
+
   Figures run_for(Duration duration);
   // How long into the last run_for() some node's rate was last more than 5% away from the final one.
   Duration settling_time() const;
@@ -56,6 +59,7 @@ class Trial {
   SimCluster cluster_{world_};
   std::vector<Duration> costs_;
   std::vector<std::pair<Time, Status>> samples_;
+  std::string trace_;
 };
 
 // Graphs and networks that a clock was not tuned on, by name.

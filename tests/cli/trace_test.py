@@ -1,0 +1,29 @@
+import json
+import subprocess
+import sys
+import unittest
+
+from support import CHAIN, ROOT, Case, tidelock
+
+
+class Trace(Case):
+    def test_a_trace_has_every_node_and_link_and_can_be_plotted(self):
+        run = self.start(self.graph(CHAIN), "--synthetic", 1, "--law", "pi")
+        run.wait_for_round(500)
+        trace, plot = self.scratch / "trace.jsonl", self.scratch / "plot.png"
+        trace.write_bytes(tidelock("trace", "--dir", run.dir, "--seconds", 2))
+        heading, *samples = map(json.loads, trace.read_text().splitlines())
+        self.assertEqual((heading["nodes"], heading["links"]), (["dish", "sum"], [{"from": 0, "to": 1, "bound": 64}]))
+        self.assertEqual({(len(sample["rates"]), len(sample["occupancies"])) for sample in samples}, {(2, 1)})
+        self.assertTrue(any(min(sample["rates"]) > 0 for sample in samples))
+        subprocess.run([sys.executable, ROOT / "tools/plot_trace.py", trace, "--to", plot], check=True)
+        self.assertEqual(plot.read_bytes()[:4], b"\x89PNG")
+
+    def test_status_names_a_silent_feed(self):
+        run = self.start(self.graph(CHAIN))
+        run.wait_until(lambda status: (status["held_back_by"] or {}).get("kind") == "feed")
+        self.assertIn(b"held back by feed dish, which", tidelock("status", "--dir", run.dir))
+
+
+if __name__ == "__main__":
+    unittest.main()
