@@ -11,7 +11,7 @@ def longest_gap(records, start, end):
     return max(b - a for a, b in zip(times, times[1:]) if b >= start and a <= end)
 
 
-def steps(cluster):
+def steps(cluster, graph):
     status = cluster.status()
     first = status["coordinator"]
     # The first `mix` node is the one that --pages makes large, so one of the two drains moves it.
@@ -24,7 +24,7 @@ def steps(cluster):
         "start it, and undo": lambda: (cluster.start(other), cluster.call("drain", other, "--undo"), time.sleep(3)),
         "drain the coordinator": lambda: cluster.call("drain", first),
         "switch that off": lambda: cluster.kill(first),
-        "add one, and rebalance": lambda: (cluster.add("new"), cluster.call("rebalance"), time.sleep(3)),
+        "add one, and rebalance": lambda: (cluster.add("new"), cluster.call("rebalance")),
     }
 
 
@@ -42,7 +42,7 @@ def main():
         run = Observation(cluster, graph, options.seconds * options.rate, rate=options.rate, antennas=True)
         run.reader.wait_for(2 * options.rate)
         spans = {}
-        for name, step in steps(cluster).items():
+        for name, step in steps(cluster, graph).items():
             start = time.monotonic()
             step()
             spans[name] = (start, time.monotonic())
