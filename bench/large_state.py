@@ -80,12 +80,15 @@ def main():
     with multiprocessing.Pool(4) as pool, Cluster(3) as cluster:
         run = Observation(cluster, Graph(GRAPH.format(pages=options.pages)), (options.seconds + 11) * options.rate, rate=options.rate)
         run.reader.wait_for(options.rate)
+        machines = sorted(cluster.status()["machines"], key=lambda each: each["name"])
         start = time.monotonic()
         node = pool.apply_async(longest_node_stall, (large(cluster)["pid"], options.seconds))
-        agents = pool.starmap_async(longest_agent_stall, [(each["address"], options.seconds) for each in cluster.status()["machines"]])
+        agents = pool.starmap_async(longest_agent_stall, [(each["address"], options.seconds) for each in machines])
         memory, disk = most_used(cluster, options.seconds)
         status = cluster.status()
-        print(f"longest stall: node {node.get() * 1e3:.0f} ms, agents {[round(s * 1e3) for s in agents.get()]} ms, "
+        pool.close()
+        pool.join()
+        print(f"longest stall: node {node.get() * 1e3:.0f} ms, agents m0 to m2 {[round(s * 1e3) for s in agents.get()]} ms, "
               f"saved output {run.reader.longest_gap(start) * 1e3:.0f} ms; {status['rewinds']} rewinds")
         print(f"most on one machine: {memory / 1e6:.0f} MB in its agent, {disk / 1e6:.0f} MB of checkpoint files; "
               f"the checkpoint is {(status['nodes'][1]['round'] - status['checkpoint']) / options.rate:.1f} s old")

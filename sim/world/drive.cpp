@@ -114,9 +114,9 @@ std::optional<std::string> Drive::flip_random_bit(std::string_view prefix) {
 }
 
 void Drive::settle_removals() {
-  for (auto& [path, name] : names_)
-    std::ranges::replace_if(
-        name.earlier, [&](const FilePtr& file) { return file && (!name.file || name.removals > 0); }, nullptr);
+  for (auto& [path, name] : names_) {
+    if (!name.file || name.removals > 0) std::ranges::fill(name.earlier, nullptr);
+  }
 }
 
 Drive::Image Drive::snapshot() const {

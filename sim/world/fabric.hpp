@@ -24,6 +24,8 @@ class Fabric {
   bool passes(const Computer& from, const Computer& to) const;
   void reset_random_connection();
 
+  // For fuzzers: may change a message as it arrives, as only a faulty peer could.
+  std::function<void(Lane, Message&)> tamper;
   // Called just before the receiver gets the message.
   std::function<void(const Process& from, const Process& to, Lane, const Message&)> on_delivery;
   // Nothing here damages messages, so between honest processes this means a bug.

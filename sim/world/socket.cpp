@@ -136,6 +136,7 @@ void Socket::accept() {
 void Socket::hand_over(Message message) {
   if (!handle_ || !handle_->on_message) return;
   try {
+    if (const auto& tamper = world_.fabric().tamper) tamper(lane_, message);
     if (const auto& observe = world_.fabric().on_delivery) observe(*peer_->process_, *process_, lane_, message);
     std::function{handle_->on_message}(std::move(message));  // A copy, since it may destroy the connection.
   } catch (const Malformed& error) {

@@ -59,13 +59,22 @@ Agent::Share::Share(Agent& agent, MachineId self)
       logs({access, agent.disk_, agent.self_.incarnation, agent.config_.log_tuning,
             [&agent] { agent.liaison_->report_now(); }, agent.latencies_}),
       shelf(agent.loop_, agent.disk_, agent.plan_.run, [&agent] { agent.run_nodes(); }),
-      pieces(agent.network_, agent.plan_.run, shelf),
+      pieces(agent.loop_, agent.network_, agent.plan_.run, shelf),
       courier(agent.loop_, agent.network_, agent.plan_, shelf, [&agent] { agent.run_nodes(); }) {}
+
+// What runs here refers to machines, logs and nodes by number.
+void Agent::check_sequel(const Plan& next) {
+  well_formed(next.machines.size() >= plan_.machines.size() && next.logs.size() >= plan_.logs.size() &&
+                  next.graph == plan_.graph,
+              "a plan that does not follow from the last");
+  if (const auto graph = graphs_.get(plan_.graph)) check_plan(next, *graph);
+}
 
 // Never goes back to an older plan, whoever offers it: a holder that has fenced an epoch must not see it open again.
 void Agent::learn(const Stored& stored) {
   if (stored.revision <= revision_) return;
   Plan next = decode_plan(stored.value);
+  if (next.run == plan_.run) check_sequel(next);
   const MachineId id = next.find_machine(self_.name);
   const bool admitted = id != kNoMachine && next.machines[id].incarnation == self_.incarnation;
   if (share_ && !admitted) throw Failure(fmt::format("another agent has taken the name {}", self_.name));
@@ -95,6 +104,7 @@ void Agent::run_nodes() {
   const auto graph = graphs_.get(plan_.graph);
   if (!graph || !share_ || !share_->shelf.loaded()) return;
   if (!share_->runner) {
+    check_plan(plan_, *graph);
     disk_.replace(graph_path(plan_.run), encode_file(*graph), [](DiskResult) {});
     share_->runner = std::make_unique<Runner>(share_->access, host_, plan_, graph, share_->shelf,
                                               [this] { liaison_->report_now(); });

@@ -41,6 +41,7 @@ class Agent final : private PlanHolder {
 
   const Buffer& encoded_plan() const override { return encoded_; }
   void learn(const Stored& stored) override;
+  void check_sequel(const Plan& next);
   void join(DiskId disk);
   void follow_plan();
   void run_nodes();

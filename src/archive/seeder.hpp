@@ -18,6 +18,7 @@ class Seeder {
   struct Gift {
     Incarnation to = 0;
     ConnectionPtr connection;
+    std::optional<BundleSender> sender;
   };
 
   void keep_giving() {
@@ -31,11 +32,13 @@ class Seeder {
     for (const auto& [id, pieces] : shares) {
       const Machine& machine = plan.machines[id].up ? plan.machines[id] : *any_up;
       Gift& gift = gifts_[id];
-      if (gift.connection && gift.to == machine.incarnation) continue;
-      gift = {machine.incarnation, view_.network().dial(machine.address, Lane::checkpoint)};
+      if (gift.sender && gift.to == machine.incarnation) continue;
+      gift.sender.reset();
+      gift.to = machine.incarnation;
+      gift.connection = view_.network().dial(machine.address, Lane::checkpoint);
       gift.connection->on_message = [](const Message&) { throw Malformed("an answer to a gift"); };
-      gift.connection->on_close = [&gift](const std::string&) { gift.connection.reset(); };
-      send_bundle(*gift.connection, plan.run, pieces);
+      gift.connection->on_close = [&gift](const std::string&) { gift.sender.reset(); };
+      gift.sender.emplace(view_.loop(), *gift.connection, plan.run, pieces);
     }
   }
 

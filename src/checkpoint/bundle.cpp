@@ -1,6 +1,7 @@
 #include "checkpoint/bundle.hpp"
 
 #include <cstring>
+#include <utility>
 
 #include "core/codec.hpp"
 
@@ -44,27 +45,41 @@ Buffers make_bundle(RunId run, const std::vector<Piece>& pieces) {
   return parts;
 }
 
-std::vector<Piece> open_bundle(RunId run, const Buffer& bundle) {
+void BundleReader::read_index(ByteView so_far) {
   Preamble preamble;
-  if (bundle.size() < sizeof preamble) return {};
-  std::memcpy(static_cast<void*>(&preamble), bundle.data(), sizeof preamble);
-  const Buffer encoded = bundle.slice(sizeof preamble, preamble.index_bytes);
-  if (preamble.version != kFormatVersion || checksum(encoded.view()) != preamble.index_sum) return {};
-  Index index;
+  if (so_far.size() < sizeof preamble) return;
+  std::memcpy(static_cast<void*>(&preamble), so_far.data(), sizeof preamble);
+  if (so_far.size() - sizeof preamble < preamble.index_bytes) return;
+  const ByteView encoded = so_far.subspan(sizeof preamble, preamble.index_bytes);
+  checked_ = start_ = sizeof preamble + encoded.size();
+  if (preamble.version != kFormatVersion || checksum(encoded) != preamble.index_sum) return;
   try {
-    index = decode<Index>(encoded);
+    const auto index = decode<Index>(Buffer(nullptr, encoded));
+    if (index.run != run_) return;
+    for (const Entry& entry : index.entries) places_.push_back({{entry.cut, entry.node, entry.sum}, entry.size});
   } catch (const Malformed&) {
-    return {};
+    return;
   }
-  if (index.run != run) return {};
+}
 
+void BundleReader::check(ByteView so_far) {
+  if (checked_ == 0) read_index(so_far);
+  for (; next_ < places_.size(); ++next_) {
+    Place& place = places_[next_];
+    const std::size_t end = start_ + std::min<std::uint64_t>(place.size, so_far.size() - start_);
+    sum_ = checksum(so_far.subspan(checked_, end - checked_), sum_);
+    checked_ = end;
+    if (end - start_ < place.size) return;
+    place.offset = std::exchange(start_, end);
+    place.sound = std::exchange(sum_, ~0U) == place.piece.sum;
+  }
+}
+
+std::vector<Piece> BundleReader::pieces(const Buffer& bundle) {
+  check(bundle.view());
   std::vector<Piece> pieces;
-  Buffer rest = bundle.slice(sizeof preamble + encoded.size());
-  for (const Entry& entry : index.entries) {
-    if (entry.size > rest.size()) break;
-    const Piece piece{entry.cut, entry.node, entry.sum, rest.slice(0, entry.size)};
-    rest = rest.slice(entry.size);
-    if (checksum(piece.bytes.view()) == piece.sum) pieces.push_back(piece);
+  for (const Place& place : places_) {
+    if (place.sound) pieces.emplace_back(place.piece).bytes = bundle.slice(place.offset, place.size);
   }
   return pieces;
 }

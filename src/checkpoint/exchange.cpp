@@ -17,11 +17,12 @@ struct WantPieces {
 
 }  // namespace
 
-PieceServer::PieceServer(Network& network, RunId run, Shelf& shelf) : network_(network), run_(run), shelf_(shelf) {
+PieceServer::PieceServer(Loop& loop, Network& network, RunId run, Shelf& shelf)
+    : loop_(loop), network_(network), run_(run), shelf_(shelf) {
   network.serve(Lane::checkpoint, [this](ConnectionPtr accepted) {
     Session& session = sessions_.add(std::move(accepted));
     session.connection->on_message = [this, &session](const Message& message) {
-      message.type == Chunk::kType ? accept_gift(session, message) : serve(*session.connection, message);
+      message.type == Chunk::kType ? accept_gift(session, message) : serve(session, message);
     };
   });
 }
@@ -36,10 +37,14 @@ void PieceServer::accept_gift(Session& session, const Message& chunk) {
   for (const Piece& piece : *pieces) shelf_.add(piece);
 }
 
-void PieceServer::serve(Connection& connection, const Message& message) const {
-  const auto request = expect<WantPieces>(message);
-  well_formed(request.run == run_ && shelf_.loaded() && connection.queued_bytes() == 0, "an untimely request");
-  send_bundle(connection, run_, shelf_.find(request.cut, request.nodes));
+void PieceServer::serve(Session& session, const Message& message) const {
+  auto request = expect<WantPieces>(message);
+  // Or a few bytes could ask for one large piece a thousand times over.
+  std::ranges::sort(request.nodes);
+  request.nodes.erase(std::unique(request.nodes.begin(), request.nodes.end()), request.nodes.end());
+  const bool idle = (!session.answer || session.answer->finished()) && session.connection->queued_bytes() == 0;
+  well_formed(request.run == run_ && shelf_.loaded() && idle, "an untimely request");
+  session.answer.emplace(loop_, *session.connection, run_, shelf_.find(request.cut, request.nodes));
 }
 
 PieceRequest::PieceRequest(Loop& loop, Network& network, const Address& source, RunId run, Round cut,

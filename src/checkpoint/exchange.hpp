@@ -11,17 +11,19 @@ namespace tidelock {
 // Answers requests from a shelf.
 class PieceServer {
  public:
-  PieceServer(Network& network, RunId run, Shelf& shelf);
+  PieceServer(Loop& loop, Network& network, RunId run, Shelf& shelf);
   ~PieceServer();
 
  private:
   struct Session {
     ConnectionPtr connection;
+    std::optional<BundleSender> answer;
     BundleReceiver gift;
   };
   void accept_gift(Session& session, const Message& chunk);
-  void serve(Connection& connection, const Message& message) const;
+  void serve(Session& session, const Message& message) const;
 
+  Loop& loop_;
   Network& network_;
   RunId run_;
   Shelf& shelf_;

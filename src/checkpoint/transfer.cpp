@@ -5,24 +5,32 @@
 namespace tidelock {
 namespace {
 constexpr std::size_t kChunkBytes = 1 * kMiB;
+constexpr std::size_t kBurstBytes = 4 * kChunkBytes;
+constexpr Duration kBurstPause = 500us;
 constexpr std::size_t kFirstCapacity = 32 * kMiB;  // Beyond this, malloc always maps.
 }  // namespace
 
-void send_bundle(Connection& connection, RunId run, const std::vector<Piece>& pieces) {
+BundleSender::BundleSender(Loop& loop, Connection& connection, RunId run, const std::vector<Piece>& pieces)
+    : loop_(loop), connection_(connection) {
   const Buffers bundle = make_bundle(run, pieces);
-  const Chunk chunk{Buffer::total_size(bundle)};
-  Buffers body;
-  std::size_t room = kChunkBytes;
-  for (Buffer rest : bundle) {
-    while (!rest.empty()) {
-      const std::size_t taken = body.emplace_back(rest.slice(0, room)).size();
-      rest = rest.slice(taken);
-      if ((room -= taken) > 0) continue;
-      send(connection, chunk, std::exchange(body, {}));
-      room = kChunkBytes;
+  rest_.assign(bundle.begin(), bundle.end());
+  chunk_.bundle_bytes = Buffer::total_size(bundle);
+  send_some();
+}
+
+void BundleSender::send_some() {
+  for (std::size_t sent = 0; !finished() && std::max(sent, connection_.queued_bytes()) < kBurstBytes;
+       sent += kChunkBytes) {
+    Buffers body;
+    for (std::size_t room = kChunkBytes; room > 0 && !finished();) {
+      const std::size_t taken = body.emplace_back(rest_.front().slice(0, room)).size();
+      room -= taken;
+      rest_.front() = rest_.front().slice(taken);
+      if (rest_.front().empty()) rest_.pop_front();
     }
+    send(connection_, chunk_, std::move(body));
   }
-  if (!body.empty()) send(connection, chunk, body);
+  if (!finished()) loop_.after(kBurstPause, life_.guard([this] { send_some(); }));
 }
 
 std::optional<std::vector<Piece>> BundleReceiver::receive(RunId run, const Message& chunk) {
@@ -37,12 +45,14 @@ std::optional<std::vector<Piece>> BundleReceiver::receive(RunId run, const Messa
     well_formed(grown != nullptr, "a bundle too large for this machine");
   }
   std::ranges::copy(chunk.body.view(), memory_.get() + received_);
+  if (received_ == 0) reader_.emplace(run);
   received_ = end;
+  reader_->check({memory_.get(), end});
   if (end < size) return std::nullopt;
 
   const ByteView bytes(memory_.get(), size);
   received_ = capacity_ = 0;
-  return open_bundle(run, Buffer(std::shared_ptr<const void>(std::move(memory_)), bytes));
+  return reader_->pieces(Buffer(std::shared_ptr<const void>(std::move(memory_)), bytes));
 }
 
 }  // namespace tidelock

@@ -3,10 +3,12 @@
 #pragma once
 
 #include <cstdlib>
+#include <deque>
 #include <optional>
 
 #include "checkpoint/bundle.hpp"
 #include "core/fields.hpp"
+#include "core/loop.hpp"
 #include "core/network.hpp"
 
 namespace tidelock {
@@ -18,7 +20,22 @@ struct Chunk {
   TL_FIELDS(bundle_bytes)
 };
 
-void send_bundle(Connection& connection, RunId run, const std::vector<Piece>& pieces);
+// Queueing a chunk costs a checksum or an encryption, so it queues only a few at a time. Destroy it before
+// `connection`.
+class BundleSender {
+ public:
+  BundleSender(Loop& loop, Connection& connection, RunId run, const std::vector<Piece>& pieces);
+  bool finished() const { return rest_.empty(); }
+
+ private:
+  void send_some();
+
+  Loop& loop_;
+  Connection& connection_;
+  std::deque<Buffer> rest_;
+  Chunk chunk_;
+  Lifetime life_;
+};
 
 // Its memory grows with what has come, whatever size the sender claims.
 class BundleReceiver {
@@ -32,6 +49,7 @@ class BundleReceiver {
   };
 
   std::unique_ptr<std::byte, Free> memory_;  // From realloc, which moves a large block without copying it.
+  std::optional<BundleReader> reader_;
   std::size_t capacity_ = 0;
   std::size_t received_ = 0;
 };

@@ -77,6 +77,8 @@ struct Plan : Directory {
 
 // Throws Failure if it is of another format, and Malformed if it contradicts itself.
 Plan decode_plan(const Buffer& bytes);
+// Throws Malformed.
+void check_plan(const Plan& plan, const Graph& graph);
 
 // Each agent keeps the graph and the latest plan beside the logs, so that its folder can be read without a cluster.
 inline std::string graph_path(RunId run) { return run_folder(run) + "/graph"; }

@@ -92,6 +92,10 @@ struct Directive {
   std::vector<CutDirective> cuts;    // By part.
   std::vector<PieceOrder> orders;
   TL_FIELDS(revision, has_store, schedule_age_ns, cuts, orders)
+
+  void check() const {
+    well_formed(schedule_age_ns > -kNever.count() / 2 && schedule_age_ns < kNever.count() / 2, "an absurd schedule");
+  }
 };
 
 }  // namespace tidelock

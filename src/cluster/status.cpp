@@ -63,6 +63,18 @@ Json to_json(const Status& status, const LogStatus& log) {
 
 }  // namespace
 
+void Status::check() const {
+  for (const NodeStatus& node : nodes) well_formed(node.machine < machines.size(), "a node on no machine");
+  for (const LinkStatus& link : links) {
+    well_formed(link.spec.from < nodes.size() && link.spec.to < nodes.size(), "a link to no node");
+  }
+  for (const LogStatus& log : logs) {
+    well_formed(log.node < nodes.size(), "a log of no node");
+    for (const MachineId id : log.machines) well_formed(id < machines.size(), "a log on no machine");
+  }
+  for (const auto& event : events) well_formed(event.kind <= decltype(event.kind)::recovery, "an unknown event");
+}
+
 Round Status::progress() const {
   Round least = kForever;
   for (const LogStatus& log : logs) least = std::min(least, log.is_feed ? kForever : log.committed);

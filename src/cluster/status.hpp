@@ -75,6 +75,8 @@ struct Status {
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
             nodes, links, logs, problems, cuts, events, unix_ms, held_back_by)
 
+  void check() const;
+
   // The least that any output has saved, or without outputs the least round of any node.
   Round progress() const;
   // How far that is behind the schedule of a running observation.

@@ -13,6 +13,17 @@ constexpr Duration kProgressPeriod = 1s;
 constexpr Duration kStorePatience = 2s;
 constexpr Duration kProposalRetry = 50ms;
 constexpr Duration kScheduleSlack = 100ms;  // So that a machine with a fast clock does not keep pulling it forward.
+
+// Steering indexes by the numbers in a report. Until there is a graph to check them by, it counts as not yet made.
+void keep_to_graph(Report& report, const Graph* graph) {
+  if (graph == nullptr) return void(report.run = 0);
+  for (const NodeReport& node : report.nodes) well_formed(node.node < graph->nodes.size(), "an unknown node");
+  for (const LinkReport& link : report.links) well_formed(link.link < graph->links.size(), "an unknown link");
+  for (const Holding& holding : report.holdings) well_formed(holding.log < graph->log_count(), "an unknown log");
+  // A stray piece is not the agent's doing, and it will drop it when it gets the answer to this.
+  for (ShelvedCut& cut : report.shelf) std::erase_if(cut.nodes, [&](NodeId id) { return id >= graph->nodes.size(); });
+}
+
 }  // namespace
 
 Coordinator::Coordinator(Loop& loop, Network& network, Store& store, PlanHolder& holder, GraphCache& graphs,
@@ -58,6 +69,7 @@ void Coordinator::receive(Session& session, const Message& message) {
 }
 
 void Coordinator::hear(Session& session, Report report) {
+  if (report.run == holder_.plan().run) keep_to_graph(report, graphs_.get(holder_.plan().graph).get());
   const Machine machine = report.machine;
   if (report.urgent) step_soon();
   session.plan_sent = std::max(session.plan_sent, report.revision);

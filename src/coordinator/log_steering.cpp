@@ -111,6 +111,7 @@ void LogSteering::seal(LogId log, bool forced) {
     const Holder now = plan_.holder(then.machine);
     const Holding* holding = holding_in(census_.current(then.machine), log);
     if (plan_.machines[then.machine].up && (holding == nullptr || !holding->fenced)) return;  // Still reading its disk.
+    if (holding != nullptr && holding->copy_of(tail.epoch) == nullptr) return;
     witnesses[i] = {holding, now.incarnation == then.incarnation, now.disk == then.disk};
   }
   const auto copy = choose_end(tail, witnesses, progress_.committed(log), forced);

@@ -34,7 +34,7 @@ void RunSteering::steer(Plan& plan, const Census& census) {
   if (plan.state == RunState::running) heed_reports(plan, census);
   if (plan.state == RunState::running && finished(plan)) plan.state = RunState::done;
   if (plan.state == RunState::running) rewind_if_needed(plan, census);
-  trim(plan, census);
+  if (!plan.ended()) trim(plan, census);  // What is left then stays put, to be exported.
   LogSteering logs(plan, *graph_, census, progress_);
   for (LogId log = 0; log < plan.logs.size(); ++log)
     logs.steer(log, forced_.contains({log, plan.logs[log].tail.epoch}));

@@ -1,4 +1,5 @@
-// Structs to bytes and back, as MessagePack. A struct takes part by listing its members with TL_FIELDS.
+// Structs to bytes and back, as MessagePack. A struct takes part by listing its members with TL_FIELDS. If some
+// values of them make no sense, its check() throws Malformed, and is called whenever it is decoded.
 #pragma once
 
 #include <msgpack.hpp>
@@ -56,7 +57,9 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
   struct convert<T, std::enable_if_t<tidelock::HasFields<T>>> {
     const msgpack::object& operator()(const msgpack::object& in, T& value) const {
       auto fields = value.fields();
-      return in.convert(fields), in;
+      in.convert(fields);
+      if constexpr (requires { value.check(); }) value.check();
+      return in;
     }
   };
 

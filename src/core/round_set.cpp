@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include "core/error.hpp"
+
 namespace tidelock {
 
 void RoundSet::add(Rounds rounds) {
@@ -45,6 +47,12 @@ RoundSet RoundSet::missing(Rounds wanted) const {
   gaps.add(wanted);
   for (const Rounds run : runs_) gaps.remove(run);
   return gaps;
+}
+
+void RoundSet::check() const {
+  for (std::size_t i = 0; i < runs_.size(); ++i) {
+    well_formed(!runs_[i].empty() && (i == 0 || runs_[i - 1].end < runs_[i].first), "rounds out of order");
+  }
 }
 
 std::string RoundSet::to_string() const {

@@ -41,6 +41,7 @@ class RoundSet {
   std::string to_string() const;  // "3 to 9, 12", with both ends included.
 
   TL_FIELDS(runs_)
+  void check() const;
   bool operator==(const RoundSet&) const = default;
 
  private:

@@ -77,6 +77,32 @@ bool fits_a_name(char c) {
   return (c >= 'a' && c <= 'z') || (c >= 'A' && c <= 'Z') || (c >= '0' && c <= '9') || c == '_' || c == '-';
 }
 
+// Where the comment or the string that starts at `at` ends.
+std::size_t end_of_quoted(std::string_view text, std::size_t at) {
+  if (text[at] == '#') return std::min(text.find('\n', at), text.size());
+  const char quote = text[at];
+  const std::string mark(text.substr(at).starts_with(std::string(3, quote)) ? 3 : 1, quote);
+  for (at += mark.size(); at < text.size() && !text.substr(at).starts_with(mark); ++at) {
+    if (quote == '"' && text[at] == '\\') ++at;
+  }
+  return std::min(mark.size() == 1 ? at + 1 : text.find_first_not_of(quote, at), text.size());
+}
+
+// toml++ makes a table for each part of a dotted key, and then walks them by recursion, with no limit.
+void refuse_deep_keys(std::string_view text, const std::string& path) {
+  constexpr int kMostParts = 8;
+  int parts = 1;
+  for (std::size_t at = 0; at < text.size();) {
+    const char c = text[at];
+    if (c == '=' || c == ',' || c == '\n') parts = 1;
+    if (c == '.' && ++parts > kMostParts) {
+      throw BadInput(fmt::format("{}:{}: a key or a value has too many dots; put it in quotes", path,
+                                 std::ranges::count(text.substr(0, at), '\n') + 1));
+    }
+    at = c == '#' || c == '"' || c == '\'' ? end_of_quoted(text, at) : at + 1;
+  }
+}
+
 }  // namespace
 
 struct Section::Place {
@@ -88,6 +114,7 @@ struct Section::Place {
 Section::Section(Place place) : place_(std::make_shared<const Place>(std::move(place))) {}
 
 Section Section::parse(std::string_view text, const std::string& path) {
+  refuse_deep_keys(text, path);
   try {
     const auto file = std::make_shared<const File>(File{path, toml::parse(text), {}});
     return Section({file, &file->root, 1});

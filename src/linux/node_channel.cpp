@@ -4,6 +4,8 @@
 
 #include <cstring>
 
+#include "linux/worker_pool.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -25,6 +27,14 @@ bool send_message(int socket, Packet::Header header, ByteView payload, int memor
     std::memcpy(CMSG_DATA(rights), &memory, sizeof memory);
   }
   return TEMP_FAILURE_RETRY(sendmsg(socket, &message, MSG_NOSIGNAL)) >= 0;
+}
+
+void release(const Mapping* mapping) { delete mapping; }
+
+// The kernel takes tens of milliseconds to free a large piece, which an agent's loop cannot spare.
+void release_aside(const Mapping* mapping) {
+  if (mapping->bytes().size() < 8 * kMiB) return release(mapping);
+  start_thread("release", [mapping] { release(mapping); }).detach();
 }
 
 }  // namespace
@@ -70,7 +80,8 @@ std::optional<Packet> receive_packet(int socket) {
 
 Buffer payload_of(Packet& packet, std::shared_ptr<Mapping>* mapped) {
   if (!packet.memory) return packet.payload;
-  const auto mapping = std::make_shared<Mapping>(std::move(packet.memory));
+  const std::shared_ptr<Mapping> mapping(new Mapping(std::move(packet.memory)),
+                                         mapped != nullptr ? release_aside : release);
   if (mapped != nullptr) *mapped = mapping;
   return {mapping, mapping->bytes()};
 }

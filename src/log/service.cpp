@@ -51,7 +51,7 @@ HeldLog* LogService::find(RunId run, LogId log) {
 void LogService::receive(Session& session, const Message& message) {
   if (message.type == Fetch::kType) {
     well_formed(session.connection->queued_bytes() <= kMaxMessageBytes, "a reader that does not read");
-    session.request.renew();
+    well_formed(!std::exchange(session.busy, true), "a reader that does not wait for its answer");
     return serve(session, expect<Fetch>(message), true);
   }
   const bool from_writer = message.type == Append::kType;
@@ -63,16 +63,21 @@ void LogService::receive(Session& session, const Message& message) {
   from_writer ? held->adopt_writer(std::move(connection), message) : held->adopt_head(std::move(connection), message);
 }
 
+void LogService::Session::reply(const Fetched& answer, Buffers records) {
+  busy = false;
+  send(*connection, answer, std::move(records));
+}
+
 void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
   HeldLog* held = find(request.run, request.log);
   Replica* replica = held != nullptr ? held->replica(request.epoch) : nullptr;
-  if (replica == nullptr) return send(*session.connection, Fetched{});
+  if (replica == nullptr) return session.reply({});
 
   Fetched answer{.next_held = replica->durable().next(std::min(request.rounds.first, kForever) + 1)};
   Rounds rounds = request.rounds.within({0, kForever});
   Head* head = held->head(request.epoch);
   if (request.follow) {
-    if (head == nullptr) return send(*session.connection, Fetched{});
+    if (head == nullptr) return session.reply({});
     if (may_wait && !rounds.empty() && head->committed() <= rounds.first) {
       return held->await_commit(session.request.guard([this, &session, request] { serve(session, request, false); }));
     }
@@ -83,11 +88,10 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
   if (session.connection->may_write()) {
     held->note_read(rounds.first);
   } else if (Buffers recent = head != nullptr ? head->recent(rounds) : Buffers{}; !recent.empty()) {
-    return send(*session.connection, answer, std::move(recent));
+    return session.reply(answer, std::move(recent));
   }
-  replica->read(rounds, session.request.guard([&session, answer](const Buffer& records) {
-    send(*session.connection, answer, {records});
-  }));
+  replica->read(rounds,
+                session.request.guard([&session, answer](const Buffer& records) { session.reply(answer, {records}); }));
 }
 
 std::vector<Holding> LogService::holdings() const {

@@ -20,6 +20,9 @@ class LogService {
   struct Session {
     ConnectionPtr connection;
     Lifetime request;
+    bool busy = false;  // Each fetch costs a read from the disk, so they must not pile up.
+
+    void reply(const Fetched& answer, Buffers records = {});
   };
 
   HeldLog* find(RunId run, LogId log);

@@ -1,8 +1,10 @@
 """Export, replay and audit, with real clusters."""
 import hashlib
 import json
+import os
 import random
 import shutil
+import signal
 import unittest
 
 from support import Case, Run, attempt, build_plugin, tidelock
@@ -139,11 +141,21 @@ class Archives(Case):
         self.assert_verdict(attempt("replay", self.archive, "--from", 750, *access), 0, "identical")
         self.assertNotEqual(run.status()["run"], first)
 
+    def test_a_replay_from_the_middle_survives_a_machine_that_freezes_as_it_starts(self):
+        run = self.start(self.shared / "graph.toml")
+        status = run.wait_until(lambda status: True)
+        access = run.leave_cluster_idle()
+        os.kill(next(each["pid"] for each in status["machines"] if each["name"] != status["coordinator"]), signal.SIGSTOP)
+        self.assert_verdict(attempt("replay", self.archive, "--from", 750, *access), 0, "identical")
+
     def test_a_trimmed_observation_is_archived_from_a_checkpoint(self):
         run = self.start(self.shared / "graph.toml", "--synthetic", 1, "--retain", 4000)
         run.wait_until(lambda status: all(log["first"] > 0 for log in status["inputs"] + status["outputs"]))
-        tidelock("stop", "--dir", run.dir)
+        tidelock("export", *run.leave_cluster_idle(), "--to", self.scratch / "served")
+        run.process.send_signal(signal.SIGCONT)
+        run.finish()
         tidelock("export", "--dir", run.dir, "--to", self.scratch / "stopped")
+        self.assertEqual(tidelock("audit", self.scratch / "served"), b"identical\n")
         manifest = json.loads((self.scratch / "stopped/manifest.json").read_text())
         status = run.status()
         self.assertGreater(min(manifest["checkpoints"][0]["cuts"]), 0)

@@ -85,6 +85,18 @@ TEST(GraphFile, EachMistakeIsRefusedWithItsLineAndARemedy) {
   }
 }
 
+TEST(GraphFile, AKeyOfEndlessDottedPartsIsRefusedButDotsInQuotesAreFree) {
+  for (const char* part : {"a.", R"("=,\"#" . )", R"('\'.)"}) {
+    std::string key;
+    for (int i = 0; i < 200'000; ++i) key += part;
+    for (const std::string& line : {key + "a = 1", "[" + key + "a]", R"(x = { y = """""a""""", )" + key + "a = 1 }"}) {
+      EXPECT_THAT([&] { parse("frame = 64", line); }, ThrowsMessage<BadInput>(HasSubstr("g.toml:3: a key")));
+    }
+  }
+  EXPECT_EQ(parse("rate = 100", "rate = 1.5 # it's . . . . . . . . . .").rate, 1.5);
+  EXPECT_THAT([] { parse("input", ".........."); }, ThrowsMessage<BadInput>(Not(HasSubstr("dots"))));
+}
+
 TEST(GraphFile, AStageDeclaresItsParametersAndItsPorts) {
   Catalog catalog;
   catalog.add({{.name = "filter",

@@ -1,0 +1,42 @@
+// An agent starts on a folder in which logs, checkpoints and everything else have been changed, cut short, or copied
+// under other names. Clients may then have to wait, but never get a wrong byte.
+#include "draw.hpp"
+#include "log/file_name.hpp"
+#include "small_cluster.hpp"
+
+using namespace tidelock;
+using namespace tidelock::fuzz;
+
+namespace {
+
+void spoil(sim::Drive::Image& files, RunId run, Draw& draw) {
+  std::string& content = std::next(files.begin(), static_cast<long>(draw.below(files.size())))->second;
+  const std::size_t at = draw.below(content.size() + 1);
+  switch (draw.below(5)) {
+    case 0: content.resize(at); break;
+    case 1: content.insert(at, draw.bytes().text()); break;
+    case 2: content.replace(at, 4, draw.ConsumeBytesAsString(4)); break;
+    case 3: files[Shelf::folder(run) + "/x" + std::to_string(draw.below(4))] = content; break;
+    default: files[LogFileName{draw.make<LogId>(), draw.make<Epoch>(), draw.make<Round>()}.path(run)] = content;
+  }
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const auto bytes = stretch(data, size);
+  Draw draw(bytes.data(), bytes.size());
+  SmallCluster small;
+  small.world.run_for(400ms);
+
+  sim::SimMachine& machine = small.cluster.machines()[draw.below(3)];
+  machine.computer().kill_all();
+  sim::Drive::Image files = machine.computer().drive().snapshot();
+  for (std::size_t count = 1 + draw.below(16); count > 0; --count) spoil(files, small.cluster.plan().run, draw);
+  machine.computer().drive().restore(files);
+  machine.start();
+
+  // Whatever this machine has lost, another has.
+  TL_ASSERT(small.read_output(10s) == kRounds);
+  return 0;
+}

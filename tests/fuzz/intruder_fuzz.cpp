@@ -1,0 +1,88 @@
+// A peer says anything at all, on every lane of every agent. With the read-only key it can change nothing, and get
+// little out of proportion to what it sends. With the full key it can ruin the observation, but not crash an agent.
+#include "checkpoint/transfer.hpp"
+#include "cluster/request.hpp"
+#include "core/wire.hpp"
+#include "draw.hpp"
+#include "log/messages.hpp"
+#include "small_cluster.hpp"
+
+using namespace tidelock;
+using namespace tidelock::fuzz;
+
+namespace {
+
+// The shapes of the messages that their files keep to themselves.
+struct WantPieces {
+  static constexpr std::uint8_t kType = 1;
+  RunId run = 0;
+  Round cut = 0;
+  std::vector<NodeId> nodes;
+  TL_FIELDS(run, cut, nodes)
+};
+struct Hello {
+  static constexpr std::uint8_t kType = 1;
+  RunId run = 0;
+  Generation generation = 0;
+  MachineId from = 0;
+  MachineId to = 0;
+  TL_FIELDS(run, generation, from, to)
+};
+
+template <class M>
+void send_drawn(Connection& connection, Draw& draw) {
+  auto message = draw.make<M>();
+  if constexpr (requires { message.run; }) {
+    if (draw.below(8) > 0) message.run = draw.known[0];
+  }
+  send(connection, message, {draw.bytes()});
+}
+
+template <class... Messages>
+void send_one_of(Connection& connection, Draw& draw) {
+  std::size_t choice = draw.below(sizeof...(Messages) + 1);
+  if (((choice-- == 0 && (send_drawn<Messages>(connection, draw), true)) || ...)) return;
+  const auto type = static_cast<std::uint8_t>(draw.below(8));
+  const Buffer head = draw.bytes();
+  connection.send(type, head, {draw.bytes()});
+}
+
+void talk(Connection& connection, Lane lane, Draw& draw) {
+  switch (lane) {
+    case Lane::control: return send_one_of<Request, Report>(connection, draw);
+    case Lane::log: return send_one_of<Fetch, Append, Replicate>(connection, draw);
+    case Lane::checkpoint: return send_one_of<WantPieces, Chunk>(connection, draw);
+    default: return send_one_of<Hello>(connection, draw);
+  }
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  const auto bytes = stretch(data, size);
+  Draw draw(bytes.data(), bytes.size());
+  SmallCluster small;
+  const Plan& plan = small.cluster.plan();
+  small.world.run_for(250ms);
+  draw.known = {plan.run, kForever, small.cluster.status().value().checkpoint, plan.machines[0].incarnation};
+
+  sim::Process& intruder = small.world.add_computer("intruder").spawn("intruder");
+  intruder.may_write = draw.ConsumeBool();
+  for (sim::SimMachine& machine : small.cluster.machines()) {
+    if (intruder.may_write) machine.on_failure = [](const std::string&) {};
+  }
+  for (int calls = 0; calls < 100; ++calls) {
+    const auto lane = static_cast<Lane>(draw.below(5));
+    Connection& connection = intruder.own(intruder.network().dial(plan.machines[draw.below(3)].address, lane));
+    connection.on_message = [](const Message& answer) { TL_ASSERT(answer.body.size() < 16 * kKiB); };
+    for (std::size_t count = 1 + draw.below(4); count > 0; --count) talk(connection, lane, draw);
+    small.world.run_for(draw.below(3) * 1ms);
+  }
+
+  if (intruder.may_write) {
+    small.world.run_for(200ms);
+  } else {
+    TL_ASSERT(small.read_output(1s) == kRounds && plan.generation == 1);
+  }
+  return 0;
+}
