@@ -1,0 +1,106 @@
+#!/usr/bin/env python3
+"""Shows that the simulator's checks can fail: plants one bug at a time in a copy of the tree, and hunts for it.
+
+Prints a Markdown table, and exits 1 if a bug is missed or no longer fits the code.
+"""
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parent.parent
+
+# Name: the file under src/, the text that is there, and what takes its place.
+BUGS = {
+    "head acknowledges before its own fsync": (
+        "log/head.hpp", "std::min(std::max(tail_.first, replica_.synced_end()), backup_.end)", "backup_.end"),
+    "backup acknowledges before fsync": (
+        "log/backup.hpp", "std::max(tail_.first, replica_.synced_end())", "received_"),
+    "acknowledge with one copy": (
+        "log/head.hpp", "replica_.synced_end()), backup_.end)", "replica_.synced_end()), end_)"),
+    "trust an old disk": (
+        "coordinator/seal.cpp", "(answers < 2 || !a_disk_survives)", "!a_disk_survives"),
+    "trust an empty disk": (
+        "coordinator/log_steering.cpp", "now.incarnation == then.incarnation", "true"),
+    "skip the copy step": (
+        "coordinator/log_steering.cpp", "if (!std::ranges::all_of(tail.next, has_copy)) return;", "(void)has_copy;"),
+    "report before fencing": (
+        "log/held_log.cpp", "return tail.state == TailState::open && tail.pair", "return tail.pair"),
+    "forget a holder too soon": (
+        "coordinator/log_steering.cpp", "rounds != nullptr && rounds->covers(kept)", "rounds != nullptr"),
+    "never restore the second copy": (
+        "coordinator/log_steering.cpp", "able < 2 &&", "able < 1 &&"),
+    "trust a torn tail": (
+        "log/replica.cpp", "rounds.count() < records_per_file_ || rounds.end != next", "false"),
+    "take a failed fsync for success": (
+        "log/replica.cpp", "result == DiskResult::failed", "false"),
+    "ignore record checksums": (
+        "log/record.cpp", "== checksum_of(first + index, record)", "!= 0 * first"),
+    "acknowledge resent frames unseen": (
+        "log/append_session.cpp", "frame.size()) != 0", "frame.size() * 0) != 0"),
+    "credit off by one": (
+        "link/ring.hpp", "return read() + place_.slots;", "return read() + place_.slots + 1;"),
+    "credit on arrival, not on reading": (
+        "link/trunk.cpp", "read = end.ring.read();", "read = end.ring.written();"),
+    "trim too early": (
+        "coordinator/run_steering.cpp", "std::min(unwanted, needed_from)", "std::max(unwanted, needed_from)"),
+    "rewind to a cut whose output is unsaved": (
+        "coordinator/cut_keeper.cpp", "progress.committed(log) >= round", "progress.committed(log) < kForever"),
+    "call a cut safe with one copy": (
+        "coordinator/cut_keeper.cpp", "&Copy::durable) >= 2", "&Copy::durable) >= 1"),
+    "restore a link's frames one slot late": (
+        "node/node.cpp", "std::memcpy(ports_[port].slot(frame), piece", "std::memcpy(ports_[port].slot(frame + 1), piece"),
+    "take frames from an old generation": (
+        "link/relay.cpp", "hello.generation == job_.generation", "true"),
+}
+
+
+def build(tree, jobs):
+    made = subprocess.run(["cmake", "--build", tree / "build", "-j", str(jobs), "--target", "tidelock_sim"],
+                          capture_output=True, text=True)
+    if made.returncode != 0:
+        sys.exit(made.stdout[-3000:])
+
+
+def hunt(tree, seeds, jobs):
+    """The lowest seed that fails and why, or None. Seeds start in order, so none below it is left out."""
+    command = [tree / "build/tidelock_sim", "--seeds", str(seeds), "--jobs", str(jobs), "--most-failures", "1"]
+    found = re.findall(r"^seed (\d+): (.*)", subprocess.run(command, capture_output=True, text=True).stdout, re.M)
+    return min(((int(seed), why) for seed, why in found), default=None)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("words", nargs="*", help="plant only the bugs whose names contain one of these")
+    parser.add_argument("--seeds", type=int, default=20000)
+    parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
+    options = parser.parse_args()
+    missed = 0
+    with tempfile.TemporaryDirectory() as folder:
+        tree = Path(folder) / "tree"
+        shutil.copytree(ROOT, tree, ignore=lambda at, names: [
+            name for name in names if Path(at) == ROOT and name.startswith(("build", ".git"))])
+        subprocess.run(["cmake", "-S", tree, "-B", tree / "build", "-G", "Ninja"], check=True, capture_output=True)
+        print("| bug | first seed | caught by |\n|---|---|---|", flush=True)
+        for name, (path, right, wrong) in BUGS.items():
+            if options.words and not any(word in name for word in options.words):
+                continue
+            file = tree / "src" / path
+            sound = file.read_text()
+            caught, excuse = None, "no longer fits the code"
+            if sound.count(right) == 1:
+                file.write_text("#pragma GCC diagnostic ignored \"-Wunused-parameter\"\n" + sound.replace(right, wrong))
+                build(tree, options.jobs)
+                caught, excuse = hunt(tree, options.seeds, options.jobs), f"MISSED in {options.seeds} seeds"
+                file.write_text(sound)
+            missed += caught is None
+            print("| {} | {} | {} |".format(name, *(caught or ("", excuse))), flush=True)
+    sys.exit(1 if missed else 0)
+
+
+if __name__ == "__main__":
+    main()
