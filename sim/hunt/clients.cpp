@@ -64,6 +64,19 @@ void Clients::start_rival() {
   cluster_.world().after(random_.any_scale(50ms, 16s), [&rival] { rival.kill(); });
 }
 
+void Clients::start_reader() {
+  const auto log = static_cast<LogId>(random_.below(posts_.size()));
+  const Round confirmed = referee_.confirmed(log);
+  Process& reader = start("read", [=, this](Process& process, ClusterView& view) {
+    auto& position = process.emplace<Round>(confirmed - random_.between(0, std::min<Round>(confirmed, 20)));
+    const bool follows = random_.chance(0.7);
+    read(process.emplace<ReadClient>(view, log, Rounds{position, kForever}, follows), log, position, [=, &position] {
+      check(position >= confirmed, "readable", "a reader ended at {} with {} confirmed", position, confirmed);
+    });
+  });
+  cluster_.world().after(random_.between(1s, 12s), [&reader] { reader.kill(); });
+}
+
 void Clients::request(const Request& request) {
   Process& client = start("operator", [request](Process& process, ClusterView& view) {
     process.emplace<ControlCall>(view, request, [&process](const Answer&) { process.kill(); });

@@ -15,6 +15,8 @@ class Clients {
   void kill_one();
   // It sends bytes of its own, from around the last acknowledged round, and is not started again.
   void start_rival();
+  // It reads or follows any log for a while, feeds included.
+  void start_reader();
   void request(const Request& request);  // As an operator would, giving up after a while.
   // Whether every feed has been acknowledged to its end, and every output followed to its end.
   bool finished() const;

@@ -201,6 +201,11 @@ std::string Nemesis::kill_client() {
   return "one";
 }
 
+std::string Nemesis::start_reader() {
+  clients_.start_reader();
+  return "one";
+}
+
 std::string Nemesis::start_rival() {
   clients_.start_rival();
   return "one";

@@ -44,6 +44,7 @@ void Nemesis::choose_kinds() {
                      {"change a speed", &Nemesis::change_speed},
                      {"reset connections", &Nemesis::reset_connections},
                      {"jump a clock", &Nemesis::jump_clock},
+                     {"start a reader", &Nemesis::start_reader},
                      {"kill a client", &Nemesis::kill_client}});
     if (scenario_.lasting) continue;
     add_some(share, {{"kill an agent", &Nemesis::kill_agent},
@@ -110,6 +111,7 @@ bool Nemesis::strike(const Kind& kind) {
   if (what.empty()) return false;
   spdlog::warn("FAULT {}: {}", kind.name, what);
   ++tally_[std::string("fault: ") + kind.name];
+  generation_at_last_fault_ = cluster_.plan().generation;
   return true;
 }
 

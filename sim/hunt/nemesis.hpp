@@ -16,6 +16,7 @@ class Nemesis {
   void ease_off();
   // Ends every fault but the loss of machines, and starts no more.
   void relent();
+  Generation generation_at_last_fault() const { return generation_at_last_fault_; }
   bool is_gone(const std::string& machine) const { return gone_.contains(machine); }
 
  private:
@@ -59,6 +60,7 @@ class Nemesis {
   std::string fill_disk();
   std::string fail_sync();
   std::string kill_client();
+  std::string start_reader();
   std::string start_rival();
   std::string erase_rounds();
   std::string drain();
@@ -77,6 +79,7 @@ class Nemesis {
   Duration mean_gap_;
   Duration longest_fault_;
   double chance_after_plan_;
+  Generation generation_at_last_fault_ = 0;
   std::set<std::string> gone_;
   std::map<std::string, std::vector<Drive::Image>> backups_;
   Lifetime striking_;

@@ -8,6 +8,7 @@ namespace tidelock::sim {
 namespace {
 
 constexpr Duration kTimeToRecover = 120s;
+constexpr Generation kMostRewinds = 20;  // Bad weather causes some without any fault.
 constexpr Duration kLookPeriod = 500ms;
 
 class Trial {
@@ -55,6 +56,8 @@ class Trial {
     narrate(before, plan());
     if (nemesis_) nemesis_->on_new_plan();
     check(plan().state != RunState::failed, "finishes", "the run failed: {}", plan().failure);
+    const Generation rewinds = nemesis_ ? plan().generation - nemesis_->generation_at_last_fault() : 0;
+    check(rewinds <= kMostRewinds, "settles", "{} rewinds since the last fault", rewinds);
     if (plan().coordinator != before.coordinator) ++tally_["coordinators"];
     for (LogId log = 0; log < before.logs.size(); ++log) {
       const LogLayout& layout = plan().logs[log];

@@ -102,5 +102,38 @@ TEST_F(Failover, AFullDiskIsForgottenOnceThereIsRoom) {
   EXPECT_THAT(status().problems, testing::IsEmpty());
 }
 
+TEST_F(Failover, AHealthyGraphRunsOnWithoutEtcd) {
+  start(3);
+  world.etcd().set_up(false);
+  Round reached = 0;
+  cluster.workload().on_turn = [&](NodeId, const Assignment&, Round round) { reached = round; };
+  world.run_for(30s);
+  EXPECT_GT(reached, 31'500);
+  world.etcd().set_up(true);
+  world.run_for(3s);
+  expect_on_schedule();
+  EXPECT_EQ(cluster.plan().generation, 1);
+}
+
+TEST_F(Failover, ALogWhoseTwoDisksComeBackEmptyStaysClosedAndSaysWhatIsMissing) {
+  start(4);
+  const Round saved = status().logs[0].committed;
+  for (const Holder& holder : Pair(cluster.plan().logs[0].tail.pair)) {
+    SimMachine& machine = cluster.machines()[std::stoul(cluster.plan().machines[holder.machine].name.substr(1))];
+    machine.computer().cut_power();
+    machine.computer().drive().wipe();
+    machine.start();
+  }
+  world.run_for(20s);
+  const LogStatus log = status().logs[0];
+  EXPECT_FALSE(log.open);
+  EXPECT_TRUE(log.no_copy.covers({0, saved}));
+
+  cluster.ask({.verb = Verb::seal}, 1s);
+  world.run_for(5s);
+  EXPECT_TRUE(cluster.plan().logs[0].lost.covers({0, saved}));
+  expect_on_schedule();
+}
+
 }  // namespace
 }  // namespace tidelock::sim
