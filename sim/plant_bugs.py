@@ -9,7 +9,6 @@ import re
 import shutil
 import subprocess
 import sys
-import tempfile
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parent.parent
@@ -27,7 +26,7 @@ BUGS = {
     "trust an empty disk": (
         "coordinator/log_steering.cpp", "now.incarnation == then.incarnation", "true"),
     "skip the copy step": (
-        "coordinator/log_steering.cpp", "if (!std::ranges::all_of(tail.next, has_copy)) return;", "(void)has_copy;"),
+        "coordinator/log_steering.cpp", "if (!std::ranges::all_of(tail.next, has_copy)) return;", ""),
     "report before fencing": (
         "log/held_log.cpp", "return tail.state == TailState::open && tail.pair", "return tail.pair"),
     "forget a holder too soon": (
@@ -39,9 +38,9 @@ BUGS = {
     "take a failed fsync for success": (
         "log/replica.cpp", "result == DiskResult::failed", "false"),
     "ignore record checksums": (
-        "log/record.cpp", "== checksum_of(first + index, record)", "!= 0 * first"),
+        "log/record.cpp", "== checksum_of(first + index, record)", "!= 0"),
     "acknowledge resent frames unseen": (
-        "log/append_session.cpp", "frame.size()) != 0", "frame.size() * 0) != 0"),
+        "log/append_session.cpp", "frame.size()) != 0", "0) != 0"),
     "credit off by one": (
         "link/ring.hpp", "return read() + place_.slots;", "return read() + place_.slots + 1;"),
     "credit on arrival, not on reading": (
@@ -49,7 +48,7 @@ BUGS = {
     "trim too early": (
         "coordinator/run_steering.cpp", "std::min(unwanted, needed_from)", "std::max(unwanted, needed_from)"),
     "rewind to a cut whose output is unsaved": (
-        "coordinator/cut_keeper.cpp", "progress.committed(log) >= round", "progress.committed(log) < kForever"),
+        "coordinator/cut_keeper.cpp", "progress.committed(log) >= round", "true"),
     "call a cut safe with one copy": (
         "coordinator/cut_keeper.cpp", "&Copy::durable) >= 2", "&Copy::durable) >= 1"),
     "restore a link's frames one slot late": (
@@ -57,6 +56,17 @@ BUGS = {
     "take frames from an old generation": (
         "link/relay.cpp", "hello.generation == job_.generation", "true"),
 }
+
+
+def copy_tree():
+    """Always to the same place, so that ccache helps."""
+    tree = ROOT / "build/planted"
+    shutil.rmtree(tree, ignore_errors=True)
+    shutil.copytree(ROOT, tree, ignore=lambda at, names: [
+        name for name in names if Path(at) == ROOT and name.startswith(("build", ".git"))])
+    subprocess.run(["cmake", "-S", tree, "-B", tree / "build", "-G", "Ninja", "-DCMAKE_CXX_FLAGS=-w"],
+                   check=True, capture_output=True)
+    return tree
 
 
 def build(tree, jobs):
@@ -80,25 +90,21 @@ def main():
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     options = parser.parse_args()
     missed = 0
-    with tempfile.TemporaryDirectory() as folder:
-        tree = Path(folder) / "tree"
-        shutil.copytree(ROOT, tree, ignore=lambda at, names: [
-            name for name in names if Path(at) == ROOT and name.startswith(("build", ".git"))])
-        subprocess.run(["cmake", "-S", tree, "-B", tree / "build", "-G", "Ninja"], check=True, capture_output=True)
-        print("| bug | first seed | caught by |\n|---|---|---|", flush=True)
-        for name, (path, right, wrong) in BUGS.items():
-            if options.words and not any(word in name for word in options.words):
-                continue
-            file = tree / "src" / path
-            sound = file.read_text()
-            caught, excuse = None, "no longer fits the code"
-            if sound.count(right) == 1:
-                file.write_text("#pragma GCC diagnostic ignored \"-Wunused-parameter\"\n" + sound.replace(right, wrong))
-                build(tree, options.jobs)
-                caught, excuse = hunt(tree, options.seeds, options.jobs), f"MISSED in {options.seeds} seeds"
-                file.write_text(sound)
-            missed += caught is None
-            print("| {} | {} | {} |".format(name, *(caught or ("", excuse))), flush=True)
+    tree = copy_tree()
+    print("| bug | first seed | caught by |\n|---|---|---|", flush=True)
+    for name, (path, right, wrong) in BUGS.items():
+        if options.words and not any(word in name for word in options.words):
+            continue
+        file = tree / "src" / path
+        sound = file.read_text()
+        caught, excuse = None, "no longer fits the code"
+        if sound.count(right) == 1:
+            file.write_text(sound.replace(right, wrong))
+            build(tree, options.jobs)
+            caught, excuse = hunt(tree, options.seeds, options.jobs), f"MISSED in {options.seeds} seeds"
+            file.write_text(sound)
+        missed += caught is None
+        print("| {} | {} | {} |".format(name, *(caught or ("", excuse))), flush=True)
     sys.exit(1 if missed else 0)
 
 
