@@ -1,9 +1,11 @@
 #include "client/read_client.hpp"
 
+#include <fmt/format.h>
+
 namespace tidelock {
 namespace {
 constexpr Duration kWatchPeriod = 50ms;
-constexpr int kMostFailedProbes = 40;  // Longer than a failover.
+constexpr int kMostFailedProbes = 200;  // Ten seconds, which is longer than a failover.
 }  // namespace
 
 ReadClient::ReadClient(ClusterView& view, LogId log, Rounds rounds, bool follow)
@@ -26,12 +28,10 @@ void ReadClient::next(std::function<void(std::optional<Frames>)> done) {
 
 void ReadClient::go_on() {
   if (!done_) return;
-  if (rounds_.empty() && end_in_doubt_) {
-    throw Failure(view_.plan().logs[log_].title() + " is closed for now, and may have more rounds than were read");
-  }
   if (rounds_.empty()) return std::exchange(done_, nullptr)(std::nullopt);
-  if (reader_.busy() || (!follow_ && !end_known_)) return;
-  reader_.read(rounds_, [this](const Frames& frames) {
+  const Rounds wanted = follow_ || end_known_ ? rounds_ : rounds_.within({0, committed_});
+  if (reader_.busy() || wanted.empty()) return;
+  reader_.read(wanted, [this](const Frames& frames) {
     if (frames.records.empty()) throw Failure(reader_.obstacle(rounds_.first).value_or("a round cannot be read"));
     rounds_.first = frames.end();
     if (done_) std::exchange(done_, nullptr)(frames);
@@ -52,22 +52,26 @@ void ReadClient::watch() {
     if (answer.status.run != view_.plan().run || log_ >= answer.status.logs.size()) return;
     committed_ = answer.status.logs[log_].committed;
     reader_.note_committed(committed_);
-    heard_status_ = true;
+    go_on();
   });
+}
+
+// Status gives only a lower bound, and to end there in silence would pass part of the log off as all of it.
+void ReadClient::give_up_in_time() {
+  if (follow_ || ++failed_probes_ < kMostFailedProbes || rounds_.first < committed_) return;
+  throw Failure(fmt::format("{} may have more from round {} on, but its machines cannot say; see `tidelock status`",
+                            view_.plan().logs[log_].title(), rounds_.first));
 }
 
 void ReadClient::learn_end() {
   if (end_known_ || std::exchange(probing_, true)) return;
   prober_.ask_end([this](std::optional<Round> end) {
     probing_ = false;
-    if (!end && (++failed_probes_ < kMostFailedProbes || !heard_status_)) return;
     const Plan& plan = view_.plan();
-    const bool complete = plan.state == RunState::done && !plan.logs[log_].is_feed;
-    const Round saved = std::max({end.value_or(0), committed_, complete ? plan.options.rounds : 0});
+    if (plan.state == RunState::done && !plan.logs[log_].is_feed) end = std::max(end.value_or(0), plan.options.rounds);
+    if (!end) return give_up_in_time();
     end_known_ = true;
-    end_in_doubt_ = !end && !complete && saved < rounds_.end;
-    rounds_.end = std::min(rounds_.end, saved);
-    reader_.note_committed(end.value_or(committed_));
+    rounds_.end = std::min(rounds_.end, *end);
     go_on();
   });
 }

@@ -18,6 +18,7 @@ class ReadClient {
  private:
   void watch();
   void learn_end();
+  void give_up_in_time();
   void go_on();
 
   ClusterView& view_;
@@ -25,13 +26,11 @@ class ReadClient {
   Rounds rounds_;
   bool follow_;
   bool end_known_ = false;
-  bool end_in_doubt_ = false;  // The log had no head, so only a lower bound was to be had.
   LogReader reader_;
   LogReader prober_;
   bool probing_ = false;
   int failed_probes_ = 0;
   std::unique_ptr<ControlCall> call_;
-  bool heard_status_ = false;
   Round committed_ = 0;  // As the coordinator said.
   std::function<void(std::optional<Frames>)> done_;
   Time asked_at_{};
