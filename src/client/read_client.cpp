@@ -50,6 +50,8 @@ void ReadClient::watch() {
     call_.reset();
     ask_status_at_ = view_.loop().now() + 1s;
     if (answer.status.run != view_.plan().run || log_ >= answer.status.logs.size()) return;
+    // A later epoch's rounds must not be sought in this one, which may have other bytes for them, never acknowledged.
+    if (answer.status.logs[log_].epoch > view_.plan().logs[log_].tail.epoch) return;
     committed_ = answer.status.logs[log_].committed;
     reader_.note_committed(committed_);
     go_on();

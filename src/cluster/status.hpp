@@ -41,7 +41,8 @@ struct LogStatus {
   RoundSet one_copy;                // On the machines that are up.
   RoundSet no_copy;
   std::uint32_t one_copy_segments = 0;
-  TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments)
+  Epoch epoch = 0;  // In which `committed` was reached.
+  TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments, epoch)
 };
 
 // What keeps a graph from running faster.

@@ -43,6 +43,7 @@ void describe_log(const Plan& plan, const Census& census, const RunSteering& run
                                                         .trimmed = layout.trimmed,
                                                         .open = tail.state == TailState::open,
                                                         .machines = {tail.pair[0].machine, tail.pair[1].machine}});
+  entry.epoch = run.progress().logs[log].epoch;
   for (const Segment& segment : layout.sealed) count_copies(census, log, segment, entry);
   count_copies(census, log, {tail.epoch, {tail.first, kForever}, tail.holders()}, entry);
 
