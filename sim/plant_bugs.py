@@ -41,6 +41,8 @@ BUGS = {
         "log/record.cpp", "== checksum_of(first + index, record)", "!= 0"),
     "acknowledge resent frames unseen": (
         "log/append_session.cpp", "frame.size()) != 0", "0) != 0"),
+    "read a sealed epoch beyond its end": (
+        "client/read_client.cpp", "answer.status.logs[log_].epoch > view_.plan().logs[log_].tail.epoch", "false"),
     "credit off by one": (
         "link/ring.hpp", "return read() + place_.slots;", "return read() + place_.slots + 1;"),
     "credit on arrival, not on reading": (
