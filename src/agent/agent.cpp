@@ -43,7 +43,8 @@ void Agent::join(DiskId disk) {
   self_.disk = disk;
   PlanHolder& holder = *this;
   liaison_ = std::make_unique<Liaison>(loop_, network_, store_, holder, self_);
-  liaison_->make_report = [this] { return make_report(); };
+  // Without the graph it can run nothing, and the others would wait for it.
+  liaison_->make_report = [this] { return graphs_.stuck() ? std::nullopt : std::optional(make_report()); };
   liaison_->on_directive = [this](const Directive& directive) {
     if (!share_ || !share_->runner) return;
     share_->runner->obey(directive);

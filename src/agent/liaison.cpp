@@ -72,9 +72,10 @@ void Liaison::report_now() {
 
 void Liaison::report(bool urgent) {
   if (!connection_ || connection_->queued_bytes() > kMiB) return;
-  Report report = make_report();
-  report.urgent = urgent;
-  send(*connection_, report);
+  std::optional<Report> report = make_report();
+  if (!report) return;
+  report->urgent = urgent;
+  send(*connection_, *report);
 }
 
 void Liaison::receive(const Message& message) {

@@ -18,7 +18,7 @@ class Liaison {
   // The coordinator that this agent has tried to replace because of its silence.
   Incarnation deposed() const { return deposed_; }
 
-  std::function<Report()> make_report;
+  std::function<std::optional<Report>()> make_report;  // Nothing, to be taken for down.
   std::function<void(const Directive&)> on_directive;
 
  private:

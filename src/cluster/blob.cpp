@@ -40,6 +40,7 @@ std::shared_ptr<const Graph> GraphCache::get(const BlobName& name) {
     name_ = name;
     chunks_.clear();
     graph_.reset();
+    failing_since_.reset();
     life_.renew();
     if (name.size > 0) get_next();
   }
@@ -48,6 +49,7 @@ std::shared_ptr<const Graph> GraphCache::get(const BlobName& name) {
 
 void GraphCache::get_next() {
   store_.get(key_of(name_, chunks_.size()), kAbsent, life_.guard([this](const std::optional<Stored>& stored) {
+    failing_since_ = stored ? std::nullopt : std::optional(failing_since_.value_or(loop_.now()));
     if (!stored || stored->value.empty()) return loop_.after(kRetry, life_.guard([this] { get_next(); }));
     chunks_.push_back(stored->value);
     if (Buffer::total_size(chunks_) < name_.size) return get_next();

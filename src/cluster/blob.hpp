@@ -37,6 +37,8 @@ class GraphCache {
   GraphCache(Loop& loop, Store& store, Task on_loaded) : loop_(loop), store_(store), on_loaded_(std::move(on_loaded)) {}
   // Null until it has been fetched.
   std::shared_ptr<const Graph> get(const BlobName& name);
+  // Whether etcd has for some time failed to give it.
+  bool stuck() const { return failing_since_ && loop_.now() - *failing_since_ > 3s; }
 
  private:
   void get_next();
@@ -47,6 +49,7 @@ class GraphCache {
   BlobName name_;
   Buffers chunks_;
   std::shared_ptr<const Graph> graph_;
+  std::optional<Time> failing_since_;
   Lifetime life_;
 };
 
