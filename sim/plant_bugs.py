@@ -93,6 +93,9 @@ def main():
     options = parser.parse_args()
     missed = 0
     tree = copy_tree()
+    build(tree, options.jobs)
+    if unplanted := hunt(tree, 2000, options.jobs):
+        sys.exit("seed {} fails with nothing planted: {}".format(*unplanted))
     print("| bug | first seed | caught by |\n|---|---|---|", flush=True)
     for name, (path, right, wrong) in BUGS.items():
         if options.words and not any(word in name for word in options.words):

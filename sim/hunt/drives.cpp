@@ -65,6 +65,11 @@ bool Drives::synced_twice(LogId log, Round round, std::optional<ByteView> frame)
   });
 }
 
+bool Drives::piece_synced_twice(Round cut, NodeId node) const {
+  const auto found = pieces_.find({cut, node});
+  return found != pieces_.end() && std::popcount(found->second) >= 2;
+}
+
 Drives::Stock Drives::stock_of(const Drive::Image& image) const {
   Stock stock;
   for (const auto& [path, content] : image) {

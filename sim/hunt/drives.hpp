@@ -13,6 +13,7 @@ class Drives {
 
   // Whether two drives have at some time synced a record of this round, in one epoch; with `frame`, of those bytes.
   bool synced_twice(LogId log, Round round, std::optional<ByteView> frame) const;
+  bool piece_synced_twice(Round cut, NodeId node) const;
   // By log, the rounds of which its holders have at least one or two sound copies now, in the right epoch.
   std::vector<RoundSet> held(int copies) const;
   // Whether the run keeps a copy of all that cannot be made again if this machine's drive comes to hold just `after`.

@@ -46,6 +46,13 @@ void Referee::confirm_status(const Status& status) {
     }
     confirmed_[log] = std::max(confirmed_[log], shown_[log]);
   }
+  // It is the least over the parts, so it must be true of one.
+  std::set<PartId> unsafe;
+  for (NodeId node = 0; status.checkpoint != 0 && node < shape_.part.size(); ++node) {
+    if (!drives_.piece_synced_twice(status.checkpoint, node)) unsafe.insert(shape_.part[node]);
+  }
+  check(unsafe.size() < shape_.parts, "two-drives", "status counts checkpoint {} before two drives had it",
+        status.checkpoint);
   for (const LinkStatus& link : status.links) {
     check(link.peak <= link.spec.bound, "bound", "status shows {} frames on a link", link.peak);
   }
