@@ -1,6 +1,6 @@
 // The control laws and greedy pacing, compared in the simulator. Prints Markdown tables.
 //
-//   cmake --build build --target clocks_bench && build/clocks_bench [drift] [steps] [pause] [awkward]
+//   cmake --build build --target clocks_bench && build/clocks_bench [drift] [contention] [steps] [pause] [awkward]
 //
 // With TRACES=folder it also leaves traces there, for tools/plot_trace.py.
 #include <fmt/format.h>
@@ -43,6 +43,19 @@ void drift() {
       trial.run_for(2s);
       fmt::print("| {} | {} | {} |\n", host, name, cells(trial.run_for(3s)));
       keep(trial, fmt::format("{}, {}", host, name));
+    }
+  }
+}
+
+void contention() {
+  heading("each node loses its core | law | rounds/s | stalled | centred");
+  for (const auto& [share, longest] : {std::pair{0.02, 4ms}, {0.1, 4ms}, {0.3, 4ms}, {0.02, 20ms}, {0.1, 20ms}}) {
+    for (const auto& [name, clock] : contenders()) {
+      Trial trial({.sketch = Sketch::of_chain(30), .clock = clock});
+      trial.contend(share, longest);
+      trial.run_for(1s);
+      fmt::print("| {:.0f}% of the time, up to {} ms | {} | {} |\n", 100 * share, longest.count(), name,
+                 cells(trial.run_for(3s)));
     }
   }
 }
@@ -104,8 +117,11 @@ int main(int argc, char** argv) {
   using namespace tidelock::sim;
   spdlog::set_level(spdlog::level::off);
   const std::vector<std::string_view> wanted(argv + 1, argv + argc);
-  const std::vector<std::pair<std::string_view, void (*)()>> tables{
-      {"drift", drift}, {"steps", steps}, {"pause", tidelock::sim::pause}, {"awkward", awkward}};
+  const std::vector<std::pair<std::string_view, void (*)()>> tables{{"drift", drift},
+                                                                    {"contention", contention},
+                                                                    {"steps", steps},
+                                                                    {"pause", tidelock::sim::pause},
+                                                                    {"awkward", awkward}};
   for (const auto& [name, print] : tables) {
     if (wanted.empty() || std::ranges::count(wanted, name) > 0) print();
   }

@@ -49,6 +49,16 @@ Trial::Trial(const Setup& setup)
   while (!cluster_.status().value().started) continue;
 }
 
+void Trial::contend(double share, Duration longest) {
+  Process* loser = cluster_.node_process(static_cast<NodeId>(world_.random().below(costs_.size())));
+  if (!loser->paused()) {
+    loser->pause();
+    world_.after(world_.random().between(0us, longest), [loser] { loser->resume(); });
+  }
+  const Duration longest_gap = from_seconds(to_seconds(longest) / share / static_cast<double>(costs_.size()));
+  world_.after(world_.random().between(0us, longest_gap), [=, this] { contend(share, longest); });
+}
+
 Figures Trial::run_for(Duration duration) {
   samples_.clear();
   int centred = 0;

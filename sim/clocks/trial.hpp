@@ -50,6 +50,8 @@ class Trial {
   // Of all calls of run_for().
   const std::string& trace() const { return trace_; }
 
+  // From now on, each node loses its core for this share of the time, for up to `longest` at once.
+  void contend(double share, Duration longest);
   Figures run_for(Duration duration);
   // How long into the last run_for() some node's rate was last more than 5% away from the final one.
   Duration settling_time() const;

@@ -7,7 +7,7 @@ namespace tidelock {
 namespace {
 
 constexpr double kMargin = 0.97;      // Of the slowest capacity, so that the slowest node can make up a stumble.
-constexpr double kGain = 0.3;         // The share of the error that is corrected before the correction can be seen.
+constexpr double kGain = 0.4;         // The share of the error that is corrected before the correction can be seen.
 constexpr double kCatchUpPerS = 20;   // Of the lag behind the schedule.
 constexpr double kTicksPerSlack = 8;  // Where ticks are cheap.
 

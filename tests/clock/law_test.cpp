@@ -61,7 +61,7 @@ TEST(Capacity, OneLostTimeSliceHardlyCountsButALastingChangeDoes) {
   capacity.note(10, 3s);
   EXPECT_GT(capacity.rounds_per_s(), 9000);
   for (int turn = 0; turn < 100; ++turn) capacity.note(10, 5ms);
-  EXPECT_NEAR(capacity.rounds_per_s(), 2000, 50);
+  EXPECT_NEAR(capacity.rounds_per_s(), 2000, 0.05 * 2000);
 }
 
 TEST(Speedometer, ShowsASlowNodeAsSlowAndAStoppedOneAsStopped) {

@@ -24,6 +24,16 @@ TEST(Clocks, HoldThirtyHopsCentredWhoseSpeedsDifferTwofold) {
   }
 }
 
+TEST(Clocks, KeepNineTenthsOfGreedysRateWhileNodesKeepLosingTheirCores) {
+  const auto rate = [](Pacing pacing) {
+    Trial trial({.sketch = Sketch::of_chain(30), .clock = {pacing}});
+    trial.contend(0.1, 4ms);
+    trial.run_for(1s);
+    return trial.run_for(3s).rate;
+  };
+  EXPECT_GE(rate(Pacing::elastic), 0.9 * rate(Pacing::greedy));
+}
+
 TEST(Clocks, SettleWithinASecondWhenANodeSlowsAndWhenItRecovers) {
   for (const int hops : {30, 100}) {
     Trial trial({.sketch = Sketch::of_chain(hops)});
