@@ -21,6 +21,7 @@ void keep_to_graph(Report& report, const Graph* graph) {
   for (const LinkReport& link : report.links) well_formed(link.link < graph->links.size(), "an unknown link");
   for (const Holding& holding : report.holdings) well_formed(holding.log < graph->log_count(), "an unknown log");
   // A stray piece is not the agent's doing, and it will drop it when it gets the answer to this.
+  std::erase_if(report.shelf, [](const ShelvedCut& shelved) { return shelved.cut >= kForever; });
   for (ShelvedCut& cut : report.shelf) std::erase_if(cut.nodes, [&](NodeId id) { return id >= graph->nodes.size(); });
 }
 

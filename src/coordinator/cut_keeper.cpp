@@ -145,7 +145,8 @@ void CutKeeper::choose_next(Part& part, bool missed, const Plan& plan) const {
   const bool under_way = part.directive.take > part.safe && !missed;
   if (under_way && loop_.now() - part.chosen_at < 2 * ahead) return;
   if (!under_way) part.misses = missed ? std::min(part.misses + 1, 12) : 0;
-  const auto lead = std::max(kLeastLead << part.misses, static_cast<Round>(part.rate * to_seconds(ahead)));
+  const auto lead =
+      std::max(kLeastLead << part.misses, static_cast<Round>(std::min(part.rate * to_seconds(ahead), 1e15)));
   const Round take = std::max(part.front, part.safe) + lead + lead * part.misses / 2;
   // A cut that was chosen during a burst, such as a replay, can be minutes away at the present rate.
   if (under_way && take + lead >= part.directive.take) return;

@@ -152,6 +152,8 @@ bool RunSteering::finished(const Plan& plan) {
 std::string apply_request(const Request& request, Plan& plan) {
   if (request.verb == Verb::stop && !plan.ended() && plan.run != 0) plan.state = RunState::stopped;
   if (request.verb != Verb::submit || request.submission == plan.submission) return {};
+  // It would start a new observation in the old one's folders.
+  if (request.submission == plan.run || request.submission == 0) return "a later submission has overtaken this one";
 
   const bool same = plan.graph == request.graph && plan.options.synthetic == request.options.synthetic &&
                     plan.options.replay == request.options.replay;
