@@ -76,18 +76,36 @@ void Agent::learn(const Stored& stored) {
   if (stored.revision <= revision_) return;
   Plan next = decode_plan(stored.value);
   if (next.run == plan_.run) check_sequel(next);
-  const MachineId id = next.find_machine(self_.name);
-  const bool admitted = id != kNoMachine && next.machines[id].incarnation == self_.incarnation;
-  if (share_ && !admitted) throw Failure(fmt::format("another agent has taken the name {}", self_.name));
-  if (next.run != plan_.run) share_.reset();
+  if (share_ && !next.has_admitted(self_))
+    throw Failure(fmt::format("another agent has taken the name {}", self_.name));
+  if (next.run != plan_.run) {
+    share_.reset();
+    vet_store(next.run);
+  }
   plan_ = std::move(next);
   revision_ = stored.revision;
   encoded_ = stored.value;
-  if (admitted && !share_ && !plan_.placement.empty()) share_ = std::make_unique<Share>(*this, id);
   follow_plan();
 }
 
+// If etcd came back with an old disk, its plan would seal an old segment again and cut off all that came after.
+void Agent::vet_store(RunId run) {
+  disk_.read(PlanFile::path(run), 0, 2 * Store::kMaxValueBytes, life_.guard([this, run](const Buffer& bytes) {
+    if (run != plan_.run) return;
+    if (const auto file = decode_file<PlanFile>(bytes); file && !may_follow(plan_, decode_plan(file->plan))) {
+      throw Failure(
+          "etcd has gone back in time: this machine has seen a later plan, and going on would cut off acknowledged "
+          "input. Bring back etcd's latest data; what was saved can still be read from the machines' folders");
+    }
+    vetted_run_ = run;
+    follow_plan();
+  }));
+}
+
 void Agent::follow_plan() {
+  if (!share_ && vetted_run_ == plan_.run && !plan_.placement.empty() && plan_.has_admitted(self_)) {
+    share_ = std::make_unique<Share>(*this, plan_.find_machine(self_.name));
+  }
   if (coordinator_) coordinator_->on_new_plan();
   if (plan_.coordinator.incarnation != self_.incarnation) {
     coordinator_.reset();

@@ -43,6 +43,7 @@ class Agent final : private PlanHolder {
   void learn(const Stored& stored) override;
   void check_sequel(const Plan& next);
   void join(DiskId disk);
+  void vet_store(RunId run);
   void follow_plan();
   void run_nodes();
   void save_plan();
@@ -60,6 +61,7 @@ class Agent final : private PlanHolder {
   Plan plan_;
   Revision revision_ = kAbsent;
   Buffer encoded_;
+  RunId vetted_run_ = 0;
   bool saving_plan_ = false;
   GraphCache graphs_;
   Prober prober_;

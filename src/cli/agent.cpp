@@ -27,6 +27,7 @@ struct Options {
   std::string advertise;
   std::string http = "127.0.0.1:0";
   bool direct_io = false;
+  bool coordinate_only = false;
   bool no_rota = false;
   bool encrypt = false;
 };
@@ -83,9 +84,10 @@ int serve(const Options& options) {
   const HostPort http = *HostPort::parse(options.http);
   const std::string page = page_url(http, http_socket, address);
   spdlog::info("machine {} listens on {}, and has its page and metrics at {}", options.name, address, page);
-  const std::uint64_t core_set = options.no_rota ? 0 : name_of_cores();
-  const Agent agent(loop, network, disk, store, host,
-                    {options.name, address, usable_cores(), getpid(), {}, page, core_set});
+  const std::uint64_t core_set = options.no_rota || options.coordinate_only ? 0 : name_of_cores();
+  const Agent agent(
+      loop, network, disk, store, host,
+      {options.name, address, options.coordinate_only ? 0 : usable_cores(), getpid(), {}, page, core_set});
   const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host),
                         [&] { return glance_at(agent, options.name, disk); });
   loop.after(3s, [&] {
@@ -108,6 +110,8 @@ Action define(CLI::App& app) {
   app.add_option("--http", options->http, "Where to serve the web page and /metrics (default: a free loopback port)")
       ->type_name("HOST:PORT");
   app.add_flag("--direct-io", options->direct_io, "Write past the page cache, which is faster on some disks");
+  app.add_flag("--coordinate-only", options->coordinate_only,
+               "Take no nodes or logs, and be the coordinator while up; for hundreds of machines");
   app.add_flag("--no-rota", options->no_rota,
                "Never pin nodes to cores, however many there are; for stages with threads");
   return [options] { return serve(*options); };

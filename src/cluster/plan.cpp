@@ -7,6 +7,13 @@
 
 namespace tidelock {
 
+bool may_follow(const Plan& plan, const Plan& earlier) {
+  const auto follows = [](const LogLayout& now, const LogLayout& then) {
+    return now.tail.epoch > then.tail.epoch || (now.tail.epoch == then.tail.epoch && now.tail.pair == then.tail.pair);
+  };
+  return earlier.logs.empty() || std::ranges::equal(plan.logs, earlier.logs, follows);
+}
+
 Plan decode_plan(const Buffer& bytes) {
   struct Format {
     std::uint32_t version = 0;

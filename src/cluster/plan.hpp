@@ -70,6 +70,10 @@ struct Plan : Directory {
   bool operator==(const Plan&) const = default;
 
   Standing standing(MachineId id) const { return standings.contains(id) ? standings.at(id) : Standing::in_service; }
+  bool has_admitted(const Machine& agent) const {
+    const MachineId id = find_machine(agent.name);
+    return id != kNoMachine && machines[id].incarnation == agent.incarnation;
+  }
   bool ended() const { return state == RunState::done || state == RunState::stopped || state == RunState::failed; }
   // Agents report less often in a large cluster, so that the coordinator's load has a bound.
   Duration report_period() const { return std::max<Duration>(25ms, machines.size() * 250us); }
@@ -79,6 +83,9 @@ struct Plan : Directory {
 Plan decode_plan(const Buffer& bytes);
 // Throws Malformed.
 void check_plan(const Plan& plan, const Graph& graph);
+
+// Whether the logs of `plan` can have come from those of `earlier`, a plan of the same run.
+bool may_follow(const Plan& plan, const Plan& earlier);
 
 // Each agent keeps the graph and the latest plan beside the logs, so that its folder can be read without a cluster.
 inline std::string graph_path(RunId run) { return run_folder(run) + "/graph"; }

@@ -156,11 +156,13 @@ void Census::heed_standings(Plan& plan) {
   // By the plan, not by who has called: a new coordinator that has heard few machines must not undo a drain.
   std::size_t in_service = 0;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    in_service += plan.machines[id].up && plan.standing(id) == Standing::in_service ? 1 : 0;
+    in_service +=
+        plan.machines[id].up && plan.machines[id].cores > 0 && plan.standing(id) == Standing::in_service ? 1 : 0;
   }
   takes_work_.resize(plan.machines.size());
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    takes_work_[id] = is_alive(id) && (plan.standing(id) == Standing::in_service || in_service < 2);
+    takes_work_[id] =
+        is_alive(id) && plan.machines[id].cores > 0 && (plan.standing(id) == Standing::in_service || in_service < 2);
   }
 }
 

@@ -130,8 +130,8 @@ void Coordinator::step() {
   if (follow_graph(plan)) run_->steer(next, census_);
   if (run_) chronicle_.note_progress(plan, run_->graph(), run_->progress());
   direct_agents(next);
-  answer_clients();
-  hand_over_if_leaving(next, census_);
+  if (!catching_up(next)) answer_clients();
+  hand_over_if_better(next, census_);
 
   for (auto& [id, session] : sessions_) {
     if (!session.request) continue;
@@ -159,11 +159,17 @@ void Coordinator::direct_agents(const Plan& seen) {
 
 bool Coordinator::has_store() const { return loop_.now() - store_heard_at_ < kStorePatience; }
 
+// The note that a new coordinator inherits can be old, if etcd was away. Logs that reopen soon will give better counts.
+bool Coordinator::catching_up(const Plan& seen) const {
+  const auto closed = [](const LogLayout& log) { return log.tail.state != TailState::open; };
+  return census_.calling_roll() || (loop_.now() - began_at_ < 3s && std::ranges::any_of(seen.logs, closed));
+}
+
 // A status is never behind an acknowledgement that came before the question, since it waits for the next reports. Nor
 // is it ever behind an earlier status, even another coordinator's, since its counts go to etcd before it goes out.
 void Coordinator::answer_clients() {
   const Plan& plan = holder_.plan();
-  if ((plan.run != 0 && !run_) || census_.calling_roll()) return;
+  if (plan.run != 0 && !run_) return;
   std::vector<Task> answers;
   std::optional<Buffer> answer;
   for (auto& [id, session] : sessions_) {

@@ -51,6 +51,7 @@ class Coordinator {
   void direct_agents(const Plan& seen);
   void answer_clients();
   bool has_store() const;
+  bool catching_up(const Plan& seen) const;
   Status status();
   Duration schedule_age();
   void pulse();

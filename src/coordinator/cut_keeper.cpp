@@ -66,7 +66,8 @@ void CutKeeper::update(const Plan& plan, const Census& census, const Progress& p
     if (plan.state != RunState::running) continue;
     if (measured && !restoring && !plan.halted) choose_next(part, missed, plan);
     // A machine has come back with a checkpoint that saves replaying all the way from an old one.
-    wants_rewind_ |= measured && !restoring && part.usable > std::max(start, part.front);
+    const auto worth_a_rewind = static_cast<Round>(part.rate * to_seconds(4 * part.period));
+    wants_rewind_ |= measured && !restoring && part.usable > std::max(start, part.front + worth_a_rewind);
     std::set wanted{restoring ? start : 0, part.usable.value_or(0), part.directive.take};
     wanted.insert(part.directive.landmarks.begin(), part.directive.landmarks.end());
     for (const Round cut : wanted) order(part, cut, plan, census, buddies);

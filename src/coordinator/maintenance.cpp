@@ -63,14 +63,16 @@ bool is_carried_out(const Request& request, const Plan& plan) {
   return id != kNoMachine && plan.standing(id) == request.standing;
 }
 
-void hand_over_if_leaving(Plan& plan, const Census& census) {
+void hand_over_if_better(Plan& plan, const Census& census) {
   const MachineId self = plan.find_machine(plan.coordinator.name);
-  if (self == kNoMachine || !census.is_leaving(self)) return;
-  for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    if (!census.takes_work(id)) continue;
-    plan.coordinator = plan.machines[id];
-    return;
-  }
+  if (self == kNoMachine || !census.is_alive(self)) return;
+  const auto fitness = [&](MachineId id) {
+    const bool dedicated = plan.machines[id].cores == 0 && plan.standing(id) == Standing::in_service;
+    return dedicated && (id == self || census.settled(id)) ? 2 : static_cast<int>(census.takes_work(id));
+  };
+  MachineId best = self;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) best = fitness(id) > fitness(best) ? id : best;
+  if (best != self) plan.coordinator = plan.machines[best];
 }
 
 std::string needed_for(MachineId machine, const Plan& plan, const Census& census, const RunSteering* run) {

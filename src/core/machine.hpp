@@ -16,7 +16,7 @@ struct Machine {
   Address address;
   Incarnation incarnation = 0;
   DiskId disk = 0;
-  std::uint32_t cores = 1;
+  std::uint32_t cores = 1;  // 0 for one that only coordinates.
   bool up = false;
   std::uint64_t core_set = 0;  // Equal for agents that share their cores. With 0, the kernel alone schedules its nodes.
   TL_FIELDS(name, address, incarnation, disk, cores, up, core_set)
