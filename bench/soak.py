@@ -1,0 +1,81 @@
+#!/usr/bin/env python3
+"""A long live observation with old rounds trimmed and a fault each minute. Memory, descriptors and disk must stay flat."""
+import argparse
+import contextlib
+import itertools
+import os
+import random
+import shutil
+import signal
+import subprocess
+import threading
+import time
+
+from harness import SEED, Cluster, Graph, Observation
+
+
+def kill_node(cluster, rng):
+    os.kill(rng.choice([node["pid"] for node in cluster.status()["nodes"] if node["pid"]]), signal.SIGKILL)
+
+
+def freeze_machine(cluster, rng):
+    name = rng.choice(cluster.machines)
+    cluster.signal(name, signal.SIGSTOP)
+    time.sleep(3)
+    cluster.signal(name, signal.SIGCONT)
+
+
+def restart_machine(cluster, rng, wipe=False):
+    name = rng.choice(cluster.machines)
+    cluster.kill(name)
+    if wipe:
+        shutil.rmtree(cluster.root / name)
+    time.sleep(1)
+    cluster.start(name)
+
+
+def wipe_machine(cluster, rng):
+    restart_machine(cluster, rng, wipe=True)
+
+
+def restart_etcd(cluster, _):
+    cluster.kill("etcd")
+    time.sleep(5)
+    cluster.start("etcd")
+
+
+def usage(cluster):
+    descriptors = 0
+    for pid, _ in cluster.processes():
+        with contextlib.suppress(OSError):
+            descriptors += len(os.listdir(f"/proc/{pid}/fd"))
+    disk = subprocess.run(["du", "-sb", cluster.root], capture_output=True, text=True).stdout.split()[0]
+    return f"{cluster.memory_bytes() / 1e6:5.0f} MB of memory, {descriptors} descriptors, {int(disk) / 1e9:.2f} GB of disk"
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--graph", default="chain --hops 8 --live", help="arguments for tools/graphs.py")
+    parser.add_argument("--minutes", type=int, default=30)
+    parser.add_argument("--rate", type=int, default=20_000)
+    options = parser.parse_args()
+    graph, rounds, rng = Graph.generate(options.graph), options.minutes * 60 * options.rate, random.Random(SEED)
+    faults = itertools.cycle((kill_node, freeze_machine, restart_machine, wipe_machine, restart_etcd))
+    with Cluster(4) as cluster:
+        run = Observation(cluster, graph, rounds, "--retain", 15 * options.rate, rate=options.rate, antennas=True)
+        for output in graph.outputs:  # The right bytes take minutes to compute, so that starts now.
+            threading.Thread(target=graph.right_digest, args=(output, rounds), daemon=True).start()
+        for minute, fault in zip(range(options.minutes), faults):
+            time.sleep(max(0, run.started + 60 * minute + 30 - time.monotonic()))
+            began = time.monotonic()
+            fault(cluster, rng)
+            time.sleep(max(0, began + 25 - time.monotonic()))
+            lag_s = time.monotonic() - run.started - run.reader.seen() / options.rate
+            print(f"minute {minute + 1:2}: {fault.__name__:15} gap {run.reader.longest_gap(began):.2f} s; "
+                  f"then {lag_s:.1f} s behind, {usage(cluster)}", flush=True)
+        run.finish()
+    print(f"{rounds} rounds, {run.status['rewinds']} rewinds, all bytes right (SEED={SEED})")
+
+
+if __name__ == "__main__":
+    main()
