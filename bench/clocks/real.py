@@ -9,6 +9,7 @@
 import argparse
 import contextlib
 import json
+import math
 import os
 import random
 import re
@@ -144,17 +145,26 @@ def pause(bench):
 
 def contention(bench):
     """half as many busy loops as cores, on and off every 0.4 s | rounds/s | stalled | centred"""
-    with bench.observe(DRIFTING, 3, 45_000) as reader:
+    with bench.observe(DRIFTING, 3, 20_000) as reader:
         loops = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(len(os.sched_getaffinity(0)) // 2)]
         bench.cluster.children += loops
         with bench.trace() as trace:
-            while reader.seen() < 45_000 and reader.is_alive():
+            while reader.seen() < 20_000 and reader.is_alive():
                 for loop in loops:
                     loop.send_signal(signal.SIGSTOP if trace.now() % 0.8 < 0.4 else signal.SIGCONT)
                 time.sleep(0.02)
         for loop in loops:
             loop.kill()
     return f"{reader.rate():.0f}", trace.stalled(), trace.centred()
+
+
+def least_delay(graph, output):
+    """Round r of a feed first shows in this much later a round of the output, which is the one whose saving is timed."""
+    delay = dict.fromkeys(graph.feeds, 0)
+    for link in graph.links * len(graph.nodes):
+        if link["from"] in delay:
+            delay[link["to"]] = min(delay.get(link["to"], math.inf), delay[link["from"]] + link["delay"])
+    return delay[graph.outputs[output]["from"]]
 
 
 def costs(bench, graph, machines, rounds, **options):
@@ -166,7 +176,9 @@ def costs(bench, graph, machines, rounds, **options):
     row = f"{reader.rate():.0f}", f"{cpu_us:.2f}", trace.stalled()
     if not bench.run.antennas:
         return row
-    latencies = [min(each) for each in zip(*(delays(antenna.acked, reader.arrivals) for antenna in bench.run.antennas))]
+    lead = least_delay(graph, reader.output)
+    saved = [(at, seen - lead) for at, seen in reader.arrivals]
+    latencies = [min(each) for each in zip(*(delays(antenna.acked, saved) for antenna in bench.run.antennas))]
     return *row, *(f"{1e3 * percentile(latencies, share):.1f} ms" for share in (0.5, 0.99))
 
 
@@ -207,7 +219,7 @@ def idle(bench):
     return f"{(after[0] - before[0]) / 3:.2f}", f"{(after[1] - before[1]) / 3:.0f}"
 
 
-CASES = {case: ("greedy", "floor") for case in (drift, step, pause, contention)}
+CASES = {case: ("greedy", "floor") for case in (drift, step, pause)} | {contention: ("greedy", "floor") * 3}
 CASES |= {case: PACINGS for case in (chain, observatory, live_chain, live_observatory)} | {idle: ("floor",)}
 
 
