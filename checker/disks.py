@@ -39,8 +39,8 @@ class Disk:
 
     def _mount(self):
         if self.kind != "folder":
-            source = ["-o", "loop,noinit_itable", self.image] if self.kind == "ext4" else ["-t", "tmpfs", "-o", "size=768m", "disk"]
-            subprocess.run(["mount", *source, self.root], check=True)
+            sources = {"ext4": ["-o", "loop,noinit_itable", self.image], "tmpfs": ["-t", "tmpfs", "-osize=768m", "disk"]}
+            subprocess.run(["mount", *sources[self.kind], self.root], check=True)
 
     def unmount(self):
         if self.kind != "folder":
@@ -108,5 +108,6 @@ class Disk:
         for file in self.log_files(graph, log):
             offset = (round_ - file.first) * file.record_bytes
             with contextlib.suppress(FileNotFoundError), open(file.path, "rb") as opened:
-                if offset >= 0 and len(record := os.pread(opened.fileno(), file.record_bytes, offset)) == file.record_bytes:
+                record = os.pread(opened.fileno(), file.record_bytes, offset) if offset >= 0 else b""
+                if len(record) == file.record_bytes:
                     yield file.path, offset, record

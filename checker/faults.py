@@ -77,7 +77,7 @@ class Nemesis:
                                 self.holders(self.rng.choice(list(self.graph.outputs)))[0]])
 
     def order(self, *words):
-        """Runs one of the operator's commands. It may be refused while machines look down, but must succeed in the end."""
+        """Runs an operator's command. It may be refused while machines look down, but must succeed in the end."""
         self.announce(" ".join(words))
         deadline, outcome = time.time() + 2 * self.recorder.patience_s, "no answer"
         with suppress(subprocess.TimeoutExpired):
@@ -183,7 +183,8 @@ class Nemesis:
                              "ip protocol tcp numgen random mod 300 == 0 reject with tcp reset")
 
     def unreachable(self, machine):
-        return self.filtered(f"refuse new connections to {machine.name}", [machine], "tcp flags & (syn|ack) == syn drop")
+        return self.filtered(f"refuse new connections to {machine.name}", [machine],
+                             "tcp flags & (syn|ack) == syn drop")
 
     @contextmanager
     def full(self, *machines):
@@ -213,13 +214,14 @@ class Nemesis:
                 os.truncate(path, size // 2)
 
     def tear_tails(self, machine, cut=False):
-        """Adds rubbish to the end of each log, as a write that was under way would. With `cut`, takes some off first."""
+        """Adds rubbish to the end of each log, as an unfinished write would. With `cut`, takes some off first."""
         for log in self.graph.frame_bytes:
             for file in machine.disk.log_files(self.graph, log)[-1:]:
                 with open(file.path, "r+b") as opened:
                     size = opened.seek(0, os.SEEK_END)
                     opened.seek(opened.truncate(max(0, size - cut * self.rng.randrange(20 * file.record_bytes))))
-                    opened.write(self.rng.choice([bytes, self.rng.randbytes])(self.rng.randrange(3 * file.record_bytes)))
+                    rubbish = self.rng.choice([bytes, self.rng.randbytes])
+                    opened.write(rubbish(self.rng.randrange(3 * file.record_bytes)))
 
     def audit(self, why):
         """Records every frame on every disk, for the judge to count copies. The machines must be stopped."""
@@ -228,6 +230,7 @@ class Nemesis:
             for machine in self.lab.machines:
                 for file in machine.disk.log_files(self.graph, log):
                     name = f"disk{next(self.journal.ids)}.crc"
-                    (self.journal.folder / name).write_bytes(digests(file.path.read_bytes(), frame_bytes, file.record_bytes))
+                    frames = digests(file.path.read_bytes(), frame_bytes, file.record_bytes)
+                    (self.journal.folder / name).write_bytes(frames)
                     found[log].setdefault(machine.name, []).append((file.first, name))
         self.journal.note("audit", why=why, began=began, found=found)

@@ -92,7 +92,7 @@ class History:
             readers = [reader for reader in self.readers if reader.log == feed]
             for round_ in (round_ for round_, voice in enumerate(chosen) if voice is None):
                 senders = [feeder.voice for feeder in feeders if feeder.first <= round_ < feeder.exit.sent]
-                read = {reader.digests[round_ - reader.first] for reader in readers if reader.first <= round_ < reader.end}
+                read = {each.digests[round_ - each.first] for each in readers if each.first <= round_ < each.end}
                 matching = [voice for voice in senders if self.sent_digest(feed, voice, round_) in read]
                 chosen[round_] = (matching or senders or [None])[0]
         return voices
@@ -103,9 +103,10 @@ class History:
         voices = {feed: [voice or 0 for voice in chosen] for feed, chosen in self.voices.items()}
         # An output may be ahead of the last news of a feed, by rounds that only the antenna can have sent.
         for voice, feed in enumerate(self.graph.feeds):
-            sent = max((each.exit.sent for each in self.feeders if (each.log, each.role) == (feed, "antenna")), default=0)
+            sent = max(each.exit.sent for each in self.feeders if (each.log, each.role) == (feed, "antenna"))
             voices[feed] += [voice] * (sent - len(voices[feed]))
-        offsets = {feed: array("I", map(self.pool.offset, chosen, itertools.count())) for feed, chosen in voices.items()}
+        offsets = {feed: array("I", map(self.pool.offset, chosen, itertools.count()))
+                   for feed, chosen in voices.items()}
         right = right_digests(self.graph, self.pool, offsets, max(map(self.durable, self.graph.outputs)))
         for feed, chosen in voices.items():
             right[feed] = array("I", (self.sent_digest(feed, voice, round_) for round_, voice in enumerate(chosen)))

@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""judge.py RECORD: checks a record against each promise in PROMISES.md. Each check yields the breaches that it finds."""
+"""judge.py RECORD: checks a record against each promise in PROMISES.md. Each check yields its breaches."""
 import itertools
 import sys
 from collections import Counter

@@ -206,7 +206,7 @@ class Recorder:
             self.journal.note("standstill", status=status)
 
     def finish(self, whole=True):
-        """Lets the run end, reads everything once more, and says whether it did end. If not `whole`, rounds were lost."""
+        """Lets the run end, reads everything again, and says whether it ended. If not `whole`, rounds were lost."""
         if not self.rounds:
             self.calm_down()
             self.limit = self.due() + self.graph.rate // 4

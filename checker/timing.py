@@ -6,7 +6,8 @@ from collections import Counter
 def silences(clients):
     """(from, to) between one piece of news and the next, on each feed or output that these clients serve."""
     for log in {client.log for client in clients}:
-        yield from itertools.pairwise(sorted(step.t for client in clients if client.log == log for step in client.steps))
+        times = (step.t for client in clients if client.log == log for step in client.steps)
+        yield from itertools.pairwise(sorted(times))
 
 
 def longest(gaps, start, end):
@@ -21,8 +22,9 @@ def report(h):
     rounds = min(follower.end for follower in followers)
     rivals = Counter(feeder.end > feeder.first for feeder in h.feeders if feeder.role == "rival")
     yield (f"{rounds} rounds in {end - start:.1f} s: {rounds / (end - start):.0f} rounds/s of {h.graph.rate}; "
-           f"{len(h.graph.nodes)} nodes, {len(h.feeders)} feeders ({rivals[True]} of {rivals.total()} rivals won rounds), "
-           f"{len(h.readers)} readers, {len(h.events['status'])} statuses")
+           f"{len(h.graph.nodes)} nodes, {len(h.feeders)} feeders "
+           f"({rivals[True]} of {rivals.total()} rivals won rounds), {len(h.readers)} readers, "
+           f"{len(h.events['status'])} statuses")
 
     outputs = list(silences(followers))
     acks = list(silences([feeder for feeder in h.feeders if feeder.role == "antenna"]))

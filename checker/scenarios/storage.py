@@ -1,0 +1,208 @@
+"""Disks that lose power, go back in time, fill up or are damaged."""
+import time
+
+from disks import flip_bit
+from faults import entry
+from scenarios.story import black_out, outlast, scenario, survive
+
+
+@scenario(disks="ext4")
+def power(n):
+    black_out(n)  # Before the first checkpoint.
+    survive(n, n.powerless(n.victim()))
+    outlast(n, n.powerless(*n.holders(n.rng.choice(n.graph.feeds))), 0)
+    for _ in range(2):
+        with n.killed(n.victim()):
+            n.pause(0.5)
+        n.pause(0.3)
+        black_out(n)
+    machine = n.victim()
+    n.announce(f"fail every write and sync of {machine.name}")
+    machine.disk.cut_power()
+    n.flows()
+    machine.kill()
+    machine.disk.restore_power()
+    machine.start()
+    n.settle()
+
+
+@scenario(disks="ext4", ends="stalled")
+def one_power_cut(n):
+    """Ends before anything could be recomputed, to try the checker itself on agents that do not sync."""
+    n.settle()
+    with n.powerless(*n.lab.machines):
+        n.audit("after a power cut")
+
+
+@scenario()
+def old_disks(n):
+    feed = n.rng.choice(n.graph.feeds)
+    for everything in (False, True):
+        for which in ("old", "empty"):
+            machine = n.rng.choice(n.holders(feed))
+            machine.disk.take_copy()
+            n.settle()
+            with n.killed(*(n.lab.machines + n.lab.members if everything else [machine]),
+                          why=f"give {machine.name} an {which} disk after killing"):
+                machine.disk.go_back_to_copy() if which == "old" else machine.disk.erase()
+            n.settle()
+    # The one with the old disk comes back first, and must not say where the log ends.
+    stale, partner = n.rng.sample(n.holders(feed), 2)
+    stale.disk.take_copy()
+    n.settle()
+    with n.killed(partner):
+        with n.killed(stale, why="give an old disk to"):
+            stale.disk.go_back_to_copy()
+        time.sleep(3)
+    n.settle()
+
+
+@scenario()
+def old_etcd(n):
+    """All of etcd comes back from a backup that knows nothing of the last failovers."""
+    n.settle()
+    member = n.lab.members[0]
+    with n.frozen(member):
+        member.disk.take_copy()
+    for _ in range(2):
+        survive(n, n.killed(n.holders(n.graph.feeds[0])[0]))
+    with n.killed(*n.lab.machines, member, why="give etcd an old disk after killing"):
+        member.disk.go_back_to_copy()
+    n.settle()
+
+
+@scenario(disks="tmpfs")
+def full_disks(n):
+    n.settle()
+    survive(n, n.full(n.holders(n.graph.feeds[0])[0]))
+    with n.recorder.undisturbed(), n.full(*n.lab.machines):
+        def told():
+            return [any("full" in problem for problem in n.status()["problems"]),
+                    any("full" in antenna.errors() for antenna in n.recorder.antennas.values())]
+        deadline = time.time() + n.recorder.patience_s
+        while not all(told()) and time.time() < deadline:
+            for machine in n.lab.machines:
+                machine.disk.fill()
+        n.recorder.expect("messages", "status and a feeder say that a disk is full", [True, True], told())
+        n.recorder.read_everything()
+    n.settle()
+    with n.full(*n.lab.machines):
+        time.sleep(1)
+        with n.killed(n.victim()):
+            time.sleep(0.5)
+        time.sleep(1)
+    n.settle()
+
+
+def await_mending(n, frames):
+    def wanting():
+        return [(log, round_) for (log, round_), frame in frames.items()
+                if sum(any(record.startswith(frame) for _, _, record in machine.disk.records(n.graph, log, round_))
+                       for machine in n.lab.machines) < 2]
+    n.eventually(lambda: not wanting())
+    n.recorder.expect("repair", "damaged rounds that were not mended", [], wanting())
+
+
+@scenario()
+def damage(n):
+    n.settle()
+    n.announce("flip bits in one copy of every log")
+    frames = {}
+    for log in n.graph.frame_bytes:
+        rounds = n.rng.sample(range(n.journal.durable[log]), 6)
+        holders = n.holders(log)
+        for machine, some in zip(holders, (rounds[:3], rounds[3:])):
+            frames |= {(log, round_): frame for round_, frame in n.damage([machine], log, some).items()}
+    n.recorder.expect("repair", "some records were damaged", True, bool(frames))
+    with n.recorder.silence():  # So that the scrub has an end to reach.
+        await_mending(n, frames)
+    with n.killed(machine := n.victim(), why="cut the logs and spoil the checkpoints of"):
+        n.tear_tails(machine, cut=True)
+        n.damage_checkpoints(machine)
+    n.settle()
+    with n.killed(*n.lab.machines, why="tear every log and spoil every checkpoint of"):
+        for machine in n.lab.machines:
+            n.tear_tails(machine)
+            n.damage_checkpoints(machine)
+    n.settle()
+    feed = n.rng.choice(n.graph.feeds)
+    machine = n.rng.choice(n.holders(feed))
+    with n.killed(*n.lab.machines, why=f"damage the last acknowledged rounds on {machine.name} after killing"):
+        time.sleep(0.2)
+        n.damage([machine], feed, range(n.journal.durable[feed] - 3, n.journal.durable[feed]))
+    n.settle()
+
+
+@scenario(disks="ext4")
+def rot(n):
+    """A bit flips on the medium while the page cache still has it right, so no reader can notice."""
+    n.settle()
+    log = n.rng.choice(n.graph.feeds)
+    disk, round_ = n.rng.choice(n.holders(log)).disk, n.rng.randrange(100)
+    n.announce(f"flip a bit of {log} beneath the page cache")
+    path, offset, record = next(disk.records(n.graph, log, round_))
+    flip_bit(disk.image, disk.on_medium(path, offset))
+    def mended():
+        return 2 <= sum(any(each.disk.byte_on_medium(path, offset) == record[:1]
+                            for path, offset, _ in each.disk.records(n.graph, log, round_)) for each in n.lab.machines)
+    with n.recorder.silence():
+        n.recorder.expect("repair", "the bit is mended on the medium", True, n.eventually(mended))
+
+
+def destroy(n, log, first, end):
+    n.announce(f"damage both copies of rounds {first} to {end - 1} of {log}")
+    n.journal.note("loss", log=log, first=first, end=end)
+    n.damage(n.lab.machines, log, range(first, end))
+
+
+def expect_named(n, log, first, end):
+    def missing(status):
+        return entry(status, log)["no_copy"]
+    wanted = [{"from": first, "to": end}]
+    n.recorder.read(log, "into the loss")  # Which may get the right bytes from memory; then the scrub must find it.
+    with n.recorder.silence():
+        n.recorder.expect("messages", f"the rounds of {log} that status calls lost", wanted,
+                          missing(n.recorder.await_status(lambda status: missing(status) == wanted)))
+    reader = n.recorder.read(log, "into the loss")
+    reader.wait(n.recorder.patience_s)
+    n.recorder.expect("messages", f"where a reader of {log} stops, its exit code, and whether it names the rounds",
+                      [first, 1, True], [reader.end, reader.process.returncode, str(first) in reader.errors()])
+    n.recorder.read(log, "final", first=end).wait(n.recorder.patience_s)
+
+
+@scenario(ends="lossy")
+def both_copies(n):
+    n.settle()
+    n.flows()
+    with n.recorder.undisturbed():
+        for log in (n.rng.choice(n.graph.feeds), n.rng.choice(list(n.graph.outputs))):
+            first = n.rng.randrange(1, 100)
+            destroy(n, log, first, end := first + n.rng.randint(1, 20))
+            expect_named(n, log, first, end)
+        n.flows()
+
+
+def lose_unread_input(n, behind):
+    """The graph is held back, so it cannot have used the rounds that are lost. It must never get past them."""
+    n.settle()
+    feed = n.rng.choice(n.graph.feeds)
+    with n.recorder.undisturbed():
+        with n.frozen_nodes([feed]):
+            n.flows(n.graph.feeds)
+            with n.killed(*n.lab.machines):
+                time.sleep(0.2)
+                end = n.journal.durable[feed] - behind
+                destroy(n, feed, end - 3, end)
+        n.flows([feed])
+        expect_named(n, feed, end - 3, end)
+
+
+@scenario(ends="stalled")
+def lost_input(n):
+    lose_unread_input(n, behind=100)
+
+
+@scenario(ends="stalled")
+def lost_tail(n):
+    """Damage to the very last acknowledged rounds must not be taken for a torn tail."""
+    lose_unread_input(n, behind=0)
