@@ -94,11 +94,16 @@ def full_disks(n):
     n.settle()
 
 
+def unmended(n, log, frames):
+    """The rounds whose frame is not on two disks."""
+    return [round_ for round_, frame in frames.items()
+            if sum(any(record.startswith(frame) for _, _, record in machine.disk.records(n.graph, log, round_))
+                   for machine in n.lab.machines) < 2]
+
+
 def await_mending(n, frames):
     def wanting():
-        return [(log, round_) for (log, round_), frame in frames.items()
-                if sum(any(record.startswith(frame) for _, _, record in machine.disk.records(n.graph, log, round_))
-                       for machine in n.lab.machines) < 2]
+        return [(log, round_) for log in frames for round_ in unmended(n, log, frames[log])]
     n.eventually(lambda: not wanting())
     n.recorder.expect("repair", "damaged rounds that were not mended", [], wanting())
 
@@ -107,13 +112,13 @@ def await_mending(n, frames):
 def damage(n):
     n.settle()
     n.announce("flip bits in one copy of every log")
-    frames = {}
+    frames = {log: {} for log in n.graph.frame_bytes}
     for log in n.graph.frame_bytes:
         rounds = n.rng.sample(range(n.journal.durable[log]), 6)
         holders = n.holders(log)
         for machine, some in zip(holders, (rounds[:3], rounds[3:])):
-            frames |= {(log, round_): frame for round_, frame in n.damage([machine], log, some).items()}
-    n.recorder.expect("repair", "some records were damaged", True, bool(frames))
+            frames[log] |= n.damage([machine], log, some)
+    n.recorder.expect("repair", "some records were damaged", True, any(frames.values()))
     with n.recorder.silence():  # So that the scrub has an end to reach.
         await_mending(n, frames)
     with n.killed(machine := n.victim(), why="cut the logs and spoil the checkpoints of"):
@@ -151,18 +156,22 @@ def rot(n):
 
 def destroy(n, log, first, end):
     n.announce(f"damage both copies of rounds {first} to {end - 1} of {log}")
-    n.journal.note("loss", log=log, first=first, end=end)
-    n.damage(n.lab.machines, log, range(first, end))
+    return n.damage(n.lab.machines, log, range(first, end))
 
 
-def expect_named(n, log, first, end):
+def expect_named(n, log, frames):
+    """An agent that still has the frames in memory may put them back instead. Then nothing counts as lost."""
+    first, end = min(frames), max(frames) + 1
     def missing(status):
         return entry(status, log)["no_copy"]
     wanted = [{"from": first, "to": end}]
-    n.recorder.read(log, "into the loss")  # Which may get the right bytes from memory; then the scrub must find it.
+    n.recorder.read(log, "into the loss")
     with n.recorder.silence():
-        n.recorder.expect("messages", f"the rounds of {log} that status calls lost", wanted,
-                          missing(n.recorder.await_status(lambda status: missing(status) == wanted)))
+        status = n.recorder.await_status(lambda status: missing(status) == wanted or not unmended(n, log, frames))
+    if not unmended(n, log, frames):
+        return
+    n.journal.note("loss", log=log, first=first, end=end)
+    n.recorder.expect("messages", f"the rounds of {log} that status calls lost", wanted, missing(status))
     reader = n.recorder.read(log, "into the loss")
     reader.wait(n.recorder.patience_s)
     n.recorder.expect("messages", f"where a reader of {log} stops, its exit code, and whether it names the rounds",
@@ -177,8 +186,7 @@ def both_copies(n):
     with n.recorder.undisturbed():
         for log in (n.rng.choice(n.graph.feeds), n.rng.choice(list(n.graph.outputs))):
             first = n.rng.randrange(1, 100)
-            destroy(n, log, first, end := first + n.rng.randint(1, 20))
-            expect_named(n, log, first, end)
+            expect_named(n, log, destroy(n, log, first, first + n.rng.randint(1, 20)))
         n.flows()
 
 
@@ -192,9 +200,9 @@ def lose_unread_input(n, behind):
             with n.killed(*n.lab.machines):
                 time.sleep(0.2)
                 end = n.journal.durable[feed] - behind
-                destroy(n, feed, end - 3, end)
+                frames = destroy(n, feed, end - 3, end)
         n.flows([feed])
-        expect_named(n, feed, end - 3, end)
+        expect_named(n, feed, frames)
 
 
 @scenario(ends="stalled")
