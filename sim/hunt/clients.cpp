@@ -98,7 +98,9 @@ void Clients::feed(Process& process, ClusterView& view, LogId log, Round first, 
   };
   client.on_refused = [=, this, &process, confirmed = referee_.confirmed(log)](const Refused& refused) {
     spdlog::info("refused: {}", explain(refused));
-    const bool fair = refused.reason == Refusal::gap ? refused.round >= confirmed : rivals_ > 0;
+    // One that merely missed an acknowledgement must never be refused; one that went back of its own accord may be.
+    const bool went_back = refused.reason == Refusal::trimmed && first < confirmed;
+    const bool fair = refused.reason == Refusal::gap ? refused.round >= confirmed : rivals_ > 0 || went_back;
     check(fair, "refusal", "with {} rounds confirmed: {}", confirmed, explain(refused));
     if (rival == 0) posts_[log].position = refused.round + (refused.reason == Refusal::conflict ? 1 : 0);
     process.kill();
