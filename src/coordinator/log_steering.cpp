@@ -84,6 +84,7 @@ void LogSteering::steer(LogId log, bool forced) {
   LogLayout& layout = plan_.logs[log];
   std::erase_if(layout.sealed, [&](const Segment& segment) { return segment.rounds.end <= layout.trimmed; });
   layout.lost.remove({0, layout.trimmed});
+  layout.suspect.remove({0, layout.trimmed});
   for (Segment& segment : layout.sealed) steer_segment(log, segment);
 
   Tail& tail = layout.tail;
@@ -166,7 +167,13 @@ void LogSteering::note_losses(LogId log, const Segment& segment) {
     if (rounds != nullptr) anywhere.add(*rounds);
   }
   const Rounds kept = segment.rounds.within({layout.trimmed, kForever});
-  if (all_answered) layout.lost.add(anywhere.missing(kept));
+  // Reports are from different moments: one holder may have been mended just before the other was damaged.
+  const RoundSet missing = all_answered ? anywhere.missing(kept) : RoundSet{};
+  for (const Rounds run : missing.runs()) {
+    for (const Rounds suspect : layout.suspect.runs()) layout.lost.add(run.within(suspect));
+  }
+  if (!layout.suspect.empty()) layout.suspect.remove(kept);
+  for (const Rounds run : missing.runs()) layout.suspect.add(layout.lost.missing(run));
   if (layout.lost.empty()) return;
   for (const Rounds found : anywhere.runs()) layout.lost.remove(found.within(kept));
 }

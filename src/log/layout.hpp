@@ -62,7 +62,8 @@ struct LogLayout {
   RoundSet lost;      // Rounds of which no holder has a sound copy.
   std::vector<Segment> sealed;
   Tail tail;
-  TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail)
+  RoundSet suspect;  // Rounds that seem lost. They are, if the holders still lack them once they have seen this.
+  TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect)
   bool operator==(const LogLayout&) const = default;
 
   // The tail is given as a segment that never ends. `round` must not have been trimmed.
