@@ -22,6 +22,7 @@ void SimMachine::start() {
 
 SimCluster::SimCluster(World& world) : world_(world), desk_(world.add_computer("desk")) {
   world.etcd().on_write = [this](const std::string& key, const Stored& stored) {
+    if (key == kProgressKey && on_new_progress) on_new_progress(decode<Progress>(stored.value));
     if (key != kPlanKey) return;
     const Plan before = std::exchange(plan_, decode_plan(stored.value));
     if (on_new_plan) on_new_plan(before);

@@ -54,6 +54,7 @@ class SimCluster {
   // What etcd has now, which no fault can hide from this.
   const Plan& plan() const { return plan_; }
   std::function<void(const Plan& before)> on_new_plan;
+  std::function<void(const Progress&)> on_new_progress;
 
   // These ask the coordinator from a computer of their own, and run the world until it answers or the time is up.
   std::optional<Status> submit(const Graph& graph, const RunOptions& options, Duration timeout = 60s);

@@ -28,6 +28,7 @@ class Trial {
       check(error.what() == std::string("an untimely request"), "protocol", "{} was sent {}", receiver.name(),
             error.what());
     };
+    cluster_.on_new_progress = [this](const Progress& progress) { judge_progress(progress); };
     cluster_.on_new_plan = [this](const Plan& before) { judge_plan(before); };
     check(cluster_.submit(scenario_.graph, scenario_.options).has_value(), "finishes", "the graph was never taken");
 
@@ -68,6 +69,16 @@ class Trial {
       ++tally_["seals"];
       check(layout.tail.first >= confirmed, "never-lost", "{} was sealed at {} with {} confirmed", layout.title(),
             layout.tail.first, confirmed);
+    }
+  }
+
+  // When two disks are lost, these marks are all that says how much was on them.
+  void judge_progress(const Progress& progress) {
+    marks_.resize(std::max(marks_.size(), progress.logs.size()));
+    for (LogId log = 0; log < marks_.size(); ++log) {
+      const Round mark = log < progress.logs.size() ? progress.committed(log) : 0;
+      check(mark >= marks_[log], "marks", "etcd's mark for log {} went from {} back to {}", log, marks_[log], mark);
+      marks_[log] = mark;
     }
   }
 
@@ -162,6 +173,7 @@ class Trial {
   Tally& tally_;
   SimCluster cluster_;
   Scenario scenario_;
+  std::vector<Round> marks_;
   std::optional<Referee> referee_;
   std::optional<Clients> clients_;
   std::optional<Nemesis> nemesis_;

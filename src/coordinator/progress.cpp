@@ -37,4 +37,15 @@ void Progress::update(const Plan& plan, const Graph& graph, const Census& census
   }
 }
 
+void Progress::raise_to(const Progress& other) {
+  if (other.run != run) return;
+  const auto raise = [](auto& mine, const auto& theirs) {
+    for (std::size_t i = 0; i < std::min(mine.size(), theirs.size()); ++i) mine[i] = std::max(mine[i], theirs[i]);
+  };
+  raise(logs, other.logs);
+  raise(peaks, other.peaks);
+  raise(processes, other.processes);
+  raise(furthest, other.furthest);
+}
+
 }  // namespace tidelock

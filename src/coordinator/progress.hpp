@@ -1,5 +1,6 @@
 // What the coordinator has learnt about how far the run has got. It goes to etcd about once a second, for the next
-// coordinator. All of it is lower bounds, so a stale or lost copy is harmless.
+// coordinator. All of it is lower bounds, so a stale copy is safe; but when both of a log's disks are lost, it is all
+// that says how much was on them.
 #pragma once
 
 #include "coordinator/census.hpp"
@@ -13,6 +14,7 @@ struct Progress {
     Epoch epoch = 0;
     Round committed = 0;
     TL_FIELDS(epoch, committed)
+    auto operator<=>(const Mark&) const = default;
   };
 
   RunId run = 0;
@@ -27,6 +29,7 @@ struct Progress {
   std::vector<std::uint32_t> occupancies;
 
   void update(const Plan& plan, const Graph& graph, const Census& census);
+  void raise_to(const Progress& other);  // Wherever that is of the same run, and further on.
   Round committed(LogId log) const { return logs[log].committed; }
 };
 

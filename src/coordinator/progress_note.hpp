@@ -1,6 +1,8 @@
 // The copy of Progress in etcd: what the last coordinator left, and what this one leaves for the next.
 #pragma once
 
+#include <deque>
+
 #include "coordinator/progress.hpp"
 #include "core/codec.hpp"
 
@@ -17,7 +19,7 @@ class ProgressNote {
   void save(
       const Progress& progress, Task done = [] {}) {
     saved_at_ = loop_.now();
-    next_ = encode(progress);
+    next_ = progress;
     waiting_.push_back(std::move(done));
     write();
   }
@@ -26,25 +28,54 @@ class ProgressNote {
   void load() {
     store_.get(kProgressKey, kAbsent, life_.guard([this](const std::optional<Stored>& stored) {
       if (!stored) return loop_.after(100ms, life_.guard([this] { load(); }));
-      inherited_ = stored->value.empty() ? Progress{} : decode<Progress>(stored->value);
+      take(*stored);
+      inherited_ = stored_;
     }));
   }
 
+  void take(const Stored& stored) {
+    revision_ = stored.revision;
+    stored_ = stored.value.empty() ? Progress{} : decode<Progress>(stored.value);
+  }
+
+  // By compare-and-swap, and never below what is there, or a deposed coordinator could put the marks back.
   void write() {
     if (waiting_.empty() || std::exchange(writing_, true)) return;
-    store_.put(kProgressKey, next_, kAnyRevision,
-               life_.guard([this, served = std::exchange(waiting_, {})](PutResult, Revision) {
-                 writing_ = false;
-                 for (const Task& done : served) done();
-                 write();
+    if (next_.run != stored_.run && next_.run == inherited_->run) next_ = stored_;  // Another has begun a later run.
+    next_.raise_to(stored_);
+    const Buffer value = encode(next_);
+    store_.put(kProgressKey, value, revision_,
+               life_.guard([this, value, served = waiting_.size()](PutResult result, Revision revision) {
+                 if (result == PutResult::conflict) return catch_up(served);
+                 if (result == PutResult::ok) take({revision, value});
+                 finish(served);
                }));
+  }
+
+  void catch_up(std::size_t served) {
+    store_.get(kProgressKey, kAbsent, life_.guard([this, served](const std::optional<Stored>& stored) {
+      if (stored) take(*stored);
+      finish(stored ? 0 : served);
+    }));
+  }
+
+  void finish(std::size_t served) {
+    for (; served > 0; --served) {
+      const Task done = std::move(waiting_.front());
+      waiting_.pop_front();
+      done();
+    }
+    writing_ = false;
+    write();
   }
 
   Loop& loop_;
   Store& store_;
   std::optional<Progress> inherited_;
-  Buffer next_;
-  std::vector<Task> waiting_;
+  Progress stored_;
+  Revision revision_ = kAbsent;
+  Progress next_;
+  std::deque<Task> waiting_;
   bool writing_ = false;
   Time saved_at_{};
   Lifetime life_;
