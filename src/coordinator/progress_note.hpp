@@ -55,6 +55,8 @@ class ProgressNote {
   void catch_up(std::size_t served) {
     store_.get(kProgressKey, kAbsent, life_.guard([this, served](const std::optional<Stored>& stored) {
       if (stored) take(*stored);
+      if (stored && revision_ == kAbsent)
+        revision_ = kAnyRevision;  // What is there is not ours, and is hidden from us.
       finish(stored ? 0 : served);
     }));
   }
