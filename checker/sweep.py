@@ -14,8 +14,6 @@ from pathlib import Path
 from nemesis import PROGRAM, SKIPPED
 from scenarios import SCENARIOS
 
-STATED_LIMITS = ["old_etcd"]  # The documents promise nothing here; see PROMISES.md.
-
 
 def play(name, seed, options):
     folder = options.records / f"{name}-{seed}"
@@ -37,8 +35,7 @@ def play(name, seed, options):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.ArgumentDefaultsHelpFormatter)
-    parser.add_argument("scenarios", nargs="*", default=[name for name in SCENARIOS if name not in STATED_LIMITS],
-                        help="which to run")
+    parser.add_argument("scenarios", nargs="*", default=list(SCENARIOS), help="which to run")
     parser.add_argument("--repeat", type=int, default=1, help="seeds for each")
     parser.add_argument("--jobs", type=int, default=6, help="scenarios at a time; each takes a core or two")
     parser.add_argument("--rate", type=int, default=1000, help="rounds per second")

@@ -59,15 +59,26 @@ def old_disks(n):
 
 @scenario()
 def old_etcd(n):
-    """All of etcd comes back from a backup that knows nothing of the last failovers."""
+    """All of etcd comes back from a backup that knows nothing of the last failovers, and later with its real data."""
     n.settle()
     member = n.lab.members[0]
     with n.frozen(member):
         member.disk.take_copy()
     for _ in range(2):
         survive(n, n.killed(n.holders(n.graph.feeds[0])[0]))
+    latest = member.disk.root / "latest"
     with n.killed(*n.lab.machines, member, why="give etcd an old disk after killing"):
+        member.disk.folder.rename(latest)
         member.disk.go_back_to_copy()
+    def refusing():
+        return all(each.process.poll() == 1 and "gone back in time" in each.log.read_text() for each in n.lab.machines)
+    n.recorder.expect("messages", "every agent refuses, and says why", True, n.eventually(refusing))
+    with n.killed(member, why="give etcd its latest disk after killing"):
+        member.disk.erase()
+        latest.rename(member.disk.folder)
+    for machine in n.lab.machines:
+        machine.kill()
+        machine.start()
     n.settle()
 
 
