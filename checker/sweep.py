@@ -24,7 +24,7 @@ def play(name, seed, options):
     folder.with_suffix(".txt").write_text(done.stdout)
     if done.returncode == 0:
         shutil.rmtree(folder)
-    gaps = re.findall(r"output gap +([\d.]+) s .* s  (.*)", done.stdout)
+    gaps = re.findall(r"output gap +([\d.]+) s .* s  (?!down:|ack gap)(.*)", done.stdout)
     gap, fault = max(gaps, key=lambda found: float(found[0]), default=("0", ""))
     rounds = re.search(r"^(\d+) rounds in", done.stdout, re.M)
     verdict = re.search(r"^verdict: (.*)", done.stdout, re.M)

@@ -118,7 +118,9 @@ def absent_output(n):
     for restarted in (False, True):
         n.settle()
         feeds = [set(n.holders(feed)) for feed in n.graph.feeds]
-        for output in [each for each in n.graph.outputs if not any(set(n.holders(each)) & pair for pair in feeds)][:1]:
+        apart = [output for output in n.graph.outputs if set(n.holders(output)) not in feeds]
+        n.recorder.expect("progress", "an output can lose both holders while no feed does", True, bool(apart))
+        for output in apart[:1]:
             gone, other = n.holders(output)
             with n.killed(gone), ExitStack() as stack:
                 stack.enter_context(n.killed(other))
@@ -126,6 +128,6 @@ def absent_output(n):
                     stack.close()
                 target = n.recorder.due() + 1000
                 status = n.recorder.await_status(lambda status: entry(status, output)["saved"] > target)
-                n.recorder.expect("progress", f"{output} goes on after {n.last}; status says {status['problems']}", True,
-                                  entry(status, output)["saved"] > target)
+                n.recorder.expect("progress", f"{output} goes on after {n.last}; status says {status['problems']}",
+                                  True, entry(status, output)["saved"] > target)
     n.settle()
