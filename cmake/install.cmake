@@ -17,7 +17,7 @@ install(FILES deploy/tidelock-agent.service DESTINATION lib/systemd/system)
 install(PROGRAMS deploy/agents.sbatch deploy/make-certificates tools/graphs.py tools/plot_trace.py DESTINATION ${CMAKE_INSTALL_DATADIR}/tidelock)
 install(FILES deploy/alerts.yml DESTINATION ${CMAKE_INSTALL_DATADIR}/tidelock)
 install(DIRECTORY docs/ TYPE DOC)
-install(FILES README.md SECURITY.md TYPE DOC)
+install(FILES README.md ARCHITECTURE.md SECURITY.md TYPE DOC)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

@@ -1,0 +1,46 @@
+# The journal
+
+One file for each decision that shaped Tidelock: the problem, the options, what was measured, what failed, and the choice.
+The figures are from the day of the decision, often on a busy host; [docs/performance.md](../docs/performance.md) has the
+present ones. The first four explain the most.
+
+**Recovery**
+
+- [Everyone rewinds; no link keeps a history](rewind-instead-of-history.md)
+- [Cut the graph where its links are empty](where-to-cut.md)
+- [One plan in etcd, and a coordinator with no lease](one-plan-and-a-coordinator.md)
+- [Model-checking the log's seal](log-seal-model.md)
+- [Checkpoints of a 200 MB state](large-states.md)
+- [A drain is a failure that still answers](drain-as-a-failure.md)
+
+**Moving and saving frames**
+
+- [Nodes see only shared memory; a relay owns the sockets](relay-or-sockets-in-nodes.md)
+- [Sockets and the handshake](sockets-and-the-handshake.md)
+- [One set of files for each log, with fixed-size records and no index](log-on-disk.md)
+- [Buffered or direct writes](buffered-or-direct-writes.md)
+- [Placement: a depth-first deal and a short annealing, not METIS](placement.md)
+- [The best rate that a graph's delays and bounds allow](best-rate.md)
+- [The reference stages' inner loops](reference-kernels.md)
+
+**The observatory**
+
+- [The correlator's arithmetic](correlator-same-bits.md)
+- [What checking the correlator against theory found](correlator-against-theory.md)
+- [Dead antennas and corrections go through the log](operators-orders.md)
+- [What an archive holds, and where it comes from](what-an-archive-holds.md)
+
+**Clients and strangers**
+
+- [Talking to etcd](talking-to-etcd.md)
+- [Trusting what is in etcd](trusting-etcd.md)
+- [Encrypting between machines](encrypting-between-machines.md)
+- [Keeping readers and strangers out of the way](readers-and-strangers.md)
+- [Serving the page and the metrics](serving-the-page.md)
+- [The Python client](python-client.md)
+
+**Testing**
+
+- [The simulated world](simulated-world.md)
+- [Fuzzing the protocols](fuzzing-the-protocols.md)
+- [The build and its checks](build-and-checks.md)
