@@ -121,7 +121,11 @@ bool Drives::keeps_records(const std::string& victim, std::map<std::string, Stoc
                            bool silently) const {
   const Plan& plan = cluster_.plan();
   for (LogId log = 0; log < plan.logs.size(); ++log) {
-    for (const Segment& segment : kept_segments(plan.logs[log])) {
+    std::vector<Segment> segments = kept_segments(plan.logs[log]);
+    for (const Abandoned& old : plan.logs[log].abandoned) {
+      segments.push_back({old.epoch, {plan.logs[log].trimmed, kForever}, {old.pair[0].machine, old.pair[1].machine}});
+    }
+    for (const Segment& segment : segments) {
       const EpochKey key{log, segment.epoch};
       for (const Rounds run : now[victim].records[key].runs()) {
         const Rounds at_risk = run.within(segment.rounds);
@@ -147,7 +151,8 @@ bool Drives::can_spare(const SimMachine& machine, const Drive::Image& after, boo
   return std::ranges::all_of(now[victim].pieces, [&](const PieceKey& piece) {
     const auto copies =
         std::ranges::count_if(now, [&](const auto& each) { return each.second.pieces.contains(piece); });
-    return left.pieces.contains(piece) || copies >= 2 || (!silently && std::popcount(pieces_.at(piece)) < 2);
+    return left.pieces.contains(piece) || copies >= 2 ||
+           (!silently && (!pieces_.contains(piece) || std::popcount(pieces_.at(piece)) < 2));
   });
 }
 

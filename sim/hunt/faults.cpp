@@ -70,6 +70,24 @@ std::string Nemesis::lose_machine() {
   return name;
 }
 
+// One of its pair is away for longer than anyone waits, and the other restarts or is away too.
+std::string Nemesis::strand_output() {
+  const Plan& plan = cluster_.plan();
+  if (plan.logs.empty()) return {};
+  const LogLayout& layout = plan.logs[scenario_.graph.log_of_output(random_.below(scenario_.graph.outputs.size()))];
+  const std::string title = layout.title();
+  const std::string away = plan.machines[layout.tail.pair[0].machine].name;
+  const std::string other = plan.machines[layout.tail.pair[1].machine].name;
+  for (SimMachine& machine : cluster_.machines()) {
+    const std::string& name = machine.computer().name();
+    if (name != away && name != other) continue;
+    machine.computer().cut_power();
+    const Duration absence = name == away || random_.chance(0.5) ? random_.between(2s, 5s) : 0s;
+    world_.after(absence, storm_.guard([this, &machine] { restart_later(machine); }));
+  }
+  return fmt::format("{} on {} and {}", title, away, other);
+}
+
 std::string Nemesis::cut_path() {
   Computer& from = any_computer();
   Computer& to = any_computer();

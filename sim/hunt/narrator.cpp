@@ -16,6 +16,7 @@ std::string describe(const Plan& plan, const LogLayout& log) {
   for (const auto& [epoch, rounds, holders] : log.sealed) {
     text += fmt::format(" | e{} {}-{} {}", epoch, rounds.first, rounds.end, names(plan, holders));
   }
+  for (const Abandoned& old : log.abandoned) text += fmt::format(" | e{} abandoned below {}", old.epoch, old.ceiling);
   text += fmt::format(" | e{} {}- {} {}", tail.epoch, tail.first, names(plan, tail.holders()),
                       kStates[static_cast<int>(tail.state)]);
   return tail.state == TailState::copying ? fmt::format("{} {}-{}", text, tail.copy.first, tail.copy.end) : text;

@@ -64,7 +64,8 @@ void Nemesis::choose_kinds() {
     add_some(0.5, {{"flip a bit", &Nemesis::flip_bit},
                    {"old disk", &Nemesis::old_disk},
                    {"empty disk", &Nemesis::empty_disk},
-                   {"lose a machine", &Nemesis::lose_machine}});
+                   {"lose a machine", &Nemesis::lose_machine},
+                   {"strand an output", &Nemesis::strand_output}});
   }
   if (scenario_.rivals) kinds_.insert(kinds_.end(), 1 + kinds_.size() / 4, {"start a rival", &Nemesis::start_rival});
   if (scenario_.erasure) kinds_.insert(kinds_.end(), 1 + kinds_.size() / 3, {"erase rounds", &Nemesis::erase_rounds});

@@ -91,7 +91,9 @@ void Referee::check_links(NodeId node, const Assignment& assignment, Round round
 std::vector<RoundSet> Referee::short_of(int copies) const {
   std::vector<RoundSet> rounds = drives_.held(copies);
   for (LogId log = 0; log < rounds.size(); ++log) {
-    rounds[log] = rounds[log].missing({cluster_.plan().logs[log].trimmed, confirmed_[log]});
+    const LogLayout& layout = cluster_.plan().logs[log];
+    rounds[log] = rounds[log].missing({layout.trimmed, confirmed_[log]});
+    rounds[log].remove({layout.tail.first, layout.least_sure_end()});  // The plan owns that it must make these again.
   }
   return rounds;
 }

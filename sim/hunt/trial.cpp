@@ -67,8 +67,10 @@ class Trial {
             layout.title(), layout.lost.to_string());
       if (layout.tail.epoch == before.logs[log].tail.epoch) continue;
       ++tally_["seals"];
-      check(layout.tail.first >= confirmed, "never-lost", "{} was sealed at {} with {} confirmed", layout.title(),
-            layout.tail.first, confirmed);
+      if (layout.catching_up()) ++tally_["seals with catching up to do"];
+      if (layout.tail.first < confirmed) ++tally_["seals after which saved output was made again"];
+      check(std::max(layout.tail.first, layout.least_sure_end()) >= confirmed, "never-lost",
+            "{} was sealed at {} with {} confirmed", layout.title(), layout.tail.first, confirmed);
     }
   }
 
@@ -103,8 +105,10 @@ class Trial {
   }
 
   // A log stays closed if all that is left of its pair may have an old disk. Only a person can say that it has not.
+  // An output needs one only if it cannot be made again.
   void act_as_operator() {
     for (LogId log = 0; log < plan().logs.size(); ++log) {
+      if (!plan().logs[log].is_feed && scenario_.options.retain == kForever && !plan().ended()) continue;
       const Tail tail = plan().logs[log].tail;
       const auto gone = [&](const Holder& holder) { return is_gone(holder.machine); };
       const auto new_disk = [&](const Holder& holder) { return plan().machines[holder.machine].disk != holder.disk; };
@@ -137,9 +141,11 @@ class Trial {
     const std::vector<RoundSet> not_two = referee_->short_of(2);
     bool starved = false;
     bool readers_wait = false;
+    bool catching_up = false;
     for (LogId log = 0; log < plan().logs.size(); ++log) {
       const LogLayout& layout = plan().logs[log];
       if (layout.tail.state != TailState::open) return layout.title() + " is closed";
+      catching_up |= layout.catching_up();
       RoundSet expected = in_doubt(layout, no_copy[log]);
       readers_wait |= !expected.empty();
       expected.add(layout.lost);
@@ -152,11 +158,13 @@ class Trial {
       starved |= layout.is_feed && !no_copy[log].empty();
     }
     if (!starved && plan().state != RunState::done) return "the run is not done";
+    if (!starved && catching_up) return "an output is still catching up";
     return starved || readers_wait || clients_->finished() ? "" : "a client is not done";
   }
 
   // Everything must be there for a new reader, but for lost rounds, at each of which it must stop and say so.
   void read_back(LogId log) {
+    if (plan().logs[log].catching_up()) return;  // For want of input that was destroyed.
     if (!in_doubt(plan().logs[log], referee_->short_of(1)[log]).empty()) return;  // A reader rightly waits.
     for (Round from = plan().logs[log].trimmed;;) {
       const Round confirmed = referee_->confirmed(log);

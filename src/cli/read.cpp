@@ -56,12 +56,15 @@ bool read_from_cluster(const Options& options, Rounds& rounds) {
 
 void read_from_folders(const Options& options, Rounds rounds) {
   const Plan plan = stored_plan(options.cluster.dir);
-  const StoredLog log(options.cluster.dir, plan, plan.find_log(options.output, options.feed));
+  const LogId id = plan.find_log(options.output, options.feed);
+  const StoredLog log(options.cluster.dir, plan, id);
+  const bool end_in_doubt = !rounds.empty() && log.end() < std::min(rounds.end, plan.logs[id].least_sure_end());
   for (rounds.end = std::min(rounds.end, log.end()); !rounds.empty();) {
     const Frames frames = log.read(rounds);
     print(frames);
     rounds.first = frames.end();
   }
+  if (end_in_doubt) throw Failure(plan.logs[id].title() + " was still catching up, and may have had more rounds");
 }
 
 Action define(CLI::App& app) {

@@ -21,13 +21,16 @@ int seal(const Options& options) {
   session.await_observation();
   const LogId log = session.view().plan().find_log(options.name, !options.is_output);
   const std::string title = session.view().plan().logs[log].title();
-  const Tail tail = session.view().plan().logs[log].tail;
-  if (tail.state == TailState::open) throw BadInput(title + " is open, and needs no sealing");
+  const LogLayout layout = session.view().plan().logs[log];
+  const bool closed = layout.tail.state != TailState::open;
+  if (!closed && !layout.catching_up()) throw BadInput(title + " is open, and needs no sealing");
   if (!options.accept_loss) throw BadInput("this may give up acknowledged rounds; add --accept-loss if you mean it");
 
+  for (const Abandoned& old : layout.abandoned) session.ask({.verb = Verb::seal, .log = log, .epoch = old.epoch});
+  const Request request = closed ? Request{.verb = Verb::seal, .log = log, .epoch = layout.tail.epoch} : Request{};
   const Time deadline = loop.now() + ClientSession::kPatience;
   while (loop.now() < deadline) {
-    const LogStatus state = session.ask({.verb = Verb::seal, .log = log, .epoch = tail.epoch}).logs.at(log);
+    const LogStatus state = session.ask(request).logs.at(log);
     if (!state.open) continue;
     fmt::print("{} goes on from round {}\n", title, state.committed);
     return 0;
@@ -42,10 +45,12 @@ Action define(CLI::App& app) {
   app.add_flag("--output", options->is_output, "Seal an output; whatever that cuts off is computed again");
   app.add_flag("--accept-loss", options->accept_loss, "Yes, acknowledged rounds may be lost");
   app.footer(
-      "A feed or an output stays closed when one of its two machines is gone and the other has restarted,\n"
-      "since a restarted machine cannot tell whether its disk is up to date. Bring the missing machine back if you "
-      "can.\n"
-      "If you cannot, this ends the segment at what the remaining machines have, and opens a new one.");
+      "A feed stays closed when one of its two machines is gone and the other has restarted, since a restarted\n"
+      "machine cannot tell whether its disk is up to date. Bring the missing machine back if you can. If you cannot,\n"
+      "this ends the segment at what the remaining machines have, and opens a new one.\n\n"
+      "An output reopens by itself and catches up, unless the input for that has been trimmed. But if it depends on\n"
+      "no feed and the run has no last round, nothing shows when it has caught up, and `read` keeps failing at its\n"
+      "end. This declares that it has.");
   return [options] { return seal(*options); };
 }
 

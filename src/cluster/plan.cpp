@@ -34,6 +34,9 @@ Plan decode_plan(const Buffer& bytes) {
     well_formed(log.frame_bytes > 0 && log.frame_bytes <= kMaxFrameBytes, "a plan with an absurd frame size");
     well_formed(known(log.tail.holders()) && std::ranges::all_of(log.sealed, known, &Segment::holders),
                 "a plan that puts a log on no machine");
+    for (const Abandoned& tail : log.abandoned) {
+      well_formed(known({tail.pair[0].machine, tail.pair[1].machine}), "a plan that left a log on no machine");
+    }
   }
   return plan;
 }

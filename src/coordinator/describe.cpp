@@ -36,10 +36,12 @@ void count_copies(const Census& census, LogId log, const Segment& segment, LogSt
 void describe_log(const Plan& plan, const Census& census, const RunSteering& run, LogId log, Status& status) {
   const LogLayout& layout = plan.logs[log];
   const Tail& tail = layout.tail;
+  // What an output has lost is made again, and what a feed has lost must be sent again.
+  const Round shown = layout.is_feed ? run.progress().committed(log) : run.progress().logs[log].most();
   LogStatus& entry = status.logs.emplace_back(LogStatus{.name = layout.name,
                                                         .is_feed = layout.is_feed,
                                                         .node = run.graph().log(log).node,
-                                                        .committed = run.progress().committed(log),
+                                                        .committed = shown,
                                                         .trimmed = layout.trimmed,
                                                         .open = tail.state == TailState::open,
                                                         .machines = {tail.pair[0].machine, tail.pair[1].machine}});
@@ -54,6 +56,12 @@ void describe_log(const Plan& plan, const Census& census, const RunSteering& run
     problem("has no copy of rounds " + entry.no_copy.to_string() + " on any machine that is up");
   } else if (!entry.one_copy.empty()) {
     problem("has only one copy of rounds " + entry.one_copy.to_string());
+  }
+  for (const Abandoned& old : layout.abandoned) {
+    problem(fmt::format("is catching up with what {} and {} may have saved, {}",
+                        plan.machines[old.pair[0].machine].name, plan.machines[old.pair[1].machine].name,
+                        old.ceiling == kForever ? "which only they can tell; see `tidelock seal --help`"
+                                                : fmt::format("at most {} rounds", old.ceiling)));
   }
   if (tail.state == TailState::sealing) {
     problem(

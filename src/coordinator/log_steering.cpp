@@ -80,7 +80,7 @@ const RoundSet* LogSteering::copy_on(MachineId machine, LogId log, Epoch epoch) 
   return holding == nullptr ? nullptr : holding->copy_of(epoch);
 }
 
-void LogSteering::steer(LogId log, bool forced) {
+void LogSteering::steer(LogId log, Remedy remedy) {
   LogLayout& layout = plan_.logs[log];
   std::erase_if(layout.sealed, [&](const Segment& segment) { return segment.rounds.end <= layout.trimmed; });
   layout.lost.remove({0, layout.trimmed});
@@ -88,7 +88,7 @@ void LogSteering::steer(LogId log, bool forced) {
   for (Segment& segment : layout.sealed) steer_segment(log, segment);
 
   Tail& tail = layout.tail;
-  if (tail.state != TailState::open) return seal(log, forced);
+  if (tail.state != TailState::open) return seal(log, remedy);
   if (!serves(tail.pair[0]) || !serves(tail.pair[1])) {
     tail.state = TailState::sealing;
     return;
@@ -101,7 +101,7 @@ void LogSteering::steer(LogId log, bool forced) {
   note_losses(log, {tail.epoch, {tail.first, on_both}, tail.holders()});
 }
 
-void LogSteering::seal(LogId log, bool forced) {
+void LogSteering::seal(LogId log, Remedy remedy) {
   LogLayout& layout = plan_.logs[log];
   Tail& tail = layout.tail;
   if (awaited(tail.holders())) return;
@@ -115,7 +115,7 @@ void LogSteering::seal(LogId log, bool forced) {
     if (holding != nullptr && holding->copy_of(tail.epoch) == nullptr) return;
     witnesses[i] = {holding, now.incarnation == then.incarnation, now.disk == then.disk};
   }
-  const auto copy = choose_end(tail, witnesses, progress_.committed(log), forced);
+  const auto copy = choose_end(tail, witnesses, progress_.committed(log), remedy != Remedy::wait);
   if (!copy) {
     tail.state = TailState::sealing;
     return;
@@ -132,6 +132,9 @@ void LogSteering::seal(LogId log, bool forced) {
   if (!std::ranges::all_of(tail.next, has_copy)) return;
 
   if (copy->end > tail.first) layout.sealed.push_back({tail.epoch, {tail.first, copy->end}, tail.holders()});
+  if (remedy == Remedy::catch_up && !choose_end(tail, witnesses, progress_.committed(log), false)) {
+    layout.abandoned.push_back({tail.epoch, tail.pair, plan_.options.rounds});
+  }
   tail = {.epoch = tail.epoch + 1, .first = copy->end, .pair = tail.next};
 }
 

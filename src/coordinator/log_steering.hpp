@@ -8,14 +8,20 @@ namespace tidelock {
 // A machine's share of a log, if the report has one.
 const Holding* holding_in(const Report* report, LogId log);
 
+// What becomes of a closed tail whose pair cannot show where it ends.
+enum class Remedy : std::uint8_t {
+  wait,
+  catch_up,     // It ends at what the machines that are up have of it, and the rest is made again.
+  accept_loss,  // Likewise, but the operator vouches for that end.
+};
+
 class LogSteering {
  public:
   // Changes `plan`, which the census has just updated.
   LogSteering(Plan& plan, const Graph& graph, const Census& census, const Progress& progress);
 
   void open_all();
-  // `forced` seals the tail with whatever the machines that are up have of it.
-  void steer(LogId log, bool forced);
+  void steer(LogId log, Remedy remedy);
 
  private:
   bool serves(const Holder& holder) const;
@@ -24,7 +30,7 @@ class LogSteering {
   MachineId pick(const std::vector<MachineId>& taken, const std::vector<MachineId>& preferred);
   Pair pick_pair(LogId log);
 
-  void seal(LogId log, bool forced);
+  void seal(LogId log, Remedy remedy);
   void steer_segment(LogId log, Segment& segment);
   void note_losses(LogId log, const Segment& segment);
 

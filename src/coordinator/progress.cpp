@@ -13,7 +13,8 @@ void Progress::update(const Plan& plan, const Graph& graph, const Census& census
 
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const Tail& tail = plan.logs[log].tail;
-    if (logs[log].epoch != tail.epoch || logs[log].committed < tail.first) logs[log] = {tail.epoch, tail.first};
+    if (logs[log].epoch != tail.epoch) logs[log] = {tail.epoch, 0, logs[log].most()};
+    logs[log].committed = std::max({logs[log].committed, tail.first, plan.logs[log].trimmed});
   }
   for (NodeId node = 0; node < plan.processes.size(); ++node) {
     processes[node] = std::max(processes[node], plan.processes[node]);

@@ -13,8 +13,11 @@ struct Progress {
   struct Mark {
     Epoch epoch = 0;
     Round committed = 0;
-    TL_FIELDS(epoch, committed)
+    Round most_before = 0;  // In earlier epochs, which is more only if one of them was cut short.
+    TL_FIELDS(epoch, committed, most_before)
     auto operator<=>(const Mark&) const = default;
+
+    Round most() const { return std::max(committed, most_before); }
   };
 
   RunId run = 0;

@@ -1,12 +1,13 @@
 #include "coordinator/run_steering.hpp"
 
-#include "coordinator/log_steering.hpp"
+#include "coordinator/catch_up.hpp"
 #include "graph/placement.hpp"
 
 namespace tidelock {
 namespace {
 
 constexpr Duration kTrimPeriod = 2s;
+constexpr Duration kHolderGrace = 1s;        // Holders that are merely restarting are back by then.
 constexpr Duration kStragglerGrace = 300ms;  // For nodes on which the last saved round did not depend.
 
 std::vector<Candidate> candidates(const Plan& plan, const Census& census) {
@@ -31,13 +32,26 @@ void RunSteering::steer(Plan& plan, const Census& census) {
   cuts_.update(plan, census, progress_);
   if (census.workers() < 2) return;  // Nothing can be saved on one machine.
 
+  follow_catch_up(plan, *graph_, census, progress_);
   if (plan.state == RunState::running) heed_reports(plan, census);
   if (plan.state == RunState::running && finished(plan)) plan.state = RunState::done;
   if (plan.state == RunState::running) rewind_if_needed(plan, census);
   if (!plan.ended()) trim(plan, census);  // What is left then stays put, to be exported.
   LogSteering logs(plan, *graph_, census, progress_);
-  for (LogId log = 0; log < plan.logs.size(); ++log)
-    logs.steer(log, forced_.contains({log, plan.logs[log].tail.epoch}));
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    std::erase_if(plan.logs[log].abandoned, [&](const Abandoned& tail) { return forced_.contains({log, tail.epoch}); });
+    logs.steer(log, remedy_for(plan, log));
+  }
+}
+
+Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
+  const Tail& tail = plan.logs[log].tail;
+  if (forced_.contains({log, tail.epoch})) return Remedy::accept_loss;
+  if (tail.state == TailState::open || graph_->is_feed(log)) return closed_since_.erase(log), Remedy::wait;
+  const Time closed_since = closed_since_.try_emplace(log, loop_.now()).first->second;
+  const bool can_replay = plan.state == RunState::running && cuts_.usable(cuts_.shape().part[graph_->log(log).node]);
+  const bool complete = progress_.committed(log) >= plan.options.rounds;
+  return (can_replay || complete) && loop_.now() - closed_since >= kHolderGrace ? Remedy::catch_up : Remedy::wait;
 }
 
 void RunSteering::start(Plan& plan, const Census& census) const {

@@ -7,6 +7,7 @@
 
 #include "cluster/request.hpp"
 #include "coordinator/cut_keeper.hpp"
+#include "coordinator/log_steering.hpp"
 
 namespace tidelock {
 
@@ -30,6 +31,7 @@ class RunSteering {
   std::vector<MachineId> placement_now(Plan& plan, const Census& census) const;
   void rewind_if_needed(Plan& plan, const Census& census) const;
   void trim(Plan& plan, const Census& census);
+  Remedy remedy_for(const Plan& plan, LogId log);
   bool finished(const Plan& plan);
 
   Loop& loop_;
@@ -37,6 +39,7 @@ class RunSteering {
   Progress progress_;
   CutKeeper cuts_;
   std::set<std::pair<LogId, Epoch>> forced_;
+  std::map<LogId, Time> closed_since_;  // Of outputs.
   Time trim_at_{};
   std::optional<Time> saved_at_;
 };

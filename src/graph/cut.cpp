@@ -37,26 +37,34 @@ std::vector<NodeId> label_part(const Graph& graph, NodeId first, CutShape& shape
 
 }  // namespace
 
-// A node comes to rest as far ahead of the sources as its tightest chain of links allows: a shortest path.
 CutShape cut_shape(const Graph& graph) {
   CutShape shape;
   shape.part.assign(graph.nodes.size(), kNoPart);
-  shape.offset.assign(graph.nodes.size(), kForever);
-
-  using Reached = std::pair<Round, NodeId>;
-  std::priority_queue<Reached, std::vector<Reached>, std::greater<>> nearest;
+  std::vector<Round> stops(graph.nodes.size(), kForever);
   for (NodeId node = 0; node < graph.nodes.size(); ++node) {
     if (shape.part[node] != kNoPart) continue;
-    for (const NodeId source : label_part(graph, node, shape)) nearest.emplace(0, source);
+    for (const NodeId source : label_part(graph, node, shape)) stops[source] = 0;
   }
+  shape.offset = resting_rounds(graph, stops);
+  return shape;
+}
+
+// A node comes to rest as far ahead of those that stop as its tightest chain of links allows: a shortest path.
+std::vector<Round> resting_rounds(const Graph& graph, const std::vector<Round>& stops) {
+  using Reached = std::pair<Round, NodeId>;
+  std::priority_queue<Reached, std::vector<Reached>, std::greater<>> nearest;
+  for (NodeId node = 0; node < stops.size(); ++node) {
+    if (stops[node] != kForever) nearest.emplace(stops[node], node);
+  }
+  std::vector<Round> rounds(graph.nodes.size(), kForever);
   while (!nearest.empty()) {
     const Reached next = nearest.top();
     nearest.pop();
-    if (shape.offset[next.second] != kForever) continue;
-    shape.offset[next.second] = next.first;
+    if (rounds[next.second] != kForever) continue;
+    rounds[next.second] = next.first;
     for_each_neighbour(graph, next.second, [&](NodeId node, Round lead) { nearest.emplace(next.first + lead, node); });
   }
-  return shape;
+  return rounds;
 }
 
 }  // namespace tidelock

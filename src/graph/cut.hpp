@@ -26,4 +26,7 @@ struct CutShape {
 
 CutShape cut_shape(const Graph& graph);
 
+// By node: the furthest that it can get if none goes beyond its entry in `stops`. Either may be kForever.
+std::vector<Round> resting_rounds(const Graph& graph, const std::vector<Round>& stops);
+
 }  // namespace tidelock

@@ -74,6 +74,11 @@ std::vector<Duty> HeldLog::duties() const {
     if (std::ranges::count(segment.holders, self) == 0) continue;
     duties.push_back({{segment.epoch, segment.rounds.within(kept), segment.holders}});
   }
+  // Of an abandoned tail it need fetch nothing, but must be able to say how far its copy goes.
+  for (const Abandoned& old : layout().abandoned) {
+    const bool listed = std::ranges::count(duties, old.epoch, [](const Duty& duty) { return duty.segment.epoch; }) > 0;
+    if (old.held_by(self) && !listed) duties.push_back({{old.epoch, {}, {}}});
+  }
   const Tail& tail = layout().tail;
   if (tail.state == TailState::copying && std::ranges::count(tail.next, self, &Holder::machine) > 0) {
     duties.push_back({{tail.epoch, tail.copy, tail.holders()}, true});
@@ -117,7 +122,7 @@ void HeldLog::adopt_head(ConnectionPtr connection, const Message& first) {
 }
 
 Holding HeldLog::holding() const {
-  Holding holding{.log = log_, .committed = head_ ? committed_ : 0};
+  Holding holding{.log = log_, .committed = head_ ? head_->committed() : 0};
   const Tail& tail = layout().tail;
   for (const auto& [epoch, replica] : replicas_) {
     if (!replica.loaded()) continue;

@@ -23,6 +23,10 @@ Segment LogLayout::segment_of(Round round) const {
   return {tail.epoch, {tail.first, kForever}, tail.holders()};
 }
 
+Round LogLayout::least_sure_end() const {
+  return catching_up() ? std::ranges::max(abandoned, {}, &Abandoned::ceiling).ceiling : 0;
+}
+
 std::string LogLayout::title() const { return (is_feed ? "feed " : "output ") + name; }
 
 MachineId Directory::find_machine(const std::string& name) const {

@@ -54,6 +54,17 @@ struct Tail {
   std::vector<MachineId> holders() const;
 };
 
+// An output's former tail, which was ended without knowing how far its pair had got; see coordinator/catch_up.hpp.
+struct Abandoned {
+  Epoch epoch = 0;
+  Pair pair;
+  Round ceiling = kForever;  // It saved nothing from here on.
+  TL_FIELDS(epoch, pair, ceiling)
+  bool operator==(const Abandoned&) const = default;
+
+  bool held_by(MachineId id) const { return pair[0].machine == id || pair[1].machine == id; }
+};
+
 struct LogLayout {
   std::string name;
   bool is_feed = false;
@@ -63,9 +74,13 @@ struct LogLayout {
   std::vector<Segment> sealed;
   Tail tail;
   RoundSet suspect;  // Rounds that seem lost. They are, if the holders still lack them once they have seen this.
-  TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect)
+  std::vector<Abandoned> abandoned;  // Until the log has caught up with them.
+  TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect, abandoned)
   bool operator==(const LogLayout&) const = default;
 
+  bool catching_up() const { return !abandoned.empty(); }
+  // An end below this may be short of rounds that somebody has been given.
+  Round least_sure_end() const;
   // The tail is given as a segment that never ends. `round` must not have been trimmed.
   Segment segment_of(Round round) const;
   std::string title() const;  // "feed dish3"

@@ -44,11 +44,12 @@ void LogReader::attempt() {
 
 void LogReader::ask_end(std::function<void(std::optional<Round>)> done) {
   const Tail& tail = layout().tail;
-  fetcher_.fetch({access_.directory.run, log_, tail.epoch, {}, true}, {tail.pair[0].machine},
-                 [this, done = std::move(done)](const Fetched& answer, const Frames&) {
-                   note_committed(answer.committed);
-                   done(answer.from_head ? std::optional(answer.committed) : std::nullopt);
-                 });
+  fetcher_.fetch(
+      {access_.directory.run, log_, tail.epoch, {}, true}, {tail.pair[0].machine},
+      [this, sure = layout().least_sure_end(), done = std::move(done)](const Fetched& answer, const Frames&) {
+        note_committed(answer.committed);
+        done(answer.from_head && answer.committed >= sure ? std::optional(answer.committed) : std::nullopt);
+      });
 }
 
 }  // namespace tidelock

@@ -13,7 +13,7 @@ class LogReader {
   // Gives one or more frames from `wanted.first` on, however long that takes. It gives none only if that round has
   // been trimmed or lost; see obstacle().
   void read(Rounds wanted, std::function<void(Frames)> done);
-  // Asks the head how much is committed. Gives nothing if there is no head just now.
+  // Asks the head how much is committed. Gives nothing if there is no head just now, or the log is catching up.
   void ask_end(std::function<void(std::optional<Round>)> done);
   // Lets it read that far even while the log has no head.
   void note_committed(Round end) { committed_ = std::max(committed_, end); }

@@ -34,8 +34,10 @@ void LogService::follow_directory() {
   const auto mine = [&](const std::vector<MachineId>& holders) {
     return std::ranges::count(holders, host_.access.self) > 0;
   };
+  const auto was_mine = [&](const Abandoned& tail) { return tail.held_by(host_.access.self); };
   for (LogId log = 0; log < layouts.size(); ++log) {
-    if (mine(layouts[log].tail.holders()) || std::ranges::any_of(layouts[log].sealed, mine, &Segment::holders)) {
+    if (mine(layouts[log].tail.holders()) || std::ranges::any_of(layouts[log].sealed, mine, &Segment::holders) ||
+        std::ranges::any_of(layouts[log].abandoned, was_mine)) {
       logs_.try_emplace(log, host_, log, std::map<Epoch, Replica::FileSizes>{});
     }
   }

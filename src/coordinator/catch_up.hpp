@@ -1,0 +1,17 @@
+// An output need not wait for holders that cannot show where its tail ends, since it can be made again. The tail is
+// abandoned at the last round known to be saved, and a replay goes on from there on another pair.
+//
+// Readers may have had later rounds from the old pair, so until the replay is past a ceiling on those, the output's
+// end is only a lower bound. Three things give a ceiling, and the least counts: the run's last round; the input that
+// had been acknowledged, which no node can outrun by more than its links allow; and the old pair, should it return.
+#pragma once
+
+#include "coordinator/progress.hpp"
+
+namespace tidelock {
+
+// Lowers the ceilings of abandoned tails, and forgets those that have been passed. They must be in etcd's plan already:
+// only then is a current report sure to have been made after they were abandoned.
+void follow_catch_up(Plan& plan, const Graph& graph, const Census& census, const Progress& progress);
+
+}  // namespace tidelock

@@ -1,0 +1,147 @@
+// An output whose two machines go away, in a cluster that has others to spare.
+#include <gmock/gmock.h>
+
+#include "client/feed_client.hpp"
+#include "client/read_client.hpp"
+#include "cluster/sim_cluster.hpp"
+#include "graph/graph_file.hpp"
+#include "hunt/narrator.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr Round kDelay = 32;
+constexpr const char* kGraph = R"(
+name = "pair"
+defaults = {{ frame = 16 }}
+node = [{{ name = "dish", {}, machine = "m1" }},
+        {{ name = "sum", stage = "mix", params = {{ seed = 2 }}, machine = "m2" }}]
+link = [{{ from = "dish", to = "sum" }}]
+output = [{{ name = "out", from = "sum" }}]
+)";
+constexpr const char* kFed = "stage = 'input'";
+constexpr const char* kUnfed = "stage = 'noise', params = { seed = 1 }";
+
+struct CatchUp : testing::Test {
+  World world{1, Weather{}};
+  Narrator narrator{world, false};
+  SimCluster cluster{world};
+  Computer& desk = world.add_computer("clients");
+  Pair old_pair;
+
+  void start(const char* source) {
+    cluster.add_machines(7);
+    const std::string text = fmt::format(kGraph, source);
+    ASSERT_TRUE(cluster.submit(parse_graph(text, "pair.toml", cluster.workload().catalog),
+                               {.clock = {.rate = 1000}, .machines = 7}));
+    world.run_for(500ms);
+    old_pair = output().tail.pair;
+  }
+  const LogLayout& output() const { return cluster.plan().logs.back(); }
+  Round saved() { return cluster.status().value().logs.back().committed; }
+  SimMachine& holder(std::size_t index) {
+    const std::string& name = cluster.plan().machines[old_pair[index].machine].name;
+    return *std::ranges::find(cluster.machines(), name, [](SimMachine& each) { return each.computer().name(); });
+  }
+  void lose_both() {
+    holder(0).computer().cut_power();
+    holder(1).computer().cut_power();
+  }
+  std::pair<Process&, ClusterView&> client() {
+    Process& process = desk.spawn("client");
+    auto& view = process.emplace<ClusterView>(process.loop(), process.network(), process.store());
+    world.run_until([&] { return !view.plan().logs.empty(); }, world.now() + 1s);
+    return {process, view};
+  }
+  void feed(Rounds rounds) {
+    const auto [process, view] = client();
+    auto& feeder = process.emplace<FeedClient>(view, 0, rounds.first, kMiB);
+    feeder.on_acked = [](const Acked&) {};
+    feeder.push(Buffer(std::string(rounds.count() * 16, 'x')));
+  }
+  // Whether a read that does not follow takes `round` for the end, or beyond it.
+  bool read_ends_at(Round round) {
+    const auto [process, view] = client();
+    bool ended = false;
+    process.on_failure = [](const std::string&) {};
+    process.emplace<ReadClient>(view, cluster.plan().logs.size() - 1, Rounds{round, kForever}, false)
+        .next([&](const std::optional<Frames>& frames) { ended = !frames; });
+    world.run_for(5s);
+    process.kill();
+    return ended;
+  }
+};
+
+TEST_F(CatchUp, AnOutputWhoseMachinesAreGoneIsMadeAgainAsFarAsItsInputGoes) {
+  start(kFed);
+  feed({0, 2000});
+  world.run_for(1s);
+  lose_both();
+  world.run_for(5s);
+  EXPECT_EQ(saved(), 2000 + kDelay);
+  EXPECT_TRUE(read_ends_at(2000 + kDelay));
+  EXPECT_THAT(cluster.status()->problems, Contains(HasSubstr("has no copy of rounds 0 to")));
+}
+
+TEST_F(CatchUp, ARestartedHolderHandsOnWhatItHasWithoutItsPartner) {
+  start(kFed);
+  feed({0, 2000});
+  world.run_for(1s);
+  lose_both();
+  holder(1).start();
+  world.run_for(5s);
+  EXPECT_EQ(saved(), 2000 + kDelay);
+  EXPECT_TRUE(cluster.status()->logs.back().no_copy.empty());
+}
+
+TEST_F(CatchUp, NoReadEndsWhileTheReplayIsShortOfWhatMayHaveBeenSaved) {
+  start(kFed);
+  feed({0, 2000});
+  world.run_for(1s);
+  lose_both();
+  cluster.workload().round_cost = [](NodeId) { return 1min; };
+  world.run_for(3s);
+  ASSERT_EQ(output().tail.state, TailState::open);
+  EXPECT_EQ(output().least_sure_end(), 2000 + kDelay);
+  EXPECT_FALSE(read_ends_at(1999));
+}
+
+TEST_F(CatchUp, WithoutFeedsTheRunGoesOnButOnlyTheOldPairCanShowThatItHasCaughtUp) {
+  start(kUnfed);
+  lose_both();
+  world.run_for(5s);
+  EXPECT_GT(saved(), 5000U);
+  EXPECT_FALSE(read_ends_at(1'000'000));
+  holder(0).start();
+  holder(1).start();
+  world.run_for(2s);
+  EXPECT_TRUE(read_ends_at(1'000'000));
+  EXPECT_THAT(cluster.status()->problems, testing::IsEmpty());
+}
+
+TEST_F(CatchUp, TheOperatorCanVouchThatItHasCaughtUp) {
+  start(kUnfed);
+  lose_both();
+  world.run_for(5s);
+  ASSERT_TRUE(output().catching_up());
+  cluster.ask({.verb = Verb::seal, .log = 0, .epoch = output().abandoned[0].epoch}, 1s);
+  world.run_for(1s);
+  EXPECT_TRUE(read_ends_at(1'000'000));
+}
+
+TEST_F(CatchUp, HoldersThatMerelyRestartAreWaitedFor) {
+  start(kUnfed);
+  cluster.on_new_plan = [this](const Plan&) { EXPECT_FALSE(output().catching_up()); };
+  lose_both();
+  holder(0).start();
+  world.run_for(800ms);
+  holder(1).start();
+  world.run_for(2s);
+  EXPECT_EQ(output().tail.epoch, 1U);
+}
+
+}  // namespace
+}  // namespace tidelock::sim
