@@ -64,10 +64,22 @@ bool RecordFormat::is_sound(Round first, const Buffer& records, Round index) con
   return load_word(record + frame_bytes_ + 4) == checksum_of(first + index, record);
 }
 
+bool RecordFormat::mark_is_one_bit_off(Round round, const std::byte* record) const {
+  const std::uint32_t up_to_mark =
+      checksum({record, frame_bytes_}, checksum(std::as_bytes(std::span(&round, 1)), seed_));
+  for (int bit = 0; bit < 32; ++bit) {
+    const std::uint32_t mark = load_word(record + frame_bytes_) ^ 1U << bit;
+    if (checksum(std::as_bytes(std::span(&mark, 1)), up_to_mark) == load_word(record + frame_bytes_ + 4)) return true;
+  }
+  return false;
+}
+
 // Rubbish has no plausible commit mark. Zeros take the record's first word, or its last, or at least two in a row.
 bool RecordFormat::may_be_torn(Round first, const Buffer& records, Round index) const {
   const std::byte* record = frame(records, index).data();
-  if (load_word(record + frame_bytes_) > std::min(first + index, 2 * fit(kLogWindowBytes))) return true;
+  if (load_word(record + frame_bytes_) > std::min(first + index, 2 * fit(kLogWindowBytes))) {
+    return !mark_is_one_bit_off(first + index, record);
+  }
   bool after_zero = true;
   for (std::size_t at = 0; at < record_bytes(); at += 4) {
     const bool zero = load_word(record + at) == 0;

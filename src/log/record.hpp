@@ -32,6 +32,7 @@ class RecordFormat {
  private:
   static constexpr std::size_t kTrailerBytes = 8;
   std::uint32_t checksum_of(Round round, const std::byte* record) const;
+  bool mark_is_one_bit_off(Round round, const std::byte* record) const;
 
   std::size_t frame_bytes_;
   std::uint32_t seed_;

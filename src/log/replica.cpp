@@ -27,6 +27,7 @@ Replica::Replica(Loop& loop, Disk& disk, const LogTuning& tuning, Place place, c
     const Rounds rounds{file->first, file->second};
     durable_.add(rounds);
     // A full file with a successor was synced before the successor was made. Any other may end in a torn write.
+    // An older tear that was written past, not mended, is like any other damage: reading it is what finds it.
     if (rounds.count() < records_per_file_ || rounds.end != next) {
       doubt({rounds.end - std::min(rounds.count(), records_per_write_), rounds.end});
     }

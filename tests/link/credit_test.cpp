@@ -1,0 +1,149 @@
+// Credits: in one ring, and between the two rings that a trunk joins.
+#include <gtest/gtest.h>
+
+#include <deque>
+
+#include "cluster/sim_memory.hpp"
+#include "link/trunk.hpp"
+#include "world/world.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+constexpr std::uint32_t kBound = 5;
+constexpr Round kStart = 1003;
+
+// A connection whose messages stay put until the test hands them over.
+struct Wire final : Connection {
+  explicit Wire(std::deque<Message>& sent) : sent(sent) {}
+  void send(std::uint8_t type, Buffer head, Buffers body) override {
+    sent.push_back({type, std::move(head), Buffer::copy_of(Buffer::join(body).view())});
+  }
+  std::size_t queued_bytes() const override { return 0; }
+  bool may_write() const override { return true; }
+  std::deque<Message>& sent;
+};
+
+// One machine's ring for the link. Each frame starts with the low byte of its round.
+struct Side {
+  Side(Loop& loop, BellId writer, BellId reader)
+      : ring(*region, {1024, 2048, kBound, 4, writer, reader, reason_for_ring(0), reason_for_ring(1)}),
+        trunk(loop, region) {
+    ring.start_at(kStart, kStart);
+    trunk.add({0, 0, ring.place()});
+    connect();
+  }
+  void connect() {
+    sent.clear();
+    auto connection = std::make_unique<Wire>(sent);
+    wire = connection.get();
+    trunk.attach(std::move(connection));
+  }
+  void deliver_to(const Side& other) {
+    trunk.flush();
+    for (const Message& message : std::exchange(sent, {})) other.wire->on_message(message);
+  }
+  Round room() const { return ring.room_end() - ring.written(); }
+  void write(Round count) {
+    for (Round frame = ring.written(); frame < ring.written() + count; ++frame) *ring.slot(frame) = std::byte(frame);
+    ring.publish_written(ring.written() + count);
+  }
+  void read(Round count) {
+    for (Round frame = ring.read(); frame < ring.read() + count; ++frame)
+      ASSERT_EQ(*ring.slot(frame), std::byte(frame));
+    ring.publish_read(ring.read() + count);
+  }
+
+  std::shared_ptr<SimRegion> region = std::make_shared<SimRegion>(4096);
+  Ring ring;
+  std::deque<Message> sent;
+  Trunk trunk;
+  Wire* wire = nullptr;
+};
+
+struct Credits : testing::Test {
+  World world{1, Weather{}};
+  Loop& loop = world.add_computer("a").spawn("relay").loop();
+  Side near{loop, kFirstNodeBell, kRelayBell};
+  Side far{loop, kRelayBell, kFirstNodeBell};
+};
+
+TEST_F(Credits, ARingHasRoomForItsBoundAndRemembersItsPeak) {
+  near.write(kBound);
+  EXPECT_EQ(near.room(), 0U);
+  near.read(2);
+  near.write(1);
+  EXPECT_EQ(near.room(), 1U);
+  EXPECT_EQ(near.ring.occupancy(), kBound - 1);
+  EXPECT_EQ(near.ring.peak(), kBound);
+}
+
+TEST_F(Credits, WritingBeyondTheBoundIsCaught) { EXPECT_THROW(near.write(kBound + 1), BrokenInvariant); }
+
+TEST_F(Credits, ASleeperIsWokenOnceAndOnlyByWhatItWaitsFor) {
+  int wakes = 0;
+  near.region->listen(kFirstNodeBell, [&] { ++wakes; });
+  near.region->bell(kFirstNodeBell).waiting_for = kClock;
+  near.ring.notify_writer();
+  EXPECT_EQ(wakes, 0);
+  near.region->bell(kFirstNodeBell).waiting_for = near.ring.place().room_reason;
+  near.ring.notify_writer();
+  near.ring.notify_writer();
+  EXPECT_EQ(wakes, 1);
+}
+
+TEST_F(Credits, AFrameTakesUpRoomUntilItIsReadAtTheFarEnd) {
+  near.write(kBound);
+  near.deliver_to(far);
+  far.deliver_to(near);
+  EXPECT_EQ(near.room(), 0U);
+  far.read(2);
+  far.deliver_to(near);
+  EXPECT_EQ(near.room(), 2U);
+}
+
+TEST_F(Credits, FramesArriveOnceAndInOrderThroughLostConnections) {
+  Random& random = world.random();
+  for (int step = 0; step < 20'000 && !HasFailure(); ++step) {
+    switch (random.below(5)) {
+      case 0: near.write(random.between(0, near.room())); break;
+      case 1: far.read(random.between(0, far.ring.occupancy())); break;
+      case 2: near.deliver_to(far); break;
+      case 3: far.deliver_to(near); break;
+      default:
+        for (Side* side : {&near, &far}) side->trunk.flush(), side->connect();
+    }
+    ASSERT_LE(near.ring.written() - far.ring.read(), kBound);
+  }
+  EXPECT_GT(far.ring.read(), kStart + 1000);
+}
+
+TEST_F(Credits, ACreditThatWasLostWithItsConnectionIsSentAgain) {
+  near.write(kBound);
+  near.deliver_to(far);
+  far.read(kBound);
+  far.trunk.flush();
+  near.connect();
+  far.connect();
+  far.deliver_to(near);
+  EXPECT_EQ(near.room(), kBound);
+}
+
+TEST_F(Credits, FramesBeyondTheCreditAreRefused) {
+  near.write(kBound);
+  near.deliver_to(far);
+  near.read(1);
+  near.write(1);
+  EXPECT_THROW(near.deliver_to(far), Malformed);
+  far.read(kBound);
+}
+
+TEST_F(Credits, CreditForFramesThatWereNeverSentIsRefused) {
+  far.write(1);
+  far.read(1);
+  EXPECT_THROW(far.deliver_to(near), Malformed);
+  EXPECT_EQ(near.room(), kBound);
+}
+
+}  // namespace
+}  // namespace tidelock::sim
