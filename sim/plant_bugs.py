@@ -43,6 +43,10 @@ BUGS = {
         "log/append_session.cpp", "frame.size()) != 0", "0) != 0"),
     "read a sealed epoch beyond its end": (
         "client/read_client.cpp", "answer.status.logs[log_].epoch > view_.plan().logs[log_].tail.epoch", "false"),
+    "end a read while its output is catching up": (
+        "log/reader.cpp", "answer.committed >= sure", "true"),
+    "forget that nodes run ahead of their input": (
+        "coordinator/catch_up.cpp", "from_input[graph.log(log).node]", "std::ranges::min(from_input)"),
     "credit off by one": (
         "link/ring.hpp", "return read() + place_.slots;", "return read() + place_.slots + 1;"),
     "credit on arrival, not on reading": (

@@ -17,7 +17,6 @@ Clients::Clients(SimCluster& cluster, const Scenario& scenario, Referee& referee
       posts_(scenario.graph.log_count()) {
   start("watch", std::bind_front(&Clients::watch, this));
   keep_posts_manned();
-  glance_now_and_then();
 }
 
 // `main` runs once the observation has its logs.
@@ -146,24 +145,6 @@ void Clients::follow(LogId log) {
     check(trimmed || scenario_.erasure, "readable", "at round {}: {}", post.position, message);
     post.finished = !trimmed;
   };
-}
-
-// A reader that does not follow may fail, but must not end as if all were well short of what anyone has been given.
-void Clients::glance_now_and_then() {
-  cluster_.world().after(random_.between(100ms, 700ms), [this] { glance_now_and_then(); });
-  const auto log = static_cast<LogId>(random_.below(posts_.size()));
-  const Round given = referee_.confirmed(log);
-  if (given == 0) return;
-  Process& reader = start("glance", [=, this](Process& process, ClusterView& view) {
-    Round& position = process.emplace<Round>(given - 1);
-    read(process.emplace<ReadClient>(view, log, Rounds{position, kForever}, false), log, position,
-         [=, &position, &process] {
-           check(position >= given, "whole-read", "a read of log {} ended at round {} of {}", log, position, given);
-           process.kill();
-         });
-  });
-  reader.on_failure = [](const std::string& message) { spdlog::info("a reader gave up: {}", message); };
-  cluster_.world().after(5s, [&reader] { reader.kill(); });
 }
 
 std::pair<Round, std::string> Clients::read_back(LogId log, Round from) {

@@ -37,7 +37,6 @@ class Clients {
   void keep_posts_manned();
   void feed(Process& process, ClusterView& view, LogId log, Round first, std::uint32_t rival);
   void follow(LogId log);
-  void glance_now_and_then();
   void read(ReadClient& client, LogId log, Round& position, const Task& on_end);
   void watch(Process& process, ClusterView& view);
 

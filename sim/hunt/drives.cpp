@@ -151,8 +151,7 @@ bool Drives::can_spare(const SimMachine& machine, const Drive::Image& after, boo
   return std::ranges::all_of(now[victim].pieces, [&](const PieceKey& piece) {
     const auto copies =
         std::ranges::count_if(now, [&](const auto& each) { return each.second.pieces.contains(piece); });
-    return left.pieces.contains(piece) || copies >= 2 ||
-           (!silently && (!pieces_.contains(piece) || std::popcount(pieces_.at(piece)) < 2));
+    return left.pieces.contains(piece) || copies >= 2 || (!silently && !piece_synced_twice(piece.first, piece.second));
   });
 }
 

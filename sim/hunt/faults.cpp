@@ -70,7 +70,7 @@ std::string Nemesis::lose_machine() {
   return name;
 }
 
-// One of its pair is away for longer than anyone waits, and the other restarts or is away too.
+// One of its pair is away for longer than anyone waits, and the other restarts or is away too. Readers look in.
 std::string Nemesis::strand_output() {
   const Plan& plan = cluster_.plan();
   if (plan.logs.empty()) return {};
@@ -84,6 +84,9 @@ std::string Nemesis::strand_output() {
     machine.computer().cut_power();
     const Duration absence = name == away || random_.chance(0.5) ? random_.between(2s, 5s) : 0s;
     world_.after(absence, storm_.guard([this, &machine] { restart_later(machine); }));
+  }
+  for (int reader = 0; reader < 8; ++reader) {
+    world_.after(random_.between(0s, 3s), striking_.guard([this] { clients_.start_reader(); }));
   }
   return fmt::format("{} on {} and {}", title, away, other);
 }
