@@ -132,6 +132,27 @@ TEST_F(CatchUp, TheOperatorCanVouchThatItHasCaughtUp) {
   EXPECT_TRUE(read_ends_at(1'000'000));
 }
 
+TEST_F(CatchUp, AFeedWhoseTwoDisksComeBackEmptyStaysClosedAndSaysWhatIsMissing) {
+  start(kFed);
+  feed({0, 2000});
+  world.run_for(2s);
+  old_pair = cluster.plan().logs[0].tail.pair;
+  lose_both();
+  for (const std::size_t index : {0, 1}) {
+    holder(index).computer().drive().wipe();
+    holder(index).start();
+  }
+  world.run_for(20s);
+  const LogStatus log = cluster.status().value().logs[0];
+  EXPECT_FALSE(log.open);
+  EXPECT_TRUE(log.no_copy.covers({0, 2000}));
+
+  cluster.ask({.verb = Verb::seal}, 1s);
+  world.run_for(5s);
+  EXPECT_EQ(cluster.plan().logs[0].tail.state, TailState::open);
+  EXPECT_TRUE(cluster.plan().logs[0].lost.covers({0, 2000}));
+}
+
 TEST_F(CatchUp, HoldersThatMerelyRestartAreWaitedFor) {
   start(kUnfed);
   cluster.on_new_plan = [this](const Plan&) { EXPECT_FALSE(output().catching_up()); };

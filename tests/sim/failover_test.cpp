@@ -115,7 +115,7 @@ TEST_F(Failover, AHealthyGraphRunsOnWithoutEtcd) {
   EXPECT_EQ(cluster.plan().generation, 1);
 }
 
-TEST_F(Failover, ALogWhoseTwoDisksComeBackEmptyStaysClosedAndSaysWhatIsMissing) {
+TEST_F(Failover, AnOutputWhoseTwoDisksComeBackEmptyGoesOnAndSaysWhatIsMissing) {
   start(4);
   const Round saved = status().logs[0].committed;
   for (const Holder& holder : Pair(cluster.plan().logs[0].tail.pair)) {
@@ -126,11 +126,8 @@ TEST_F(Failover, ALogWhoseTwoDisksComeBackEmptyStaysClosedAndSaysWhatIsMissing) 
   }
   world.run_for(20s);
   const LogStatus log = status().logs[0];
-  EXPECT_FALSE(log.open);
+  EXPECT_TRUE(cluster.plan().logs[0].catching_up());  // Empty disks cannot show how far it had got.
   EXPECT_TRUE(log.no_copy.covers({0, saved}));
-
-  cluster.ask({.verb = Verb::seal}, 1s);
-  world.run_for(5s);
   EXPECT_TRUE(cluster.plan().logs[0].lost.covers({0, saved}));
   expect_on_schedule();
 }
