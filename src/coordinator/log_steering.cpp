@@ -131,7 +131,10 @@ void LogSteering::seal(LogId log, Remedy remedy) {
   };
   if (!std::ranges::all_of(tail.next, has_copy)) return;
 
-  if (copy->end > tail.first) layout.sealed.push_back({tail.epoch, {tail.first, copy->end}, tail.holders()});
+  // Listing a next pair that has none of it would make a replay wait for copies that cannot come.
+  std::vector holders{tail.pair[0].machine, tail.pair[1].machine};
+  if (plan_.any_up(holders)) holders = tail.holders();
+  if (copy->end > tail.first) layout.sealed.push_back({tail.epoch, {tail.first, copy->end}, holders});
   if (remedy == Remedy::catch_up && !choose_end(tail, witnesses, progress_.committed(log), false)) {
     layout.abandoned.push_back({tail.epoch, tail.pair, plan_.options.rounds});
   }
