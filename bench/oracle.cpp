@@ -1,5 +1,5 @@
-// The right bytes for a graph of reference stages, quickly, and with none of the runtime's code. bench/harness.py builds
-// it and describes the graph on its standard input.
+// The right bytes for a graph of reference stages, quickly, and with none of the runtime's code. bench/harness.py
+// builds it and describes the graph on its standard input.
 //
 // In `noise` and `mix`, word j depends only on words with the same j mod 1024. So the 1024 columns are cut into strips,
 // and each thread runs the whole graph on one strip, which fits in its cache.
@@ -48,18 +48,21 @@ Row stir(Row state, Row value) { return (state << 5 | state >> 27) * 0x9E3779B1U
 
 class Strip {
  public:
-  Strip(const std::vector<Node>& nodes, const std::vector<Wire>& wires, Word column) : nodes_(nodes), wires_(wires), column_(column) {
+  Strip(const std::vector<Node>& nodes, const std::vector<Wire>& wires, Word column)
+      : nodes_(nodes), wires_(wires), column_(column) {
     for (const Wire& wire : wires) frames_.emplace_back(std::size_t{wire.slots} * wire.rows());
     for (const Node& node : nodes) {
       auto& pages = states_.emplace_back(node.mixes ? node.pages : 0);
-      for (Word page = 0; page < pages.size(); ++page) pages[page] = hash(node.seed + page * kPageWords + column + kLanes);
+      for (Word page = 0; page < pages.size(); ++page)
+        pages[page] = hash(node.seed + page * kPageWords + column + kLanes);
     }
   }
 
   // No link's delay may be less than `count`, so that the nodes can take their turns in any order.
   void stride(std::uint64_t first, std::uint64_t count) {
     for (std::size_t node = 0; node < nodes_.size(); ++node) {
-      for (std::uint64_t round = first; round < first + count; ++round) nodes_[node].mixes ? mix(node, round) : noise(nodes_[node], round);
+      for (std::uint64_t round = first; round < first + count; ++round)
+        nodes_[node].mixes ? mix(node, round) : noise(nodes_[node], round);
     }
   }
 
@@ -70,13 +73,16 @@ class Strip {
   }
 
  private:
-  Row* frame(std::size_t wire, std::uint64_t round) { return &frames_[wire][(round & (wires_[wire].slots - 1)) * wires_[wire].rows()]; }
+  Row* frame(std::size_t wire, std::uint64_t round) {
+    return &frames_[wire][(round & (wires_[wire].slots - 1)) * wires_[wire].rows()];
+  }
 
   void noise(const Node& node, std::uint64_t round) {
     const Word key = hash(hash(hash(node.seed + 1) + static_cast<Word>(round >> 32)) + static_cast<Word>(round));
     for (const std::size_t wire : node.ports) {
       Row* rows = frame(wire, round + wires_[wire].delay);
-      for (Word row = 0; row < wires_[wire].rows(); ++row) rows[row] = hash(key + (row * kPageWords + column_ + kLanes) * 0x9E3779B9U);
+      for (Word row = 0; row < wires_[wire].rows(); ++row)
+        rows[row] = hash(key + (row * kPageWords + column_ + kLanes) * 0x9E3779B9U);
     }
   }
 
@@ -130,7 +136,8 @@ int main() {
 
   const std::size_t words = wires.at(output).words;
   std::vector<Strip> strips;
-  for (Word column = 0; column < std::min<std::size_t>(kPageWords, words); column += kStripWords) strips.emplace_back(nodes, wires, column);
+  for (Word column = 0; column < std::min<std::size_t>(kPageWords, words); column += kStripWords)
+    strips.emplace_back(nodes, wires, column);
   const std::uint64_t batch = std::max<std::size_t>(1, (std::size_t{1} << 20) / words);
   std::vector<Word> frames(batch * words);
   for (std::uint64_t first = 0; first < rounds; first += batch) {

@@ -31,8 +31,7 @@ void print_resources(const Graph& graph) {
   for (const LinkSpec& link : graph.links) link_bytes += static_cast<double>(link.bound) * link.frame_bytes;
   for (const NodeSpec& node : graph.nodes) state_bytes += static_cast<double>(node.state_bytes);
   for (LogId log = 0; log < graph.log_count(); ++log) logged_bytes += 2.0 * graph.log(log).frame_bytes;
-  fmt::print("memory  {} in links and {} of state, before checkpoints\n", in_units(link_bytes),
-             in_units(state_bytes));
+  fmt::print("memory  {} in links and {} of state, before checkpoints\n", in_units(link_bytes), in_units(state_bytes));
   fmt::print("disk    {} a round for both copies of feeds and outputs", in_units(logged_bytes));
   if (graph.rate > 0) fmt::print(": {} an hour", in_units(logged_bytes * graph.rate * 3600));
   fmt::print("\n");
