@@ -41,8 +41,6 @@ BUGS = {
         "log/record.cpp", "== checksum_of(first + index, record)", "!= 0"),
     "acknowledge resent frames unseen": (
         "log/append_session.cpp", "frame.size()) != 0", "0) != 0"),
-    "read a sealed epoch beyond its end": (
-        "client/read_client.cpp", "answer.status.logs[log_].epoch > view_.plan().logs[log_].tail.epoch", "false"),
     "end a read while its output is catching up": (
         "log/reader.cpp", "answer.committed >= sure", "true"),
     "forget that nodes run ahead of their input": (

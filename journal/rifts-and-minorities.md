@@ -1,0 +1,30 @@
+# Partitions that leave the coordinator in touch
+
+The coordinator called a machine down when it stopped hearing it. Two kinds of partition get past that, and faults that heal after a
+few seconds hid both. So one seed in ten with three machines or more now has a fault that lasts until the run is over.
+
+## Two machines that cannot reach each other
+
+Both report, both look healthy, and the graph stops for good: 15 of 5,000 seeds, which was every failure of that mode.
+
+**Noticing.** The relay, the log's head, the fetcher and the courier each know when their peer is silent, but that is four reports,
+one from another thread. Instead each agent pings, every 400 ms, the machines that it shares a link, an open log or a checkpoint with. It
+counts unanswered pings and not time, so its own pause blames nobody. Only this design was built.
+
+**Acting.** Forwarding through a third machine would keep both at work, but it is a second path for every protocol, and it would run
+almost never. Treating one of the two as down uses the failover that runs all the time, and costs one machine. The one set aside is never
+the coordinator, and otherwise the one with more rifts, then one that no seal is waiting for, then the one with fewer nodes. Its peer goes on
+pinging it, or it would be taken back as soon as its work had moved. A complaint must stand for a second, since it outlives the partition
+until the next ping.
+
+In the simulator the graph is back on schedule within 3.5 s, and does not rewind again while the rift lasts. Not covered: a client cut off
+from a log's head, and a mender cut off from the only other copy of an old segment. Both wait for the partition to heal.
+
+## A coordinator on the small side
+
+A coordinator that could reach etcd and one other machine kept its role, wrote off the rest, and moved everything onto two machines: with 2 of 7
+in the test. Asking for a majority would stop a cluster that really has lost most of its machines, and safety does not need one. So a coordinator
+that loses more than half at once stops its pulse and judges nobody for 2.5 s. If the others live, one of them takes over. If not, it goes
+on, 2.5 s later than before.
+
+We had expected coordinators to depose each other without end under partitions. The pulse in etcd already prevented that: no seed showed it.
