@@ -15,7 +15,9 @@ counts unanswered pings and not time, so its own pause blames nobody. Only this 
 almost never. Treating one of the two as down uses the failover that runs all the time, and costs one machine. The one set aside is never
 the coordinator, and otherwise the one with more rifts, then one that no seal is waiting for, then the one with fewer nodes. Its peer goes on
 pinging it, or it would be taken back as soon as its work had moved. A complaint must stand for a second, since it outlives the partition
-until the next ping.
+until the next ping. If more than two machines and more than a third would go, the cause is taken for overload, and none does.
+
+The first version missed a machine whose reports reach the coordinator while nothing comes back (seed 26391). It now complains of the coordinator too.
 
 In the simulator the graph is back on schedule within 3.5 s, and does not rewind again while the rift lasts. Not covered: a client cut off
 from a log's head, and a mender cut off from the only other copy of an old segment. Both wait for the partition to heal.

@@ -75,6 +75,7 @@ void Liaison::report(bool urgent) {
   std::optional<Report> report = make_report();
   if (!report) return;
   report->urgent = urgent;
+  if (loop_.now() - heard_at_ > kRedial) report->unreachable.push_back(followed_);  // Reports may get through one way.
   send(*connection_, *report);
 }
 

@@ -47,6 +47,10 @@ void Rifts::update(const Plan& plan, const std::vector<const Report*>& reports, 
     if (worth(kept) < worth(aside)) std::swap(aside, kept);
     if (!plan.machines[aside].up || now - since >= kStaleComplaint) set_aside_[aside] = kept;
   }
+  // So many complaints are more likely to mean overload, which fewer machines would only make worse.
+  if (set_aside_.size() > std::max<std::size_t>(2, heard / 3)) {
+    std::erase_if(set_aside_, [&](const auto& entry) { return plan.machines[entry.first].up; });
+  }
 }
 
 }  // namespace tidelock
