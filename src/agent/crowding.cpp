@@ -54,19 +54,20 @@ std::vector<Branch> find_branches(const Graph& graph, const Plan& plan, MachineI
 // Agents that share cores divide them by how much work each has.
 Crowding::Crowding(const Graph& graph, const Plan& plan, MachineId self) {
   const Machine& machine = plan.machines[self];
-  if (machine.core_set == 0 || plan.options.clock.pacing == Pacing::barrier) return;
   const std::vector<Load> loads = loads_apart(graph);
   Load before;
   Load mine;
   Load all;
   for (NodeId node = 0; node < graph.nodes.size(); ++node) {
     const MachineId where = plan.placement[node];
-    if (plan.machines[where].core_set != machine.core_set) continue;
+    if (where != self && (machine.core_set == 0 || plan.machines[where].core_set != machine.core_set)) continue;
     if (where < self) before += loads[node];
     if (where == self) mine += loads[node];
     all += loads[node];
   }
-  if (mine.nodes < kLeastNodesPerCore || all.nodes < kLeastNodesPerCore * machine.cores) return;
+  nodes_per_core = all.nodes / machine.cores;
+  if (machine.core_set == 0 || plan.options.clock.pacing == Pacing::barrier) return;
+  if (mine.nodes < kLeastNodesPerCore || nodes_per_core < kLeastNodesPerCore) return;
 
   const double ns_per_core = all.work_ns / machine.cores;
   const double begin = before.work_ns / ns_per_core;

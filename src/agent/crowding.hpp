@@ -20,6 +20,7 @@ struct Branch {
 struct Crowding {
   Crowding(const Graph& graph, const Plan& plan, MachineId self);
 
+  double nodes_per_core = 0;  // Counting those of other agents that share the cores.
   std::uint32_t first_core = 0;
   std::uint32_t cores = 0;  // 0 if it is not crowded, and the kernel is left to it.
   std::vector<Branch> branches;

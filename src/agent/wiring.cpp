@@ -113,7 +113,7 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
   }
   for (auto& [node, assignment] : nodes) {
     const NodeSpec& spec = graph.nodes[node];
-    assignment.nodes_per_core = static_cast<double>(nodes.size()) / plan.machines[self].cores;
+    assignment.nodes_per_core = crowding.nodes_per_core;
     for (const LinkId id : spec.inputs) assignment.inputs.push_back({links[id].ring, true, graph.links[id].delay});
     for (const LinkId id : spec.links) {
       assignment.ports.push_back({links[id].ring, true, graph.links[id].delay, shape.frames_held(graph.links[id])});

@@ -48,7 +48,7 @@ struct Assignment {
   BellId bell = 0;
   std::vector<RingEnd> inputs;
   std::vector<RingEnd> ports;
-  double nodes_per_core = 0;  // On this machine.
+  double nodes_per_core = 0;
   std::optional<Outlet> outlet;
   TL_FIELDS(generation, cut, end, clock, bell, inputs, ports, nodes_per_core, outlet)
 };
