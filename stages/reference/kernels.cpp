@@ -29,14 +29,26 @@ INLINED void noise(Word key, std::span<std::byte> frame) {
   }
 }
 
+// Meanwhile it asks for the words `ahead`, which are probably in another core's cache.
+INLINED void stir_in(Word* __restrict state, const Word* __restrict words, std::size_t count, const Word* ahead) {
+  constexpr std::size_t kLineWords = 16;
+  std::size_t j = 0;
+  for (; j + kLineWords <= count; j += kLineWords) {
+    __builtin_prefetch(ahead + j, 0, 2);
+    _Pragma("GCC unroll 1") for (std::size_t k = j; k < j + kLineWords; ++k) stir(state[k], words[k]);
+  }
+  for (; j < count; ++j) stir(state[j], words[j]);
+}
+
 // For frames of any size: one pass over the page for each input, each unit of work and each port.
 INLINED void mix_in_passes(Page& page, const Step& step, Word work) {
   Word* __restrict state = page.words.data();
-  for (const InputFrame& input : step.inputs) {
-    const auto words = input.as<Word>();
+  for (std::size_t i = 0; i < step.inputs.size(); ++i) {
+    const auto words = step.inputs[i].as<Word>();
+    const auto next = step.inputs[std::min(i + 1, step.inputs.size() - 1)].as<Word>();
     for (std::size_t start = 0; start < words.size(); start += kPageWords) {
-      const std::size_t count = std::min(kPageWords, words.size() - start);
-      for (std::size_t j = 0; j < count; ++j) stir(state[j], words[start + j]);
+      const Word* ahead = start < next.size() ? &next[start] : &words[start];
+      stir_in(state, &words[start], std::min(kPageWords, words.size() - start), ahead);
     }
   }
   for (Word pass = 0; pass < work; ++pass) {
@@ -85,7 +97,8 @@ INLINED void mix(Page& page, const Step& step, Word work) {
   std::size_t ragged = 0;
   for (const InputFrame& input : step.inputs) ragged |= input.size % sizeof(Page);
   for (const PortFrame& port : step.ports) ragged |= port.size % sizeof(Page);
-  if (ragged == 0 && work == 0) return mix_in_registers<Vector>(page, step);
+  constexpr std::size_t kMostStreams = 8;  // The processor cannot fetch ahead in many frames at once.
+  if (ragged == 0 && work == 0 && step.inputs.size() <= kMostStreams) return mix_in_registers<Vector>(page, step);
   mix_in_passes(page, step, work);
 }
 
