@@ -12,6 +12,16 @@ namespace {
 constexpr double kLeastNodesPerCore = 8;
 constexpr double kMostRoundingLoss = 0.15;  // Of a machine's share of the cores.
 
+// Without a rota, such a node spends half of its time waking its neighbours one by one.
+bool has_hub(const Graph& graph, const Plan& plan, MachineId self) {
+  constexpr int kLeastLinks = 64;
+  std::vector<int> links(graph.nodes.size());
+  return std::ranges::any_of(graph.links, [&](const LinkSpec& link) {
+    if (plan.placement[link.from] != self || plan.placement[link.to] != self) return false;
+    return std::max(++links[link.from], ++links[link.to]) >= kLeastLinks;
+  });
+}
+
 // The nodes that could be the root of a branch. It runs on one core, so it may not have more than one core's work.
 std::vector<bool> possible_roots(const Graph& graph, const std::vector<NodeId>& upstream_first,
                                  const std::vector<Load>& loads, double most_ns) {
@@ -67,7 +77,8 @@ Crowding::Crowding(const Graph& graph, const Plan& plan, MachineId self) {
   }
   nodes_per_core = all.nodes / machine.cores;
   if (machine.core_set == 0 || plan.options.clock.pacing == Pacing::barrier) return;
-  if (mine.nodes < kLeastNodesPerCore || nodes_per_core < kLeastNodesPerCore) return;
+  if (mine.nodes < kLeastNodesPerCore) return;
+  if (nodes_per_core < kLeastNodesPerCore && !has_hub(graph, plan, self)) return;
 
   const double ns_per_core = all.work_ns / machine.cores;
   const double begin = before.work_ns / ns_per_core;

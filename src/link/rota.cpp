@@ -75,19 +75,23 @@ void Rota::move_branch(const Spare& spare, Core to) {
   }
 }
 
-// The caller has the core. If no node wants it, it is left idle.
-void Rota::staff(Core core) {
+// The caller has the core. If no node wants it, it is left idle, and the answer is false.
+bool Rota::staff(Core core) {
   Desk& mine = desk(core);
   std::optional<BellId> node = take_next(core, mine.holder + 1);
   while (!node) {
     const std::optional<Spare> spare = find_spare(all_cores_);
-    if (!spare) return leave_idle(core);
+    if (!spare) {
+      leave_idle(core);
+      return false;
+    }
     move_branch(*spare, core);
     node = take_next(core, spare->node);
   }
   mine.holder = *node;
   mine.turns.store(mine.turns.load(kRelaxed) + 1, kRelaxed);
   resume_(*node, core);
+  return true;
 }
 
 void Rota::leave_idle(Core core) {
@@ -97,18 +101,18 @@ void Rota::leave_idle(Core core) {
 
 // A core goes idle and then looks for nodes; a node is made ready and then looks for cores. So they cannot miss each
 // other.
-void Rota::staff_idle_cores() {
+void Rota::staff_an_idle_core() {
   while (const std::uint64_t idle = all_cores_ & ~busy_) {
     const std::optional<Spare> own = find_spare(idle);
     if (!own && !find_spare(all_cores_)) return;
     const Core core = own ? own->core : std::countr_zero(idle);
-    if ((busy_.fetch_or(bit(core)) & bit(core)) == 0) staff(core);
+    if ((busy_.fetch_or(bit(core)) & bit(core)) == 0 && staff(core)) return;
   }
 }
 
 void Rota::hand_over(BellId node, Core core) {
   if (desk(core).holder.load(kRelaxed) == node) staff(core);
-  staff_idle_cores();
+  staff_an_idle_core();
 }
 
 void Rota::reclaim_stuck_cores() {
@@ -116,7 +120,7 @@ void Rota::reclaim_stuck_cores() {
     const std::uint32_t turns = desk(core).turns.load(kRelaxed);
     if (std::exchange(desk(core).turns_when_checked, turns) == turns) leave_idle(core);
   }
-  staff_idle_cores();
+  staff_an_idle_core();
 }
 
 }  // namespace tidelock

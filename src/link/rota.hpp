@@ -26,9 +26,11 @@ class Rota {
   static std::size_t bytes(const RotaPlace& place);
   Rota(const Region& region, Resume resume);
 
-  // Each call leads to one Resume, on `core` if that gets to it first. Follow it with staff_idle_cores or hand_over.
+  // Each call leads to one Resume, on `core` if that gets to it first. Follow it with one of the next two.
   void make_ready(BellId node, Core core);
-  void staff_idle_cores();
+  // Waking a core is dear, so each caller wakes one at most. A node calls this as its turn begins, which wakes the
+  // next.
+  void staff_an_idle_core();
   void hand_over(BellId node, Core core);
   // Takes back cores whose turn has not changed since the last call, so that a frozen node holds up only its own links.
   void reclaim_stuck_cores();
@@ -54,7 +56,7 @@ class Rota {
   std::optional<Spare> find_spare(std::uint64_t among) const;
   std::optional<BellId> take_next(Core core, BellId from);
   void move_branch(const Spare& spare, Core to);
-  void staff(Core core);
+  bool staff(Core core);
   void leave_idle(Core core);
 
   const Region& region_;

@@ -60,7 +60,7 @@ void MappedRegion::wake(BellId id) {
   if (bell(id).seat.pid == 0) return futex_wake(bell(id).waiting_for);
   // A reader is best run where its frames have just been written.
   rota().make_ready(id, core_ && id > self_ ? *core_ : bell(id).seat.core.load());
-  if (!core_) rota().staff_idle_cores();
+  if (!core_) rota().staff_an_idle_core();
 }
 
 void MappedRegion::resume(BellId node, Rota::Core core) {
@@ -92,10 +92,11 @@ void MappedRegion::sleep_on_rota(Time until) {
     notify(self_, kAnything);
   }
   core_ = mine.seat.core;
+  rota().staff_an_idle_core();
 }
 
 void MappedRegion::carry_on() {
-  if (core_) rota().staff_idle_cores();
+  if (core_) rota().staff_an_idle_core();
 }
 
 void MappedRegion::tend() {

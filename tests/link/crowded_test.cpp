@@ -29,7 +29,7 @@ struct RotaTest : testing::Test {
   }
   auto after_making_ready(std::initializer_list<BellId> nodes, Rota::Core core) {
     for (const BellId node : nodes) rota().make_ready(node, core);
-    rota().staff_idle_cores();
+    rota().staff_an_idle_core();
     return std::exchange(resumed, {});
   }
   auto after_turn_of(BellId node, Rota::Core core) {
@@ -48,7 +48,8 @@ TEST_F(RotaTest, KeepsABranchOnOneCoreAndRunsItInOrder) {
 }
 
 TEST_F(RotaTest, AnIdleCoreTakesAWholeBranchFromABusyOne) {
-  EXPECT_THAT(after_making_ready({10, 11, 120, 129}, 0), ElementsAre(Pair(10, 0), Pair(120, 1)));
+  EXPECT_THAT(after_making_ready({10, 11, 120, 129}, 0), ElementsAre(Pair(10, 0)));
+  EXPECT_THAT(after_making_ready({}, 0), ElementsAre(Pair(120, 1)));
   EXPECT_THAT(after_turn_of(10, 0), ElementsAre(Pair(11, 0)));
   EXPECT_THAT(after_turn_of(11, 0), IsEmpty());
   EXPECT_THAT(after_turn_of(120, 1), ElementsAre(Pair(129, 1)));
