@@ -1,0 +1,13 @@
+"""An output whose two machines are gone."""
+import unittest
+
+from support import Scenario
+
+
+class AbsentOutput(Scenario):
+    def test_the_graph_does_not_wait_for_what_it_can_compute_again(self):
+        self.holds("absent_output")
+
+
+if __name__ == "__main__":
+    unittest.main(verbosity=2)
