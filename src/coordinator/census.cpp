@@ -33,7 +33,7 @@ bool Census::hear(Report report) {
   const auto [entry, is_new] = members_.try_emplace(report.machine.name);
   Member& member = entry->second;
   const bool same = !is_new && member.report.machine.incarnation == report.machine.incarnation;
-  if (!is_new && !same && !member.hung_up_at && lives(member)) return false;
+  if (!is_new && !same && !member.hung_up_at && !member.written_off && lives(member)) return false;
   if (same && member.written_off && now - patience_changed_at_ > patience_) {
     patience_ = std::min(2 * patience_, kMostPatience);
     patience_changed_at_ = now;
@@ -80,7 +80,11 @@ std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
   by_id_.assign(plan.machines.size(), nullptr);
   alive_ = 0;
   for (auto& [name, member] : members_) {
-    member.written_off = !lives(member);
+    // A late report may have slipped in while its sender's successor was being written to etcd.
+    const Machine& sender = member.report.machine;
+    const bool ghost =
+        member.report.revision < revision && replaced_.contains(sender.incarnation) && plan.has_other(sender);
+    member.written_off = ghost || !lives(member);
     if (member.written_off) continue;
     ++alive_;
     if (const auto known = ids.find(name); known != ids.end()) {
@@ -98,7 +102,10 @@ std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     Machine& machine = plan.machines[id];
     if (by_id_[id] != nullptr) {
-      if (machine.incarnation != by_id_[id]->report.machine.incarnation) lost.push_back(id);
+      if (machine.incarnation != by_id_[id]->report.machine.incarnation) {
+        lost.push_back(id);
+        replaced_.insert(machine.incarnation);
+      }
       machine = by_id_[id]->report.machine;
       continue;
     }

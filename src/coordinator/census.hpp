@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "cluster/report.hpp"
 #include "coordinator/rifts.hpp"
@@ -71,6 +72,7 @@ class Census {
   std::map<std::string, Member> members_;
   std::vector<const Member*> by_id_;  // Those alive.
   std::optional<Time> outnumbered_since_;
+  std::set<Incarnation> replaced_;
   Rifts rifts_;
   std::vector<bool> takes_work_;
   std::size_t alive_ = 0;
