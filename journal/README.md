@@ -10,6 +10,7 @@ present ones. The first four explain the most.
 - [Cut the graph where its links are empty](where-to-cut.md)
 - [One plan in etcd, and a coordinator with no lease](one-plan-and-a-coordinator.md)
 - [Model-checking the log's seal](log-seal-model.md)
+- [An output does not wait for its machines](outputs-catch-up.md)
 - [Checkpoints of a 200 MB state](large-states.md)
 - [A drain is a failure that still answers](drain-as-a-failure.md)
 
