@@ -32,7 +32,8 @@ The trial lasts 3 s, so a figure near that means never.
 
 The proportional law keeps greedy's rate, and greedy's full and empty links too. PI and reframing hold a quiet chain as
 well as the floor does, which we had not expected, but an integrator at every node of a chain makes waves
-([plot](../docs/clocks.md)), and every long stall ratchets their rate down. The floor is the only one that meets all the aims.
+([plot](../docs/clocks.md)), and every long stall ratchets their rate down. Only the floor meets all the aims on a quiet
+chain, and it keeps 0.9 of greedy's rate in every row, though not its centring.
 
 ## On real processes (`bench/clocks/real.py`)
 
@@ -47,7 +48,9 @@ The host was shared and had 0 to 40% of its 32 cores idle, where this chain want
 | PI | 7,336 | 2.3% | 77% |
 | reframing | 7,550 | 6.7% | 54% |
 
-So the aim of 90% centred was missed on that busy host, and the final settings have not been run on a quiet one.
+Three more runs of the floor, between two of greedy (7,500 and 7,100 rounds/s), gave 8,840, 7,260 and 7,760 rounds/s,
+3.0, 1.2 and 1.7% stalled, and 73, 86 and 82% centred. So the aim of 90% centred was missed on that busy host, and the final
+settings have not been run on a quiet one. If it is missed there too, the margin is what trades rate for centring.
 
 - **Contention.** With 16 busy loops coming and going, in three alternating pairs, the floor had 1.09, 1.32 and 1.01 of greedy's
   rate, with 6 to 11% of ticks stalled. Four shorter pairs, whose bytes were not checked, gave 0.85, 0.87, 1.49 and 1.06, and an earlier single pair 0.64.
@@ -56,7 +59,9 @@ So the aim of 90% centred was missed on that busy host, and the final settings h
   acknowledgements over 0.18 s, when a third of the host was idle. At a load average over 100 it took 4.1 s, and greedy 2.7 s.
   These cheap nodes [coast](when-clocks-coast.md) as they catch up, so both ran the same code.
 - **A step** (three nodes squeezed onto one core) could not be measured: the host's own load moved every rate by far more
-  than 5%, under greedy too. Only the simulator shows settling so far.
+  than 5%, under greedy too. Only the simulator shows settling so far. The trace did show a weakness: while
+  the three shared their core, links were full before them and empty after. Probably that is because the wait for a core
+  before a turn is not counted against a node's capacity, so the floor stays too high.
 
 ## What went wrong on the way
 
