@@ -34,3 +34,11 @@ generation, and a cut that proves too far ahead is pulled in.
 
 Cuts are not recorded in etcd. A piece depends only on the run, the node and the cut, so any copy is as good as any
 other, and the coordinator just looks at what the machines say they have. An old disk then has nothing to lie about.
+
+## What we did not foresee
+
+Such a cut is not an instant. On a schedule all nodes are at about the same round, so the deepest reaches its share of
+the cut a whole path's delay after the sources do, and only one cut is under way at a time. For the observatory as
+specified that is about 1,200 rounds, or 60 ms. On 64 real machines with delays of 128 at 2,000 rounds/s it was over 2 s,
+and a killed node cost 1.0 s where we had expected 0.3 s. Several cuts under way at once would shorten that; it has not
+been tried.
