@@ -8,7 +8,7 @@ present ones. The first four explain the most.
 
 - [Everyone rewinds; no link keeps a history](rewind-instead-of-history.md)
 - [Cut the graph where its links are empty](where-to-cut.md)
-- [baseline.md](baseline.md): the commit that speeds are compared with, and its figures.
+- [The baseline, and its figures](baseline.md)
 - [One plan in etcd, and a coordinator with no lease](one-plan-and-a-coordinator.md)
 - [Model-checking the log's seal](log-seal-model.md)
 - [An output does not wait for its machines](outputs-catch-up.md)
