@@ -1,6 +1,6 @@
 # Buffered or direct writes
 
-**The problem.** The design's figures for small cloud machines are 200 MB/s for buffered 1 MB writes with fsync, and over
+**The problem.** Earlier measurements of small cloud machines gave 200 MB/s for buffered 1 MB writes with fsync, and over
 1 GB/s with `O_DIRECT`. But a log appends at unaligned offsets from unaligned memory, and reads the same bytes a moment
 later, which is all that direct I/O is bad at.
 

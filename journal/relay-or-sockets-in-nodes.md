@@ -2,8 +2,8 @@
 
 ## The problem
 
-A link between machines needs TCP. Either each node owns a socket for each such link, as the bare yardstick does, or one
-relay on each machine carries all of them.
+A link between machines needs TCP. Either each node owns a socket for each such link, or one relay on each machine
+carries all of them. Our yardstick, a bare program that runs the same graph with no logs, checkpoints or recovery, does the first.
 
 ## The trade
 
