@@ -9,10 +9,13 @@ namespace tidelock::sim {
 
 class Drives {
  public:
+  using EpochKey = std::pair<LogId, Epoch>;
+
   explicit Drives(SimCluster& cluster);
 
   // Whether two drives have at some time synced a record of this round, in one epoch; with `frame`, of those bytes.
   bool synced_twice(LogId log, Round round, std::optional<ByteView> frame) const;
+  bool was_on_two(EpochKey key, Round round) const;
   bool piece_synced_twice(Round cut, NodeId node) const;
   // By log, the rounds of which its holders have at least one or two sound copies now, in the right epoch.
   std::vector<RoundSet> held(int copies) const;
@@ -24,7 +27,6 @@ class Drives {
 
  private:
   using Machines = std::uint32_t;  // A bit for each.
-  using EpochKey = std::pair<LogId, Epoch>;
   using PieceKey = std::pair<Round, NodeId>;
   struct Synced {
     Machines on = 0;
@@ -38,7 +40,6 @@ class Drives {
   void note_synced(std::size_t machine, const std::string& path, std::uint64_t offset, std::size_t size);
   Stock stock_of(const Drive::Image& image) const;
   std::map<std::string, Stock> all_stock() const;  // By machine.
-  bool was_on_two(EpochKey key, Round round) const;
   bool keeps_records(const std::string& victim, std::map<std::string, Stock>& now, Stock& after, bool silently) const;
 
   SimCluster& cluster_;

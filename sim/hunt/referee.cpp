@@ -93,7 +93,11 @@ std::vector<RoundSet> Referee::short_of(int copies) const {
   for (LogId log = 0; log < rounds.size(); ++log) {
     const LogLayout& layout = cluster_.plan().logs[log];
     rounds[log] = rounds[log].missing({layout.trimmed, confirmed_[log]});
-    rounds[log].remove({layout.tail.first, layout.least_sure_end()});  // The plan owns that it must make these again.
+    // The plan owns that it must make these again. Once it has, they count like any others.
+    const Round owed_end = std::min(layout.least_sure_end(), confirmed_[log]);
+    for (Round round = layout.tail.first; round < owed_end; ++round) {
+      if (!drives_.was_on_two({log, layout.tail.epoch}, round)) rounds[log].remove({round, round + 1});
+    }
   }
   return rounds;
 }
