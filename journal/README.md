@@ -14,6 +14,8 @@ present ones. The first four explain the most.
 - [An output does not wait for its machines](outputs-catch-up.md)
 - [Checkpoints of a 200 MB state](large-states.md)
 - [A drain is a failure that still answers](drain-as-a-failure.md)
+- [Saved output waits for its witness](saved-output-waits.md)
+- [Partitions that leave the coordinator in touch](rifts-and-minorities.md)
 
 **Moving and saving frames**
 
@@ -44,5 +46,6 @@ present ones. The first four explain the most.
 **Testing**
 
 - [The simulated world](simulated-world.md)
+- [What the seeds found](what-the-seeds-found.md)
 - [Fuzzing the protocols](fuzzing-the-protocols.md)
 - [The build and its checks](build-and-checks.md)

@@ -1,0 +1,79 @@
+# What the seeds found
+
+The runtime had only run without faults when [the hunt](../docs/simulator.md) was first turned on it: 97 of the first 5,000 seeds failed. No seed has
+ever shown a wrong byte of output or a link over its bound. Each seed below is of the code just before its fix, and means another run now.
+
+| seed | what happened | the fix |
+|---|---|---|
+| 7, 1590 | An output was sealed below what had been saved, and could not be made again. | [It waits for its witness](saved-output-waits.md), and later [catches up](outputs-catch-up.md). |
+| 3997 | A late client had other bytes acknowledged for rounds that had been trimmed. | It is refused, and input is kept until its writer has heard. |
+| 88, and 37 more in 10,000 | With no head for 2 s, a plain read ended early, as if complete. | It gives what it can, waits, and then fails. |
+| 15755 | A deposed coordinator put etcd's marks back, so a forced seal hid a loss. | Compare-and-swap, and never lower. |
+| 36205 | Two reports from different moments made a sound round look lost. | A loss is first suspected in the plan, and must be confirmed after that. |
+| 1040 | A holder restarted, forgot its damage, and called off a real loss. | It reads lost rounds again before it claims them. |
+| 84; most of the 97 | A new coordinator whose wall clock was behind stopped the schedule for hours. | What has run was due. |
+| 4010 | A seal waited for rounds that it had not asked anyone to copy. | The copy step widens. |
+| 1115 | A replay waited for ever to compare with a saved copy that nobody could give. | For output, it gives up after a second. |
+| 5383, 64653 | A dead agent's late report was admitted, and its successor exited. The first fix left a window. | A stranger must have seen the present plan. |
+| 14, and 14 more in 5,000; 26391 | Two machines cut off from each other stopped the graph. | [One is set aside.](rifts-and-minorities.md) |
+| 502934 | A machine that could not get the graph from etcd held up the start. | It stops reporting, and counts as down. |
+| 8203 | A disk was reported full for ever, so a segment never got its second copy. | The report lapses. |
+| 48558, 67680 | The scrubber read many short segments again and again, and a long one hardly at all. | All are read once before any is read again. |
+
+Five came from reading the code or from tests of one scenario, since the hunt asks only that a short run finishes:
+
+- A reader with an old plan took a newer epoch's count for the old epoch's, and was given a feed's **unacknowledged bytes**. With the bug put back, 8,000 seeds
+  miss it; `tests/sim/stale_reader_test.cpp` does not. It is the worst of all these, and a warning about what the hunt does not reach.
+- A coordinator on the small side of a partition moved everything there.
+- Checkpoints stopped while a node's own disk was full.
+- A cut chosen during a replay lay minutes ahead at the normal rate.
+- A deleted log file that a power cut brought back could hide the rest of a longer one.
+
+Four times the checks were wrong and not the system. They wanted a loss declared while a machine that was gone might still have had the rounds; now status must show those
+exactly. Erasing missed deleted files, which a power cut then brought back (8866). A client that chose to resend trimmed rounds is rightly refused.
+The allowance for an output that is catching up also covered rounds already made again, and so missed their erasure (86877).
+
+## Sweeps
+
+Seeds 1 to 100,000, on a busy 32-core host. Each sweep took about 57 minutes of CPU, and simulated 204 hours.
+
+| code | failed |
+|---|---|
+| dd2d2d6 | 4: seeds 26391, 48558, 64653 and 67680 above |
+| 53ed9ab | 1: seed 86877, the last of the checks' own mistakes |
+
+## Planted bugs
+
+`sim/plant_bugs.py` catches all 22, trying seeds from 1. It first shows that the tree passes with nothing planted, because one bug was once
+"caught" by a real one; that led to the check on checkpoints.
+
+| bug | first seed | check |
+|---|---|---|
+| head acknowledges before its own fsync | 2 | `two-drives` |
+| backup acknowledges before fsync | 1 | `two-drives` |
+| acknowledge with one copy | 1 | `two-drives` |
+| trust an old disk | 10 | `never-lost` |
+| trust an empty disk | 1 | `never-lost` |
+| skip the copy step | 2 | `two-drives` |
+| report before fencing | 39 | `never-lost` |
+| forget a holder too soon | 11 | `false-alarm` |
+| never restore the second copy | 6 | `finishes` |
+| trust a torn tail | 9 | `two-drives` |
+| take a failed fsync for success | 5 | `two-drives` |
+| ignore record checksums | 7 | `write-once` |
+| acknowledge resent frames unseen | 2 | `two-drives` |
+| end a read while its output is catching up | 35 | `readable` |
+| forget that nodes run ahead of their input | 2867 | `never-lost` |
+| credit off by one | 2 | `bound` |
+| credit on arrival, not on reading | 2 | `bound` |
+| trim too early | 2 | `finishes` |
+| rewind to a cut whose output is unsaved | 8 | `settles` |
+| call a cut safe with one copy | 2 | `two-drives` |
+| restore a link's frames one slot late | 2 | `finishes` |
+| take frames from an old generation | 6 | `protocol` |
+
+## What it does not reach
+
+Graphs have at most 6 nodes and runs 500 rounds, so the log's 32 MiB window never fills. etcd never loses data. Both copies are erased only below etcd's marks, and two old disks
+at once are never injected: the newest rounds would look just as if they had not been written. Stages are deterministic and do not crash, and there is one observation a seed. Those have tests with real processes, or are
+[known limits](../docs/promises.md).
