@@ -2,23 +2,27 @@
 
 One file for each decision that shaped Tidelock: the problem, the options, what was measured, what failed, and the choice.
 The figures are from the day of the decision, often on a busy host; [docs/performance.md](../docs/performance.md) has the
-present ones. The first four explain the most.
+present ones. Begin with the first four.
 
 **Recovery**
 
 - [Everyone rewinds; no link keeps a history](rewind-instead-of-history.md)
 - [Cut the graph where its links are empty](where-to-cut.md)
-- [The baseline, and its figures](baseline.md)
 - [One plan in etcd, and a coordinator with no lease](one-plan-and-a-coordinator.md)
 - [Model-checking the log's seal](log-seal-model.md)
-- [An output does not wait for its machines](outputs-catch-up.md)
+- [An output does not wait for its machines](outputs-catch-up.md), which replaced [Saved output waits for its witness](saved-output-waits.md)
 - [Checkpoints of a 200 MB state](large-states.md)
 - [A drain is a failure that still answers](drain-as-a-failure.md)
-- [Saved output waits for its witness](saved-output-waits.md)
 - [Partitions that leave the coordinator in touch](rifts-and-minorities.md)
+
+**Clocks**
+
+- [The control law: a shared floor, plus a proportional term](control-law.md)
+- [When clocks coast, and what each pacing costs](when-clocks-coast.md)
 
 **Moving and saving frames**
 
+- [The baseline, and its figures](baseline.md)
 - [Nodes see only shared memory; a relay owns the sockets](relay-or-sockets-in-nodes.md)
 - [Sockets and the handshake](sockets-and-the-handshake.md)
 - [One set of files for each log, with fixed-size records and no index](log-on-disk.md)
