@@ -16,6 +16,8 @@ constexpr std::size_t kMaxInlineReadBytes = kMiB;
 // Syncing the whole file system takes one call, but waits for other programs' data too. A few files go one by one.
 constexpr std::size_t kMaxSingleSyncs = 64;
 constexpr Duration kFreeBytesLifetime = 100ms;
+constexpr Duration kRemovalPause = 10ms;
+constexpr std::size_t kCalmRemovals = 4;  // With more than these waiting, the pauses shrink, so that removal keeps up.
 
 }  // namespace
 
@@ -25,7 +27,8 @@ FileDisk::FileDisk(Loop& loop, const fs::path& folder, WriteMode mode)
       mode_(mode),
       recent_(kRecentBytes),
       readers_(loop, "disk-read", kReaders),
-      writers_(loop, "disk-write", kWriters) {
+      writers_(loop, "disk-write", kWriters),
+      remover_(loop, "disk-remove", 1) {
   if (!folder_.try_lock()) {
     throw Failure(fmt::format("the folder {} is in use by another agent; give each its own", folder.string()));
   }
@@ -108,11 +111,21 @@ void FileDisk::enqueue(const std::string& path, Kind kind, Folder::Extent extent
 
 void FileDisk::start_next(const std::string& path) {
   Change& change = changes_.at(path).front();
+  if (change.kind == Kind::remove) return start_removal(path);
   writers_.submit(
       [this, path, kind = change.kind, extents = std::span(change.extents)] {
         if (kind == Kind::write) return folder_.write(path, extents, mode_);
-        if (kind == Kind::replace) return folder_.replace(path, extents.front().bytes);
-        folder_.remove(path);
+        return folder_.replace(path, extents.front().bytes);
+      },
+      [this, path](DiskResult result) { finish(path, result); });
+}
+
+void FileDisk::start_removal(const std::string& path) {
+  ++removals_;
+  remover_.submit(
+      [this, path] {
+        const std::size_t waiting = std::max<std::size_t>(kCalmRemovals, removals_--);
+        folder_.remove_gently(path, kRemovalPause * kCalmRemovals / waiting);
         return DiskResult::ok;
       },
       [this, path](DiskResult result) { finish(path, result); });

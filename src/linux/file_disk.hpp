@@ -2,6 +2,7 @@
 // sync. Different paths go side by side, so that the file system can commit them together.
 #pragma once
 
+#include <atomic>
 #include <unordered_map>
 
 #include "linux/folder.hpp"
@@ -35,6 +36,7 @@ class FileDisk final : public Disk {
 
   void enqueue(const std::string& path, Kind kind, Folder::Extent extent, Done done);
   void start_next(const std::string& path);
+  void start_removal(const std::string& path);
   void finish(const std::string& path, DiskResult result);
   bool being_removed(const std::string& path) const;
   void make_durable(const std::vector<std::string>& paths);
@@ -48,9 +50,11 @@ class FileDisk final : public Disk {
   bool all_synced_ = false;
   std::uint64_t free_bytes_ = 0;
   Time free_bytes_expiry_{};
+  std::atomic<std::size_t> removals_ = 0;  // That wait for `remover_`.
   Lifetime life_;
   WorkerPool readers_;
   WorkerPool writers_;
+  WorkerPool remover_;
 };
 
 }  // namespace tidelock

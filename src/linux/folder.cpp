@@ -140,6 +140,19 @@ void Folder::remove(const std::string& name) {
   forget_name(name);
 }
 
+void Folder::remove_gently(const std::string& name, Duration pause) {
+  constexpr off_t kLeastStepBytes = 4 * kMiB;
+  constexpr off_t kMostSteps = 16;
+  const Fd file(openat(fd_.get(), name.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  remove(name);
+  struct stat status {};
+  if (!file || fstat(file.get(), &status) < 0 || status.st_nlink > 0) return;  // Another name still needs the bytes.
+  const off_t step = std::max(kLeastStepBytes, status.st_size / kMostSteps);
+  for (off_t size = status.st_size - step; size > 0 && ftruncate(file.get(), size) == 0; size -= step) {
+    std::this_thread::sleep_for(pause);
+  }
+}
+
 std::uint64_t Folder::free_bytes() const {
   struct statvfs status {};
   return fstatvfs(fd_.get(), &status) == 0 ? std::uint64_t{status.f_bavail} * status.f_frsize : 0;

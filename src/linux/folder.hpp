@@ -1,6 +1,7 @@
 // Durable operations on the files below one folder. They block, and any thread may call them.
 #pragma once
 
+#include <chrono>
 #include <filesystem>
 #include <mutex>
 #include <optional>
@@ -39,6 +40,9 @@ class Folder {
   DiskResult write(const std::string& name, std::span<const Extent> extents, WriteMode mode);
   DiskResult replace(const std::string& name, const Buffers& bytes, mode_t mode = 0666);
   void remove(const std::string& name);
+  // The same, but frees a large file's blocks in steps, with `pause` between them. A file system that discards what it
+  // frees keeps the disk from all other work meanwhile: see journal/live-tier.md.
+  void remove_gently(const std::string& name, std::chrono::nanoseconds pause);
   std::uint64_t free_bytes() const;
 
   // Gives nothing unless all the bytes are in memory already.

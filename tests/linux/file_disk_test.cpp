@@ -82,6 +82,18 @@ TEST_P(RealDisk, CallsAfterARemoveSeeTheFileGoneEvenWithAWriteUnderWay) {
   EXPECT_TRUE(read("f", 50, 10).empty());
 }
 
+TEST_P(RealDisk, RemovingALargeFileSparesItsOtherNamesAndItsSuccessor) {
+  const Buffer large = patterned(9 * kMiB);
+  for (const char* name : {"linked", "alone"}) ASSERT_EQ(write(name, 0, {large}), DiskResult::ok);
+  std::filesystem::create_hard_link(folder.path / "linked", folder.path / "backup");
+  for (const char* name : {"linked", "alone"}) {
+    disk->remove(name);
+    ASSERT_EQ(write(name, 0, {patterned(5)}), DiskResult::ok);
+    EXPECT_EQ(read(name), patterned(5));
+  }
+  EXPECT_TRUE(read("backup") == large);
+}
+
 TEST_P(RealDisk, ReplaceLeavesOnlyTheNewContent) {
   ASSERT_EQ(write("d/f", 0, {patterned(50)}), DiskResult::ok);
   ASSERT_EQ(await<DiskResult>(loop, [&](auto done) { disk->replace("d/f", {patterned(4, 9)}, done); }), DiskResult::ok);
