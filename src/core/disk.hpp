@@ -38,6 +38,8 @@ class Disk {
                            std::function<void(Buffer)> done) {
     read(path, offset, size, std::move(done));
   }
+  // A hint that the file's first `size` bytes will not be read soon, so that a cache can use their memory again.
+  virtual void evict(const std::string& /*path*/, std::uint64_t /*size*/) {}
   // Creates the file if need be. On `ok`, the bytes and the file's name are durable. Until then a power cut may leave
   // any of the sectors as they were, and the file at any size between the old and the new.
   virtual void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) = 0;

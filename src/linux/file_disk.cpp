@@ -16,8 +16,8 @@ constexpr std::size_t kMaxInlineReadBytes = kMiB;
 // Syncing the whole file system takes one call, but waits for other programs' data too. A few files go one by one.
 constexpr std::size_t kMaxSingleSyncs = 64;
 constexpr Duration kFreeBytesLifetime = 100ms;
-constexpr Duration kRemovalPause = 10ms;
-constexpr std::size_t kCalmRemovals = 4;  // With more than these waiting, the pauses shrink, so that removal keeps up.
+constexpr Duration kRemovalPause = 25ms;
+constexpr Duration kMostRemovalLag = 4s;
 
 }  // namespace
 
@@ -82,6 +82,10 @@ void FileDisk::read_afresh(const std::string& path, std::uint64_t offset, std::s
   readers_.submit([this, path, offset, size] { return folder_.read_afresh(path, offset, size); }, std::move(done));
 }
 
+void FileDisk::evict(const std::string& path, std::uint64_t size) {
+  readers_.submit([this, path, size] { return folder_.evict(path, size); }, [](bool) {});
+}
+
 void FileDisk::write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) {
   enqueue(path, Kind::write, {offset, std::move(bytes)}, std::move(done));
 }
@@ -120,12 +124,12 @@ void FileDisk::start_next(const std::string& path) {
       [this, path](DiskResult result) { finish(path, result); });
 }
 
+// The pauses shrink as removal falls behind, so it keeps up with any rate of writing.
 void FileDisk::start_removal(const std::string& path) {
-  ++removals_;
   remover_.submit(
-      [this, path] {
-        const std::size_t waiting = std::max<std::size_t>(kCalmRemovals, removals_--);
-        folder_.remove_gently(path, kRemovalPause * kCalmRemovals / waiting);
+      [this, path, deadline = std::chrono::steady_clock::now() + kMostRemovalLag] {
+        const Duration left = std::max<Duration>(0s, deadline - std::chrono::steady_clock::now());
+        folder_.remove_gently(path, kRemovalPause * left.count() / kMostRemovalLag.count());
         return DiskResult::ok;
       },
       [this, path](DiskResult result) { finish(path, result); });

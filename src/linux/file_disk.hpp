@@ -2,7 +2,6 @@
 // sync. Different paths go side by side, so that the file system can commit them together.
 #pragma once
 
-#include <atomic>
 #include <unordered_map>
 
 #include "linux/folder.hpp"
@@ -20,6 +19,7 @@ class FileDisk final : public Disk {
   void read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) override;
   void read_afresh(const std::string& path, std::uint64_t offset, std::size_t size,
                    std::function<void(Buffer)> done) override;
+  void evict(const std::string& path, std::uint64_t size) override;
   void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
   void replace(const std::string& path, Buffers bytes, Done done) override;
   void remove(const std::string& path) override;
@@ -50,7 +50,6 @@ class FileDisk final : public Disk {
   bool all_synced_ = false;
   std::uint64_t free_bytes_ = 0;
   Time free_bytes_expiry_{};
-  std::atomic<std::size_t> removals_ = 0;  // That wait for `remover_`.
   Lifetime life_;
   WorkerPool readers_;
   WorkerPool writers_;

@@ -96,6 +96,11 @@ Buffer Folder::read_afresh(const std::string& name, std::uint64_t offset, std::s
   return read_up_to(file, offset, bytes_present(file, offset, size), 0);
 }
 
+bool Folder::evict(const std::string& name, std::uint64_t size) const {
+  const Fd file(openat(fd_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
+  return file && size > 0 && posix_fadvise(file.get(), 0, static_cast<off_t>(size), POSIX_FADV_DONTNEED) == 0;
+}
+
 std::optional<Buffer> Folder::read_cached(const std::string& name, std::uint64_t offset, std::size_t size) const {
   const Fd file(openat(fd_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
   if (!file) return {};

@@ -37,6 +37,7 @@ class Folder {
   // As in Disk.
   Buffer read(const std::string& name, std::uint64_t offset, std::size_t size) const;
   Buffer read_afresh(const std::string& name, std::uint64_t offset, std::size_t size) const;
+  bool evict(const std::string& name, std::uint64_t size) const;
   DiskResult write(const std::string& name, std::span<const Extent> extents, WriteMode mode);
   DiskResult replace(const std::string& name, const Buffers& bytes, mode_t mode = 0666);
   void remove(const std::string& name);

@@ -92,11 +92,17 @@ std::vector<Duty> HeldLog::duties() const {
 
 void HeldLog::on_change() {
   if (backup_) backup_->answer();
+  if (head_ || backup_) evict_the_past(replicas_.at(head_ ? head_->epoch() : backup_->epoch()));
   if (layout().tail.state != TailState::open) host_.on_news();
   if (!head_) return;
   head_->time_commits(layout().is_feed ? host_.latencies->feeds : host_.latencies->outputs);
   for (AppendSession& writer : writers_) writer.advance();
   if (std::exchange(committed_, head_->committed()) != committed_) wake_followers();
+}
+
+// A log would otherwise fill all memory with what nobody reads again, and each write would have to find new pages.
+void HeldLog::evict_the_past(Replica& tail) {
+  tail.evict_behind(head_ && layout().is_feed ? std::min(furthest_read_, tail.synced_end()) : tail.synced_end());
 }
 
 void HeldLog::wake_followers() {

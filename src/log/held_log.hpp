@@ -54,6 +54,7 @@ class HeldLog {
   void take_roles();
   void drop_what_is_not_mine();
   void on_change();
+  void evict_the_past(Replica& tail);
   void wake_followers();
 
   const LogHost& host_;

@@ -6,7 +6,9 @@
 namespace tidelock {
 namespace {
 constexpr Duration kFullDiskRetry = 200ms;
-}
+constexpr std::size_t kCachedBytes = 32 * kMiB;  // Enough for a replay from the latest checkpoint.
+constexpr std::size_t kEvictionBytes = 8 * kMiB;
+}  // namespace
 
 Replica::Replica(Loop& loop, Disk& disk, const LogTuning& tuning, Place place, const FileSizes& found, Task on_change)
     : loop_(loop),
@@ -163,6 +165,16 @@ void Replica::wrote(Round file, Rounds rounds, const Buffers& parts, DiskResult 
   commit_mark_ = std::max(commit_mark_, format_.commit_mark(rounds.end - last, parts.back(), last - 1));
   write_next();
   on_change_();
+}
+
+void Replica::evict_behind(Round round) {
+  const Round end = round - std::min(round, format_.fit(kCachedBytes));
+  if (end < evicted_end_ + format_.fit(kEvictionBytes)) return;
+  const auto after = files_.upper_bound(std::exchange(evicted_end_, end));
+  for (auto file = after == files_.begin() ? after : std::prev(after); file != files_.end() && file->first < end;
+       ++file) {
+    disk_.evict(path(file->first), (std::min(end, file->second) - file->first) * format_.record_bytes());
+  }
 }
 
 void Replica::trim(Round round) {

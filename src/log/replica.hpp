@@ -46,6 +46,8 @@ class Replica {
   void read(Rounds wanted, std::function<void(Buffer)> done, bool afresh = false);
   // Reads what it has of these rounds, and is not loaded() until it has.
   void doubt(Rounds rounds);
+  // Lets the disk's cache forget the rounds well before this one.
+  void evict_behind(Round round);
   // Deletes the files that hold nothing from `round` on.
   void trim(Round round);
 
@@ -74,6 +76,7 @@ class Replica {
   RoundSet decayed_;
   Round synced_end_ = 0;
   Round commit_mark_ = 0;
+  Round evicted_end_ = 0;
   std::size_t doubts_ = 0;
   std::deque<Batch> queue_;  // Grows while a write is syncing, which is what makes a group commit.
   bool writing_ = false;

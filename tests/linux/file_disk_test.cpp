@@ -82,6 +82,14 @@ TEST_P(RealDisk, CallsAfterARemoveSeeTheFileGoneEvenWithAWriteUnderWay) {
   EXPECT_TRUE(read("f", 50, 10).empty());
 }
 
+TEST_P(RealDisk, EvictedBytesCanStillBeRead) {
+  ASSERT_EQ(write("f", 0, {patterned(kMiB)}), DiskResult::ok);
+  disk->evict("f", kMiB);
+  disk->evict("missing", kMiB);
+  EXPECT_EQ(write("f", kMiB, {patterned(5)}), DiskResult::ok);
+  EXPECT_TRUE(read("f", 0, kMiB) == patterned(kMiB));
+}
+
 TEST_P(RealDisk, RemovingALargeFileSparesItsOtherNamesAndItsSuccessor) {
   const Buffer large = patterned(9 * kMiB);
   for (const char* name : {"linked", "alone"}) ASSERT_EQ(write(name, 0, {large}), DiskResult::ok);
