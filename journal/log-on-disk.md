@@ -46,6 +46,11 @@ a plausible commit mark.
 What remains is damage to both copies of the same last record, within a second of a crash of both machines, where the
 frame itself has zeros that look like a tear.
 
+Start-up reads only the last write of each file that may be unfinished. A test that stores records in any order showed that
+later writes could bury a tear, which the next start-up then counted as durable. Reading the end of every file would
+cost a sixteenth of the disk and still miss a tear in the middle of one. So a file never grows past a tear, and a full file
+with a torn end is made one byte too long before it gets a successor, which keeps start-up from trusting it.
+
 ## Trimming and resending
 
 A resent frame is compared with the log, and a trimmed one cannot be. The first version acknowledged it unseen, so a

@@ -22,6 +22,7 @@ Replica::Replica(Loop& loop, Disk& disk, const LogTuning& tuning, Place place, c
   for (const auto& [first, bytes] : found) {
     const Round end = first + bytes / format_.record_bytes();
     if (files_.empty() || first >= files_.rbegin()->second || end > files_.rbegin()->second) files_[first] = end;
+    if (bytes % format_.record_bytes() != 0) flagged_.insert(first);
   }
   for (auto file = files_.begin(); file != files_.end(); ++file) {
     const Round next = std::next(file) == files_.end() ? kForever : std::next(file)->first;
@@ -29,10 +30,8 @@ Replica::Replica(Loop& loop, Disk& disk, const LogTuning& tuning, Place place, c
     const Rounds rounds{file->first, file->second};
     durable_.add(rounds);
     // A full file with a successor was synced before the successor was made. Any other may end in a torn write.
-    // An older tear that was written past, not mended, is like any other damage: reading it is what finds it.
-    if (rounds.count() < records_per_file_ || rounds.end != next) {
-      doubt({rounds.end - std::min(rounds.count(), records_per_write_), rounds.end});
-    }
+    const bool trusted = rounds.count() >= records_per_file_ && rounds.end == next && !flagged_.contains(rounds.first);
+    if (!trusted) doubt(last_write(rounds));
   }
 }
 
@@ -112,8 +111,10 @@ Rounds Replica::file_for(Round round) {
   if (next != files_.begin()) {
     const auto [before, before_end] = *std::prev(next);
     if (round < before_end) return {before, before_end};
-    if (round == before_end && round + 1 < before + records_per_file_) first = before;
-    if (round == before_end && round + 1 == before + records_per_file_ && next == files_.end()) first = before;
+    // A file does not grow past a tear, which would put it out of start-up's sight.
+    const bool follows = round == before_end && ends_soundly({before, before_end});
+    if (follows && round + 1 < before + records_per_file_) first = before;
+    if (follows && round + 1 == before + records_per_file_ && next == files_.end()) first = before;
   }
   files_.try_emplace(first, first);
   if (next == files_.end()) return {first, first + records_per_file_};
@@ -121,8 +122,26 @@ Rounds Replica::file_for(Round round) {
   return {first, std::min(next->first, first + records_per_file_ - 1)};
 }
 
+// A successor would make start-up trust a full file whose end is torn, so that file is first made one byte too long.
+bool Replica::flag_tear_before(Round round) {
+  const auto next = files_.lower_bound(round);
+  if (next == files_.begin()) return false;
+  const Rounds file{std::prev(next)->first, std::prev(next)->second};
+  if (file.end != round || file.count() < records_per_file_) return false;
+  if (ends_soundly(file) || flagged_.contains(file.first)) return false;
+  writing_ = true;
+  file_being_written_ = file.first;
+  disk_.write(path(file.first), file.count() * format_.record_bytes(), {Buffer(std::string(1, '\0'))},
+              life_.guard([this, file](DiskResult result) {
+                if (finish_write(file.first, result)) flagged_.insert(file.first);
+                write_next();
+                on_change_();
+              }));
+  return true;
+}
+
 void Replica::write_next() {
-  if (writing_ || queue_.empty() || !loaded()) return;
+  if (writing_ || queue_.empty() || !loaded() || flag_tear_before(queue_.front().first)) return;
   Rounds rounds{queue_.front().first, queue_.front().first};
   const Rounds file = file_for(rounds.first);
   const Round limit = std::min(file.end, rounds.first + records_per_write_);
@@ -141,22 +160,29 @@ void Replica::write_next() {
       life_.guard([this, file, rounds, parts](DiskResult result) { wrote(file.first, rounds, parts, result); }));
 }
 
-void Replica::wrote(Round file, Rounds rounds, const Buffers& parts, DiskResult result) {
+// Whether it succeeded. After a full disk, writing goes on in a while.
+bool Replica::finish_write(Round file, DiskResult result) {
   if (result == DiskResult::failed) {
     throw Failure(fmt::format("cannot write or sync {}; this machine stops, and others take its work", path(file)));
   }
   disk_full_ = result == DiskResult::full;
+  writing_ = disk_full_;
   if (disk_full_) {
-    queue_.push_front({rounds.first, Buffer::join(parts)});
     loop_.after(kFullDiskRetry, life_.guard([this] {
       writing_ = false;
       disk_full_ = !queue_.empty();
       write_next();
       on_change_();
     }));
+  }
+  return !disk_full_;
+}
+
+void Replica::wrote(Round file, Rounds rounds, const Buffers& parts, DiskResult result) {
+  if (!finish_write(file, result)) {
+    queue_.push_front({rounds.first, Buffer::join(parts)});
     return on_change_();
   }
-  writing_ = false;
   files_[file] = std::max(files_[file], rounds.end);
   durable_.add(rounds);
   decayed_.remove(rounds);
@@ -184,6 +210,7 @@ void Replica::trim(Round round) {
     if (!loaded() || (writing_ && first == file_being_written_)) return;
     disk_.remove(path(first));
     durable_.remove({first, end});
+    flagged_.erase(first);
     files_.erase(files_.begin());
   }
 }

@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "core/disk.hpp"
 #include "core/loop.hpp"
@@ -59,8 +60,13 @@ class Replica {
 
   std::string path(Round file) const { return LogFileName{place_.log, place_.epoch, file}.path(place_.run); }
   Buffer inspect(Rounds rounds, const Buffer& records);
+  // Where a tear can be, and so all that start-up reads of a file.
+  Rounds last_write(Rounds file) const { return {file.end - std::min(file.count(), records_per_write_), file.end}; }
+  bool ends_soundly(Rounds file) const { return durable_.covers(last_write(file)); }
   Rounds file_for(Round round);
+  bool flag_tear_before(Round round);
   void write_next();
+  bool finish_write(Round file, DiskResult result);
   void wrote(Round file, Rounds rounds, const Buffers& parts, DiskResult result);
 
   Loop& loop_;
@@ -72,6 +78,7 @@ class Replica {
   Task on_change_;
 
   std::map<Round, Round> files_;  // First round to end. They never overlap.
+  std::set<Round> flagged_;       // Files with part of a record at their end, which start-up never trusts.
   RoundSet durable_;
   RoundSet decayed_;
   Round synced_end_ = 0;

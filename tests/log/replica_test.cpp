@@ -118,17 +118,29 @@ TEST(Replica, TakesRecordsInAnyOrderAndAnyNumberOfTimesThroughPowerCuts) {
       if (!random.chance(0.3)) continue;
       const RoundSet synced = holder.replica->durable();
       holder.power_cycle();
+      const RoundSet claimed = holder.replica->durable();  // Before any reading, which would correct it.
       for (const Rounds run : synced.runs()) ASSERT_EQ(holder.read(run), holder.records(run));
-      for (Round round = 0; round < 60; ++round) {  // Reading is what finds a tear that later records have buried.
-        const Buffer given = holder.read({round, round + 1});
-        ASSERT_EQ(given,
-                  holder.replica->durable().covers({round, round + 1}) ? holder.records({round, round + 1}) : Buffer());
+      for (Round round = 0; round < 60; ++round) {
+        const Rounds one{round, round + 1};
+        ASSERT_EQ(holder.read(one), claimed.covers(one) ? holder.records(one) : Buffer());
       }
     }
     holder.store({0, 60});
     holder.power_cycle();
     EXPECT_EQ(holder.read({0, 60}), holder.records({0, 60}));
-    EXPECT_EQ(holder.drive.used_bytes(), 60 * kRecordBytes);
+    EXPECT_EQ(holder.drive.used_bytes() / kRecordBytes, 60U);  // A file that was torn may be a byte too long.
+  }
+}
+
+TEST(Replica, StillFindsATearThatLaterRecordsHaveFollowed) {
+  for (const Round end : {5, 10}) {  // Part of a file, and a full one.
+    Holder holder;
+    holder.store({0, end});
+    holder.damage(0, end - 2);
+    holder.power_cycle();
+    holder.store({end, 25});
+    holder.power_cycle();
+    EXPECT_EQ(holder.replica->durable().missing({0, 25}).to_string(), std::to_string(end - 2));
   }
 }
 
