@@ -87,7 +87,7 @@ class Nemesis:
                 if done.returncode == 0:
                     return
                 outcome = done.stderr
-                if done.returncode != 2:
+                if done.returncode != 2 or "add one first" not in outcome:
                     break
                 time.sleep(0.2)
         self.recorder.expect("progress", self.last, "success", outcome)

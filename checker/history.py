@@ -72,6 +72,11 @@ class History:
         """The rounds below this may have been trimmed by time t, even if no status had yet said so."""
         return max(0, self.durable(log, t) - self.submit.retain) if self.submit.retain else 0
 
+    def trimmed_under(self, client, round_):
+        """Whether the client said that this round was trimmed, and the next status shows that it may have been."""
+        then = min((event.t for event in self.events["status"] if event.asked > client.exit.t), default=float("inf"))
+        return "trimmed" in client.exit.errors and round_ < self.expendable(client.log, then + 0.001)
+
     def sent_digest(self, feed, voice, round_):
         return zlib.crc32(self.pool.frame(voice, round_, self.graph.frame_bytes[feed]))
 

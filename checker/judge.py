@@ -56,7 +56,7 @@ def feeds(h):
             continue
         conflict = contradicted(h, feeder, end.sent)
         maybe_gap = feeder.first > h.durable(feeder.log, feeder.t)
-        too_late = feeder.role != "antenna" and feeder.first < h.expendable(feeder.log) and "trimmed" in end.errors
+        too_late = feeder.role != "antenna" and h.trimmed_under(feeder, feeder.first)
         unacknowledged = end.sent > max(feeder.end, feeder.first)
         if end.code == 0 and (conflict or end.scraps or unacknowledged):
             yield f"{feeder.title} exited 0 at {feeder.end} of {end.sent} (conflict: {conflict}, scraps: {end.scraps})"
@@ -78,7 +78,7 @@ def kept(h):
         if end.code == 0 and reader.end < promised:
             yield f"{reader.title} ended at {reader.end} with exit code 0, but {promised} rounds were durable"
         must_succeed = reader.role == "final" or (reader.follow and not end.killed and not could_not_start(reader))
-        gone = reader.end in h.lost(reader.log) or (reader.end < h.expendable(reader.log) and "trimmed" in end.errors)
+        gone = reader.end in h.lost(reader.log) or h.trimmed_under(reader, reader.end)
         if end.code != 0 and must_succeed and not gone:
             yield f"{reader.title} failed at {reader.end} with code {end.code}: {end.errors.strip()}"
         if end.code not in (0, 1) and not end.killed:

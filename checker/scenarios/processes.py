@@ -107,7 +107,7 @@ def twins(n):
         n.announce(f"keep only the {survivor} {old.name}")
         gone, kept = (old, new) if survivor == "new" else (new, old)
         n.lab.remove(gone)
-        if kept.process.poll() is not None and "has taken the name" in kept.log.read_text():
+        if kept is old and kept.process.poll() == 1 and "has taken the name" in kept.log.read_text():
             kept.start()  # As its supervisor would.
     n.settle()
 

@@ -130,8 +130,7 @@ def damage(n):
         for machine, some in zip(holders, (rounds[:3], rounds[3:])):
             frames[log] |= n.damage([machine], log, some)
     n.recorder.expect("repair", "some records were damaged", True, any(frames.values()))
-    with n.recorder.silence():  # So that the scrub has an end to reach.
-        await_mending(n, frames)
+    await_mending(n, frames)
     with n.killed(machine := n.victim(), why="cut the logs and spoil the checkpoints of"):
         n.tear_tails(machine, cut=True)
         n.damage_checkpoints(machine)
@@ -171,23 +170,29 @@ def destroy(n, log, first, end):
 
 
 def expect_named(n, log, frames):
-    """An agent that still has the frames in memory may put them back instead. Then nothing counts as lost."""
     first, end = min(frames), max(frames) + 1
+    n.journal.note("loss", log=log, first=first, end=end)
     def missing(status):
         return entry(status, log)["no_copy"]
     wanted = [{"from": first, "to": end}]
     n.recorder.read(log, "into the loss")
     with n.recorder.silence():
-        status = n.recorder.await_status(lambda status: missing(status) == wanted or not unmended(n, log, frames))
-    if not unmended(n, log, frames):
-        return
-    n.journal.note("loss", log=log, first=first, end=end)
+        status = n.recorder.await_status(lambda status: missing(status) == wanted)
     n.recorder.expect("messages", f"the rounds of {log} that status calls lost", wanted, missing(status))
     reader = n.recorder.read(log, "into the loss")
     reader.wait(n.recorder.patience_s)
     n.recorder.expect("messages", f"where a reader of {log} stops, its exit code, and whether it names the rounds",
                       [first, 1, True], [reader.end, reader.process.returncode, str(first) in reader.errors()])
     n.recorder.read(log, "final", first=end).wait(n.recorder.patience_s)
+
+
+def put_back(n, log, frames):
+    """Whether an agent that still had the frames in memory mends both disks, before status calls them lost."""
+    wanted = [{"from": min(frames), "to": max(frames) + 1}]
+    n.recorder.read(log, "into the loss")
+    with n.recorder.silence():
+        n.recorder.await_status(lambda status: entry(status, log)["no_copy"] == wanted or not unmended(n, log, frames))
+    return not unmended(n, log, frames)
 
 
 @scenario(ends="lossy")
@@ -197,7 +202,15 @@ def both_copies(n):
     with n.recorder.undisturbed():
         for log in (n.rng.choice(n.graph.feeds), n.rng.choice(list(n.graph.outputs))):
             first = n.rng.randrange(1, 100)
-            expect_named(n, log, destroy(n, log, first, first + n.rng.randint(1, 20)))
+            end = first + n.rng.randint(1, 20)
+            with n.frozen(*n.lab.machines):  # Or one copy might be mended before the other is damaged.
+                frames = destroy(n, log, first, end)
+            if put_back(n, log, frames):
+                n.settle()
+                with n.killed(*n.lab.machines):
+                    destroy(n, log, first, end)
+                n.flows()
+            expect_named(n, log, frames)
         n.flows()
 
 

@@ -94,12 +94,14 @@ void Clients::feed(Process& process, ClusterView& view, LogId log, Round first, 
     }
     if (rival != 0) return;
     posts_[log].position = std::max(posts_[log].position, acked.end);
+    posts_[log].heard = std::max(posts_[log].heard, acked.end);
     posts_[log].finished = client.settled() && acked.end == scenario_.options.rounds;
   };
-  client.on_refused = [=, this, &process, confirmed = referee_.confirmed(log)](const Refused& refused) {
-    spdlog::info("refused: {}", explain(refused));
+  client.on_refused = [=, this, &process, confirmed = referee_.confirmed(log),
+                       heard = posts_[log].heard](const Refused& refused) {
+    spdlog::info("refused from {}, having heard {}: {}", first, heard, explain(refused));
     // One that merely missed an acknowledgement must never be refused; one that went back of its own accord may be.
-    const bool went_back = refused.reason == Refusal::trimmed && first < confirmed;
+    const bool went_back = refused.reason == Refusal::trimmed && first < heard;
     const bool fair = refused.reason == Refusal::gap ? refused.round >= confirmed : rivals_ > 0 || went_back;
     check(fair, "refusal", "with {} rounds confirmed: {}", confirmed, explain(refused));
     if (rival == 0) posts_[log].position = refused.round + (refused.reason == Refusal::conflict ? 1 : 0);

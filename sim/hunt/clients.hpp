@@ -30,6 +30,7 @@ class Clients {
   struct Post {
     Process* process = nullptr;
     Round position = 0;
+    Round heard = 0;  // The furthest acknowledgement. A refusal can send the position back behind it.
     bool finished = false;
   };
 

@@ -65,6 +65,7 @@ class Trial {
       const Round confirmed = referee_->confirmed(log);
       check(layout.lost.empty() || scenario_.erasure, "false-alarm", "{} is said to have lost rounds {}",
             layout.title(), layout.lost.to_string());
+      judge_catching_up(before.logs[log], layout);
       if (layout.tail.epoch == before.logs[log].tail.epoch) continue;
       ++tally_["seals"];
       if (layout.catching_up()) ++tally_["seals with catching up to do"];
@@ -72,6 +73,20 @@ class Trial {
       check(std::max(layout.tail.first, layout.least_sure_end()) >= confirmed, "never-lost",
             "{} was sealed at {} with {} confirmed", layout.title(), layout.tail.first, confirmed);
     }
+  }
+
+  // A ceiling excuses missing rounds, so the plan must have had cause to set it, and must not lower it too far.
+  void judge_catching_up(const LogLayout& before, const LogLayout& layout) const {
+    check(!layout.is_feed || !layout.catching_up(), "never-lost", "{} was abandoned", layout.title());
+    const auto can_vouch = [&](const Holder& holder) {
+      return plan().machines[holder.machine].up && plan().holder(holder.machine) == holder;
+    };
+    for (const Abandoned& old : layout.abandoned) {
+      const bool is_new = std::ranges::count(before.abandoned, old.epoch, &Abandoned::epoch) == 0;
+      check(!is_new || std::ranges::none_of(old.pair, can_vouch), "never-lost",
+            "{} was abandoned though a holder could show its end", layout.title());
+    }
+    if (layout.least_sure_end() < before.least_sure_end() && !scenario_.erasure) referee_->check_nothing_lost();
   }
 
   // When two disks are lost, these marks are all that says how much was on them.
@@ -163,17 +178,18 @@ class Trial {
   }
 
   // Everything must be there for a new reader, but for lost rounds, at each of which it must stop and say so.
+  // It may wait at rounds in doubt, and at the end of an output that cannot catch up, for want of destroyed input.
   void read_back(LogId log) {
-    if (plan().logs[log].catching_up()) return;  // For want of input that was destroyed.
-    if (!in_doubt(plan().logs[log], referee_->short_of(1)[log]).empty()) return;  // A reader rightly waits.
     for (Round from = plan().logs[log].trimmed;;) {
       const Round confirmed = referee_->confirmed(log);
       const auto [end, complaint] = clients_->read_back(log, from);
       const LogLayout& layout = plan().logs[log];
       if (complaint.empty()) return check(end >= confirmed, "readable", "{} ends at {}", layout.title(), end);
-      from = std::max(layout.trimmed, layout.lost.reach(end));
+      if (layout.catching_up() && end >= clients_->status().logs[log].committed) return;
+      const RoundSet doubtful = in_doubt(layout, referee_->short_of(1)[log]);
+      from = std::max({layout.trimmed, layout.lost.reach(end), doubtful.reach(end)});
       check(from > end, "readable", "at round {}: {}", end, complaint);
-      if (end >= layout.trimmed) ++tally_["losses reported exactly"];
+      if (layout.lost.reach(end) > end) ++tally_["losses reported exactly"];
     }
   }
 

@@ -62,6 +62,8 @@ TEST(Capacity, OneLostTimeSliceHardlyCountsButALastingChangeDoes) {
   EXPECT_GT(capacity.rounds_per_s(), 9000);
   for (int turn = 0; turn < 100; ++turn) capacity.note(10, 5ms);
   EXPECT_NEAR(capacity.rounds_per_s(), 2000, 0.05 * 2000);
+  for (int turn = 0; turn < 10; ++turn) capacity.note(10, 5ms);  // The last tenth of a change is learnt slowly.
+  EXPECT_NEAR(capacity.rounds_per_s(), 2000, 50);
 }
 
 TEST(Speedometer, ShowsASlowNodeAsSlowAndAStoppedOneAsStopped) {

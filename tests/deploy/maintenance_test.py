@@ -4,7 +4,7 @@ import unittest
 
 from support import Cluster, Observation, Reader, attempt, eventually, small_graph
 
-RATE = 300
+RATE = 500
 ENDLESS = 10**9
 
 

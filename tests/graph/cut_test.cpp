@@ -29,7 +29,7 @@ TEST(Cut, TheObservatoryHoldsUnderATwentiethOfItsFrames) {
   const CutShape shape = cut_shape(graph);
   std::size_t held = 0;
   for (const LinkSpec& link : graph.links) held += shape.frames_held(link);
-  EXPECT_LT(held, graph.links.size() * 32 / 20);
+  EXPECT_LE(held, 1088U);  // Of 29,280.
 }
 
 TEST(Cut, APartWithNoSourceStopsAtItsFirstNode) {

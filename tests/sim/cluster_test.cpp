@@ -33,6 +33,7 @@ TEST_F(SimClusterTest, RunsAsFastAsItsSlowestNodeAllows) {
   world.run_for(2s);
   const auto saved = static_cast<double>(cluster.status().value().progress());  // Asking takes time too.
   EXPECT_NEAR(saved / to_seconds(world.now() - began), 925, 100);
+  EXPECT_LT(world.now() - began, 2500ms);
 }
 
 TEST_F(SimClusterTest, RestartsOnlyTheNodeThatWasKilled) {
