@@ -41,6 +41,7 @@ Seeds 1 to 100,000, on a busy 32-core host. Each sweep took about 57 minutes of 
 |---|---|
 | dd2d2d6 | 4: seeds 26391, 48558, 64653 and 67680 above |
 | 53ed9ab | 1: seed 86877, the last of the checks' own mistakes |
+| 1dd9869 | none, under 2.0 million faults, 370,091 generations and 527,627 seals |
 
 ## Planted bugs
 
