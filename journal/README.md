@@ -8,6 +8,8 @@ present ones. Begin with the first four.
 
 - [Everyone rewinds; no link keeps a history](rewind-instead-of-history.md)
 - [Cut the graph where its links are empty](where-to-cut.md)
+- [The baseline, and its figures](baseline.md)
+- [The floor should not follow every dip](leeway-in-the-floor.md)
 - [One plan in etcd, and a coordinator with no lease](one-plan-and-a-coordinator.md)
 - [Model-checking the log's seal](log-seal-model.md)
 - [An output does not wait for its machines](outputs-catch-up.md), which replaced [Saved output waits for its witness](saved-output-waits.md)
@@ -22,7 +24,6 @@ present ones. Begin with the first four.
 
 **Moving and saving frames**
 
-- [The baseline, and its figures](baseline.md)
 - [Nodes see only shared memory; a relay owns the sockets](relay-or-sockets-in-nodes.md)
 - [Sockets and the handshake](sockets-and-the-handshake.md)
 - [One set of files for each log, with fixed-size records and no index](log-on-disk.md)

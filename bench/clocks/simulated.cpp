@@ -1,6 +1,7 @@
 // The control laws and greedy pacing, compared in the simulator. Prints Markdown tables.
 //
-//   cmake --build build --target clocks_bench && build/clocks_bench [drift] [contention] [steps] [pause] [awkward]
+//   cmake --build build --target clocks_bench && build/clocks_bench [drift] [contention] [siblings] [steps] [pause]
+//   [awkward]
 //
 // With TRACES=folder it also leaves traces there, for tools/plot_trace.py.
 #include <fmt/format.h>
@@ -56,6 +57,18 @@ void contention() {
       trial.run_for(1s);
       fmt::print("| {:.0f}% of the time, up to {} ms | {} | {} |\n", 100 * share, longest.count(), name,
                  cells(trial.run_for(3s)));
+    }
+  }
+}
+
+void siblings() {
+  heading("each node is 1.7 times slower half of the time | law | rounds/s | stalled | centred");
+  for (const auto longest : {5ms, 20ms, 100ms}) {
+    for (const auto& [name, clock] : contenders()) {
+      Trial trial({.sketch = Sketch::of_chain(30), .clock = clock});
+      trial.share_cores(longest);
+      trial.run_for(1s);
+      fmt::print("| in spells of up to {} ms | {} | {} |\n", longest.count(), name, cells(trial.run_for(3s)));
     }
   }
 }
@@ -117,11 +130,9 @@ int main(int argc, char** argv) {
   using namespace tidelock::sim;
   spdlog::set_level(spdlog::level::off);
   const std::vector<std::string_view> wanted(argv + 1, argv + argc);
-  const std::vector<std::pair<std::string_view, void (*)()>> tables{{"drift", drift},
-                                                                    {"contention", contention},
-                                                                    {"steps", steps},
-                                                                    {"pause", tidelock::sim::pause},
-                                                                    {"awkward", awkward}};
+  const std::vector<std::pair<std::string_view, void (*)()>> tables{
+      {"drift", drift}, {"contention", contention},      {"siblings", siblings},
+      {"steps", steps}, {"pause", tidelock::sim::pause}, {"awkward", awkward}};
   for (const auto& [name, print] : tables) {
     if (wanted.empty() || std::ranges::count(wanted, name) > 0) print();
   }

@@ -59,6 +59,15 @@ void Trial::contend(double share, Duration longest) {
   world_.after(world_.random().between(0us, longest_gap), [=, this] { contend(share, longest); });
 }
 
+void Trial::share_cores(Duration longest) {
+  for (NodeId node = 0; node < costs_.size(); ++node) flicker(node, costs_[node], longest);
+}
+
+void Trial::flicker(NodeId node, Duration usual, Duration longest) {
+  costs_[node] = world_.random().chance(0.5) ? usual * 17 / 10 : usual;
+  world_.after(world_.random().between(longest / 100, longest), [=, this] { flicker(node, usual, longest); });
+}
+
 Figures Trial::run_for(Duration duration) {
   samples_.clear();
   int centred = 0;

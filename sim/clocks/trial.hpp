@@ -52,11 +52,15 @@ class Trial {
 
   // From now on, each node loses its core for this share of the time, for up to `longest` at once.
   void contend(double share, Duration longest);
+  // From now on, each node shares its core's hardware threads half of the time, in spells of up to `longest`.
+  void share_cores(Duration longest);
   Figures run_for(Duration duration);
   // How long into the last run_for() some node's rate was last more than 5% away from the final one.
   Duration settling_time() const;
 
  private:
+  void flicker(NodeId node, Duration usual, Duration longest);
+
   World world_;
   SimCluster cluster_{world_};
   std::vector<Duration> costs_;

@@ -10,7 +10,7 @@ namespace tidelock {
 // What a clock tells its neighbour, on the back of frames and credits.
 struct Beacon {
   using Age = std::chrono::duration<std::uint16_t, std::ratio<1, 100'000>>;
-  static constexpr Duration kDoubling = 250ms;
+  static constexpr Duration kDoubling = 150ms;
 
   // The slowest capacity that the sender has heard of, in rounds per second; 0 for none. It passes from neighbour to
   // neighbour and ages on the way, so that the memory of a node that is no longer slow dies out.

@@ -76,7 +76,8 @@ Tick Clock::tick(const ClockReading& reading) {
   if (settings_.pacing != Pacing::elastic) return coast(reading);
   const Duration elapsed = reading.now - std::exchange(last_tick_, reading.now);
   // On average, a neighbour spoke half a tick ago.
-  floor_ = Beacon::slower({static_cast<float>(capacity())}, reading.links.heard.aged(elapsed / 2));
+  const double claimed = capacity() * leeway_.factor(reading.links, elapsed);
+  floor_ = Beacon::slower({static_cast<float>(claimed)}, reading.links.heard.aged(elapsed / 2));
   if (capacity() == 0) return coast(reading);
 
   const auto round = static_cast<double>(reading.round);

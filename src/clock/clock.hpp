@@ -9,6 +9,7 @@
 #include "clock/capacity.hpp"
 #include "clock/gauge.hpp"
 #include "clock/law.hpp"
+#include "clock/leeway.hpp"
 
 namespace tidelock {
 
@@ -58,6 +59,7 @@ class Clock {
   Controller controller_;
   Capacity capacity_;
   Beacon floor_;
+  Leeway leeway_;
   double phase_;     // Rounds that have come due, with their fraction.
   double rate_ = 0;  // In rounds per second.
   double step_ = 1;  // Rounds in a tick.

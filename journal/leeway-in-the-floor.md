@@ -1,0 +1,38 @@
+# The floor should not follow every dip
+
+## The problem
+
+On the 30-hop chain with real processes, elastic clocks stalled on 0.0% of ticks and kept 100% of samples centred, but ran
+at 0.83 of greedy's rate, against a target of 0.9. The simulator said 0.96.
+
+`status` showed why. One node's capacity moved between 9,800 and 17,500 rounds/s from one sample to the next, presumably
+as it came to share a core's two hardware threads or had the core alone. The floor is the least of 30 such figures, held
+for a quarter of a second, so it was always at somebody's worst. Greedy lets the links absorb the dips; we were leaving
+them unused.
+
+The host was too busy to tune on: greedy alone ranged from 6,600 to 10,500. So we gave the simulator the same flicker
+(`clocks_bench siblings`: each node 1.7 times slower half of the time), and it showed the same loss.
+
+## The options
+
+All in the simulator. Rates are shares of greedy's, for spells of up to 5, 20 and 100 ms. The last columns are for a node
+that becomes the slowest and stays so.
+
+| design | rate under flicker | centred, 30 hops | settling, 100 hops |
+|---|---|---|---|
+| as it was | 0.80, 0.80, 0.85 | 100% | 0.30 s |
+| forget a low capacity in 120 ms, not 250 | 0.82, 0.81, 0.86 | 99% | 0.22 s |
+| also claim 20% more, less as the backlog grows to 0.3 of the slack | 0.85, 0.84, 0.89 | 99% | 0.60 s |
+| the same, forgetting in 60 ms | 0.85, 0.84, 0.89 | 99% | 2.48 s |
+| claim 50% more, up to 0.9 of the slack | 0.94, 0.91, 0.92 | 55% | 2.32 s |
+| claim 30% more, and count a lasting backlog three times | 0.91, 0.88, 0.90 | 96% | 0.60 s, but up to 1.95 s with other seeds |
+| **claim 30% more, count it six times, and forget in 150 ms** | 0.90, 0.87, 0.91 | 99% (100 hops) | 0.60 to 0.98 s over five seeds |
+
+Our first guess, that the memory was too long, was mostly wrong. Letting the links swing is what helps, but a node that
+is slow for good then sits with its links nearly full. Counting a lasting backlog for more separates the two cases. The
+price is settling: the floor is now part of a loop, and on 100 hops it takes up to a second where it took 0.3 s. We first
+chose the row before last from one seed, and the settling test caught it.
+
+The constants were chosen from about 35 settings on these same simulated cases, so they may flatter the result.
+[docs/performance.md](../docs/performance.md) has the figures from real processes. The tables in the other entries on the
+clocks are from before this change.
