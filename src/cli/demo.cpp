@@ -104,6 +104,7 @@ class Demo {
     script_.start({{self_exe(), "read", "--dir", path("cluster"), correlator_.output},
                    {self_exe(), "ms", path("graph.toml"), "--to", path("sky.ms"), "--flag-edges", "8"}});
     script_.wait();
+    setenv("OPENBLAS_NUM_THREADS", "1", 1);  // WSClean refuses to run with a threaded OpenBLAS.
     script_.start(
         {{"wsclean", "-j", "2", "-size", "600", "600", "-scale", "20asec", "-niter", "5000", "-mgain", "0.8",
           "-auto-threshold", "3", "-no-update-model-required", "-no-dirty", "-name", path("wsclean"), path("sky.ms")}});

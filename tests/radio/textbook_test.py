@@ -67,7 +67,8 @@ class Simulated(unittest.TestCase):
 
     def test_wsclean_finds_each_source_within_a_pixel_and_five_percent(self):
         self.observe(SOURCES, "--inputs 24 --channels 64 --integration 256", 3)
-        subprocess.run(["wsclean", "-quiet", "-j", "1", "-size", "512", "512", "-scale", "0.5amin", "-niter", "2000",
+        subprocess.run(["env", "OPENBLAS_NUM_THREADS=1",
+                        "wsclean", "-quiet", "-j", "1", "-size", "512", "512", "-scale", "0.5amin", "-niter", "2000",
                         "-mgain", "0.8", "-auto-threshold", "3", "-name", self.folder / "sky",
                         self.export("--flag-edges", 8)], check=True)
         warnings.simplefilter("ignore", FITSFixedWarning)
