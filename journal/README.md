@@ -28,6 +28,7 @@ present ones. Begin with the first four.
 - [Sockets and the handshake](sockets-and-the-handshake.md)
 - [One set of files for each log, with fixed-size records and no index](log-on-disk.md)
 - [Buffered or direct writes](buffered-or-direct-writes.md)
+- [The live tier on one host: deleting is what stalls the disk](live-tier.md)
 - [Placement: a depth-first deal and a short annealing, not METIS](placement.md)
 - [The best rate that a graph's delays and bounds allow](best-rate.md)
 - [The reference stages' inner loops](reference-kernels.md)
