@@ -13,7 +13,10 @@ class Inquiry {
  public:
   Inquiry(const Graph& graph, const CutShape& shape, const Status& status, Duration report_period)
       : graph_(graph), status_(status), stale_s_(kStaleReports * to_seconds(report_period)) {
-    const auto place = [&](NodeId node) { return std::pair(report(node).round, report(node).hold == Hold::barrier); };
+    const std::vector<bool> on_purpose = behind_on_purpose();
+    const auto place = [&](NodeId node) {
+      return std::tuple(on_purpose[node], report(node).round, report(node).hold == Hold::barrier);
+    };
     for (NodeId node = 0; node < graph.nodes.size(); ++node) last_ = place(node) < place(last_) ? node : last_;
     for (NodeId node = 0; node < graph.nodes.size(); ++node) {
       if (shape.part[node] == shape.part[last_]) nodes_.push_back(node);
@@ -54,6 +57,16 @@ class Inquiry {
     const auto& links = seen.hold == Hold::input ? graph_.nodes[node].inputs : graph_.nodes[node].links;
     const bool waits = (seen.hold == Hold::input || seen.hold == Hold::port) && seen.held_by < links.size();
     return waits ? &status_.links[links[seen.held_by]] : nullptr;
+  }
+
+  // The sources of a branch, while they wait for its outlet, and the nodes that wait for them.
+  std::vector<bool> behind_on_purpose() const {
+    std::vector<bool> found(graph_.nodes.size());
+    for (const NodeId node : depth_first_order(graph_)) {
+      const LinkStatus* link = report(node).hold == Hold::input ? awaited_link(node) : nullptr;
+      found[node] = report(node).hold == Hold::outlet || (link != nullptr && found[link->spec.from]);
+    }
+    return found;
   }
 
   bool on_schedule() const {

@@ -95,7 +95,9 @@ ClockSite Node::site() const {
 Node::Limit Node::limit() const {
   Limit limit{.round = assignment_.end, .blockers = round_ < assignment_.end ? kAwake : kClock};
   const auto note = [&](Round round, Hold hold, std::uint32_t end, Reasons reason) {
-    if (round < limit.round) limit = {round, hold, end, limit.blockers};
+    // When a branch's outlet is full its inputs are empty too, and it is the outlet that status should name.
+    const bool wins_ties = hold == Hold::port && assignment_.outlet && limit.hold == Hold::input;
+    if (round < limit.round || (wins_ties && round == limit.round)) limit = {round, hold, end, limit.blockers};
     if (round <= round_) limit.blockers |= reason;
   };
   for (std::uint32_t i = 0; i < inputs_.size(); ++i) {

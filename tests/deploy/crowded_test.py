@@ -62,6 +62,13 @@ class CrowdedTest(unittest.TestCase):
             eventually(lambda: other.seen() > goal)
             self.assertEqual(cluster.status()["rewinds"], 0)  # So it did not wait for the node to be replaced.
 
+    def test_status_does_not_blame_nodes_that_are_behind_only_because_their_branch_runs_on_demand(self):
+        os.sched_setaffinity(0, CORES[-2:])
+        with Cluster(2) as cluster:
+            run = Observation(cluster, Graph.generate("chain --hops 30"), 10**9, rate=100)
+            run.reader.wait_for(150)
+            eventually(lambda: cluster.status()["held_back_by"] is None, 20)
+
 
 if __name__ == "__main__":
     unittest.main()
