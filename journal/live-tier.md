@@ -36,7 +36,8 @@ With 2 feeds and `--retain 20000`, and the soak test's own stalls still in every
 
 The first rule still discarded 2 GB/s, probably because small checkpoint files queue behind the large ones and count as
 a backlog. The second looks at time alone, and reaches the floor that the soak test set. The price is that
-space comes back up to about 4 s later.
+space comes back up to about 4 s later. Once the soak test had ended, one run of each gave 298 ms for freeing at once, and 23 ms
+for the steps.
 
 Not built: reusing old files, which would avoid discards altogether. Recovery tells a torn record from a damaged one by the
 zeros that a missed sector leaves ([log-on-disk.md](log-on-disk.md)), and a reused file has none.
