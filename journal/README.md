@@ -31,6 +31,7 @@ present ones. Begin with the first four.
 - [The live tier on one host: deleting is what stalls the disk](live-tier.md)
 - [Placement: a depth-first deal and a short annealing, not METIS](placement.md)
 - [The best rate that a graph's delays and bounds allow](best-rate.md)
+- [Keeping frames in the cache when there are more nodes than cores](cache-and-cores.md)
 - [The reference stages' inner loops](reference-kernels.md)
 
 **The observatory**

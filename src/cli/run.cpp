@@ -32,11 +32,15 @@ int run(const Options& options) {
   Status status;
   bool interrupted = false;
   try {
-    LocalCluster cluster(loop, {.dir = options.dir, .machines = run.machines, .http = options.http});
+    LocalCluster cluster(loop,
+                         {.dir = options.dir, .machines = run.machines, .http = options.http, .hold_agents = true});
     cluster.on_ready = [&] { loop.stop(); };
     loop.run();
     ClientSession session(loop, {cluster.etcd_url()}, cluster.key());
-    status = session.submit(graph, run, true, 300s);
+    const Request request = session.prepare(graph, run, true, 300s);
+    session.apply_before_agents(request);
+    cluster.start_agents();
+    status = session.ask(request, 300s);
     fmt::print(stderr, "watch it at {}\n", cluster.page_url());
     watch_run(session, status);
   } catch (const Interrupted&) {

@@ -18,6 +18,7 @@ class ClusterView {
 
   bool store_answered() const { return store_answered_; }
   const Plan& plan() const { return plan_; }
+  Revision revision() const { return revision_; }
   // From now on it keeps to the present observation, as those who use access() need.
   void pin() { pinned_ = true; }
   bool replaced() const { return replaced_; }  // By another observation, since it was pinned.

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/run_steering.hpp"
 #include "core/codec.hpp"
 #include "linux/handshake.hpp"
 #include "linux/limits.hpp"
@@ -78,12 +79,29 @@ Status ClientSession::ask(const Request& request, Duration timeout) {
 }
 
 Status ClientSession::submit(const Graph& graph, const RunOptions& options, bool same_run_only, Duration timeout) {
+  return ask(prepare(graph, options, same_run_only, timeout), timeout);
+}
+
+Request ClientSession::prepare(const Graph& graph, const RunOptions& options, bool same_run_only, Duration timeout) {
   await_store(std::min(timeout, kPatience));
   if (!may_write_) throw BadInput("this key is read-only");
   std::optional<BlobName> name;
   const BlobUpload upload(loop_, store_, encode(graph), [&](BlobName done) { name = std::move(done); });
   if (!run_until([&] { return name.has_value(); }, timeout)) throw Failure("cannot write to " + store_.last_error());
-  return ask({Verb::submit, loop_.random() | 1, *name, options, same_run_only}, timeout);
+  return {Verb::submit, loop_.random() | 1, *name, options, same_run_only};
+}
+
+void ClientSession::apply_before_agents(const Request& request) {
+  Plan next = view_.plan();
+  if (next.run == 0) return;
+  if (const std::string refusal = apply_request(request, next); !refusal.empty()) throw BadInput(refusal);
+  next.coordinator = {};  // It is gone, and its port may be another cluster's by now.
+  const Time deadline = loop_.now() + kPatience;
+  const Revision before = view_.revision();
+  do {
+    if (loop_.now() > deadline) throw Failure("cannot write to " + store_.last_error());
+    store_.put(kPlanKey, encode(next), before, [](PutResult, Revision) {});
+  } while (!run_until([&] { return view_.revision() > before; }, 2s));
 }
 
 }  // namespace tidelock

@@ -29,6 +29,11 @@ class ClientSession {
   Status ask(const Request& request, Duration timeout = kPatience);
   // Delivers the graph to the cluster, and returns once the plan has it.
   Status submit(const Graph& graph, const RunOptions& options, bool same_run_only, Duration timeout);
+  // The first half of that: delivers the graph, and gives the request to ask.
+  Request prepare(const Graph& graph, const RunOptions& options, bool same_run_only, Duration timeout);
+  // For a cluster none of whose agents is running. If it has an observation, the request goes straight into the plan,
+  // or the agents would go on under the old options until they heard it. A refusal is BadInput.
+  void apply_before_agents(const Request& request);
 
  private:
   void check_version();

@@ -89,7 +89,7 @@ void LocalCluster::await_etcd(Time deadline) {
   probe_->get("probe", kAbsent, [this, deadline](const std::optional<Stored>& answer) {
     if (answer) {
       probe_.reset();
-      for (std::size_t i = 0; i < options_.machines; ++i) start_agent(fmt::format("m{}", i));
+      if (!options_.hold_agents) start_agents();
       return Task{on_ready}();
     }
     if (loop_.now() > deadline) {
@@ -97,6 +97,10 @@ void LocalCluster::await_etcd(Time deadline) {
     }
     loop_.after(kEtcdPollPeriod, life_.guard([this, deadline] { await_etcd(deadline); }));
   });
+}
+
+void LocalCluster::start_agents() {
+  for (std::size_t i = 0; i < options_.machines; ++i) start_agent(fmt::format("m{}", i));
 }
 
 void LocalCluster::start_agent(const std::string& name) {

@@ -20,7 +20,8 @@ class LocalCluster {
     std::filesystem::path dir;
     std::size_t machines = 3;
     std::vector<std::string> agent_command{self_exe(), "agent"};  // The agent's options are added to it.
-    std::string http;  // Where the first agent serves its page. By default, a free loopback port.
+    std::string http;          // Where the first agent serves its page. By default, a free loopback port.
+    bool hold_agents = false;  // Until start_agents().
   };
 
   // Starts etcd now, and the agents once it answers. Throws Failure.
@@ -28,12 +29,14 @@ class LocalCluster {
   ~LocalCluster();
   static bool is_running(const std::filesystem::path& dir) { return Folder::is_locked(dir); }
 
+  void start_agents();
+
   const std::string& etcd_url() const { return etcd_url_; }
   // The same after its agent has been restarted.
   std::string page_url() const { return "http://" + options_.http; }
   const ClusterKey& key() const { return key_; }
 
-  // etcd answers, and the agents have been started.
+  // etcd answers, and the agents have been started unless they are held.
   Task on_ready = [] {};
   // etcd or an agent keeps exiting at once.
   Service::OnTrouble on_trouble = [](const std::string& message) { throw Failure(message); };
