@@ -11,3 +11,21 @@ printed". The check probes memory through a pipe, which it then cannot open.
 `__builtin_unreachable` on letters such as `Ů`. `src/graph/section.cpp` works around it, and the input is in the corpus. One
 hole is known and left: a key of 200,000 dotted parts overflows the stack of the command that reads it. Agents never parse
 a graph file.
+
+**How long `.ci/run` takes,** with an empty ccache and 16 jobs, on a 32-core host that other work kept at a load of 70 to 110.
+The elapsed times are mostly waiting for a core.
+
+| | build | tests | lint (12 jobs) | ASan | TSan | fuzzing |
+|---|---|---|---|---|---|---|
+| CPU minutes | 21 | 12 | 24 | 22 | 20 | 15 |
+| elapsed minutes | 4.3 | 1.6 | 6.7 | 6.2 | 8.5 | 2.9 |
+
+Six of TSan's minutes were one trial of the simulated clocks, which has one thread. Those trials are now left out there.
+
+**A machine with nothing installed** (`mmdebstrap --variant=minbase`, with make and git) found what ours hid. `make demo`
+worked there, but not after `make test`: its packages bring a threaded OpenBLAS, with which WSClean refuses to start.
+
+**A resumed run could pass its `--rounds`.** One test of resuming failed once. The first guess, a long unsaved tail on one
+holder, could not be reproduced. The cause was that `run` started the agents and then submitted, so for a moment they ran
+the old plan. With 24 clusters at once, 5 of 95 resumed runs overshot, and one more died dialling its last coordinator's port, which
+another cluster had taken. `run` now writes the plan before it starts any agent; after that, 72 of 72 were right.
