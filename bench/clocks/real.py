@@ -4,6 +4,7 @@
     bench/clocks/real.py drift step pause contention      greedy and the default law
     bench/clocks/real.py drift --with pi --with floor     other contenders: a law, greedy or barrier
     bench/clocks/real.py chain live_chain observatory     what the three pacings cost
+    bench/clocks/real.py live_chain --rate 1000           feed the live cases at another rate
     bench/clocks/real.py step --traces DIR                keep the traces, for tools/plot_trace.py
 """
 import argparse
@@ -77,8 +78,8 @@ class Trace:
 
 
 class Bench:
-    def __init__(self, name, contender, traces):
-        self.contender, self.trace_path = contender, traces / f"{name}, {contender}.jsonl"
+    def __init__(self, name, contender, traces, rate):
+        self.contender, self.rate, self.trace_path = contender, rate, traces / f"{name}, {contender}.jsonl"
 
     @contextlib.contextmanager
     def observe(self, graph, machines, rounds, **options):
@@ -196,17 +197,19 @@ def observatory(bench):
 
 
 def live_chain(bench):
-    """chain, fed at 20,000 rounds/s | rounds/s | CPU us a node and round | stalled | acked to saved: median | p99"""
-    rounds = 10_000 if bench.contender == "barrier" else 80_000
-    return costs(bench, Graph.generate("chain --live"), 3, rounds, rate=20_000, antennas=True)
+    """chain, fed at 20,000 rounds/s or --rate | rounds/s | CPU us a node and round | stalled | acked to saved: median | p99"""
+    rate = bench.rate or 20_000
+    rounds = min(4 * rate, 10_000) if bench.contender == "barrier" else 4 * rate
+    return costs(bench, Graph.generate("chain --live"), 3, rounds, rate=rate, antennas=True)
 
 
 TWO_LIVE = Graph(re.sub(r'"noise"\nparams = .*', '"input"', OBSERVATORY.path.read_text(), count=2))
 
 
 def live_observatory(bench):
-    """900 nodes, 2 feeds logged at 10,000 rounds/s | rounds/s | CPU us a node and round | stalled | acked to saved: median | p99"""
-    return costs(bench, TWO_LIVE, 8, 1500 if bench.contender == "barrier" else 40_000, rate=10_000, antennas=True)
+    """900 nodes, 2 feeds logged at 10,000 rounds/s or --rate | rounds/s | CPU us a node and round | stalled | acked to saved: median | p99"""
+    rate = bench.rate or 10_000
+    return costs(bench, TWO_LIVE, 8, 1500 if bench.contender == "barrier" else 4 * rate, rate=rate, antennas=True)
 
 
 def idle(bench):
@@ -229,11 +232,12 @@ def main():
     parser.add_argument("cases", nargs="+", choices=names)
     parser.add_argument("--with", dest="contenders", action="append")
     parser.add_argument("--traces", type=Path, default=Path(SCRATCH.name))
+    parser.add_argument("--rate", type=int, help="rounds/s of the feeds in live_chain and live_observatory")
     options = parser.parse_args()
     for case in map(names.get, options.cases):
         print(f"\n| {case.__doc__} |\n" + "|---" * (case.__doc__.count("|") + 1) + "|")
         for contender in options.contenders or CASES[case]:
-            print("|", " | ".join([contender, *case(Bench(case.__name__, contender, options.traces))]), "|", flush=True)
+            print("|", " | ".join([contender, *case(Bench(case.__name__, contender, options.traces, options.rate))]), "|", flush=True)
 
 
 if __name__ == "__main__":
