@@ -99,9 +99,12 @@ class Clients:
         return json.loads(self.call("status", "--json"))
 
 
-def free_port():
-    with socket.create_server(("127.0.0.1", 0)) as probe:
-        return probe.getsockname()[1]
+def reserve_port():
+    """Bound but not listening, it lets etcd have its port, while the kernel offers that to nobody else."""
+    holder = socket.socket()
+    holder.bind(("127.0.0.1", 0))
+    holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+    return holder
 
 
 class Cluster(Clients):
@@ -111,7 +114,8 @@ class Cluster(Clients):
         self.root = Path(tempfile.mkdtemp(dir=SCRATCH.name))
         (self.root / "key").touch(0o600)
         (self.root / "key").write_bytes(os.urandom(32))
-        etcd, peer = (f"http://127.0.0.1:{free_port()}" for _ in range(2))
+        self.ports = [reserve_port() for _ in range(2)]
+        etcd, peer = (f"http://127.0.0.1:{port.getsockname()[1]}" for port in self.ports)
         super().__init__(etcd, self.root / "key")
         self.machines = [f"m{i}" for i in range(machines)]
         self.commands = {"etcd": ["etcd", "--data-dir", self.root / "etcd", "--listen-client-urls", etcd,
@@ -134,6 +138,8 @@ class Cluster(Clients):
             self.signal(name, signal.SIGKILL)
         for name in list(self.groups):
             self.kill(name)
+        for port in self.ports:
+            port.close()
         if logs := os.environ.get("KEEP_LOGS"):
             os.makedirs(logs, exist_ok=True)
             for log in self.root.glob("*.log"):

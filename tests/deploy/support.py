@@ -10,7 +10,7 @@ BUILD = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build"))
 os.environ["TIDELOCK"] = str(BUILD / "tidelock")
 sys.path.insert(0, str(ROOT / "bench"))
 
-from harness import SCRATCH, TIDELOCK, Clients, Cluster, Graph, Observation, Reader, free_port  # noqa: E402, F401
+from harness import SCRATCH, TIDELOCK, Clients, Cluster, Graph, Observation, Reader  # noqa: E402, F401
 
 
 def attempt(*arguments, **options):
