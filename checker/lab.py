@@ -72,7 +72,7 @@ class Server:
 
 
 class Lab:
-    def __init__(self, program, scratch, logs, machines, disks, members=1, agent_options=()):
+    def __init__(self, program, scratch, logs, machines, disks, members=1, agent_options=(), cores=None):
         self.networked = INSIDE in os.environ
         self.key = scratch / "key"
         self.key.write_bytes(os.urandom(32))
@@ -83,7 +83,8 @@ class Lab:
         self.machines = [Server(f"m{i}", self._host(f"m{i}", 10 + i), logs) for i in range(machines)]
         self._describe_etcd(scratch)
         self.cluster_options = ["--etcd", ",".join(member.url for member in self.members), "--key", self.key]
-        self._agent = [program, "agent", *self.cluster_options, *agent_options]
+        confined = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
+        self._agent = [*confined, program, "agent", *self.cluster_options, *agent_options]
         for machine in self.machines:
             self._equip(machine, Disk(scratch / machine.name, disks), 7000)
         self._numbers = itertools.count(1)

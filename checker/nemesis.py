@@ -9,6 +9,7 @@ import random
 import shutil
 import sys
 import tempfile
+from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -30,6 +31,8 @@ class Setting:
     disks: str = None  # By default, the best that this host permits.
     network: bool = False
     rounds: int = None  # By default, until the story is told.
+    cores: int = None  # That the agents share. By default, all.
+    draw: Callable = draw  # The graph.
     mixers: int = None  # By default, drawn.
     pages: int = 300  # Of the largest state.
     pacing: str = None  # By default, drawn.
@@ -61,17 +64,19 @@ def play(name, seed, rate, folder, program=PROGRAM):
     """Leaves a record in `folder`, with the agents' logs."""
     story, needs = SCENARIOS[name]
     setting, rng = Setting(**needs), random.Random(f"{name} {seed}")
-    graph = draw(rng, Shape(rate, feeds=rng.randint(2, 3), mixers=setting.mixers or rng.randint(3, 7),
-                            pages=setting.pages))
+    graph = setting.draw(rng, Shape(rate, feeds=rng.randint(2, 3), mixers=setting.mixers or rng.randint(3, 7),
+                                    pages=setting.pages))
     machines = setting.machines or rng.randint(3, 5)
     pacing = rng.choice(["elastic", "elastic", "elastic", "greedy"])
     pacing = setting.pacing or pacing
     disks = setting.disks or best_disks()
     agent_options = ["--direct-io"] * (rng.random() < 0.25 and disks == "ext4") + ["--encrypt"] * (seed % 5 == 3)
+    usable = sorted(os.sched_getaffinity(0))
+    cores = rng.sample(usable, min(setting.cores, len(usable))) if setting.cores else None
     print(f"{name}, seed {seed}: {machines} machines on {disks}, {pacing}", *agent_options, flush=True)
     with tempfile.TemporaryDirectory(prefix="lab-") as scratch:
         folder.mkdir(parents=True, exist_ok=True)
-        lab = Lab(program, Path(scratch), folder, machines, disks, setting.members, agent_options)
+        lab = Lab(program, Path(scratch), folder, machines, disks, setting.members, agent_options, cores)
         recorder = Recorder(program, lab.cluster_options, graph, folder, seed)
         recorder.lead_s = rng.choice([0, 0, 0.3])
         try:

@@ -29,6 +29,15 @@ class Shape:
     pages: int = 300
 
 
+def link_table(writer, reader, size, delay, room):
+    return f'[[link]]\nfrom = "{writer}"\nto = "{reader}"\ndelay = {delay}\nbound = {delay + room}\nframe = {size}'
+
+
+def node(name, stage, **params):
+    listed = ", ".join(f"{key} = {value}" for key, value in params.items())
+    return f'[[node]]\nname = "{name}"\nstage = "{stage}"' + (f"\nparams = {{ {listed} }}" if params else "")
+
+
 def draw(rng, shape):
     """Feeds and a noise source go into a ring of mixers with chords, a self-link and a parallel link.
 
@@ -40,11 +49,7 @@ def draw(rng, shape):
     def link(writer, reader, size, delay=None, room=None):
         delay = delay or rng.randint(max(1, shape.delay // 2), shape.delay)
         room = room or rng.randint(max(1, shape.delay // 2), shape.delay)
-        return f'[[link]]\nfrom = "{writer}"\nto = "{reader}"\ndelay = {delay}\nbound = {delay + room}\nframe = {size}'
-
-    def node(name, stage, **params):
-        listed = ", ".join(f"{key} = {value}" for key, value in params.items())
-        return f'[[node]]\nname = "{name}"\nstage = "{stage}"' + (f"\nparams = {{ {listed} }}" if params else "")
+        return link_table(writer, reader, size, delay, room)
 
     mixers = [f"mix{i}" for i in range(shape.mixers)]
     nodes = [node("sky", "noise", seed=rng.getrandbits(32))]
@@ -68,4 +73,30 @@ def draw(rng, shape):
     rng.shuffle(links)
     outputs = [f'[[output]]\nname = "out{i}"\nfrom = "{writer}"\nframe = {max(4096, frame())}'
                for i, writer in enumerate(rng.sample(mixers, 2))]
+    return Graph("\n\n".join([f'name = "checked"\nrate = {shape.rate}', *nodes, *links, *outputs]) + "\n")
+
+
+def draw_trees(rng, shape, sources=40, hub=0):
+    """Feeds and noise sources go through uneven trees into a loop. With `hub`, that many meet in one node, all on m0."""
+    nodes, links = [], []
+
+    def link(writer, reader):
+        delay, room = (rng.choice([2, 8, shape.delay, shape.delay]) for _ in range(2))
+        links.append(link_table(writer, reader, rng.choice([1000, 4096, 4096, 4100, 9000]), delay, room))
+
+    def add(name, stage, writers=()):
+        params = {} if stage == "input" else {"seed": rng.getrandbits(32)}
+        nodes.append(node(name, stage, **params) + '\nmachine = "m0"' * bool(hub))
+        for writer in writers:
+            link(writer, name)
+        return name
+
+    loose = [add(f"feed{i}", "input") for i in range(2 * shape.feeds)]
+    loose += [add(f"sky{i}", "noise") for i in range(sources)]
+    rng.shuffle(loose)
+    while len(loose) > max(hub, 3):
+        fan_in = rng.randint(1, 4)
+        loose = loose[fan_in:] + [add(f"mix{len(nodes)}", "mix", loose[:fan_in])]
+    link(add("mix_last", "mix", [add("mix_root", "mix", loose)]), "mix_root")
+    outputs = [f'[[output]]\nname = "out{i}"\nfrom = "{writer}"' for i, writer in enumerate(["mix_root", "mix_last"])]
     return Graph("\n\n".join([f'name = "checked"\nrate = {shape.rate}', *nodes, *links, *outputs]) + "\n")

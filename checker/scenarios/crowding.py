@@ -1,0 +1,58 @@
+"""Machines so crowded that nodes hand their cores to each other, and links borrow their buffers."""
+import os
+import time
+from contextlib import suppress
+from functools import partial
+
+from scenarios.processes import kill_only
+from scenarios.storms import squall
+from scenarios.story import black_out, scenario, survive
+from shapes import draw_trees
+
+
+def expect_rota(n):
+    """Only a rota pins a node to one core. Without one, these scenarios would try nothing new."""
+    def pinned(status):
+        for node in status["nodes"]:
+            with suppress(ProcessLookupError):
+                if node["pid"] and len(os.sched_getaffinity(node["pid"])) == 1:
+                    return True
+        return False
+    n.recorder.expect("progress", f"nodes are on a rota after {n.last}", True, pinned(n.recorder.await_status(pinned)))
+
+
+def jostle(n):
+    everyone = [node["name"] for node in n.graph.nodes]
+    n.settle()
+    expect_rota(n)
+    kill_only(n, n.rng.sample(everyone, 3))
+    for _ in range(30):  # With no rewind, so that a node wakes to find its core and its neighbours' loans moved on.
+        with n.frozen_nodes(n.rng.sample(everyone, 8)):
+            n.pause(0.12)
+    with n.frozen_nodes([n.rng.choice(everyone)]):
+        time.sleep(3)
+        n.flows(n.graph.feeds)
+        n.recorder.await_standstill()
+    n.flows()
+    with n.frozen_nodes(n.rng.sample(everyone, 4)):
+        for _ in range(5):  # During recovery.
+            n.kill_nodes(n.rng.sample(everyone, 2))
+            n.pause(0.2)
+    n.settle()
+    for fault in (n.frozen, n.killed):
+        expect_rota(n)
+        survive(n, fault(n.lab.machine(n.rng.choice(n.status()["nodes"])["machine"])))
+    squall(n)
+    black_out(n)
+
+
+@scenario(machines=3, cores=4, draw=draw_trees)
+def trees(n):
+    jostle(n)
+    expect_rota(n)
+
+
+@scenario(machines=3, cores=16, draw=partial(draw_trees, sources=80, hub=70))
+def hub(n):
+    """Given 16 cores there are under 8 nodes to each, so it is the hub that calls for a rota."""
+    jostle(n)
