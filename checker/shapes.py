@@ -77,7 +77,7 @@ def draw(rng, shape):
 
 
 def draw_trees(rng, shape, sources=40, hub=0):
-    """Feeds and noise sources go through uneven trees into a loop. With `hub`, that many meet in one node, all on m0."""
+    """Feeds and noise sources go through uneven trees into a loop. With `hub`, that many meet in a node, all on m0."""
     nodes, links = [], []
 
     def link(writer, reader):
