@@ -78,3 +78,13 @@ Seeds 1 to 100,000, on a busy 32-core host. Each sweep took about 57 minutes of 
 Graphs have at most 6 nodes and runs 500 rounds, so the log's 32 MiB window never fills. etcd never loses data. Both copies are erased only below etcd's marks, and two old disks
 at once are never injected: the newest rounds would look just as if they had not been written. Stages are deterministic and do not crash, and there is one observation a seed. Those have tests with real processes, or are
 [known limits](../docs/promises.md).
+
+## After the last speed work
+
+The same 100,000 seeds, at e7d68ef, failed three times. None lost data or gave a wrong byte.
+
+- **58214 and 63965.** A deposed coordinator had written that an output reached round 474. Its successor had reopened the
+  output at 297 to catch up, and wrote that over it, since a later epoch always won. The higher mark now wins.
+- **45651.** A round was reported lost although one drive had a sound copy. Two overlapping erasures had hit it, and we take
+  it that the second flipped the same bit back. A replica never looked again at a record that it had once found bad, so a
+  passing read error on both machines would have had the same effect. The scrub now reads lost rounds again.

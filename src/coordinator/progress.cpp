@@ -43,7 +43,13 @@ void Progress::raise_to(const Progress& other) {
   const auto raise = [](auto& mine, const auto& theirs) {
     for (std::size_t i = 0; i < std::min(mine.size(), theirs.size()); ++i) mine[i] = std::max(mine[i], theirs[i]);
   };
-  raise(logs, other.logs);
+  // A deposed coordinator may have seen an output get further than the epoch that took its place has got so far.
+  const auto reach = [](const Mark& mark) { return std::pair(mark.committed, mark.epoch); };
+  for (std::size_t i = 0; i < std::min(logs.size(), other.logs.size()); ++i) {
+    const Round most_before = std::max(logs[i].most_before, other.logs[i].most_before);
+    logs[i] = std::ranges::max(logs[i], other.logs[i], {}, reach);
+    logs[i].most_before = most_before;
+  }
   raise(peaks, other.peaks);
   raise(processes, other.processes);
   raise(furthest, other.furthest);

@@ -15,7 +15,6 @@ struct Progress {
     Round committed = 0;
     Round most_before = 0;  // In earlier epochs, which is more only if one of them was cut short.
     TL_FIELDS(epoch, committed, most_before)
-    auto operator<=>(const Mark&) const = default;
 
     Round most() const { return std::max(committed, most_before); }
   };

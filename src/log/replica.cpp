@@ -68,6 +68,26 @@ Buffer Replica::inspect(Rounds rounds, const Buffer& records) {
   return format_.slice(records, 0, sound_prefix);
 }
 
+void Replica::look_again(Rounds rounds) {
+  auto file = files_.upper_bound(rounds.first);
+  if (file != files_.begin() && std::prev(file)->second > rounds.first) --file;
+  if (file == files_.end() || looking_again_ || disk_full_) return;
+  Rounds batch = rounds.within({file->first, file->second});
+  batch.end = std::min(batch.end, batch.first + format_.fit(kLogBatchBytes));
+  if (batch.empty()) return;
+  looking_again_ = true;
+  disk_.read_afresh(path(file->first), (batch.first - file->first) * format_.record_bytes(),
+                    batch.count() * format_.record_bytes(), life_.guard([this, batch, rounds](const Buffer& records) {
+                      looking_again_ = false;
+                      for (Round i = 0; i < format_.count(records); ++i) {
+                        // Written again, since what can be read is not always synced.
+                        if (format_.is_sound(batch.first, records, i))
+                          store(batch.first + i, format_.slice(records, i, 1));
+                      }
+                      look_again({batch.end, rounds.end});
+                    }));
+}
+
 Rounds Replica::readable(Rounds wanted) const {
   wanted.end = std::min(wanted.end, durable_.reach(wanted.first));
   if (wanted.empty()) return wanted;

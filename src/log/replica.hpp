@@ -49,6 +49,8 @@ class Replica {
   void doubt(Rounds rounds);
   // Lets the disk's cache forget the rounds well before this one.
   void evict_behind(Round round);
+  // Takes back those of these rounds that read as sound after all, since a disk can fail a read and pass the next.
+  void look_again(Rounds rounds);
   // Deletes the files that hold nothing from `round` on.
   void trim(Round round);
 
@@ -86,6 +88,7 @@ class Replica {
   Round evicted_end_ = 0;
   std::size_t doubts_ = 0;
   std::deque<Batch> queue_;  // Grows while a write is syncing, which is what makes a group commit.
+  bool looking_again_ = false;
   bool writing_ = false;
   Round file_being_written_ = 0;
   bool disk_full_ = false;

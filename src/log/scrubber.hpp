@@ -8,7 +8,9 @@ namespace tidelock {
 class Scrubber {
  public:
   Scrubber(const LogHost& host, HeldLogs& logs)
-      : logs_(logs), ticker_(host.access.loop, host.tuning.scrub_pause, [this] { read_next(); }) {}
+      : directory_(host.access.directory),
+        logs_(logs),
+        ticker_(host.access.loop, host.tuning.scrub_pause, [this] { read_next(); }) {}
 
  private:
   using Key = std::pair<LogId, Epoch>;
@@ -38,7 +40,10 @@ class Scrubber {
     last_ = next->first;
     Rounds& left = next->second;
     Replica& replica = *logs_.at(last_.first).replica(last_.second);
-    left.first = replica.durable().next(left.first);
+    const Round sound_from = replica.durable().next(left.first);
+    const RoundSet& lost = directory_.logs[last_.first].lost;
+    replica.look_again(Rounds{lost.next(left.first), sound_from}.within(left));
+    left.first = sound_from;
     const Rounds batch = replica.readable(left);
     if (batch.empty()) return;
     left.first = batch.end;
@@ -46,6 +51,7 @@ class Scrubber {
         batch, [](const Buffer&) {}, true);
   }
 
+  const Directory& directory_;
   HeldLogs& logs_;
   std::map<Key, Rounds> passes_;  // What is left of each segment's present pass.
   Key last_;
