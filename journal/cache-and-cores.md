@@ -84,3 +84,10 @@ cores, and so ticked every 9 rounds. Agents now know which of them share cores, 
 
 Not built: one buffer for a fan-out (few links here would use it), and receiving straight into the ring (copies and
 checksums in the relays and agents are about 5% of the profile).
+
+## Huge pages nearly cost a machine its place
+
+The independent check found sound machines taken for dead in 4 of 6 runs of a 100-node hub on a busy host. Each silence
+began exactly as a generation did, and lasted 0.5 to 1.4 s. The one long call there was `MADV_COLLAPSE`, on the agent's
+loop. It now runs on a thread of its own, and the agent waits 100 ms for it at most. The four seeds then held under a like
+load. We did not time the call itself.

@@ -2,6 +2,8 @@
 
 #include <sys/eventfd.h>
 
+#include <future>
+
 #include "linux/child_node.hpp"
 #include "linux/limits.hpp"
 #include "linux/worker_pool.hpp"
@@ -57,7 +59,15 @@ RegionPtr LinuxHost::make_region(std::size_t bytes) {
   require_memory(bytes);
   auto region = std::make_shared<MappedRegion>(Mapping::create("tidelock-region", bytes),
                                                MappedRegion::LoopBells{agent_bell_.get(), relay_bell_.get()});
-  if (huge) region->use_huge_pages();
+  if (!huge) return region;
+  // On a busy host this can take a second, and an agent that is silent for so long is taken for dead.
+  const auto done = std::make_shared<std::promise<void>>();
+  const std::future<void> finished = done->get_future();
+  start_thread("huge-pages", [region, done] {
+    region->use_huge_pages();
+    done->set_value();
+  }).detach();
+  finished.wait_for(100ms);
   return region;
 }
 

@@ -30,7 +30,8 @@ Fd Mapping::create(const char* name, std::size_t bytes) {
 void Mapping::use_huge_pages() const {
   constexpr int kCollapse = 25;  // MADV_COLLAPSE, which Debian 12's headers lack.
   const std::size_t bytes = bytes_.size() / kHugePageBytes * kHugePageBytes;
-  for (std::size_t at = 0; at < bytes; at += kHugePageBytes) bytes_[at] = {};  // Only a page that exists can grow.
+  // Only a page that exists can grow. Reading makes it exist, and is harmless if the memory is already in use.
+  for (std::size_t at = 0; at < bytes; at += kHugePageBytes) madvise(&bytes_[at], 1, MADV_POPULATE_READ);
   madvise(bytes_.data(), bytes, kCollapse);
 }
 

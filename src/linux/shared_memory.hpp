@@ -19,7 +19,7 @@ class Mapping {
 
   int fd() const { return fd_.get(); }
   std::span<std::byte> bytes() const { return bytes_; }
-  // For memory that is still all zeros. It does nothing before Linux 6.1, or if no huge pages can be had.
+  // It can be slow, and does nothing before Linux 6.1, or if no huge pages can be had.
   void use_huge_pages() const;
 
  private:
