@@ -87,4 +87,5 @@ The same 100,000 seeds, at e7d68ef, failed three times. None lost data or gave a
   output at 297 to catch up, and wrote that over it, since a later epoch always won. The higher mark now wins.
 - **45651.** A round was reported lost although one drive had a sound copy. Two overlapping erasures had hit it, and we take
   it that the second flipped the same bit back. A replica never looked again at a record that it had once found bad, so a
-  passing read error on both machines would have had the same effect. The scrub now reads lost rounds again.
+  passing read error on both machines would have had the same effect. The scrub now reads such records again.
+  Doing that only for rounds already called lost was not enough: seed 2177 then failed the same way, with a holder gone.

@@ -8,9 +8,7 @@ namespace tidelock {
 class Scrubber {
  public:
   Scrubber(const LogHost& host, HeldLogs& logs)
-      : directory_(host.access.directory),
-        logs_(logs),
-        ticker_(host.access.loop, host.tuning.scrub_pause, [this] { read_next(); }) {}
+      : logs_(logs), ticker_(host.access.loop, host.tuning.scrub_pause, [this] { read_next(); }) {}
 
  private:
   using Key = std::pair<LogId, Epoch>;
@@ -41,8 +39,7 @@ class Scrubber {
     Rounds& left = next->second;
     Replica& replica = *logs_.at(last_.first).replica(last_.second);
     const Round sound_from = replica.durable().next(left.first);
-    const RoundSet& lost = directory_.logs[last_.first].lost;
-    replica.look_again(Rounds{lost.next(left.first), sound_from}.within(left));
+    replica.look_again(left.within({0, sound_from}));
     left.first = sound_from;
     const Rounds batch = replica.readable(left);
     if (batch.empty()) return;
@@ -51,7 +48,6 @@ class Scrubber {
         batch, [](const Buffer&) {}, true);
   }
 
-  const Directory& directory_;
   HeldLogs& logs_;
   std::map<Key, Rounds> passes_;  // What is left of each segment's present pass.
   Key last_;
