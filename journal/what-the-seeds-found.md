@@ -89,3 +89,5 @@ The same 100,000 seeds, at e7d68ef, failed three times. None lost data or gave a
   it that the second flipped the same bit back. A replica never looked again at a record that it had once found bad, so a
   passing read error on both machines would have had the same effect. The scrub now reads such records again.
   Doing that only for rounds already called lost was not enough: seed 2177 then failed the same way, with a holder gone.
+
+With those fixes, at c028f72, all 100,000 pass.
