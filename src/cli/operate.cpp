@@ -84,11 +84,13 @@ class Console {
     desk_.observe(std::move(progress));
   }
 
+  // An order waits for a status that was asked for after it was typed, or it could be answered from older counts.
   void keep_up() {
-    obey_standard_input();
+    read_standard_input();
     desk_.advance();
     call_.emplace(session_.view(), Request{}, [this](const Answer& answer) {
       observe(answer.status);
+      obey_typed();
       desk_.advance();
       session_.loop().after(std::max(kStatusPeriod, session_.view().plan().report_period()),
                             life_.guard([this] { keep_up(); }));
@@ -113,13 +115,16 @@ class Console {
     }
   }
 
-  // A mistake here must not end it, since the graph would stall.
-  void obey_standard_input() {
+  void read_standard_input() {
     std::array<char, 64 * kKiB> chunk{};
     if (pollfd input = {STDIN_FILENO, POLLIN, 0}; poll(&input, 1, 0) == 1) {
       const ssize_t got = read(STDIN_FILENO, chunk.data(), chunk.size());
       typed_ += got > 0 ? std::string_view(chunk.data(), got) : "\n";
     }
+  }
+
+  // A mistake here must not end it, since the graph would stall.
+  void obey_typed() {
     for (std::size_t end = 0; (end = typed_.find('\n')) != std::string::npos; typed_.erase(0, end + 1)) {
       try {
         obey(typed_.substr(0, end));
