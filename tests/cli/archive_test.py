@@ -133,7 +133,7 @@ class Archives(Case):
         self.assert_one_line(attempt("export", "--dir", self.cluster, "--to", self.archive), 2, "not empty")
         self.assert_one_line(attempt("replay", self.archive, "--dir", self.cluster), 2, "not empty")
 
-    def test_a_replay_on_the_observations_own_cluster_runs_afresh(self):
+    def test_a_replay_where_the_observation_ran_starts_afresh(self):
         run = self.start(self.shared / "graph.toml")
         first = run.wait_until(lambda status: True)["run"]
         self.assert_one_line(attempt("replay", self.archive, *run.access()), 2, "tidelock stop")
