@@ -67,7 +67,7 @@ if(linux_sources)
   target_link_libraries(tidelock_linux PUBLIC tidelock_protocols Threads::Threads PkgConfig::httplib)
 endif()
 
-file(GLOB cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
+file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_executable(tidelock ${cli_sources})
 target_link_libraries(tidelock PRIVATE tidelock_protocols $<TARGET_NAME_IF_EXISTS:tidelock_linux>)
 

@@ -9,7 +9,7 @@ endif()
 
 set(package ${CMAKE_CURRENT_BINARY_DIR}/tidelock)
 file(GLOB native_sources CONFIGURE_DEPENDS native/*.cpp)
-pybind11_add_module(_native MODULE EXCLUDE_FROM_ALL NO_EXTRAS ${native_sources} ../src/cli/load_graph.cpp)
+pybind11_add_module(_native MODULE EXCLUDE_FROM_ALL NO_EXTRAS ${native_sources})
 target_link_libraries(_native PRIVATE tidelock_linux)
 set_target_properties(_native PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${package} CXX_VISIBILITY_PRESET default)
 

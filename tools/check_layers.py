@@ -1,10 +1,13 @@
 #!/usr/bin/env python3
-"""Checks that each folder includes only those above it, and that only linux/ and cli/ know the operating system."""
+"""Checks that each folder includes only those above it, and that only the last three know the operating system."""
 import re
 import sys
 from pathlib import Path
 
 LAYERS = "core graph clock link log checkpoint node cluster coordinator agent client watch archive radio linux cli ms".split()
+# The same rule holds among the folders inside these two.
+SUBLAYERS = {"linux": "os keys disk network etcd graph host cluster".split(),
+             "cli": "common graph cluster archive radio observe".split()}
 MAY_USE_THE_SYSTEM = {"linux", "cli", "ms"}
 # Any header that ends in .h or has a folder is taken for the system's, unless it is one of these.
 STAGE_LIBRARIES = ("tidelock/", "immintrin.h")
@@ -16,6 +19,12 @@ def is_system(header, libraries):
     return header in STANDARD_BUT_SYSTEM or (re.search("[./]", header) and not header.startswith(libraries))
 
 
+def place(parts):
+    """Where a file of src/ stands in the order. One that is beside a layer's folders comes before them."""
+    inner = SUBLAYERS.get(parts[0], [])
+    return LAYERS.index(parts[0]), inner.index(parts[1]) if parts[1] in inner else -1
+
+
 def objection(path, header, quoted):
     """What is wrong with `path` including `header`, if anything."""
     folder = header.split("/")[0]
@@ -24,10 +33,11 @@ def objection(path, header, quoted):
             return folder in (*LAYERS, "..") and "a stage sees only include/ and its own folder"
         return is_system(header, STAGE_LIBRARIES) and "a stage depends on nothing but its inputs"
     layer = path.parts[1]
-    if layer not in LAYERS:
-        return f"src/{layer} is not among the layers in tools/check_layers.py"
+    if layer not in LAYERS or (len(path.parts) > 3 and path.parts[2] not in SUBLAYERS.get(layer, [])):
+        return f"{path.parent} is not among the layers in tools/check_layers.py"
     if quoted:
-        return folder in ("..", *LAYERS[LAYERS.index(layer) + 1:]) and f"{layer} may use only the folders above it"
+        below = folder == ".." or (folder in LAYERS and place(header.split("/")) > place(path.parts[1:]))
+        return below and f"{path.parent} may use only the folders above it"
     return layer not in MAY_USE_THE_SYSTEM and is_system(header, PURE_LIBRARIES) and "protocols are handed the system"
 
 

@@ -1,11 +1,11 @@
 // append.cpp's pattern on the real FileDisk. Build it as stream.cpp says, adding -lspdlog.
 //
 //     ./file_disk DIR buffered|direct FILES BATCH_BYTES
-#include "linux/file_disk.hpp"
+#include "linux/disk/file_disk.hpp"
 
 #include <fmt/format.h>
 
-#include "linux/event_loop.hpp"
+#include "linux/os/event_loop.hpp"
 
 using namespace tidelock;
 

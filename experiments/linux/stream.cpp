@@ -8,7 +8,7 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
-#include "linux/listener.hpp"
+#include "linux/network/listener.hpp"
 
 using namespace tidelock;
 

@@ -4,12 +4,12 @@
 
 #include <future>
 
-#include "cli/cluster_options.hpp"
+#include "cli/common/cluster_options.hpp"
 #include "client/feed_client.hpp"
 #include "client/read_client.hpp"
-#include "linux/client_session.hpp"
-#include "linux/local_cluster.hpp"
-#include "linux/stored_log.hpp"
+#include "linux/cluster/client_session.hpp"
+#include "linux/cluster/local_cluster.hpp"
+#include "linux/disk/stored_log.hpp"
 
 namespace tidelock::python {
 

@@ -5,10 +5,10 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "cli/last_status.hpp"
-#include "cli/load_graph.hpp"
+#include "cli/common/last_status.hpp"
 #include "client.hpp"
 #include "gil.hpp"
+#include "linux/graph/load_graph.hpp"
 
 namespace tidelock::python {
 namespace {
@@ -30,7 +30,7 @@ void stop(const ClusterOptions& cluster) {
 void submit(const ClusterOptions& cluster, const std::string& path, std::optional<Round> rounds,
             std::optional<double> rate, Pacing pacing, std::optional<std::uint32_t> synthetic,
             std::optional<Round> retain, std::uint32_t machines, double timeout_s) {
-  const Graph graph = cli::load_graph(path).graph;
+  const Graph graph = load_graph(path).graph;
   const RunOptions options{.rounds = std::min(rounds.value_or(kForever), kForever),
                            .clock = {.pacing = pacing, .rate = rate.value_or(graph.rate)},
                            .synthetic = synthetic,
@@ -70,7 +70,7 @@ PYBIND11_MODULE(_native, module) {
       .value("barrier", Pacing::barrier);
 
   module.def(
-      "check", [](const std::string& path) { cli::load_graph(path); }, WithoutGil());
+      "check", [](const std::string& path) { load_graph(path); }, WithoutGil());
 
   py::class_<EtcdAccess>(module, "EtcdAccess")
       .def(py::init<std::vector<std::string>>())

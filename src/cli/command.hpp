@@ -10,11 +10,15 @@ namespace tidelock::cli {
 // Returns the exit code, or throws BadInput or Failure.
 using Action = std::function<int()>;
 
+// The folders beside this file, in the order of their headings in --help. A hidden command is only for Tidelock itself.
+enum class Group { observe, graph, cluster, archive, radio, hidden };
+
 struct Command {
-  // `define` declares the options, and returns what to do once they are parsed. No summary hides it from --help.
-  Command(const char* name, const char* summary, Action (*define)(CLI::App&));
+  // `define` declares the options, and returns what to do once they are parsed.
+  Command(Group group, const char* name, const char* summary, Action (*define)(CLI::App&));
   static std::vector<const Command*>& all();
 
+  Group group;
   const char* name;
   const char* summary;
   Action (*define)(CLI::App&);

@@ -70,6 +70,7 @@ std::vector<std::string> names_in(const CLI::App& app, bool of_options) {
   for (const CLI::App* command : app.get_subcommands({})) {
     if (!command->get_group().empty()) names.push_back(command->get_name());
   }
+  std::ranges::sort(names);
   return names;
 }
 

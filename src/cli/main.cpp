@@ -8,8 +8,8 @@
 
 namespace tidelock::cli {
 
-Command::Command(const char* name, const char* summary, Action (*define)(CLI::App&))
-    : name(name), summary(summary), define(define) {
+Command::Command(Group group, const char* name, const char* summary, Action (*define)(CLI::App&))
+    : group(group), name(name), summary(summary), define(define) {
   all().push_back(this);
 }
 
@@ -20,14 +20,27 @@ std::vector<const Command*>& Command::all() {
 
 namespace {
 
+const char* heading(Group group) {
+  switch (group) {
+    case Group::observe: return "Observing";
+    case Group::graph: return "Trying a graph, with no cluster";
+    case Group::cluster: return "Keeping a cluster";
+    case Group::archive: return "Archives";
+    case Group::radio: return "Radio astronomy";
+    case Group::hidden: break;
+  }
+  return "";
+}
+
 int dispatch(int argc, char** argv) {
   CLI::App app("Runs a graph of processes across machines in lockstep logical rounds.", "tidelock");
   app.require_subcommand(1);
   app.failure_message(explain_usage);
   std::map<const CLI::App*, Action> actions;
+  std::ranges::sort(Command::all(), {},
+                    [](const Command* c) { return std::pair(c->group, std::string_view(c->name)); });
   for (const Command* command : Command::all()) {
-    CLI::App* options = app.add_subcommand(command->name, command->summary);
-    if (*command->summary == '\0') options->group("");
+    CLI::App* options = app.add_subcommand(command->name, command->summary)->group(heading(command->group));
     actions[options] = command->define(*options);
   }
   add_examples(app);

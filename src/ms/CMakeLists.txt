@@ -12,6 +12,6 @@ set_target_properties(tidelock_casacore PROPERTIES CXX_STANDARD 17)
 target_include_directories(tidelock_casacore PRIVATE ..)
 target_link_libraries(tidelock_casacore PRIVATE ${CASACORE_MS} casa_measures casa_tables casa_casa)
 
-add_executable(tidelock-ms commands.cpp conversion.cpp picture.cpp ../cli/load_graph.cpp ../cli/main.cpp ../cli/help.cpp)
+add_executable(tidelock-ms commands.cpp conversion.cpp picture.cpp ../cli/main.cpp ../cli/help.cpp)
 target_link_libraries(tidelock-ms PRIVATE tidelock_linux tidelock_casacore ${CFITSIO} PNG::PNG)
 install(TARGETS tidelock-ms)

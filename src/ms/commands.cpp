@@ -5,7 +5,7 @@
 #include <filesystem>
 
 #include "cli/command.hpp"
-#include "cli/load_graph.hpp"
+#include "linux/graph/load_graph.hpp"
 #include "ms/conversion.hpp"
 #include "ms/picture.hpp"
 
@@ -73,8 +73,9 @@ Action define_picture(CLI::App& app) {
   };
 }
 
-const Command kMs("ms", "Write a correlator's output, from standard input, as a Measurement Set", define_ms);
-const Command kPicture("picture", "Draw a FITS image of the sky as a PNG file", define_picture);
+const Command kMs(Group::radio, "ms", "Write a correlator's output, from standard input, as a Measurement Set",
+                  define_ms);
+const Command kPicture(Group::radio, "picture", "Draw a FITS image of the sky as a PNG file", define_picture);
 
 }  // namespace
 }  // namespace tidelock::cli

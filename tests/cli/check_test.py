@@ -52,6 +52,8 @@ class Layers(unittest.TestCase):
     def test_a_folder_includes_only_those_above_it(self):
         self.assertTrue(self.passes("src/node/a.cpp", '"link/b.hpp"'))
         self.assertFalse(self.passes("src/link/a.cpp", '"node/b.hpp"'))
+        self.assertTrue(self.passes("src/linux/network/a.cpp", '"linux/os/b.hpp"'))
+        self.assertFalse(self.passes("src/linux/os/a.cpp", '"linux/network/b.hpp"'))
         self.assertFalse(self.passes("stages/mine/a.cpp", '"core/b.hpp"'))
 
     def test_protocols_include_no_system_header(self):

@@ -21,7 +21,7 @@ class Help(unittest.TestCase):
             self.assertIn(remedy, done.stderr)
 
     def test_the_examples_use_only_options_that_exist(self):
-        commands = re.findall(r"^  (\S+)  ", help_of().split("Subcommands:")[1], re.M)
+        commands = re.findall(r"^  (\S+)  ", help_of().split("Observing:")[1], re.M)
         examples = [text.partition("Examples:")[2] for text in [help_of(), *map(help_of, set(commands) - {"ms", "picture"})]]
         uses = re.findall(r"tidelock (\S+)([^|\n]*)", "".join(examples))
         self.assertLessEqual({"run", "agent", "submit", "feed", "read", "status"}, {command for command, _ in uses})

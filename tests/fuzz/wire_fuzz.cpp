@@ -2,8 +2,8 @@
 // messages that they decode to. Any message comes through whole.
 #include <fuzzer/FuzzedDataProvider.h>
 
-#include "linux/framing.hpp"
-#include "linux/handshake.hpp"
+#include "linux/network/framing.hpp"
+#include "linux/network/handshake.hpp"
 
 using namespace tidelock;
 

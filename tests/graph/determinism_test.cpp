@@ -3,7 +3,7 @@
 #include <gmock/gmock.h>
 
 #include "graphs.hpp"
-#include "linux/plugin.hpp"
+#include "linux/graph/plugin.hpp"
 
 namespace tidelock {
 namespace {

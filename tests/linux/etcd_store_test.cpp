@@ -1,9 +1,9 @@
-#include "linux/etcd_store.hpp"
+#include "linux/etcd/etcd_store.hpp"
 
 #include <httplib.h>
 
-#include "linux/local_cluster.hpp"
-#include "linux/socket.hpp"
+#include "linux/cluster/local_cluster.hpp"
+#include "linux/network/socket.hpp"
 #include "support.hpp"
 
 namespace tidelock {

@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "linux/worker_pool.hpp"
+#include "linux/os/worker_pool.hpp"
 #include "support.hpp"
 
 namespace tidelock {

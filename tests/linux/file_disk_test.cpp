@@ -1,8 +1,8 @@
-#include "linux/file_disk.hpp"
+#include "linux/disk/file_disk.hpp"
 
 #include <sys/resource.h>
 
-#include "linux/process.hpp"
+#include "linux/os/process.hpp"
 #include "support.hpp"
 
 namespace tidelock {

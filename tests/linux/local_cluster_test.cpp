@@ -1,4 +1,4 @@
-#include "linux/local_cluster.hpp"
+#include "linux/cluster/local_cluster.hpp"
 
 #include <csignal>
 

@@ -1,11 +1,11 @@
-#include "linux/process.hpp"
+#include "linux/os/process.hpp"
 
 #include <fcntl.h>
 
 #include <csignal>
 
-#include "linux/limits.hpp"
-#include "linux/worker_pool.hpp"
+#include "linux/os/limits.hpp"
+#include "linux/os/worker_pool.hpp"
 #include "support.hpp"
 
 namespace tidelock {

@@ -1,9 +1,9 @@
-#include "linux/signed_store.hpp"
+#include "linux/etcd/signed_store.hpp"
 
 #include <httplib.h>
 
 #include "cluster/plan.hpp"
-#include "linux/local_cluster.hpp"
+#include "linux/cluster/local_cluster.hpp"
 #include "support.hpp"
 
 namespace tidelock {

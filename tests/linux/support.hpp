@@ -8,7 +8,7 @@
 #include <fstream>
 
 #include "core/buffer.hpp"
-#include "linux/event_loop.hpp"
+#include "linux/os/event_loop.hpp"
 
 namespace tidelock {
 

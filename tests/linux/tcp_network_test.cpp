@@ -1,8 +1,8 @@
 #include <netinet/in.h>
 #include <sys/resource.h>
 
-#include "linux/limits.hpp"
-#include "linux/listener.hpp"
+#include "linux/network/listener.hpp"
+#include "linux/os/limits.hpp"
 #include "support.hpp"
 
 namespace tidelock {

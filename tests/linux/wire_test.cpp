@@ -1,5 +1,5 @@
-#include "linux/framing.hpp"
-#include "linux/handshake.hpp"
+#include "linux/network/framing.hpp"
+#include "linux/network/handshake.hpp"
 #include "support.hpp"
 
 namespace tidelock {

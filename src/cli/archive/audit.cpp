@@ -1,0 +1,23 @@
+#include "cli/archive/archive_options.hpp"
+#include "cli/command.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<ArchiveOptions>();
+  options->add_to(app);
+  app.footer("Exits with 0 if identical, 1 if different, and 2 if the archive or the stages' code has changed.");
+  return [options] {
+    const OpenArchive open(*options);
+    const Graph& graph = open.loaded.graph;
+    archive::Rerun rerun(open.archive, graph, open.loaded.catalog, open.start, all_cores(graph));
+    return open.report(audit(open.archive, graph, rerun));
+  };
+}
+
+const Command kCommand(Group::archive, "audit",
+                       "Run an archive again here, and name the first node and round that differ", define);
+
+}  // namespace
+}  // namespace tidelock::cli

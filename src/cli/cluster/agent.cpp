@@ -1,0 +1,123 @@
+#include "agent/agent.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+
+#include "cli/command.hpp"
+#include "cli/common/etcd_options.hpp"
+#include "linux/cluster/monitor.hpp"
+#include "linux/disk/file_disk.hpp"
+#include "linux/etcd/signed_store.hpp"
+#include "linux/host/linux_host.hpp"
+#include "linux/network/listener.hpp"
+#include "linux/os/cores.hpp"
+#include "linux/os/limits.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  EtcdAccess etcd;
+  std::string key_file;
+  std::string name;
+  std::string dir;
+  std::string listen;
+  std::string advertise;
+  std::string http = "127.0.0.1:0";
+  bool direct_io = false;
+  bool coordinate_only = false;
+  bool no_rota = false;
+  bool encrypt = false;
+};
+
+Address advertised(const Options& options, std::uint16_t port) {
+  std::string host =
+      options.advertise.empty() ? options.listen.substr(0, options.listen.rfind(':')) : options.advertise;
+  if (host.empty() || host == "0.0.0.0" || host == "[::]") {
+    std::array<char, 256> name{};
+    gethostname(name.data(), name.size() - 1);
+    host = name.data();
+  }
+  return fmt::format("{}:{}", host, port);
+}
+
+// Where a browser finds the page, of an agent that other machines reach at `advertised`.
+std::string page_url(HostPort http, const Fd& socket, const Address& advertised) {
+  if (http.host.empty() || http.host == "0.0.0.0" || http.host == "::")
+    http = HostPort::parse(advertised).value_or(http);
+  return "http://" + HostPort{http.host, local_port(socket)}.text();
+}
+
+Monitor::Glance glance_at(const Agent& agent, const std::string& name, Disk& disk) {
+  Monitor::Glance glance{{name, disk.free_bytes(), agent.latencies()}, agent.plan().coordinator.address};
+  for (const Machine& machine : agent.plan().machines) glance.machines.push_back(machine.address);
+  return glance;
+}
+
+int serve(const Options& options) {
+  constexpr std::size_t kLeastDescriptors = 256;
+  const ClusterKey key = ClusterKey::load(options.key_file);
+  if (!key.may_write()) throw BadInput("an agent needs the cluster's full key, and this one is read-only");
+  require_descriptors(kLeastDescriptors);
+  keep_freed_memory();
+  std::signal(SIGPIPE, SIG_IGN);
+
+  EventLoop loop;
+  for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [&] { loop.stop(); });
+  FileDisk disk(loop, options.dir, options.direct_io ? WriteMode::direct : WriteMode::buffered);
+  SignedStore store(loop, options.etcd, key);
+  TcpNetwork network(loop, key);
+  std::vector<std::string> cluster_arguments = etcd_arguments(options.etcd);
+  cluster_arguments.insert(cluster_arguments.end(), {"--key", options.key_file});
+  LinuxHost host(loop, key, cluster_arguments);
+  EventLoop door_loop;  // So that strangers cost the agent's loop nothing.
+  Listener listener(door_loop, key, options.listen);
+  if (options.encrypt) listener.demand_encryption();
+  for (const Lane lane : {Lane::control, Lane::log, Lane::checkpoint, Lane::echo}) listener.route(lane, network);
+  listener.route(Lane::frames, host.relay_network());
+
+  const Address address = advertised(options, listener.port());
+  network.set_own_address(address);
+  Fd http_socket = listen_on(options.http);
+  const HostPort http = *HostPort::parse(options.http);
+  const std::string page = page_url(http, http_socket, address);
+  spdlog::info("machine {} listens on {}, and has its page and metrics at {}", options.name, address, page);
+  const std::uint64_t core_set = options.no_rota || options.coordinate_only ? 0 : name_of_cores();
+  const Agent agent(
+      loop, network, disk, store, host,
+      {options.name, address, options.coordinate_only ? 0 : usable_cores(), getpid(), {}, page, core_set});
+  const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host),
+                        [&] { return glance_at(agent, options.name, disk); });
+  loop.after(3s, [&] {
+    if (agent.revision() == kAbsent) spdlog::error("cannot reach {}; still trying", store.last_error());
+  });
+  const LoopThread door("listener", door_loop);
+  loop.run();
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  add_etcd_options(app, options->etcd)->required();
+  app.add_option("--key", options->key_file, "The cluster's key")->required()->type_name("FILE");
+  app.add_option("--name", options->name, "This machine's name, the same at every start")->required();
+  app.add_option("--dir", options->dir, "Where to keep logs and checkpoints")->required()->type_name("DIR");
+  app.add_option("--listen", options->listen, "The one port that it serves on")->required()->type_name("HOST:PORT");
+  app.add_option("--advertise", options->advertise, "How other machines reach it")->type_name("HOST");
+  app.add_flag("--encrypt", options->encrypt, "Encrypt every connection made to it; give this to all agents");
+  app.add_option("--http", options->http, "Where to serve the web page and /metrics (default: a free loopback port)")
+      ->type_name("HOST:PORT");
+  app.add_flag("--direct-io", options->direct_io, "Write past the page cache, which is faster on some disks");
+  app.add_flag("--coordinate-only", options->coordinate_only,
+               "Take no nodes or logs, and be the coordinator while up; for hundreds of machines");
+  app.add_flag("--no-rota", options->no_rota,
+               "Never pin nodes to cores, however many there are; for stages with threads");
+  return [options] { return serve(*options); };
+}
+
+const Command kCommand(Group::cluster, "agent", "Be one machine of a cluster", define);
+
+}  // namespace
+}  // namespace tidelock::cli

@@ -1,0 +1,88 @@
+// The commands that act on machines: drain, forget and rebalance.
+#include <fmt/format.h>
+
+#include "cli/command.hpp"
+#include "cli/common/cluster_options.hpp"
+#include "linux/cluster/client_session.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  ClusterOptions cluster;
+  std::string machine;
+  bool undo = false;
+};
+
+void await_drained(ClientSession& session, const std::string& name, Status status) {
+  for (Time tell_at = session.loop().now() + 2s;; status = session.ask({})) {
+    const auto named = [&](const MachineStatus& each) { return each.machine.name == name; };
+    const auto machine = std::ranges::find_if(status.machines, named);
+    if (machine == status.machines.end() || machine->standing == Standing::in_service) {
+      throw Failure(fmt::format("somebody has put {} back in service", name));
+    }
+    if (machine->needed_for.empty()) return;
+    if (session.loop().now() >= tell_at) {
+      fmt::print(stderr, "{} is still needed for {}\n", name, machine->needed_for);
+      tell_at = session.loop().now() + 10s;
+    }
+    session.run_until([] { return false; }, 50ms);
+  }
+}
+
+int set_standing(const Options& options, Standing standing) {
+  const auto [etcd, key] = options.cluster.resolve();
+  EventLoop loop;
+  ClientSession session(loop, etcd, key);
+  Status status = session.ask({.verb = Verb::set_standing, .machine = options.machine, .standing = standing});
+  if (standing != Standing::drained) return 0;
+  await_drained(session, options.machine, std::move(status));
+  fmt::print("{} can be switched off\n", options.machine);
+  return 0;
+}
+
+int rebalance(const ClusterOptions& cluster) {
+  const auto [etcd, key] = cluster.resolve();
+  EventLoop loop;
+  ClientSession session(loop, etcd, key);
+  session.ask({.verb = Verb::rebalance, .submission = loop.random() | 1});
+  return 0;
+}
+
+std::shared_ptr<Options> define_machine(CLI::App& app) {
+  auto options = std::make_shared<Options>();
+  options->cluster.add_to(app);
+  app.add_option("machine", options->machine, "The name that its agent was given")->required();
+  return options;
+}
+
+Action define_drain(CLI::App& app) {
+  const auto options = define_machine(app);
+  app.add_flag("--undo", options->undo, "Put it back in service; its nodes return to it");
+  app.footer(
+      "Returns once all that the machine had is on two others. Interrupting the wait does not stop the drain.\n"
+      "The machine stays drained through restarts and later observations, until --undo.");
+  return [options] { return set_standing(*options, options->undo ? Standing::in_service : Standing::drained); };
+}
+
+Action define_forget(CLI::App& app) {
+  const auto options = define_machine(app);
+  app.footer("Nothing is deleted. If an agent of that name joins again, it is in service like any other.");
+  return [options] { return set_standing(*options, Standing::forgotten); };
+}
+
+Action define_rebalance(CLI::App& app) {
+  const auto cluster = std::make_shared<ClusterOptions>();
+  cluster->add_to(app);
+  app.footer("Use it after adding a machine. It first waits until every machine has been up for three seconds.");
+  return [cluster] { return rebalance(*cluster); };
+}
+
+const Command kDrain(Group::cluster, "drain", "Move all work off a machine, so that it can be switched off",
+                     define_drain);
+const Command kForget(Group::cluster, "forget", "Stop reporting a machine that is gone for good", define_forget);
+const Command kRebalance(Group::cluster, "rebalance", "Spread the running graph afresh over the machines in service",
+                         define_rebalance);
+
+}  // namespace
+}  // namespace tidelock::cli

@@ -1,0 +1,61 @@
+#include <fmt/format.h>
+
+#include "cli/command.hpp"
+#include "cli/common/cluster_options.hpp"
+#include "linux/cluster/client_session.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  ClusterOptions cluster;
+  std::string name;
+  bool is_output = false;
+  bool accept_loss = false;
+};
+
+int seal(const Options& options) {
+  const auto [etcd, key] = options.cluster.resolve();
+  EventLoop loop;
+  ClientSession session(loop, etcd, key);
+  session.await_observation();
+  const LogId log = session.view().plan().find_log(options.name, !options.is_output);
+  const std::string title = session.view().plan().logs[log].title();
+  const LogLayout layout = session.view().plan().logs[log];
+  const bool closed = layout.tail.state != TailState::open;
+  if (!closed && !layout.catching_up()) throw BadInput(title + " is open, and needs no sealing");
+  if (!options.accept_loss) throw BadInput("this may give up acknowledged rounds; add --accept-loss if you mean it");
+
+  for (const Abandoned& old : layout.abandoned) session.ask({.verb = Verb::seal, .log = log, .epoch = old.epoch});
+  const Request request = closed ? Request{.verb = Verb::seal, .log = log, .epoch = layout.tail.epoch} : Request{};
+  const Time deadline = loop.now() + ClientSession::kPatience;
+  while (loop.now() < deadline) {
+    const LogStatus state = session.ask(request).logs.at(log);
+    if (!state.open) continue;
+    fmt::print("{} goes on from round {}\n", title, state.committed);
+    return 0;
+  }
+  throw Failure(title + " is still closed; it needs two machines that are up");
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  options->cluster.add_to(app);
+  app.add_option("name", options->name, "The input node, or with --output the output")->required();
+  app.add_flag("--output", options->is_output, "Seal an output; whatever that cuts off is computed again");
+  app.add_flag("--accept-loss", options->accept_loss, "Yes, acknowledged rounds may be lost");
+  app.footer(
+      "A feed stays closed when one of its two machines is gone and the other has restarted, since a restarted\n"
+      "machine cannot tell whether its disk is up to date. Bring the missing machine back if you can. If you cannot,\n"
+      "this ends the segment at what the remaining machines have, and opens a new one.\n\n"
+      "An output reopens by itself and catches up, unless the input for that has been trimmed. But if it depends on\n"
+      "no feed and the run has no last round, nothing shows when it has caught up, and `read` keeps failing at its\n"
+      "end. This declares that it has.");
+  return [options] { return seal(*options); };
+}
+
+const Command kCommand(Group::cluster, "seal", "Reopen a feed or an output whose machines cannot show where it ends",
+                       define);
+
+}  // namespace
+}  // namespace tidelock::cli

@@ -1,0 +1,30 @@
+// What the commands that see an observation through share.
+#pragma once
+
+#include "cli/common/progress_line.hpp"
+#include "linux/cluster/client_session.hpp"
+#include "linux/os/limits.hpp"
+
+namespace tidelock::cli {
+
+// For a whole cluster on this machine. Throws Failure.
+inline void require_room(const Graph& graph, std::size_t machines) {
+  constexpr std::size_t kProcessBytes = 2 * kMiB;
+  std::uint64_t bytes = (graph.nodes.size() + 8 * machines) * kProcessBytes;
+  for (const NodeSpec& node : graph.nodes) bytes += 3 * node.state_bytes;  // It, and a checkpoint on two machines.
+  for (const LinkSpec& link : graph.links) bytes += std::uint64_t{link.bound} * link.frame_bytes;
+  require_memory(bytes);
+  require_descriptors(256 + 2 * machines + 4 * (graph.nodes.size() + graph.log_count()) / machines);
+}
+
+// Keeps `status` up to date until the observation ends.
+inline void watch_run(ClientSession& session, Status& status) {
+  ProgressLine progress;
+  while (status.state == RunState::starting || status.state == RunState::running) {
+    session.run_until([&] { return session.view().hurry(), session.view().plan().ended(); }, 500ms);
+    status = session.ask({}, kNever);
+    progress.show(status, session.loop().now());
+  }
+}
+
+}  // namespace tidelock::cli

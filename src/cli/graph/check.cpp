@@ -1,0 +1,142 @@
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <cmath>
+
+#include "cli/command.hpp"
+#include "graph/best_rate.hpp"
+#include "graph/placement.hpp"
+#include "graph/skew.hpp"
+#include "linux/graph/load_graph.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  std::string graph;
+  double round_trip_ms = 0.2;
+  std::uint32_t machines = 0;
+};
+
+std::string in_units(double bytes) {
+  constexpr std::array kUnits{"bytes", "kB", "MB", "GB", "TB", "PB"};
+  std::size_t unit = 0;
+  for (; bytes >= 999.5 && unit + 1 < kUnits.size(); ++unit) bytes /= 1000;
+  return fmt::format("{:.3g} {}", bytes, kUnits[unit]);
+}
+
+void print_resources(const Graph& graph) {
+  double link_bytes = 0, state_bytes = 0, logged_bytes = 0;
+  for (const LinkSpec& link : graph.links) link_bytes += static_cast<double>(link.bound) * link.frame_bytes;
+  for (const NodeSpec& node : graph.nodes) state_bytes += static_cast<double>(node.state_bytes);
+  for (LogId log = 0; log < graph.log_count(); ++log) logged_bytes += 2.0 * graph.log(log).frame_bytes;
+  fmt::print("memory  {} in links and {} of state, before checkpoints\n", in_units(link_bytes), in_units(state_bytes));
+  fmt::print("disk    {} a round for both copies of feeds and outputs", in_units(logged_bytes));
+  if (graph.rate > 0) fmt::print(": {} an hour", in_units(logged_bytes * graph.rate * 3600));
+  fmt::print("\n");
+}
+
+// By link. Without a number of machines, every link is taken to cross the network.
+std::vector<Duration> round_trips(const Graph& graph, const Options& options) {
+  constexpr Duration kInsideMachine = 20us;  // Two wake-ups.
+  std::vector<Candidate> machines;
+  for (std::uint32_t i = 0; i < options.machines; ++i) machines.push_back({fmt::format("m{}", i), 1, true});
+  const std::vector<MachineId> where = machines.empty() ? std::vector<MachineId>{} : place(graph, machines, {});
+  std::vector<Duration> trips(graph.links.size(), from_seconds(options.round_trip_ms / 1000));
+  for (LinkId id = 0; id < trips.size(); ++id) {
+    const LinkSpec& link = graph.links[id];
+    if (!where.empty() && where[link.from] == where[link.to]) trips[id] = std::min(trips[id], kInsideMachine);
+    if (link.from == link.to) trips[id] = 0s;
+  }
+  return trips;
+}
+
+// Frames go along "->", and credit along "<-".
+std::string describe(const Graph& graph, const RateLimit& limit) {
+  constexpr std::size_t kEnds = 4;  // How much of each end of a long cycle to show.
+  std::string path;
+  for (std::size_t i = 0; i < limit.cycle.size(); ++i) {
+    const auto [id, for_room] = limit.cycle[i];
+    const std::string& writer = graph.nodes[graph.links[id].from].name;
+    const std::string& reader = graph.nodes[graph.links[id].to].name;
+    if (i == 0) path = for_room ? reader : writer;
+    if (i < kEnds || i + kEnds >= limit.cycle.size()) {
+      path += for_room ? " <- " + writer : " -> " + reader;
+    } else if (i == kEnds) {
+      path += " ...";
+    }
+  }
+  return fmt::format("{} ({} rounds in {:.3g} ms)", path, limit.rounds, limit.seconds * 1000);
+}
+
+void print_rate(const Graph& graph, const Options& options) {
+  if (graph.links.empty()) return;
+  const std::vector<Duration> trips = round_trips(graph, options);
+  const RateLimit limit = best_rate(graph, trips);
+  fmt::print("rate    delays and bounds allow {:.0f} rounds/s at a round trip of {} ms\n", limit.rate(),
+             options.round_trip_ms);
+  fmt::print("        limited by {}\n", describe(graph, limit));
+  if (limit.rate() >= graph.rate) return;
+  if (const auto bound = bound_for_rate(graph, trips, graph.rate)) {
+    fmt::print(stderr, "warning: the bounds do not allow {} rounds/s; raise every bound to at least {}\n", graph.rate,
+               *bound);
+    return;
+  }
+  const RateLimit loop = best_rate(graph, trips, kMaxBound);
+  fmt::print(
+      stderr,
+      "warning: no bound allows {} rounds/s around {}; put these nodes on one machine, or raise the loop's total "
+      "delay to {}, which changes the output\n",
+      graph.rate, describe(graph, loop), std::ceil(loop.seconds * graph.rate));
+}
+
+void warn_of_slow_stage(const Graph& graph) {
+  const NodeSpec& slowest = *std::ranges::max_element(graph.nodes, {}, &NodeSpec::round_ns);
+  if (slowest.round_ns * graph.rate <= 1e9) return;
+  fmt::print(stderr, "warning: '{}' expects to manage about {:.0f} rounds/s; split its work, or lower the rate\n",
+             slowest.name, 1e9 / slowest.round_ns);
+}
+
+void warn_of_skews(const Graph& graph) {
+  constexpr std::size_t kShown = 3;
+  const std::vector<Skew> skews = find_skews(graph);
+  const auto writer = [&](LinkId link) { return graph.nodes[graph.links[link].from].name; };
+  for (const Skew& skew : std::span(skews).first(std::min(kShown, skews.size()))) {
+    fmt::print(stderr,
+               "warning: paths to '{}' have total delays of {} via '{}' and {} via '{}'; to align them, add {} to the "
+               "delay from '{}'\n",
+               graph.nodes[skew.node].name, skew.early_delay, writer(skew.early), skew.late_delay, writer(skew.late),
+               skew.late_delay - skew.early_delay, writer(skew.early));
+  }
+  if (skews.size() > kShown) fmt::print(stderr, "warning: likewise at {} more nodes\n", skews.size() - kShown);
+}
+
+int check(const Options& options) {
+  const Graph graph = load_graph(options.graph).graph;
+  fmt::print("{} can run\ngraph   nodes {}, links {}, feeds {}, outputs {}\n", options.graph, graph.nodes.size(),
+             graph.links.size(), graph.feeds.size(), graph.outputs.size());
+  for (const Plugin& plugin : graph.plugins) fmt::print("plugin  {}, SHA-256 {}\n", plugin.name, plugin.sha256);
+  print_resources(graph);
+  print_rate(graph, options);
+  warn_of_slow_stage(graph);
+  warn_of_skews(graph);
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("graph", options->graph, "The graph file")->required();
+  app.add_option("--round-trip", options->round_trip_ms, "Between machines: in ms, or with a unit, as in 200us")
+      ->transform(CLI::AsNumberWithUnit(std::map<std::string, double>{{"us", 1e-3}, {"ms", 1}, {"s", 1e3}}))
+      ->check(CLI::Range(0.0, 1e6))
+      ->capture_default_str();
+  app.add_option("--machines", options->machines, "Place the graph on this many; otherwise every link crosses machines")
+      ->check(CLI::Range(1, 100'000));
+  return [options] { return check(*options); };
+}
+
+const Command kCommand(Group::graph, "check", "Say whether a graph can run, and how fast", define);
+
+}  // namespace
+}  // namespace tidelock::cli

@@ -1,0 +1,50 @@
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <cstring>
+
+#include "cli/command.hpp"
+#include "graph/reference_run.hpp"
+#include "linux/graph/load_graph.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  std::string graph;
+  std::string output;
+  Round rounds = 0;
+  std::optional<std::uint32_t> synthetic;
+};
+
+int print_output(const Options& options) {
+  const auto [graph, catalog] = load_graph(options.graph);
+  const std::uint32_t output = find_output(graph, options.output);
+  if (!graph.feeds.empty() && !options.synthetic) {
+    throw BadInput(fmt::format("nothing feeds '{}'; add --synthetic SEED", graph.feeds[0].name));
+  }
+  ReferenceRun run(graph, catalog, synthetic_feeds(graph, options.synthetic.value_or(0)));
+  while (run.round() < options.rounds && !std::ferror(stdout)) {
+    run.step();
+    std::fwrite(run.output(output).data(), 1, run.output(output).size(), stdout);
+  }
+  if (std::fflush(stdout) != 0 || std::ferror(stdout)) {
+    throw Failure(fmt::format("cannot write the output: {}", std::strerror(errno)));
+  }
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("graph", options->graph, "The graph file")->required();
+  app.add_option("--rounds", options->rounds, "How many rounds to run")->required()->check(CLI::Range(kForever));
+  app.add_option("--output", options->output, "The output to print")->required();
+  app.add_option("--synthetic", options->synthetic, "Feed every input node with noise from this seed");
+  return [options] { return print_output(*options); };
+}
+
+const Command kCommand(Group::graph, "reference",
+                       "Run a graph in one thread, with no runtime, and print an output's bytes", define);
+
+}  // namespace
+}  // namespace tidelock::cli

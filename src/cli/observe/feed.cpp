@@ -1,0 +1,127 @@
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
+
+#include "cli/command.hpp"
+#include "cli/common/cluster_options.hpp"
+#include "cli/radio/vdif_options.hpp"
+#include "client/feed_client.hpp"
+#include "linux/cluster/client_session.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  ClusterOptions cluster;
+  std::string node;
+  Round from = 0;
+  bool is_vdif = false;
+  VdifFlags vdif;
+};
+
+// Moves a descriptor's bytes to a feed, as fast as its window allows.
+class InputPump {
+ public:
+  InputPump(EventLoop& loop, int fd, FeedClient& feed, std::size_t frame_bytes)
+      : loop_(loop), fd_(fd), feed_(feed), frame_bytes_(frame_bytes) {
+    struct stat info {};
+    fstat(fd_, &info);
+    may_block_ = S_ISFIFO(info.st_mode) || S_ISSOCK(info.st_mode) || isatty(fd_) != 0;
+    fcntl(fd_, F_SETPIPE_SZ, kLogBatchBytes);
+    resume();
+  }
+
+  bool ended() const { return ended_; }
+  std::size_t leftover_bytes() const { return partial_.size(); }
+
+  void resume() {
+    while (!may_block_ && wants_more()) read_some();
+    if (!may_block_ || watch_ || !wants_more()) return;
+    watch_ = loop_.watch(fd_, EPOLLIN, [this](std::uint32_t) {
+      read_some();
+      if (!wants_more()) watch_ = {};
+    });
+  }
+
+ private:
+  bool wants_more() const { return !ended_ && feed_.room() > 0; }
+
+  void read_some() {
+    std::size_t size = feed_.room() * frame_bytes_;
+    if (int waiting = 0; may_block_ && ioctl(fd_, FIONREAD, &waiting) == 0) {
+      size = std::min(size, partial_.size() + std::max(waiting, 1));
+    }
+    const Buffer bytes = Buffer::build(size, [&](std::span<std::byte> to) {
+      std::ranges::copy(partial_.view(), to.begin());
+      const ssize_t got = TEMP_FAILURE_RETRY(read(fd_, &to[partial_.size()], size - partial_.size()));
+      ended_ = or_fail(got, "read standard input") == 0;
+      size = partial_.size() + got;
+    });
+    const std::size_t whole = size - size % frame_bytes_;
+    partial_ = bytes.slice(whole, size - whole);
+    if (whole > 0) feed_.push(bytes.slice(0, whole));
+  }
+
+  EventLoop& loop_;
+  int fd_;
+  FeedClient& feed_;
+  std::size_t frame_bytes_;
+  bool may_block_ = false;
+  bool ended_ = false;
+  Buffer partial_;
+  Watch watch_;
+};
+
+int feed(const Options& options) {
+  const auto [etcd, key] = options.cluster.resolve();
+  EventLoop loop;
+  ClientSession session(loop, etcd, key);
+  session.await_observation();
+  const LogId log = session.view().plan().find_log(options.node, true);
+  const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;
+
+  std::optional<VdifPipe> vdif;
+  if (options.is_vdif) vdif.emplace(options.vdif.resolve(session.graph(), options.from, frame_bytes));
+  FeedClient client(session.view(), log, options.from);
+  InputPump input(loop, vdif ? vdif->fd() : STDIN_FILENO, client, frame_bytes);
+  Acked last{.end = options.from};
+  client.on_refused = [](const Refused& refused) { throw BadInput(explain(refused)); };
+  client.on_acked = [&](const Acked& acked) {
+    if (acked.end > last.end) {
+      fmt::print("acked {}\n", acked.end);
+      std::fflush(stdout);
+    }
+    if (acked.notice != last.notice && !acked.notice.empty()) fmt::print(stderr, "{}\n", acked.notice);
+    last = acked;
+    input.resume();
+  };
+  const auto finished = [&] { return input.ended() && client.settled(); };
+  while (!session.run_until(finished, 500ms)) {
+    if (options.cluster.is_stopped())
+      throw Failure(fmt::format("the cluster has ended; resend from round {}", last.end));
+  }
+  if (vdif) vdif->finish();
+  if (input.leftover_bytes() > 0) {
+    throw BadInput(fmt::format("the input ends {} bytes into a frame of {}; that frame was not sent",
+                               input.leftover_bytes(), frame_bytes));
+  }
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  options->cluster.add_to(app);
+  app.add_option("node", options->node, "The input node")->required();
+  app.add_option("--from", options->from, "The round of the first frame (default: 0)")
+      ->check(CLI::Range(kForever).description(""));
+  auto* vdif = app.add_flag("--vdif", options->is_vdif, "Standard input is VDIF, whose time stamps decide the rounds");
+  for (CLI::Option* option : options->vdif.add_to(app)) option->needs(vdif);
+  return [options] { return feed(*options); };
+}
+
+const Command kCommand(Group::observe, "feed", "Send standard input to an input node, and print how much is durable",
+                       define);
+
+}  // namespace
+}  // namespace tidelock::cli

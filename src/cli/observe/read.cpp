@@ -1,0 +1,90 @@
+#include <fcntl.h>
+
+#include "cli/command.hpp"
+#include "cli/common/cluster_options.hpp"
+#include "client/read_client.hpp"
+#include "linux/cluster/client_session.hpp"
+#include "linux/disk/stored_log.hpp"
+#include "linux/host/node_channel.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  ClusterOptions cluster;
+  std::string output;
+  Rounds rounds{0, kForever};
+  bool follow = false;
+  bool feed = false;
+};
+
+void print(const Frames& frames) {
+  static std::vector<std::byte> bytes;
+  bytes.clear();
+  for (Round round = frames.first; round < frames.end(); ++round)
+    bytes.insert(bytes.end(), frames.at(round).begin(), frames.at(round).end());
+  write_all(STDOUT_FILENO, bytes);
+}
+
+// Advances `rounds`, and says whether it came to the end. It does not if the cluster in --dir stops first.
+bool read_from_cluster(const Options& options, Rounds& rounds) {
+  const auto [etcd, key] = options.cluster.resolve();
+  if (options.cluster.is_stopped()) return false;
+  EventLoop loop;
+  ClientSession session(loop, etcd, key.read_only());  // Agents serve such clients from a thread of their own.
+  session.run_until([&] {
+    return !session.view().plan().logs.empty() || options.cluster.dir.empty() || options.cluster.is_stopped();
+  });
+  if (options.cluster.is_stopped()) return false;
+  session.await_observation();
+
+  ReadClient client(session.view(), session.view().plan().find_log(options.output, options.feed), rounds,
+                    options.follow);
+  bool ended = false;
+  const std::function<void(std::optional<Frames>)> take = [&](const std::optional<Frames>& frames) {
+    ended = !frames;
+    if (ended) return loop.stop();
+    print(*frames);
+    rounds.first = frames->end();
+    client.next(take);
+  };
+  client.next(take);
+  while (!session.run_until([&] { return ended; }, 200ms) && !options.cluster.is_stopped()) {
+  }
+  return ended;
+}
+
+void read_from_folders(const Options& options, Rounds rounds) {
+  const Plan plan = stored_plan(options.cluster.dir);
+  const LogId id = plan.find_log(options.output, options.feed);
+  const StoredLog log(options.cluster.dir, plan, id);
+  const bool end_in_doubt = !rounds.empty() && log.end() < std::min(rounds.end, plan.logs[id].least_sure_end());
+  for (rounds.end = std::min(rounds.end, log.end()); !rounds.empty();) {
+    const Frames frames = log.read(rounds);
+    print(frames);
+    rounds.first = frames.end();
+  }
+  if (end_in_doubt) throw Failure(plan.logs[id].title() + " was still catching up, and may have had more rounds");
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  const auto round = CLI::Range(kForever).description("");
+  options->cluster.add_to(app);
+  app.add_option("output", options->output, "The output")->required();
+  app.add_option("--from", options->rounds.first, "The first round (default: 0)")->check(round);
+  app.add_option("--to", options->rounds.end, "The round to stop before")->check(round);
+  app.add_flag("--follow", options->follow, "Wait for more, until --to or the end of the run");
+  app.add_flag("--feed", options->feed, "Read what an input node was fed, instead of an output");
+  return [options] {
+    fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kLogBatchBytes);
+    Rounds rounds = options->rounds;
+    if (!read_from_cluster(*options, rounds)) read_from_folders(*options, rounds);
+    return 0;
+  };
+}
+
+const Command kCommand(Group::observe, "read", "Print an output's saved frames", define);
+
+}  // namespace
+}  // namespace tidelock::cli

@@ -1,0 +1,75 @@
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "cli/command.hpp"
+#include "cli/common/last_status.hpp"
+#include "cli/common/run_options.hpp"
+#include "cli/common/watch_run.hpp"
+#include "linux/cluster/local_cluster.hpp"
+#include "linux/graph/load_graph.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  std::string graph;
+  std::string dir;
+  RunFlags run;
+  std::string http;
+  bool json = false;
+};
+
+struct Interrupted {};
+
+int run(const Options& options) {
+  const Graph graph = load_graph(options.graph).graph;
+  const RunOptions run = options.run.resolve(graph);
+  require_room(graph, run.machines);
+
+  EventLoop loop;
+  for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [] { throw Interrupted{}; });
+  Status status;
+  bool interrupted = false;
+  try {
+    LocalCluster cluster(loop,
+                         {.dir = options.dir, .machines = run.machines, .http = options.http, .hold_agents = true});
+    cluster.on_ready = [&] { loop.stop(); };
+    loop.run();
+    ClientSession session(loop, {cluster.etcd_url()}, cluster.key());
+    const Request request = session.prepare(graph, run, true, 300s);
+    session.apply_before_agents(request);
+    cluster.start_agents();
+    status = session.ask(request, 300s);
+    fmt::print(stderr, "watch it at {}\n", cluster.page_url());
+    watch_run(session, status);
+  } catch (const Interrupted&) {
+    interrupted = true;
+    fmt::print(stderr, "interrupted; the same command resumes it\n");
+  }
+
+  for (MachineStatus& machine : status.machines) machine.machine.up &= !interrupted;
+  if (status.run != 0) save_last_status(options.dir, status);
+  if (options.json) fmt::print("{}\n", to_json(status));
+  if (status.state == RunState::failed) throw Failure(status.failure);
+  return interrupted && run.rounds != kForever ? 1 : 0;
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  options->run.options.machines = 3;
+  app.add_option("graph", options->graph, "The graph file")->required();
+  app.add_option("--dir", options->dir, "Where the cluster keeps everything")->required()->type_name("DIR");
+  options->run.add_to(app);
+  app.add_option("--machines", options->run.options.machines, "How many machines to play (default: 3)")
+      ->check(CLI::Range(2, 10'000));
+  app.add_option("--http", options->http, "Where to serve the web page (default: a free loopback port)")
+      ->type_name("HOST:PORT");
+  app.add_flag("--json", options->json, "Print the final status");
+  return [options] { return run(*options); };
+}
+
+const Command kCommand(Group::observe, "run", "Start a whole cluster on this machine, and run a graph on it", define);
+
+}  // namespace
+}  // namespace tidelock::cli

@@ -1,0 +1,91 @@
+#include <fmt/format.h>
+#include <sys/ioctl.h>
+
+#include <csignal>
+
+#include "cli/command.hpp"
+#include "cli/common/cluster_options.hpp"
+#include "cli/common/last_status.hpp"
+#include "linux/cluster/client_session.hpp"
+#include "watch/terminal_view.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  ClusterOptions cluster;
+  bool json = false;
+  bool watch = false;
+};
+
+void print(const Status& status, bool json) {
+  fmt::print("{}", json ? to_json(status) + "\n" : to_text(status));
+  std::fflush(stdout);
+}
+
+Status fetch(const ClusterOptions& cluster) {
+  const auto [etcd, key] = cluster.resolve();
+  if (cluster.is_stopped()) return load_last_status(cluster.dir);
+  EventLoop loop;
+  return ClientSession(loop, etcd, key).ask({});
+}
+
+// The terminal's spare screen, for as long as this exists.
+struct Screen {
+  Screen() { fmt::print("\033[?1049h\033[?25l"); }
+  ~Screen() { std::fputs("\033[?25h\033[?1049l", stdout); }
+
+  void show(const TerminalView& view, const std::string& silence) const {
+    winsize size{};
+    ioctl(STDOUT_FILENO, TIOCGWINSZ, &size);
+    const auto lines = view.draw(size.ws_col > 0 ? size.ws_col : 80, size.ws_row > 0 ? size.ws_row : 24, silence);
+    fmt::print("\033[H\033[K{}\033[J", fmt::join(lines, "\n\033[K"));
+    std::fflush(stdout);
+  }
+};
+
+// Until it is interrupted, or the cluster in --dir has gone. Into a file or a pipe, it prints one status after another.
+void watch(const Options& options, Status& status) {
+  struct Interrupted {};
+  const auto [etcd, key] = options.cluster.resolve();
+  EventLoop loop;
+  for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [] { throw Interrupted{}; });
+  ClientSession session(loop, etcd, key);
+  std::optional<Screen> screen;
+  if (!options.json && isatty(STDOUT_FILENO) != 0) screen.emplace();
+  TerminalView view;
+  try {
+    for (; !options.cluster.is_stopped(); session.run_until([] { return false; }, screen ? 500ms : 1s)) {
+      std::string silence;
+      try {
+        view.update(status = session.ask({}, 2s));
+      } catch (const Failure& failure) {
+        silence = failure.what();
+      }
+      if (screen) screen->show(view, silence);
+      if (!screen) silence.empty() ? print(status, options.json) : fmt::print(stderr, "{}\n", silence);
+    }
+    // `run` writes its last status just after it lets go of the folder.
+    session.run_until([] { return false; }, 500ms);
+    status = load_last_status(options.cluster.dir);
+  } catch (const Interrupted&) {
+  }
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  options->cluster.add_to(app);
+  app.add_flag("--json", options->json, "Print everything, as JSON");
+  app.add_flag("--watch", options->watch, "Keep showing it, until Ctrl-C");
+  return [options] {
+    Status status = fetch(options->cluster);
+    if (options->watch && !options->cluster.is_stopped()) watch(*options, status);
+    print(status, options->json);
+    return 0;
+  };
+}
+
+const Command kCommand(Group::observe, "status", "Show the cluster as it is now", define);
+
+}  // namespace
+}  // namespace tidelock::cli

@@ -1,0 +1,55 @@
+#include <fmt/format.h>
+
+#include "cli/command.hpp"
+#include "cli/common/cluster_options.hpp"
+#include "cli/common/run_options.hpp"
+#include "linux/cluster/client_session.hpp"
+#include "linux/graph/load_graph.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  std::string graph;
+  ClusterOptions cluster;
+  RunFlags run;
+  double wait_s = 300;
+};
+
+int submit(const Options& options) {
+  const Graph graph = load_graph(options.graph).graph;
+  const RunOptions run = options.run.resolve(graph);
+  const auto [etcd, key] = options.cluster.resolve();
+  EventLoop loop;
+  ClientSession session(loop, etcd, key);
+  const Time deadline = loop.now() + from_seconds(options.wait_s);
+  Time complain_at = loop.now() + 5s;
+  Status status = session.submit(graph, run, false, from_seconds(options.wait_s));
+  while (status.state == RunState::starting || (status.state == RunState::running && !status.started)) {
+    const std::string reason = status.problems.empty() ? "the nodes are starting" : status.problems.back();
+    if (loop.now() > deadline) throw Failure("the graph is submitted, but does not run yet: " + reason);
+    if (loop.now() > complain_at) {
+      fmt::print(stderr, "{}\n", reason);
+      complain_at = loop.now() + 30s;
+    }
+    status = session.ask({});
+  }
+  if (status.state == RunState::failed) throw Failure(status.failure);
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("graph", options->graph, "The graph file")->required();
+  options->cluster.add_to(app);
+  options->run.add_to(app);
+  app.add_option("--machines", options->run.options.machines, "How many agents to wait for")
+      ->check(CLI::Range(2, 1 << 20));
+  app.add_option("--wait", options->wait_s, "How many seconds to wait for them")->capture_default_str();
+  return [options] { return submit(*options); };
+}
+
+const Command kCommand(Group::observe, "submit", "Start a graph on a cluster of agents", define);
+
+}  // namespace
+}  // namespace tidelock::cli

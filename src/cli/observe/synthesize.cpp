@@ -1,0 +1,46 @@
+#include <list>
+
+#include "cli/command.hpp"
+#include "cli/common/cluster_options.hpp"
+#include "client/synthetic_feed.hpp"
+#include "linux/cluster/client_session.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  ClusterOptions cluster;
+  RunId run = 0;
+  std::vector<LogId> feeds;
+};
+
+// The client process that an agent starts for --synthetic.
+int synthesize(const Options& options) {
+  const auto [etcd, key] = options.cluster.resolve();
+  EventLoop loop;
+  ClientSession session(loop, etcd, key);
+  session.await_observation();
+  const Plan& plan = session.view().plan();
+  if (plan.run != options.run || !plan.options.synthetic) return 0;
+  GraphCache graphs(loop, session.view().store(), [] {});
+  session.run_until([&] { return graphs.get(plan.graph) != nullptr; });
+
+  const FeedSource source = synthetic_feeds(*graphs.get(plan.graph), *plan.options.synthetic);
+  std::list<SyntheticFeed> feeds;
+  for (const LogId log : options.feeds) feeds.emplace_back(session.view(), log, source);
+  session.run_until([&] { return std::ranges::all_of(feeds, &SyntheticFeed::finished); });
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  options->cluster.add_to(app);
+  app.add_option("--run", options->run)->required();
+  app.add_option("feeds", options->feeds)->required();
+  return [options] { return synthesize(*options); };
+}
+
+const Command kCommand(Group::hidden, "synthesize", "", define);
+
+}  // namespace
+}  // namespace tidelock::cli

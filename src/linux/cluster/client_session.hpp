@@ -1,0 +1,49 @@
+// What every client needs to reach a cluster, and blocking ways to use it.
+#pragma once
+
+#include "client/control_call.hpp"
+#include "linux/etcd/signed_store.hpp"
+#include "linux/network/tcp_network.hpp"
+#include "linux/os/event_loop.hpp"
+
+namespace tidelock {
+
+class ClientSession {
+ public:
+  static constexpr Duration kPatience = 30s;
+
+  ClientSession(EventLoop& loop, const EtcdAccess& etcd, const ClusterKey& key);
+
+  EventLoop& loop() { return loop_; }
+  ClusterView& view() { return view_; }
+
+  // Runs the loop until `done`, which is asked every few milliseconds. False if the time ran out.
+  bool run_until(const std::function<bool()>& done, Duration timeout = kNever);
+
+  // All of these throw Failure, with one line that says what they waited for.
+  void await_store(Duration timeout);
+  // Until an observation has its logs. Then the view is pinned to it.
+  void await_observation();
+  Graph graph();  // Of that observation.
+  // A refusal is BadInput.
+  Status ask(const Request& request, Duration timeout = kPatience);
+  // Delivers the graph to the cluster, and returns once the plan has it.
+  Status submit(const Graph& graph, const RunOptions& options, bool same_run_only, Duration timeout);
+  // The first half of that: delivers the graph, and gives the request to ask.
+  Request prepare(const Graph& graph, const RunOptions& options, bool same_run_only, Duration timeout);
+  // For a cluster none of whose agents is running. If it has an observation, the request goes straight into the plan,
+  // or the agents would go on under the old options until they heard it. A refusal is BadInput.
+  void apply_before_agents(const Request& request);
+
+ private:
+  void check_version();
+
+  EventLoop& loop_;
+  bool may_write_;
+  TcpNetwork network_;
+  SignedStore store_;
+  ClusterView view_;
+  std::vector<ConnectionPtr> probes_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,120 @@
+#include "linux/cluster/local_cluster.hpp"
+
+#include <fmt/format.h>
+#include <netinet/in.h>
+#include <sys/prctl.h>
+
+#include <csignal>
+
+#include "linux/network/socket.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kEtcdStartTimeout = 60s;
+constexpr Duration kEtcdPollPeriod = 10ms;
+
+void save(Folder& folder, const std::string& name, std::string content, mode_t mode) {
+  if (folder.replace(name, {Buffer(std::move(content))}, mode) == DiskResult::ok) return;
+  throw Failure(fmt::format("cannot write {}: {}", (folder.path() / name).string(), error_text()));
+}
+
+ClusterKey lock_and_load_key(Folder& folder) {
+  if (!folder.try_lock()) {
+    throw Failure(fmt::format("the folder {} is in use by another run; stop that, or choose another folder",
+                              folder.path().string()));
+  }
+  if (!exists(folder.path() / "key")) save(folder, "key", new_key_file(), 0600);
+  return ClusterKey::load(folder.path() / "key");
+}
+
+// A socket that is bound but does not listen lets etcd have the port, while the kernel offers it to nobody else. So
+// there is no race for it, and an etcd that restarts comes back where the agents expect it.
+Fd reserve_port() {
+  Fd fd(or_fail(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "reserve a port"));
+  const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
+  or_fail(bind(fd.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), "reserve a port");
+  const int yes = 1;
+  or_fail(setsockopt(fd.get(), SOL_SOCKET, SO_REUSEADDR, &yes, sizeof yes), "reserve a port");
+  return fd;
+}
+
+// Gives an address with a definite port, so that the page stays where it is when its agent restarts.
+Address settle_port(const Address& wanted, Fd& reserved) {
+  if (wanted.empty()) return fmt::format("127.0.0.1:{}", local_port(reserved = reserve_port()));
+  const std::uint16_t port = local_port(listen_on(wanted));
+  return HostPort{HostPort::parse(wanted)->host, port}.text();
+}
+
+}  // namespace
+
+LocalCluster::LocalCluster(EventLoop& loop, Options options)
+    : loop_(loop),
+      options_(std::move(options)),
+      folder_(options_.dir),
+      key_(lock_and_load_key(folder_)),
+      etcd_port_(reserve_port()),
+      etcd_url_(fmt::format("http://127.0.0.1:{}", local_port(etcd_port_))) {
+  prctl(PR_SET_CHILD_SUBREAPER, 1);  // A dead agent's nodes become ours, so that we can wait for them to be gone.
+  options_.http = settle_port(options_.http, page_port_);
+  save(folder_, "etcd.url", etcd_url_ + "\n", 0666);
+  start_etcd();
+  probe_.emplace(loop_, std::vector{etcd_url_});
+  await_etcd(loop_.now() + kEtcdStartTimeout);
+}
+
+LocalCluster::~LocalCluster() {
+  for (const Service& service : services_) {
+    if (const Process* process = service.process()) process->signal(SIGKILL);
+  }
+}
+
+void LocalCluster::start_etcd() {
+  const std::string no_peers = "http://127.0.0.1:0";
+  try {
+    start_service("etcd", {"etcd", "--name=local", "--data-dir=" + (options_.dir / "etcd").string(),
+                           "--listen-client-urls=" + etcd_url_, "--advertise-client-urls=" + etcd_url_,
+                           "--listen-peer-urls=" + no_peers, "--initial-advertise-peer-urls=" + no_peers,
+                           "--initial-cluster=local=" + no_peers, "--logger=zap", "--log-level=warn",
+                           // It waits out an election at every start, and alone it cannot lose one to a short timeout.
+                           "--heartbeat-interval=10", "--election-timeout=50",
+                           // By default it keeps 100,000 writes in memory, and replays them at a start.
+                           "--snapshot-count=1000", "--max-wals=2", "--max-snapshots=2"});
+  } catch (const Failure& error) {
+    throw Failure(fmt::format("{}; on Debian, install it with `apt-get install etcd-server`", error.what()));
+  }
+}
+
+void LocalCluster::await_etcd(Time deadline) {
+  probe_->get("probe", kAbsent, [this, deadline](const std::optional<Stored>& answer) {
+    if (answer) {
+      probe_.reset();
+      if (!options_.hold_agents) start_agents();
+      return Task{on_ready}();
+    }
+    if (loop_.now() > deadline) {
+      throw Failure(fmt::format("{}; see {}", probe_->last_error(), (options_.dir / "etcd.log").string()));
+    }
+    loop_.after(kEtcdPollPeriod, life_.guard([this, deadline] { await_etcd(deadline); }));
+  });
+}
+
+void LocalCluster::start_agents() {
+  for (std::size_t i = 0; i < options_.machines; ++i) start_agent(fmt::format("m{}", i));
+}
+
+void LocalCluster::start_agent(const std::string& name) {
+  std::vector<std::string> argv = options_.agent_command;
+  argv.insert(argv.end(), {"--etcd", etcd_url_, "--key", options_.dir / "key", "--name", name, "--dir",
+                           options_.dir / name, "--listen", "127.0.0.1:0"});
+  if (name == "m0") argv.insert(argv.end(), {"--http", options_.http});
+  start_service(name, std::move(argv));
+}
+
+// In a group of its own, so that Ctrl-C reaches only us, and an agent's nodes can be killed with it.
+void LocalCluster::start_service(const std::string& name, std::vector<std::string> argv) {
+  const ProcessOptions process{.argv = std::move(argv), .log = options_.dir / (name + ".log"), .own_group = true};
+  services_.emplace_back(loop_, name, process, [this](const std::string& message) { on_trouble(message); });
+}
+
+}  // namespace tidelock

@@ -1,0 +1,62 @@
+// A whole cluster on this machine, on loopback: a private etcd, and an agent for each machine.
+//
+//     DIR/key   DIR/etcd.url   DIR/etcd/   DIR/etcd.log   DIR/m0/   DIR/m0.log   ...
+//
+// Whatever dies is started again. Nothing is left when this object goes, or its process.
+#pragma once
+
+#include <list>
+
+#include "linux/disk/folder.hpp"
+#include "linux/etcd/etcd_store.hpp"
+#include "linux/keys/cluster_key.hpp"
+#include "linux/os/service.hpp"
+
+namespace tidelock {
+
+class LocalCluster {
+ public:
+  struct Options {
+    std::filesystem::path dir;
+    std::size_t machines = 3;
+    std::vector<std::string> agent_command{self_exe(), "agent"};  // The agent's options are added to it.
+    std::string http;          // Where the first agent serves its page. By default, a free loopback port.
+    bool hold_agents = false;  // Until start_agents().
+  };
+
+  // Starts etcd now, and the agents once it answers. Throws Failure.
+  LocalCluster(EventLoop& loop, Options options);
+  ~LocalCluster();
+  static bool is_running(const std::filesystem::path& dir) { return Folder::is_locked(dir); }
+
+  void start_agents();
+
+  const std::string& etcd_url() const { return etcd_url_; }
+  // The same after its agent has been restarted.
+  std::string page_url() const { return "http://" + options_.http; }
+  const ClusterKey& key() const { return key_; }
+
+  // etcd answers, and the agents have been started unless they are held.
+  Task on_ready = [] {};
+  // etcd or an agent keeps exiting at once.
+  Service::OnTrouble on_trouble = [](const std::string& message) { throw Failure(message); };
+
+ private:
+  void start_etcd();
+  void await_etcd(Time deadline);
+  void start_agent(const std::string& name);
+  void start_service(const std::string& name, std::vector<std::string> argv);
+
+  EventLoop& loop_;
+  Options options_;
+  Folder folder_;
+  ClusterKey key_;
+  Fd etcd_port_;
+  Fd page_port_;
+  std::string etcd_url_;
+  std::optional<EtcdStore> probe_;
+  std::list<Service> services_;
+  Lifetime life_;
+};
+
+}  // namespace tidelock

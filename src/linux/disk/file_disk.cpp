@@ -1,0 +1,157 @@
+#include "linux/disk/file_disk.hpp"
+
+#include <fmt/format.h>
+
+#include "linux/os/limits.hpp"
+
+namespace tidelock {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kReaders = 4;
+constexpr std::size_t kWriters = 16;
+constexpr std::size_t kRecentBytes = 256 * kMiB;
+constexpr std::size_t kMaxInlineReadBytes = kMiB;
+// Syncing the whole file system takes one call, but waits for other programs' data too. A few files go one by one.
+constexpr std::size_t kMaxSingleSyncs = 64;
+constexpr Duration kFreeBytesLifetime = 100ms;
+constexpr Duration kRemovalPause = 25ms;
+constexpr Duration kMostRemovalLag = 4s;
+
+}  // namespace
+
+FileDisk::FileDisk(Loop& loop, const fs::path& folder, WriteMode mode)
+    : loop_(loop),
+      folder_(folder),
+      mode_(mode),
+      recent_(kRecentBytes),
+      readers_(loop, "disk-read", kReaders),
+      writers_(loop, "disk-write", kWriters),
+      remover_(loop, "disk-remove", 1) {
+  if (!folder_.try_lock()) {
+    throw Failure(fmt::format("the folder {} is in use by another agent; give each its own", folder.string()));
+  }
+  keep_freed_memory();
+}
+
+std::vector<FileInfo> FileDisk::list(const std::string& folder) {
+  std::vector<FileInfo> files;
+  std::vector<std::string> paths;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder_.path() / folder, error)) {
+    const std::string name = entry.path().filename();
+    const std::string path = fs::path(folder) / name;
+    if (name.ends_with(Folder::kDraftSuffix)) {
+      if (!changes_.contains(path.substr(0, path.size() - Folder::kDraftSuffix.size()))) folder_.remove(path);
+      continue;
+    }
+    std::error_code not_a_file;
+    const std::uint64_t size = entry.file_size(not_a_file);
+    if (not_a_file || being_removed(path)) continue;
+    files.push_back({name, size});
+    paths.push_back(path);
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    throw Failure(fmt::format("cannot list {}: {}", (folder_.path() / folder).string(), error.message()));
+  }
+  make_durable(paths);
+  std::ranges::sort(files, {}, &FileInfo::name);
+  return files;
+}
+
+void FileDisk::make_durable(const std::vector<std::string>& paths) {
+  if (all_synced_) return;
+  files_listed_ += paths.size();
+  const bool synced = files_listed_ > kMaxSingleSyncs
+                          ? (all_synced_ = folder_.sync_file_system())
+                          : std::ranges::all_of(paths, [&](const std::string& path) { return folder_.sync(path); });
+  if (!synced) or_fail(-1, "sync the files in " + folder_.path().string());
+}
+
+void FileDisk::read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) {
+  // Most reads are of bytes just written, and copying those takes less than waking a thread.
+  std::optional<Buffer> bytes = being_removed(path) ? Buffer() : recent_.read(path, offset, size);
+  if (!bytes && size <= kMaxInlineReadBytes) bytes = folder_.read_cached(path, offset, size);
+  if (bytes) return loop_.post(life_.guard([done = std::move(done), bytes = std::move(*bytes)] { done(bytes); }));
+  readers_.submit([this, path, offset, size] { return folder_.read(path, offset, size); }, std::move(done));
+}
+
+void FileDisk::read_afresh(const std::string& path, std::uint64_t offset, std::size_t size,
+                           std::function<void(Buffer)> done) {
+  readers_.submit([this, path, offset, size] { return folder_.read_afresh(path, offset, size); }, std::move(done));
+}
+
+void FileDisk::evict(const std::string& path, std::uint64_t size) {
+  readers_.submit([this, path, size] { return folder_.evict(path, size); }, [](bool) {});
+}
+
+void FileDisk::write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) {
+  enqueue(path, Kind::write, {offset, std::move(bytes)}, std::move(done));
+}
+
+void FileDisk::replace(const std::string& path, Buffers bytes, Done done) {
+  enqueue(path, Kind::replace, {0, std::move(bytes)}, std::move(done));
+}
+
+void FileDisk::remove(const std::string& path) { enqueue(path, Kind::remove, {}, nullptr); }
+
+std::uint64_t FileDisk::free_bytes() {
+  if (loop_.now() >= free_bytes_expiry_) {
+    free_bytes_ = folder_.free_bytes();
+    free_bytes_expiry_ = loop_.now() + kFreeBytesLifetime;
+  }
+  return free_bytes_;
+}
+
+void FileDisk::enqueue(const std::string& path, Kind kind, Folder::Extent extent, Done done) {
+  Changes& changes = changes_[path];
+  const bool shares_a_sync = kind == Kind::write && changes.size() > 1 && changes.back().kind == Kind::write;
+  if (!shares_a_sync) changes.push_back({kind});
+  changes.back().extents.push_back(std::move(extent));
+  if (done) changes.back().callbacks.push_back(std::move(done));
+  if (changes.size() == 1) start_next(path);
+}
+
+void FileDisk::start_next(const std::string& path) {
+  Change& change = changes_.at(path).front();
+  if (change.kind == Kind::remove) return start_removal(path);
+  writers_.submit(
+      [this, path, kind = change.kind, extents = std::span(change.extents)] {
+        if (kind == Kind::write) return folder_.write(path, extents, mode_);
+        return folder_.replace(path, extents.front().bytes);
+      },
+      [this, path](DiskResult result) { finish(path, result); });
+}
+
+// The pauses shrink as removal falls behind, so it keeps up with any rate of writing.
+void FileDisk::start_removal(const std::string& path) {
+  remover_.submit(
+      [this, path, deadline = std::chrono::steady_clock::now() + kMostRemovalLag] {
+        const Duration left = std::max<Duration>(0s, deadline - std::chrono::steady_clock::now());
+        folder_.remove_gently(path, kRemovalPause * left.count() / kMostRemovalLag.count());
+        return DiskResult::ok;
+      },
+      [this, path](DiskResult result) { finish(path, result); });
+}
+
+void FileDisk::finish(const std::string& path, DiskResult result) {
+  Changes& changes = changes_.at(path);
+  const Change change = std::move(changes.front());
+  changes.pop_front();
+  if (mode_ == WriteMode::direct && change.kind == Kind::write && result == DiskResult::ok) {
+    for (const Folder::Extent& extent : change.extents) recent_.add(path, extent);
+  } else {
+    recent_.forget(path);
+  }
+  changes.empty() ? void(changes_.erase(path)) : start_next(path);
+  auto report = life_.guard([result](const Done& done) { done(result); });  // One of them may destroy the disk.
+  for (const Done& done : change.callbacks) report(done);
+}
+
+bool FileDisk::being_removed(const std::string& path) const {
+  const auto found = changes_.find(path);
+  return found != changes_.end() && std::ranges::count(found->second, Kind::remove, &Change::kind) > 0;
+}
+
+}  // namespace tidelock

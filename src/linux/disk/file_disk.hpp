@@ -1,0 +1,59 @@
+// The Disk on Linux. Changes to one path run in the order asked, and writes that queue up behind another share one
+// sync. Different paths go side by side, so that the file system can commit them together.
+#pragma once
+
+#include <unordered_map>
+
+#include "linux/disk/folder.hpp"
+#include "linux/disk/recent_writes.hpp"
+#include "linux/os/worker_pool.hpp"
+
+namespace tidelock {
+
+class FileDisk final : public Disk {
+ public:
+  // Creates the folder if need be, and locks it. Throws Failure.
+  FileDisk(Loop& loop, const std::filesystem::path& folder, WriteMode mode = WriteMode::buffered);
+
+  std::vector<FileInfo> list(const std::string& folder) override;
+  void read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) override;
+  void read_afresh(const std::string& path, std::uint64_t offset, std::size_t size,
+                   std::function<void(Buffer)> done) override;
+  void evict(const std::string& path, std::uint64_t size) override;
+  void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
+  void replace(const std::string& path, Buffers bytes, Done done) override;
+  void remove(const std::string& path) override;
+  std::uint64_t free_bytes() override;
+
+ private:
+  enum class Kind { write, replace, remove };
+  struct Change {
+    Kind kind;
+    std::vector<Folder::Extent> extents;
+    std::vector<Done> callbacks;
+  };
+  using Changes = std::deque<Change>;  // The first is with a worker.
+
+  void enqueue(const std::string& path, Kind kind, Folder::Extent extent, Done done);
+  void start_next(const std::string& path);
+  void start_removal(const std::string& path);
+  void finish(const std::string& path, DiskResult result);
+  bool being_removed(const std::string& path) const;
+  void make_durable(const std::vector<std::string>& paths);
+
+  Loop& loop_;
+  Folder folder_;
+  WriteMode mode_;
+  RecentWrites recent_;  // Empty unless writes are direct.
+  std::unordered_map<std::string, Changes> changes_;
+  std::size_t files_listed_ = 0;
+  bool all_synced_ = false;
+  std::uint64_t free_bytes_ = 0;
+  Time free_bytes_expiry_{};
+  Lifetime life_;
+  WorkerPool readers_;
+  WorkerPool writers_;
+  WorkerPool remover_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,19 @@
+// Moving Buffers to and from an open file. On failure, errno says why.
+#pragma once
+
+#include "core/buffer.hpp"
+#include "linux/os/fd.hpp"
+
+namespace tidelock {
+
+// At most `count` bytes from `offset` on, as if the parts were one.
+Buffers slice_of(const Buffers& parts, std::size_t offset, std::size_t count = SIZE_MAX);
+
+// `flags` are preadv2's.
+Buffer read_up_to(const Fd& file, std::uint64_t offset, std::size_t size, int flags);
+bool write_all(const Fd& file, std::uint64_t offset, const Buffers& bytes);
+// Whole blocks go around the page cache, if there are many and the file system allows it. The ragged ends go through
+// it, so nothing is padded or read back. A sync is needed all the same.
+bool write_direct(const Fd& file, std::uint64_t offset, const Buffers& bytes);
+
+}  // namespace tidelock

@@ -1,0 +1,211 @@
+#include "linux/disk/folder.hpp"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <sys/statvfs.h>
+#include <sys/uio.h>
+
+#include <thread>
+
+#include "core/types.hpp"
+#include "linux/disk/file_io.hpp"
+
+namespace tidelock {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr std::size_t kMaxDurableNames = 8192;
+constexpr int kPatientTries = 50;
+constexpr Duration kPatientPause = 10ms;
+
+bool out_of_descriptors() { return errno == EMFILE || errno == ENFILE; }
+
+// For an error before the sync, when trying again is still safe.
+DiskResult write_error(const std::string& name) {
+  if (errno == ENOSPC || errno == EDQUOT || errno == EFBIG || out_of_descriptors()) return DiskResult::full;
+  spdlog::error("cannot write {}: {}", name, error_text());
+  return DiskResult::failed;
+}
+
+DiskResult sync_error(const std::string& name) {
+  spdlog::error("cannot sync {}: {}", name, error_text());
+  return DiskResult::failed;
+}
+
+std::uint64_t size_of(const Fd& file) {
+  struct stat status {};
+  return fstat(file.get(), &status) == 0 ? status.st_size : UINT64_MAX;
+}
+
+// After a failed sync Linux marks the pages clean, so they would read back well and pass every later sync.
+void drop_cached_pages(const Fd& file) { posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED); }
+
+std::size_t bytes_present(const Fd& file, std::uint64_t offset, std::size_t size) {
+  const std::uint64_t end = size_of(file);
+  return end == UINT64_MAX || end < offset ? 0 : std::min<std::uint64_t>(size, end - offset);
+}
+
+Fd open_folder(const fs::path& path) { return Fd(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)); }
+
+void create_durably(const fs::path& path) {
+  if (access(path.c_str(), F_OK) == 0) return;
+  create_durably(path.parent_path());
+  const std::string action = "create the folder " + path.string();
+  if (mkdir(path.c_str(), 0777) < 0 && errno != EEXIST) or_fail(-1, action);
+  if (const Fd parent = open_folder(path.parent_path())) or_fail(fsync(parent.get()), action);
+}
+
+}  // namespace
+
+Folder::Folder(fs::path path) : path_(std::move(path)) {
+  create_durably(fs::absolute(path_));
+  const std::string action = "open the folder " + path_.string();
+  fd_ = open_folder(path_);
+  or_fail(fd_.get(), action);
+}
+
+bool Folder::try_lock() {
+  for (int tries = 0; tries < kPatientTries; ++tries) {
+    if (flock(fd_.get(), LOCK_EX | LOCK_NB) == 0) return true;
+    if (errno != EWOULDBLOCK) or_fail(-1, "lock the folder " + path_.string());
+    std::this_thread::sleep_for(kPatientPause);
+  }
+  return false;
+}
+
+bool Folder::is_locked(const fs::path& path) {
+  const Fd folder = open_folder(path);
+  return folder && flock(folder.get(), LOCK_SH | LOCK_NB) < 0 && errno == EWOULDBLOCK;
+}
+
+Buffer Folder::read(const std::string& name, std::uint64_t offset, std::size_t size) const {
+  const Fd file = open_patiently(name, O_RDONLY);
+  return file ? read_up_to(file, offset, bytes_present(file, offset, size), 0) : Buffer();
+}
+
+Buffer Folder::read_afresh(const std::string& name, std::uint64_t offset, std::size_t size) const {
+  constexpr std::size_t kLargestPage = 2 * kMiB;  // The kernel drops only pages that lie wholly in the range.
+  const Fd file = open_patiently(name, O_RDONLY);
+  if (!file) return {};
+  posix_fadvise(file.get(), 0, 0, POSIX_FADV_RANDOM);
+  posix_fadvise(file.get(), static_cast<off_t>(offset / kLargestPage * kLargestPage),
+                static_cast<off_t>(size + 2 * kLargestPage), POSIX_FADV_DONTNEED);
+  return read_up_to(file, offset, bytes_present(file, offset, size), 0);
+}
+
+bool Folder::evict(const std::string& name, std::uint64_t size) const {
+  const Fd file(openat(fd_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
+  return file && size > 0 && posix_fadvise(file.get(), 0, static_cast<off_t>(size), POSIX_FADV_DONTNEED) == 0;
+}
+
+std::optional<Buffer> Folder::read_cached(const std::string& name, std::uint64_t offset, std::size_t size) const {
+  const Fd file(openat(fd_.get(), name.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!file) return {};
+  size = bytes_present(file, offset, size);
+  Buffer bytes = read_up_to(file, offset, size, RWF_NOWAIT);
+  if (bytes.size() < size) return {};
+  return bytes;
+}
+
+DiskResult Folder::write(const std::string& name, std::span<const Extent> extents, WriteMode mode) {
+  const Fd file = create(name, 0);
+  if (!file) return write_error(name);
+  const std::uint64_t old_size = size_of(file);
+  const bool written = std::ranges::all_of(extents, [&](const Extent& extent) {
+    return (mode == WriteMode::direct ? write_direct : write_all)(file, extent.offset, extent.bytes);
+  });
+  DiskResult result = written ? DiskResult::ok : write_error(name);
+  // Also when full: a sync that fails later, unseen, would leave these bytes looking durable.
+  if (fdatasync(file.get()) < 0 || (written && !sync_name(name))) result = sync_error(name);
+  if (result == DiskResult::failed) {
+    if (size_of(file) > old_size && ftruncate(file.get(), static_cast<off_t>(old_size)) < 0) write_error(name);
+    drop_cached_pages(file);
+  }
+  return result;
+}
+
+DiskResult Folder::replace(const std::string& name, const Buffers& bytes, mode_t mode) {
+  const std::string draft = name + std::string(kDraftSuffix);
+  const auto abandon = [&](DiskResult result) { return remove(draft), result; };
+  const Fd file = create(draft, O_TRUNC, mode);
+  if (!file || !write_all(file, 0, bytes)) return abandon(write_error(name));
+  if (fdatasync(file.get()) < 0) return abandon(sync_error(name));
+  if (renameat(fd_.get(), draft.c_str(), fd_.get(), name.c_str()) < 0) return abandon(write_error(name));
+  forget_name(name);
+  return sync_name(name) ? DiskResult::ok : sync_error(name);
+}
+
+void Folder::remove(const std::string& name) {
+  if (unlinkat(fd_.get(), name.c_str(), 0) < 0 && errno != ENOENT) {
+    spdlog::error("cannot remove {}: {}", name, error_text());
+  }
+  forget_name(name);
+}
+
+void Folder::remove_gently(const std::string& name, Duration pause) {
+  constexpr off_t kLeastStepBytes = 4 * kMiB;
+  constexpr off_t kMostSteps = 16;
+  const Fd file(openat(fd_.get(), name.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  remove(name);
+  struct stat status {};
+  if (!file || fstat(file.get(), &status) < 0 || status.st_nlink > 0) return;  // Another name still needs the bytes.
+  const off_t step = std::max(kLeastStepBytes, status.st_size / kMostSteps);
+  for (off_t size = status.st_size - step; size > 0 && ftruncate(file.get(), size) == 0; size -= step) {
+    std::this_thread::sleep_for(pause);
+  }
+}
+
+std::uint64_t Folder::free_bytes() const {
+  struct statvfs status {};
+  return fstatvfs(fd_.get(), &status) == 0 ? std::uint64_t{status.f_bavail} * status.f_frsize : 0;
+}
+
+bool Folder::sync(const std::string& name) {
+  const Fd file = open_patiently(name, O_RDONLY);
+  if (!file) return errno == ENOENT;
+  if (fdatasync(file.get()) == 0) return sync_name(name);
+  drop_cached_pages(file);
+  return false;
+}
+
+// A moment without descriptors should not pass for a damaged disk.
+Fd Folder::open_patiently(const std::string& name, int flags, mode_t mode) const {
+  for (int tries = 1;; ++tries) {
+    Fd file(openat(fd_.get(), name.c_str(), flags | O_CLOEXEC, mode));
+    if (file || !out_of_descriptors() || tries == kPatientTries) return file;
+    std::this_thread::sleep_for(kPatientPause);
+  }
+}
+
+Fd Folder::create(const std::string& name, int flags, mode_t mode) const {
+  flags |= O_WRONLY | O_CREAT;
+  if (Fd file = open_patiently(name, flags, mode); file || errno != ENOENT) return file;
+  fs::path folder;
+  for (const fs::path& step : fs::path(name).parent_path()) {
+    folder /= step;
+    if (mkdirat(fd_.get(), folder.c_str(), 0777) < 0 && errno != EEXIST) return {};
+  }
+  return open_patiently(name, flags, mode);
+}
+
+// A name is durable once the folder that holds it is synced, and that folder's own name is durable.
+bool Folder::sync_name(const fs::path& name) {
+  if (const std::lock_guard lock(mutex_); name.empty() || durable_names_.contains(name)) return true;
+  const fs::path parent = name.parent_path();
+  const Fd folder = open_patiently(parent.empty() ? "." : parent, O_RDONLY | O_DIRECTORY);
+  if (!folder || fsync(folder.get()) < 0 || !sync_name(parent)) return false;
+  const std::lock_guard lock(mutex_);
+  if (durable_names_.size() >= kMaxDurableNames) durable_names_.clear();
+  durable_names_.insert(name);
+  return true;
+}
+
+void Folder::forget_name(const std::string& name) {
+  const std::lock_guard lock(mutex_);
+  durable_names_.erase(name);
+}
+
+}  // namespace tidelock

@@ -1,0 +1,67 @@
+// Durable operations on the files below one folder. They block, and any thread may call them.
+#pragma once
+
+#include <chrono>
+#include <filesystem>
+#include <mutex>
+#include <optional>
+#include <unordered_set>
+
+#include "core/disk.hpp"
+#include "linux/os/fd.hpp"
+
+namespace tidelock {
+
+// Which is faster depends on the machine: see journal/buffered-or-direct-writes.md.
+enum class WriteMode { buffered, direct };
+
+// Each operation opens its file anew. That costs microseconds, holds no descriptors, and gives every write its own
+// report of a failed sync. The caller keeps two changes to one path from running at once.
+class Folder {
+ public:
+  struct Extent {
+    std::uint64_t offset = 0;
+    Buffers bytes;
+  };
+  // Marks what replace() has not finished.
+  static constexpr std::string_view kDraftSuffix = ".replacing";
+
+  // Creates it if need be. Throws Failure.
+  explicit Folder(std::filesystem::path path);
+  const std::filesystem::path& path() const { return path_; }
+
+  // Waits a moment for a holder that is dying. The lock lasts as long as this object, and no child inherits it.
+  bool try_lock();
+  static bool is_locked(const std::filesystem::path& path);
+
+  // As in Disk.
+  Buffer read(const std::string& name, std::uint64_t offset, std::size_t size) const;
+  Buffer read_afresh(const std::string& name, std::uint64_t offset, std::size_t size) const;
+  bool evict(const std::string& name, std::uint64_t size) const;
+  DiskResult write(const std::string& name, std::span<const Extent> extents, WriteMode mode);
+  DiskResult replace(const std::string& name, const Buffers& bytes, mode_t mode = 0666);
+  void remove(const std::string& name);
+  // The same, but frees a large file's blocks in steps, with `pause` between them. A file system that discards what it
+  // frees keeps the disk from all other work meanwhile: see journal/live-tier.md.
+  void remove_gently(const std::string& name, std::chrono::nanoseconds pause);
+  std::uint64_t free_bytes() const;
+
+  // Gives nothing unless all the bytes are in memory already.
+  std::optional<Buffer> read_cached(const std::string& name, std::uint64_t offset, std::size_t size) const;
+  // Makes a file durable as it is, name and all.
+  bool sync(const std::string& name);
+  bool sync_file_system() const { return syncfs(fd_.get()) == 0; }
+
+ private:
+  Fd open_patiently(const std::string& name, int flags, mode_t mode = 0666) const;
+  Fd create(const std::string& name, int flags, mode_t mode = 0666) const;
+  bool sync_name(const std::filesystem::path& name);
+  void forget_name(const std::string& name);
+
+  std::filesystem::path path_;
+  Fd fd_;
+  std::mutex mutex_;
+  std::unordered_set<std::string> durable_names_;  // Only a cache: forgetting one costs a sync.
+};
+
+}  // namespace tidelock

@@ -1,0 +1,112 @@
+#include "linux/disk/stored_log.hpp"
+
+#include <fmt/format.h>
+
+#include <fstream>
+
+#include "core/checked_file.hpp"
+#include "log/file_name.hpp"
+
+namespace tidelock {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::vector<fs::path> entries_of(const fs::path& folder) {
+  std::error_code ignored;
+  return {fs::directory_iterator(folder, ignored), fs::directory_iterator()};
+}
+
+std::uint64_t size_of(const fs::path& file) {
+  std::error_code error;
+  const std::uint64_t size = fs::file_size(file, error);
+  return error ? 0 : size;
+}
+
+Buffer read_file(const fs::path& path, std::uint64_t offset, std::size_t size) {
+  std::ifstream file(path, std::ios::binary);
+  file.seekg(static_cast<std::streamoff>(offset));
+  const Buffer bytes = Buffer::build(size, [&](std::span<std::byte> to) {
+    file.read(reinterpret_cast<char*>(to.data()), static_cast<std::streamsize>(size));
+  });
+  return bytes.slice(0, file.gcount());
+}
+
+}  // namespace
+
+Plan stored_plan(const fs::path& dir) {
+  PlanFile latest;
+  for (const fs::path& machine : entries_of(dir)) {
+    for (const fs::path& run : entries_of(machine / "runs")) {
+      const auto file = decode_file<PlanFile>(read_file(run / "plan", 0, size_of(run / "plan")));
+      if (file && file->revision > latest.revision) latest = *file;
+    }
+  }
+  if (latest.revision == kAbsent) throw BadInput(dir.string() + " holds no observation");
+  return decode_plan(latest.plan);
+}
+
+StoredLog::StoredLog(const fs::path& dir, const Plan& plan, LogId log)
+    : run_(plan.run), log_(log), layout_(plan.logs[log]) {
+  for (MachineId machine = 0; machine < plan.machines.size(); ++machine) {
+    for (const fs::path& path : entries_of(dir / plan.machines[machine].name / LogFileName::folder(run_))) {
+      const auto name = LogFileName::parse(path.filename());
+      if (name && name->log == log) files_[{machine, name->epoch}][name->first] = path;
+    }
+  }
+  // The tail is saved as far as any record says so, and from there on for as long as both copies go.
+  const Tail& tail = layout_.tail;
+  const bool complete = plan.state == RunState::done && !layout_.is_feed;
+  end_ = std::max({tail.first, layout_.trimmed, complete ? plan.options.rounds : 0,
+                   commit_mark_on(tail.pair[0].machine), commit_mark_on(tail.pair[1].machine)});
+  const auto sound_on = [&](const Holder& holder) {
+    return format(tail.epoch).count(read_copy(holder.machine, tail.epoch, {end_, kForever}));
+  };
+  while (const Round count = std::min(sound_on(tail.pair[0]), sound_on(tail.pair[1]))) end_ += count;
+}
+
+Round StoredLog::commit_mark_on(MachineId machine) const {
+  const Epoch epoch = layout_.tail.epoch;
+  const auto files = files_.find({machine, epoch});
+  if (files == files_.end()) return 0;
+  const auto& [first, path] = *files->second.rbegin();
+  for (Round round = first + size_of(path) / format(epoch).record_bytes(); round-- > first;) {
+    const Buffer record = read_copy(machine, epoch, {round, round + 1});
+    if (!record.empty()) return format(epoch).commit_mark(round, record, 0);
+  }
+  return 0;
+}
+
+Buffer StoredLog::read_copy(MachineId machine, Epoch epoch, Rounds wanted) const {
+  const auto files = files_.find({machine, epoch});
+  if (files == files_.end() || files->second.begin()->first > wanted.first) return {};
+  const auto& [first, path] = *std::prev(files->second.upper_bound(wanted.first));
+  const RecordFormat records = format(epoch);
+  const Round count = std::min(wanted.count(), records.fit(kLogBatchBytes));
+  return records.sound_prefix(
+      wanted.first, read_file(path, (wanted.first - first) * records.record_bytes(), count * records.record_bytes()));
+}
+
+Frames StoredLog::read(Rounds wanted) const {
+  if (wanted.first < layout_.trimmed) {
+    throw Failure(fmt::format("{} starts at round {}: earlier rounds were trimmed", layout_.title(), layout_.trimmed));
+  }
+  const Segment segment = layout_.segment_of(wanted.first);
+  const auto read_any = [&](Rounds rounds) {
+    for (const auto& [place, files] : files_) {
+      if (place.second != segment.epoch) continue;
+      if (Buffer records = read_copy(place.first, segment.epoch, rounds); !records.empty()) return records;
+    }
+    return Buffer();
+  };
+  wanted = wanted.within(segment.rounds);
+  if (const Buffer records = read_any(wanted); !records.empty()) return {wanted.first, format(segment.epoch), records};
+
+  Rounds gap{wanted.first, wanted.first + 1};
+  while (gap.end < wanted.end && read_any({gap.end, gap.end + 1}).empty()) ++gap.end;
+  RoundSet lost;
+  lost.add(gap);
+  throw Failure(fmt::format("{} has lost both copies of rounds {}", layout_.title(), lost.to_string()));
+}
+
+}  // namespace tidelock

@@ -1,0 +1,219 @@
+#include "linux/etcd/etcd_gateway.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <httplib.h>
+
+#include <fstream>
+#include <nlohmann/json.hpp>
+
+#include "core/store.hpp"
+#include "core/types.hpp"
+#include "linux/network/socket.hpp"
+#include "linux/os/worker_pool.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kPatienceWithOneOfMany = 1s;
+constexpr std::size_t kMaxReplyBytes = 2 * Store::kMaxValueBytes;  // Room for base64.
+
+std::string checked_url(std::string url) {
+  if (url.ends_with('/')) url.pop_back();
+  const bool known_scheme = url.starts_with("http://") || url.starts_with("https://");
+  if (!known_scheme || !HostPort::parse(url.substr(url.find("//") + 2))) {
+    throw BadInput(fmt::format("'{}' is not an etcd URL; write it as http://HOST:PORT", url));
+  }
+  return url;
+}
+
+std::string read_login_request(const std::string& path) {
+  std::string line;
+  std::getline(std::ifstream(path), line);
+  const std::size_t colon = line.find(':');
+  if (colon == std::string::npos) throw BadInput(path + ": a login for etcd is one line, USER:PASSWORD");
+  const nlohmann::json request{{"name", line.substr(0, colon)}, {"password", line.substr(colon + 1)}};
+  return request.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace);
+}
+
+void check_files(const EtcdAccess& access) {
+  for (const std::string& path : {access.ca_file, access.cert_file, access.cert_key_file, access.login_file}) {
+    if (!path.empty() && !std::ifstream(path)) throw BadInput(fmt::format("cannot read {}: {}", path, error_text()));
+  }
+  if (access.cert_file.empty() != access.cert_key_file.empty()) {
+    throw BadInput("a certificate for etcd needs both --etcd-cert and --etcd-cert-key");
+  }
+  for (const std::string& url : access.urls) {
+    if (url.starts_with("http://") && !(access.ca_file + access.cert_file).empty()) {
+      throw BadInput(fmt::format("certificates were given, but {} would not use them; write it as https://", url));
+    }
+  }
+  if (!access.cert_file.empty() &&
+      !httplib::Client(access.urls[0], access.cert_file, access.cert_key_file).is_valid()) {
+    throw BadInput(
+        fmt::format("{} and {} are not a PEM certificate and its key", access.cert_file, access.cert_key_file));
+  }
+}
+
+// Why a request never left, if it did not.
+const char* why_unsent(httplib::Error error) {
+  switch (error) {
+    case httplib::Error::Connection:
+    case httplib::Error::ConnectionTimeout: return "cannot connect";
+    case httplib::Error::SSLConnection: return "the TLS handshake failed";
+    case httplib::Error::SSLLoadingCerts:
+    case httplib::Error::SSLServerVerification: return "its certificate is not trusted for that name; see --etcd-ca";
+    default: return nullptr;
+  }
+}
+
+std::string printable(std::string text) {
+  text.resize(std::min<std::size_t>(text.size(), 200));
+  std::ranges::replace_if(
+      text, [](char c) { return c < ' ' || c > '~'; }, ' ');
+  return text;
+}
+
+}  // namespace
+
+// One connection, kept alive.
+struct EtcdGateway::Session {
+  Session(const EtcdAccess& access, std::size_t member)
+      : client(access.urls[member], access.cert_file, access.cert_key_file), member(member) {
+    if (!access.ca_file.empty()) client.set_ca_cert_path(access.ca_file);
+  }
+
+  httplib::Client client;
+  std::size_t member;
+  bool busy = false;
+  Fd socket;  // A duplicate, for cancel(). The client's own stop() would wait for a connect to time out.
+};
+
+EtcdGateway::EtcdGateway(EtcdAccess access) : access_(std::move(access)) {
+  if (access_.urls.empty()) throw BadInput("no etcd URL was given");
+  for (std::string& url : access_.urls) url = checked_url(url);
+  check_files(access_);
+  if (!access_.login_file.empty()) login_request_ = read_login_request(access_.login_file);
+}
+
+// TLS says goodbye on sockets that may be shut, so it is done on a thread that blocks SIGPIPE.
+EtcdGateway::~EtcdGateway() {
+  start_thread("etcd", [this] { sessions_.clear(); });
+}
+
+EtcdGateway::Reply EtcdGateway::post(const std::string& path, const std::string& body, Deadline deadline) {
+  if (login_request_.empty()) return exchange(path, body, {}, deadline);
+  std::string used;
+  for (int tries = 0; tries < 2; ++tries) {
+    used = token(used, deadline);
+    if (used.empty()) break;
+    if (Reply reply = exchange(path, body, used, deadline); !reply.needs_login) return reply;
+  }
+  return {};
+}
+
+// Logs in again if the present token is the one that was `refused`. Empty if that fails.
+std::string EtcdGateway::token(const std::string& refused, Deadline deadline) {
+  const std::lock_guard lock(login_mutex_);
+  if (!token_.empty() && token_ != refused) return token_;
+  const auto body = exchange("/v3/auth/authenticate", login_request_, {}, deadline).body;
+  const auto reply = nlohmann::json::parse(body.value_or(""), nullptr, false);
+  return token_ = reply.contains("token") && reply["token"].is_string() ? reply["token"].get<std::string>() : "";
+}
+
+EtcdGateway::Reply EtcdGateway::exchange(const std::string& path, const std::string& body, const std::string& token,
+                                         Deadline deadline) {
+  Duration patience = deadline - std::chrono::steady_clock::now();
+  if (access_.urls.size() > 1) patience = std::min(patience, kPatienceWithOneOfMany);
+  Session* session = patience > 1ms ? borrow() : nullptr;
+  if (session == nullptr) return {};
+  session->client.set_connection_timeout(patience);
+  session->client.set_read_timeout(patience);
+  session->client.set_write_timeout(patience);
+
+  std::string answer;
+  httplib::Request request;
+  request.method = "POST";
+  request.path = path;
+  request.body = body;
+  if (!token.empty()) request.set_header("Authorization", token);
+  request.content_receiver = [&](const char* data, std::size_t size, std::uint64_t, std::uint64_t) {
+    answer.append(data, size);
+    return answer.size() <= kMaxReplyBytes && std::chrono::steady_clock::now() < deadline;
+  };
+  httplib::Response response;
+  auto error = httplib::Error::Unknown;
+  bool answered = false;
+  try {
+    answered = session->client.send(request, response, error);
+  } catch (const std::exception&) {  // The library throws on some malformed headers.
+    error = httplib::Error::Read;
+  }
+  if (answered && response.status == 200) return give_back(session, {}), Reply{std::move(answer), true};
+
+  // Not `answered`: etcd ends its errors with a trailer, at which the library gives up.
+  const bool refused = response.status > 200;
+  // Under TLS 1.3, a member that wants a certificate hangs up only after the handshake.
+  const bool anonymous = access_.urls[session->member].starts_with("https://") && access_.cert_file.empty();
+  const char* silence = anonymous ? "no answer; it may want --etcd-cert" : "no answer";
+  const char* unsent = why_unsent(error);
+  give_back(session, refused             ? fmt::format("status {}: {}", response.status, printable(answer))
+                     : unsent != nullptr ? unsent
+                                         : silence);
+  // A token lapses when it is idle, when etcd restarts, and when its users or roles change.
+  const bool lapsed = response.status == 401 || (refused && answer.find("auth store is old") != std::string::npos);
+  return {.maybe_heard = unsent == nullptr, .needs_login = lapsed};
+}
+
+void EtcdGateway::reject(const std::string& reason) {
+  const std::lock_guard lock(mutex_);
+  blame(current_, reason);
+}
+
+void EtcdGateway::cancel() {
+  const std::lock_guard lock(mutex_);
+  cancelled_ = true;
+  for (const Session& session : sessions_) shutdown(session.socket.get(), SHUT_RDWR);
+}
+
+std::string EtcdGateway::last_error() const {
+  const std::lock_guard lock(mutex_);
+  return last_error_;
+}
+
+EtcdGateway::Session* EtcdGateway::borrow() {
+  const std::lock_guard lock(mutex_);
+  if (cancelled_) return nullptr;
+  const auto idle = std::ranges::find_if(sessions_, [&](const Session& s) { return !s.busy && s.member == current_; });
+  Session& session = idle != sessions_.end() ? *idle : sessions_.emplace_back(access_, current_);
+  session.busy = true;
+  session.client.set_keep_alive(true);
+  session.client.set_tcp_nodelay(true);
+  session.client.set_decompress(false);
+  session.client.set_socket_options([this, &session](int socket) {
+    const std::lock_guard lock(mutex_);
+    session.socket = Fd(fcntl(socket, F_DUPFD_CLOEXEC, 0));
+    if (cancelled_) shutdown(socket, SHUT_RDWR);
+  });
+  return &session;
+}
+
+void EtcdGateway::give_back(Session* session, const std::string& error) {
+  std::list<Session> spent;  // Destroyed after the lock is released, since a client has locks of its own.
+  const std::lock_guard lock(mutex_);
+  session->busy = false;
+  if (error.empty()) return;
+  blame(session->member, error);
+  for (auto next = sessions_.begin(); next != sessions_.end();) {
+    const auto other = next++;
+    if (!other->busy && other->member == session->member) spent.splice(spent.end(), sessions_, other);
+  }
+}
+
+void EtcdGateway::blame(std::size_t member, const std::string& error) {
+  last_error_ = fmt::format("etcd at {}: {}", access_.urls[member], error);
+  if (member == current_)
+    current_ = (current_ + 1) % access_.urls.size();  // Many calls may fail on one member together.
+}
+
+}  // namespace tidelock

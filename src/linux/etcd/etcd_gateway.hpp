@@ -1,0 +1,55 @@
+// Blocking calls to the JSON gateways of an etcd cluster's members. Any thread may make them.
+#pragma once
+
+#include <chrono>
+#include <list>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "linux/etcd/etcd_access.hpp"
+
+namespace tidelock {
+
+class EtcdGateway {
+ public:
+  using Deadline = std::chrono::steady_clock::time_point;
+  struct Reply {
+    std::optional<std::string> body;  // Nothing unless the member said OK.
+    bool maybe_heard = false;         // Whether the request may have reached it.
+    bool needs_login = false;
+  };
+
+  // Throws BadInput.
+  explicit EtcdGateway(EtcdAccess access);
+  ~EtcdGateway();
+
+  std::size_t members() const { return access_.urls.size(); }
+  // Asks the current member, once. If that fails, the next member becomes current, for all callers.
+  Reply post(const std::string& path, const std::string& body, Deadline deadline);
+  // Counts a reply that made no sense as a failure.
+  void reject(const std::string& reason);
+  // Fails the calls in progress and all later ones, at once.
+  void cancel();
+  std::string last_error() const;
+
+ private:
+  struct Session;
+  Reply exchange(const std::string& path, const std::string& body, const std::string& token, Deadline deadline);
+  std::string token(const std::string& refused, Deadline deadline);
+  Session* borrow();
+  void give_back(Session* session, const std::string& error);
+  void blame(std::size_t member, const std::string& error);
+
+  EtcdAccess access_;
+  std::string login_request_;
+  std::mutex login_mutex_;  // Guards the token, so that only one caller logs in.
+  std::string token_;
+  mutable std::mutex mutex_;  // Guards all below.
+  std::list<Session> sessions_;
+  std::size_t current_ = 0;
+  std::string last_error_;
+  bool cancelled_ = false;
+};
+
+}  // namespace tidelock

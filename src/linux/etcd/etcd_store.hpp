@@ -1,0 +1,49 @@
+// The Store on a real etcd, 3.4 or later. Keys live under /tidelock/.
+#pragma once
+
+#include "core/store.hpp"
+#include "linux/etcd/etcd_gateway.hpp"
+#include "linux/os/worker_pool.hpp"
+
+namespace tidelock {
+
+class EtcdStore final : public Store {
+ public:
+  static constexpr std::size_t kSpareBytes = 256;  // Beyond kMaxValueBytes, for a signature.
+
+  // Where a value stands in its key's life. etcd counts this, and no writer can set it.
+  struct Slot {
+    Revision created = kAbsent;
+    std::int64_t writes = 0;
+    bool operator==(const Slot&) const = default;
+  };
+  struct Entry : Stored {
+    Slot slot;
+  };
+
+  // Throws BadInput. Connects only when first used.
+  EtcdStore(Loop& loop, EtcdAccess access);
+  ~EtcdStore() override { gateway_.cancel(); }
+
+  void get(const std::string& key, Revision known, std::function<void(std::optional<Stored>)> done) override;
+  // On a conflict, the revision is the key's present one.
+  void put(const std::string& key, Buffer value, Revision expected,
+           std::function<void(PutResult, Revision)> done) override;
+
+  // As get(), with the slot whenever there is a value.
+  void look_up(const std::string& key, Revision known, std::function<void(std::optional<Entry>)> done);
+  // What the key held at a past revision. No answer if that has been compacted away.
+  void look_back(const std::string& key, Revision when, std::function<void(std::optional<Entry>)> done);
+
+  // Why the latest failure happened, such as "etcd at http://10.0.0.1:2379: cannot connect". Empty if none has.
+  std::string last_error() const { return gateway_.last_error(); }
+
+ private:
+  void read(std::string request, Revision known, std::function<void(std::optional<Entry>)> done);
+  void compact_if_due(Revision written);
+
+  EtcdGateway gateway_;
+  WorkerPool workers_;
+};
+
+}  // namespace tidelock

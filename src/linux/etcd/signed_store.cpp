@@ -1,0 +1,132 @@
+#include "linux/etcd/signed_store.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+#include <cstring>
+
+#include "cluster/plan.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr std::int64_t kDeepest = 32;  // How many bad writes over the plan are looked under.
+
+// Stands before each value.
+struct Envelope {
+  std::array<char, 8> magic{'t', 'i', 'd', 'e', 'l', 'o', 'c', 'k'};
+  std::uint8_t format = 1;
+  Signature signature{};
+};
+static_assert(sizeof(Envelope) <= EtcdStore::kSpareBytes);
+
+std::optional<Envelope> envelope_of(const Buffer& stored) {
+  Envelope envelope;
+  if (stored.size() < sizeof envelope) return std::nullopt;
+  std::memcpy(&envelope, stored.data(), sizeof envelope);
+  return envelope.magic == Envelope{}.magic ? std::optional(envelope) : std::nullopt;
+}
+
+// The first writer cannot know at which revision the key will be created.
+std::string purpose_of(const std::string& key, EtcdStore::Slot slot) {
+  return fmt::format("etcd {} {} {}", slot.writes > 1 ? slot.created : kAbsent, slot.writes, key);
+}
+
+std::string why_unsound(const Buffer& stored) {
+  const auto envelope = envelope_of(stored);
+  if (!envelope) return "the plan in etcd has been overwritten by something that is not tidelock";
+  if (envelope->format == Envelope{}.format) {
+    return "wrong key: the plan in etcd is not signed with it; use the cluster's key file";
+  }
+  return fmt::format("the values in etcd have format {}, and this tidelock reads {}; use one version everywhere",
+                     envelope->format, Envelope{}.format);
+}
+
+}  // namespace
+
+SignedStore::SignedStore(Loop& loop, EtcdAccess access, const ClusterKey& key)
+    : etcd_(loop, std::move(access)), key_(key) {}
+
+Buffer SignedStore::wrap(const std::string& key, Slot slot, const Buffer& value) const {
+  const Envelope envelope{.signature = key_.certify(purpose_of(key, slot), value.view())};
+  return Buffer::join(Buffers{Buffer::copy_of(std::as_bytes(std::span(&envelope, 1))), value});
+}
+
+std::optional<Buffer> SignedStore::unwrap(const std::string& key, Slot slot, const Buffer& stored) const {
+  const auto envelope = envelope_of(stored);
+  if (!envelope || envelope->format != Envelope{}.format) return std::nullopt;
+  const Buffer value = stored.slice(sizeof(Envelope));
+  return key_.is_certified(purpose_of(key, slot), value.view(), envelope->signature) ? std::optional(value)
+                                                                                     : std::nullopt;
+}
+
+void SignedStore::get(const std::string& key, Revision known, Found done) {
+  etcd_.look_up(key, known, [=, this, had_plan = revision_ != kAbsent](const std::optional<Entry>& entry) {
+    if (!entry) return done(std::nullopt);
+    if (key == kPlanKey && had_plan && entry->revision == kAbsent)
+      return give_up("the plan has been deleted from etcd", done);
+    if (entry->revision == known || entry->revision == kAbsent) return done(Stored{entry->revision});
+    if (key == kPlanKey) return dig(*entry, *entry, done);
+    const auto value = unwrap(key, {}, entry->value);
+    done(value ? Stored{entry->revision, *value} : Stored{});
+  });
+}
+
+// Looks for the plan at `entry`, and then further under `top`, which is what etcd has now.
+void SignedStore::dig(const Entry& top, const Entry& entry, const Found& done) {
+  if (revision_ != kAbsent && top.slot.created != slot_.created) {
+    return give_up("the plan in etcd has been deleted, and another put in its place", done);
+  }
+  if (const auto plan = unwrap(kPlanKey, entry.slot, entry.value))
+    return trust(top, *plan, entry.slot != top.slot, done);
+  if (entry.slot.writes <= std::max<std::int64_t>(1, top.slot.writes - kDeepest))
+    return give_up(why_unsound(top.value), done);
+  etcd_.look_back(
+      kPlanKey, entry.revision - 1, [=, this, writes = entry.slot.writes](const std::optional<Entry>& older) {
+        older && older->slot.writes == writes - 1 ? dig(top, *older, done) : give_up(why_unsound(top.value), done);
+      });
+}
+
+// A plan that was buried is given the present revision, since that is what the next write has to expect.
+void SignedStore::trust(const Entry& top, const Buffer& plan, bool was_buried, const Found& done) {
+  distrust_.clear();
+  if (top.revision > revision_) std::tie(revision_, slot_) = std::pair(top.revision, top.slot);
+  if (was_buried && key_.may_write()) {
+    spdlog::warn("somebody without the cluster's key wrote over the plan in etcd; putting it back");
+    put_plan(plan, top.revision, top.slot, [](PutResult, Revision) {});
+  }
+  done(Stored{top.revision, plan});
+}
+
+void SignedStore::give_up(std::string reason, const Found& done) {
+  if (revision_ == kAbsent) throw Failure(reason);
+  if (reason != distrust_) spdlog::error("{}; going on as if etcd were down", reason);
+  distrust_ = std::move(reason);
+  done(std::nullopt);
+}
+
+void SignedStore::put(const std::string& key, Buffer value, Revision expected, Written done) {
+  if (key != kPlanKey) return etcd_.put(key, wrap(key, {}, value), expected, std::move(done));
+  TL_ASSERT(expected != kAnyRevision);
+  if (expected == kAbsent || expected == revision_)
+    return put_plan(value, expected, expected == kAbsent ? Slot{} : slot_, done);
+  // The caller had this plan from the coordinator, and not from here.
+  etcd_.look_up(key, kAbsent, [=, this](const std::optional<Entry>& entry) {
+    if (!entry) return done(PutResult::unknown, kAbsent);
+    entry->revision == expected ? put_plan(value, expected, entry->slot, done)
+                                : done(PutResult::conflict, entry->revision);
+  });
+}
+
+void SignedStore::put_plan(const Buffer& plan, Revision expected, Slot present, const Written& done) {
+  const Slot next{present.created, present.writes + 1};
+  etcd_.put(kPlanKey, wrap(kPlanKey, next, plan), expected, [=, this](PutResult result, Revision revision) {
+    if (result == PutResult::ok && revision > revision_) {
+      revision_ = revision;
+      slot_ = {expected == kAbsent ? revision : next.created, next.writes};
+    }
+    done(result, revision);
+  });
+}
+
+}  // namespace tidelock

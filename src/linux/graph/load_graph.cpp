@@ -1,0 +1,52 @@
+#include "linux/graph/load_graph.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <cstring>
+#include <filesystem>
+#include <fstream>
+
+#include "core/checksum.hpp"
+#include "core/suggest.hpp"
+#include "graph/graph_file.hpp"
+#include "linux/graph/plugin.hpp"
+
+namespace tidelock {
+
+std::string read_file(const std::string& path) {
+  constexpr std::size_t kMaxBytes = 64 * kMiB;  // A graph travels to agents in one message.
+  std::ifstream file(path, std::ios::binary);
+  std::string bytes;
+  std::array<char, 64 * kKiB> chunk{};
+  while (file) {
+    file.read(chunk.data(), chunk.size());
+    bytes.append(chunk.data(), static_cast<std::size_t>(file.gcount()));
+    if (bytes.size() > kMaxBytes)
+      throw BadInput(fmt::format("{}: over {} MiB; check the path", path, kMaxBytes / kMiB));
+  }
+  if (!file.eof()) throw BadInput(fmt::format("{}: {}; check the path", path, std::strerror(errno)));
+  return bytes;
+}
+
+LoadedGraph load_graph(const std::string& path) {
+  LoadedGraph loaded{.catalog = built_in_stages()};
+  loaded.graph = parse_graph(read_file(path), path, loaded.catalog, [&](const std::string& name) {
+    const Buffer code(read_file(std::filesystem::path(path).parent_path() / name));
+    Plugin plugin{name, sha256(code.view()), code};
+    load_plugin(plugin, loaded.catalog);
+    return plugin;
+  });
+  return loaded;
+}
+
+std::uint32_t find_output(const Graph& graph, const std::string& name) {
+  std::vector<std::string> names;
+  for (const LogSpec& output : graph.outputs) {
+    if (output.name == name) return static_cast<std::uint32_t>(names.size());
+    names.push_back(output.name);
+  }
+  throw BadInput(fmt::format("the graph has no output named '{}'; {}", name, suggest(name, names)));
+}
+
+}  // namespace tidelock

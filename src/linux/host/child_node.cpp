@@ -1,0 +1,74 @@
+#include "linux/host/child_node.hpp"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "core/codec.hpp"
+
+namespace tidelock {
+
+ChildNode::ChildNode(EventLoop& loop, const NodeSetup& setup, int slate, MappedRegion::LoopBells bells)
+    : node_(setup.id) {
+  std::array<int, 2> ends{};
+  or_fail(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "make a socket");
+  channel_ = Fd(ends[0]);
+  const Fd theirs(ends[1]);
+  fcntl(channel_.get(), F_SETFL, O_NONBLOCK);
+  send_packet(channel_.get(), {Packet::Kind::setup}, encode(setup).view());
+  process_ = std::make_unique<Process>(
+      loop,
+      ProcessOptions{.argv = {self_exe(), "node", setup.spec.name}, .fds = {theirs.get(), slate, bells[0], bells[1]}},
+      [this](ExitStatus status) { exited(status); });
+  watch_ = loop.watch(channel_.get(), EPOLLIN, [this](std::uint32_t events) {
+    drain();
+    if ((events & EPOLLHUP) != 0) watch_ = {};
+  });
+}
+
+bool ChildNode::frozen() const {
+  siginfo_t info{};
+  return waitid(P_PID, pid(), &info, WSTOPPED | WNOHANG | WNOWAIT) == 0 && info.si_pid != 0;
+}
+
+void ChildNode::assign(const Assignment& assignment, const RegionPtr& region, const Buffer& piece) {
+  const int channel = channel_.get();
+  const auto send_piece = [&] {
+    for (const auto& large : large_pieces_) {
+      const auto mapping = large.lock();
+      if (mapping && mapping->bytes().data() == piece.data())
+        return send_packet_by_fd(channel, {Packet::Kind::piece}, mapping->fd());
+    }
+    return send_packet(channel, {Packet::Kind::piece}, piece.view());
+  };
+  const bool sent =
+      send_packet_by_fd(channel, {Packet::Kind::region}, static_cast<const MappedRegion&>(*region).fd()) &&
+      send_packet(channel, {Packet::Kind::assignment}, encode(assignment).view()) && send_piece();
+  if (!sent) process_->signal(SIGKILL);
+}
+
+void ChildNode::drain() {
+  while (auto packet = receive_packet(channel_.get())) {
+    std::shared_ptr<Mapping> mapping;
+    const Buffer payload = payload_of(*packet, &mapping);
+    if (packet->header.kind == Packet::Kind::last_words) {
+      last_words_ = {static_cast<NodeExit::Cause>(packet->header.sum), std::string(payload.text())};
+      continue;
+    }
+    std::erase_if(large_pieces_, [](const auto& large) { return large.expired(); });
+    if (mapping) large_pieces_.push_back(mapping);
+    on_piece({packet->header.cut, node_, packet->header.sum, payload});
+  }
+}
+
+void ChildNode::exited(ExitStatus status) {
+  drain();
+  const bool from_outside = std::ranges::count(std::array{SIGKILL, SIGTERM, SIGINT, SIGHUP}, status.signal) > 0;
+  const NodeExit exit = last_words_.value_or(
+      NodeExit{from_outside ? NodeExit::Cause::killed : NodeExit::Cause::crashed, "it " + status.text()});
+  std::exchange(on_exit, nullptr)(exit);
+}
+
+}  // namespace tidelock

@@ -1,0 +1,31 @@
+// A node's process, as its agent sees it.
+#pragma once
+
+#include "linux/host/mapped_region.hpp"
+#include "linux/host/node_channel.hpp"
+#include "linux/os/process.hpp"
+#include "node/host.hpp"
+
+namespace tidelock {
+
+class ChildNode final : public NodeProcess {
+ public:
+  ChildNode(EventLoop& loop, const NodeSetup& setup, int slate, MappedRegion::LoopBells bells);
+
+  int pid() const override { return process_->pid(); }
+  bool frozen() const override;
+  void assign(const Assignment& assignment, const RegionPtr& region, const Buffer& piece) override;
+
+ private:
+  void drain();
+  void exited(ExitStatus status);
+
+  NodeId node_;
+  Fd channel_;
+  Watch watch_;
+  std::unique_ptr<Process> process_;
+  std::optional<NodeExit> last_words_;
+  std::vector<std::weak_ptr<Mapping>> large_pieces_;  // So that a rewind can hand one back without a copy.
+};
+
+}  // namespace tidelock

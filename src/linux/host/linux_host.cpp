@@ -1,0 +1,96 @@
+#include "linux/host/linux_host.hpp"
+
+#include <sys/eventfd.h>
+
+#include <future>
+
+#include "linux/host/child_node.hpp"
+#include "linux/os/limits.hpp"
+#include "linux/os/worker_pool.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr std::size_t kMostHugeBytes = 256 * kMiB;  // The loop waits while they are cleared, and must keep reporting.
+
+Fd make_bell() { return Fd(or_fail(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")); }
+
+Watch watch_bell(EventLoop& loop, const Fd& bell, Task task) {
+  return loop.watch(bell.get(), EPOLLIN, [fd = bell.get(), task = std::move(task)](std::uint32_t) {
+    eventfd_t count = 0;
+    eventfd_read(fd, &count);
+    task();
+  });
+}
+
+class ChildFeeder final : public FeederProcess {
+ public:
+  ChildFeeder(EventLoop& loop, std::vector<std::string> argv)
+      : process_(loop, {.argv = std::move(argv)}, [this](ExitStatus status) { crashed_ = !status.ok(); }) {}
+  bool crashed() const override { return crashed_; }
+
+ private:
+  bool crashed_ = false;
+  Process process_;
+};
+
+}  // namespace
+
+LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, std::vector<std::string> cluster_arguments)
+    : loop_(loop),
+      cluster_arguments_(std::move(cluster_arguments)),
+      agent_bell_(make_bell()),
+      relay_bell_(make_bell()),
+      agent_watch_(watch_bell(loop, agent_bell_,
+                              [this] {
+                                if (on_agent_bell) on_agent_bell();
+                              })),
+      relay_network_(relay_loop_, key),
+      relay_(relay_loop_, relay_network_),
+      relay_watch_(watch_bell(relay_loop_, relay_bell_, [this] { relay_.on_bell(); })),
+      relay_thread_(start_thread("relay", [this] { relay_loop_.run(); })) {}
+
+LinuxHost::~LinuxHost() { relay_loop_.stop(); }
+
+// A process comes back to an empty TLB after each switch, so with small pages every frame costs a page walk.
+RegionPtr LinuxHost::make_region(std::size_t bytes) {
+  const bool huge = bytes >= kHugePageBytes && bytes <= kMostHugeBytes;
+  if (huge) bytes += -bytes % kHugePageBytes;
+  require_memory(bytes);
+  auto region = std::make_shared<MappedRegion>(Mapping::create("tidelock-region", bytes),
+                                               MappedRegion::LoopBells{agent_bell_.get(), relay_bell_.get()});
+  if (!huge) return region;
+  // On a busy host this can take a second, and an agent that is silent for so long is taken for dead.
+  const auto done = std::make_shared<std::promise<void>>();
+  const std::future<void> finished = done->get_future();
+  start_thread("huge-pages", [region, done] {
+    region->use_huge_pages();
+    done->set_value();
+  }).detach();
+  finished.wait_for(100ms);
+  return region;
+}
+
+std::shared_ptr<SharedMemory> LinuxHost::make_slate(std::size_t bytes) {
+  return std::make_shared<MappedSlate>(Mapping::create("tidelock-slate", bytes));
+}
+
+std::unique_ptr<NodeProcess> LinuxHost::start_node(const NodeSetup& setup, const std::shared_ptr<SharedMemory>& slate) {
+  if (setup.spec.state_bytes > 16 * kMiB)
+    require_memory(setup.spec.state_bytes);  // Asking is slow, for many small ones.
+  return std::make_unique<ChildNode>(loop_, setup, static_cast<const MappedSlate&>(*slate).fd(),
+                                     MappedRegion::LoopBells{agent_bell_.get(), relay_bell_.get()});
+}
+
+std::unique_ptr<FeederProcess> LinuxHost::start_feeder(RunId run, const std::vector<LogId>& feeds) {
+  std::vector<std::string> argv{self_exe(), "synthesize", "--run", std::to_string(run)};
+  argv.insert(argv.end(), cluster_arguments_.begin(), cluster_arguments_.end());
+  for (const LogId log : feeds) argv.push_back(std::to_string(log));
+  return std::make_unique<ChildFeeder>(loop_, std::move(argv));
+}
+
+void LinuxHost::start_relay(RelayJob job) {
+  relay_loop_.post([this, job = std::move(job)] { relay_.start(job); });
+}
+
+}  // namespace tidelock

@@ -1,0 +1,129 @@
+#include "linux/host/node_main.hpp"
+
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <csignal>
+
+#include "core/codec.hpp"
+#include "graph/stage_state.hpp"
+#include "linux/graph/plugin.hpp"
+#include "linux/host/mapped_region.hpp"
+#include "linux/host/node_channel.hpp"
+#include "linux/os/cores.hpp"
+#include "linux/os/time_slice.hpp"
+#include "node/audit.hpp"
+#include "node/host.hpp"
+#include "node/node.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr std::size_t kForkAboveBytes = 2 * kMiB;  // Copying more than this takes longer than a fork.
+constexpr Duration kShortSlice = 200us;
+
+Packet expect_packet(Packet::Kind kind) {
+  auto packet = receive_packet(kChannelFd);
+  if (!packet) _exit(0);  // The agent has gone.
+  TL_ASSERT(packet->header.kind == kind);
+  return std::move(*packet);
+}
+
+void send_piece(Round cut, ByteView frames, Stage& stage, std::size_t size) {
+  std::uint32_t sum = ~0U;
+  std::vector<std::byte> small;
+  const Fd memory = size > Packet::kInlineBytes ? Mapping::create("tidelock-piece", 0) : Fd();
+  const ByteSink sink = [&](ByteView bytes) {
+    sum = checksum(bytes, sum);
+    memory ? write_all(memory.get(), bytes) : void(small.insert(small.end(), bytes.begin(), bytes.end()));
+  };
+  sink(frames);
+  save_state(stage, sink);
+  const Packet::Header header{Packet::Kind::piece, sum, cut};
+  if (!(memory ? send_packet_by_fd(kChannelFd, header, memory.get()) : send_packet(kChannelFd, header, small)))
+    _exit(1);
+}
+
+// A large state is saved by a copy of this process, while the original goes on with its rounds.
+void checkpoint(Round cut, ByteView frames, Stage& stage) {
+  std::size_t state_bytes = 0;
+  save_state(stage, [&](ByteView bytes) { state_bytes += bytes.size(); });
+  const pid_t child = state_bytes > kForkAboveBytes ? fork() : -1;
+  if (child > 0) return;
+  if (child == 0) {
+    prctl(PR_SET_PDEATHSIG, SIGKILL);
+    unpin(0);
+  }
+  send_piece(cut, frames, stage, frames.size() + state_bytes);
+  if (child == 0) _exit(0);
+}
+
+// If the copy dies, its piece never comes. Dying too gets the cut taken again.
+void reap_copies(int /*signal*/) {
+  const int error = errno;
+  for (int status = 0; waitpid(-1, &status, WNOHANG) > 0;) {
+    if (status != 0) raise(SIGKILL);
+  }
+  errno = error;
+}
+
+void run_generation(Node& node, MappedRegion& region) {
+  while (!node.superseded()) {
+    node.begin_turn(monotonic_now());
+    const std::optional<Sleep> sleep = node.end_turn(monotonic_now());
+    sleep ? region.sleep(sleep->until) : region.carry_on();
+  }
+  region.leave();
+}
+
+[[noreturn]] void serve() {
+  Packet first = expect_packet(Packet::Kind::setup);
+  auto setup = decode<NodeSetup>(payload_of(first));
+  prctl(PR_SET_NAME, setup.spec.name.c_str());
+  prctl(PR_SET_TIMERSLACK, 10'000);
+  std::signal(SIGCHLD, reap_copies);
+
+  Catalog catalog = built_in_stages();
+  for (const Plugin& plugin : std::exchange(setup.plugins, {})) load_plugin(plugin, catalog);
+  const StageType* type = catalog.find(setup.spec.stage);
+  if (type == nullptr) throw Failure("this machine's tidelock has no stage '" + setup.spec.stage + "'");
+  MappedSlate slate{Fd(kSlateFd)};
+  Node node(std::move(setup), *type, slate, checkpoint);
+  for (;;) {
+    const auto region = std::make_shared<MappedRegion>(expect_packet(Packet::Kind::region).memory,
+                                                       MappedRegion::LoopBells{kAgentBellFd, kRelayBellFd});
+    {
+      Packet assignment = expect_packet(Packet::Kind::assignment);
+      Packet piece = expect_packet(Packet::Kind::piece);
+      if (region->header().superseded) continue;
+      auto decoded = decode<Assignment>(payload_of(assignment));
+      // Two nodes that land on one core should take turns before their links run dry. On a crowded machine they all
+      // share, and switching less often matters more.
+      ask_for_time_slice(decoded.nodes_per_core <= 1 ? kShortSlice : 0us);
+      region->enter(decoded);
+      node.assign(std::move(decoded), region, payload_of(piece).view(), monotonic_now());
+    }
+    run_generation(node, *region);
+  }
+}
+
+int die(NodeExit::Cause cause, std::string_view message) {
+  send_packet(kChannelFd, {Packet::Kind::last_words, static_cast<std::uint32_t>(cause)},
+              std::as_bytes(std::span(message)));
+  return 1;
+}
+
+}  // namespace
+
+int node_main() {
+  try {
+    serve();
+  } catch (const Nondeterminism& error) {
+    return die(NodeExit::Cause::nondeterminism, error.what());
+  } catch (const std::exception& error) {
+    return die(NodeExit::Cause::crashed, error.what());
+  }
+}
+
+}  // namespace tidelock

@@ -1,0 +1,70 @@
+#include "linux/network/dialer.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kResolveTimeout = 5s;
+constexpr Duration kConnectTimeout = 2s;
+constexpr const char* kHungUp = "the peer closed the connection during the handshake";
+
+template <class Record>
+bool receive(Incoming<Record>& incoming, const Fd& socket) {
+  well_formed(incoming.read(socket) != Incoming<Record>::Status::closed, kHungUp);
+  return incoming.complete();
+}
+
+}  // namespace
+
+Dialer::Dialer(EventLoop& loop, Resolver& resolver, const ClusterKey& key, const Address& address, Lane lane, Done done)
+    : loop_(loop), key_(key), lane_(lane), done_(std::move(done)) {
+  give_up_after(kResolveTimeout, "the name server did not answer");
+  resolver.resolve(address, step_.guard([this](const std::optional<SocketAddress>& found) { connect(found); }));
+}
+
+void Dialer::connect(const std::optional<SocketAddress>& address) {
+  if (!address) return finish({}, "the host is unknown");
+  socket_ = start_connect(*address);
+  if (!socket_) return finish({}, error_text());
+  watch_ = loop_.watch(socket_.get(), EPOLLOUT, [this](std::uint32_t) { on_ready(); });
+  give_up_after(kConnectTimeout, "the host did not answer");
+}
+
+void Dialer::on_ready() {
+  if (!std::exchange(connected_, true)) {
+    if (const int error = connect_error(socket_)) return finish({}, error_text(error));
+    watch_.set_events(EPOLLIN);
+    return give_up_after(handshake::kTimeout, "the peer did not finish the handshake");
+  }
+  try {
+    if (!shake_hands()) return;
+  } catch (const Malformed& error) {
+    return finish({}, error.what());
+  }
+  finish(std::move(socket_), {});
+}
+
+// Returns whether both ends have proved the key.
+bool Dialer::shake_hands() {
+  if (!challenge_.complete()) {
+    if (!receive(challenge_, socket_)) return false;
+    response_ = handshake::respond(key_, challenge_.record, lane_, secret_);
+    well_formed(send_at_once(socket_, handshake::bytes_of(response_)), kHungUp);
+    return false;
+  }
+  if (!receive(verdict_, socket_)) return false;
+  keys_ = handshake::confirm(key_, challenge_.record, response_, verdict_.record, secret_);
+  return true;
+}
+
+void Dialer::give_up_after(Duration timeout, const char* reason) {
+  step_.renew();
+  loop_.after(timeout, step_.guard([this, reason] { finish({}, reason); }));
+}
+
+void Dialer::finish(Fd socket, const std::string& reason) {
+  step_.renew();
+  watch_ = {};
+  std::exchange(done_, nullptr)(std::move(socket), reason);
+}
+
+}  // namespace tidelock

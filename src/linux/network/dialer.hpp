@@ -1,0 +1,40 @@
+// Takes an address to an authenticated socket: resolve, connect, handshake.
+#pragma once
+
+#include "linux/network/handshake.hpp"
+#include "linux/network/socket.hpp"
+#include "linux/os/event_loop.hpp"
+
+namespace tidelock {
+
+class Dialer {
+ public:
+  // Gets a socket, or else the reason why not. Called once, never inside the constructor, and may destroy the dialer.
+  using Done = std::function<void(Fd socket, const std::string& reason)>;
+  Dialer(EventLoop& loop, Resolver& resolver, const ClusterKey& key, const Address& address, Lane lane, Done done);
+
+  const std::optional<SessionKeys>& keys() const { return keys_; }  // If the listener asked to encrypt.
+
+ private:
+  void connect(const std::optional<SocketAddress>& address);
+  void on_ready();
+  bool shake_hands();
+  void give_up_after(Duration timeout, const char* reason);
+  void finish(Fd socket, const std::string& reason);
+
+  EventLoop& loop_;
+  ClusterKey key_;
+  Lane lane_;
+  Done done_;
+  Fd socket_;
+  Watch watch_;
+  bool connected_ = false;
+  Incoming<handshake::Challenge> challenge_;
+  Digest secret_ = random_digest();
+  handshake::Response response_;
+  std::optional<SessionKeys> keys_;
+  Incoming<handshake::Verdict> verdict_;
+  Lifetime step_;  // Renewed with each step, which cancels the last one's timeout.
+};
+
+}  // namespace tidelock

@@ -1,0 +1,91 @@
+#include "linux/network/handshake.hpp"
+
+#include <fmt/format.h>
+
+namespace tidelock {
+namespace {
+
+constexpr std::string_view kWrongKey = "wrong key";
+constexpr std::string_view kWrongVersion = "wire version mismatch";
+
+}  // namespace
+
+bool is_refusal(std::string_view close_reason) {
+  return close_reason.starts_with(kWrongKey) || close_reason.starts_with(kWrongVersion);
+}
+
+namespace handshake {
+namespace {
+
+// All that is said, less the proofs. Each proof also names its role, so that none can be reflected back.
+struct Transcript {
+  Transcript(const Challenge& challenge, const Response& response, const Digest& listeners_nonce = {})
+      : challenge(challenge), response(response), listeners_nonce(listeners_nonce) {
+    this->response.signature = {};
+  }
+  Challenge challenge;
+  Response response;
+  Digest listeners_nonce;
+};
+
+// A new lane is for agents only, until it is listed here. Readers need checkpoints to export an observation.
+bool is_open_to_readers(Lane lane) { return lane == Lane::control || lane == Lane::log || lane == Lane::checkpoint; }
+
+std::optional<SessionKeys> agree(const Digest& secret, const Digest& theirs, const Transcript& said, bool dialer) {
+  const auto shared = x25519::agree(secret, theirs);
+  if (!shared) return std::nullopt;
+  const Digest out = hmac(*shared, "from the dialer", bytes_of(said));
+  const Digest back = hmac(*shared, "from the listener", bytes_of(said));
+  return dialer ? SessionKeys{out, back} : SessionKeys{back, out};
+}
+
+}  // namespace
+
+Response respond(const ClusterKey& key, const Challenge& challenge, Lane lane, const Digest& secret) {
+  well_formed(challenge.preamble.magic == Preamble{}.magic, "the peer is not a Tidelock agent");
+  if (challenge.preamble.version != kWireVersion) {
+    throw Malformed(fmt::format("{}: the peer speaks version {} and this program {}; install one release everywhere",
+                                kWrongVersion, challenge.preamble.version, kWireVersion));
+  }
+  Response response{.lane = lane,
+                    .may_write = key.may_write(),
+                    .nonce = challenge.encrypt != 0 ? x25519::public_key(secret) : secret};
+  response.signature = key.sign("dialer", bytes_of(Transcript(challenge, response)));
+  return response;
+}
+
+std::optional<SessionKeys> confirm(const ClusterKey& key, const Challenge& challenge, const Response& response,
+                                   const Verdict& verdict, const Digest& secret) {
+  const Transcript said(challenge, response, verdict.nonce);
+  if (!equal_in_constant_time(verdict.signature, key.sign("listener", bytes_of(said))) ||
+      !(key.may_write() || key.is_certified("listener", bytes_of(said), verdict.certificate))) {
+    throw Malformed(fmt::format("{}: the peer holds another; use the cluster's key file", kWrongKey));
+  }
+  if (challenge.encrypt == 0) return std::nullopt;
+  const auto keys = agree(secret, verdict.nonce, said, true);
+  well_formed(keys.has_value(), "the peer offered a weak key");
+  return keys;
+}
+
+std::optional<Admission> judge(const ClusterKey& key, const Challenge& challenge, const Response& response) {
+  if (response.preamble != Preamble{} || static_cast<std::size_t>(response.lane) >= kLaneCount) return {};
+  const bool reader = response.may_write == 0;
+  if (reader && !is_open_to_readers(response.lane)) return {};
+  const ClusterKey claimed = reader ? key.read_only() : key;
+  Transcript said(challenge, response);
+  if (!equal_in_constant_time(response.signature, claimed.sign("dialer", bytes_of(said)))) return {};
+
+  Admission admission;
+  if (challenge.encrypt != 0) {
+    const Digest secret = random_digest();
+    said.listeners_nonce = x25519::public_key(secret);
+    admission.keys = agree(secret, response.nonce, said, false);
+    if (!admission.keys) return {};
+  }
+  admission.verdict = {claimed.sign("listener", bytes_of(said)), said.listeners_nonce,
+                       reader ? key.certify("listener", bytes_of(said)) : Signature{}};
+  return admission;
+}
+
+}  // namespace handshake
+}  // namespace tidelock

@@ -1,0 +1,73 @@
+#include "linux/network/side_thread.hpp"
+
+#include <atomic>
+
+#include "linux/network/tcp_connection.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr std::size_t kMaxUndeliveredBytes = 64 * kMiB;
+
+std::size_t weight_of(const Message& message) { return kKiB + message.head.size() + message.body.size(); }
+
+class Proxy final : public Endpoint {
+ public:
+  Proxy(Loop& owner, EventLoop& side, Fd socket, const std::optional<SessionKeys>& keys) : side_(side) {
+    far_->socket = std::move(socket);
+    const auto arrive = life_.guard([this](const Message& message) {
+      far_->undelivered_bytes -= weight_of(message);
+      if (!closed()) deliver(message);
+    });
+    const auto end = life_.guard([this](const std::string& reason) { close(reason); });
+    side.post([&owner, &side, far = far_.get(), keys, arrive, end] {
+      far->connection = std::make_unique<TcpConnection>(side, std::move(far->socket), false, keys);
+      far->connection->on_message = [&owner, far, arrive](const Message& message) {
+        well_formed((far->undelivered_bytes += weight_of(message)) <= kMaxUndeliveredBytes, "a flood of requests");
+        owner.post(std::bind_front(arrive, message));
+      };
+      far->connection->on_close = [&owner, end](const std::string& reason) {
+        owner.post(std::bind_front(end, reason));
+      };
+    });
+  }
+  ~Proxy() override { release(); }
+
+  void send(std::uint8_t type, Buffer head, Buffers body) override {
+    if (closed()) return;
+    const std::size_t size = head.size() + Buffer::total_size(body);
+    far_->unqueued_bytes += size;
+    side_.post([far = far_.get(), type, head = std::move(head), body = std::move(body), size] {
+      far->connection->send(type, head, body);
+      far->queued_bytes = far->connection->queued_bytes();
+      far->unqueued_bytes -= size;
+    });
+  }
+  std::size_t queued_bytes() const override { return far_->unqueued_bytes + far_->queued_bytes; }
+  bool may_write() const override { return false; }
+
+ private:
+  // The side thread's. Tasks run in order, and the one that release() posts keeps it alive for all before it.
+  struct Far {
+    Fd socket;
+    ConnectionPtr connection;
+    std::atomic<std::size_t> undelivered_bytes = 0;
+    std::atomic<std::size_t> unqueued_bytes = 0;
+    std::atomic<std::size_t> queued_bytes = 0;
+  };
+
+  void release() override {
+    side_.post([far = far_] { far->connection.reset(); });
+  }
+
+  EventLoop& side_;
+  std::shared_ptr<Far> far_ = std::make_shared<Far>();
+};
+
+}  // namespace
+
+ConnectionPtr SideThread::adopt_reader(Fd socket, const std::optional<SessionKeys>& keys) {
+  return std::make_unique<Proxy>(owner_, loop_, std::move(socket), keys);
+}
+
+}  // namespace tidelock

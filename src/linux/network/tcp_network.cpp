@@ -1,0 +1,40 @@
+#include "linux/network/tcp_network.hpp"
+
+#include "linux/network/local_connection.hpp"
+#include "linux/network/tcp_connection.hpp"
+#include "linux/os/limits.hpp"
+
+namespace tidelock {
+
+TcpNetwork::TcpNetwork(EventLoop& loop, const ClusterKey& key) : loop_(loop), key_(key), resolver_(loop) {
+  keep_freed_memory();
+}
+
+ConnectionPtr TcpNetwork::dial(const Address& address, Lane lane) {
+  if (address != own_address_ || lane == Lane::frames || !server(lane)) {
+    return std::make_unique<TcpConnection>(loop_, resolver_, key_, address, lane);
+  }
+  auto [near, far] = LocalConnection::make_pair(loop_);
+  // A task has to be copyable, hence the shared pointer.
+  loop_.post(life_.guard([this, lane, far = std::make_shared<ConnectionPtr>(std::move(far))] {  //
+    offer(lane, std::move(*far));
+  }));
+  return std::move(near);
+}
+
+void TcpNetwork::serve(Lane lane, std::function<void(ConnectionPtr)> accept) { server(lane) = std::move(accept); }
+
+void TcpNetwork::adopt(Fd socket, Lane lane, bool may_write, const std::optional<SessionKeys>& keys) {
+  loop_.post(life_.guard([this, lane, may_write, keys, socket = std::make_shared<Fd>(std::move(socket))] {
+    if (may_write || lane != Lane::log)
+      return offer(lane, std::make_unique<TcpConnection>(loop_, std::move(*socket), may_write, keys));
+    if (!readers_) readers_.emplace(loop_);
+    offer(lane, readers_->adopt_reader(std::move(*socket), keys));
+  }));
+}
+
+void TcpNetwork::offer(Lane lane, ConnectionPtr connection) {
+  if (const auto accept = server(lane)) accept(std::move(connection));  // A copy, since it may stop serving.
+}
+
+}  // namespace tidelock

@@ -1,0 +1,137 @@
+#include "linux/os/process.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+#include <sys/wait.h>
+
+#include <csignal>
+#include <cstring>
+
+namespace tidelock {
+namespace {
+
+// All that the child needs, made beforehand: until it calls exec it borrows our memory, and may not allocate.
+struct Launch {
+  const ProcessOptions& options;
+  std::vector<char*> argv;
+  std::vector<int> fds;  // Each one's position is its number in the child.
+  pid_t parent;
+  int report;  // A pipe for errno. A successful exec closes it.
+};
+
+// Returns only on failure.
+void become_child(Launch& launch) {
+  if (launch.options.own_group && setpgid(0, 0) < 0) return;
+  if (launch.options.die_with_parent && (prctl(PR_SET_PDEATHSIG, SIGKILL) < 0 || getppid() != launch.parent)) return;
+
+  // First out of the way, since one descriptor's new number may be another's old one.
+  const int count = static_cast<int>(launch.fds.size());
+  const int report = fcntl(launch.report, F_DUPFD_CLOEXEC, count);
+  if (report < 0) return;
+  launch.report = report;
+  for (int& fd : launch.fds) {
+    if (fd = fcntl(fd, F_DUPFD_CLOEXEC, count); fd < 0) return;
+  }
+  for (int number = 0; number < count; ++number) {
+    if (dup2(launch.fds[number], number) < 0) return;
+  }
+  close_range(count, ~0U, CLOSE_RANGE_CLOEXEC);  // Ours are marked already; a library's may not be.
+
+  for (const int number : {SIGHUP, SIGINT, SIGQUIT, SIGPIPE, SIGTERM}) std::signal(number, SIG_DFL);
+  sigset_t none;
+  sigemptyset(&none);
+  sigprocmask(SIG_SETMASK, &none, nullptr);
+  execvp(launch.argv[0], launch.argv.data());
+}
+
+// This is what posix_spawn does, which however has no way to ask for a signal on the parent's death.
+[[gnu::noinline]] pid_t fork_and_exec(Launch& launch) {
+  const pid_t pid = vfork();  // NOLINT(*vfork)
+  if (pid != 0) return pid;
+  become_child(launch);  // NOLINT(*Vfork)
+  [[maybe_unused]] const ssize_t written = write(launch.report, &errno, sizeof errno);
+  _exit(127);
+}
+
+pid_t spawn(const ProcessOptions& options) {
+  const std::string action = "start " + options.argv.at(0);
+  const Fd nothing(or_fail(open("/dev/null", O_RDONLY | O_CLOEXEC), action));
+  Fd log;
+  if (!options.log.empty()) {
+    const std::string open_log = "open " + options.log.string();
+    log = Fd(or_fail(open(options.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644), open_log));
+  }
+  std::array<int, 2> ends{};
+  or_fail(pipe2(ends.data(), O_CLOEXEC), action);
+  const Fd report_in(ends[0]);
+  Fd report_out(ends[1]);
+
+  Launch launch{.options = options, .parent = getpid(), .report = report_out.get()};
+  for (const std::string& word : options.argv) launch.argv.push_back(const_cast<char*>(word.c_str()));
+  launch.argv.push_back(nullptr);
+  launch.fds = {options.input >= 0 ? options.input : nothing.get(), log ? log.get() : STDOUT_FILENO,
+                log ? log.get() : STDERR_FILENO};
+  if (options.output >= 0) launch.fds[STDOUT_FILENO] = options.output;
+  launch.fds.insert(launch.fds.end(), options.fds.begin(), options.fds.end());
+
+  const pid_t pid = or_fail(fork_and_exec(launch), action);
+  report_out = {};
+  int error = 0;
+  if (read(report_in.get(), &error, sizeof error) <= 0) return pid;
+  waitpid(pid, nullptr, 0);
+  throw Failure(fmt::format("cannot {}: {}", action, error_text(error)));
+}
+
+}  // namespace
+
+std::string self_exe() {
+  static const std::string path = std::filesystem::read_symlink("/proc/self/exe");
+  return path;
+}
+
+std::string ExitStatus::text() const {
+  if (signal == 0) return fmt::format("exited with code {}", code);
+  return fmt::format("was killed by signal {} ({})", signal, strsignal(signal));
+}
+
+Process::Process(EventLoop& loop, const ProcessOptions& options, OnExit on_exit)
+    : pid_(spawn(options)), own_group_(options.own_group) {
+  try {
+    pidfd_ = Fd(static_cast<int>(or_fail(syscall(SYS_pidfd_open, pid_, 0), "watch a process")));
+    watch_ = loop.watch(pidfd_.get(), EPOLLIN, [this, on_exit = std::move(on_exit)](std::uint32_t) {
+      const ExitStatus status = reap();
+      if (on_exit) on_exit(status);
+    });
+  } catch (const Failure&) {
+    reap();
+    throw;
+  }
+}
+
+Process::~Process() {
+  if (running_) reap();
+}
+
+void Process::signal(int number) const {
+  if (running_) kill(pid_, number);
+}
+
+ExitStatus Process::reap() {
+  // Until it is waited for, no other process or group can have its number.
+  kill(pid_, SIGKILL);
+  if (own_group_) kill(-pid_, SIGKILL);
+  int status = 0;
+  while (waitpid(pid_, &status, 0) < 0 && errno == EINTR) {
+  }
+  // Its orphans are ours to wait for only if this process is a subreaper.
+  while (own_group_ && waitpid(-pid_, nullptr, 0) > 0) {
+  }
+  running_ = false;
+  watch_ = {};
+  pidfd_ = {};
+  return WIFSIGNALED(status) ? ExitStatus{.signal = WTERMSIG(status)} : ExitStatus{.code = WEXITSTATUS(status)};
+}
+
+}  // namespace tidelock

@@ -1,0 +1,57 @@
+// A child process that cannot outlive its owner.
+#pragma once
+
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "linux/os/event_loop.hpp"
+
+namespace tidelock {
+
+// This program's path, for starting more of it.
+std::string self_exe();
+
+struct ProcessOptions {
+  std::vector<std::string> argv;  // A first word with no slash is sought in PATH.
+  std::vector<int> fds;           // The child gets these as 3, 4, ..., and no others. The caller keeps its own.
+  int input = -1;                 // Standard input; /dev/null if not given.
+  int output = -1;                // Standard output, if it is not to go where standard error goes.
+  std::filesystem::path log;      // Standard output and error are appended to it; ours if not given.
+  bool own_group = false;         // It leads a new process group, which is killed when it ends.
+  bool die_with_parent = true;    // Strictly, with the thread that started it.
+};
+
+struct ExitStatus {
+  int code = 0;    // If `signal` is 0.
+  int signal = 0;  // The one that killed it.
+
+  bool ok() const { return code == 0 && signal == 0; }
+  std::string text() const;  // Such as "exited with code 2".
+};
+
+class Process {
+ public:
+  using OnExit = std::function<void(ExitStatus)>;
+  // Throws Failure if the program cannot be started. `on_exit` runs on the loop, and may destroy this.
+  Process(EventLoop& loop, const ProcessOptions& options, OnExit on_exit);
+  // Kills it and waits for it, with no callback. To end many, signal them all first, so that they die side by side.
+  ~Process();
+  Process(const Process&) = delete;
+  Process& operator=(const Process&) = delete;
+
+  pid_t pid() const { return pid_; }
+  bool running() const { return running_; }
+  void signal(int number) const;
+
+ private:
+  ExitStatus reap();
+
+  pid_t pid_;
+  bool own_group_;
+  bool running_ = true;
+  Fd pidfd_;
+  Watch watch_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,58 @@
+#include "linux/os/worker_pool.hpp"
+
+#include <pthread.h>
+
+#include <csignal>
+
+namespace tidelock {
+
+std::jthread start_thread(const char* name, Task body) {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, &before);  // The thread inherits the mask, so there is no moment without it.
+  std::jthread thread([name, body = std::move(body)] {
+    pthread_setname_np(pthread_self(), name);
+    body();
+  });
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return thread;
+}
+
+WorkerPool::~WorkerPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    closing_ = true;
+  }
+  changed_.notify_all();
+  threads_.clear();
+}
+
+void WorkerPool::enqueue(Job job) {
+  std::unique_lock lock(mutex_);
+  jobs_.push_back(std::move(job));
+  const std::size_t wanted = std::min(busy_ + jobs_.size(), max_threads_);
+  lock.unlock();
+  changed_.notify_one();
+  if (threads_.size() < wanted) threads_.push_back(start_thread(name_, [this] { serve(); }));
+}
+
+void WorkerPool::serve() {
+  std::unique_lock lock(mutex_);
+  while (true) {
+    changed_.wait(lock, [this] { return closing_ || !jobs_.empty(); });
+    if (closing_) return;
+    Job job = std::move(jobs_.front());
+    jobs_.pop_front();
+    ++busy_;
+    lock.unlock();
+    job.work();
+    lock.lock();
+    --busy_;  // Before the callback can submit more, or that would start a thread for nothing.
+    lock.unlock();
+    loop_.post([job = std::move(job)] { job.done(); });
+    lock.lock();
+  }
+}
+
+}  // namespace tidelock
