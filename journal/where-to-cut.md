@@ -38,7 +38,23 @@ other, and the coordinator just looks at what the machines say they have. An old
 ## What we did not foresee
 
 Such a cut is not an instant. On a schedule all nodes are at about the same round, so the deepest reaches its share of
-the cut a whole path's delay after the sources do, and only one cut is under way at a time. For the observatory as
+the cut a whole path's delay after the sources do, and at first only one cut was under way at a time. For the observatory as
 specified that is about 1,200 rounds, or 60 ms. On 64 real machines with delays of 128 at 2,000 rounds/s it was over 2 s,
-and a killed node cost 1.0 s where we had expected 0.3 s. Several cuts under way at once would shorten that; it has not
-been tried.
+and a killed node cost 1.0 s where we had expected 0.3 s.
+
+Now up to eight are under way, evenly spaced (`coordinator/cut_schedule`). What matters to the reader is how far the
+*last* node goes back, since the sources' longer replay overlaps with it. In the simulator, on 40 hops of delay 128 at
+2,000 rounds/s, with twelve kills (`tests/sim/cuts_test.cpp`):
+
+| cuts under way | rounds that the last node went back: least, median, most |
+|---|---|
+| one | 831; 2,774; 5,316 |
+| up to eight | 53; 400; 722 |
+
+A graph that a cut crosses within one period, such as the observatory at full speed, still has one, and pays nothing. So
+does a graph with a state of over 8 MB, since each cut under way holds a copy of it in memory.
+
+We first thought of naming a cut whenever none was waiting for the disks. On paper that fails once storing a cut takes
+longer than the spacing: the pipeline drains completely, and leaves a hole as long as before. A fixed number under way
+throttles itself evenly instead. The nodes did not change: each still knows of one cut, and its agent names the next when
+the piece arrives.

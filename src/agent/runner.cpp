@@ -118,8 +118,17 @@ void Runner::obey(const Directive& directive) {
     return piece.node >= shape_.part.size() || !cuts_[shape_.part[piece.node]].keeps(piece.cut);
   });
   for (const auto& [part, nodes] : nodes_) {
-    for (const NodeId node : nodes) crew_.want_cut(node, cuts_[part].take);
+    for (const NodeId node : nodes) want_next_cut(node);
   }
+}
+
+// A node knows of one cut at a time.
+void Runner::want_next_cut(NodeId node) {
+  if (cuts_.empty()) return;
+  const std::vector<Round>& take = cuts_[shape_.part[node]].take;
+  const auto next = std::ranges::find_if(
+      take, [&](Round cut) { return shelf_.find(cut, node) == nullptr && !crew_.missed(node, started_, cut); });
+  crew_.want_cut(node, next == take.end() ? 0 : *next);
 }
 
 // Each directive is late by its own delay, so the one that puts the origin earliest is nearest to the truth.
@@ -132,6 +141,7 @@ void Runner::keep_schedule(Duration age) {
 
 void Runner::shelve(const Piece& piece) {
   shelf_.add(piece);
+  want_next_cut(piece.node);
   const std::vector<NodeId>& nodes = nodes_[shape_.part[piece.node]];
   const auto shelved = [&](NodeId node) { return shelf_.find(piece.cut, node) != nullptr; };
   if (std::ranges::all_of(nodes, shelved)) shelf_.persist(piece.cut, nodes);
@@ -166,9 +176,10 @@ void Runner::report(Report& report) {
   for (const auto& [id, link] : links_) report.links.push_back(link);
   if (!circuit_ || cuts_.empty()) return;
   for (const auto& [part, nodes] : nodes_) {
-    const Round cut = cuts_[part].take;
-    const auto missed = [&](NodeId node) { return crew_.missed(node, started_, cut) && !shelf_.find(cut, node); };
-    if (cut != 0 && std::ranges::any_of(nodes, missed)) report.missed_cuts[part] = cut;
+    for (const Round cut : cuts_[part].take) {
+      const auto missed = [&](NodeId node) { return crew_.missed(node, started_, cut) && !shelf_.find(cut, node); };
+      if (std::ranges::any_of(nodes, missed)) report.missed_cuts[part].push_back(cut);
+    }
   }
 }
 

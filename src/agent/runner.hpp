@@ -23,6 +23,7 @@ class Runner {
   void begin_generation();
   void keep_feeding();
   void keep_schedule(Duration age);
+  void want_next_cut(NodeId node);
   void shelve(const Piece& piece);
   void output_refused(LogId log, const Refused& refused);
   void fail(std::string reason);

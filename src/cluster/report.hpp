@@ -52,9 +52,9 @@ struct Report {
   std::vector<LinkReport> links;
   std::vector<Holding> holdings;  // By log.
   std::vector<ShelvedCut> shelf;
-  std::map<PartId, Round> missed_cuts;   // Asked for when a node was already past them.
-  std::vector<Incarnation> unreachable;  // Peers that it works with, and that do not answer it.
-  std::string page;                      // The URL at which it can be watched.
+  std::map<PartId, std::vector<Round>> missed_cuts;  // Asked for when a node was already past them.
+  std::vector<Incarnation> unreachable;              // Peers that it works with, and that do not answer it.
+  std::string page;                                  // The URL at which it can be watched.
   TL_FIELDS(machine, pid, revision, urgent, free_bytes, disk_full, run, started, broken, failure, submission, nodes,
             links, holdings, shelf, missed_cuts, unreachable, page)
 };
@@ -75,7 +75,7 @@ struct PieceOrder {
 };
 
 struct CutDirective {
-  Round take = 0;
+  std::vector<Round> take;  // In order.
   Round keep_from = 0;
   std::vector<Round> landmarks;  // Earlier cuts to keep all the same, in order.
   TL_FIELDS(take, keep_from, landmarks)

@@ -6,11 +6,8 @@ namespace tidelock {
 namespace {
 
 constexpr Duration kShortestPeriod = 150ms;  // A rewind goes back about this far.
-constexpr double kStateBytesPerS = 200e6;    // What one node's checkpoints may cost its machine's disk.
-constexpr Round kLeastLead = 8;
 constexpr Round kLandmarksRetained = 3;
 constexpr std::size_t kMostLandmarks = 5;  // Trimming may lag far behind a short retention.
-constexpr Duration kRateWindow = 100ms;
 
 // For each machine, the next one that can keep a second copy.
 std::vector<MachineId> buddies_of(const Plan& plan, const Census& census) {
@@ -29,12 +26,17 @@ std::vector<MachineId> buddies_of(const Plan& plan, const Census& census) {
 }  // namespace
 
 CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
-    : loop_(loop), graph_(std::move(graph)), shape_(cut_shape(*graph_)), parts_(shape_.parts) {
-  for (NodeId node = 0; node < graph_->nodes.size(); ++node) {
-    Part& part = parts_[shape_.part[node]];
-    part.nodes.push_back(node);
-    part.period = std::max({part.period, kShortestPeriod * (1 + shape_.parts / 8),
-                            from_seconds(static_cast<double>(graph_->nodes[node].state_bytes) / kStateBytesPerS)});
+    : loop_(loop), graph_(std::move(graph)), shape_(cut_shape(*graph_)) {
+  std::vector<std::vector<NodeId>> members(shape_.parts);
+  for (NodeId node = 0; node < graph_->nodes.size(); ++node) members[shape_.part[node]].push_back(node);
+  for (std::vector<NodeId>& nodes : members) {
+    Round depth = 0;
+    std::size_t state_bytes = 0;
+    for (const NodeId node : nodes) {
+      depth = std::max(depth, shape_.offset[node]);
+      state_bytes = std::max<std::size_t>(state_bytes, graph_->nodes[node].state_bytes);
+    }
+    parts_.push_back({std::move(nodes), CutSchedule(depth, state_bytes, kShortestPeriod * (1 + shape_.parts / 8))});
   }
   for (LogId log = 0; log < graph_->log_count(); ++log) parts_[shape_.part[graph_->log(log).node]].logs.push_back(log);
 }
@@ -50,7 +52,7 @@ void CutKeeper::update(const Plan& plan, const Census& census, const Progress& p
     choose_landmarks(part, plan);
     const bool measured = measure(part, plan, progress);
     const Round start = plan.halted ? kForever : plan.cuts[id];
-    bool missed = false;
+    std::vector<Round> missed;
     bool restoring = false;
     for (const NodeId node : part.nodes) {
       const Report* report = census.latest(plan.placement[node]);
@@ -59,16 +61,23 @@ void CutKeeper::update(const Plan& plan, const Census& census, const Progress& p
         const bool gone = start != 0 && !(part.cuts.contains(start) && part.cuts[start].contains(node));
         wants_rewind_ |= gone && report != nullptr;
       } else if (const auto miss = report->missed_cuts.find(id); miss != report->missed_cuts.end()) {
-        missed |= miss->second == part.directive.take;
+        missed.insert(missed.end(), miss->second.begin(), miss->second.end());
       }
     }
     part.directive.keep_from = restoring ? std::min(part.safe, start) : part.safe;
     if (plan.state != RunState::running) continue;
-    if (measured && !restoring && !plan.halted) choose_next(part, missed, plan);
+    CutSchedule& schedule = part.schedule;
+    if (measured && !restoring && !plan.halted) {
+      schedule.finish_up_to(std::max(part.safe, start - std::min<Round>(start, 1)));
+      schedule.abandon(missed);
+      schedule.name_next(loop_.now(), 3 * plan.report_period(), part.safe);
+      part.directive.take = schedule.under_way();
+    }
     // A machine has come back with a checkpoint that saves replaying all the way from an old one.
-    const auto worth_a_rewind = static_cast<Round>(part.rate * to_seconds(4 * part.period));
-    wants_rewind_ |= measured && !restoring && part.usable > std::max(start, part.front + worth_a_rewind);
-    std::set wanted{restoring ? start : 0, part.usable.value_or(0), part.directive.take};
+    const Round worth_a_rewind = schedule.rounds_in(4 * schedule.period());
+    wants_rewind_ |= measured && !restoring && part.usable > std::max(start, schedule.front() + worth_a_rewind);
+    std::set wanted{restoring ? start : 0, part.usable.value_or(0)};
+    wanted.insert(part.directive.take.begin(), part.directive.take.end());
     wanted.insert(part.directive.landmarks.begin(), part.directive.landmarks.end());
     for (const Round cut : wanted) order(part, cut, plan, census, buddies);
   }
@@ -125,34 +134,14 @@ void CutKeeper::choose_landmarks(Part& part, const Plan& plan) {
 
 // False until every node of the part has been heard from in this generation.
 bool CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) const {
-  part.front = 0;
+  Round front = 0;
   for (const NodeId node : part.nodes) {
     const NodeReport& report = progress.nodes[node];
-    if (report.generation != plan.generation) return part.sample.reset(), false;
-    part.front = std::max(part.front, report.round - std::min(report.round, shape_.offset[node]));
+    if (report.generation != plan.generation) return part.schedule.lose_track(), false;
+    front = std::max(front, report.round - std::min(report.round, shape_.offset[node]));
   }
-  if (part.sample) {
-    const auto [then, front_then] = *part.sample;
-    if (loop_.now() - then < kRateWindow) return true;
-    part.rate = static_cast<double>(part.front - std::min(part.front, front_then)) / to_seconds(loop_.now() - then);
-  }
-  part.sample = {loop_.now(), part.front};
+  part.schedule.note_front(loop_.now(), front);
   return true;
-}
-
-// The cut must lie far enough ahead that every node hears of it before getting there.
-void CutKeeper::choose_next(Part& part, bool missed, const Plan& plan) const {
-  const Duration ahead = std::max(part.period, 3 * plan.report_period());
-  const bool under_way = part.directive.take > part.safe && !missed;
-  if (under_way && loop_.now() - part.chosen_at < 2 * ahead) return;
-  if (!under_way) part.misses = missed ? std::min(part.misses + 1, 12) : 0;
-  const auto lead =
-      std::max(kLeastLead << part.misses, static_cast<Round>(std::min(part.rate * to_seconds(ahead), 1e15)));
-  const Round take = std::max(part.front, part.safe) + lead + lead * part.misses / 2;
-  // A cut that was chosen during a burst, such as a replay, can be minutes away at the present rate.
-  if (under_way && take + lead >= part.directive.take) return;
-  part.directive.take = take;
-  part.chosen_at = loop_.now();
 }
 
 // A node's piece belongs on its machine and on that machine's buddy. If its own disk is full, the next one stands in.

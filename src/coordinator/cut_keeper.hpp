@@ -1,9 +1,9 @@
 // Asks for checkpoints, gets each piece onto two machines, and knows which cut a rewind can start from.
 //
-// Each part of the graph has one cut under way at a time, so memory and disk are bounded and a slow disk just makes
-// checkpoints rarer. None of this is in etcd: what the machines report having is the truth.
+// None of this is in etcd: what the machines report having is the truth.
 #pragma once
 
+#include "coordinator/cut_schedule.hpp"
 #include "coordinator/progress.hpp"
 
 namespace tidelock {
@@ -37,24 +37,18 @@ class CutKeeper {
   using Copies = std::map<NodeId, std::vector<Copy>>;
   struct Part {
     std::vector<NodeId> nodes;
+    CutSchedule schedule;
     std::vector<LogId> logs;
-    Duration period{};
     std::map<Round, Copies> cuts;  // As reported.
     std::optional<Round> usable;
     Round safe = 0;
     CutDirective directive;
-    Time chosen_at{};
-    int misses = 0;
-    Round front = 0;                               // The latest cut that any of its nodes has passed.
-    std::optional<std::pair<Time, Round>> sample;  // Of the front.
-    double rate = 0;
   };
 
   void gather(const Plan& plan, const Census& census);
   void assess(Part& part, const Plan& plan, const Progress& progress) const;
   static void choose_landmarks(Part& part, const Plan& plan);
   bool measure(Part& part, const Plan& plan, const Progress& progress) const;
-  void choose_next(Part& part, bool missed, const Plan& plan) const;
   void order(const Part& part, Round cut, const Plan& plan, const Census& census,
              const std::vector<MachineId>& buddies);
 

@@ -1,0 +1,61 @@
+#include "coordinator/cut_schedule.hpp"
+
+#include <algorithm>
+
+namespace tidelock {
+namespace {
+
+constexpr double kStateBytesPerS = 200e6;  // What one node's checkpoints may cost its machine's disk.
+constexpr Round kMostUnderWay = 8;
+constexpr std::size_t kStateBytesUnderWay = 16 * kMiB;  // Of one node, unless a single piece is larger.
+constexpr Round kLeastLead = 8;
+constexpr int kMostMisses = 12;
+constexpr Duration kRateWindow = 100ms;
+
+}  // namespace
+
+CutSchedule::CutSchedule(Round depth, std::size_t state_bytes, Duration shortest_period)
+    : depth_(depth),
+      most_under_way_(std::clamp<Round>(kStateBytesUnderWay / (state_bytes + 1), 1, kMostUnderWay)),
+      period_(std::max(shortest_period, from_seconds(static_cast<double>(state_bytes) / kStateBytesPerS))) {}
+
+Round CutSchedule::rounds_in(Duration time) const {
+  return static_cast<Round>(std::min(rate_ * to_seconds(time), 1e15));
+}
+
+void CutSchedule::note_front(Time now, Round front) {
+  front_ = front;
+  if (sample_) {
+    const auto [then, front_then] = *sample_;
+    if (now - then < kRateWindow) return;
+    rate_ = static_cast<double>(front - std::min(front, front_then)) / to_seconds(now - then);
+  }
+  sample_ = {now, front};
+}
+
+void CutSchedule::finish_up_to(Round cut) {
+  if (std::erase_if(under_way_, [&](Round each) { return each <= cut; }) > 0) misses_ = 0;
+}
+
+void CutSchedule::abandon(const std::vector<Round>& missed) {
+  const auto was_missed = [&](Round cut) { return std::ranges::count(missed, cut) > 0; };
+  if (std::erase_if(under_way_, was_missed) > 0) misses_ = std::min(misses_ + 1, kMostMisses);
+}
+
+void CutSchedule::name_next(Time now, Duration notice, Round safe) {
+  const Duration ahead = std::max(period_, notice);
+  const Round lead = std::max(kLeastLead << misses_, rounds_in(ahead));
+  const Round next = std::max(front_, safe) + lead + lead * misses_ / 2;
+  // A cut that was named during a burst, such as a replay, can be minutes away at the present rate.
+  if (now - named_at_ >= 2 * ahead) std::erase_if(under_way_, [&](Round cut) { return cut > next + lead; });
+
+  const Round allowed = std::min(most_under_way_, 1 + depth_ / lead);
+  // A cut is under way while the front comes up to it, while it crosses the graph, and while its pieces are stored.
+  const Round spacing = (lead + depth_ + lead) / allowed;
+  if (!under_way_.empty() && (under_way_.size() >= allowed || next < under_way_.back() + std::max<Round>(1, spacing)))
+    return;
+  under_way_.push_back(next);
+  named_at_ = now;
+}
+
+}  // namespace tidelock
