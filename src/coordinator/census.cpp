@@ -9,23 +9,28 @@ constexpr Duration kTimeToGiveWay = 2500ms;  // Enough for any machine's turn to
 constexpr Duration kSettlingTime = 3s;
 constexpr Duration kFullDiskMemory = 3s;
 
-Duration least_patience(const Plan& plan) { return std::max<Duration>(500ms, 6 * plan.report_period()); }
+// A report may be equally late in a cluster of any size.
+Duration least_patience(const Plan& plan) { return std::max(plan.report_period() + 475ms, 4 * plan.report_period()); }
 
 }  // namespace
 
 Census::Census(Loop& loop, const Plan& plan, Incarnation presumed_dead)
     : loop_(loop),
       presumed_dead_(presumed_dead),
+      report_period_(plan.report_period()),
       least_patience_(least_patience(plan)),
       patience_(least_patience_),
       patience_changed_at_(loop.now()),
       roll_call_ends_(loop.now() + 2 * least_patience_),
       updated_at_(loop.now()) {}
 
+// Longer than the time between two reports, or two updates.
+Duration Census::moment() const { return std::max(patience_ / 5, report_period_ * 3 / 2); }
+
 bool Census::lives(const Member& member) const {
   const Time now = loop_.now();
   // After a mere reset, an agent dials again at once.
-  return now - member.heard_at < patience_ && (!member.hung_up_at || now - *member.hung_up_at < patience_ / 5);
+  return now - member.heard_at < patience_ && (!member.hung_up_at || now - *member.hung_up_at < moment());
 }
 
 bool Census::hear(Report report) {
@@ -55,7 +60,7 @@ void Census::hung_up(const std::string& name, Incarnation incarnation) {
 // If this process was the one that stood still, the others' reports are waiting in its sockets.
 void Census::allow_for_own_pause() {
   const Duration pause = loop_.now() - std::exchange(updated_at_, loop_.now());
-  if (pause < patience_ / 5) return;
+  if (pause < moment()) return;
   if (roll_call_ends_ > updated_at_ - pause) roll_call_ends_ += pause;
   for (auto& [name, member] : members_) {
     if (member.written_off) continue;
@@ -67,6 +72,7 @@ void Census::allow_for_own_pause() {
 std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
   allow_for_own_pause();
   const Time now = loop_.now();
+  report_period_ = plan.report_period();
   least_patience_ = least_patience(plan);
   if (now - patience_changed_at_ > kPatienceHalfLife)
     std::tie(patience_, patience_changed_at_) = std::pair(patience_ / 2, now);

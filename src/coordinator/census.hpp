@@ -55,6 +55,7 @@ class Census {
     bool written_off = false;
   };
 
+  Duration moment() const;
   bool lives(const Member& member) const;
   void allow_for_own_pause();
   void count_heads(const Plan& plan);
@@ -64,6 +65,7 @@ class Census {
 
   Loop& loop_;
   Incarnation presumed_dead_;
+  Duration report_period_;
   Duration least_patience_;
   Duration patience_;
   Time patience_changed_at_;

@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include <numeric>
+
 #include "world/world.hpp"
 
 namespace tidelock::sim {
@@ -36,7 +38,7 @@ struct Roll : testing::Test {
   // Only `talking` report. Gives the machines that were found to have lost their processes.
   Ids pass(Duration duration, const Ids& talking = {0, 1, 2, 3, 4}) {
     Ids lost;
-    for (const Time end = world.now() + duration; world.now() < end; world.run_for(25ms)) {
+    for (const Time end = world.now() + duration; world.now() < end; world.run_for(plan.report_period())) {
       for (const MachineId id : talking) census->hear(report(machine(id)));
       std::ranges::copy(census->update(plan, kRevision), std::back_inserter(lost));
     }
@@ -50,6 +52,16 @@ TEST_F(Roll, AMachineIsDownAfterHalfASecondOfSilence) {
   EXPECT_THAT(pass(200ms, {0, 1, 2, 3}), ElementsAre(4));
   EXPECT_FALSE(plan.machines[4].up);
   EXPECT_EQ(census->latest(4), nullptr);
+}
+
+TEST_F(Roll, AmongSixHundredASilentMachineIsNoticedNearlyAsSoon) {
+  Ids all(600);
+  std::iota(all.begin(), all.end(), 0);
+  for (MachineId id = 5; id < all.size(); ++id) plan.machines.push_back(machine(id));
+  pass(3s, all);
+  all.pop_back();
+  EXPECT_THAT(pass(450ms, all), IsEmpty());
+  EXPECT_THAT(pass(300ms, all), ElementsAre(599));
 }
 
 TEST_F(Roll, AClosedConnectionIsFatalSoonerUnlessTheAgentDialsAgain) {
