@@ -19,7 +19,7 @@ Circuit::Circuit(LogAccess access, Host& host, const Graph& graph, Wiring wiring
     Ring ring(*region_, placed.ring);
     ring.start_at(placed.read, placed.written);
     if (graph.is_feed(log)) {
-      feeds_.emplace_back(access, log, ring, end);
+      feeds_.try_emplace(log, access, log, ring, end);
     } else {
       outputs_.emplace_back(access, log, ring, kOutputMemoryBytes / outputs,
                             [on_refused, log = log](const Refused& refused) { on_refused(log, refused); });
@@ -39,7 +39,7 @@ Circuit::~Circuit() {
 
 void Circuit::pump() {
   region_->bell(kAgentBell).waiting_for = kAnything;
-  for (FeedPump& feed : feeds_) feed.pump();
+  for (auto& [log, feed] : feeds_) feed.pump();
   for (OutputPump& output : outputs_) output.pump();
 }
 
@@ -57,6 +57,12 @@ std::vector<LinkReport> Circuit::links() const {
     reports.push_back({link, ring.occupancy(), ring.peak()});
   }
   return reports;
+}
+
+std::map<LogId, Round> Circuit::fetched() const {
+  std::map<LogId, Round> ends;
+  for (const auto& [log, feed] : feeds_) ends[log] = feed.fetched_end();
+  return ends;
 }
 
 }  // namespace tidelock

@@ -21,6 +21,7 @@ class Circuit {
   const std::map<NodeId, Assignment>& assignments() const { return wiring_.nodes; }
   void set_schedule_origin(Time origin);
   std::vector<LinkReport> links() const;
+  std::map<LogId, Round> fetched() const;
 
  private:
   void pump();
@@ -28,7 +29,7 @@ class Circuit {
   Host& host_;
   Wiring wiring_;
   RegionPtr region_;
-  std::list<FeedPump> feeds_;
+  std::map<LogId, FeedPump> feeds_;
   std::list<OutputPump> outputs_;
   std::optional<Ticker> tender_;
 };

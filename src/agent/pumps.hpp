@@ -13,6 +13,7 @@ class FeedPump {
  public:
   FeedPump(LogAccess access, LogId log, Ring ring, Round end);
   void pump();
+  Round fetched_end() const { return fetched_end_; }
 
  private:
   Loop& loop_;

@@ -174,6 +174,7 @@ void Runner::report(Report& report) {
     links_[link.link] = {link.link, link.occupancy, std::max(link.peak, links_[link.link].peak)};
   }
   for (const auto& [id, link] : links_) report.links.push_back(link);
+  if (circuit_) report.fetched = circuit_->fetched();
   if (!circuit_ || cuts_.empty()) return;
   for (const auto& [part, nodes] : nodes_) {
     for (const Round cut : cuts_[part].take) {

@@ -55,8 +55,14 @@ struct Report {
   std::map<PartId, std::vector<Round>> missed_cuts;  // Asked for when a node was already past them.
   std::vector<Incarnation> unreachable;              // Peers that it works with, and that do not answer it.
   std::string page;                                  // The URL at which it can be watched.
+  std::map<LogId, Round> fetched;  // By feed: how much has been read for its node, and so was committed.
   TL_FIELDS(machine, pid, revision, urgent, free_bytes, disk_full, run, started, broken, failure, submission, nodes,
-            links, holdings, shelf, missed_cuts, unreachable, page)
+            links, holdings, shelf, missed_cuts, unreachable, page, fetched)
+
+  const Holding* holding(LogId log) const {
+    const auto found = std::ranges::lower_bound(holdings, log, {}, &Holding::log);
+    return found != holdings.end() && found->log == log ? &*found : nullptr;
+  }
 };
 
 // The body is the plan.

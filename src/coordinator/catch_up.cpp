@@ -1,7 +1,5 @@
 #include "coordinator/catch_up.hpp"
 
-#include "coordinator/log_steering.hpp"
-
 namespace tidelock {
 namespace {
 
@@ -10,8 +8,8 @@ std::vector<Round> ceilings_from_input(const Plan& plan, const Graph& graph, con
   std::vector<Round> stops(graph.nodes.size(), kForever);
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     const Tail& tail = plan.logs[feed].tail;
-    const Holding* head = holding_in(census.current(tail.pair[0].machine), feed);
-    if (tail.state != TailState::open || head == nullptr || plan.holder(tail.pair[0].machine) != tail.pair[0]) continue;
+    const Holding* head = census.holding(tail.pair[0].machine, feed);
+    if (tail.state != TailState::open || head == nullptr || !plan.is_present(tail.pair[0])) continue;
     stops[graph.log(feed).node] = std::max(tail.first, head->committed);
   }
   return resting_rounds(graph, stops);
@@ -22,11 +20,10 @@ Round ceiling_from_pair(const Plan& plan, const Census& census, LogId log, const
   Round ceiling = 0;
   bool a_disk_survives = false;
   for (const Holder& holder : tail.pair) {
-    const Holding* holding = holding_in(census.current(holder.machine), log);
-    const RoundSet* copy = holding == nullptr ? nullptr : holding->copy_of(tail.epoch);
+    const RoundSet* copy = census.copy_on(holder.machine, log, tail.epoch);
     if (copy == nullptr) return kForever;
     a_disk_survives |= plan.machines[holder.machine].disk == holder.disk;
-    if (!copy->empty()) ceiling = std::max(ceiling, copy->runs().back().end);
+    ceiling = std::max(ceiling, copy->end());
   }
   return a_disk_survives ? ceiling : kForever;
 }

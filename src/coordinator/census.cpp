@@ -188,6 +188,16 @@ const Report* Census::current(MachineId id) const {
   return report != nullptr && report->revision == revision_ ? report : nullptr;
 }
 
+const Holding* Census::holding(MachineId id, LogId log) const {
+  const Report* report = current(id);
+  return report == nullptr ? nullptr : report->holding(log);
+}
+
+const RoundSet* Census::copy_on(MachineId id, LogId log, Epoch epoch) const {
+  const Holding* held = holding(id, log);
+  return held == nullptr ? nullptr : held->copy_of(epoch);
+}
+
 const Report* Census::last_words(const std::string& name) const {
   const auto found = members_.find(name);
   return found == members_.end() ? nullptr : &found->second.report;

@@ -37,6 +37,9 @@ class Census {
   const Report* latest(MachineId id) const;
   // Also null if it has not yet seen the present plan, and so may be about to act on it.
   const Report* current(MachineId id) const;
+  // Both from its current report, and null if that has none.
+  const Holding* holding(MachineId id, LogId log) const;
+  const RoundSet* copy_on(MachineId id, LogId log, Epoch epoch) const;
   // A coordinator that has lost most of the cluster at once is probably the one that is cut off. For a while it
   // declares nobody dead and lets its pulse stop, so that the others take over. If none does, they are dead after all.
   bool gives_way() const;

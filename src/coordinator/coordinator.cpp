@@ -20,6 +20,7 @@ void keep_to_graph(Report& report, const Graph* graph) {
   for (const NodeReport& node : report.nodes) well_formed(node.node < graph->nodes.size(), "an unknown node");
   for (const LinkReport& link : report.links) well_formed(link.link < graph->links.size(), "an unknown link");
   for (const Holding& holding : report.holdings) well_formed(holding.log < graph->log_count(), "an unknown log");
+  for (const auto& [feed, end] : report.fetched) well_formed(graph->is_feed(feed) && end < kForever, "an unknown feed");
   // A stray piece is not the agent's doing, and it will drop it when it gets the answer to this.
   std::erase_if(report.shelf, [](const ShelvedCut& shelved) { return shelved.cut >= kForever; });
   for (ShelvedCut& cut : report.shelf) std::erase_if(cut.nodes, [&](NodeId id) { return id >= graph->nodes.size(); });

@@ -3,7 +3,6 @@
 #include <fmt/format.h>
 
 #include "coordinator/holdback.hpp"
-#include "coordinator/log_steering.hpp"
 #include "coordinator/maintenance.hpp"
 
 namespace tidelock {
@@ -14,7 +13,8 @@ void count_copies(const Census& census, LogId log, const Segment& segment, LogSt
   RoundSet once;
   RoundSet twice;
   for (const MachineId machine : segment.holders) {
-    const Holding* holding = holding_in(census.latest(machine), log);
+    const Report* report = census.latest(machine);
+    const Holding* holding = report == nullptr ? nullptr : report->holding(log);
     const RoundSet* copy = holding == nullptr ? nullptr : holding->copy_of(segment.epoch);
     if (copy == nullptr) continue;
     RoundSet has = *copy;
@@ -63,11 +63,13 @@ void describe_log(const Plan& plan, const Census& census, const RunSteering& run
                         old.ceiling == kForever ? "which only they can tell; see `tidelock seal --help`"
                                                 : fmt::format("at most {} rounds", old.ceiling)));
   }
-  if (tail.state == TailState::sealing) {
-    problem(
-        fmt::format("is closed until {} and {} can show where it ends; if they never will, see `tidelock seal --help`",
-                    plan.machines[tail.pair[0].machine].name, plan.machines[tail.pair[1].machine].name));
-  }
+  if (tail.state != TailState::sealing) return;
+  const auto is_up = [&](const Holder& holder) { return census.copy_on(holder.machine, log, tail.epoch) != nullptr; };
+  const bool old = std::ranges::all_of(tail.pair, is_up) && !plan.can_vouch(tail.pair) && entry.no_copy.end() == shown;
+  problem(
+      fmt::format("is closed until {} and {} can show where it ends{}; if they never will, see `tidelock seal --help`",
+                  plan.machines[tail.pair[0].machine].name, plan.machines[tail.pair[1].machine].name,
+                  old && shown > 0 ? ", as both have come back with old or empty disks" : ""));
 }
 
 void describe_run(const Plan& plan, const Census& census, const RunSteering& run, Status& status) {

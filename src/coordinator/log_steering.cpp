@@ -1,17 +1,17 @@
 #include "coordinator/log_steering.hpp"
 
+#include "coordinator/evidence.hpp"
 #include "coordinator/seal.hpp"
 
 namespace tidelock {
 
-const Holding* holding_in(const Report* report, LogId log) {
-  if (report == nullptr) return nullptr;
-  const auto found = std::ranges::lower_bound(report->holdings, log, {}, &Holding::log);
-  return found != report->holdings.end() && found->log == log ? &*found : nullptr;
-}
-
 LogSteering::LogSteering(Plan& plan, const Graph& graph, const Census& census, const Progress& progress)
-    : plan_(plan), graph_(graph), census_(census), progress_(progress), load_(plan.machines.size()) {
+    : plan_(plan),
+      graph_(graph),
+      census_(census),
+      progress_(progress),
+      load_(plan.machines.size()),
+      evidence_is_in_(all_evidence_is_in(plan, census)) {
   for (const LogLayout& log : plan.logs) {
     for (const Holder& holder : log.tail.pair) load_[holder.machine] += log.frame_bytes;
   }
@@ -66,18 +66,13 @@ Pair LogSteering::pick_pair(LogId log) {
 }
 
 bool LogSteering::serves(const Holder& holder) const {
-  return plan_.machines[holder.machine].up && plan_.holder(holder.machine) == holder &&
-         !census_.is_leaving(holder.machine) && !(census_.short_of_disk(holder.machine) && roomy_ >= 2);
+  return plan_.is_present(holder) && !census_.is_leaving(holder.machine) &&
+         !(census_.short_of_disk(holder.machine) && roomy_ >= 2);
 }
 
 // Whether any of them is up, and has yet to say what it makes of the present plan.
 bool LogSteering::awaited(const std::vector<MachineId>& machines) const {
   return std::ranges::any_of(machines, [&](MachineId id) { return plan_.machines[id].up && !census_.current(id); });
-}
-
-const RoundSet* LogSteering::copy_on(MachineId machine, LogId log, Epoch epoch) const {
-  const Holding* holding = holding_in(census_.current(machine), log);
-  return holding == nullptr ? nullptr : holding->copy_of(epoch);
 }
 
 void LogSteering::steer(LogId log, Remedy remedy) {
@@ -95,7 +90,7 @@ void LogSteering::steer(LogId log, Remedy remedy) {
   }
   Round on_both = kForever;
   for (const Holder& holder : tail.pair) {
-    const Holding* holding = holding_in(census_.current(holder.machine), log);
+    const Holding* holding = census_.holding(holder.machine, log);
     on_both = std::min(on_both, holding == nullptr ? 0 : holding->synced_end);
   }
   note_losses(log, {tail.epoch, {tail.first, on_both}, tail.holders()});
@@ -104,18 +99,18 @@ void LogSteering::steer(LogId log, Remedy remedy) {
 void LogSteering::seal(LogId log, Remedy remedy) {
   LogLayout& layout = plan_.logs[log];
   Tail& tail = layout.tail;
-  if (awaited(tail.holders())) return;
+  if (awaited(tail.holders()) || (layout.is_feed && !plan_.can_vouch(tail.pair) && !evidence_is_in_)) return;
 
   std::array<Witness, 2> witnesses;
   for (std::size_t i = 0; i < 2; ++i) {
     const Holder& then = tail.pair[i];
     const Holder now = plan_.holder(then.machine);
-    const Holding* holding = holding_in(census_.current(then.machine), log);
+    const Holding* holding = census_.holding(then.machine, log);
     if (plan_.machines[then.machine].up && (holding == nullptr || !holding->fenced)) return;  // Still reading its disk.
     if (holding != nullptr && holding->copy_of(tail.epoch) == nullptr) return;
     witnesses[i] = {holding, now.incarnation == then.incarnation, now.disk == then.disk};
   }
-  const auto copy = choose_end(tail, witnesses, progress_.committed(log), remedy != Remedy::wait);
+  const auto copy = choose_end(layout, witnesses, progress_.committed(log), remedy != Remedy::wait);
   if (!copy) {
     tail.state = TailState::sealing;
     return;
@@ -126,7 +121,7 @@ void LogSteering::seal(LogId log, Remedy remedy) {
     tail.copy = *copy;
   tail.state = TailState::copying;
   const auto has_copy = [&](const Holder& holder) {
-    const RoundSet* rounds = copy_on(holder.machine, log, tail.epoch);
+    const RoundSet* rounds = census_.copy_on(holder.machine, log, tail.epoch);
     return copy->empty() || (rounds != nullptr && rounds->covers(*copy));
   };
   if (!std::ranges::all_of(tail.next, has_copy)) return;
@@ -135,7 +130,7 @@ void LogSteering::seal(LogId log, Remedy remedy) {
   std::vector holders{tail.pair[0].machine, tail.pair[1].machine};
   if (plan_.any_up(holders)) holders = tail.holders();
   if (copy->end > tail.first) layout.sealed.push_back({tail.epoch, {tail.first, copy->end}, holders});
-  if (remedy == Remedy::catch_up && !choose_end(tail, witnesses, progress_.committed(log), false)) {
+  if (remedy == Remedy::catch_up && !choose_end(layout, witnesses, progress_.committed(log), false)) {
     layout.abandoned.push_back({tail.epoch, tail.pair, plan_.options.rounds});
   }
   tail = {.epoch = tail.epoch + 1, .first = copy->end, .pair = tail.next};
@@ -148,7 +143,7 @@ void LogSteering::steer_segment(LogId log, Segment& segment) {
   std::size_t able = 0;
   for (const MachineId machine : segment.holders) {
     if (census_.is_leaving(machine)) continue;
-    const RoundSet* rounds = copy_on(machine, log, segment.epoch);
+    const RoundSet* rounds = census_.copy_on(machine, log, segment.epoch);
     const bool is_whole = rounds != nullptr && rounds->covers(kept);
     if (is_whole) whole.push_back(machine);
     able += is_whole || (plan_.machines[machine].up && !census_.short_of_disk(machine)) ? 1 : 0;
@@ -168,7 +163,7 @@ void LogSteering::note_losses(LogId log, const Segment& segment) {
   RoundSet anywhere;
   bool all_answered = true;
   for (const MachineId machine : segment.holders) {
-    const RoundSet* rounds = copy_on(machine, log, segment.epoch);
+    const RoundSet* rounds = census_.copy_on(machine, log, segment.epoch);
     all_answered &= rounds != nullptr;
     if (rounds != nullptr) anywhere.add(*rounds);
   }

@@ -5,9 +5,6 @@
 
 namespace tidelock {
 
-// A machine's share of a log, if the report has one.
-const Holding* holding_in(const Report* report, LogId log);
-
 // What becomes of a closed tail whose pair cannot show where it ends.
 enum class Remedy : std::uint8_t {
   wait,
@@ -26,7 +23,6 @@ class LogSteering {
  private:
   bool serves(const Holder& holder) const;
   bool awaited(const std::vector<MachineId>& machines) const;
-  const RoundSet* copy_on(MachineId machine, LogId log, Epoch epoch) const;
   MachineId pick(const std::vector<MachineId>& taken, const std::vector<MachineId>& preferred);
   Pair pick_pair(LogId log);
 
@@ -40,6 +36,7 @@ class LogSteering {
   const Progress& progress_;
   std::vector<double> load_;  // By machine: the bytes that it writes in a round.
   std::size_t roomy_ = 0;     // Machines that are alive and have disk to spare.
+  bool evidence_is_in_;
 };
 
 }  // namespace tidelock

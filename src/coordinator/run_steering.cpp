@@ -1,6 +1,7 @@
 #include "coordinator/run_steering.hpp"
 
 #include "coordinator/catch_up.hpp"
+#include "coordinator/evidence.hpp"
 #include "graph/placement.hpp"
 
 namespace tidelock {
@@ -29,6 +30,7 @@ void RunSteering::steer(Plan& plan, const Census& census) {
     start(plan, census);
   if (plan.placement.empty()) return;
   progress_.update(plan, *graph_, census);
+  weigh_evidence(plan, *graph_, cuts_.shape(), census, progress_);
   cuts_.update(plan, census, progress_);
   if (census.workers() < 2) return;  // Nothing can be saved on one machine.
 
@@ -146,7 +148,7 @@ void RunSteering::trim(Plan& plan, const Census& census) {
     const Round needed_from = std::min(cuts_.safe(part), cuts_.directives()[part].keep_from);
     Round unwanted = committed - std::min(committed, plan.options.retain);
     if (graph_->is_feed(log)) {
-      const Holding* head = holding_in(census.current(plan.logs[log].tail.pair[0].machine), log);
+      const Holding* head = census.holding(plan.logs[log].tail.pair[0].machine, log);
       unwanted = std::min(unwanted, head == nullptr ? 0 : head->heard);
     }
     plan.logs[log].trimmed = std::max(plan.logs[log].trimmed, std::min(unwanted, needed_from));

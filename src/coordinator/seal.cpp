@@ -13,26 +13,28 @@ Round end_of_decay(const Tail& tail, const std::array<Witness, 2>& witnesses, Ro
     written.add(witness.holding->decayed);
     written_end = std::min(written_end, written.reach(from));
   }
-  const RoundSet decayed = sound.missing({from, written_end == kForever ? from : written_end});
-  return decayed.empty() ? from : decayed.runs().back().end;
+  return written_end == kForever ? from : std::max(from, sound.missing({from, written_end}).end());
 }
 
 }  // namespace
 
-std::optional<Rounds> choose_end(const Tail& tail, const std::array<Witness, 2>& witnesses, Round committed,
+std::optional<Rounds> choose_end(const LogLayout& log, const std::array<Witness, 2>& witnesses, Round committed,
                                  bool forced) {
+  const Tail& tail = log.tail;
   committed = std::max(committed, tail.first);
   int answers = 0;
   int trusted = 0;
   bool a_disk_survives = false;
   Round trusted_end = kForever;
   RoundSet on_either;
+  Round accounted_end = std::max({tail.first, log.trimmed, log.lost.end()});
   for (const auto& [holding, same_process, same_disk] : witnesses) {
     if (holding == nullptr) continue;
     ++answers;
     a_disk_survives |= same_disk;
     committed = std::max(committed, holding->committed);
     on_either.add(*holding->copy_of(tail.epoch));
+    accounted_end = std::max({accounted_end, on_either.end(), holding->decayed.end()});
     if (!same_process) continue;
     ++trusted;
     trusted_end = std::min(trusted_end, holding->synced_end);
@@ -40,6 +42,7 @@ std::optional<Rounds> choose_end(const Tail& tail, const std::array<Witness, 2>&
   if (trusted == 2) return Rounds{trusted_end, trusted_end};
   if (trusted == 1 && answers == 1) return Rounds{committed, std::max(committed, trusted_end)};
   if (!forced && (answers < 2 || !a_disk_survives)) return std::nullopt;
+  if (!forced && trusted == 0 && accounted_end < committed) return std::nullopt;
 
   committed = std::max(committed, end_of_decay(tail, witnesses, committed, on_either));
   // Below `committed`, a round that is missing was damaged, and is mended or reported. Above it, a round that neither

@@ -37,6 +37,7 @@ class RoundSet {
   RoundSet missing(Rounds wanted) const;
 
   bool empty() const { return runs_.empty(); }
+  Round end() const { return empty() ? 0 : runs_.back().end; }  // Of the last run.
   const std::vector<Rounds>& runs() const { return runs_; }
   std::string to_string() const;  // "3 to 9, 12", with both ends included.
 

@@ -98,6 +98,9 @@ struct Directory {
   LogId find_log(const std::string& name, bool is_feed) const;  // Throws BadInput.
   bool has_other(const Machine& machine) const;                 // Of that name.
   bool any_up(const std::vector<MachineId>& ids) const;
+  // Whether it is up, and still the process that was chosen.
+  bool is_present(const Holder& then) const { return machines[then.machine].up && holder(then.machine) == then; }
+  bool can_vouch(const Pair& pair) const { return is_present(pair[0]) || is_present(pair[1]); }
 };
 
 // Tests shrink these, to reach every edge with little data.

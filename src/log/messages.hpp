@@ -38,6 +38,8 @@ struct Refused {
   Refusal reason = Refusal::gap;
   Round round = 0;
   TL_FIELDS(reason, round)
+
+  Round confirmed = 0;  // Not sent: how much the writer had been told was on two disks.
 };
 
 // Head to backup. The body is records.

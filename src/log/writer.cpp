@@ -58,7 +58,8 @@ void LogWriter::receive(const Message& message) {
   heard_at_ = access_.loop.now();
   answered_ = true;
   if (message.type == Refused::kType) {
-    const auto refused = expect<Refused>(message);
+    auto refused = expect<Refused>(message);
+    refused.confirmed = accepted_ ? acked_ : 0;
     refused_ = true;
     connection_.reset();
     return on_refused(refused);

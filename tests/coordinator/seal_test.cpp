@@ -9,7 +9,8 @@ namespace {
 
 // A tail that opened at round 100.
 struct ChooseEnd : testing::Test {
-  const Tail tail{.epoch = 4, .first = 100};
+  LogLayout log{.tail = {.epoch = 4, .first = 100}};
+  const Tail& tail = log.tail;
   const Witness absent{};
   std::deque<Holding> holdings;
 
@@ -28,8 +29,8 @@ struct ChooseEnd : testing::Test {
 
   // "first..end" of what must be copied, which must not depend on which of the two was the head.
   std::string choose(const Witness& one, const Witness& other, Round committed = 0, bool forced = false) const {
-    const auto copy = choose_end(tail, {one, other}, committed, forced);
-    EXPECT_EQ(copy, choose_end(tail, {other, one}, committed, forced));
+    const auto copy = choose_end(log, {one, other}, committed, forced);
+    EXPECT_EQ(copy, choose_end(log, {other, one}, committed, forced));
     return copy ? std::to_string(copy->first) + ".." + std::to_string(copy->end) : "wait";
   }
 };
@@ -70,7 +71,20 @@ TEST_F(ChooseEnd, ATearInBothCopiesEndsTheLogWhateverLiesBeyondIt) {
 
 TEST_F(ChooseEnd, AGapBelowACommitMarkIsDamageAndDoesNotEndTheLog) {
   EXPECT_EQ(choose(restarted({{100, 120}, {121, 150}}, 145), restarted({{100, 120}})), "145..150");
-  EXPECT_EQ(choose(restarted({{100, 120}}), restarted({{100, 120}}), 130), "130..130");
+  EXPECT_EQ(choose(restarted({{100, 120}, {129, 130}}), restarted({{100, 120}}), 130), "130..130");
+}
+
+TEST_F(ChooseEnd, TwoDisksThatStopShortOfACommittedRoundAreOldAndShowNothing) {
+  EXPECT_EQ(choose(restarted({{100, 129}}), restarted({{100, 120}}), 130), "wait");
+  EXPECT_EQ(choose(restarted({{100, 129}}), emptied(), 130), "wait");
+  EXPECT_EQ(choose(restarted({{100, 129}}), restarted({{100, 120}}), 130, true), "130..130");
+}
+
+TEST_F(ChooseEnd, RoundsThatWereTrimmedOrAreKnownToBeLostDoNotMakeDisksLookOld) {
+  log.trimmed = 130;
+  EXPECT_EQ(choose(restarted({}), restarted({}), 130), "130..130");
+  log.lost.add({135, 140});
+  EXPECT_EQ(choose(restarted({{130, 135}}), restarted({{130, 135}}), 140), "140..140");
 }
 
 TEST_F(ChooseEnd, LastRoundsThatDecayedOnBothDisksStayInTheLog) {
