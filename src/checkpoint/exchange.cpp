@@ -7,14 +7,6 @@ namespace {
 
 constexpr Duration kPatience = 3s;
 
-struct WantPieces {
-  static constexpr std::uint8_t kType = 1;
-  RunId run = 0;
-  Round cut = 0;
-  std::vector<NodeId> nodes;
-  TL_FIELDS(run, cut, nodes)
-};
-
 }  // namespace
 
 PieceServer::PieceServer(Loop& loop, Network& network, RunId run, Shelf& shelf)

@@ -8,6 +8,14 @@
 
 namespace tidelock {
 
+struct WantPieces {
+  static constexpr std::uint8_t kType = 1;
+  RunId run = 0;
+  Round cut = 0;
+  std::vector<NodeId> nodes;
+  TL_FIELDS(run, cut, nodes)
+};
+
 // Answers requests from a shelf.
 class PieceServer {
  public:

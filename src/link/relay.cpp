@@ -9,16 +9,6 @@ constexpr Duration kDialPeriod = 5ms;
 constexpr Duration kKeepAlivePeriod = 100ms;
 constexpr Duration kPatience = 3s;
 
-// Each generation makes its own connections, so a frame from an old one has no way in.
-struct Hello {
-  static constexpr std::uint8_t kType = 1;
-  RunId run = 0;
-  Generation generation = 0;
-  MachineId from = 0;
-  MachineId to = 0;
-  TL_FIELDS(run, generation, from, to)
-};
-
 }  // namespace
 
 Relay::Relay(Loop& loop, Network& network)
@@ -51,7 +41,7 @@ void Relay::keep_connected() {
   for (auto& [peer, trunk] : trunks_) {
     if (job_.self < peer && (!trunk.connected() || now - trunk.heard_at() > kPatience)) {
       ConnectionPtr connection = network_.dial(job_.peers.at(peer), Lane::frames);
-      send(*connection, Hello{job_.run, job_.generation, job_.self, peer});
+      send(*connection, TrunkHello{job_.run, job_.generation, job_.self, peer});
       trunk.attach(std::move(connection));
     }
     settled &= trunk.answered();
@@ -61,7 +51,7 @@ void Relay::keep_connected() {
 }
 
 void Relay::greet(Caller& caller, const Message& message) {
-  const auto hello = expect<Hello>(message);
+  const auto hello = expect<TrunkHello>(message);
   ConnectionPtr connection = std::move(caller.connection);
   callers_.close(caller);
   const bool current = hello.run == job_.run && hello.generation == job_.generation && hello.to == job_.self;

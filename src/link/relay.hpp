@@ -7,6 +7,16 @@
 
 namespace tidelock {
 
+// Opens a trunk. Each generation makes its own connections, so a frame from an old one has no way in.
+struct TrunkHello {
+  static constexpr std::uint8_t kType = 1;
+  RunId run = 0;
+  Generation generation = 0;
+  MachineId from = 0;
+  MachineId to = 0;
+  TL_FIELDS(run, generation, from, to)
+};
+
 class Relay {
  public:
   Relay(Loop& loop, Network& network);

@@ -1,9 +1,10 @@
 // A peer says anything at all, on every lane of every agent. With the read-only key it can change nothing, and get
 // little out of proportion to what it sends. With the full key it can ruin the observation, but not crash an agent.
-#include "checkpoint/transfer.hpp"
+#include "checkpoint/exchange.hpp"
 #include "cluster/request.hpp"
 #include "core/wire.hpp"
 #include "draw.hpp"
+#include "link/relay.hpp"
 #include "log/messages.hpp"
 #include "small_cluster.hpp"
 
@@ -11,23 +12,6 @@ using namespace tidelock;
 using namespace tidelock::fuzz;
 
 namespace {
-
-// The shapes of the messages that their files keep to themselves.
-struct WantPieces {
-  static constexpr std::uint8_t kType = 1;
-  RunId run = 0;
-  Round cut = 0;
-  std::vector<NodeId> nodes;
-  TL_FIELDS(run, cut, nodes)
-};
-struct Hello {
-  static constexpr std::uint8_t kType = 1;
-  RunId run = 0;
-  Generation generation = 0;
-  MachineId from = 0;
-  MachineId to = 0;
-  TL_FIELDS(run, generation, from, to)
-};
 
 template <class M>
 void send_drawn(Connection& connection, Draw& draw) {
@@ -52,7 +36,7 @@ void talk(Connection& connection, Lane lane, Draw& draw) {
     case Lane::control: return send_one_of<Request, Report>(connection, draw);
     case Lane::log: return send_one_of<Fetch, Append, Replicate>(connection, draw);
     case Lane::checkpoint: return send_one_of<WantPieces, Chunk>(connection, draw);
-    default: return send_one_of<Hello>(connection, draw);
+    default: return send_one_of<TrunkHello>(connection, draw);
   }
 }
 
