@@ -18,6 +18,7 @@ struct Options {
   std::uint64_t seeds = 1;
   unsigned jobs = 1;
   std::uint64_t most_failures = 20;
+  bool only_crowded = false;
   bool verbose = false;
 };
 
@@ -35,13 +36,23 @@ struct Board {
   std::array<Worker, kMostJobs> workers;
 };
 
+// What went wrong, if anything. Every eighth seed runs a second time, on crowded machines.
+std::string try_seed(std::uint64_t seed, const Options& options, Tally& tally) {
+  if (!options.only_crowded) {
+    std::string violation = run_trial(seed, false, tally, options.verbose).violation;
+    if (!violation.empty() || seed % 8 != 0) return violation;
+  }
+  const std::string violation = run_trial(seed, true, tally, options.verbose).violation;
+  return violation.empty() ? "" : "when crowded, " + violation;
+}
+
 void work(const Options& options, Board& board, Board::Worker& self) {
   Tally tally;
   for (std::uint64_t next = 0; board.failed < options.most_failures && (next = board.started++) < options.seeds;) {
     self.seed = options.seed + next;
-    const Verdict verdict = run_trial(self.seed, tally, options.verbose);
-    ++(verdict.violation.empty() ? board.passed : board.failed);
-    if (!verdict.violation.empty()) fmt::print("seed {}: {}\n", self.seed, verdict.violation);
+    const std::string violation = try_seed(self.seed, options, tally);
+    ++(violation.empty() ? board.passed : board.failed);
+    if (!violation.empty()) fmt::print("seed {}: {}\n", self.seed, violation);
     std::fflush(stdout);
   }
   self.tally_bytes = encode(tally).text().copy(self.tally.data(), self.tally.size());
@@ -84,6 +95,7 @@ int main(int argc, char** argv) {
   app.add_option("--seeds", options.seeds, "How many to run");
   app.add_option("--jobs", options.jobs, "How many at a time")->check(CLI::Range(1U, tidelock::sim::Board::kMostJobs));
   app.add_option("--most-failures", options.most_failures, "Stop after this many");
+  app.add_flag("--crowded", options.only_crowded, "Run every seed on crowded machines, and only so");
   app.add_flag("--verbose", options.verbose, "Show every fault, plan and log line, with simulated times");
   CLI11_PARSE(app, argc, argv);
   return tidelock::sim::hunt(options);

@@ -61,6 +61,40 @@ BUGS = {
         "link/relay.cpp", "hello.generation == job_.generation", "true"),
 }
 
+# These can show only on crowded machines, so only such runs are tried.
+CROWDED_BUGS = {
+    "give back a buffer that still holds frames": (
+        "link/loans.cpp", " || loan != loan_of(buffer_of(loan), ring.read())", ""),
+    "write on without extending the loan": (
+        "link/loans.cpp", "(loan != kNoLoan) counters.loan.compare", "(false) counters.loan.compare"),
+    "borrow while the link's own slots hold frames": (
+        "link/loans.cpp", " && ring.read() == ring.written()", ""),
+    "lend more buffers than a core has": (
+        "link/loans.cpp", "lowest >= kBuffersPerCore", "lowest > kBuffersPerCore"),
+    "give a buffer back to the wrong core": (
+        "link/loans.cpp", "ledger(index / kBuffersPerCore)", "ledger(0)"),
+    "size the buffers for the last link, not the largest": (
+        "agent/wiring.cpp", "std::max(loans.buffer_bytes, bytes)", "bytes"),
+    "borrow for a link that holds frames at a cut": (
+        "agent/wiring.cpp", "frames_held == 0 && ", ""),
+    "forget a branch's sources when its outlet has room": (
+        "link/ring.hpp", "place_.writer - place_.branch_bells;", "place_.writer;"),
+    "hold a branch back to the very end": (
+        "node/node.cpp", "room_end < assignment_.end", "room_end < kForever"),
+    "let a node with two ports into a branch": (
+        "agent/crowding.cpp", "spec.outputs.size() != 1", "spec.outputs.size() < 1"),
+    "lose the nodes that an idle core takes over": (
+        "link/rota.cpp", "*node)) make_ready(*node, to);", "*node) && *node == spare.node) make_ready(*node, to);"),
+    "leave a core busy with nobody on it": (
+        "link/rota.cpp", "      leave_idle(core);\n", ""),
+    "make a node ready and wake no core": (
+        "link/region_view.cpp", "if (!core_) rota().staff_an_idle_core();", ""),
+    "wake no core after losing one's own": (
+        "link/rota.cpp", "staff(core);\n  staff_an_idle_core();", "staff(core);"),
+    "pin a node after a rewind": (
+        "link/region_view.cpp", "moves && !header().superseded", "moves"),
+}
+
 
 def copy_tree():
     """Always to the same place, so that ccache helps."""
@@ -80,16 +114,17 @@ def build(tree, jobs):
         sys.exit(made.stdout[-3000:])
 
 
-def hunt(tree, seeds, jobs):
+def hunt(tree, seeds, jobs, crowded=False):
     """The lowest seed that fails and why, or None. Seeds start in order, so none below it is left out."""
     command = [tree / "build/tidelock_sim", "--seeds", str(seeds), "--jobs", str(jobs), "--most-failures", "1"]
+    command += ["--crowded"] * crowded
     found = re.findall(r"^seed (\d+): (.*)", subprocess.run(command, capture_output=True, text=True).stdout, re.M)
     return min(((int(seed), why) for seed, why in found), default=None)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("words", nargs="*", help="plant only the bugs whose names contain one of these")
+    parser.add_argument("words", nargs="*", help="plant only the bugs whose names contain one of these, or the 'crowded' ones")
     parser.add_argument("--seeds", type=int, default=20000)
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     options = parser.parse_args()
@@ -99,8 +134,8 @@ def main():
     if unplanted := hunt(tree, 2000, options.jobs):
         sys.exit("seed {} fails with nothing planted: {}".format(*unplanted))
     print("| bug | first seed | caught by |\n|---|---|---|", flush=True)
-    for name, (path, right, wrong) in BUGS.items():
-        if options.words and not any(word in name for word in options.words):
+    for name, (path, right, wrong) in (BUGS | CROWDED_BUGS).items():
+        if options.words and not any(word in f"{name} {'crowded' * (name in CROWDED_BUGS)}" for word in options.words):
             continue
         file = tree / "src" / path
         sound = file.read_text()
@@ -108,7 +143,8 @@ def main():
         if sound.count(right) == 1:
             file.write_text(sound.replace(right, wrong))
             build(tree, options.jobs)
-            caught, excuse = hunt(tree, options.seeds, options.jobs), f"MISSED in {options.seeds} seeds"
+            caught = hunt(tree, options.seeds, options.jobs, name in CROWDED_BUGS)
+            excuse = f"MISSED in {options.seeds} seeds"
             file.write_text(sound)
         missed += caught is None
         print("| {} | {} | {} |".format(name, *(caught or ("", excuse))), flush=True)

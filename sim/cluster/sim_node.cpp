@@ -46,7 +46,7 @@ class SimNode::Driver {
   }
 
   void run_step() {
-    asleep_ = false;
+    rousable_ = false;
     try {
       return (this->*next_step_)();
     } catch (const BrokenInvariant&) {
@@ -66,11 +66,12 @@ class SimNode::Driver {
     const Order order = std::move(orders_.front());
     orders_.pop_front();
     assignment_ = order.assignment;
-    region_ = order.region;
-    static_cast<SimRegion&>(*order.region).listen(assignment_.bell, life_.guard([this] {
-      if (std::exchange(asleep_, false)) resume_after(wake_up(), &Driver::begin_turn);
+    region_ = std::make_shared<SimRegion>(static_cast<const SimRegion&>(*order.region));
+    region_->listen(assignment_.bell, life_.guard([this] {
+      if (std::exchange(rousable_, false)) resume_after(wake_up(), &Driver::wait);
     }));
-    node_.assign(assignment_, order.region, order.piece.view(), process_.now());
+    region_->enter(assignment_.bell, assignment_.branch(), static_cast<int>(process_.id()));
+    node_.assign(assignment_, region_, order.piece.view(), process_.now());
     begin_turn();
   }
 
@@ -96,9 +97,31 @@ class SimNode::Driver {
   void end_turn() {
     constexpr Duration kEmptyTurn = 200ns;
     const std::optional<Sleep> sleep = node_.end_turn(process_.now());
-    if (!sleep) return resume_after(kEmptyTurn, &Driver::begin_turn);
-    asleep_ = true;
-    if (sleep->until != kNever) resume_after(sleep->until - process_.now() + wake_up(), &Driver::begin_turn);
+    if (!sleep) {
+      region_->carry_on();
+      return resume_after(kEmptyTurn, &Driver::begin_turn);
+    }
+    until_ = sleep->until;
+    // On the rota, a node can be called to another core before it has given up its own.
+    region_->has_rota() ? resume_after(wake_up(), &Driver::go_to_sleep) : go_to_sleep();
+  }
+
+  void go_to_sleep() {
+    region_->give_up_core();
+    wait();
+  }
+
+  void wait() {
+    rousable_ = region_->must_wait().has_value();
+    region_->set_asleep(assignment_.bell, rousable_);
+    if (!rousable_) return begin_turn();
+    if (until_ != kNever) resume_after(until_ - process_.now() + wake_up(), &Driver::time_is_up);
+  }
+
+  void time_is_up() {
+    until_ = kNever;
+    region_->time_is_up();
+    wait();
   }
 
   void checkpoint(Round cut, ByteView frames, Stage& stage) {
@@ -113,12 +136,13 @@ class SimNode::Driver {
   std::shared_ptr<SharedMemory> slate_;
   Node node_;
   Assignment assignment_;
-  RegionPtr region_;
+  std::shared_ptr<SimRegion> region_;
   std::deque<Order> orders_;
   void (Driver::*next_step_)() = nullptr;
   std::uint64_t ticket_ = 0;
-  bool idle_ = false;    // Waiting for an order.
-  bool asleep_ = false;  // Waiting for its bell.
+  bool idle_ = false;      // Waiting for an order.
+  bool rousable_ = false;  // Asleep, and not yet roused.
+  Time until_ = kNever;    // Of that sleep.
   NodeExit exit_{NodeExit::Cause::killed, "it was killed"};
   Lifetime life_;
 };

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 
 #include "client/feed_client.hpp"
-#include "hunt/violation.hpp"
 #include "reference/reference.hpp"
+#include "world/violation.hpp"
 
 namespace tidelock::sim {
 

@@ -2,7 +2,7 @@
 
 #include <bit>
 
-#include "hunt/violation.hpp"
+#include "world/violation.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "hunt/violation.hpp"
+#include "world/violation.hpp"
 
 namespace tidelock::sim {
 

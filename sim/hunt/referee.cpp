@@ -1,6 +1,6 @@
 #include "hunt/referee.hpp"
 
-#include "hunt/violation.hpp"
+#include "world/violation.hpp"
 
 namespace tidelock::sim {
 
@@ -74,6 +74,7 @@ void Referee::run_reference() {
 // From the rounds that the two ends have really run, whatever any ring's counters say.
 void Referee::check_links(NodeId node, const Assignment& assignment, Round round) {
   rounds_[{assignment.generation, node}] = round;
+  if (!assignment.ports.empty() && assignment.ports[0].ring.borrows) ++borrowing_turns_;
   const auto round_of = [&](NodeId end) {
     const auto found = rounds_.find({assignment.generation, end});
     return found == rounds_.end() ? shape_.round_at(end, assignment.cut) : found->second;

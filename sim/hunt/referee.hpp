@@ -20,6 +20,7 @@ class Referee {
   Round confirmed(LogId log) const { return confirmed_[log]; }                       // One past the last such round.
   const Buffer& frame(LogId log, Round round) const { return frames_[log][round]; }  // Empty if nobody has seen it.
   Round compared() const { return reference_.round(); }  // Rounds of output that the reference has vouched for.
+  std::uint64_t borrowing_turns() const { return borrowing_turns_; }
   Drives& drives() { return drives_; }
   // By log, the confirmed rounds that have not been trimmed and have fewer than one or two sound copies.
   std::vector<RoundSet> short_of(int copies) const;
@@ -39,6 +40,7 @@ class Referee {
   std::vector<Round> shown_;  // By status.
   ReferenceRun reference_;
   std::map<std::pair<Generation, NodeId>, Round> rounds_;
+  std::uint64_t borrowing_turns_ = 0;
 };
 
 }  // namespace tidelock::sim

@@ -7,17 +7,23 @@
 
 namespace tidelock::sim {
 
+// What the agents are told of their cores. With the first they never use the rota.
+enum class Cores : std::uint8_t { left_to_the_kernel, each_machines_own, shared_by_all };
+
 struct Scenario {
   Graph graph;
   RunOptions options;
   LogTuning tuning;
+  std::uint32_t cores = 2;
+  Cores cores_are = Cores::left_to_the_kernel;
   Duration storm{};                  // How long faults go on. The run takes about as long.
   std::vector<Duration> round_cost;  // By node.
   bool rivals = false;               // Clients compete for the feeds, with different bytes.
   bool erasure = false;              // Every copy of some rounds is destroyed.
   bool lasting = false;              // One fault does not end until the run has. The others are mild.
 
-  static Scenario draw(Random& random, const Catalog& catalog);
+  // A crowded one has enough nodes on a machine for them to take turns, and for their links to borrow memory.
+  static Scenario draw(Random& random, const Catalog& catalog, bool crowded);
   std::string describe() const;
 };
 

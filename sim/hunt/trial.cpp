@@ -2,7 +2,7 @@
 
 #include "hunt/narrator.hpp"
 #include "hunt/nemesis.hpp"
-#include "hunt/violation.hpp"
+#include "world/violation.hpp"
 
 namespace tidelock::sim {
 namespace {
@@ -18,10 +18,10 @@ class Trial {
     for (Computer& computer : world_.computers()) computer.kill_all();
   }
 
-  void run() {
-    scenario_ = Scenario::draw(world_.random(), cluster_.workload().catalog);
+  void run(bool crowded) {
+    scenario_ = Scenario::draw(world_.random(), cluster_.workload().catalog, crowded);
     spdlog::info("{}", scenario_.describe());
-    cluster_.add_machines(scenario_.options.machines, {.cores = 2, .log_tuning = scenario_.tuning});
+    add_machines();
     referee_.emplace(cluster_, scenario_);
     clients_.emplace(cluster_, scenario_, *referee_);
     world_.fabric().on_malformed = [](const Process& receiver, const Malformed& error) {
@@ -40,11 +40,21 @@ class Trial {
     for (LogId log = 0; log < scenario_.graph.log_count(); ++log) read_back(log);
     tally_["generations"] += plan().generation;
     tally_["simulated seconds"] += world_.now() / 1s;
+    tally_["turns that wrote to a borrowing link"] += referee_->borrowing_turns();
     tally_["events"] += world_.events();
   }
 
  private:
   const Plan& plan() const { return cluster_.plan(); }
+
+  void add_machines() {
+    AgentConfig config{.cores = scenario_.cores, .log_tuning = scenario_.tuning};
+    for (std::uint32_t i = 0; i < scenario_.options.machines; ++i) {
+      if (scenario_.cores_are == Cores::each_machines_own) config.core_set = i + 1;
+      if (scenario_.cores_are == Cores::shared_by_all) config.core_set = 1;
+      cluster_.add_machines(1, config);
+    }
+  }
 
   bool is_gone(MachineId id) const { return nemesis_->is_gone(plan().machines[id].name); }
 
@@ -205,12 +215,12 @@ class Trial {
 
 }  // namespace
 
-Verdict run_trial(std::uint64_t seed, Tally& tally, bool verbose) {
+Verdict run_trial(std::uint64_t seed, bool crowded, Tally& tally, bool verbose) {
   World world(seed);
   const Narrator narrator(world, verbose);
   Trial trial(world, tally);
   try {
-    trial.run();
+    trial.run(crowded);
   } catch (const std::exception& error) {
     return {fmt::format("{} (at {:.3f} s)", error.what(), to_seconds(world.now())), world.trace()};
   }

@@ -11,6 +11,6 @@ struct Verdict {
 };
 
 // With `verbose`, it prints what every process logs, with simulated times. Otherwise it silences them.
-Verdict run_trial(std::uint64_t seed, Tally& tally, bool verbose = false);
+Verdict run_trial(std::uint64_t seed, bool crowded, Tally& tally, bool verbose = false);
 
 }  // namespace tidelock::sim

@@ -9,15 +9,11 @@ constexpr Duration kTendPeriod = 20ms;
 Circuit::Circuit(LogAccess access, Host& host, const Graph& graph, Wiring wiring, Round end,
                  const OnRefused& on_refused)
     : host_(host), wiring_(std::move(wiring)), region_(host.make_region(wiring_.region_bytes)) {
-  region_->header().rota = wiring_.rota;
-  region_->header().loans = wiring_.loans;
+  wiring_.prepare(*region_);
   if (wiring_.rota.cores > 0) tender_.emplace(access.loop, kTendPeriod, [this] { region_->tend(); });
-  region_->header().schedule_origin_ns = kNever.count();
-  for (const auto& [link, placed] : wiring_.links) Ring(*region_, placed.ring).start_at(placed.read, placed.written);
   const auto outputs = std::ranges::count_if(wiring_.logs, [&](const auto& log) { return !graph.is_feed(log.first); });
   for (const auto& [log, placed] : wiring_.logs) {
-    Ring ring(*region_, placed.ring);
-    ring.start_at(placed.read, placed.written);
+    const Ring ring(*region_, placed.ring);
     if (graph.is_feed(log)) {
       feeds_.try_emplace(log, access, log, ring, end);
     } else {

@@ -18,14 +18,42 @@ std::uint32_t log_slots(std::uint32_t frame_bytes, bool is_feed) {
   return static_cast<std::uint32_t>(std::clamp<std::size_t>(frames * kPageBytes / frame_bytes, 2, frames));
 }
 
-// Counters first and all together, then the frames.
-std::size_t lay_out(const std::vector<RingPlace*>& rings, std::size_t offset) {
+// A link starts empty. Its writer puts back the frames that it held at the cut, which at cut 0 are zeros.
+void add_rings(const Graph& graph, const CutShape& shape, const Plan& plan, Wiring& wiring) {
+  const auto is_here = [&](NodeId node) { return wiring.nodes.contains(node); };
+  const auto bell = [&](NodeId node) { return is_here(node) ? wiring.nodes[node].bell : kRelayBell; };
+  const auto start = [&](NodeId node) { return shape.round_at(node, plan.cuts[shape.part[node]]); };
+  for (LinkId id = 0; id < graph.links.size(); ++id) {
+    const LinkSpec& link = graph.links[id];
+    if (!is_here(link.from) && !is_here(link.to)) continue;
+    wiring.links[id] = {{0, 0, link.bound, link.frame_bytes, bell(link.from), bell(link.to)}, start(link.to)};
+  }
+  for (LogId id = 0; id < graph.log_count(); ++id) {
+    const LogSpec& log = graph.log(id);
+    if (!is_here(log.node)) continue;
+    RingPlace ring{0, 0, log_slots(log.frame_bytes, graph.is_feed(id)), log.frame_bytes, kAgentBell, kAgentBell};
+    (graph.is_feed(id) ? ring.reader : ring.writer) = bell(log.node);
+    if (graph.is_feed(id)) ring.frames_reason = reason_for_ring(0);
+    wiring.logs[id] = {ring, start(log.node)};
+  }
+}
+
+// After the bells come the rota, the loans' ledger, all the rings' counters, their slots, and the loans' buffers.
+void lay_out_region(const Crowding& crowding, Wiring& wiring) {
+  const BellId bells = kFirstNodeBell + wiring.relay.node_count;
+  wiring.rota = {Region::offset_of(bells), crowding.first_core, crowding.cores, bells};
+  wiring.loans.ledger_offset = wiring.rota.offset + Rota::bytes(wiring.rota);
+  std::size_t offset = wiring.loans.ledger_offset + Loans::ledger_bytes(crowding.cores);
+
+  std::vector<RingPlace*> rings;
+  for (auto& [id, placed] : wiring.links) rings.push_back(&placed.ring);
+  for (auto& [id, placed] : wiring.logs) rings.push_back(&placed.ring);
   for (RingPlace* ring : rings) ring->counters_offset = std::exchange(offset, offset + sizeof(RingCounters));
   for (RingPlace* ring : rings) {
     if (ring->stride() >= kPageBytes) offset = page_aligned(offset);
     ring->slots_offset = std::exchange(offset, offset + ring->slots * ring->stride());
   }
-  return offset;
+  wiring.loans.buffers_offset = page_aligned(offset);
 }
 
 void name_reasons(const Graph& graph, NodeId node, Wiring& wiring) {
@@ -44,7 +72,8 @@ void let_borrow(RingPlace& ring, std::uint32_t frames_held, LoanPlace& loans) {
   if (ring.borrows) loans.buffer_bytes = std::max(loans.buffer_bytes, bytes);
 }
 
-void join(const Graph& graph, const CutShape& shape, const Branch& branch, Wiring& wiring) {
+// Makes the branch run on demand, and lets the links inside it borrow.
+void wire_branch(const Graph& graph, const CutShape& shape, const Branch& branch, Wiring& wiring) {
   const NodeSpec& root = graph.nodes[branch.root];
   RingPlace& outlet =
       (root.links.empty() ? wiring.logs[graph.log_of_output(root.outputs[0])] : wiring.links[root.links[0]]).ring;
@@ -58,6 +87,36 @@ void join(const Graph& graph, const CutShape& shape, const Branch& branch, Wirin
     for (const LinkId id : graph.nodes[node].inputs) {
       let_borrow(wiring.links[id].ring, shape.frames_held(graph.links[id]), wiring.loans);
     }
+  }
+}
+
+// In the order in which a stage sees them: a feed before the links in, and outputs after the links out.
+void give_rings_to_nodes(const Graph& graph, const CutShape& shape, Wiring& wiring) {
+  for (const auto& [id, placed] : wiring.logs) {
+    if (graph.is_feed(id)) wiring.nodes[graph.log(id).node].inputs.push_back({placed.ring});
+  }
+  for (auto& [node, assignment] : wiring.nodes) {
+    const NodeSpec& spec = graph.nodes[node];
+    for (const LinkId id : spec.inputs) {
+      assignment.inputs.push_back({wiring.links[id].ring, true, graph.links[id].delay});
+    }
+    for (const LinkId id : spec.links) {
+      const LinkSpec& link = graph.links[id];
+      assignment.ports.push_back({wiring.links[id].ring, true, link.delay, shape.frames_held(link)});
+    }
+    for (const std::uint32_t output : spec.outputs) {
+      assignment.ports.push_back({wiring.logs[graph.log_of_output(output)].ring});
+    }
+  }
+}
+
+void give_rings_to_relay(const Graph& graph, const Plan& plan, Wiring& wiring) {
+  for (const auto& [id, placed] : wiring.links) {
+    const LinkSpec& link = graph.links[id];
+    const MachineId peer = plan.placement[wiring.nodes.contains(link.from) ? link.to : link.from];
+    if (peer == wiring.relay.self) continue;
+    wiring.relay.crossings.push_back({id, peer, placed.ring});
+    wiring.relay.peers[peer] = plan.machines[peer].address;
   }
 }
 
@@ -79,56 +138,27 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
     if (plan.placement[node] != self) continue;
     nodes[node] = {plan.generation, plan.cuts[shape.part[node]], plan.options.rounds, plan.options.clock,
                    kFirstNodeBell + relay.node_count++};
+    nodes[node].nodes_per_core = crowding.nodes_per_core;
   }
-  const auto bell = [&](NodeId node) { return nodes.contains(node) ? nodes[node].bell : kRelayBell; };
-  const auto start = [&](NodeId node) { return shape.round_at(node, plan.cuts[shape.part[node]]); };
-
-  // A link starts empty. Its writer puts back the frames that it held at the cut, which at cut 0 are zeros.
-  std::vector<RingPlace*> rings;
-  for (LinkId id = 0; id < graph.links.size(); ++id) {
-    const LinkSpec& link = graph.links[id];
-    if (!nodes.contains(link.from) && !nodes.contains(link.to)) continue;
-    links[id] = {{0, 0, link.bound, link.frame_bytes, bell(link.from), bell(link.to)}, start(link.to), start(link.to)};
-    rings.push_back(&links[id].ring);
-  }
-  for (LogId id = 0; id < graph.log_count(); ++id) {
-    const LogSpec& log = graph.log(id);
-    if (!nodes.contains(log.node)) continue;
-    RingPlace ring{0, 0, log_slots(log.frame_bytes, graph.is_feed(id)), log.frame_bytes, kAgentBell, kAgentBell};
-    (graph.is_feed(id) ? ring.reader : ring.writer) = bell(log.node);
-    if (graph.is_feed(id)) ring.frames_reason = reason_for_ring(0);
-    logs[id] = {ring, start(log.node), start(log.node)};
-    rings.push_back(&logs[id].ring);
-  }
-  const BellId bells = kFirstNodeBell + relay.node_count;
-  rota = {Region::offset_of(bells), crowding.first_core, crowding.cores, bells};
-  loans.ledger_offset = rota.offset + Rota::bytes(rota);
-  loans.buffers_offset = page_aligned(lay_out(rings, loans.ledger_offset + Loans::ledger_bytes(rota.cores)));
+  add_rings(graph, shape, plan, *this);
   for (const auto& [node, assignment] : nodes) name_reasons(graph, node, *this);
-  for (const Branch& branch : crowding.branches) join(graph, shape, branch, *this);
+  lay_out_region(crowding, *this);
+  for (const Branch& branch : crowding.branches) wire_branch(graph, shape, branch, *this);
   region_bytes = loans.buffers_offset + loans.buffer_bytes * Loans::kBuffersPerCore * rota.cores;
 
-  for (const auto& [id, placed] : logs) {
-    if (graph.is_feed(id)) nodes[graph.log(id).node].inputs.push_back({placed.ring});
-  }
-  for (auto& [node, assignment] : nodes) {
-    const NodeSpec& spec = graph.nodes[node];
-    assignment.nodes_per_core = crowding.nodes_per_core;
-    for (const LinkId id : spec.inputs) assignment.inputs.push_back({links[id].ring, true, graph.links[id].delay});
-    for (const LinkId id : spec.links) {
-      assignment.ports.push_back({links[id].ring, true, graph.links[id].delay, shape.frames_held(graph.links[id])});
-    }
-    for (const std::uint32_t output : spec.outputs)
-      assignment.ports.push_back({logs[graph.log_of_output(output)].ring});
-  }
-  for (const auto& [id, placed] : links) {
-    const LinkSpec& link = graph.links[id];
-    const MachineId peer = plan.placement[nodes.contains(link.from) ? link.to : link.from];
-    if (peer == self) continue;
-    relay.crossings.push_back({id, peer, placed.ring});
-    relay.peers[peer] = plan.machines[peer].address;
-  }
+  // The rings are final, and can be copied to those who use them.
+  give_rings_to_nodes(graph, shape, *this);
+  give_rings_to_relay(graph, plan, *this);
   if (plan.options.clock.pacing == Pacing::barrier && !nodes.empty()) add_barrier_peers(plan, relay);
+}
+
+void Wiring::prepare(Region& region) const {
+  region.header().rota = rota;
+  region.header().loans = loans;
+  region.header().schedule_origin_ns = kNever.count();
+  for (const auto* rings : {&links, &logs}) {
+    for (const auto& [id, placed] : *rings) Ring(region, placed.ring).start_at(placed.read);
+  }
 }
 
 }  // namespace tidelock

@@ -10,11 +10,12 @@ namespace tidelock {
 struct Wiring {
   struct Placed {
     RingPlace ring;
-    Round read = 0;  // Where its counters start.
-    Round written = 0;
+    Round read = 0;  // Where both its counters start.
   };
 
   Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self);
+  // Writes the header and the counters of a new region.
+  void prepare(Region& region) const;
 
   std::size_t region_bytes = 0;
   RotaPlace rota;

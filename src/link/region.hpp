@@ -18,6 +18,11 @@ inline constexpr BellId kAgentBell = 0;
 inline constexpr BellId kRelayBell = 1;
 inline constexpr BellId kFirstNodeBell = 2;
 
+struct Bells {
+  BellId begin = 0;
+  BellId end = 0;
+};
+
 // What a sleeper is waiting for, a bit for each thing. It is woken when the last of them has happened, since a node
 // that has only some of its frames can do nothing but go back to sleep.
 using Reasons = std::uint32_t;
@@ -30,12 +35,14 @@ constexpr Reasons reason_for_ring(std::size_t index) { return 4U << index % 30; 
 
 // A node's part in the rota.
 struct Seat {
-  std::atomic<std::int32_t> pid;      // 0 if it has none.
+  std::atomic<std::int32_t> pid;
   std::atomic<std::uint32_t> called;  // 1 once it may start its next turn.
   std::atomic<std::uint32_t> core;    // Of that turn, or its last.
   std::atomic<bool> pinned;
   std::atomic<BellId> branch_begin;  // The bells of its branch, or just its own.
   std::atomic<BellId> branch_end;
+
+  bool taken() const { return pid != 0; }  // Never, on a machine with no rota.
 };
 
 struct RotaPlace {
@@ -97,13 +104,10 @@ class Region : public SharedMemory {
     if (bell(id).strike_off(happened)) wake(id);
   }
 
-  // The agent calls this several times a second.
-  virtual void tend() {}
+  // Keeps a frozen node from holding up the rota. The agent calls this many times a second.
+  virtual void tend() = 0;
   // Tells the nodes to let go.
-  virtual void supersede(BellId bells) {
-    header().superseded = true;
-    for (BellId node = kFirstNodeBell; node < bells; ++node) notify(node, kAnything);
-  }
+  virtual void supersede(BellId bells) = 0;
 
  protected:
   virtual void wake(BellId id) = 0;

@@ -75,12 +75,8 @@ class Ring {
   Beacon writer_beacon() const { return Beacon::unpack(counters_->writer.beacon.load(std::memory_order_relaxed)); }
   Beacon reader_beacon() const { return Beacon::unpack(counters_->reader.beacon.load(std::memory_order_relaxed)); }
 
-  // Before either side has started.
-  void start_at(Round read, Round written) {
-    counters_->reader.count = read;
-    counters_->writer.count = written;
-    counters_->writer.peak = static_cast<std::uint32_t>(written - read);
-  }
+  // Before either side has started. It is then empty.
+  void start_at(Round frame) { counters_->reader.count = counters_->writer.count = frame; }
 
   void publish_written(Round end, Beacon beacon = {}) {
     const Round held = end - read();

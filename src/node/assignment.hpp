@@ -51,6 +51,12 @@ struct Assignment {
   double nodes_per_core = 0;
   std::optional<Outlet> outlet;
   TL_FIELDS(generation, cut, end, clock, bell, inputs, ports, nodes_per_core, outlet)
+
+  // The nodes that the rota keeps on one core with this one.
+  Bells branch() const {
+    if (!outlet) return {bell, bell + 1};
+    return {outlet->ring.writer - outlet->ring.branch_bells, outlet->ring.writer + 1};
+  }
 };
 
 }  // namespace tidelock

@@ -13,6 +13,8 @@ constexpr std::uint32_t kBound = 5;
 
 struct PlainRegion final : Region {
   std::span<std::byte> bytes() const override { return memory; }
+  void tend() override {}
+  void supersede(BellId /*bells*/) override {}
   void wake(BellId /*id*/) override {}
   alignas(kCacheLine) mutable std::array<std::byte, 4 * kKiB> memory{};
 };

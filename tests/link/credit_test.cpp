@@ -29,7 +29,7 @@ struct Side {
   Side(Loop& loop, BellId writer, BellId reader)
       : ring(*region, {1024, 2048, kBound, 4, writer, reader, reason_for_ring(0), reason_for_ring(1)}),
         trunk(loop, region) {
-    ring.start_at(kStart, kStart);
+    ring.start_at(kStart);
     trunk.add({0, 0, ring.place()});
     connect();
   }

@@ -64,6 +64,66 @@ TEST_F(RotaTest, TakesACoreBackFromANodeThatNeverEndsItsTurn) {
   EXPECT_THAT(after_turn_of(10, 0), IsEmpty());  // It has thawed, and has no core to give.
 }
 
+// A node's process, which notes what it asks of the operating system.
+struct SeatedNode final : sim::HeapMemory<RegionView> {
+  struct Frozen {};
+
+  SeatedNode(const sim::HeapMemory<RegionView>& memory, BellId bell) : HeapMemory(memory) {
+    enter(bell, {bell, bell + 1}, static_cast<int>(bell));
+  }
+  using HeapMemory::HeapMemory;
+  void rouse(BellId id) override { roused.push_back(id); }
+  void pin(int pid, std::uint32_t /*machine_core*/) override {
+    if (freezes_in_pin) throw Frozen{};
+    pinned.push_back(pid);
+  }
+
+  bool freezes_in_pin = false;
+  std::vector<BellId> roused;
+  std::vector<int> pinned;
+};
+
+// One core. The first node has it, and the second is waiting for it.
+struct HandingOver : testing::Test {
+  static constexpr BellId kFirst = 2, kSecond = 3, kBells = 4;
+  SeatedNode agent{4 * kKiB};
+  std::optional<SeatedNode> first, second;
+
+  HandingOver() {
+    agent.header().rota = {Region::offset_of(kBells), 0, 1, kBells};
+    first.emplace(agent, kFirst);
+    second.emplace(agent, kSecond);
+    for (const BellId node : {kFirst, kSecond}) {
+      agent.bell(node).waiting_for = kClock;
+      agent.notify(node, kClock);
+    }
+    EXPECT_FALSE(first->must_wait());
+    EXPECT_TRUE(second->must_wait());
+    agent.roused.clear();
+  }
+};
+
+TEST_F(HandingOver, PinsTheNextNodeAndRousesIt) {
+  first->give_up_core();
+  EXPECT_THAT(first->pinned, ElementsAre(kSecond));
+  EXPECT_THAT(first->roused, ElementsAre(kSecond));
+  EXPECT_FALSE(second->must_wait());
+}
+
+TEST_F(HandingOver, IsFinishedByTheAgentIfTheNodeFreezesHalfWay) {
+  first->freezes_in_pin = true;
+  EXPECT_THROW(first->give_up_core(), SeatedNode::Frozen);
+  agent.tend();
+  EXPECT_THAT(agent.roused, ElementsAre(kSecond));
+  EXPECT_FALSE(second->must_wait());
+}
+
+TEST_F(HandingOver, PinsNobodyAfterARewind) {
+  agent.supersede(kBells);
+  first->give_up_core();
+  EXPECT_THAT(first->pinned, IsEmpty());
+}
+
 // Each end of a link has its own view of the ring, as processes do.
 struct BorrowingLink {
   BorrowingLink(Region& region, std::size_t index) : loans(region), writer(region, place(index)), reader(writer) {}

@@ -32,86 +32,32 @@ void change_policy(int from, int to) {
 
 Time monotonic_now() { return std::chrono::steady_clock::now().time_since_epoch(); }
 
-Rota MappedRegion::rota() {
-  return {*this, [this](BellId node, Rota::Core core) { resume(node, core); }};
-}
-
 void MappedRegion::enter(const Assignment& assignment) {
-  self_ = assignment.bell;
-  const RotaPlace& place = header().rota;
-  if (place.cores == 0) return;
-  Seat& seat = bell(self_).seat;
-  const BellId root = assignment.outlet ? assignment.outlet->ring.writer : self_;
-  seat.branch_begin = root - (assignment.outlet ? assignment.outlet->ring.branch_bells : 0);
-  seat.branch_end = root + 1;
-  seat.core = seat.branch_begin * place.cores / place.bells;
-  seat.pid = getpid();
-  change_policy(SCHED_OTHER, SCHED_BATCH);
+  RegionView::enter(assignment.bell, assignment.branch(), gettid());
+  if (has_rota()) change_policy(SCHED_OTHER, SCHED_BATCH);
 }
 
 void MappedRegion::leave() {
-  if (header().rota.cores == 0) return;
+  if (!has_rota()) return;
   unpin(0);
   change_policy(SCHED_BATCH, SCHED_OTHER);
 }
 
-void MappedRegion::wake(BellId id) {
-  if (id < kFirstNodeBell) return void(eventfd_write(loop_bells_[id], 1));
-  if (bell(id).seat.pid == 0) return futex_wake(bell(id).waiting_for);
-  // A reader is best run where its frames have just been written.
-  rota().make_ready(id, core_ && id > self_ ? *core_ : bell(id).seat.core.load());
-  if (!core_) rota().staff_an_idle_core();
-}
-
-void MappedRegion::resume(BellId node, Rota::Core core) {
-  Seat& seat = bell(node).seat;
-  if (seat.core != core || !seat.pinned) {
-    seat.core = core;
-    seat.pinned = true;
-    pin_to_core(seat.pid, header().rota.first_core + core);
-  }
-  seat.called = 1;
-  if (node != self_) futex_wake(seat.called);
-}
-
 void MappedRegion::sleep(Time until) {
-  Bell& mine = bell(self_);
-  if (mine.seat.pid != 0) return sleep_on_rota(until);
-  while (const Reasons reasons = mine.waiting_for) {
-    if (!futex_wait(mine.waiting_for, reasons, until)) return;
-  }
-}
-
-void MappedRegion::sleep_on_rota(Time until) {
-  if (const auto core = std::exchange(core_, {})) rota().hand_over(self_, *core);
-  Bell& mine = bell(self_);
-  while (mine.seat.called.exchange(0) == 0) {
-    if (header().superseded) return;
-    if (futex_wait(mine.seat.called, 0, until)) continue;
+  give_up_core();
+  while (const auto wait = must_wait()) {
+    if (futex_wait(*wait->word, wait->value, until)) continue;
     until = kNever;
-    notify(self_, kAnything);
-  }
-  core_ = mine.seat.core;
-  rota().staff_an_idle_core();
-}
-
-void MappedRegion::carry_on() {
-  if (core_) rota().staff_an_idle_core();
-}
-
-void MappedRegion::tend() {
-  if (header().rota.cores > 0) rota().reclaim_stuck_cores();
-}
-
-// Nodes on the rota are woken all at once, since one that is frozen would never pass its core on.
-void MappedRegion::supersede(BellId bells) {
-  header().superseded = true;
-  for (BellId node = kFirstNodeBell; node < bells; ++node) {
-    Bell& theirs = bell(node);
-    theirs.waiting_for = kAwake;
-    theirs.seat.called = 1;
-    futex_wake(theirs.seat.pid == 0 ? theirs.waiting_for : theirs.seat.called);
+    time_is_up();
   }
 }
+
+void MappedRegion::rouse(BellId id) {
+  if (id < kFirstNodeBell) return void(eventfd_write(loop_bells_[id], 1));
+  Bell& theirs = bell(id);
+  futex_wake(theirs.seat.taken() ? theirs.seat.called : theirs.waiting_for);
+}
+
+void MappedRegion::pin(int pid, std::uint32_t machine_core) { pin_to_core(pid, machine_core); }
 
 }  // namespace tidelock

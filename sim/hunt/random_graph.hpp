@@ -1,0 +1,16 @@
+// The text of a graph file, drawn from a seed. Its machines are named as SimCluster names them.
+#pragma once
+
+#include <string>
+
+#include "world/random.hpp"
+
+namespace tidelock::sim {
+
+// Up to six nodes, with cycles, self-links and parallel links, and sometimes in unconnected parts.
+std::string draw_small_graph(Random& random, std::uint32_t machines, std::uint64_t most_frame_bytes);
+
+// The same, fed by dozens of nodes in trees on one or two machines. Most trees make branches (agent/crowding.hpp).
+std::string draw_crowded_graph(Random& random, std::uint32_t machines, std::uint64_t most_frame_bytes);
+
+}  // namespace tidelock::sim

@@ -1,0 +1,148 @@
+// Real nodes on real threads over one mapping, so that ThreadSanitizer sees every frame, bell, turn and loan. The
+// simulator runs the same code, but never stops a node in the middle of a step.
+#include <gtest/gtest.h>
+#include <poll.h>
+#include <sys/eventfd.h>
+
+#include <list>
+#include <thread>
+
+#include "agent/wiring.hpp"
+#include "cluster/sim_memory.hpp"
+#include "graph/graph_file.hpp"
+#include "graph/reference_run.hpp"
+#include "hunt/random_graph.hpp"
+#include "linux/host/mapped_region.hpp"
+#include "node/node.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr Round kRounds = 1500;
+constexpr Duration kPatience = 60s;  // With no frame at all. Only a lost wake-up takes so long.
+
+Graph draw_graph(std::uint64_t seed) {
+  sim::Random random(seed);
+  return parse_graph(sim::draw_crowded_graph(random, 2, 512), "crowd.toml", built_in_stages());
+}
+
+// With as many cores as still leave the machine crowded.
+Plan all_on_one_machine(const Graph& graph, double rate) {
+  Plan plan;
+  plan.machines = {{.cores = static_cast<std::uint32_t>(graph.nodes.size() / 8), .core_set = 1}};
+  plan.placement.resize(graph.nodes.size());
+  plan.cuts.resize(graph.nodes.size());
+  plan.options.rounds = kRounds;
+  plan.options.clock = {Pacing::elastic, rate};
+  return plan;
+}
+
+void run_node(const Graph& graph, NodeId id, const Assignment& assignment, const MappedRegion& agents_view) {
+  const Catalog catalog = built_in_stages();
+  const Setup shape = setup_of(graph, id);
+  sim::HeapMemory<SharedMemory> slate(slate_bytes(false));
+  Node node({id, graph.nodes[id], shape.input_bytes, shape.port_bytes}, *catalog.find(graph.nodes[id].stage), slate,
+            {});
+  const auto region = std::make_shared<MappedRegion>(agents_view);
+  region->enter(assignment);
+  node.assign(assignment, region, {}, monotonic_now());
+  while (!node.superseded()) {
+    node.begin_turn(monotonic_now());
+    const std::optional<Sleep> sleep = node.end_turn(monotonic_now());
+    sleep ? region->sleep(sleep->until) : region->carry_on();
+  }
+}
+
+// The test's own thread is the agent: it fills the feeds' rings, and compares the outputs' with the reference.
+class CrowdOfThreads {
+ public:
+  CrowdOfThreads(std::uint64_t seed, double rate)
+      : graph_(draw_graph(seed)),
+        feeds_(synthetic_feeds(graph_, 1)),
+        wiring_(graph_, cut_shape(graph_), all_on_one_machine(graph_, rate), 0),
+        region_(Mapping::create("crowd", wiring_.region_bytes), {agent_bell_.get(), -1}),
+        expected_(graph_.log_count()) {
+    for (ReferenceRun reference(graph_, built_in_stages(), feeds_); reference.round() < kRounds;) {
+      reference.step();
+      for (std::uint32_t output = 0; output < graph_.outputs.size(); ++output) {
+        expected_[graph_.log_of_output(output)].push_back(Buffer::copy_of(reference.output(output)));
+      }
+    }
+    wiring_.prepare(region_);
+    region_.header().schedule_origin_ns = monotonic_now().count();
+    for (const auto& [id, assignment] : wiring_.nodes) {
+      threads_.emplace_back(run_node, std::cref(graph_), id, std::cref(assignment), std::cref(region_));
+    }
+  }
+  ~CrowdOfThreads() { region_.supersede(wiring_.rota.bells); }
+
+  void run(bool tending) {
+    ASSERT_TRUE(region_.has_rota());
+    for (Time moved_at = monotonic_now(); compared_ < kRounds * graph_.outputs.size();) {
+      region_.bell(kAgentBell).waiting_for = kAnything;
+      const Round before = compared_;
+      for (const auto& [log, placed] : wiring_.logs) {
+        graph_.is_feed(log) ? fill(log, {region_, placed.ring}) : drain(log, {region_, placed.ring});
+      }
+      if (testing::Test::HasFailure()) return;
+      if (compared_ > before) moved_at = monotonic_now();
+      ASSERT_LT(monotonic_now() - moved_at, kPatience) << "the graph has stopped";
+      if (tending) region_.tend();
+      wait_for_bell();
+    }
+  }
+
+ private:
+  void fill(LogId log, Ring ring) {
+    const Round end = std::min(ring.room_end(), kRounds);
+    if (ring.written() == end) return;
+    for (Round round = ring.written(); round < end; ++round) {
+      feeds_(log, round, {ring.slot(round), ring.place().frame_bytes});
+    }
+    ring.publish_written(end);
+    ring.notify_reader();
+  }
+
+  void drain(LogId log, Ring ring) {
+    const Round end = ring.written();
+    if (ring.read() == end) return;
+    for (Round round = ring.read(); round < end; ++round, ++compared_) {
+      const ByteView frame(ring.slot(round), ring.place().frame_bytes);
+      ASSERT_TRUE(std::ranges::equal(frame, expected_[log][round].view())) << "round " << round << " of log " << log;
+    }
+    ring.publish_read(end);
+    ring.notify_writer();
+  }
+
+  void wait_for_bell() const {
+    pollfd bell{agent_bell_.get(), POLLIN};
+    eventfd_t rings = 0;
+    if (poll(&bell, 1, 1) > 0) eventfd_read(bell.fd, &rings);
+  }
+
+  Graph graph_;
+  FeedSource feeds_;
+  Wiring wiring_;
+  Fd agent_bell_{eventfd(0, EFD_CLOEXEC)};
+  MappedRegion region_;
+  std::vector<Buffers> expected_;  // By log and round.
+  Round compared_ = 0;
+  std::list<std::jthread> threads_;
+};
+
+// With no tending, nothing would make up for a lost turn.
+TEST(RealThreads, ACrowdGivesTheRightBytesWithNoHelpFromItsAgent) {
+  for (std::uint64_t seed = 1; seed <= 6 && !HasFailure(); ++seed) CrowdOfThreads(seed, 0).run(false);
+}
+
+TEST(RealThreads, ACrowdGivesTheRightBytesWhenTimersRaceWithBells) {
+  for (std::uint64_t seed = 7; seed <= 10 && !HasFailure(); ++seed) CrowdOfThreads(seed, 10'000).run(false);
+}
+
+// Tending this often takes cores from nodes that are not stuck at all.
+TEST(RealThreads, ACrowdGivesTheRightBytesThoughCoresAreTakenFromRunningNodes) {
+  for (std::uint64_t seed = 11; seed <= 16 && !HasFailure(); ++seed) CrowdOfThreads(seed, 0).run(true);
+}
+
+}  // namespace
+}  // namespace tidelock
