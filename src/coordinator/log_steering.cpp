@@ -20,14 +20,14 @@ LogSteering::LogSteering(Plan& plan, const Graph& graph, const Census& census, c
   }
 }
 
-void LogSteering::open_all() {
+void LogSteering::open_all(const std::vector<MachineId>& backups) {
   for (LogId log = 0; log < graph_.log_count(); ++log) {
     load_[plan_.placement[graph_.log(log).node]] += graph_.log(log).frame_bytes;
   }
   for (LogId log = 0; log < graph_.log_count(); ++log) {
     const LogSpec& spec = graph_.log(log);
     const MachineId head = plan_.placement[spec.node];
-    const MachineId backup = pick({head}, {});
+    const MachineId backup = pick({head}, {backups[log]});
     load_[backup] += spec.frame_bytes;
     plan_.logs.push_back({.name = spec.name,
                           .is_feed = graph_.is_feed(log),

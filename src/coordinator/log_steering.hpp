@@ -17,7 +17,7 @@ class LogSteering {
   // Changes `plan`, which the census has just updated.
   LogSteering(Plan& plan, const Graph& graph, const Census& census, const Progress& progress);
 
-  void open_all();
+  void open_all(const std::vector<MachineId>& backups);  // By log. One that is short of disk is passed over.
   void steer(LogId log, Remedy remedy);
 
  private:

@@ -15,7 +15,9 @@ std::vector<Candidate> candidates(const Plan& plan, const Census& census) {
   std::vector<Candidate> machines;
   machines.reserve(plan.machines.size());
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    machines.push_back({plan.machines[id].name, plan.machines[id].cores, census.takes_work(id)});
+    const Machine& machine = plan.machines[id];
+    const std::string host = machine.address.substr(0, machine.address.rfind(':'));
+    machines.push_back({machine.name, machine.cores, census.takes_work(id), host});
   }
   return machines;
 }
@@ -57,8 +59,9 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
 }
 
 void RunSteering::start(Plan& plan, const Census& census) const {
-  plan.placement = plan.home = place(*graph_, candidates(plan, census), {});
-  LogSteering(plan, *graph_, census, progress_).open_all();
+  const std::vector<Candidate> machines = candidates(plan, census);
+  plan.placement = plan.home = place(*graph_, machines, {});
+  LogSteering(plan, *graph_, census, progress_).open_all(place_backups(*graph_, machines, plan.placement));
   plan.state = RunState::running;
   if (!plan.options.replay) return;
 

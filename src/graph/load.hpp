@@ -1,4 +1,4 @@
-// What one round costs a machine, for placement. Only the ratios matter, and they are rough.
+// What one round asks of a machine, for placement. The figures are rough.
 #pragma once
 
 #include "graph/graph.hpp"
@@ -6,12 +6,11 @@
 namespace tidelock {
 
 struct Load {
-  double work_ns = 0;     // Processor time that follows the nodes wherever they run.
-  double network_ns = 0;  // Processor time for links to other machines.
-  double in_bytes = 0;
-  double out_bytes = 0;
+  double work_ns = 0;      // Processor time that follows the nodes wherever they run.
+  double wire_frames = 0;  // To and from other machines, added up: both ends pay for a frame.
+  double wire_bytes = 0;
   double disk_bytes = 0;
-  double feeds = 0;
+  double memory_bytes = 0;
   double nodes = 0;
 
   Load operator+(const Load& other) const { return plus(other, 1); }
@@ -21,40 +20,47 @@ struct Load {
 
  private:
   Load plus(const Load& other, double sign) const {
-    return {work_ns + sign * other.work_ns,     network_ns + sign * other.network_ns, in_bytes + sign * other.in_bytes,
-            out_bytes + sign * other.out_bytes, disk_bytes + sign * other.disk_bytes, feeds + sign * other.feeds,
-            nodes + sign * other.nodes};
+    return {work_ns + sign * other.work_ns,           wire_frames + sign * other.wire_frames,
+            wire_bytes + sign * other.wire_bytes,     disk_bytes + sign * other.disk_bytes,
+            memory_bytes + sign * other.memory_bytes, nodes + sign * other.nodes};
   }
 };
 
-// What a link between two machines costs its writer's, and its reader's.
-inline Load sending(const LinkSpec& link) {
-  return {.network_ns = 400 + 0.4 * link.frame_bytes, .out_bytes = static_cast<double>(link.frame_bytes)};
+// What a link between two machines costs each of them.
+inline Load crossing(const LinkSpec& link) {
+  return {.wire_frames = 1, .wire_bytes = static_cast<double>(link.frame_bytes)};
 }
-inline Load receiving(const LinkSpec& link) {
-  return {.network_ns = sending(link).network_ns, .in_bytes = static_cast<double>(link.frame_bytes)};
+
+// A log's second copy. The first is on its node's machine.
+inline Load backing_up(const LogSpec& log) {
+  constexpr double kNsPerByte = 1;  // To checksum and write.
+  const double bytes = log.frame_bytes;
+  return {.work_ns = kNsPerByte * bytes, .wire_frames = 1, .wire_bytes = bytes, .disk_bytes = bytes};
 }
 
 // By node, as if each had a machine to itself. Two nodes that share one save both ends of the links between them.
 inline std::vector<Load> loads_apart(const Graph& graph) {
   constexpr double kRuntimeNs = 300;
-  constexpr double kLogNsPerByte = 1.5;  // To receive, checksum, write and pass on.
+  constexpr double kLogNsPerByte = 1.5;  // To checksum, write and read back.
+  constexpr double kProcessBytes = kMiB;
+  constexpr double kCopiesOfState = 3;  // The stage's own, and two checkpoints.
   std::vector<Load> loads;
   loads.reserve(graph.nodes.size());
-  for (const NodeSpec& node : graph.nodes) loads.push_back({.work_ns = kRuntimeNs + node.round_ns, .nodes = 1});
+  for (const NodeSpec& node : graph.nodes) {
+    const double memory_bytes = kProcessBytes + kCopiesOfState * static_cast<double>(node.state_bytes);
+    loads.push_back({.work_ns = kRuntimeNs + node.round_ns, .memory_bytes = memory_bytes, .nodes = 1});
+  }
   for (LogId id = 0; id < graph.log_count(); ++id) {
     const double bytes = graph.log(id).frame_bytes;
-    const double feeds = graph.is_feed(id) ? 1 : 0;
-    loads[graph.log(id).node] += {.work_ns = kLogNsPerByte * bytes,
-                                  .in_bytes = feeds * bytes,
-                                  .out_bytes = bytes,
-                                  .disk_bytes = bytes,
-                                  .feeds = feeds};
+    // A log's head talks to its backup, and to the client that feeds or reads it.
+    loads[graph.log(id).node] +=
+        {.work_ns = kLogNsPerByte * bytes, .wire_frames = 2, .wire_bytes = 2 * bytes, .disk_bytes = bytes};
   }
   for (const LinkSpec& link : graph.links) {
+    loads[link.to].memory_bytes += static_cast<double>(link.bound) * link.frame_bytes;
     if (link.from == link.to) continue;
-    loads[link.from] += sending(link);
-    loads[link.to] += receiving(link);
+    loads[link.from] += crossing(link);
+    loads[link.to] += crossing(link);
   }
   return loads;
 }

@@ -10,9 +10,16 @@ namespace {
 using namespace testing;
 using Placement = std::vector<MachineId>;
 
+// Machines on one host, whose links are cheap.
 std::vector<Candidate> cluster(int count) {
   std::vector<Candidate> machines;
-  for (int i = 0; i < count; ++i) machines.push_back({fmt::format("m{}", i), 4, true});
+  for (int i = 0; i < count; ++i) machines.push_back({fmt::format("m{}", i), 4U * count, true, "localhost"});
+  return machines;
+}
+
+std::vector<Candidate> network(int count, std::uint32_t cores) {
+  std::vector<Candidate> machines;
+  for (int i = 0; i < count; ++i) machines.push_back({fmt::format("m{}", i), cores, true, fmt::format("host{}", i)});
   return machines;
 }
 
@@ -24,6 +31,20 @@ std::vector<int> tally(const Placement& where, std::size_t machines) {
 
 auto links_cut(const Graph& graph, const Placement& where) {
   return std::ranges::count_if(graph.links, [&](const LinkSpec& link) { return where[link.from] != where[link.to]; });
+}
+
+// The most frames that one machine sends and receives in a round, for links and logs.
+int busiest_wire(const Graph& graph, const std::vector<Candidate>& machines) {
+  const Placement where = place(graph, machines, {});
+  Placement ends = place_backups(graph, machines, where);
+  for (LogId log = 0; log < graph.log_count(); ++log) {
+    EXPECT_NE(ends[log], where[graph.log(log).node]);
+    ends.insert(ends.end(), 2, where[graph.log(log).node]);
+  }
+  for (const LinkSpec& link : graph.links) {
+    if (where[link.from] != where[link.to]) ends.insert(ends.end(), {where[link.from], where[link.to]});
+  }
+  return std::ranges::max(tally(ends, machines.size()));
 }
 
 TEST(Placement, AChainIsCutOnceBetweenEachPairOfMachines) {
@@ -40,15 +61,46 @@ TEST(Placement, TheObservatoryIsBalancedWithFewLinksCut) {
   const Placement where = place(graph, cluster(8), {});
   EXPECT_LE(links_cut(graph, where), 25);
   EXPECT_THAT(tally(where, 8), Each(AllOf(Gt(80), Lt(140))));
-  EXPECT_THAT(tally(place(graph, cluster(600), {}), 600), Each(AllOf(Gt(0), Lt(5))));
+  EXPECT_THAT(tally(place(graph, cluster(600), {}), 600), Each(Gt(0)));
+  EXPECT_LE(busiest_wire(graph, cluster(600)), 7);
   EXPECT_EQ(where, place(graph, cluster(8), {}));
 }
 
-TEST(Placement, FeedsAreSpreadOverTheDisks) {
-  for (const auto& [feeds, machines, most] : {std::tuple(8, 8, 1), {8, 3, 3}, {512, 8, 73}, {512, 600, 1}}) {
-    Placement where = place(graphs::observatory(feeds, "input"), cluster(machines), {});
-    where.resize(feeds);
-    EXPECT_THAT(tally(where, machines), Each(Le(most)));
+// A sector has seven links.
+TEST(Placement, OnANetworkNoMachineCarriesMoreThanTheBusiestNodeMust) {
+  EXPECT_LE(busiest_wire(graphs::observatory(512, "noise"), network(8, 4)), 7);
+  EXPECT_LE(busiest_wire(graphs::observatory(512, "noise"), network(64, 1)), 7);
+  EXPECT_LE(busiest_wire(graphs::observatory(512, "input"), network(600, 1)), 7);
+}
+
+TEST(Placement, MachinesAreLeftEmptyOnlyIfTheNetworkWouldMissTheRate) {
+  graphs::Builder builder;
+  std::vector<NodeId> feeds;
+  while (feeds.size() < 100) feeds.push_back(builder.node("noise"));
+  builder.mix(feeds);
+  Graph hub = builder.graph();
+  hub.rate = 20'000;
+  EXPECT_THAT(tally(place(hub, network(8, 4), {}), 8), Contains(101));
+  EXPECT_THAT(tally(place(hub, cluster(8), {}), 8), Each(Gt(0)));
+  hub.rate = 1000;
+  EXPECT_THAT(tally(place(hub, network(8, 4), {}), 8), Each(Gt(0)));
+}
+
+TEST(Placement, LargeStatesAreKeptApart) {
+  Graph graph = graphs::chain(99);
+  for (NodeId node = 0; node < 4; ++node) graph.nodes[node].state_bytes = 1024 * kMiB;
+  Placement where = place(graph, network(4, 4), {});
+  where.resize(4);
+  EXPECT_THAT(tally(where, 4), Each(1));
+}
+
+TEST(Placement, BothCopiesOfTheLogsAreSpreadOverTheDisks) {
+  for (const auto& [feeds, machines, most] : {std::tuple(8, 8, 3), {8, 3, 6}, {512, 8, 135}, {512, 600, 2}}) {
+    const Graph graph = graphs::observatory(feeds, "input");
+    const Placement where = place(graph, cluster(machines), {});
+    Placement copies = place_backups(graph, cluster(machines), where);
+    for (LogId log = 0; log < graph.log_count(); ++log) copies.push_back(where[graph.log(log).node]);
+    EXPECT_THAT(tally(copies, machines), Each(Le(most)));
   }
 }
 
