@@ -30,7 +30,7 @@ present ones. Begin with the first four.
 - [One set of files for each log, with fixed-size records and no index](log-on-disk.md)
 - [Buffered or direct writes](buffered-or-direct-writes.md)
 - [The live tier on one host: deleting is what stalls the disk](live-tier.md)
-- [Placement: a depth-first deal and a short annealing, not METIS](placement.md)
+- [Placement: lower the busiest machine, by two cheap methods and not METIS](placement.md)
 - [The best rate that a graph's delays and bounds allow](best-rate.md)
 - [Keeping frames in the cache when there are more nodes than cores](cache-and-cores.md)
 - [The reference stages' inner loops](reference-kernels.md)

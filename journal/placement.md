@@ -1,51 +1,73 @@
-# Placement: a depth-first deal and a short annealing, not METIS
+# Placement: lower the busiest machine, by two cheap methods and not METIS
 
-Placement runs during failover, so it has a few milliseconds. A link between machines costs far more than a node's
-arithmetic, and what limits a graph is its busiest machine, not the total. The obvious tool is METIS, so that was measured
-against a simple method of our own.
+## The problem
 
-All figures but the times are from the model in `src/graph/load.hpp`, **not from running the graphs**. Its constants are
-estimates: about 2 µs at each end of a 4 KB link between machines, against 0.6 to 1.2 µs for a node. Our method optimises that
-model and METIS only sees its weights, which favours us. A cell is *links cut / busiest machine's CPU in µs a round / its
-busiest direction in KiB a round / most feeds on a machine / ms to place*. Times are the best of three on a shared host
-(load 6 on 32 cores). `experiments/placement/run` repeats it.
+What limits a graph is its busiest machine, not the total. The first design balanced the nodes' arithmetic and priced a
+4 KB frame between machines at 2 µs for each end, which is about right on loopback. On small cloud machines it held the
+observatory to between 3,000 and 7,000 rounds/s, and four times the bound hardly helped. Those rates mean that a frame costs each end
+about 20 µs of a core, against 1 µs for a node, so an even share of the nodes is the wrong aim.
 
-| graph | machines | ours | METIS k-way | METIS recursive |
-|---|---|---|---|---|
-| observatory | 3 | 10 / 315 / 28 / 0 / 2.0 | 10 / 320 / 36 / 0 / 0.6 | 17 / 329 / 48 / 0 / 0.5 |
-| observatory | 8 | 21 / 135 / 36 / 0 / 1.8 | 22 / 147 / 48 / 0 / 1.5 | 17 / 144 / 52 / 0 / 0.8 |
-| observatory | 64 | 108 / 30 / 20 / 0 / 2.2 | 109 / 45 / 36 / 0 / 7.0 | 83 / 56 / 68 / 0 / 2.1 |
-| observatory | 600 | 615 / 18 / 20 / 0 / 1.6 | 308 / 24 / 32 / 0 / 17.6 | 617 / 18 / 20 / 0 / 5.3 |
-| live-8 | 3 | 7 / 54 / 28 / 3 / 1.3 | 8 / 59 / 28 / 3 / 1.7 | 7 / 66 / 28 / 3 / 0.5 |
-| live-8 | 8 | 17 / 31 / 24 / 1 / 1.6 | 19 / 38 / 36 / 1 / 3.9 | 18 / 31 / 24 / 1 / 1.0 |
-| live-8 | 64 | 72 / 12 / 16 / 1 / 0.0 | 15 / 22 / 20 / 1 / 8.3 | 44 / 27 / 24 / 1 / 2.2 |
-| live-8 | 600 | 72 / 12 / 16 / 1 / 0.1 | 15 / 22 / 20 / 1 / 8.2 | 44 / 27 / 24 / 1 / 2.2 |
-| live-512 | 3 | 9 / 1594 / 792 / 192 / 2.0 | 12 / 1580 / 804 / 192 / 2.5 | 8 / 1594 / 792 / 192 / 1.9 |
-| live-512 | 8 | 14 / 604 / 312 / 64 / 2.0 | 14 / 604 / 312 / 64 / 7.5 | 17 / 789 / 400 / 88 / 3.1 |
-| live-512 | 64 | 75 / 113 / 60 / 9 / 2.3 | 80 / 108 / 96 / 8 / 34.7 | 85 / 153 / 96 / 12 / 9.1 |
-| live-512 | 600 | 617 / 22 / 28 / 1 / 2.6 | 529 / 58 / 80 / 1 / 142.7 | 535 / 69 / 88 / 2 / 29.7 |
-| feeds-2048 | 3 | 30 / 1252 / 80 / 0 / 2.2 | 34 / 1238 / 92 / 0 / 2.0 | 35 / 1225 / 116 / 0 / 1.7 |
-| feeds-2048 | 8 | 43 / 503 / 72 / 0 / 2.3 | 46 / 492 / 120 / 0 / 2.3 | 45 / 492 / 120 / 0 / 2.7 |
-| feeds-2048 | 64 | 110 / 103 / 72 / 0 / 2.8 | 110 / 103 / 96 / 0 / 7.9 | 99 / 139 / 140 / 0 / 5.6 |
-| feeds-2048 | 600 | 929 / 46 / 68 / 0 / 3.7 | 954 / 52 / 80 / 0 / 43.9 | 1092 / 52 / 80 / 0 / 13.5 |
-| all-to-all | 3 | 64 / 55 / 2 / 0 / 1.7 | 700 / 224 / 17 / 0 / 1.2 | 686 / 233 / 17 / 0 / 0.3 |
-| all-to-all | 8 | 924 / 111 / 9 / 0 / 2.2 | 924 / 111 / 9 / 0 / 1.9 | 919 / 131 / 10 / 0 / 0.6 |
-| all-to-all | 64 | 1055 / 28 / 2 / 0 / 0.1 | 0 / 29 / 0 / 0 / 3.4 | 1051 / 28 / 2 / 0 / 1.1 |
-| all-to-all | 600 | 1056 / 14 / 2 / 0 / 0.1 | 0 / 29 / 0 / 0 / 3.4 | 1051 / 28 / 2 / 0 / 1.1 |
-| chain | 3 | 2 / 14 / 4 / 0 / 0.5 | 2 / 15 / 4 / 0 / 0.1 | 2 / 15 / 4 / 0 / 0.0 |
-| chain | 8 | 7 / 9 / 4 / 0 / 0.5 | 4 / 11 / 4 / 0 / 0.2 | 7 / 9 / 4 / 0 / 0.1 |
-| chain | 64 | 30 / 9 / 4 / 0 / 0.0 | 12 / 9 / 4 / 0 / 0.5 | 24 / 9 / 4 / 0 / 0.2 |
-| chain | 600 | 30 / 9 / 4 / 0 / 0.1 | 12 / 9 / 4 / 0 / 0.5 | 24 / 9 / 4 / 0 / 0.1 |
-| hub | 3 | 2 / 97 / 8 / 0 / 1.5 | 82 / 213 / 328 / 0 / 0.3 | 84 / 216 / 336 / 0 / 0.1 |
-| hub | 8 | 7 / 104 / 28 / 0 / 1.4 | 99 / 238 / 396 / 0 / 0.3 | 80 / 210 / 320 / 0 / 0.1 |
-| hub | 64 | 63 / 186 / 252 / 0 / 1.0 | 99 / 238 / 396 / 0 / 0.5 | 86 / 219 / 344 / 0 / 0.3 |
-| hub | 600 | 100 / 239 / 400 / 0 / 0.1 | 99 / 238 / 396 / 0 / 0.6 | 88 / 222 / 352 / 0 / 0.4 |
-| zipf | 3 | 4 / 73 / 4 / 0 / 1.6 | 3 / 76 / 4 / 0 / 0.3 | 4 / 79 / 4 / 0 / 0.1 |
-| zipf | 8 | 12 / 31 / 6 / 0 / 1.5 | 11 / 30 / 4 / 0 / 0.7 | 11 / 36 / 4 / 0 / 0.3 |
-| zipf | 64 | 64 / 29 / 35 / 0 / 1.6 | 54 / 50 / 66 / 0 / 2.2 | 74 / 50 / 66 / 0 / 0.7 |
-| zipf | 600 | 187 / 50 / 66 / 0 / 0.1 | 61 / 50 / 66 / 0 / 3.5 | 133 / 50 / 66 / 0 / 1.3 |
+## The model
+
+`src/graph/seating.cpp` has it. A machine's round takes the longest of three times:
+
+- **processor:** its nodes' work, and 5 ns for each byte that it sends or receives, over its cores;
+- **wire:** the same network time over the square root of its cores, so 10 µs a frame with 4 cores, or 3.2 Gbit/s in and out together;
+- **disk:** 1 ns a byte.
+
+A log's head receives and sends each frame once, and its backup receives it. When all machines have one address they
+share a host: a byte between them costs 0.4 ns, and they share its cores and its disk. Memory is a limit and not a time: a
+machine may have 512 MiB a core or 1.25 times its share, whichever is more, since agents do not say what they have.
+
+The 5 ns and the square root were chosen by eye from the first three rows below. The other four were not used for that.
+All seven are runs of the first design on real machines, from [docs/performance.md](../docs/performance.md).
+
+| graph | machines x cores | the model's rounds/s | measured |
+|---|---|---|---|
+| observatory | 8 x 4 | 6,100 | 6,779; 7,089 |
+| observatory | 64 x 1 | 3,900 | 3,054; 3,334 |
+| observatory | 200 x 1 | 5,900 | 4,120 to 6,121 |
+| 8 logged feeds | 8 x 4 | 8,800 | 13,122; 12,055 |
+| 64 logged feeds | 64 x 1 | 4,500 | 5,077 |
+| 200 logged feeds | 200 x 1 | 3,800 | 3,936 |
+| 512 logged feeds | 200 x 1 | 1,800 | 1,804; 1,959 |
+
+On machines with fast networks the model overprices links, and will then give up some balance of work for nothing.
+
+## Three designs against a bound
+
+These figures are **from the model, not from running the graphs**. Our methods optimise it and METIS only sees weights,
+which favours us. A cell is *machines used / the most KiB that one sends and receives in a round / the most µs of CPU /
+**µs a round on the busiest***. No placement can beat the bound: it is the larger of an even share of the unavoidable load,
+and the cheapest company for the worst node, which is a minimum cut. The last column is the best of three, on a shared
+host with a load of about 50. `experiments/placement/run` repeats it all.
+
+| graph | machines x cores | first design | METIS k-way | now | bound | ms to place |
+|---|---|---|---|---|---|---|
+| observatory | 8 x 4 | 8 / 64 / 440 / **165** | 8 / 72 / 485 / **185** | 8 / 28 / 248 / **72** | 64 | 11 |
+| observatory | 64 x 1 | 64 / 48 / 258 / **258** | 64 / 60 / 323 / **323** | 64 / 28 / 152 / **152** | 152 | 11 |
+| observatory | 200 x 1 | 200 / 32 / 169 / **169** | 195 / 52 / 273 / **273** | 200 / 28 / 152 / **152** | 152 | 21 |
+| observatory | 600 x 1 | 600 / 28 / 152 / **152** | 291 / 40 / 210 / **210** | 600 / 28 / 152 / **152** | 152 | 55 |
+| live-512 | 8 x 4 | 8 / 804 / 4937 / **2068** | 8 / 788 / 4838 / **2027** | 8 / 792 / 4857 / **2037** | 1983 | 9 |
+| live-512 | 64 x 1 | 64 / 140 / 852 / **852** | 64 / 136 / 771 / **771** | 64 / 108 / 649 / **649** | 593 | 11 |
+| live-512 | 200 x 1 | 200 / 100 / 554 / **554** | 200 / 88 / 477 / **477** | 200 / 48 / 274 / **274** | 190 | 21 |
+| live-512 | 600 x 1 | 600 / 40 / 217 / **217** | 521 / 60 / 321 / **321** | 600 / 28 / 152 / **152** | 152 | 18 |
+| live-8 | 8 x 4 | 8 / 44 / 252 / **113** | 8 / 32 / 182 / **82** | 8 / 24 / 154 / **62** | 48 | 9 |
+| live-64 | 64 x 1 | 64 / 40 / 223 / **223** | 64 / 52 / 281 / **281** | 64 / 24 / 129 / **129** | 105 | 13 |
+| live-200 | 200 x 1 | 200 / 48 / 262 / **262** | 109 / 112 / 593 / **593** | 200 / 28 / 146 / **146** | 146 | 15 |
+| feeds-2048 | 8 x 4 | 8 / 140 / 1160 / **360** | 8 / 132 / 1108 / **340** | 8 / 84 / 816 / **216** | 172 | 25 |
+| feeds-2048 | 600 x 1 | 600 / 76 / 403 / **403** | 594 / 88 / 460 / **460** | 600 / 76 / 403 / **403** | 403 | 72 |
+| hub | 8 x 4 | 8 / 36 / 275 / **93** | 8 / 404 / 2115 / **1039** | 1 / 8 / 135 / **34** | 34 | 11 |
+| all-to-all | 8 x 4 | 8 / 16 / 111 / **53** | 8 / 16 / 110 / **53** | 1 / 0 / 30 / **7** | 5 | 8 |
+| zipf | 8 x 4 | 8 / 14 / 98 / **36** | 8 / 11 / 85 / **29** | 8 / 11 / 84 / **28** | 25 | 5 |
+| chain | 8 x 4 | 8 / 12 / 69 / **31** | 5 / 12 / 69 / **31** | 8 / 12 / 69 / **31** | 20 | 1 |
+
+**On machines of one core the observatory is at its bound, which is 6,600 rounds/s.** A sector has seven links, and any
+company for it costs more than it saves. More machines cannot help; faster ones, or a graph with smaller fan-ins, would.
 
 ## How it got there
+
+The first design, under its own cheaper prices:
 
 1. **Deal a depth-first line into runs, then move single nodes downhill**, each machine capped at 1.15 of its share. It took
    0.1 ms and matched METIS on the full observatory on 3 and 8 machines. It lost on the hub (100 links cut on 8 machines
@@ -59,14 +81,28 @@ busiest direction in KiB a round / most feeds on a machine / ms to place*. Times
 4. A test then found 146 nodes on one machine of 8: six runs each 5% short had made the seventh long. Capping a run by its
    first planned share fixed that, and cost something elsewhere (2,048 feeds on 64 machines went from 88 µs to 103).
 
+With true prices that had a gap of up to 2.6 times on the observatory, and more on the all-to-all. What closed it:
+
+5. **Gather as well as deal.** Linked groups join, cheapest first, until there is one for each machine. On 8 machines a
+   deal must put the 50 nodes with the most links among a hundred others; gathering makes whole subtrees, and leaves the
+   knots small machines of their own. Dealing stays, since gathering makes lumps, and logged feeds need even shares.
+6. **Sixth powers in place of squares and caps.** The caps on work and on feeds were what forced the bad placements. A high
+   power needs none: no move can pay that makes the busiest machine much busier.
+7. **Backups go where they add the least strain.** They had gone to the machines with the least to write, which were
+   exactly those with no feed and the most links.
+8. **Machines may stay empty,** if using them all would miss the graph's rate and fewer are 1.25 times as fast. For the hub
+   and the all-to-all this is the whole gain: they were never in a poor local minimum, as we had thought, but each machine
+   had to have a node. Otherwise all are used, so that one machine's loss moves few nodes.
+
 ## Why not METIS
 
-It cuts fewer links on many machines, but often by leaving machines empty or one machine overloaded: on 600, with 512
-logged feeds, its busiest machine has over twice our load. It took up to 143 ms. It also cannot hold nodes in place, which
-failover and `machine =` both need, so a second method would have been needed anyway.
+It lowers the total cut at equal weights, which is not our aim, and it loses on the busiest machine in all but two rows.
+It took up to 143 ms. It also cannot hold nodes in place, which failover and `machine =` both need.
 
 ## Known weaknesses
 
-- The all-to-all on 8 machines stays in a poor local minimum (111 µs, where gathering it on one machine gives 29).
-- No machine is left empty while there are nodes to go round, even where fewer machines would mean fewer hops.
-- Memory is not counted.
+- The prices are constants. Measuring each machine's network and memory would be better.
+- A graph on few machines leans on them: when one is lost, its nodes go to an empty machine if there is one, but otherwise
+  the rest of the placement stays as it was until a `rebalance`.
+- A backup that is chosen after a failure still goes by disk alone.
+- The copying of checkpoints is not counted.
