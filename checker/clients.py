@@ -30,6 +30,16 @@ class Journal:
             if not self._events.closed:
                 self._events.write(json.dumps({"t": round(time.time(), 4), "kind": kind, **fields}) + "\n")
 
+    def note_archive(self, archive):
+        """Records the input that an archive holds, and returns its rounds."""
+        series = json.loads((archive / "manifest.json").read_text())["series"]
+        for feed in self.graph.feeds:
+            path, name = f"inputs/{feed}.frames", f"archive{next(self.ids)}.crc"
+            (self.folder / name).write_bytes(digests((archive / path).read_bytes(), self.graph.frame_bytes[feed]))
+            self.note("archive", log=feed, first=series[path]["first"], digests=name)
+        outputs = [series[f"outputs/{output}.frames"] for output in self.graph.outputs]
+        return range(max(each["first"] for each in outputs), min(each["end"] for each in outputs))
+
     def told(self, log, end):
         with self._lock:
             self.durable[log] = max(self.durable[log], end)

@@ -25,6 +25,13 @@ def flip_bit(path, offset, bit=0):
         os.fsync(file.fileno())
 
 
+def log_files(folder, graph, log):
+    index = list(graph.frame_bytes).index(log)
+    files = [LogFile(path, int(path.stem.split("-")[2]), graph.frame_bytes[log] + TRAILER_BYTES)
+             for path in folder.glob(f"runs/*/logs/{index}-*.log")]
+    return sorted(files, key=lambda file: file.first)
+
+
 class Disk:
     """A plain folder, a small "tmpfs", or an "ext4" of its own, which forgets unsynced writes when it loses power."""
 
@@ -98,10 +105,7 @@ class Disk:
         return sorted(self.folder.glob("runs/*/checkpoints/*.cut"))
 
     def log_files(self, graph, log):
-        index = list(graph.frame_bytes).index(log)
-        files = [LogFile(path, int(path.stem.split("-")[2]), graph.frame_bytes[log] + TRAILER_BYTES)
-                 for path in self.folder.glob(f"runs/*/logs/{index}-*.log")]
-        return sorted(files, key=lambda file: file.first)
+        return log_files(self.folder, graph, log)
 
     def records(self, graph, log, round_):
         """The file, offset and bytes of each record that this disk has for a round."""

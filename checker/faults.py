@@ -1,4 +1,5 @@
 """What the nemesis can do to a lab. A fault that lasts is a context manager, and is undone on the way out."""
+import itertools
 import os
 import signal
 import subprocess
@@ -7,7 +8,7 @@ from contextlib import ExitStack, contextmanager, suppress
 
 from disks import TRAILER_BYTES, flip_bit
 from lab import CLIENTS
-from oracle import digests
+from search import search
 
 # An output can be ahead of its feeds by the delays on the way, so only rounds beyond that prove that input flows.
 MARGIN_ROUNDS = 300
@@ -30,6 +31,7 @@ class Nemesis:
         self.lab, self.recorder, self.rng = lab, recorder, rng
         self.graph, self.journal = recorder.graph, recorder.journal
         self.last = "the start"
+        self._searches = itertools.count(1)
 
     def announce(self, what):
         self.last = what
@@ -128,6 +130,7 @@ class Nemesis:
         for server in servers:
             self.kill(server)
         yield
+        servers = [server for server in servers if server in self.lab.machines + self.lab.members]
         self.announce(f"start {names(servers)}")
         for server in servers:
             server.start()
@@ -196,6 +199,16 @@ class Nemesis:
         for machine in machines:
             machine.disk.make_room()
 
+    @contextmanager
+    def slow_disk(self, machine, delay_ms):
+        self.announce(f"delay each sync of {machine.name} by {delay_ms} ms")
+        machine.sabotage.sync_delay_ms = delay_ms
+        try:
+            yield
+        finally:
+            machine.sabotage.sync_delay_ms = 0
+        self.announce(f"cure the disk of {machine.name}")
+
     def damage(self, machines, log, rounds):
         """Flips a bit in each of these machines' records of these rounds, and returns what the frames were."""
         frames = {}
@@ -225,12 +238,6 @@ class Nemesis:
 
     def audit(self, why):
         """Records every frame on every disk, for the judge to count copies. The machines must be stopped."""
-        began, found = time.time(), {log: {} for log in self.graph.frame_bytes}
-        for log, frame_bytes in self.graph.frame_bytes.items():
-            for machine in self.lab.machines:
-                for file in machine.disk.log_files(self.graph, log):
-                    name = f"disk{next(self.journal.ids)}.crc"
-                    frames = digests(file.path.read_bytes(), frame_bytes, file.record_bytes)
-                    (self.journal.folder / name).write_bytes(frames)
-                    found[log].setdefault(machine.name, []).append((file.first, name))
-        self.journal.note("audit", why=why, began=began, found=found)
+        occasion = f"{why}, search {next(self._searches)}"
+        for machine in self.lab.machines:
+            search(machine.disk.folder, self.graph, machine.name, occasion, self.journal.folder)

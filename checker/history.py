@@ -41,6 +41,14 @@ class History:
         for reader in self.readers:
             reader.digests = load_digests(folder / f"{reader.id}.crc")
 
+    def searches(self):
+        """For each occasion on which the disks were searched, what was found on each machine."""
+        occasions = defaultdict(list)
+        for path in sorted(self.folder.glob("search-*.json")):
+            findings = SimpleNamespace(**json.loads(path.read_text()))
+            occasions[findings.why].append(findings)
+        return occasions
+
     def status_logs(self):
         """Each feed and output in each status: the event, the entry, and its count of durable rounds."""
         for event in self.events["status"]:
@@ -60,6 +68,9 @@ class History:
     def durable(self, log, t=float("inf")):
         """How many rounds anybody had been told were durable, before time t."""
         return self._told[log][bisect.bisect_left(self._told[log], (t, 0)) - 1][1]
+
+    def next_resume(self, t):
+        return min((event.t for event in self.events["resume"] if event.t > t), default=float("inf"))
 
     def lost(self, log):
         """The rounds of which the test itself destroyed both copies."""

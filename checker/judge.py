@@ -41,6 +41,10 @@ def acknowledged(h):
         if contradicted(h, feeder, min(feeder.end, feeder.exit.sent)):
             yield f"{feeder.title} was acknowledged to {feeder.end}, and so was a sender of other bytes"
     yield from wrong_reads(h, h.graph.feeds)
+    for archive in h.events["archive"]:
+        held = load_digests(h.folder / archive.digests)
+        if held != h.right[archive.log][archive.first:archive.first + len(held)]:
+            yield f"an archive has other bytes for {archive.log}"
 
 
 def could_not_start(client):
@@ -68,7 +72,7 @@ def kept(h):
     """Whatever anybody was told is durable can be read from then on, to its end, in whole frames."""
     for reader in h.readers:
         end = reader.exit
-        promised = h.durable(reader.log) if reader.follow else h.durable(reader.log, reader.t)
+        promised = h.durable(reader.log, h.next_resume(reader.t) if reader.follow else reader.t)
         if reader.to is not None:
             promised = min(promised, reader.to)
             if reader.end > reader.to:
@@ -144,26 +148,28 @@ def schedule(h):
 
 def copies(h):
     """Whenever the disks were searched, the right bytes of every durable round were on two machines."""
-    for audit in h.events["audit"]:
+    for why, disks in h.searches().items():
+        began = min(disk.began for disk in disks)
         for log in h.graph.frame_bytes:
             holders = Counter()
-            for files in audit.found[log].values():
+            for files in {disk.machine: disk.found[log] for disk in disks}.values():
                 holders.update({round_ for first, name in files
                                 for round_, digest in enumerate(load_digests(h.folder / name), first)
                                 if round_ < len(h.right[log]) and h.right[log][round_] == digest})
             lost = h.lost(log)
-            first = max(h.trimmed(log), h.expendable(log, audit.began))
-            short = [r for r in range(first, h.durable(log, audit.began)) if holders[r] < 2 and r not in lost]
+            first = max(h.trimmed(log), h.expendable(log, began))
+            short = [r for r in range(first, h.durable(log, began)) if holders[r] < 2 and r not in lost]
             if short:
-                yield f"{audit.why}: {len(short)} rounds of {log}, {short[0]} to {short[-1]}, are not on two disks"
+                yield f"{why}: {len(short)} rounds of {log}, {short[0]} to {short[-1]}, are not on two disks"
 
 
 def progress(h):
     """After each fault that leaves enough to go on with, new input is acknowledged and comes out. No run fails."""
     for wait in h.events["awaited"]:
         ends = {log: h.durable(log, wait.t + 0.001) for log in wait.logs}
-        for follower in (reader for reader in h.readers if reader.role == "follower" and reader.log in ends):
-            ends[follower.log] = max((step.end for step in follower.steps if step.t <= wait.t), default=0)
+        for log in ends.keys() & h.graph.outputs.keys():
+            ends[log] = max((step.end for reader in h.readers if (reader.role, reader.log) == ("follower", log)
+                             for step in reader.steps if step.t <= wait.t), default=0)
         if min(ends.values()) < wait.target:
             problems = [each.status["problems"] for each in h.events["status"] if each.t < wait.t][-1:]
             yield f"{wait.why}: stuck at {ends}, short of {wait.target}; status says {problems}"

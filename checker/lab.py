@@ -41,12 +41,6 @@ def best_disks():
     return "ext4" if permitted(probe) else "tmpfs"
 
 
-def free_port():
-    with socket.socket() as probe:
-        probe.bind(("127.0.0.1", 0))
-        return probe.getsockname()[1]
-
-
 class Server:
     """An agent or a member of etcd, with all that it starts."""
 
@@ -74,20 +68,27 @@ class Server:
 class Lab:
     def __init__(self, program, scratch, logs, machines, disks, members=1, agent_options=(), cores=None):
         self.networked = INSIDE in os.environ
-        self.key = scratch / "key"
+        self.key, self._scratch, self._disks, self._reserved = scratch / "key", scratch, disks, []
         self.key.write_bytes(os.urandom(32))
         if self.networked:
             shell(f"mount -t tmpfs run /run; ip link set lo up; ip link add name lan type bridge; "
                   f"ip address add {CLIENTS}/24 dev lan; ip link set lan up")
         self.members = [Server(f"etcd{i}", self._host(f"etcd{i}", 200 + i), logs) for i in range(members)]
-        self.machines = [Server(f"m{i}", self._host(f"m{i}", 10 + i), logs) for i in range(machines)]
         self._describe_etcd(scratch)
         self.cluster_options = ["--etcd", ",".join(member.url for member in self.members), "--key", self.key]
         confined = ["taskset", "--cpu-list", ",".join(map(str, cores))] if cores else []
         self._agent = [*confined, program, "agent", *self.cluster_options, *agent_options]
-        for machine in self.machines:
-            self._equip(machine, Disk(scratch / machine.name, disks), 7000)
-        self._numbers = itertools.count(1)
+        self.machines, self._machine_numbers, self._numbers = [], itertools.count(), itertools.count(1)
+        for _ in range(machines):
+            self.add_machine()
+
+    def add_machine(self, *options):
+        name = f"m{(number := next(self._machine_numbers))}"
+        machine = Server(name, self._host(name, 10 + number), self.members[0].log.parent)
+        self._equip(machine, Disk(self._scratch / name, self._disks), 7000)
+        machine.command += options
+        self.machines.append(machine)
+        return machine
 
     def _equip(self, machine, disk, port):
         machine.disk = disk
@@ -117,9 +118,16 @@ class Lab:
     def _on(self, server):
         return ["nsenter", f"--net=/run/netns/{server.name}"] * self.networked
 
+    def _reserve_port(self):
+        """The kernel gives a bound port to nobody else, but etcd may listen on it, since this socket never does."""
+        self._reserved.append(holder := socket.socket())
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        return holder.getsockname()[1]
+
     def _describe_etcd(self, scratch):
         for member in self.members:
-            member.url, member.peer_url = (f"http://{member.host}:{port if self.networked else free_port()}"
+            member.url, member.peer_url = (f"http://{member.host}:{port if self.networked else self._reserve_port()}"
                                            for port in (2379, 2380))
         peers = ",".join(f"{member.name}={member.peer_url}" for member in self.members)
         for member in self.members:
@@ -157,5 +165,7 @@ class Lab:
             server.kill()
         for machine in self.machines:
             machine.disk.unmount()
+        for holder in self._reserved:
+            holder.close()
         if self.networked:
             shell("ip -all netns delete; ip link delete lan; umount -l /run")

@@ -10,6 +10,7 @@ import shutil
 import sys
 import tempfile
 from collections.abc import Callable
+from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -17,6 +18,7 @@ import judge
 from faults import Nemesis, Stuck
 from lab import INSIDE, Lab, best_disks, enter_namespaces
 from record import Recorder
+from sabotage import infiltrate
 from scenarios import SCENARIOS
 from shapes import Shape, draw
 
@@ -30,6 +32,7 @@ class Setting:
     members: int = 1  # Of etcd.
     disks: str = None  # By default, the best that this host permits.
     network: bool = False
+    sabotage: bool = False  # Of clocks and syncs.
     rounds: int = None  # By default, until the story is told.
     cores: int = None  # That the agents share. By default, all.
     draw: Callable = draw  # The graph.
@@ -38,6 +41,7 @@ class Setting:
     pacing: str = None  # By default, drawn.
     retain: int = None
     ends: str = "whole"  # Or "lossy", with rounds gone for good, or "stalled" by that.
+    afterwards: Callable = lambda nemesis: None  # Once the run has ended.
 
     def obstacle(self):
         if (self.network or self.disks) and INSIDE not in os.environ:
@@ -54,6 +58,8 @@ def tell(story, setting, nemesis):
     if setting.ends == "stalled":
         return nemesis.recorder.read_everything()
     whole = nemesis.recorder.finish(whole=setting.ends == "whole")
+    with suppress(Stuck):
+        setting.afterwards(nemesis)
     for machine in nemesis.lab.machines:
         nemesis.kill(machine)
     if whole:
@@ -80,6 +86,8 @@ def play(name, seed, rate, folder, program=PROGRAM):
         recorder = Recorder(program, lab.cluster_options, graph, folder, seed)
         recorder.lead_s = rng.choice([0, 0, 0.3])
         try:
+            for machine in lab.machines * setting.sabotage:
+                infiltrate(machine)
             for server in lab.members + lab.machines:
                 server.start()
             recorder.submit(machines, setting.rounds, setting.retain, pacing)

@@ -26,7 +26,7 @@ class Recorder:
 
     def __init__(self, program, cluster_options, graph, folder, seed, patience_s=30):
         self.command = lambda verb: [str(program), verb, *map(str, cluster_options)]
-        self.graph, self.patience_s, self.rng = graph, patience_s, random.Random(seed)
+        self.program, self.graph, self.patience_s, self.rng = program, graph, patience_s, random.Random(seed)
         self.journal = Journal(folder, graph)
         self.antennas, self.followers, self.visitors = {}, {}, []
         self.rounds = self.limit = None
@@ -42,13 +42,25 @@ class Recorder:
         self.journal.note("submit", rounds=rounds, retain=retain, pacing=pacing)
         self.rounds, self.limit = rounds, rounds or FOREVER
         flags = {"machines": machines, "rounds": rounds, "retain": retain, "pacing": pacing}
-        subprocess.run([*self.command("submit"), self.journal.folder / "graph.toml",
-                        *(f"--{flag}={value}" for flag, value in flags.items() if value)], check=True)
+        self._submission = [*self.command("submit"), self.journal.folder / "graph.toml",
+                            *(f"--{flag}={value}" for flag, value in flags.items() if value)]
+        subprocess.run(self._submission, check=True)
+
+    def resume(self):
+        """After a stop, which ends the followers."""
+        self._await_clients(self.followers.values())
+        self.journal.note("resume")
+        subprocess.run(self._submission, check=True)
+        self._follow()
+
+    def _follow(self):
+        for output in self.graph.outputs:
+            first = self.followers[output].end if output in self.followers else 0
+            self.followers[output] = Reader(self.journal, self.command, output, "follower", first, follow=True)
 
     def begin(self):
         self.began = time.time()
-        for output in self.graph.outputs:
-            self.followers[output] = Reader(self.journal, self.command, output, "follower", follow=True)
+        self._follow()
         for voice, feed in enumerate(self.graph.feeds):
             self.antennas[feed] = Feeder(self.journal, self.command, feed, 0, voice, "antenna")
         self._threads = [in_background(self._transmit, feed) for feed in self.graph.feeds]
@@ -251,6 +263,7 @@ def main():
     parser.add_argument("--key", required=True)
     parser.add_argument("--machines", type=int, default=3, help="agents to wait for")
     parser.add_argument("--rounds", type=int, default=120_000, help="the length of the run")
+    parser.add_argument("--retain", type=int, help="rounds to keep; by default, all")
     parser.add_argument("--rate", type=int, default=2000, help="rounds per second")
     parser.add_argument("--feeds", type=int, default=3, help="input nodes")
     parser.add_argument("--mixers", type=int, default=8, help="mix nodes, 2 or more")
@@ -271,7 +284,7 @@ def main():
                         options.patience)
     recorder.calm = options.calm
     try:
-        recorder.submit(options.machines, options.rounds)
+        recorder.submit(options.machines, options.rounds, options.retain)
         recorder.begin()
         print(f"seed {options.seed}, record in {folder}, running from {time.time():.1f}", flush=True)
         recorder.finish()

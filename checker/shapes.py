@@ -1,4 +1,5 @@
 """Graph files: reading one, and drawing one at random."""
+import itertools
 import tomllib
 from dataclasses import dataclass
 
@@ -38,6 +39,14 @@ def node(name, stage, **params):
     return f'[[node]]\nname = "{name}"\nstage = "{stage}"' + (f"\nparams = {{ {listed} }}" if params else "")
 
 
+def output_table(name, writer, size=4096):
+    return f'[[output]]\nname = "{name}"\nfrom = "{writer}"\nframe = {size}'
+
+
+def graph_of(rate, *tables):
+    return Graph("\n\n".join([f'name = "checked"\nrate = {rate}', *tables]) + "\n")
+
+
 def draw(rng, shape):
     """Feeds and a noise source go into a ring of mixers with chords, a self-link and a parallel link.
 
@@ -71,9 +80,8 @@ def draw(rng, shape):
         links.append(link(*rng.sample(mixers, 2), 4, room=1))
     rng.shuffle(nodes)
     rng.shuffle(links)
-    outputs = [f'[[output]]\nname = "out{i}"\nfrom = "{writer}"\nframe = {max(4096, frame())}'
-               for i, writer in enumerate(rng.sample(mixers, 2))]
-    return Graph("\n\n".join([f'name = "checked"\nrate = {shape.rate}', *nodes, *links, *outputs]) + "\n")
+    outputs = [output_table(f"out{i}", writer, max(4096, frame())) for i, writer in enumerate(rng.sample(mixers, 2))]
+    return graph_of(shape.rate, *nodes, *links, *outputs)
 
 
 def draw_trees(rng, shape, sources=40, hub=0):
@@ -98,5 +106,42 @@ def draw_trees(rng, shape, sources=40, hub=0):
         fan_in = rng.randint(1, 4)
         loose = loose[fan_in:] + [add(f"mix{len(nodes)}", "mix", loose[:fan_in])]
     link(add("mix_last", "mix", [add("mix_root", "mix", loose)]), "mix_root")
-    outputs = [f'[[output]]\nname = "out{i}"\nfrom = "{writer}"' for i, writer in enumerate(["mix_root", "mix_last"])]
-    return Graph("\n\n".join([f'name = "checked"\nrate = {shape.rate}', *nodes, *links, *outputs]) + "\n")
+    outputs = [output_table(f"out{i}", writer) for i, writer in enumerate(["mix_root", "mix_last"])]
+    return graph_of(shape.rate, *nodes, *links, *outputs)
+
+
+def chain(rng, names, delays, size=4096):
+    """Mixers called names[1:], each fed by the name before it."""
+    return [table for writer, reader in itertools.pairwise(names)
+            for table in (node(reader, "mix", seed=rng.getrandbits(32), pages=rng.choice([1, 3])),
+                          link_table(writer, reader, size, rng.choice(delays), rng.choice(delays)))]
+
+
+def draw_deep(rng, shape):
+    """A chain of 30 with very uneven delays, a short cut past most of it, a way back, and a feed that joins late."""
+    hops = [f"mix{i}" for i in range(30)]
+    return graph_of(shape.rate, node("feed0", "input"), node("feed1", "input"),
+                    *chain(rng, ["feed0", *hops], [2, 8, 32, 64, 256]),
+                    link_table("feed1", rng.choice(hops[20:]), 1000, 16, 16),
+                    link_table(rng.choice(hops[:5]), rng.choice(hops[25:]), 64, rng.choice([4, 2000]), 32),
+                    link_table(rng.choice(hops[15:20]), rng.choice(hops[5:10]), 4100, rng.choice([1, 300]), 8),
+                    output_table("out0", hops[-1]), output_table("out1", rng.choice(hops[:10])))
+
+
+def draw_islands(rng, shape):
+    """Parts with no link between them: a fed chain, a feed saved as it is, a loop with no source, and a dead end."""
+    delays = [4, 16, shape.delay, 100]
+    return graph_of(shape.rate, *(node(f"feed{i}", "input") for i in range(3)),
+                    node("sky", "noise", seed=rng.getrandbits(32)),
+                    *chain(rng, ["feed0", "mix0", "mix1", "mix2"], delays), output_table("out0", "mix2"),
+                    output_table("out1", "feed1", 12),
+                    *chain(rng, ["mix3", "mix4", "mix5", "mix3"], delays), output_table("out2", "mix4", 4100),
+                    *chain(rng, ["sky", "mix6"], delays), link_table("feed2", "mix6", 64, 8, 8))
+
+
+def draw_wide(rng, shape):
+    """Frames of about 64 KB, at two fifths of the rate."""
+    size = rng.choice([65536, 65528, 70004])
+    return graph_of(shape.rate * 2 // 5, node("feed0", "input"),
+                    *chain(rng, ["feed0", "mix0", "mix1", "mix2"], [8, 32], size),
+                    link_table("mix2", "mix0", 4096, 16, 16), output_table("out0", "mix2", size))

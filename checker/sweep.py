@@ -24,12 +24,13 @@ def play(name, seed, options):
     folder.with_suffix(".txt").write_text(done.stdout)
     if done.returncode == 0:
         shutil.rmtree(folder)
-    gaps = re.findall(r"output gap +([\d.]+) s .* s  (?!down:|ack gap)(.*)", done.stdout)
-    gap, fault = max(gaps, key=lambda found: float(found[0]), default=("0", ""))
+    gaps = re.findall(r"output gap +([\d.]+) s +of it here +([\d.]+) s +ack gap +[\d.]+ s  (.*)", done.stdout)
+    gap = max((float(found[0]) for found in gaps), default=0)
+    _, part, fault = max(gaps, key=lambda found: float(found[1]), default=("0", "0", ""))
     rounds = re.search(r"^(\d+) rounds in", done.stdout, re.M)
     verdict = re.search(r"^verdict: (.*)", done.stdout, re.M)
     print(f"| {name} | {seed} | {time.time() - began:.0f} | {rounds[1] if rounds else 0} | {len(gaps)} | "
-          f"{float(gap):.2f} ({fault}) | {verdict[1] if verdict else 'THE CHECKER FAILED'} |", flush=True)
+          f"{gap:.2f} | {float(part):.2f} ({fault}) | {verdict[1] if verdict else 'THE CHECKER FAILED'} |", flush=True)
     return done.returncode in (0, SKIPPED)
 
 
@@ -48,8 +49,9 @@ def main():
     for helper in options.program.parent.glob("tidelock-*"):
         shutil.copy(helper, options.records)
 
-    print("| scenario | seed | seconds | rounds | faults and heals | longest output gap in seconds (at) | verdict |")
-    print("|---|---|---|---|---|---|---|", flush=True)
+    print("| scenario | seed | seconds | rounds | faults and heals | longest output gap, s | "
+          "longest with no new fault or heal (after) | verdict |")
+    print("|---|---|---|---|---|---|---|---|", flush=True)
     runs = [(name, random.randrange(10**6)) for name in options.scenarios * options.repeat]
     with ThreadPoolExecutor(options.jobs) as pool:
         held = list(pool.map(lambda run: play(*run, options), runs))

@@ -14,23 +14,29 @@ def longest(gaps, start, end):
     return max((to - since for since, to in gaps if to > start and since < end), default=0)
 
 
+def quiet_part(gaps, start, end):
+    """The most of a gap that lies between two faults. A gap that spans many says nothing of any one recovery."""
+    return max((min(to, end) - max(since, start) for since, to in gaps if to > start and since < end), default=0)
+
+
 def report(h):
     followers = [reader for reader in h.readers if reader.role == "follower" and reader.steps]
     if not followers:
         return
     start, end = followers[0].t, max(follower.steps[-1].t for follower in followers)
-    rounds = min(follower.end for follower in followers)
+    rounds = min(h.durable(follower.log) for follower in followers)
     rivals = Counter(feeder.end > feeder.first for feeder in h.feeders if feeder.role == "rival")
     yield (f"{rounds} rounds in {end - start:.1f} s: {rounds / (end - start):.0f} rounds/s of {h.graph.rate}; "
            f"{len(h.graph.nodes)} nodes, {len(h.feeders)} feeders "
            f"({rivals[True]} of {rivals.total()} rivals won rounds), {len(h.readers)} readers, "
-           f"{len(h.events['status'])} statuses")
+           f"{len(h.events['status'])} statuses, {len(h.searches())} searches of the disks")
 
     outputs = list(silences(followers))
     acks = list(silences([feeder for feeder in h.feeders if feeder.role == "antenna"]))
     faults = h.events["fault"]
     for fault, until in zip(faults, [fault.t for fault in faults[1:]] + [end]):
         yield (f"  {fault.t - start:6.1f} s  output gap {longest(outputs, fault.t, until):6.3f} s  "
+               f"of it here {quiet_part(outputs, fault.t, until):6.3f} s  "
                f"ack gap {longest(acks, fault.t, until):6.3f} s  {fault.what}")
     if not faults:
         yield from unexplained(h, outputs, acks, start)

@@ -1,3 +1,4 @@
 """Each scenario is a story of faults, with a demand for progress wherever the promises give a right to one."""
-from scenarios import crowding, network, processes, storage, storms  # Importing them registers their scenarios.
+# Importing them registers their scenarios.
+from scenarios import crowding, cuts, network, operators, processes, sickness, storage, storms
 from scenarios.story import SCENARIOS

@@ -1,10 +1,9 @@
 """Machines so crowded that nodes hand their cores to each other, and links borrow their buffers."""
 import os
-import time
 from contextlib import suppress
 from functools import partial
 
-from scenarios.processes import kill_only
+from scenarios.processes import hold_up, kill_only
 from scenarios.storms import squall
 from scenarios.story import black_out, scenario, survive
 from shapes import draw_trees
@@ -29,11 +28,7 @@ def jostle(n):
     for _ in range(30):  # With no rewind, so that a node wakes to find its core and its neighbours' loans moved on.
         with n.frozen_nodes(n.rng.sample(everyone, 8)):
             n.pause(0.12)
-    with n.frozen_nodes([n.rng.choice(everyone)]):
-        time.sleep(3)
-        n.flows(n.graph.feeds)
-        n.recorder.await_standstill()
-    n.flows()
+    hold_up(n, n.rng.choice(everyone))
     with n.frozen_nodes(n.rng.sample(everyone, 4)):
         for _ in range(5):  # During recovery.
             n.kill_nodes(n.rng.sample(everyone, 2))

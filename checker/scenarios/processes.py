@@ -21,12 +21,21 @@ def kill_only(n, chosen):
     def renewed(status):
         return [node["name"] for node in status["nodes"] if node["pid"] != pids[node["name"]]]
     after = n.recorder.await_status(lambda status: set(renewed(status)) >= set(hit))
-    # On a starved host a machine may be taken for dead, and then its nodes move for a reason of their own.
-    if any(" is down" in machine.log.read_text() for machine in n.lab.machines):
-        return n.announce("(a machine was suspected, so restarts are not compared)")
-    n.recorder.expect("isolation", "nodes with a new process", hit, renewed(after))
+    # That a sound machine was taken for dead, as on a starved host, explains a restart but does not excuse it.
+    suspected = any("went down" in machine.log.read_text() for machine in n.lab.machines)
+    n.recorder.expect("isolation", "nodes with a new process" + " (a machine was taken for dead)" * suspected, hit,
+                      renewed(after))
     n.recorder.expect("counters", "restarts", [node["restarts"] + (node["name"] in hit) for node in before["nodes"]],
                       [node["restarts"] for node in after["nodes"]])
+
+
+def hold_up(n, node):
+    """While one node is frozen, input must still be acknowledged, and the links must fill no further than they may."""
+    with n.frozen_nodes([node]):
+        time.sleep(3)
+        n.flows(n.graph.feeds)
+        n.recorder.await_standstill()
+    n.flows()
 
 
 @scenario()
@@ -43,11 +52,7 @@ def nodes(n):
         n.kill_nodes([again, n.rng.choice(everyone)])
         n.pause(0.05)
     n.flows()
-    with n.frozen_nodes([n.rng.choice(cycle)]):
-        time.sleep(3)
-        n.flows(n.graph.feeds)
-        n.recorder.await_standstill()
-    n.flows()
+    hold_up(n, n.rng.choice(cycle))
     with n.frozen_nodes(n.rng.sample(everyone, 2)):
         n.kill_nodes([n.rng.choice(everyone)])
         time.sleep(1)

@@ -69,6 +69,13 @@ class Judge(Scenario):
         self.edit_digests(f"{reader['id']}.crc", lambda digests: digests.__setitem__(0, digests[0] ^ 1))
         self.breaks("acknowledged")
 
+    def test_an_archive_of_other_input(self):
+        reader = self.last("start", role="final", log="feed0")
+        self.events.append({"t": reader["t"], "kind": "archive", "log": "feed0", "first": 0, "digests": f"{reader['id']}.crc"})
+        self.breaks()
+        self.events[-1]["first"] = 1
+        self.breaks("acknowledged")
+
     def test_two_senders_acknowledged_for_one_round(self):
         self.add_feeder(code=2, acked=True)
         self.breaks("acknowledged")
@@ -88,7 +95,8 @@ class Judge(Scenario):
         self.breaks("kept")
 
     def test_a_round_on_only_one_disk(self):
-        for files in list(self.last("audit")["found"]["out0"].values())[1:]:
+        disks, = History(self.folder).searches().values()
+        for files in [disk.found["out0"] for disk in disks if disk.found["out0"]][1:]:
             for _, name in files:
                 self.edit_digests(name, lambda digests: digests.reverse())
         self.breaks("copies")

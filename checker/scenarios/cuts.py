@@ -1,0 +1,85 @@
+"""Graphs and loads that are hard on checkpoints and on trimming."""
+import time
+
+from scenarios.operators import export_and_audit
+from scenarios.storms import erase_one, squall
+from scenarios.story import black_out, scenario, survive
+from shapes import draw_deep, draw_islands, draw_wide
+
+
+def rewind_often(n):
+    """At every moment of a checkpoint's life: named, crossing the graph, on one disk, on two."""
+    for _ in range(25):
+        n.kill_nodes([n.rng.choice(n.graph.nodes)["name"]], n.recorder.status)
+        n.pause(n.rng.choice([0.05, 0.3, 0.6]))
+    n.settle()
+
+
+def lose_a_disk_in_the_dark(n):
+    """Whatever has been trimmed, what a replay needs must be on two disks, so any one may go."""
+    n.settle()
+    black_out(n, meanwhile=n.rng.choice(n.lab.machines).disk.erase)
+
+
+def await_trimming(n):
+    def trimmed(status):
+        return all(log["first"] > 0 for log in status["inputs"] + status["outputs"])
+    n.recorder.expect("progress", "every log is trimmed", True, trimmed(n.recorder.await_status(trimmed)))
+
+
+@scenario(draw=draw_deep, retain=1000)
+def deep(n):
+    """The delays along the chain add up to more than --retain keeps."""
+    await_trimming(n)
+    rewind_often(n)
+    lose_a_disk_in_the_dark(n)
+    squall(n)
+    lose_a_disk_in_the_dark(n)
+
+
+@scenario(draw=draw_islands, rounds=25_000)
+def islands(n):
+    """Parts that share no link have cuts of their own, and drift apart when one of them is held up."""
+    n.settle()
+    with n.frozen_nodes([n.graph.feeds[0]]):
+        time.sleep(2)
+        with n.killed(n.victim()):
+            n.pause(1)
+    rewind_often(n)
+    squall(n)
+    lose_a_disk_in_the_dark(n)
+
+
+@scenario(draw=draw_wide, machines=4, retain=600)
+def turnover(n):
+    """Frames so large that files are filled and deleted every few seconds, also while they are being copied."""
+    await_trimming(n)
+    for _ in range(2):
+        squall(n)
+        n.settle()
+        erase_one(n)
+        lose_a_disk_in_the_dark(n)
+    survive(n, n.frozen(n.victim()))
+    def hoarded():
+        firsts = {log["name"]: log["first"] for log in n.status()["inputs"] + n.status()["outputs"]}
+        return [(machine.name, log) for machine in n.lab.machines for log, first in firsts.items()
+                if sum(file.first < first for file in machine.disk.log_files(n.graph, log)) > 1]
+    with n.recorder.silence():
+        n.eventually(lambda: not hoarded())
+        n.recorder.expect("repair", "disks that keep more than one file of trimmed rounds", [], hoarded())
+
+
+def export_what_is_retained(n):
+    rounds = export_and_audit(n)
+    n.announce(f"(the archive has {len(rounds)} rounds)")
+    n.recorder.expect("kept", f"the archive, of {rounds}, has half of what is retained", True, len(rounds) >= 4500)
+
+
+@scenario(retain=9000, afterwards=export_what_is_retained)
+def trimmed_archive(n):
+    """The checkpoints that an archive starts from must outlast failures too. A burst of replay may leave fewer."""
+    await_trimming(n)
+    squall(n)
+    n.settle()
+    erase_one(n)
+    black_out(n)

@@ -1,0 +1,114 @@
+"""Machines that are neither well nor dead: slow disks, wrong clocks, short freezes, and agents without their nodes."""
+import os
+import signal
+import time
+from contextlib import ExitStack
+
+from scenarios.storms import squall
+from scenarios.story import black_out, outlast, scenario, survive
+
+FOR_GOOD_MS = 10**9
+
+
+@scenario(machines=4, sabotage=True)
+def slow_disks(n):
+    n.settle()
+    for delay_ms in (100, 700):
+        survive(n, n.slow_disk(n.victim(), delay_ms))
+    with n.slow_disk(n.holders(n.graph.feeds[0])[1], 300):  # So that much is written and not yet synced.
+        n.flows()
+        black_out(n)
+    with ExitStack() as stack:
+        for machine in n.lab.machines:
+            stack.enter_context(n.slow_disk(machine, n.rng.choice([10, 50, 200])))
+        squall(n)
+        n.settle()
+    outlast(n, n.slow_disk(n.victim(), FOR_GOOD_MS), 3)
+
+
+@scenario(machines=4, sabotage=True)
+def hung_disk(n):
+    """The agent still reports, and three sound machines are left."""
+    for place in (1, 0):
+        n.settle()
+        survive(n, n.slow_disk(n.holders(n.graph.feeds[0])[place], FOR_GOOD_MS))
+
+
+@scenario(disks="ext4", sabotage=True)
+def failed_sync(n):
+    """A second try would succeed, and prove nothing. So the agent must stop, and say why."""
+    for place in (0, 1):
+        n.settle()
+        machine = n.holders(n.rng.choice(n.graph.feeds))[place]
+        said_before = len(machine.log.read_text())
+        n.announce(f"fail one sync of {machine.name}")
+        machine.sabotage.syncs_to_fail = 1
+        n.flows()
+        n.eventually(lambda: machine.process.poll() is not None)
+        n.recorder.expect("messages", f"the exit code of {machine.name}, and whether it blames a sync", [1, True],
+                          [machine.kill(), "sync" in machine.log.read_text()[said_before:]])
+        machine.start()
+    black_out(n)
+
+
+@scenario(sabotage=True)
+def wrong_clocks(n):
+    def jump():
+        for machine in n.lab.machines:
+            machine.sabotage.clock_offset_s = n.rng.choice([-1, 1]) * n.rng.choice([1, 30, 3600, 10**8])
+        n.announce("set the clocks off by " + " ".join(str(m.sabotage.clock_offset_s) for m in n.lab.machines))
+    n.settle()
+    for _ in range(3):
+        jump()
+        n.flows()
+        survive(n, n.killed(n.coordinator()))
+    jump()
+    squall(n)
+    black_out(n, meanwhile=jump)
+
+
+@scenario(network=True, machines=5)
+def flicker(n):
+    """Each fault lasts about as long as it takes to be noticed, so it ends in the middle of its own remedy."""
+    n.settle()
+    for _ in range(25):
+        machine = n.rng.choice([n.lab.machine(n.recorder.status["coordinator"]), *n.lab.machines[:2]])
+        with n.rng.choice([n.frozen, n.isolated, lambda m: n.cut([m], n.lab.machines, hears=True)])(machine):
+            time.sleep(n.rng.uniform(0.1, 0.9))
+        n.pause(0.3)
+    n.settle()
+    outlast(n, n.frozen(*n.lab.machines, *n.lab.members), 3)
+    outlast(n, n.frozen(*(machine for machine in n.lab.machines if machine is not n.coordinator())), 3)
+    black_out(n)
+
+
+@scenario(machines=4)
+def lone_processes(n):
+    """Signals that reach one process and not its whole machine."""
+    n.settle()
+    with n.frozen_nodes([n.rng.choice(n.graph.nodes)["name"]]):  # It must be replaced.
+        n.flows()
+    n.settle()
+    n.announce(f"freeze the agent of {(machine := n.victim()).name}, and not its nodes")
+    os.kill(machine.process.pid, signal.SIGSTOP)
+    n.flows()
+    os.kill(machine.process.pid, signal.SIGCONT)
+    for number in (signal.SIGKILL, signal.SIGTERM, signal.SIGKILL):
+        n.settle()
+        n.announce(f"send {number.name} to the agent of {(machine := n.victim()).name}, and start it again")
+        machine.process.send_signal(number)
+        machine.process.wait(n.recorder.patience_s)
+        orphans = [node["pid"] for node in n.recorder.status["nodes"] if node["machine"] == machine.name]
+        group = machine.process.pid
+        machine.start()
+        n.settle()
+        n.recorder.expect("isolation", "nodes that outlive their agent", [],
+                          [pid for pid in orphans if runs_in(pid, group)])
+
+
+def runs_in(pid, group):
+    try:
+        state, _, its_group = open(f"/proc/{pid}/stat").read().rpartition(")")[2].split()[:3]
+    except OSError:
+        return False
+    return state != "Z" and int(its_group) == group
