@@ -40,11 +40,9 @@ find_package(Threads REQUIRED)
 
 # Stages see the public header and nothing else.
 file(GLOB_RECURSE stage_sources CONFIGURE_DEPENDS stages/*.cpp)
-if(stage_sources)
-  add_library(tidelock_stages STATIC ${stage_sources})
-  target_include_directories(tidelock_stages PUBLIC include stages)
-  target_compile_options(tidelock_stages PRIVATE -O3)
-endif()
+add_library(tidelock_stages STATIC ${stage_sources})
+target_include_directories(tidelock_stages PUBLIC include stages)
+target_compile_options(tidelock_stages PRIVATE -O3)
 
 # The protocols are handed time, network and disk, so they run unchanged on Linux and in the simulator.
 file(GLOB protocol_sources CONFIGURE_DEPENDS src/core/*.cpp src/graph/*.cpp src/clock/*.cpp src/link/*.cpp
@@ -53,23 +51,20 @@ file(GLOB protocol_sources CONFIGURE_DEPENDS src/core/*.cpp src/graph/*.cpp src/
 add_library(tidelock_protocols STATIC ${protocol_sources})
 target_include_directories(tidelock_protocols PUBLIC include src)
 target_compile_definitions(tidelock_protocols PUBLIC MSGPACK_NO_BOOST)
-target_link_libraries(tidelock_protocols PUBLIC fmt::fmt spdlog::spdlog OpenSSL::Crypto isal
-                      $<TARGET_NAME_IF_EXISTS:tidelock_stages>)
+target_link_libraries(tidelock_protocols PUBLIC fmt::fmt spdlog::spdlog OpenSSL::Crypto isal tidelock_stages)
 
 include(cmake/page.cmake)
 include(cmake/stage_code.cmake)
 
 file(GLOB_RECURSE linux_sources CONFIGURE_DEPENDS src/linux/*.cpp)
-if(linux_sources)
-  add_library(tidelock_linux STATIC ${linux_sources})
-  find_package(PkgConfig REQUIRED)
-  pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
-  target_link_libraries(tidelock_linux PUBLIC tidelock_protocols Threads::Threads PkgConfig::httplib)
-endif()
+add_library(tidelock_linux STATIC ${linux_sources})
+find_package(PkgConfig REQUIRED)
+pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
+target_link_libraries(tidelock_linux PUBLIC tidelock_protocols Threads::Threads PkgConfig::httplib)
 
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_executable(tidelock ${cli_sources})
-target_link_libraries(tidelock PRIVATE tidelock_protocols $<TARGET_NAME_IF_EXISTS:tidelock_linux>)
+target_link_libraries(tidelock PRIVATE tidelock_linux)
 
 include(cmake/install.cmake)
 

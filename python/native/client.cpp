@@ -9,62 +9,57 @@ constexpr Duration kPausePeriod = 50ms;
 constexpr Duration kFolderCheckPeriod = 200ms;
 }  // namespace
 
-Client::Client(const ClusterOptions& cluster, Task pause) : Client(cluster.resolve(), std::move(pause)) {}
+Client::Client(const ClusterAccess& access, Task pause)
+    : ClientSession(access), pauses_(loop(), kPausePeriod, std::move(pause)) {}
 
-Client::Client(const cli::ClusterAccess& access, Task pause)
-    : session_(loop_, access.etcd, access.key), pauses_(loop_, kPausePeriod, std::move(pause)) {}
-
-Reader::Reader(ClusterOptions cluster, std::string name, bool is_feed, Rounds rounds, bool follow, Task pause)
+Reader::Reader(ClusterLocation cluster, std::string name, bool is_feed, Rounds rounds, bool follow, Task pause)
     : cluster_(std::move(cluster)), name_(std::move(name)), is_feed_(is_feed), rounds_(rounds) {
-  const auto [etcd, key] = cluster_.resolve();
-  // Agents serve holders of the read-only key from a thread of their own.
-  Client& client = client_.emplace(cli::ClusterAccess{etcd, key.read_only()}, std::move(pause));
+  Client& client = client_.emplace(cluster_.resolve().read_only(), std::move(pause));
   if (cluster_.is_stopped()) {
     turn_to_folders();
     return;
   }
-  client->await_observation();
-  const LogId log = client->view().plan().find_log(name_, is_feed);
-  frame_bytes_ = client->view().plan().logs[log].frame_bytes;
-  live_.emplace(client->view(), log, rounds, follow);
+  client.await_observation();
+  const LogId log = client.view().plan().find_log(name_, is_feed);
+  frame_bytes_ = client.view().plan().logs[log].frame_bytes;
+  live_.emplace(client.view(), log, rounds, follow);
   ask_for_more();
 }
 
 void Reader::turn_to_folders() {
   live_.reset();
   client_.reset();
-  const Plan plan = stored_plan(cluster_.dir);
-  const LogId log = plan.find_log(name_, is_feed_);
-  frame_bytes_ = plan.logs[log].frame_bytes;
-  rounds_.end = std::min(rounds_.end, stored_.emplace(cluster_.dir, plan, log).end());
+  frame_bytes_ = stored_.emplace(cluster_.dir, name_, is_feed_, rounds_).frame_bytes();
 }
 
 void Reader::ask_for_more() {
   live_->next([this](std::optional<Frames> frames) {
     answer_.emplace(std::move(frames));
-    (*client_)->loop().stop();
+    client_->loop().stop();
   });
 }
 
 std::optional<Frames> Reader::next() {
-  while (live_ && !(*client_)->run_until([this] { return answer_.has_value(); }, kFolderCheckPeriod)) {
+  while (live_ && !client_->run_until([this] { return answer_.has_value(); }, kFolderCheckPeriod)) {
     if (cluster_.is_stopped()) turn_to_folders();
   }
-  if (rounds_.empty() || (live_ && !*answer_)) return std::nullopt;
-  const Frames frames = live_ ? **std::exchange(answer_, std::nullopt) : stored_.value().read(rounds_);
+  if (stored_) return stored_->next();
+  if (rounds_.empty() || !*answer_) return std::nullopt;
+
+  const Frames frames = **std::exchange(answer_, std::nullopt);
   rounds_.first = frames.end();
-  if (live_) ask_for_more();
+  ask_for_more();
   return frames;
 }
 
-Feeder::Feeder(ClusterOptions cluster, const std::string& node, Round first, Task pause)
-    : cluster_(std::move(cluster)), client_(cluster_, std::move(pause)) {
-  client_->await_observation();
-  const LogId log = client_->view().plan().find_log(node, true);
-  frame_bytes_ = client_->view().plan().logs[log].frame_bytes;
-  feed_.emplace(client_->view(), log, first);
+Feeder::Feeder(ClusterLocation cluster, const std::string& node, Round first, Task pause)
+    : cluster_(std::move(cluster)), client_(cluster_.resolve(), std::move(pause)) {
+  client_.await_observation();
+  const LogId log = client_.view().plan().find_log(node, true);
+  frame_bytes_ = client_.view().plan().logs[log].frame_bytes;
+  feed_.emplace(client_.view(), log, first);
   feed_->on_refused = [](const Refused& refused) { throw BadInput(explain(refused)); };
-  feed_->on_acked = [this](const Acked&) { client_->loop().stop(); };
+  feed_->on_acked = [this](const Acked&) { client_.loop().stop(); };
 }
 
 void Feeder::write(ByteView frames) {
@@ -85,7 +80,7 @@ void Feeder::write(ByteView frames) {
 }
 
 void Feeder::await(const std::function<bool()>& done) {
-  while (!done() && !client_->run_until(done, kFolderCheckPeriod)) {
+  while (!done() && !client_.run_until(done, kFolderCheckPeriod)) {
     if (cluster_.is_stopped()) throw Failure(fmt::format("the cluster has ended; resend from round {}", acked()));
   }
 }

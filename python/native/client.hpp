@@ -4,34 +4,27 @@
 
 #include <future>
 
-#include "cli/common/cluster_options.hpp"
 #include "client/feed_client.hpp"
 #include "client/read_client.hpp"
 #include "linux/cluster/client_session.hpp"
 #include "linux/cluster/local_cluster.hpp"
-#include "linux/disk/stored_log.hpp"
+#include "linux/disk/stored_reader.hpp"
 
 namespace tidelock::python {
 
-using cli::ClusterOptions;
-
-class Client {
+class Client : public ClientSession {
  public:
   // `pause` runs many times a second during any call, and may throw.
-  Client(const ClusterOptions& cluster, Task pause);
-  Client(const cli::ClusterAccess& access, Task pause);
-  ClientSession* operator->() { return &session_; }
+  Client(const ClusterAccess& access, Task pause);
 
  private:
-  EventLoop loop_;
-  ClientSession session_;
   Ticker pauses_;
 };
 
 // Reads from the cluster, or from its folders once a cluster on this machine has stopped.
 class Reader {
  public:
-  Reader(ClusterOptions cluster, std::string name, bool is_feed, Rounds rounds, bool follow, Task pause);
+  Reader(ClusterLocation cluster, std::string name, bool is_feed, Rounds rounds, bool follow, Task pause);
 
   std::size_t frame_bytes() const { return frame_bytes_; }
   // Nothing at the end.
@@ -41,7 +34,7 @@ class Reader {
   void turn_to_folders();
   void ask_for_more();
 
-  ClusterOptions cluster_;
+  ClusterLocation cluster_;
   std::string name_;
   bool is_feed_;
   Rounds rounds_;  // Those not yet given out.
@@ -49,12 +42,12 @@ class Reader {
   std::optional<Client> client_;
   std::optional<ReadClient> live_;
   std::optional<std::optional<Frames>> answer_;
-  std::optional<StoredLog> stored_;
+  std::optional<StoredReader> stored_;
 };
 
 class Feeder {
  public:
-  Feeder(ClusterOptions cluster, const std::string& node, Round first, Task pause);
+  Feeder(ClusterLocation cluster, const std::string& node, Round first, Task pause);
 
   std::size_t frame_bytes() const { return frame_bytes_; }
   Round acked() const { return feed_->acked(); }
@@ -64,7 +57,7 @@ class Feeder {
  private:
   void await(const std::function<bool()>& done);
 
-  ClusterOptions cluster_;
+  ClusterLocation cluster_;
   Client client_;
   std::size_t frame_bytes_ = 0;
   std::optional<FeedClient> feed_;

@@ -5,7 +5,6 @@
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
 
-#include "cli/common/last_status.hpp"
 #include "client.hpp"
 #include "gil.hpp"
 #include "linux/graph/load_graph.hpp"
@@ -17,17 +16,17 @@ namespace py = pybind11;
 using WithoutGil = py::call_guard<Unlocked>;
 using Bytes = py::array_t<std::uint8_t, py::array::c_style>;
 
-std::string status(const ClusterOptions& cluster) {
-  Client client(cluster, Unlocked::heed_signals);
-  return to_json(cluster.is_stopped() ? cli::load_last_status(cluster.dir) : client->ask({}));
+std::string status(const ClusterLocation& cluster) {
+  Client client(cluster.resolve(), Unlocked::heed_signals);
+  return to_json(cluster.is_stopped() ? load_last_status(cluster.dir) : client.ask({}));
 }
 
-void stop(const ClusterOptions& cluster) {
-  Client client(cluster, Unlocked::heed_signals);
-  if (!cluster.is_stopped()) client->ask({Verb::stop});
+void stop(const ClusterLocation& cluster) {
+  Client client(cluster.resolve(), Unlocked::heed_signals);
+  if (!cluster.is_stopped()) client.ask({Verb::stop});
 }
 
-void submit(const ClusterOptions& cluster, const std::string& path, std::optional<Round> rounds,
+void submit(const ClusterLocation& cluster, const std::string& path, std::optional<Round> rounds,
             std::optional<double> rate, Pacing pacing, std::optional<std::uint32_t> synthetic,
             std::optional<Round> retain, std::uint32_t machines, double timeout_s) {
   const Graph graph = load_graph(path).graph;
@@ -36,7 +35,7 @@ void submit(const ClusterOptions& cluster, const std::string& path, std::optiona
                            .synthetic = synthetic,
                            .retain = std::min(retain.value_or(kForever), kForever),
                            .machines = machines};
-  Client(cluster, Unlocked::heed_signals)->submit(graph, options, false, from_seconds(timeout_s));
+  Client(cluster.resolve(), Unlocked::heed_signals).submit(graph, options, false, from_seconds(timeout_s));
 }
 
 // A row for each round, or None at the end.
@@ -79,9 +78,9 @@ PYBIND11_MODULE(_native, module) {
       .def_readwrite("cert_key", &EtcdAccess::cert_key_file)
       .def_readwrite("login", &EtcdAccess::login_file);
 
-  py::class_<ClusterOptions>(module, "Cluster")
+  py::class_<ClusterLocation>(module, "Cluster")
       .def(py::init([](std::string dir, EtcdAccess etcd, std::string key_file) {
-        const ClusterOptions cluster{.dir = std::move(dir), .etcd = std::move(etcd), .key_file = std::move(key_file)};
+        const ClusterLocation cluster{.dir = std::move(dir), .etcd = std::move(etcd), .key_file = std::move(key_file)};
         cluster.resolve();
         return cluster;
       }))
@@ -90,7 +89,7 @@ PYBIND11_MODULE(_native, module) {
       .def("submit", submit, WithoutGil())
       .def(
           "reader",
-          [](const ClusterOptions& cluster, std::string name, bool is_feed, Round first, std::optional<Round> end,
+          [](const ClusterLocation& cluster, std::string name, bool is_feed, Round first, std::optional<Round> end,
              bool follow) {
             const Rounds rounds{first, std::min(end.value_or(kForever), kForever)};
             return std::make_unique<Reader>(cluster, std::move(name), is_feed, rounds, follow, Unlocked::heed_signals);
@@ -98,7 +97,7 @@ PYBIND11_MODULE(_native, module) {
           WithoutGil())
       .def(
           "feeder",
-          [](const ClusterOptions& cluster, const std::string& node, Round first) {
+          [](const ClusterLocation& cluster, const std::string& node, Round first) {
             return std::make_unique<Feeder>(cluster, node, first, Unlocked::heed_signals);
           },
           WithoutGil());

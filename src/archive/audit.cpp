@@ -96,7 +96,7 @@ Verdict audit(const Archive& archive, const Graph& graph, Rerun& rerun) {
   });
 }
 
-Verdict audit(const Archive& archive, const Checkpoint& start, Observation& replay) {
+Verdict audit(const Archive& archive, const Checkpoint& start, SavedObservation& replay) {
   const Graph& graph = replay.graph();
   const CutShape shape = cut_shape(graph);
   Verdict first;

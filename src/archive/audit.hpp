@@ -4,8 +4,8 @@
 // only serve to say where a difference began.
 #pragma once
 
-#include "archive/observation.hpp"
 #include "archive/rerun.hpp"
+#include "archive/saved_observation.hpp"
 
 namespace tidelock::archive {
 
@@ -23,7 +23,7 @@ std::string describe(const Graph& graph, const Difference& difference);
 Verdict audit(const Archive& archive, const Graph& graph, Rerun& rerun);
 
 // Compares what a cluster has saved from `start` on. Throws Failure if some of that is not there.
-Verdict audit(const Archive& archive, const Checkpoint& start, Observation& replay);
+Verdict audit(const Archive& archive, const Checkpoint& start, SavedObservation& replay);
 
 // Audits a new archive, and if it is identical adds every node's checksums and some evenly spaced checkpoints to it.
 Verdict trace(Archive& archive, const Graph& graph, Rerun& rerun, unsigned checkpoints);

@@ -11,7 +11,7 @@ namespace {
 
 class Exporter {
  public:
-  Exporter(Observation& observation, Round end)
+  Exporter(SavedObservation& observation, Round end)
       : observation_(observation), graph_(observation.graph()), shape_(cut_shape(graph_)), end_(end) {
     find_end();
     for (PartId part = 0; part < shape_.parts; ++part) cuts_.push_back(find_start(part));
@@ -101,7 +101,7 @@ class Exporter {
     sums.finish();
   }
 
-  Observation& observation_;
+  SavedObservation& observation_;
   const Graph& graph_;
   CutShape shape_;
   Round end_;
@@ -112,7 +112,7 @@ class Exporter {
 
 }  // namespace
 
-Archive export_observation(Observation& observation, Files& files, Round end) {
+Archive export_observation(SavedObservation& observation, Files& files, Round end) {
   return Exporter(observation, end).write(files);
 }
 

@@ -10,7 +10,7 @@
 
 #include "archive/extent.hpp"
 #include "graph/catalog.hpp"
-#include "graph/reference_run.hpp"
+#include "graph/frame_ring.hpp"
 
 namespace tidelock::archive {
 

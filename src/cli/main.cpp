@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "cli/help.hpp"
 #include "core/error.hpp"
+#include "linux/os/fd.hpp"
 
 namespace tidelock::cli {
 
@@ -49,7 +50,10 @@ int dispatch(int argc, char** argv) {
   } catch (const CLI::ParseError& error) {
     return app.exit(error) == 0 ? 0 : 2;
   }
-  return actions.at(app.get_subcommands().front())();
+  const int code = actions.at(app.get_subcommands().front())();
+  // Left to the exit, a failure would go unseen, and `key new > key` on a full disk would seem to have worked.
+  if (std::fflush(stdout) != 0 || std::ferror(stdout) != 0) throw Failure("cannot write the output: " + error_text());
+  return code;
 }
 
 }  // namespace

@@ -10,12 +10,6 @@ FeedSource synthetic_feeds(const Graph& graph, std::uint32_t seed) {
   };
 }
 
-FrameRing::FrameRing(std::size_t frames, std::size_t frame_bytes)
-    : frames_(frames),
-      frame_bytes_(frame_bytes),
-      frame_lines_((frame_bytes + sizeof(Line) - 1) / sizeof(Line)),
-      lines_(frames * frame_lines_) {}
-
 ReferenceRun::ReferenceRun(const Graph& graph, const Catalog& catalog, FeedSource feeds)
     : nodes_(graph.nodes.size()),
       output_ports_(graph.outputs.size()),

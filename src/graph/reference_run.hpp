@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "graph/catalog.hpp"
+#include "graph/frame_ring.hpp"
 #include "graph/graph.hpp"
 
 namespace tidelock {
@@ -13,22 +14,6 @@ using FeedSource = std::function<void(LogId feed, Round round, std::span<std::by
 
 // What --synthetic supplies: `noise`, seeded with `seed` plus the position of the feed's node.
 FeedSource synthetic_feeds(const Graph& graph, std::uint32_t seed);
-
-// Frames that are aligned as stages expect, start as zeros, and are reused in turn.
-class FrameRing {
- public:
-  FrameRing(std::size_t frames, std::size_t frame_bytes);
-  PortFrame operator[](Round round) { return {lines_[round % frames_ * frame_lines_].bytes, frame_bytes_}; }
-
- private:
-  struct alignas(64) Line {
-    std::byte bytes[64];
-  };
-  std::size_t frames_;
-  std::size_t frame_bytes_;
-  std::size_t frame_lines_;
-  std::vector<Line> lines_;
-};
 
 class ReferenceRun {
  public:

@@ -1,13 +1,17 @@
 """Whatever is wrong around a command gets one clear line, and garbage on a port harms nothing."""
 import contextlib
+import os
 import random
 import resource
+import shutil
+import signal
 import socket
 import subprocess
 import unittest
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-from support import CHAIN, PATIENCE_S, PROGRAM, Case, attempt, tidelock
+from support import CHAIN, PATIENCE_S, PROGRAM, Case, attempt, named, tidelock
 
 # Links of 4 GiB each.
 HUGE = CHAIN.replace("frame = 64", "frame = 67108864").replace("link = [", "link = [" + '{ from = "dish", to = "sum" }, ' * 4000)
@@ -70,6 +74,24 @@ class BadSurroundings(Case):
         access = run.leave_cluster_idle()
         huge = self.graph(HUGE, "huge.toml")
         self.assert_one_line(attempt("submit", huge, *access), 1, r"machine m\d: .*MiB of memory")
+
+    def test_output_that_cannot_be_written_is_a_failure(self):
+        for command in (("key", "new"), ("check", self.chain)):
+            with open("/dev/full", "w") as full:
+                done = subprocess.run([PROGRAM, *command], stdout=full, stderr=subprocess.PIPE, text=True)
+            self.assert_one_line(done, 1, "cannot write")
+
+    def test_an_agent_starts_nodes_of_its_own_version_after_its_file_is_replaced(self):
+        program = Path(shutil.copy(PROGRAM, self.scratch))
+        run = self.start(self.chain, "--synthetic", 1, program=program)
+        before = run.wait_for_round(1)
+        program.unlink()
+        shutil.copy("/bin/false", program)
+        os.kill(named(before["nodes"], "sum")["pid"], signal.SIGKILL)
+
+        restarted = run.wait_until(lambda status: named(status["nodes"], "sum")["restarts"] > 0)
+        after = run.wait_for_round(restarted["outputs"][0]["saved"] + 2000)
+        self.assertEqual([each["pid"] for each in after["machines"]], [each["pid"] for each in before["machines"]])
 
     def test_garbage_on_a_port_closes_that_connection_and_harms_nothing(self):
         run = self.start(self.chain, "--synthetic", 1)

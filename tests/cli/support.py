@@ -59,9 +59,9 @@ def build_plugin(path, *flags):
 class Run:
     """`tidelock run`, in the background."""
 
-    def __init__(self, graph, folder, *options):
+    def __init__(self, graph, folder, *options, program=PROGRAM):
         self.dir = folder
-        self.process = subprocess.Popen([PROGRAM, "run", graph, "--dir", folder, *map(str, options)],
+        self.process = subprocess.Popen([program, "run", graph, "--dir", folder, *map(str, options)],
                                         stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
 
     def status(self):
@@ -113,8 +113,8 @@ class Case(unittest.TestCase):
         (self.scratch / name).write_text(text)
         return self.scratch / name
 
-    def start(self, graph, *options):
-        run = Run(graph, self.scratch / "cluster", *options)
+    def start(self, graph, *options, program=PROGRAM):
+        run = Run(graph, self.scratch / "cluster", *options, program=program)
         self.addCleanup(run.close)
         return run
 

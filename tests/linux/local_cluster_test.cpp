@@ -47,9 +47,9 @@ TEST_F(Local, AnAgentThatKeepsExitingIsReportedWithItsLastWords) {
 }
 
 TEST_F(Local, AFolderHoldsOneClusterAndKeepsItsPrivateKey) {
-  EXPECT_FALSE(LocalCluster::is_running(folder.path));
+  EXPECT_FALSE(Folder::is_locked(folder.path));
   start("sleep 600");
-  EXPECT_TRUE(LocalCluster::is_running(folder.path));
+  EXPECT_TRUE(Folder::is_locked(folder.path));
   EXPECT_THAT(error_of<Failure>([&] { LocalCluster(loop, {folder.path}); }), HasSubstr("in use"));
   EXPECT_EQ(content_of(folder.path / "etcd.url"), cluster->etcd_url() + "\n");
   EXPECT_EQ(fs::status(folder.path / "key").permissions(), fs::perms::owner_read | fs::perms::owner_write);

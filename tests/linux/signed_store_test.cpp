@@ -28,7 +28,7 @@ struct Signed : testing::Test {
   }
   // By a reader that has only just started, and so has nothing to compare with.
   std::string plan_as_read() {
-    SignedStore reader(loop, {cluster.etcd_url()}, cluster.key().read_only());
+    SignedStore reader(loop, {cluster.etcd_url()}, cluster.access().key.read_only());
     try {
       return std::string(get(reader, kPlanKey).value().value.text());
     } catch (const Failure& failure) {
@@ -42,7 +42,7 @@ struct Signed : testing::Test {
   ScratchFolder folder;
   EventLoop loop;
   LocalCluster cluster{loop, {folder.path, 0}};
-  SignedStore member{loop, {cluster.etcd_url()}, cluster.key()};
+  SignedStore member{loop, {cluster.etcd_url()}, cluster.access().key};
   EtcdStore intruder{loop, {cluster.etcd_url()}};
   Revision revision = kAbsent;
   Buffer old_plan;

@@ -79,7 +79,7 @@ int OpenArchive::report(const archive::Verdict& verdict) const {
 
 archive::ForEach all_cores(const Graph& graph) {
   const auto team = std::make_shared<ThreadTeam>(std::min<std::size_t>(usable_cores(), graph.nodes.size()));
-  return [team](std::size_t count, const ThreadTeam::Turn& turn) { team->for_each(count, turn); };
+  return [team](std::size_t count, const ThreadTeam::Body& body) { team->for_each(count, body); };
 }
 
 }  // namespace tidelock::cli

@@ -5,7 +5,7 @@
 #include "cli/archive/archive_options.hpp"
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
-#include "linux/cluster/observations.hpp"
+#include "linux/cluster/saved_observation.hpp"
 #include "linux/graph/plugin.hpp"
 
 namespace tidelock::cli {
@@ -35,11 +35,9 @@ int export_to_folder(const Options& options) {
   if (std::filesystem::exists(options.folder) && !std::filesystem::is_empty(options.folder)) {
     throw BadInput(options.folder + " is not empty; choose a new folder");
   }
-  const auto [etcd, key] = options.cluster.resolve();
-  EventLoop loop;
-  std::optional<ClientSession> session;
-  const auto observation = options.cluster.is_stopped() ? stored_observation(options.cluster.dir)
-                                                        : served_observation(session.emplace(loop, etcd, key));
+  ClientSession session(options.cluster.resolve());
+  const auto observation =
+      options.cluster.is_stopped() ? stored_observation(options.cluster.dir) : served_observation(session);
   ArchiveFolder folder(options.folder);
   archive::Archive archive = export_observation(*observation, folder, options.rounds);
   if (!options.quick) trace(archive, observation->graph(), options.checkpoints);

@@ -5,11 +5,10 @@
 #include "cli/archive/archive_options.hpp"
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
-#include "cli/common/last_status.hpp"
 #include "cli/common/watch_run.hpp"
 #include "client/synthetic_feed.hpp"
 #include "linux/cluster/local_cluster.hpp"
-#include "linux/cluster/observations.hpp"
+#include "linux/cluster/saved_observation.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -69,8 +68,7 @@ int replay_and_compare(const Options& options) {
   for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [] { throw Failure("interrupted"); });
 
   if (!options.cluster.etcd.urls.empty()) {
-    const auto [etcd, key] = options.cluster.resolve();
-    ClientSession session(loop, etcd, key);
+    ClientSession session(options.cluster.resolve(), &loop);
     replay(open, session, options.machines.value_or(2));
     return compare(session);
   }
@@ -85,7 +83,7 @@ int replay_and_compare(const Options& options) {
   LocalCluster cluster(loop, {.dir = dir, .machines = machines});
   cluster.on_ready = [&] { loop.stop(); };
   loop.run();
-  ClientSession session(loop, {cluster.etcd_url()}, cluster.key());
+  ClientSession session(cluster.access(), &loop);
   save_last_status(dir, replay(open, session, machines));
   return compare(session);
 }

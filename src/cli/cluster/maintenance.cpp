@@ -26,14 +26,12 @@ void await_drained(ClientSession& session, const std::string& name, Status statu
       fmt::print(stderr, "{} is still needed for {}\n", name, machine->needed_for);
       tell_at = session.loop().now() + 10s;
     }
-    session.run_until([] { return false; }, 50ms);
+    session.run_for(50ms);
   }
 }
 
 int set_standing(const Options& options, Standing standing) {
-  const auto [etcd, key] = options.cluster.resolve();
-  EventLoop loop;
-  ClientSession session(loop, etcd, key);
+  ClientSession session(options.cluster.resolve());
   Status status = session.ask({.verb = Verb::set_standing, .machine = options.machine, .standing = standing});
   if (standing != Standing::drained) return 0;
   await_drained(session, options.machine, std::move(status));
@@ -42,10 +40,8 @@ int set_standing(const Options& options, Standing standing) {
 }
 
 int rebalance(const ClusterOptions& cluster) {
-  const auto [etcd, key] = cluster.resolve();
-  EventLoop loop;
-  ClientSession session(loop, etcd, key);
-  session.ask({.verb = Verb::rebalance, .submission = loop.random() | 1});
+  ClientSession session(cluster.resolve());
+  session.ask({.verb = Verb::rebalance, .submission = session.loop().random() | 1});
   return 0;
 }
 

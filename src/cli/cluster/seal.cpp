@@ -15,9 +15,7 @@ struct Options {
 };
 
 int seal(const Options& options) {
-  const auto [etcd, key] = options.cluster.resolve();
-  EventLoop loop;
-  ClientSession session(loop, etcd, key);
+  ClientSession session(options.cluster.resolve());
   session.await_observation();
   const LogId log = session.view().plan().find_log(options.name, !options.is_output);
   const std::string title = session.view().plan().logs[log].title();
@@ -28,8 +26,8 @@ int seal(const Options& options) {
 
   for (const Abandoned& old : layout.abandoned) session.ask({.verb = Verb::seal, .log = log, .epoch = old.epoch});
   const Request request = closed ? Request{.verb = Verb::seal, .log = log, .epoch = layout.tail.epoch} : Request{};
-  const Time deadline = loop.now() + ClientSession::kPatience;
-  while (loop.now() < deadline) {
+  const Time deadline = session.loop().now() + ClientSession::kPatience;
+  while (session.loop().now() < deadline) {
     const LogStatus state = session.ask(request).logs.at(log);
     if (!state.open) continue;
     fmt::print("{} goes on from round {}\n", title, state.committed);

@@ -1,9 +1,9 @@
 #include <fmt/format.h>
 
 #include <cstdio>
-#include <cstring>
 
 #include "cli/command.hpp"
+#include "core/suggest.hpp"
 #include "graph/reference_run.hpp"
 #include "linux/graph/load_graph.hpp"
 
@@ -17,6 +17,16 @@ struct Options {
   std::optional<std::uint32_t> synthetic;
 };
 
+// Its position among the graph's outputs.
+std::uint32_t find_output(const Graph& graph, const std::string& name) {
+  std::vector<std::string> names;
+  for (const LogSpec& output : graph.outputs) {
+    if (output.name == name) return static_cast<std::uint32_t>(names.size());
+    names.push_back(output.name);
+  }
+  throw BadInput(fmt::format("the graph has no output named '{}'; {}", name, suggest(name, names)));
+}
+
 int print_output(const Options& options) {
   const auto [graph, catalog] = load_graph(options.graph);
   const std::uint32_t output = find_output(graph, options.output);
@@ -27,9 +37,6 @@ int print_output(const Options& options) {
   while (run.round() < options.rounds && !std::ferror(stdout)) {
     run.step();
     std::fwrite(run.output(output).data(), 1, run.output(output).size(), stdout);
-  }
-  if (std::fflush(stdout) != 0 || std::ferror(stdout)) {
-    throw Failure(fmt::format("cannot write the output: {}", std::strerror(errno)));
   }
   return 0;
 }

@@ -5,7 +5,8 @@
 
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
-#include "cli/radio/vdif_options.hpp"
+#include "cli/radio/vdif_flags.hpp"
+#include "cli/radio/vdif_input.hpp"
 #include "client/feed_client.hpp"
 #include "linux/cluster/client_session.hpp"
 
@@ -74,9 +75,7 @@ class InputPump {
 };
 
 int feed(const Options& options) {
-  const auto [etcd, key] = options.cluster.resolve();
-  EventLoop loop;
-  ClientSession session(loop, etcd, key);
+  ClientSession session(options.cluster.resolve());
   session.await_observation();
   const LogId log = session.view().plan().find_log(options.node, true);
   const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;
@@ -84,7 +83,7 @@ int feed(const Options& options) {
   std::optional<VdifPipe> vdif;
   if (options.is_vdif) vdif.emplace(options.vdif.resolve(session.graph(), options.from, frame_bytes));
   FeedClient client(session.view(), log, options.from);
-  InputPump input(loop, vdif ? vdif->fd() : STDIN_FILENO, client, frame_bytes);
+  InputPump input(session.loop(), vdif ? vdif->fd() : STDIN_FILENO, client, frame_bytes);
   Acked last{.end = options.from};
   client.on_refused = [](const Refused& refused) { throw BadInput(explain(refused)); };
   client.on_acked = [&](const Acked& acked) {

@@ -4,8 +4,7 @@
 #include "cli/common/cluster_options.hpp"
 #include "client/read_client.hpp"
 #include "linux/cluster/client_session.hpp"
-#include "linux/disk/stored_log.hpp"
-#include "linux/host/node_channel.hpp"
+#include "linux/disk/stored_reader.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -23,15 +22,13 @@ void print(const Frames& frames) {
   bytes.clear();
   for (Round round = frames.first; round < frames.end(); ++round)
     bytes.insert(bytes.end(), frames.at(round).begin(), frames.at(round).end());
-  write_all(STDOUT_FILENO, bytes);
+  write_fully(STDOUT_FILENO, bytes);
 }
 
 // Advances `rounds`, and says whether it came to the end. It does not if the cluster in --dir stops first.
 bool read_from_cluster(const Options& options, Rounds& rounds) {
-  const auto [etcd, key] = options.cluster.resolve();
+  ClientSession session(options.cluster.resolve().read_only());
   if (options.cluster.is_stopped()) return false;
-  EventLoop loop;
-  ClientSession session(loop, etcd, key.read_only());  // Agents serve such clients from a thread of their own.
   session.run_until([&] {
     return !session.view().plan().logs.empty() || options.cluster.dir.empty() || options.cluster.is_stopped();
   });
@@ -43,7 +40,7 @@ bool read_from_cluster(const Options& options, Rounds& rounds) {
   bool ended = false;
   const std::function<void(std::optional<Frames>)> take = [&](const std::optional<Frames>& frames) {
     ended = !frames;
-    if (ended) return loop.stop();
+    if (ended) return session.loop().stop();
     print(*frames);
     rounds.first = frames->end();
     client.next(take);
@@ -55,16 +52,8 @@ bool read_from_cluster(const Options& options, Rounds& rounds) {
 }
 
 void read_from_folders(const Options& options, Rounds rounds) {
-  const Plan plan = stored_plan(options.cluster.dir);
-  const LogId id = plan.find_log(options.output, options.feed);
-  const StoredLog log(options.cluster.dir, plan, id);
-  const bool end_in_doubt = !rounds.empty() && log.end() < std::min(rounds.end, plan.logs[id].least_sure_end());
-  for (rounds.end = std::min(rounds.end, log.end()); !rounds.empty();) {
-    const Frames frames = log.read(rounds);
-    print(frames);
-    rounds.first = frames.end();
-  }
-  if (end_in_doubt) throw Failure(plan.logs[id].title() + " was still catching up, and may have had more rounds");
+  StoredReader reader(options.cluster.dir, options.output, options.feed, rounds);
+  while (const auto frames = reader.next()) print(*frames);
 }
 
 Action define(CLI::App& app) {

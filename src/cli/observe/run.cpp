@@ -3,8 +3,7 @@
 #include <csignal>
 
 #include "cli/command.hpp"
-#include "cli/common/last_status.hpp"
-#include "cli/common/run_options.hpp"
+#include "cli/common/run_flags.hpp"
 #include "cli/common/watch_run.hpp"
 #include "linux/cluster/local_cluster.hpp"
 #include "linux/graph/load_graph.hpp"
@@ -36,7 +35,7 @@ int run(const Options& options) {
                          {.dir = options.dir, .machines = run.machines, .http = options.http, .hold_agents = true});
     cluster.on_ready = [&] { loop.stop(); };
     loop.run();
-    ClientSession session(loop, {cluster.etcd_url()}, cluster.key());
+    ClientSession session(cluster.access(), &loop);
     const Request request = session.prepare(graph, run, true, 300s);
     session.apply_before_agents(request);
     cluster.start_agents();

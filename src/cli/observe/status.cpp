@@ -5,7 +5,6 @@
 
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
-#include "cli/common/last_status.hpp"
 #include "linux/cluster/client_session.hpp"
 #include "watch/terminal_view.hpp"
 
@@ -24,10 +23,8 @@ void print(const Status& status, bool json) {
 }
 
 Status fetch(const ClusterOptions& cluster) {
-  const auto [etcd, key] = cluster.resolve();
-  if (cluster.is_stopped()) return load_last_status(cluster.dir);
-  EventLoop loop;
-  return ClientSession(loop, etcd, key).ask({});
+  const ClusterAccess access = cluster.resolve();
+  return cluster.is_stopped() ? load_last_status(cluster.dir) : ClientSession(access).ask({});
 }
 
 // The terminal's spare screen, for as long as this exists.
@@ -47,15 +44,13 @@ struct Screen {
 // Until it is interrupted, or the cluster in --dir has gone. Into a file or a pipe, it prints one status after another.
 void watch(const Options& options, Status& status) {
   struct Interrupted {};
-  const auto [etcd, key] = options.cluster.resolve();
-  EventLoop loop;
-  for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [] { throw Interrupted{}; });
-  ClientSession session(loop, etcd, key);
+  ClientSession session(options.cluster.resolve());
+  for (const int signal : {SIGINT, SIGTERM}) session.loop().on_signal(signal, [] { throw Interrupted{}; });
   std::optional<Screen> screen;
   if (!options.json && isatty(STDOUT_FILENO) != 0) screen.emplace();
   TerminalView view;
   try {
-    for (; !options.cluster.is_stopped(); session.run_until([] { return false; }, screen ? 500ms : 1s)) {
+    for (; !options.cluster.is_stopped(); session.run_for(screen ? 500ms : 1s)) {
       std::string silence;
       try {
         view.update(status = session.ask({}, 2s));
@@ -66,7 +61,7 @@ void watch(const Options& options, Status& status) {
       if (!screen) silence.empty() ? print(status, options.json) : fmt::print(stderr, "{}\n", silence);
     }
     // `run` writes its last status just after it lets go of the folder.
-    session.run_until([] { return false; }, 500ms);
+    session.run_for(500ms);
     status = load_last_status(options.cluster.dir);
   } catch (const Interrupted&) {
   }

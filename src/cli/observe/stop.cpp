@@ -6,10 +6,8 @@ namespace tidelock::cli {
 namespace {
 
 int stop(const ClusterOptions& cluster) {
-  const auto [etcd, key] = cluster.resolve();
+  ClientSession session(cluster.resolve());
   if (cluster.is_stopped()) return 0;
-  EventLoop loop;
-  ClientSession session(loop, etcd, key);
   session.ask({Verb::stop});
   if (!cluster.dir.empty()) session.run_until([&] { return cluster.is_stopped(); }, ClientSession::kPatience);
   return 0;

@@ -2,7 +2,7 @@
 
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
-#include "cli/common/run_options.hpp"
+#include "cli/common/run_flags.hpp"
 #include "linux/cluster/client_session.hpp"
 #include "linux/graph/load_graph.hpp"
 
@@ -19,18 +19,16 @@ struct Options {
 int submit(const Options& options) {
   const Graph graph = load_graph(options.graph).graph;
   const RunOptions run = options.run.resolve(graph);
-  const auto [etcd, key] = options.cluster.resolve();
-  EventLoop loop;
-  ClientSession session(loop, etcd, key);
-  const Time deadline = loop.now() + from_seconds(options.wait_s);
-  Time complain_at = loop.now() + 5s;
+  ClientSession session(options.cluster.resolve());
+  const Time deadline = session.loop().now() + from_seconds(options.wait_s);
+  Time complain_at = session.loop().now() + 5s;
   Status status = session.submit(graph, run, false, from_seconds(options.wait_s));
   while (status.state == RunState::starting || (status.state == RunState::running && !status.started)) {
     const std::string reason = status.problems.empty() ? "the nodes are starting" : status.problems.back();
-    if (loop.now() > deadline) throw Failure("the graph is submitted, but does not run yet: " + reason);
-    if (loop.now() > complain_at) {
+    if (session.loop().now() > deadline) throw Failure("the graph is submitted, but does not run yet: " + reason);
+    if (session.loop().now() > complain_at) {
       fmt::print(stderr, "{}\n", reason);
-      complain_at = loop.now() + 30s;
+      complain_at = session.loop().now() + 30s;
     }
     status = session.ask({});
   }

@@ -1,3 +1,5 @@
+#include <sys/prctl.h>
+
 #include <list>
 
 #include "cli/command.hpp"
@@ -16,16 +18,13 @@ struct Options {
 
 // The client process that an agent starts for --synthetic.
 int synthesize(const Options& options) {
-  const auto [etcd, key] = options.cluster.resolve();
-  EventLoop loop;
-  ClientSession session(loop, etcd, key);
+  prctl(PR_SET_NAME, "tidelock");
+  ClientSession session(options.cluster.resolve());
   session.await_observation();
   const Plan& plan = session.view().plan();
   if (plan.run != options.run || !plan.options.synthetic) return 0;
-  GraphCache graphs(loop, session.view().store(), [] {});
-  session.run_until([&] { return graphs.get(plan.graph) != nullptr; });
 
-  const FeedSource source = synthetic_feeds(*graphs.get(plan.graph), *plan.options.synthetic);
+  const FeedSource source = synthetic_feeds(session.graph(kNever), *plan.options.synthetic);
   std::list<SyntheticFeed> feeds;
   for (const LogId log : options.feeds) feeds.emplace_back(session.view(), log, source);
   session.run_until([&] { return std::ranges::all_of(feeds, &SyntheticFeed::finished); });

@@ -15,16 +15,14 @@ struct Options {
 
 // The coordinator waits for fresh reports before it answers, which sets the pace: 20 samples a second at most.
 int record(const Options& options) {
-  const auto [etcd, key] = options.cluster.resolve();
-  EventLoop loop;
-  ClientSession session(loop, etcd, key);
+  ClientSession session(options.cluster.resolve());
   session.await_observation();
   const Status first = session.ask({});
   fmt::print("{}\n", trace_heading(first));
-  for (const Time start = loop.now(); loop.now() - start < from_seconds(options.seconds);) {
+  for (const Time start = session.loop().now(); session.loop().now() - start < from_seconds(options.seconds);) {
     const Status status = session.ask({});
     if (status.run != first.run || status.state != RunState::running) break;
-    fmt::print("{}\n", trace_sample(status, loop.now() - start));
+    fmt::print("{}\n", trace_sample(status, session.loop().now() - start));
     if (std::fflush(stdout) != 0) throw Failure("cannot write the trace");
   }
   return 0;

@@ -4,7 +4,7 @@
 #include "cli/radio/utc.hpp"
 #include "graph/graph_file.hpp"
 #include "linux/graph/load_graph.hpp"
-#include "linux/host/node_channel.hpp"
+#include "linux/os/fd.hpp"
 #include "radio/correlator.hpp"
 #include "radio/design.hpp"
 
@@ -47,7 +47,7 @@ int print_graph(const Options& options) {
   const std::string text = radio::write_graph(design_of(options));
   const Graph graph = parse_graph(text, "the graph", built_in_stages());
   const auto correlator = radio::Correlator::in(graph);
-  write_all(STDOUT_FILENO, std::as_bytes(std::span(text)));
+  write_fully(STDOUT_FILENO, std::as_bytes(std::span(text)));
   fmt::print(stderr, "{} nodes, {} links, {:g} rounds/s; K integrations take {} + {} K rounds\n", graph.nodes.size(),
              graph.links.size(), graph.rate, correlator.first_slice(0), correlator.integration_rounds);
   return 0;

@@ -143,9 +143,7 @@ class Console {
 };
 
 int operate(const Options& options) {
-  const auto [etcd, key] = options.cluster.resolve();
-  EventLoop loop;
-  ClientSession session(loop, etcd, key);
+  ClientSession session(options.cluster.resolve());
   session.await_observation();
   Console console(session, options);
   session.run_until([&] { return console.ended() || options.cluster.is_stopped(); });

@@ -20,11 +20,8 @@ void Script::start(const Pipeline& pipeline) {
   note(pipeline);
   Fd input;
   for (const Words& words : pipeline) {
-    std::array ends = {-1, -1};
-    if (&words != &pipeline.back()) or_fail(pipe2(ends.data(), O_CLOEXEC), "make a pipe");
-    Fd next_input(ends[0]);
-    const Fd output(ends[1]);
-    const ProcessOptions options = {.argv = words, .input = input.get(), .output = output.get(), .log = log_};
+    Pipe to_next = &words == &pipeline.back() ? Pipe{} : make_pipe();
+    const ProcessOptions options = {.argv = words, .input = input.get(), .output = to_next.writing.get(), .log = log_};
     processes_.emplace_back(loop_, options, [this, words](ExitStatus status) {
       --running_;
       loop_.stop();
@@ -32,7 +29,7 @@ void Script::start(const Pipeline& pipeline) {
         throw Failure(fmt::format("`{}` {}; see {}", fmt::join(words, " "), status.text(), log_.string()));
     });
     ++running_;
-    input = std::move(next_input);
+    input = std::move(to_next.reading);
   }
 }
 

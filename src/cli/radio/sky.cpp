@@ -1,9 +1,9 @@
 #include <thread>
 
 #include "cli/command.hpp"
-#include "graph/reference_run.hpp"
+#include "graph/frame_ring.hpp"
 #include "linux/graph/load_graph.hpp"
-#include "linux/host/node_channel.hpp"
+#include "linux/os/fd.hpp"
 #include "radio/correlator.hpp"
 #include "radio/radio.hpp"
 #include "radio/sky_model.hpp"
@@ -55,7 +55,7 @@ int print_frames(const Options& options) {
     }
     if (options.rate > 0)
       std::this_thread::sleep_until(began + from_seconds(static_cast<double>(round - options.from) / options.rate));
-    write_all(STDOUT_FILENO, {memory[0].data, bytes});
+    write_fully(STDOUT_FILENO, {memory[0].data, bytes});
   }
   return 0;
 }

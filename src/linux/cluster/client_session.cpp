@@ -9,12 +9,12 @@
 
 namespace tidelock {
 
-ClientSession::ClientSession(EventLoop& loop, const EtcdAccess& etcd, const ClusterKey& key)
-    : loop_(loop),
-      may_write_(key.may_write()),
-      network_(loop, key),
-      store_(loop, etcd, key),
-      view_(loop, network_, store_) {
+ClientSession::ClientSession(const ClusterAccess& access, EventLoop* shared_loop)
+    : loop_(shared_loop != nullptr ? *shared_loop : own_loop_.emplace()),
+      may_write_(access.key.may_write()),
+      network_(loop_, access.key),
+      store_(loop_, access.etcd, access.key),
+      view_(loop_, network_, store_) {
   keep_freed_memory();
 }
 
@@ -28,6 +28,10 @@ bool ClientSession::run_until(const std::function<bool()>& done, Duration timeou
   });
   while (!over()) loop_.run();
   return done();
+}
+
+void ClientSession::run_for(Duration duration) {
+  run_until([] { return false; }, duration);
 }
 
 void ClientSession::await_store(Duration timeout) {
@@ -46,10 +50,10 @@ void ClientSession::await_observation() {
   check_version();
 }
 
-Graph ClientSession::graph() {
+Graph ClientSession::graph(Duration timeout) {
   GraphCache cache(loop_, store_, [] {});
   std::shared_ptr<const Graph> graph;
-  if (run_until([&] { return (graph = cache.get(view_.plan().graph)) != nullptr; }, kPatience)) return *graph;
+  if (run_until([&] { return (graph = cache.get(view_.plan().graph)) != nullptr; }, timeout)) return *graph;
   throw Failure("cannot fetch the graph from etcd");
 }
 

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/control_call.hpp"
+#include "linux/cluster/cluster_location.hpp"
 #include "linux/etcd/signed_store.hpp"
 #include "linux/network/tcp_network.hpp"
 #include "linux/os/event_loop.hpp"
@@ -12,19 +13,21 @@ class ClientSession {
  public:
   static constexpr Duration kPatience = 30s;
 
-  ClientSession(EventLoop& loop, const EtcdAccess& etcd, const ClusterKey& key);
+  // On a loop of its own, unless it is to share one.
+  explicit ClientSession(const ClusterAccess& access, EventLoop* shared_loop = nullptr);
 
   EventLoop& loop() { return loop_; }
   ClusterView& view() { return view_; }
 
   // Runs the loop until `done`, which is asked every few milliseconds. False if the time ran out.
   bool run_until(const std::function<bool()>& done, Duration timeout = kNever);
+  void run_for(Duration duration);
 
   // All of these throw Failure, with one line that says what they waited for.
   void await_store(Duration timeout);
   // Until an observation has its logs. Then the view is pinned to it.
   void await_observation();
-  Graph graph();  // Of that observation.
+  Graph graph(Duration timeout = kPatience);  // Of that observation.
   // A refusal is BadInput.
   Status ask(const Request& request, Duration timeout = kPatience);
   // Delivers the graph to the cluster, and returns once the plan has it.
@@ -38,6 +41,7 @@ class ClientSession {
  private:
   void check_version();
 
+  std::optional<EventLoop> own_loop_;
   EventLoop& loop_;
   bool may_write_;
   TcpNetwork network_;

@@ -7,9 +7,9 @@
 
 #include <list>
 
+#include "linux/cluster/cluster_location.hpp"
 #include "linux/disk/folder.hpp"
 #include "linux/etcd/etcd_store.hpp"
-#include "linux/keys/cluster_key.hpp"
 #include "linux/os/service.hpp"
 
 namespace tidelock {
@@ -27,14 +27,12 @@ class LocalCluster {
   // Starts etcd now, and the agents once it answers. Throws Failure.
   LocalCluster(EventLoop& loop, Options options);
   ~LocalCluster();
-  static bool is_running(const std::filesystem::path& dir) { return Folder::is_locked(dir); }
-
   void start_agents();
 
   const std::string& etcd_url() const { return etcd_url_; }
   // The same after its agent has been restarted.
   std::string page_url() const { return "http://" + options_.http; }
-  const ClusterKey& key() const { return key_; }
+  ClusterAccess access() const { return {{etcd_url_}, key_}; }
 
   // etcd answers, and the agents have been started unless they are held.
   Task on_ready = [] {};

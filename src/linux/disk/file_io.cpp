@@ -52,6 +52,13 @@ Buffer read_up_to(const Fd& file, std::uint64_t offset, std::size_t size, int fl
   return buffer.slice(0, filled);
 }
 
+Buffer read_if_possible(const std::filesystem::path& path, std::uint64_t offset, std::size_t size) {
+  std::error_code error;
+  const std::uint64_t end = file_size(path, error);
+  if (error || end <= offset) return {};
+  return read_up_to(Fd(open(path.c_str(), O_RDONLY | O_CLOEXEC)), offset, std::min(size, end - offset), 0);
+}
+
 bool write_all(const Fd& file, std::uint64_t offset, const Buffers& bytes) {
   std::vector<iovec> parts;
   for (const Buffer& part : bytes) {

@@ -2,9 +2,8 @@
 
 #include <fmt/format.h>
 
-#include <fstream>
-
 #include "core/checked_file.hpp"
+#include "linux/disk/file_io.hpp"
 #include "log/file_name.hpp"
 
 namespace tidelock {
@@ -23,22 +22,13 @@ std::uint64_t size_of(const fs::path& file) {
   return error ? 0 : size;
 }
 
-Buffer read_file(const fs::path& path, std::uint64_t offset, std::size_t size) {
-  std::ifstream file(path, std::ios::binary);
-  file.seekg(static_cast<std::streamoff>(offset));
-  const Buffer bytes = Buffer::build(size, [&](std::span<std::byte> to) {
-    file.read(reinterpret_cast<char*>(to.data()), static_cast<std::streamsize>(size));
-  });
-  return bytes.slice(0, file.gcount());
-}
-
 }  // namespace
 
 Plan stored_plan(const fs::path& dir) {
   PlanFile latest;
   for (const fs::path& machine : entries_of(dir)) {
     for (const fs::path& run : entries_of(machine / "runs")) {
-      const auto file = decode_file<PlanFile>(read_file(run / "plan", 0, size_of(run / "plan")));
+      const auto file = decode_file<PlanFile>(read_if_possible(run / "plan"));
       if (file && file->revision > latest.revision) latest = *file;
     }
   }
@@ -83,8 +73,8 @@ Buffer StoredLog::read_copy(MachineId machine, Epoch epoch, Rounds wanted) const
   const auto& [first, path] = *std::prev(files->second.upper_bound(wanted.first));
   const RecordFormat records = format(epoch);
   const Round count = std::min(wanted.count(), records.fit(kLogBatchBytes));
-  return records.sound_prefix(
-      wanted.first, read_file(path, (wanted.first - first) * records.record_bytes(), count * records.record_bytes()));
+  return records.sound_prefix(wanted.first, read_if_possible(path, (wanted.first - first) * records.record_bytes(),
+                                                             count * records.record_bytes()));
 }
 
 Frames StoredLog::read(Rounds wanted) const {

@@ -8,7 +8,6 @@
 #include <fstream>
 
 #include "core/checksum.hpp"
-#include "core/suggest.hpp"
 #include "graph/graph_file.hpp"
 #include "linux/graph/plugin.hpp"
 
@@ -38,15 +37,6 @@ LoadedGraph load_graph(const std::string& path) {
     return plugin;
   });
   return loaded;
-}
-
-std::uint32_t find_output(const Graph& graph, const std::string& name) {
-  std::vector<std::string> names;
-  for (const LogSpec& output : graph.outputs) {
-    if (output.name == name) return static_cast<std::uint32_t>(names.size());
-    names.push_back(output.name);
-  }
-  throw BadInput(fmt::format("the graph has no output named '{}'; {}", name, suggest(name, names)));
 }
 
 }  // namespace tidelock

@@ -19,7 +19,4 @@ std::string read_file(const std::string& path);
 // Reads and checks a graph file, and loads the plugins that it names. Throws BadInput.
 LoadedGraph load_graph(const std::string& path);
 
-// The position of an output among the graph's outputs. Throws BadInput.
-std::uint32_t find_output(const Graph& graph, const std::string& name);
-
 }  // namespace tidelock

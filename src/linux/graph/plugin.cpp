@@ -3,12 +3,9 @@
 #include <dlfcn.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
-#include <unistd.h>
-
-#include <cerrno>
-#include <cstring>
 
 #include "core/checksum.hpp"
+#include "linux/os/fd.hpp"
 
 namespace tidelock {
 namespace {
@@ -16,13 +13,8 @@ namespace {
 // The descriptor is never closed: the loader knows a library by its path, and would take a later plugin that got the
 // same number for this one.
 std::string path_in_memory(ByteView code) {
-  const int file = memfd_create("tidelock-plugin", MFD_CLOEXEC);
-  while (file >= 0 && !code.empty()) {
-    const ssize_t written = write(file, code.data(), code.size());
-    if (written < 0 && errno != EINTR) break;
-    if (written > 0) code = code.subspan(static_cast<std::size_t>(written));
-  }
-  if (file < 0 || !code.empty()) throw Failure(fmt::format("cannot hold a plugin in memory: {}", std::strerror(errno)));
+  const int file = or_fail(memfd_create("tidelock-plugin", MFD_CLOEXEC), "hold a plugin in memory");
+  write_fully(file, code);
   return fmt::format("/proc/self/fd/{}", file);
 }
 

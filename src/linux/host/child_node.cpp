@@ -18,10 +18,12 @@ ChildNode::ChildNode(EventLoop& loop, const NodeSetup& setup, int slate, MappedR
   const Fd theirs(ends[1]);
   fcntl(channel_.get(), F_SETFL, O_NONBLOCK);
   send_packet(channel_.get(), {Packet::Kind::setup}, encode(setup).view());
-  process_ = std::make_unique<Process>(
-      loop,
-      ProcessOptions{.argv = {self_exe(), "node", setup.spec.name}, .fds = {theirs.get(), slate, bells[0], bells[1]}},
-      [this](ExitStatus status) { exited(status); });
+  // A node of another version might lay out the shared memory differently.
+  process_ = std::make_unique<Process>(loop,
+                                       ProcessOptions{.argv = {self_exe(), "node", setup.spec.name},
+                                                      .program = kRunningProgram,
+                                                      .fds = {theirs.get(), slate, bells[0], bells[1]}},
+                                       [this](ExitStatus status) { exited(status); });
   watch_ = loop.watch(channel_.get(), EPOLLIN, [this](std::uint32_t events) {
     drain();
     if ((events & EPOLLHUP) != 0) watch_ = {};

@@ -5,6 +5,7 @@
 #include <future>
 
 #include "linux/host/child_node.hpp"
+#include "linux/host/mapped_slate.hpp"
 #include "linux/os/limits.hpp"
 #include "linux/os/worker_pool.hpp"
 
@@ -26,7 +27,8 @@ Watch watch_bell(EventLoop& loop, const Fd& bell, Task task) {
 class ChildFeeder final : public FeederProcess {
  public:
   ChildFeeder(EventLoop& loop, std::vector<std::string> argv)
-      : process_(loop, {.argv = std::move(argv)}, [this](ExitStatus status) { crashed_ = !status.ok(); }) {}
+      : process_(loop, {.argv = std::move(argv), .program = kRunningProgram},
+                 [this](ExitStatus status) { crashed_ = !status.ok(); }) {}
   bool crashed() const override { return crashed_; }
 
  private:

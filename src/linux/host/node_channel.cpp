@@ -39,15 +39,10 @@ void release_aside(const Mapping* mapping) {
 
 }  // namespace
 
-void write_all(int fd, ByteView bytes) {
-  while (!bytes.empty())
-    bytes = bytes.subspan(or_fail(TEMP_FAILURE_RETRY(write(fd, bytes.data(), bytes.size())), "write"));
-}
-
 bool send_packet(int socket, Packet::Header header, ByteView payload) {
   if (payload.size() <= Packet::kInlineBytes) return send_message(socket, header, payload, -1);
   const Fd memory = Mapping::create("tidelock-packet", 0);
-  write_all(memory.get(), payload);
+  write_fully(memory.get(), payload);
   return send_packet_by_fd(socket, header, memory.get());
 }
 

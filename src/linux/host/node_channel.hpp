@@ -33,7 +33,4 @@ std::optional<Packet> receive_packet(int socket);
 
 // The payload, wherever it is. If it is in shared memory, `mapped` is set to that.
 Buffer payload_of(Packet& packet, std::shared_ptr<Mapping>* mapped = nullptr);
-// Throws Failure.
-void write_all(int fd, ByteView bytes);
-
 }  // namespace tidelock

@@ -10,6 +10,7 @@
 #include "graph/stage_state.hpp"
 #include "linux/graph/plugin.hpp"
 #include "linux/host/mapped_region.hpp"
+#include "linux/host/mapped_slate.hpp"
 #include "linux/host/node_channel.hpp"
 #include "linux/os/cores.hpp"
 #include "linux/os/time_slice.hpp"
@@ -36,7 +37,7 @@ void send_piece(Round cut, ByteView frames, Stage& stage, std::size_t size) {
   const Fd memory = size > Packet::kInlineBytes ? Mapping::create("tidelock-piece", 0) : Fd();
   const ByteSink sink = [&](ByteView bytes) {
     sum = checksum(bytes, sum);
-    memory ? write_all(memory.get(), bytes) : void(small.insert(small.end(), bytes.begin(), bytes.end()));
+    memory ? write_fully(memory.get(), bytes) : void(small.insert(small.end(), bytes.begin(), bytes.end()));
   };
   sink(frames);
   save_state(stage, sink);

@@ -1,12 +1,16 @@
+// File descriptors, and the errors of system calls.
 #pragma once
 
+#include <fcntl.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
 #include <string>
 #include <system_error>
 #include <utility>
 
+#include "core/buffer.hpp"
 #include "core/error.hpp"
 
 namespace tidelock {
@@ -44,6 +48,25 @@ Result or_fail(Result result, std::string_view action) {
   if (result >= 0) return result;
   const std::string reason = error_text();
   throw Failure("cannot " + std::string(action) + ": " + reason);
+}
+
+struct Pipe {
+  Fd reading;
+  Fd writing;
+};
+
+// Both ends close on exec. Throws Failure.
+inline Pipe make_pipe() {
+  std::array<int, 2> ends{};
+  or_fail(pipe2(ends.data(), O_CLOEXEC), "make a pipe");
+  return {Fd(ends[0]), Fd(ends[1])};
+}
+
+// Throws Failure.
+inline void write_fully(int fd, ByteView bytes) {
+  while (!bytes.empty()) {
+    bytes = bytes.subspan(or_fail(TEMP_FAILURE_RETRY(write(fd, bytes.data(), bytes.size())), "write"));
+  }
 }
 
 }  // namespace tidelock

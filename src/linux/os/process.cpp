@@ -24,7 +24,7 @@ struct Launch {
 // Returns only on failure.
 void become_child(Launch& launch) {
   if (launch.options.own_group && setpgid(0, 0) < 0) return;
-  if (launch.options.die_with_parent && (prctl(PR_SET_PDEATHSIG, SIGKILL) < 0 || getppid() != launch.parent)) return;
+  if (prctl(PR_SET_PDEATHSIG, SIGKILL) < 0 || getppid() != launch.parent) return;
 
   // First out of the way, since one descriptor's new number may be another's old one.
   const int count = static_cast<int>(launch.fds.size());
@@ -43,7 +43,7 @@ void become_child(Launch& launch) {
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
-  execvp(launch.argv[0], launch.argv.data());
+  execvp(launch.options.program != nullptr ? launch.options.program : launch.argv[0], launch.argv.data());
 }
 
 // This is what posix_spawn does, which however has no way to ask for a signal on the parent's death.
@@ -63,12 +63,9 @@ pid_t spawn(const ProcessOptions& options) {
     const std::string open_log = "open " + options.log.string();
     log = Fd(or_fail(open(options.log.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644), open_log));
   }
-  std::array<int, 2> ends{};
-  or_fail(pipe2(ends.data(), O_CLOEXEC), action);
-  const Fd report_in(ends[0]);
-  Fd report_out(ends[1]);
+  Pipe report = make_pipe();
 
-  Launch launch{.options = options, .parent = getpid(), .report = report_out.get()};
+  Launch launch{.options = options, .parent = getpid(), .report = report.writing.get()};
   for (const std::string& word : options.argv) launch.argv.push_back(const_cast<char*>(word.c_str()));
   launch.argv.push_back(nullptr);
   launch.fds = {options.input >= 0 ? options.input : nothing.get(), log ? log.get() : STDOUT_FILENO,
@@ -77,9 +74,9 @@ pid_t spawn(const ProcessOptions& options) {
   launch.fds.insert(launch.fds.end(), options.fds.begin(), options.fds.end());
 
   const pid_t pid = or_fail(fork_and_exec(launch), action);
-  report_out = {};
+  report.writing = {};
   int error = 0;
-  if (read(report_in.get(), &error, sizeof error) <= 0) return pid;
+  if (read(report.reading.get(), &error, sizeof error) <= 0) return pid;
   waitpid(pid, nullptr, 0);
   throw Failure(fmt::format("cannot {}: {}", action, error_text(error)));
 }
@@ -87,7 +84,7 @@ pid_t spawn(const ProcessOptions& options) {
 }  // namespace
 
 std::string self_exe() {
-  static const std::string path = std::filesystem::read_symlink("/proc/self/exe");
+  static const std::string path = std::filesystem::read_symlink(kRunningProgram);
   return path;
 }
 

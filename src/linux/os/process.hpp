@@ -1,4 +1,4 @@
-// A child process that cannot outlive its owner.
+// A child process that cannot outlive its owner, or the thread that started it.
 #pragma once
 
 #include <filesystem>
@@ -11,15 +11,18 @@ namespace tidelock {
 
 // This program's path, for starting more of it.
 std::string self_exe();
+// The very code that is running, even if an upgrade has since removed its file or put another in its place. A process
+// that is started from it is named "exe" until it names itself.
+inline constexpr const char* kRunningProgram = "/proc/self/exe";
 
 struct ProcessOptions {
   std::vector<std::string> argv;  // A first word with no slash is sought in PATH.
+  const char* program = nullptr;  // What to run, if not that first word.
   std::vector<int> fds;           // The child gets these as 3, 4, ..., and no others. The caller keeps its own.
   int input = -1;                 // Standard input; /dev/null if not given.
   int output = -1;                // Standard output, if it is not to go where standard error goes.
   std::filesystem::path log;      // Standard output and error are appended to it; ours if not given.
   bool own_group = false;         // It leads a new process group, which is killed when it ends.
-  bool die_with_parent = true;    // Strictly, with the thread that started it.
 };
 
 struct ExitStatus {

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "core/buffer.hpp"
-#include "link/region.hpp"
+#include "core/types.hpp"
 #include "linux/os/fd.hpp"
 
 namespace tidelock {
@@ -25,16 +25,6 @@ class Mapping {
  private:
   Fd fd_;
   std::span<std::byte> bytes_;
-};
-
-class MappedSlate final : public SharedMemory {
- public:
-  explicit MappedSlate(Fd fd) : mapping_(std::move(fd)) {}
-  int fd() const { return mapping_.fd(); }
-  std::span<std::byte> bytes() const override { return mapping_.bytes(); }
-
- private:
-  Mapping mapping_;
 };
 
 }  // namespace tidelock

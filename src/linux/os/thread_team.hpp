@@ -1,4 +1,4 @@
-// One thread for each core, to share out a loop's turns. They sleep between loops.
+// One thread for each core, to share out the iterations of a for_each(). They sleep between calls.
 #pragma once
 
 #include <condition_variable>
@@ -14,7 +14,7 @@ namespace tidelock {
 
 class ThreadTeam {
  public:
-  using Turn = std::function<void(std::size_t)>;
+  using Body = std::function<void(std::size_t)>;
 
   explicit ThreadTeam(std::size_t threads) {
     for (std::size_t i = 1; i < threads; ++i) helpers_.push_back(start_thread("team", [this] { help(); }));
@@ -26,10 +26,10 @@ class ThreadTeam {
     begun_.notify_all();
   }
 
-  // The caller works too, and never waits for a helper that has not woken up. Rethrows what a turn threw.
-  void for_each(std::size_t count, const Turn& turn) {
+  // The caller works too, and never waits for a helper that has not woken up. Rethrows what `body` threw.
+  void for_each(std::size_t count, const Body& body) {
     std::unique_lock lock(mutex_);
-    turn_ = &turn;
+    body_ = &body;
     next_ = 0;
     count_ = unfinished_ = count;
     begun_.notify_all();
@@ -53,7 +53,7 @@ class ThreadTeam {
       std::exception_ptr error;
       lock.unlock();
       try {
-        (*turn_)(index);
+        (*body_)(index);
       } catch (...) {
         error = std::current_exception();
       }
@@ -66,7 +66,7 @@ class ThreadTeam {
   std::mutex mutex_;  // Guards all but the threads.
   std::condition_variable begun_;
   std::condition_variable finished_;
-  const Turn* turn_ = nullptr;
+  const Body* body_ = nullptr;
   std::size_t next_ = 0;
   std::size_t count_ = 0;
   std::size_t unfinished_ = 0;

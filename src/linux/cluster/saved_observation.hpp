@@ -4,15 +4,15 @@
 #include <filesystem>
 #include <memory>
 
-#include "archive/observation.hpp"
+#include "archive/saved_observation.hpp"
 #include "linux/cluster/client_session.hpp"
 
 namespace tidelock {
 
 // From the machines' folders inside `dir`, when no cluster is running on them.
-std::unique_ptr<archive::Observation> stored_observation(const std::filesystem::path& dir);
+std::unique_ptr<archive::SavedObservation> stored_observation(const std::filesystem::path& dir);
 
 // From the agents. The session must outlive it.
-std::unique_ptr<archive::Observation> served_observation(ClientSession& session);
+std::unique_ptr<archive::SavedObservation> served_observation(ClientSession& session);
 
 }  // namespace tidelock

@@ -6,14 +6,15 @@
 #include "checkpoint/piece.hpp"
 #include "cluster/plan.hpp"
 #include "graph/cut.hpp"
+#include "log/record.hpp"
 
 namespace tidelock::archive {
 
-class Observation {
+class SavedObservation {
  public:
   using FrameSink = std::function<void(Round, ByteView)>;
 
-  virtual ~Observation() = default;
+  virtual ~SavedObservation() = default;
 
   virtual const Plan& plan() const = 0;
   virtual const Graph& graph() const = 0;
@@ -25,6 +26,11 @@ class Observation {
   // The cuts of which the part may have a checkpoint, in order, and what there is of one.
   virtual std::vector<Round> cuts(PartId part) = 0;
   virtual std::vector<Piece> pieces(Round cut, const std::vector<NodeId>& nodes) = 0;
+
+ protected:
+  static void hand_over(const Frames& frames, const FrameSink& sink) {
+    for (Round round = frames.first; round < frames.end(); ++round) sink(round, frames.at(round));
+  }
 };
 
 }  // namespace tidelock::archive

@@ -1,0 +1,34 @@
+// How a user names a cluster: by the folder that `run` keeps it in, or by its etcd and its key.
+#pragma once
+
+#include "cluster/status.hpp"
+#include "linux/etcd/etcd_access.hpp"
+#include "linux/keys/cluster_key.hpp"
+
+namespace tidelock {
+
+// All that it takes to be let in.
+struct ClusterAccess {
+  EtcdAccess etcd;
+  ClusterKey key;
+
+  // Agents serve those who only read from a thread of their own, away from the loop that saves the output.
+  ClusterAccess read_only() const { return {etcd, key.read_only()}; }
+};
+
+struct ClusterLocation {
+  std::string dir;
+  EtcdAccess etcd;
+  std::string key_file;
+
+  // Whether it names the folder of a cluster that is not running now.
+  bool is_stopped() const;
+  // Throws BadInput.
+  ClusterAccess resolve() const;
+};
+
+// How a cluster in a folder stood at its end, so that `status` can still answer. Loading throws Failure.
+void save_last_status(const std::string& dir, const Status& status);
+Status load_last_status(const std::string& dir);
+
+}  // namespace tidelock

@@ -1,0 +1,83 @@
+#include <set>
+
+#include "checkpoint/exchange.hpp"
+#include "client/read_client.hpp"
+#include "linux/cluster/saved_observation.hpp"
+
+namespace tidelock {
+namespace {
+
+class ServedObservation final : public archive::SavedObservation {
+ public:
+  explicit ServedObservation(ClientSession& session) : session_(session) {
+    session.await_observation();
+    graph_ = session.graph();
+    status_ = session.ask({});
+    if (status_.run != plan().run) throw Failure("another observation has just been submitted");
+  }
+
+  const Plan& plan() const override { return session_.view().plan(); }
+  const Graph& graph() const override { return graph_; }
+
+  // The coordinator's figures are a report old, and a feed's may be older than an output's. So it asks each head.
+  Round end(LogId log) override {
+    std::optional<Round> end;
+    LogReader reader(session_.view().access(), log);
+    reader.ask_end([&](std::optional<Round> answer) { end = answer.value_or(0); });
+    session_.run_until([&] { return end.has_value(); });
+    return std::max(*end, status_.logs.at(log).committed);
+  }
+
+  void read(LogId log, Rounds rounds, const FrameSink& sink) override {
+    ReadClient client(session_.view(), log, rounds, true);
+    bool ended = false;
+    const std::function<void(std::optional<Frames>)> take = [&](const std::optional<Frames>& frames) {
+      ended = !frames;
+      if (ended) return;
+      hand_over(*frames, sink);
+      client.next(take);
+    };
+    client.next(take);
+    session_.run_until([&] { return ended; });
+    if (client.position() < rounds.end) throw Failure(plan().logs[log].title() + " has become shorter");
+  }
+
+  std::vector<Round> cuts(PartId part) override {
+    const CutDirective& kept = status_.cuts.at(part);
+    std::set<Round> cuts(kept.landmarks.begin(), kept.landmarks.end());
+    cuts.insert(kept.keep_from);
+    return {cuts.begin(), cuts.end()};
+  }
+
+  std::vector<Piece> pieces(Round cut, const std::vector<NodeId>& nodes) override {
+    std::vector<Piece> pieces;
+    std::vector<NodeId> missing = nodes;
+    for (const Machine& machine : std::vector(plan().machines)) {
+      if (!machine.up || missing.empty()) continue;
+      bool answered = false;
+      const auto take = [&](const std::optional<std::vector<Piece>>& given) {
+        answered = true;
+        for (const Piece& piece : given.value_or(std::vector<Piece>())) {
+          if (std::erase(missing, piece.node) > 0) pieces.push_back(piece);
+        }
+      };
+      const PieceRequest request(session_.loop(), session_.view().network(), machine.address, plan().run, cut, missing,
+                                 take);
+      session_.run_until([&] { return answered; });
+    }
+    return pieces;
+  }
+
+ private:
+  ClientSession& session_;
+  Graph graph_;
+  Status status_;
+};
+
+}  // namespace
+
+std::unique_ptr<archive::SavedObservation> served_observation(ClientSession& session) {
+  return std::make_unique<ServedObservation>(session);
+}
+
+}  // namespace tidelock

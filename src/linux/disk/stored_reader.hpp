@@ -1,0 +1,35 @@
+// Reads a feed or an output in order, from the folders of a cluster that has stopped.
+#pragma once
+
+#include "linux/disk/stored_log.hpp"
+
+namespace tidelock {
+
+class StoredReader {
+ public:
+  // Throws BadInput.
+  StoredReader(const std::filesystem::path& dir, const std::string& name, bool is_feed, Rounds rounds)
+      : plan_(stored_plan(dir)), id_(plan_.find_log(name, is_feed)), log_(dir, plan_, id_), rounds_(rounds) {}
+
+  std::size_t frame_bytes() const { return plan_.logs[id_].frame_bytes; }
+
+  // Nothing at the end. Throws Failure at a round that is lost, and at an end that may not be the true one.
+  std::optional<Frames> next() {
+    if (const Rounds saved = rounds_.within({0, log_.end()}); !saved.empty()) {
+      const Frames frames = log_.read(saved);
+      rounds_.first = frames.end();
+      return frames;
+    }
+    const LogLayout& layout = plan_.logs[id_];
+    if (rounds_.empty() || log_.end() >= layout.least_sure_end()) return std::nullopt;
+    throw Failure(layout.title() + " was still catching up, and may have had more rounds");
+  }
+
+ private:
+  Plan plan_;
+  LogId id_;
+  StoredLog log_;
+  Rounds rounds_;  // Those not yet given out.
+};
+
+}  // namespace tidelock
