@@ -8,8 +8,6 @@ present ones. Begin with the first four.
 
 - [Everyone rewinds; no link keeps a history](rewind-instead-of-history.md)
 - [Cut the graph where its links are empty](where-to-cut.md)
-- [The baseline, and its figures](baseline.md)
-- [The floor should not follow every dip](leeway-in-the-floor.md)
 - [One plan in etcd, and a coordinator with no lease](one-plan-and-a-coordinator.md)
 - [Model-checking the log's seal](log-seal-model.md)
 - [Two old disks: prove that they are old, not how much they had](two-old-disks.md)
@@ -21,10 +19,12 @@ present ones. Begin with the first four.
 **Clocks**
 
 - [The control law: a shared floor, plus a proportional term](control-law.md)
+- [The floor should not follow every dip](leeway-in-the-floor.md)
 - [When clocks coast, and what each pacing costs](when-clocks-coast.md)
 
 **Moving and saving frames**
 
+- [The baseline, and its figures](baseline.md)
 - [Nodes see only shared memory; a relay owns the sockets](relay-or-sockets-in-nodes.md)
 - [Sockets and the handshake](sockets-and-the-handshake.md)
 - [One set of files for each log, with fixed-size records and no index](log-on-disk.md)

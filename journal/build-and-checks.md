@@ -1,5 +1,8 @@
 # The build and its checks
 
+One command should build and test everything on a bare Debian 12, in a time that people will wait for. These are the
+small decisions on the way.
+
 **No precompiled header.** One with CLI11, msgpack, spdlog and gmock took 9 s to build and 200 MB. With it, a command's
 file compiled in 6.2 s instead of 6.5, and two test files in 6.7 and 6.6 s instead of 4.3 and 5.2 (CPU time, one run each,
 busy host). What we do instead: toml++ and Boost.Graph stay out of headers, and ccache and mold are used where present.
@@ -8,9 +11,8 @@ busy host). What we do instead: toml++ and Boost.Graph stay out of headers, and 
 printed". The check probes memory through a pipe, which it then cannot open.
 
 **Fuzzing the graph file** found undefined behaviour in toml++ 3.3 within 3 s: its test for white space reaches
-`__builtin_unreachable` on letters such as `Ů`. `src/graph/section.cpp` works around it, and the input is in the corpus. One
-hole is known and left: a key of 200,000 dotted parts overflows the stack of the command that reads it. Agents never parse
-a graph file.
+`__builtin_unreachable` on letters such as `Ů`. `src/graph/section.cpp` works around it, and the input is in the corpus. A key
+of 200,000 dotted parts overflowed its stack too, and [is now refused](fuzzing-the-protocols.md).
 
 **How long `.ci/run` takes,** with an empty ccache and 16 jobs, on a 32-core host that other work kept at a load of 70 to 110.
 The elapsed times are mostly waiting for a core.

@@ -1,5 +1,7 @@
 # Encrypting between machines
 
+The handshake keeps strangers out, but whoever is on the wire could still read or alter what follows it.
+
 TLS was the obvious way, and was not tried: it needs a second handshake and buffers of its own under our framing, which
 reads large messages straight into place. We already had an authenticated handshake, so it now also carries X25519 keys,
 and each message is sealed by AES-256-GCM in place of its checksum. The keys could have been derived from the cluster's

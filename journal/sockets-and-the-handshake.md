@@ -1,5 +1,7 @@
 # Sockets and the handshake
 
+**The problem.** One port carries reports of a few bytes and batches of megabytes, and anybody can connect to it.
+
 **Receiving.** Small messages want many to a system call, and large ones want no copy. One `recvmsg` serves both: its
 first part is the rest of the message in progress, in that message's own memory, and its second is 64 KiB of read-ahead
 on the stack. After a large message the read-ahead shrinks to 512 bytes. Small messages are copied out, so that a kept one
@@ -34,5 +36,6 @@ wait for megabytes that never come, on a connection that looks healthy.
 that, but then 600 agents that dial at once evict each other. So the oldest is evicted only after 250 ms, and until then
 newcomers wait in the kernel's queue. With 1,024 places, it takes over 4,000 new connections a second to make that queue grow.
 
-**Not defended.** After the handshake, messages are checksummed but neither signed nor encrypted. Whoever holds the
-read-only key can pose as an agent to another holder of it, though to nobody with the full key.
+**Not defended at first.** After the handshake, messages were checksummed but neither signed nor encrypted, and one holder of
+the read-only key could pose as an agent to another. [`--encrypt`](encrypting-between-machines.md) now answers the first, and
+a verdict that only the full key can certify the second.

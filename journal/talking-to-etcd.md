@@ -1,5 +1,6 @@
 # Talking to etcd
 
+Agents and clients need little of etcd: a read and a compare-and-swap that go on working when one member fails.
 We use the JSON gateway through cpp-httplib, on up to four threads. gRPC would be loaded by every node process, since
 they are all one program, for the sake of a few calls a second. It was not tried.
 

@@ -1,6 +1,6 @@
 # When clocks coast, and what each pacing costs
 
-Steering wants ticks of an eighth of a link's slack: 4 rounds. For 900 nodes at 20,000 rounds/s that is 4.5 million wake-ups a
+**The problem.** Steering wants ticks of an eighth of a link's slack: 4 rounds. For 900 nodes at 20,000 rounds/s that is 4.5 million wake-ups a
 second, for rounds that take a microsecond or two. So a tick is made longer until it is 200 µs of work for the slowest node,
 lasts 250 µs, and leaves each core no more than 2,000 wake-ups a second. If that is more than half the slack, the law could
 not hold the links anyway, and the clock coasts: it runs greedy's code. On a schedule all coasting nodes step at the same

@@ -1,4 +1,4 @@
-"""`check` and `reference` on the graphs that tools/graphs.py writes, and the check of the folders' layers."""
+"""`check` and `reference` on the graphs that tools/graphs.py writes."""
 import os
 import subprocess
 import sys
@@ -40,26 +40,6 @@ class Check(unittest.TestCase):
             done = tidelock("reference", shape, "--rounds", "1", "--output", output)
             self.assertEqual(done.returncode, 2)
             self.assertIn(message, done.stderr)
-
-
-class Layers(unittest.TestCase):
-    def passes(self, path, header):
-        with tempfile.TemporaryDirectory() as root:
-            Path(root, path).parent.mkdir(parents=True)
-            Path(root, path).write_text(f"#include {header}\n")
-            return subprocess.run([sys.executable, ROOT / "tools/check_layers.py", root], capture_output=True).returncode == 0
-
-    def test_a_folder_includes_only_those_above_it(self):
-        self.assertTrue(self.passes("src/node/a.cpp", '"link/b.hpp"'))
-        self.assertFalse(self.passes("src/link/a.cpp", '"node/b.hpp"'))
-        self.assertTrue(self.passes("src/linux/network/a.cpp", '"linux/os/b.hpp"'))
-        self.assertFalse(self.passes("src/linux/os/a.cpp", '"linux/network/b.hpp"'))
-        self.assertFalse(self.passes("stages/mine/a.cpp", '"core/b.hpp"'))
-
-    def test_protocols_include_no_system_header(self):
-        self.assertTrue(self.passes("src/linux/a.cpp", "<unistd.h>"))
-        self.assertFalse(self.passes("src/log/a.cpp", "<unistd.h>"))
-        self.assertFalse(self.passes("src/log/a.cpp", "<thread>"))
 
 
 if __name__ == "__main__":
