@@ -5,10 +5,15 @@
 #include <functional>
 #include <vector>
 
+#include "core/types.hpp"
+
 namespace tidelock::cli {
 
 // Returns the exit code, or throws BadInput or Failure.
 using Action = std::function<int()>;
+
+// For an option that is a round, or a number of them. Without it, -1 would pass for a huge one.
+inline CLI::Validator is_round() { return CLI::Range(kForever).description(""); }
 
 // The folders beside this file, in the order of their headings in --help. A hidden command is only for Tidelock itself.
 enum class Group { observe, graph, cluster, archive, radio, hidden };

@@ -50,7 +50,7 @@ Action define_ms(CLI::App& app) {
   const auto options = std::make_shared<SetOptions>();
   app.add_option("graph", options->graph, "The correlator's graph file")->required();
   app.add_option("--to", options->to, "The Measurement Set to make")->required();
-  app.add_option("--from", options->from, "The round that standard input begins with")->check(CLI::Range(kForever));
+  app.add_option("--from", options->from, "The round that standard input begins with")->check(is_round());
   app.add_option("--flag-edges", options->edge, "Flag this many channels at each end of the band");
   return [options] { return write_set(*options); };
 }

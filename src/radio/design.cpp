@@ -166,6 +166,11 @@ std::string write_graph(const Design& design) {
          fmt::format("make the integration a multiple of {} rounds", kBatchRounds));
   insist(design.observation.bandwidth_hz >= 1 && design.observation.bandwidth_hz <= 1e11,
          "give the bandwidth in hertz");
+  // Swapped, they would still give a sound graph, and a night of wrong delays.
+  insist(std::abs(design.observation.latitude_deg) <= 90,
+         "give the site as latitude, within 90 degrees, then longitude");
+  insist(std::abs(design.observation.centre.dec_deg) <= 90,
+         "give the centre as right ascension, then declination, within 90 degrees");
   insist(!design.simulated || !design.real, "the simulated sky has complex voltages only");
   return Writer(design).write();
 }

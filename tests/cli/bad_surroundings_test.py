@@ -47,6 +47,10 @@ class BadSurroundings(Case):
             agent.terminate()
         self.assertRegex(said, f"cannot reach .*{self.no_etcd}.*still trying")
 
+    def test_an_agent_whose_name_is_an_unset_variable_is_refused(self):
+        nameless = ["" if word == "spare" else word for word in self.agent(self.scratch / "folder")]
+        self.assert_one_line(attempt(*nameless), 2, "--name is empty")
+
     def test_a_busy_port_is_named(self):
         with socket.create_server(("127.0.0.1", 0)) as taken:
             port = taken.getsockname()[1]

@@ -1,13 +1,9 @@
 """`check` and `reference` on the graphs that tools/graphs.py writes."""
-import os
 import subprocess
 import sys
-import tempfile
 import unittest
-from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
-PROGRAM = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build")) / "tidelock"
+from support import PROGRAM, ROOT
 
 
 def tidelock(command, shape, *options):

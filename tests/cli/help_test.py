@@ -1,10 +1,9 @@
-import os
+"""What the program says to someone who asks for help, or needs it."""
 import re
 import subprocess
 import unittest
-from pathlib import Path
 
-PROGRAM = Path(os.environ.get("TIDELOCK_BUILD", Path(__file__).resolve().parents[2] / "build")) / "tidelock"
+from support import PROGRAM
 
 
 def help_of(*command):

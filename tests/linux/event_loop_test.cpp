@@ -2,7 +2,7 @@
 
 #include <csignal>
 
-#include "linux/os/worker_pool.hpp"
+#include "linux/os/thread.hpp"
 #include "support.hpp"
 
 namespace tidelock {

@@ -5,7 +5,7 @@
 #include <csignal>
 
 #include "linux/os/limits.hpp"
-#include "linux/os/worker_pool.hpp"
+#include "linux/os/thread.hpp"
 #include "support.hpp"
 
 namespace tidelock {

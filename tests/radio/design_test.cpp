@@ -82,6 +82,16 @@ TEST(Design, ALagThatTheLinksDoNotAddUpToIsRefused) {
               testing::ThrowsMessage<BadInput>(testing::HasSubstr("'filter_ant0' delay by 3")));
 }
 
+TEST(Design, RefusesAPlaceBeyondAPole) {
+  Design swapped_site = small_design(2);
+  std::swap(swapped_site.observation.latitude_deg, swapped_site.observation.longitude_deg);
+  EXPECT_THROW(write_graph(swapped_site), BadInput);
+
+  Design swapped_centre = small_design(2);
+  std::swap(swapped_centre.observation.centre.ra_deg, swapped_centre.observation.centre.dec_deg);
+  EXPECT_THROW(write_graph(swapped_centre), BadInput);
+}
+
 TEST(Layout, AFaultyLineIsNamed) {
   EXPECT_EQ(parse_layout("# east north up\n\nhill 1 2.5 -3  # far\n", "f")[0].position, (Vector{1, 2.5, -3}));
   EXPECT_THAT([] { parse_layout("a 1 2 3\nb 1 2\n", "f"); },

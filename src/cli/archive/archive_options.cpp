@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include "archive/stage_code.hpp"
+#include "cli/command.hpp"
 #include "core/checksum.hpp"
 #include "graph/graph_file.hpp"
 #include "linux/graph/plugin.hpp"
@@ -33,7 +34,9 @@ Plugin choose_plugin(OpenArchive& open, const std::string& name, std::vector<std
 
 void ArchiveOptions::add_to(CLI::App& app) {
   app.add_option("folder", folder, "The archive")->required();
-  app.add_option("--from", from, "Start at the last checkpoint at or before this round")->type_name("R");
+  app.add_option("--from", from, "Start at the last checkpoint at or before this round")
+      ->type_name("R")
+      ->check(is_round());
   app.add_flag("--other-code", other_code, "Go on even if this tidelock's built-in stages are not the archive's");
   app.add_option("--plugin", plugins, "Run this instead of the archive's plugin of the same file name")
       ->type_name("FILE")

@@ -53,7 +53,8 @@ Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->cluster.add_to(app);
   app.add_option("--to", options->folder, "A new folder for the archive")->required()->type_name("FOLDER");
-  app.add_option("--rounds", options->rounds, "The round to stop before (default: all that is saved)");
+  app.add_option("--rounds", options->rounds, "The round to stop before (default: all that is saved)")
+      ->check(is_round());
   auto* quick = app.add_flag("--quick", options->quick, "Do not run it again to record checkpoints and every node");
   app.add_option("--checkpoints", options->checkpoints, "How many places a re-run can start at, besides the first")
       ->capture_default_str()

@@ -58,6 +58,7 @@ Monitor::Glance glance_at(const Agent& agent, const std::string& name, Disk& dis
 
 int serve(const Options& options) {
   constexpr std::size_t kLeastDescriptors = 256;
+  if (options.name.empty()) throw BadInput("--name is empty; give each machine a name of its own");
   const ClusterKey key = ClusterKey::load(options.key_file);
   if (!key.may_write()) throw BadInput("an agent needs the cluster's full key, and this one is read-only");
   require_descriptors(kLeastDescriptors);

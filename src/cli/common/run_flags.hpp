@@ -3,6 +3,7 @@
 
 #include <CLI/CLI.hpp>
 
+#include "cli/command.hpp"
 #include "cluster/plan.hpp"
 
 namespace tidelock::cli {
@@ -13,8 +14,7 @@ struct RunFlags {
   std::string rate;
 
   void add_to(CLI::App& app) {
-    app.add_option("--rounds", options.rounds, "End once every output has saved this many rounds")
-        ->check(CLI::Range(kForever).description(""));
+    app.add_option("--rounds", options.rounds, "End once every output has saved this many rounds")->check(is_round());
     app.add_option("--rate", rate, "Rounds per second, or max (default: the graph's)")->type_name("R|max");
     app.add_option_function<std::string>(
            "--pacing", [this](const std::string& name) { options.clock.pacing = kPacings.at(name); },
@@ -29,7 +29,7 @@ struct RunFlags {
     app.add_option("--retain", options.retain,
                    "Delete all but the latest N rounds of input and output (default: keep all)")
         ->type_name("N")
-        ->check(CLI::Range(kForever).description(""));
+        ->check(is_round());
   }
 
   // Throws BadInput.

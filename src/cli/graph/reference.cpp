@@ -44,7 +44,7 @@ int print_output(const Options& options) {
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("graph", options->graph, "The graph file")->required();
-  app.add_option("--rounds", options->rounds, "How many rounds to run")->required()->check(CLI::Range(kForever));
+  app.add_option("--rounds", options->rounds, "How many rounds to run")->required()->check(is_round());
   app.add_option("--output", options->output, "The output to print")->required();
   app.add_option("--synthetic", options->synthetic, "Feed every input node with noise from this seed");
   return [options] { return print_output(*options); };

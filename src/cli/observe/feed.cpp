@@ -112,8 +112,7 @@ Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->cluster.add_to(app);
   app.add_option("node", options->node, "The input node")->required();
-  app.add_option("--from", options->from, "The round of the first frame (default: 0)")
-      ->check(CLI::Range(kForever).description(""));
+  app.add_option("--from", options->from, "The round of the first frame (default: 0)")->check(is_round());
   auto* vdif = app.add_flag("--vdif", options->is_vdif, "Standard input is VDIF, whose time stamps decide the rounds");
   for (CLI::Option* option : options->vdif.add_to(app)) option->needs(vdif);
   return [options] { return feed(*options); };

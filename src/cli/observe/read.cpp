@@ -58,11 +58,10 @@ void read_from_folders(const Options& options, Rounds rounds) {
 
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  const auto round = CLI::Range(kForever).description("");
   options->cluster.add_to(app);
   app.add_option("output", options->output, "The output")->required();
-  app.add_option("--from", options->rounds.first, "The first round (default: 0)")->check(round);
-  app.add_option("--to", options->rounds.end, "The round to stop before")->check(round);
+  app.add_option("--from", options->rounds.first, "The first round (default: 0)")->check(is_round());
+  app.add_option("--to", options->rounds.end, "The round to stop before")->check(is_round());
   app.add_flag("--follow", options->follow, "Wait for more, until --to or the end of the run");
   app.add_flag("--feed", options->feed, "Read what an input node was fed, instead of an output");
   return [options] {

@@ -66,8 +66,8 @@ Action define(CLI::App& app) {
   app.add_option("antenna", options->antenna, "One of its antennas")->required();
   app.add_option("--sky", options->sky, "The sources, as JSON; by default, three near the centre");
   app.add_option("--seed", options->seed, "Of the noise. Give all antennas the same");
-  app.add_option("--from", options->from, "The first round")->check(CLI::Range(kForever));
-  app.add_option("--until", options->until, "Stop before this round")->check(CLI::Range(kForever));
+  app.add_option("--from", options->from, "The first round")->check(is_round());
+  app.add_option("--until", options->until, "Stop before this round")->check(is_round());
   app.add_option("--rate", options->rate, "Rounds a second; by default, as fast as they are read")
       ->check(CLI::PositiveNumber);
   return [options] { return print_frames(*options); };

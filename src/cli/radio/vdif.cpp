@@ -28,7 +28,7 @@ Action define(CLI::App& app) {
   app.add_option("--frame", options->frame_bytes, "Or their size")
       ->check(CLI::Range(std::size_t{4}, kMaxFrameBytes))
       ->excludes(graph);
-  app.add_option("--from", options->from, "The first round");
+  app.add_option("--from", options->from, "The first round")->check(is_round());
   options->vdif.add_to(app);
   return [options] { return print_frames(*options); };
 }

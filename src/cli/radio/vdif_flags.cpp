@@ -2,21 +2,22 @@
 
 #include <cmath>
 
+#include "cli/command.hpp"
 #include "cli/radio/utc.hpp"
 #include "radio/correlator.hpp"
 
 namespace tidelock::cli {
 
 std::vector<CLI::Option*> VdifFlags::add_to(CLI::App& app) {
-  return {
-      app.add_option("--thread", options.thread, "The VDIF thread to take")->capture_default_str(),
-      app.add_option("--channel", options.channel, "The channel of that thread to take")->capture_default_str(),
-      app.add_flag("--twos-complement", options.twos_complement, "The samples are not offset binary"),
-      app.add_option("--sample-rate", options.sample_rate, "Of one channel; by default, the correlator's"),
-      app.add_option("--start", start, "When round 0 was sampled, in UTC; by default, the correlator's start"),
-      app.add_option("--until", options.until, "Stop before this round, and flag up to it if the stream ends first"),
-      app.add_option("--max-gap", options.max_gap_s, "Refuse a jump in time of more seconds than this")
-          ->capture_default_str()};
+  return {app.add_option("--thread", options.thread, "The VDIF thread to take")->capture_default_str(),
+          app.add_option("--channel", options.channel, "The channel of that thread to take")->capture_default_str(),
+          app.add_flag("--twos-complement", options.twos_complement, "The samples are not offset binary"),
+          app.add_option("--sample-rate", options.sample_rate, "Of one channel; by default, the correlator's"),
+          app.add_option("--start", start, "When round 0 was sampled, in UTC; by default, the correlator's start"),
+          app.add_option("--until", options.until, "Stop before this round, and flag up to it if the stream ends first")
+              ->check(is_round()),
+          app.add_option("--max-gap", options.max_gap_s, "Refuse a jump in time of more seconds than this")
+              ->capture_default_str()};
 }
 
 radio::VdifOptions VdifFlags::resolve(const Graph& graph, Round from, std::size_t round_bytes) const {

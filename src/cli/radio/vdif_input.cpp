@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "linux/os/worker_pool.hpp"
+#include "linux/os/thread.hpp"
 
 namespace tidelock::cli {
 

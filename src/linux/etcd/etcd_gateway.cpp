@@ -10,7 +10,7 @@
 #include "core/store.hpp"
 #include "core/types.hpp"
 #include "linux/network/socket.hpp"
-#include "linux/os/worker_pool.hpp"
+#include "linux/os/thread.hpp"
 
 namespace tidelock {
 namespace {

@@ -7,7 +7,7 @@
 #include "linux/host/child_node.hpp"
 #include "linux/host/mapped_slate.hpp"
 #include "linux/os/limits.hpp"
-#include "linux/os/worker_pool.hpp"
+#include "linux/os/thread.hpp"
 
 namespace tidelock {
 namespace {

@@ -4,7 +4,7 @@
 
 #include <cstring>
 
-#include "linux/os/worker_pool.hpp"
+#include "linux/os/thread.hpp"
 
 namespace tidelock {
 namespace {

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "linux/os/event_loop.hpp"
-#include "linux/os/worker_pool.hpp"
+#include "linux/os/thread.hpp"
 
 namespace tidelock {
 

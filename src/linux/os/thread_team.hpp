@@ -8,7 +8,7 @@
 #include <thread>
 #include <vector>
 
-#include "linux/os/worker_pool.hpp"
+#include "linux/os/thread.hpp"
 
 namespace tidelock {
 

@@ -4,14 +4,10 @@
 #include <condition_variable>
 #include <deque>
 #include <mutex>
-#include <thread>
 
-#include "core/loop.hpp"
+#include "linux/os/thread.hpp"
 
 namespace tidelock {
-
-// A thread that blocks every signal, so that signals reach the loop that asked for them.
-std::jthread start_thread(const char* name, Task body);
 
 class WorkerPool {
  public:

@@ -1,0 +1,22 @@
+#include "linux/os/thread.hpp"
+
+#include <pthread.h>
+
+#include <csignal>
+
+namespace tidelock {
+
+std::jthread start_thread(const char* name, Task body) {
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, &before);  // The thread inherits the mask, so there is no moment without it.
+  std::jthread thread([name, body = std::move(body)] {
+    pthread_setname_np(pthread_self(), name);
+    body();
+  });
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  return thread;
+}
+
+}  // namespace tidelock
