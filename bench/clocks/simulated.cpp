@@ -9,7 +9,7 @@
 
 #include <fstream>
 
-#include "clocks/trial.hpp"
+#include "clocks/clock_trial.hpp"
 
 namespace tidelock::sim {
 namespace {
@@ -30,7 +30,7 @@ std::string cells(const Figures& figures) {
   return fmt::format("{:.0f} | {:.1f}% | {:.0f}%", figures.rate, 100 * figures.stalled, 100 * figures.centred);
 }
 
-void keep(const Trial& trial, const std::string& name) {
+void keep(const ClockTrial& trial, const std::string& name) {
   if (const char* folder = std::getenv("TRACES"))
     std::ofstream(fmt::format("{}/{}.jsonl", folder, name)) << trial.trace();
 }
@@ -39,7 +39,7 @@ void drift() {
   heading("30 hops | law | rounds/s | stalled | centred");
   for (const std::string_view host : {"quiet", "1 wake-up in 200 up to 5 ms late", "2 ms round trip"}) {
     for (const auto& [name, clock] : contenders()) {
-      Trial trial({.sketch = Sketch::of_chain(30), .clock = clock, .one_way = host.starts_with('2') ? 1ms : 30us});
+      ClockTrial trial({.sketch = Sketch::of_chain(30), .clock = clock, .one_way = host.starts_with('2') ? 1ms : 30us});
       if (host.starts_with('1')) trial.cluster().workload().wake_up = {10us, 40us, 0.005, 5ms};
       trial.run_for(2s);
       fmt::print("| {} | {} | {} |\n", host, name, cells(trial.run_for(3s)));
@@ -52,7 +52,7 @@ void contention() {
   heading("each node loses its core | law | rounds/s | stalled | centred");
   for (const auto& [share, longest] : {std::pair{0.02, 4ms}, {0.1, 4ms}, {0.3, 4ms}, {0.02, 20ms}, {0.1, 20ms}}) {
     for (const auto& [name, clock] : contenders()) {
-      Trial trial({.sketch = Sketch::of_chain(30), .clock = clock});
+      ClockTrial trial({.sketch = Sketch::of_chain(30), .clock = clock});
       trial.contend(share, longest);
       trial.run_for(1s);
       fmt::print("| {:.0f}% of the time, up to {} ms | {} | {} |\n", 100 * share, longest.count(), name,
@@ -65,7 +65,7 @@ void siblings() {
   heading("each node is 1.7 times slower half of the time | law | rounds/s | stalled | centred");
   for (const auto longest : {5ms, 20ms, 100ms}) {
     for (const auto& [name, clock] : contenders()) {
-      Trial trial({.sketch = Sketch::of_chain(30), .clock = clock});
+      ClockTrial trial({.sketch = Sketch::of_chain(30), .clock = clock});
       trial.share_cores(longest);
       trial.run_for(1s);
       fmt::print("| in spells of up to {} ms | {} | {} |\n", longest.count(), name, cells(trial.run_for(3s)));
@@ -77,7 +77,7 @@ void steps() {
   heading("hops | law | settled after a node slows | rounds/s | stalled | centred | after it recovers");
   for (const int hops : {30, 100}) {
     for (const auto& [name, clock] : contenders()) {
-      Trial trial({.sketch = Sketch::of_chain(hops), .clock = clock});
+      ClockTrial trial({.sketch = Sketch::of_chain(hops), .clock = clock});
       trial.run_for(2s);
       const Duration usual = std::exchange(trial.costs()[hops / 4], 200us);
       const Figures slow = trial.run_for(3s);
@@ -96,7 +96,7 @@ void pause() {
   heading(
       "law, at 4,000 rounds/s | ticks a second while frozen | on schedule after | then rounds/s | stalled | centred");
   for (const auto& [name, clock] : contenders(kRate)) {
-    Trial trial({.sketch = Sketch::of_chain(30), .clock = clock});
+    ClockTrial trial({.sketch = Sketch::of_chain(30), .clock = clock});
     trial.run_for(1s);
     trial.cluster().node_process(15)->pause();
     trial.run_for(1s);
@@ -114,7 +114,7 @@ void awkward() {
   for (auto& [name, setup] : awkward_setups()) {
     auto run = [setup = setup](ClockSettings clock) mutable {
       setup.clock = clock;
-      Trial trial(setup);
+      ClockTrial trial(setup);
       trial.run_for(2s);
       return trial.run_for(1s);
     };

@@ -30,7 +30,7 @@ void Crew::employ(const std::vector<NodeId>& nodes, const std::vector<std::uint3
     if (!member.memory) member.memory = host_.make_slate(slate_bytes(is_audited(*graph_, node)));
     member.processes = std::max(member.processes, processes[node]);
     member.wanted = true;
-    member.waiting.reset();
+    member.undelivered.reset();
   }
   start_soon();
 }
@@ -38,7 +38,7 @@ void Crew::employ(const std::vector<NodeId>& nodes, const std::vector<std::uint3
 void Crew::dismiss() {
   for (auto& [node, member] : members_) {
     member.wanted = false;
-    member.waiting.reset();
+    member.undelivered.reset();
     member.process.reset();
     member.crashes = {};
   }
@@ -81,21 +81,21 @@ void Crew::start(NodeId node, Member& member) {
   member.last_pid = member.process->pid();
   member.assigned = 0;
   ++member.processes;
-  hand_over(member);
+  deliver_assignment(member);
 }
 
 void Crew::assign(NodeId node, const Assignment& assignment, RegionPtr region, Buffer piece) {
   Member& member = members_.at(node);
-  member.waiting = {assignment, std::move(region), std::move(piece)};
-  hand_over(member);
+  member.undelivered = {assignment, std::move(region), std::move(piece)};
+  deliver_assignment(member);
 }
 
 // A generation is given to one process only. If that dies, the generation is broken.
-void Crew::hand_over(Member& member) {
-  if (!member.process || !member.waiting) return;
-  member.process->assign(member.waiting->assignment, member.waiting->region, member.waiting->piece);
-  member.assigned = member.waiting->assignment.generation;
-  member.waiting.reset();
+void Crew::deliver_assignment(Member& member) {
+  if (!member.process || !member.undelivered) return;
+  member.process->assign(member.undelivered->assignment, member.undelivered->region, member.undelivered->piece);
+  member.assigned = member.undelivered->assignment.generation;
+  member.undelivered.reset();
 }
 
 void Crew::bury(NodeId node, const NodeExit& exit) {
@@ -105,8 +105,8 @@ void Crew::bury(NodeId node, const NodeExit& exit) {
   spdlog::warn("node {} died in round {}: {}", name, round, exit.message);
   std::string failure = exit.cause == NodeExit::Cause::nondeterminism ? exit.message : "";
   if (exit.cause == NodeExit::Cause::crashed) {
-    member.crashes = {round, member.crashes.first == round ? member.crashes.second + 1 : 1};
-    if (member.crashes.second >= kMostCrashes) {
+    if (member.crashes.round != round) member.crashes = {round};
+    if (++member.crashes.count >= kMostCrashes) {
       failure = fmt::format("node {} crashed {} times in round {}: {}", name, kMostCrashes, round, exit.message);
     }
   }

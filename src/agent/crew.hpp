@@ -11,7 +11,7 @@ class Crew {
  public:
   Crew(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape);
 
-  // Exactly these nodes run here from now on. `processes` is the plan's.
+  // Exactly these nodes run here from now on. `processes` is the plan's count of those that each has had.
   void employ(const std::vector<NodeId>& nodes, const std::vector<std::uint32_t>& processes);
   // Ends the processes, and keeps their last figures.
   void dismiss();
@@ -26,20 +26,25 @@ class Crew {
   std::function<void(std::string)> on_failure;  // Starting the node again would not help.
 
  private:
-  struct Waiting {
+  struct Undelivered {
     Assignment assignment;
     RegionPtr region;
     Buffer piece;
+  };
+  // One after another, all in the same round.
+  struct Crashes {
+    Round round = 0;
+    int count = 0;
   };
   struct Member {
     std::shared_ptr<SharedMemory> memory;
     std::unique_ptr<NodeProcess> process;
     bool wanted = false;
     int last_pid = 0;
-    std::uint32_t processes = 0;
-    std::optional<Waiting> waiting;
+    std::uint32_t processes = 0;  // How many it has had.
+    std::optional<Undelivered> undelivered;
     Generation assigned = 0;
-    std::pair<Round, int> crashes;  // At which round, and how many in a row.
+    Crashes crashes;
     int frozen_checks = 0;
     Speedometer speed;
 
@@ -49,7 +54,7 @@ class Crew {
   NodeSetup setup_for(NodeId node) const;
   void start_soon();
   void start(NodeId node, Member& member);
-  static void hand_over(Member& member);
+  static void deliver_assignment(Member& member);
   void bury(NodeId node, const NodeExit& exit);
   void replace_frozen();
 

@@ -37,7 +37,8 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<c
       shape_(cut_shape(*graph_)),
       shelf_(shelf),
       on_news_(std::move(on_news)),
-      crew_(access.loop, host, graph_, shape_) {
+      crew_(access.loop, host, graph_, shape_),
+      feeder_(access.loop, host) {
   crew_.on_piece = [this](const Piece& piece) { shelve(piece); };
   crew_.on_failure = [this](std::string reason) { fail(std::move(reason)); };
   crew_.on_broken = [this](Generation generation) {
@@ -51,7 +52,7 @@ void Runner::follow_plan() {
   if (circuit_ && (!running || plan_.halted || circuit_->generation() != plan_.generation)) end_generation();
   if (!running) {
     crew_.dismiss();
-    feeder_.reset();
+    feeder_.stop();
     return;
   }
   if (plan_.halted || started_ == plan_.generation || failed_submission_ == plan_.submission) return;
@@ -64,8 +65,7 @@ void Runner::follow_plan() {
 }
 
 void Runner::end_generation() {
-  Report last;
-  report(last);
+  note_links();
   circuit_.reset();
 }
 
@@ -78,7 +78,7 @@ void Runner::employ() {
     if (plan_.placement[node] == access_.self) nodes_[shape_.part[node]].push_back(mine.emplace_back(node));
   }
   crew_.employ(mine, plan_.processes);
-  keep_feeding();
+  feeder_.follow(plan_, *graph_, access_.self);
 }
 
 void Runner::begin_generation() {
@@ -89,7 +89,7 @@ void Runner::begin_generation() {
   circuit_ = std::make_unique<Circuit>(access_, host_, *graph_, Wiring(*graph_, shape_, plan_, access_.self),
                                        plan_.options.rounds,
                                        [this](LogId log, const Refused& refused) { output_refused(log, refused); });
-  if (schedule_.first == plan_.origin_unix_ns) circuit_->set_schedule_origin(schedule_origin_);
+  if (schedule_.origin_unix_ns == plan_.origin_unix_ns) circuit_->set_schedule_origin(schedule_.origin);
   for (const auto& [node, assignment] : circuit_->assignments()) {
     const Piece* piece = shelf_.find(assignment.cut, node);
     crew_.assign(node, assignment, circuit_->region(), piece != nullptr ? piece->bytes : Buffer{});
@@ -97,21 +97,9 @@ void Runner::begin_generation() {
   started_ = plan_.generation;
 }
 
-void Runner::keep_feeding() {
-  std::pair<std::uint64_t, std::vector<LogId>> wanted{plan_.submission, {}};
-  for (LogId log = 0; plan_.options.synthetic && graph_->is_feed(log); ++log) {
-    if (plan_.placement[graph_->log(log).node] == access_.self) wanted.second.push_back(log);
-  }
-  const Time now = access_.loop.now();
-  if (feeder_ && wanted == fed_ && (!feeder_->crashed() || now < restart_feeder_at_)) return;
-  restart_feeder_at_ = now + 500ms;
-  fed_ = std::move(wanted);
-  feeder_ = fed_.second.empty() ? nullptr : host_.start_feeder(plan_.run, fed_.second);
-}
-
 void Runner::obey(const Directive& directive) {
   if (plan_.origin_unix_ns != 0) keep_schedule(Duration(directive.schedule_age_ns));
-  if (feeder_ && feeder_->crashed()) keep_feeding();
+  if (feeder_.crashed()) feeder_.follow(plan_, *graph_, access_.self);
   if (directive.cuts.size() != shape_.parts) return;
   cuts_ = directive.cuts;
   shelf_.drop([&](const Piece& piece) {
@@ -133,10 +121,11 @@ void Runner::want_next_cut(NodeId node) {
 
 // Each directive is late by its own delay, so the one that puts the origin earliest is nearest to the truth.
 void Runner::keep_schedule(Duration age) {
-  const std::pair schedule{plan_.origin_unix_ns, plan_.coordinator.incarnation};
-  if (std::exchange(schedule_, schedule) != schedule) schedule_origin_ = kNever;
-  schedule_origin_ = std::min(schedule_origin_ + kClockDriftPerDirective, access_.loop.now() - age);
-  if (circuit_) circuit_->set_schedule_origin(schedule_origin_);
+  if (schedule_.origin_unix_ns != plan_.origin_unix_ns || schedule_.coordinator != plan_.coordinator.incarnation) {
+    schedule_ = {plan_.origin_unix_ns, plan_.coordinator.incarnation};
+  }
+  schedule_.origin = std::min(schedule_.origin + kClockDriftPerDirective, access_.loop.now() - age);
+  if (circuit_) circuit_->set_schedule_origin(schedule_.origin);
 }
 
 void Runner::shelve(const Piece& piece) {
@@ -164,15 +153,19 @@ void Runner::fail(std::string reason) {
   on_news_();
 }
 
+void Runner::note_links() {
+  for (const LinkReport& link : circuit_->links()) {
+    links_[link.link] = {link.link, link.occupancy, std::max(link.peak, links_[link.link].peak)};
+  }
+}
+
 void Runner::report(Report& report) {
   report.started = started_;
   report.broken = broken_;
   report.failure = failure_;
   report.submission = failed_submission_;
   report.nodes = crew_.report();
-  for (const LinkReport& link : circuit_ ? circuit_->links() : std::vector<LinkReport>{}) {
-    links_[link.link] = {link.link, link.occupancy, std::max(link.peak, links_[link.link].peak)};
-  }
+  if (circuit_) note_links();
   for (const auto& [id, link] : links_) report.links.push_back(link);
   if (circuit_) report.fetched = circuit_->fetched();
   if (!circuit_ || cuts_.empty()) return;

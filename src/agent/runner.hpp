@@ -3,6 +3,7 @@
 
 #include "agent/circuit.hpp"
 #include "agent/crew.hpp"
+#include "agent/feeder.hpp"
 
 namespace tidelock {
 
@@ -18,14 +19,21 @@ class Runner {
   void report(Report& report);
 
  private:
+  // When round 0 was due, on this machine's clock.
+  struct Schedule {
+    std::int64_t origin_unix_ns = 0;  // The plan's, and the coordinator whose word it is.
+    Incarnation coordinator = 0;
+    Time origin = kNever;
+  };
+
   void end_generation();
   void employ();
   void begin_generation();
-  void keep_feeding();
   void keep_schedule(Duration age);
   void want_next_cut(NodeId node);
   void shelve(const Piece& piece);
   void output_refused(LogId log, const Refused& refused);
+  void note_links();
   void fail(std::string reason);
 
   LogAccess access_;
@@ -40,17 +48,14 @@ class Runner {
   Generation employed_for_ = 0;
   std::map<PartId, std::vector<NodeId>> nodes_;
   std::unique_ptr<Circuit> circuit_;
-  Generation started_ = 0;
-  Generation broken_ = 0;
+  Generation started_ = 0;  // The last that began here,
+  Generation broken_ = 0;   // and the last that cannot go on without a rewind.
   std::string failure_;
   std::uint64_t failed_submission_ = 0;
   std::map<LinkId, LinkReport> links_;  // With their peaks over all generations.
   std::vector<CutDirective> cuts_;
-  std::pair<std::int64_t, Incarnation> schedule_;  // Which origin, by whose clock.
-  Time schedule_origin_ = kNever;
-  std::unique_ptr<FeederProcess> feeder_;
-  std::pair<std::uint64_t, std::vector<LogId>> fed_;  // Under which submission, and which feeds.
-  Time restart_feeder_at_{};
+  Schedule schedule_;
+  Feeder feeder_;
 };
 
 }  // namespace tidelock

@@ -27,7 +27,9 @@ void Loans::borrow(Ring& ring, Round end, std::uint32_t core) {
   if (!ring.place().borrows) return;
   RingCounters& counters = ring.counters();
   std::uint64_t loan = counters.loan;
+  // If the reader ends the loan first, this fails, and leaves kNoLoan in `loan`.
   if (loan != kNoLoan) counters.loan.compare_exchange_strong(loan, loan_of(buffer_of(loan), end));
+  // A link's frames are all in one place, so only an empty one can move.
   if (loan == kNoLoan && ring.read() == ring.written()) {
     loan = take_buffer(core);
     counters.loan_start.store(ring.written(), std::memory_order_relaxed);

@@ -27,7 +27,7 @@ std::size_t Rota::bytes(const RotaPlace& place) { return kCacheLine + place.core
 Rota::Rota(const Region& region, Resume resume)
     : region_(region),
       busy_(region.at<Word>(region.header().rota.offset)),
-      cores_(reinterpret_cast<std::byte*>(&busy_) + kCacheLine),
+      desks_(reinterpret_cast<std::byte*>(&busy_) + kCacheLine),
       core_bytes_(core_bytes(region.header().rota)),
       bells_(region.header().rota.bells),
       all_cores_(kAllBits >> (kMostCores - region.header().rota.cores)),

@@ -26,17 +26,19 @@ class Rota {
   static std::size_t bytes(const RotaPlace& place);
   Rota(const Region& region, Resume resume);
 
-  // Each call leads to one Resume, on `core` if that gets to it first. Follow it with one of the next two.
+  // Queues the node for `core`, though another may take it. Each call leads to one Resume, provided that one of the
+  // next two follows.
   void make_ready(BellId node, Core core);
-  // Waking a core is dear, so each caller wakes one at most. A node calls this as its turn begins, which wakes the
-  // next.
+  // Waking a core is dear, so this wakes one at most. The node that starts there calls it again, and so on.
   void staff_an_idle_core();
+  // Ends the node's turn, and starts the next on its core.
   void hand_over(BellId node, Core core);
   // Takes back cores whose turn has not changed since the last call, so that a frozen node holds up only its own links.
   void reclaim_stuck_cores();
 
  private:
   using Word = std::atomic<std::uint64_t>;
+  // One for each core. After it comes a bit for each bell that is ready there.
   struct alignas(kCacheLine) Desk {
     std::atomic<BellId> holder;
     std::atomic<std::uint32_t> turns;
@@ -50,7 +52,7 @@ class Rota {
   };
 
   static std::size_t core_bytes(const RotaPlace& place);
-  Desk& desk(Core core) const { return *reinterpret_cast<Desk*>(cores_ + core * core_bytes_); }
+  Desk& desk(Core core) const { return *reinterpret_cast<Desk*>(desks_ + core * core_bytes_); }
   Word& ready(Core core, BellId node) const;
   std::optional<BellId> first_ready(Core core, BellId begin, BellId end) const;
   std::optional<Spare> find_spare(std::uint64_t among) const;
@@ -60,8 +62,8 @@ class Rota {
   void leave_idle(Core core);
 
   const Region& region_;
-  Word& busy_;  // A bit for each core.
-  std::byte* cores_;
+  Word& busy_;  // A bit for each core that has a holder.
+  std::byte* desks_;
   std::size_t core_bytes_;
   BellId bells_;
   std::uint64_t all_cores_;

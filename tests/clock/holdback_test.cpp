@@ -1,12 +1,12 @@
 #include <gtest/gtest.h>
 
-#include "clocks/trial.hpp"
+#include "clocks/clock_trial.hpp"
 
 namespace tidelock::sim {
 namespace {
 
 // What status blames most often, once the graph has had time to settle.
-std::string verdict(Trial& trial) {
+std::string verdict(ClockTrial& trial) {
   trial.run_for(1500ms);
   std::map<std::string, int> votes;
   for (int i = 0; i < 20; ++i) {
@@ -17,13 +17,13 @@ std::string verdict(Trial& trial) {
 }
 
 TEST(HeldBack, ByNothingWhileOnSchedule) {
-  Trial trial({.sketch = Sketch::of_chain(10), .clock = {.rate = 2000}});
+  ClockTrial trial({.sketch = Sketch::of_chain(10), .clock = {.rate = 2000}});
   EXPECT_EQ(verdict(trial), "nothing");
 }
 
 TEST(HeldBack, ByTheSlowestNodeUnderElasticAndGreedyPacing) {
   for (const Pacing pacing : {Pacing::elastic, Pacing::greedy}) {
-    Trial trial({.sketch = Sketch::of_chain(10), .clock = {pacing, 8000}});
+    ClockTrial trial({.sketch = Sketch::of_chain(10), .clock = {pacing, 8000}});
     trial.costs()[7] = 300us;
     EXPECT_EQ(verdict(trial), "node n7");
     std::swap(trial.costs()[7], trial.costs()[2]);
@@ -32,7 +32,7 @@ TEST(HeldBack, ByTheSlowestNodeUnderElasticAndGreedyPacing) {
 }
 
 TEST(HeldBack, ByAFrozenNodeAndByOneThatIsStuckInARound) {
-  Trial trial({.sketch = Sketch::of_chain(10), .clock = {.rate = 2000}});
+  ClockTrial trial({.sketch = Sketch::of_chain(10), .clock = {.rate = 2000}});
   trial.cluster().node_process(4)->pause();
   EXPECT_EQ(verdict(trial), "node n4");
   trial.cluster().node_process(4)->resume();
@@ -45,12 +45,12 @@ TEST(HeldBack, ByAFeedThatSendsNothing) {
   const NodeId feed = sketch.node("input");
   sketch.link(feed, 2);
   sketch.link(3, sketch.node());
-  Trial trial({.sketch = sketch, .clock = {.rate = 2000}});
+  ClockTrial trial({.sketch = sketch, .clock = {.rate = 2000}});
   EXPECT_EQ(verdict(trial), "feed n4");
 }
 
 TEST(HeldBack, ByALinkWhoseBoundIsTooSmallForItsRoundTrip) {
-  Trial trial({.sketch = Sketch::of_chain(1), .machines = 2, .cores = 1, .one_way = 10ms});
+  ClockTrial trial({.sketch = Sketch::of_chain(1), .machines = 2, .cores = 1, .one_way = 10ms});
   ASSERT_NE(trial.cluster().plan().placement[0], trial.cluster().plan().placement[1]);
   EXPECT_EQ(verdict(trial), "link n0 -> n1");
 }

@@ -1,13 +1,13 @@
 // The clocks of whole graphs, in simulated time, which the host's speed cannot affect.
 #include <gtest/gtest.h>
 
-#include "clocks/trial.hpp"
+#include "clocks/clock_trial.hpp"
 
 namespace tidelock::sim {
 namespace {
 
-Figures steady_figures(const Trial::Setup& setup) {
-  Trial trial(setup);
+Figures steady_figures(const ClockTrial::Setup& setup) {
+  ClockTrial trial(setup);
   trial.run_for(1500ms);
   return trial.run_for(1s);
 }
@@ -26,7 +26,7 @@ TEST(Clocks, HoldThirtyHopsCentredWhoseSpeedsDifferTwofold) {
 
 TEST(Clocks, KeepNineTenthsOfGreedysRateWhileNodesKeepLosingTheirCores) {
   const auto rate = [](Pacing pacing) {
-    Trial trial({.sketch = Sketch::of_chain(30), .clock = {pacing}});
+    ClockTrial trial({.sketch = Sketch::of_chain(30), .clock = {pacing}});
     trial.contend(0.1, 4ms);
     trial.run_for(1s);
     return trial.run_for(3s).rate;
@@ -36,7 +36,7 @@ TEST(Clocks, KeepNineTenthsOfGreedysRateWhileNodesKeepLosingTheirCores) {
 
 TEST(Clocks, SettleWithinASecondWhenANodeSlowsAndWhenItRecovers) {
   for (const int hops : {30, 100}) {
-    Trial trial({.sketch = Sketch::of_chain(hops)});
+    ClockTrial trial({.sketch = Sketch::of_chain(hops)});
     trial.run_for(1s);
     const Duration usual = std::exchange(trial.costs()[hops / 4], 200us);
     EXPECT_LT(trial.run_for(2s).rate, 5500);
@@ -48,7 +48,7 @@ TEST(Clocks, SettleWithinASecondWhenANodeSlowsAndWhenItRecovers) {
 }
 
 TEST(Clocks, SleepThroughAPauseAndThenCatchUpWithoutRinging) {
-  Trial trial({.sketch = Sketch::of_chain(30), .clock = {.rate = 4000}});
+  ClockTrial trial({.sketch = Sketch::of_chain(30), .clock = {.rate = 4000}});
   trial.run_for(500ms);
   trial.cluster().node_process(15)->pause();
   trial.run_for(1s);

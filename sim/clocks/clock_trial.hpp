@@ -2,24 +2,10 @@
 // is sampled as `tidelock trace` does it.
 #pragma once
 
+#include "clocks/sketch.hpp"
 #include "cluster/sim_cluster.hpp"
 
 namespace tidelock::sim {
-
-// A graph of nodes n0, n1, ... with small frames, since the bytes take no simulated time. The last node has the output.
-class Sketch {
- public:
-  static Sketch of_chain(int hops, std::uint32_t delay = 32, std::uint32_t bound = 64);
-
-  NodeId node(std::string_view stage = "mix");
-  void link(NodeId from, NodeId to, std::uint32_t delay = 32, std::uint32_t bound = 64);
-  void chain(int hops, std::uint32_t delay, std::uint32_t bound);  // A new source, and `hops` nodes after it.
-  Graph graph() const;
-
- private:
-  std::string text_;
-  NodeId count_ = 0;
-};
 
 // Over a span of time.
 struct Figures {
@@ -29,7 +15,7 @@ struct Figures {
   double centred = 0;  // The share of occupancy samples in the middle half of their bound.
 };
 
-class Trial {
+class ClockTrial {
  public:
   struct Setup {
     Sketch sketch;
@@ -41,7 +27,7 @@ class Trial {
   };
 
   // Nodes cost between 50 and 100 us a round, spread evenly and shuffled; each turn varies by a further 10%.
-  explicit Trial(const Setup& setup);
+  explicit ClockTrial(const Setup& setup);
 
   SimCluster& cluster() { return cluster_; }
   std::vector<Duration>& costs() { return costs_; }
@@ -69,6 +55,6 @@ class Trial {
 };
 
 // Graphs and networks that a clock was not tuned on, by name.
-std::vector<std::pair<std::string, Trial::Setup>> awkward_setups();
+std::vector<std::pair<std::string, ClockTrial::Setup>> awkward_setups();
 
 }  // namespace tidelock::sim

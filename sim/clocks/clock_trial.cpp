@@ -1,38 +1,10 @@
-#include "clocks/trial.hpp"
-
-#include <fmt/format.h>
+#include "clocks/clock_trial.hpp"
 
 #include "cluster/trace.hpp"
-#include "graph/graph_file.hpp"
 
 namespace tidelock::sim {
 
-NodeId Sketch::node(std::string_view stage) {
-  text_ += fmt::format("[[node]]\nname = 'n{}'\nstage = '{}'\n", count_, stage);
-  if (stage != "input") text_ += fmt::format("params.seed = {}\n", count_);
-  return count_++;
-}
-
-void Sketch::link(NodeId from, NodeId to, std::uint32_t delay, std::uint32_t bound) {
-  text_ += fmt::format("[[link]]\nfrom = 'n{}'\nto = 'n{}'\ndelay = {}\nbound = {}\n", from, to, delay, bound);
-}
-
-void Sketch::chain(int hops, std::uint32_t delay, std::uint32_t bound) {
-  for (NodeId last = node("noise"); hops > 0; --hops, ++last) link(last, node(), delay, bound);
-}
-
-Sketch Sketch::of_chain(int hops, std::uint32_t delay, std::uint32_t bound) {
-  Sketch sketch;
-  sketch.chain(hops, delay, bound);
-  return sketch;
-}
-
-Graph Sketch::graph() const {
-  const auto text = fmt::format("[defaults]\nframe = 4\n{}[[output]]\nname = 'out'\nfrom = 'n{}'\n", text_, count_ - 1);
-  return parse_graph(text, "sketch.toml", built_in_stages());
-}
-
-Trial::Trial(const Setup& setup)
+ClockTrial::ClockTrial(const Setup& setup)
     : world_(setup.seed, Weather{.network = {setup.one_way, setup.one_way / 4}, .sector_bytes = 4096}) {
   const Graph graph = setup.sketch.graph();
   const auto count = static_cast<int>(graph.nodes.size());
@@ -49,7 +21,7 @@ Trial::Trial(const Setup& setup)
   while (!cluster_.status().value().started) continue;
 }
 
-void Trial::contend(double share, Duration longest) {
+void ClockTrial::contend(double share, Duration longest) {
   Process* loser = cluster_.node_process(static_cast<NodeId>(world_.random().below(costs_.size())));
   if (!loser->paused()) {
     loser->pause();
@@ -59,16 +31,16 @@ void Trial::contend(double share, Duration longest) {
   world_.after(world_.random().between(0us, longest_gap), [=, this] { contend(share, longest); });
 }
 
-void Trial::share_cores(Duration longest) {
+void ClockTrial::share_cores(Duration longest) {
   for (NodeId node = 0; node < costs_.size(); ++node) flicker(node, costs_[node], longest);
 }
 
-void Trial::flicker(NodeId node, Duration usual, Duration longest) {
+void ClockTrial::flicker(NodeId node, Duration usual, Duration longest) {
   costs_[node] = world_.random().chance(0.5) ? usual * 17 / 10 : usual;
   world_.after(world_.random().between(longest / 100, longest), [=, this] { flicker(node, usual, longest); });
 }
 
-Figures Trial::run_for(Duration duration) {
+Figures ClockTrial::run_for(Duration duration) {
   samples_.clear();
   int centred = 0;
   for (const Time end = world_.now() + duration; world_.now() < end;) {
@@ -98,7 +70,7 @@ Figures Trial::run_for(Duration duration) {
 }
 
 // Rounds come in batches, so a rate is the mean of 200 ms of samples. The whole of that counts as time to settle.
-Duration Trial::settling_time() const {
+Duration ClockTrial::settling_time() const {
   constexpr std::size_t kWindow = 4;
   const auto rate = [&](NodeId node, std::size_t end) {
     double sum = 0;
@@ -115,13 +87,13 @@ Duration Trial::settling_time() const {
   return {};
 }
 
-std::vector<std::pair<std::string, Trial::Setup>> awkward_setups() {
+std::vector<std::pair<std::string, ClockTrial::Setup>> awkward_setups() {
   const auto chain = [](int hops, std::uint32_t delay = 32, std::uint32_t bound = 64) {
     return Sketch::of_chain(hops, delay, bound);
   };
   const auto with_link = [](Sketch sketch, NodeId from, NodeId to, std::uint32_t delay, std::uint32_t bound) {
     sketch.link(from, to, delay, bound);
-    return Trial::Setup{sketch};
+    return ClockTrial::Setup{sketch};
   };
   Sketch hub;
   for (int i = 0; i < 100; ++i) hub.node("noise");

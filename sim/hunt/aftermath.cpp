@@ -1,0 +1,84 @@
+#include "hunt/aftermath.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "world/violation.hpp"
+
+namespace tidelock::sim {
+
+// A log stays closed if all that is left of its pair may have an old disk. Only a person can say that it has not.
+// An output needs one only if it cannot be made again.
+void Aftermath::act_as_operator() {
+  for (LogId log = 0; log < plan().logs.size(); ++log) {
+    if (!plan().logs[log].is_feed && scenario_.options.retain == kForever && !plan().ended()) continue;
+    const Tail tail = plan().logs[log].tail;
+    const auto gone = [&](const Holder& holder) { return is_gone(holder.machine); };
+    const auto new_disk = [&](const Holder& holder) { return plan().machines[holder.machine].disk != holder.disk; };
+    const auto restarted = [&](const Holder& holder) {
+      return plan().holder(holder.machine) != holder || gone(holder);
+    };
+    if (tail.state != TailState::sealing || !std::ranges::all_of(tail.pair, restarted)) continue;
+    if (std::ranges::none_of(tail.pair, gone) && !std::ranges::all_of(tail.pair, new_disk)) continue;
+    spdlog::warn("the operator seals {}", plan().logs[log].title());
+    ++tally_["seals by the operator"];
+    cluster_.ask({.verb = Verb::seal, .log = log, .epoch = tail.epoch}, 10s);
+  }
+}
+
+// Rounds that a machine which is gone might still have. They are reported, but the system cannot call them lost.
+RoundSet Aftermath::in_doubt(const LogLayout& layout, const RoundSet& no_copy) const {
+  RoundSet rounds;
+  for (const Rounds run : no_copy.runs()) {
+    for (Round round = run.first; round < run.end; ++round) {
+      const bool gone =
+          std::ranges::any_of(layout.segment_of(round).holders, std::bind_front(&Aftermath::is_gone, this));
+      if (gone && layout.lost.reach(round) == round) rounds.add({round, round + 1});
+    }
+  }
+  return rounds;
+}
+
+std::string Aftermath::still_awaited() const {
+  if (plan().logs.empty() || clients_.status().logs.empty()) return "the run never started";
+  const std::vector<RoundSet> no_copy = referee_.short_of(1);
+  const std::vector<RoundSet> not_two = referee_.short_of(2);
+  bool starved = false;
+  bool readers_wait = false;
+  bool catching_up = false;
+  for (LogId log = 0; log < plan().logs.size(); ++log) {
+    const LogLayout& layout = plan().logs[log];
+    if (layout.tail.state != TailState::open) return layout.title() + " is closed";
+    catching_up |= layout.catching_up();
+    RoundSet expected = in_doubt(layout, no_copy[log]);
+    readers_wait |= !expected.empty();
+    expected.add(layout.lost);
+    if (expected != no_copy[log] || clients_.status().logs[log].no_copy != no_copy[log]) {
+      return fmt::format("{} has lost [{}]; the plan says [{}], and status [{}]", layout.title(),
+                         no_copy[log].to_string(), layout.lost.to_string(),
+                         clients_.status().logs[log].no_copy.to_string());
+    }
+    if (not_two[log] != no_copy[log]) return layout.title() + " has one copy of " + not_two[log].to_string();
+    starved |= layout.is_feed && !no_copy[log].empty();
+  }
+  if (!starved && plan().state != RunState::done) return "the run is not done";
+  if (!starved && catching_up) return "an output is still catching up";
+  return starved || readers_wait || clients_.finished() ? "" : "a client is not done";
+}
+
+// Everything must be there for a new reader, but for lost rounds, at each of which it must stop and say so.
+// It may wait at rounds in doubt, and at the end of an output that cannot catch up, for want of destroyed input.
+void Aftermath::read_back(LogId log) {
+  for (Round from = plan().logs[log].trimmed;;) {
+    const Round confirmed = referee_.confirmed(log);
+    const auto [end, complaint] = clients_.read_back(log, from);
+    const LogLayout& layout = plan().logs[log];
+    if (complaint.empty()) return check(end >= confirmed, "readable", "{} ends at {}", layout.title(), end);
+    if (layout.catching_up() && end >= clients_.status().logs[log].committed) return;
+    const RoundSet doubtful = in_doubt(layout, referee_.short_of(1)[log]);
+    from = std::max({layout.trimmed, layout.lost.reach(end), doubtful.reach(end)});
+    check(from > end, "readable", "at round {}: {}", end, complaint);
+    if (layout.lost.reach(end) > end) ++tally_["losses reported exactly"];
+  }
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,49 @@
+#include "hunt/plan_judge.hpp"
+
+#include "world/violation.hpp"
+
+namespace tidelock::sim {
+
+void PlanJudge::judge_plan(const Plan& before) {
+  check(plan().state != RunState::failed, "finishes", "the run failed: {}", plan().failure);
+  if (plan().coordinator != before.coordinator) ++tally_["coordinators"];
+  for (LogId log = 0; log < before.logs.size(); ++log) {
+    const LogLayout& layout = plan().logs[log];
+    const Round confirmed = referee_.confirmed(log);
+    check(layout.lost.empty() || scenario_.erasure, "false-alarm", "{} is said to have lost rounds {}", layout.title(),
+          layout.lost.to_string());
+    judge_catching_up(before.logs[log], layout);
+    if (layout.tail.epoch == before.logs[log].tail.epoch) continue;
+    ++tally_["seals"];
+    if (layout.catching_up()) ++tally_["seals with catching up to do"];
+    if (layout.tail.first < confirmed) ++tally_["seals after which saved output was made again"];
+    check(std::max(layout.tail.first, layout.least_sure_end()) >= confirmed, "never-lost",
+          "{} was sealed at {} with {} confirmed", layout.title(), layout.tail.first, confirmed);
+  }
+}
+
+// A ceiling excuses missing rounds, so the plan must have had cause to set it, and must not lower it too far.
+void PlanJudge::judge_catching_up(const LogLayout& before, const LogLayout& layout) const {
+  check(!layout.is_feed || !layout.catching_up(), "never-lost", "{} was abandoned", layout.title());
+  const auto can_vouch = [&](const Holder& holder) {
+    return plan().machines[holder.machine].up && plan().holder(holder.machine) == holder;
+  };
+  for (const Abandoned& old : layout.abandoned) {
+    const bool is_new = std::ranges::count(before.abandoned, old.epoch, &Abandoned::epoch) == 0;
+    check(!is_new || std::ranges::none_of(old.pair, can_vouch), "never-lost",
+          "{} was abandoned though a holder could show its end", layout.title());
+  }
+  if (layout.least_sure_end() < before.least_sure_end() && !scenario_.erasure) referee_.check_nothing_lost();
+}
+
+// When two disks are lost, these marks are all that says how much was on them.
+void PlanJudge::judge_progress(const Progress& progress) {
+  marks_.resize(std::max(marks_.size(), progress.logs.size()));
+  for (LogId log = 0; log < marks_.size(); ++log) {
+    const Round mark = log < progress.logs.size() ? progress.committed(log) : 0;
+    check(mark >= marks_[log], "marks", "etcd's mark for log {} went from {} back to {}", log, marks_[log], mark);
+    marks_[log] = mark;
+  }
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,28 @@
+// Checks each thing that a coordinator writes to etcd, as it is written, against what the referee has seen.
+#pragma once
+
+#include "hunt/referee.hpp"
+#include "hunt/tally.hpp"
+
+namespace tidelock::sim {
+
+class PlanJudge {
+ public:
+  PlanJudge(const SimCluster& cluster, const Scenario& scenario, const Referee& referee, Tally& tally)
+      : cluster_(cluster), scenario_(scenario), referee_(referee), tally_(tally) {}
+
+  void judge_plan(const Plan& before);
+  void judge_progress(const Progress& progress);
+
+ private:
+  const Plan& plan() const { return cluster_.plan(); }
+  void judge_catching_up(const LogLayout& before, const LogLayout& layout) const;
+
+  const SimCluster& cluster_;
+  const Scenario& scenario_;
+  const Referee& referee_;
+  Tally& tally_;
+  std::vector<Round> marks_;  // By log.
+};
+
+}  // namespace tidelock::sim
