@@ -44,6 +44,9 @@ def restart_etcd(cluster, _):
     cluster.start("etcd")
 
 
+FAULTS = {fault.__name__: fault for fault in (kill_node, freeze_machine, restart_machine, wipe_machine, restart_etcd)}
+
+
 def usage(cluster):
     descriptors = 0
     for pid, _ in cluster.processes():
@@ -56,22 +59,26 @@ def usage(cluster):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--graph", default="chain --hops 8 --live", help="arguments for tools/graphs.py")
-    parser.add_argument("--minutes", type=int, default=30)
+    parser.add_argument("--minutes", type=float, default=30)
+    parser.add_argument("--period", type=int, default=60, metavar="SECONDS", help="between faults")
+    parser.add_argument("--fault", action="append", choices=FAULTS, help="only these, in this order")
+    parser.add_argument("--machines", type=int, default=4)
     parser.add_argument("--rate", type=int, default=20_000)
     options = parser.parse_args()
-    graph, rounds, rng = Graph.generate(options.graph), options.minutes * 60 * options.rate, random.Random(SEED)
-    faults = itertools.cycle((kill_node, freeze_machine, restart_machine, wipe_machine, restart_etcd))
-    with Cluster(4) as cluster:
+    seconds = round(options.minutes * 60)
+    graph, rounds, rng = Graph.generate(options.graph), seconds * options.rate, random.Random(SEED)
+    faults = itertools.cycle(FAULTS[name] for name in options.fault or FAULTS)
+    with Cluster(options.machines) as cluster:
         run = Observation(cluster, graph, rounds, "--retain", 15 * options.rate, rate=options.rate, antennas=True)
         for output in graph.outputs:  # The right bytes take minutes to compute, so that starts now.
             threading.Thread(target=graph.right_digest, args=(output, rounds), daemon=True).start()
-        for minute, fault in zip(range(options.minutes), faults):
-            time.sleep(max(0, run.started + 60 * minute + 30 - time.monotonic()))
+        for turn, fault in zip(range(seconds // options.period), faults):
+            time.sleep(max(0, run.started + options.period * (turn + 0.5) - time.monotonic()))
             began = time.monotonic()
             fault(cluster, rng)
-            time.sleep(max(0, began + 25 - time.monotonic()))
+            time.sleep(max(0, began + min(25, options.period - 2) - time.monotonic()))
             lag_s = time.monotonic() - run.started - run.reader.seen() / options.rate
-            print(f"minute {minute + 1:2}: {fault.__name__:15} gap {run.reader.longest_gap(began):.2f} s; "
+            print(f"at {began - run.started:4.0f} s: {fault.__name__:15} gap {run.reader.longest_gap(began):.2f} s; "
                   f"then {lag_s:.1f} s behind, {usage(cluster)}", flush=True)
         run.finish()
     print(f"{rounds} rounds, {run.status['rewinds']} rewinds, all bytes right (SEED={SEED})")
