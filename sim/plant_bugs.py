@@ -34,7 +34,7 @@ BUGS = {
     "never restore the second copy": (
         "coordinator/log_steering.cpp", "able < 2 &&", "able < 1 &&"),
     "trust a torn tail": (
-        "log/replica.cpp", "rounds.count() < records_per_file_ || rounds.end != next", "false"),
+        "log/file_map.cpp", "looks_complete(file) && files_.contains(file.end)", "true"),
     "take a failed fsync for success": (
         "log/replica.cpp", "result == DiskResult::failed", "false"),
     "ignore record checksums": (

@@ -15,7 +15,7 @@ Circuit::Circuit(LogAccess access, Host& host, const Graph& graph, Wiring wiring
   for (const auto& [log, placed] : wiring_.logs) {
     const Ring ring(*region_, placed.ring);
     if (graph.is_feed(log)) {
-      feeds_.try_emplace(log, access, log, ring, end);
+      feeds_.try_emplace(log, access, log, ring, region_->bell(kAgentBell), end);
     } else {
       outputs_.emplace_back(access, log, ring, kOutputMemoryBytes / outputs,
                             [on_refused, log = log](const Refused& refused) { on_refused(log, refused); });
@@ -34,7 +34,7 @@ Circuit::~Circuit() {
 }
 
 void Circuit::pump() {
-  region_->bell(kAgentBell).waiting_for = kAnything;
+  region_->bell(kAgentBell).waiting_for = kOnlyOutput;
   for (auto& [log, feed] : feeds_) feed.pump();
   for (OutputPump& output : outputs_) output.pump();
 }

@@ -4,10 +4,10 @@
 
 namespace tidelock {
 
-FeedPump::FeedPump(LogAccess access, LogId log, Ring ring, Round end)
-    : loop_(access.loop), ring_(ring), end_(end), reader_(access, log), fetched_end_(ring.written()) {}
+FeedPump::FeedPump(LogAccess access, LogId log, Ring ring, Bell& bell, Round end)
+    : loop_(access.loop), ring_(ring), bell_(bell), end_(end), reader_(access, log), fetched_end_(ring.written()) {}
 
-void FeedPump::pump() {
+void FeedPump::fill_ring() {
   Round next = ring_.written();
   for (const Round room_end = ring_.room_end(); next < std::min(room_end, fetched_end_);) {
     const ByteView frame = fetched_.front().at(next);
@@ -18,8 +18,16 @@ void FeedPump::pump() {
     ring_.publish_written(next);
     ring_.notify_reader();
   }
-  if (reader_.busy() || fetched_end_ >= end_ || (fetched_end_ - next) * ring_.place().frame_bytes >= kLogBatchBytes)
-    return;
+}
+
+void FeedPump::pump() {
+  fill_ring();
+  if (!fetched_.empty()) {  // Otherwise there is no need to hear of every frame that the node takes.
+    bell_.waiting_for = kRoomForInput;
+    fill_ring();
+  }
+  const std::size_t waiting_bytes = (fetched_end_ - ring_.written()) * ring_.place().frame_bytes;
+  if (reader_.busy() || fetched_end_ >= end_ || waiting_bytes >= kLogBatchBytes) return;
   reader_.read({fetched_end_, end_}, [this](const Frames& frames) {
     // The round is lost. The graph waits here, and status says why: it must never go on with other bytes.
     if (frames.records.empty()) return loop_.after(1s, life_.guard([this] { pump(); }));

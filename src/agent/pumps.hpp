@@ -11,13 +11,16 @@ namespace tidelock {
 
 class FeedPump {
  public:
-  FeedPump(LogAccess access, LogId log, Ring ring, Round end);
+  FeedPump(LogAccess access, LogId log, Ring ring, Bell& bell, Round end);
   void pump();
   Round fetched_end() const { return fetched_end_; }
 
  private:
+  void fill_ring();
+
   Loop& loop_;
   Ring ring_;
+  Bell& bell_;
   Round end_;
   LogReader reader_;
   std::deque<Frames> fetched_;  // Read ahead, so that a trip to the log is never between a node and its next frame.

@@ -34,6 +34,7 @@ void add_rings(const Graph& graph, const CutShape& shape, const Plan& plan, Wiri
     RingPlace ring{0, 0, log_slots(log.frame_bytes, graph.is_feed(id)), log.frame_bytes, kAgentBell, kAgentBell};
     (graph.is_feed(id) ? ring.reader : ring.writer) = bell(log.node);
     if (graph.is_feed(id)) ring.frames_reason = reason_for_ring(0);
+    if (graph.is_feed(id)) ring.room_reason = kRoomForInput;
     wiring.logs[id] = {ring, start(log.node)};
   }
 }

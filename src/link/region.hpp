@@ -30,6 +30,9 @@ inline constexpr Reasons kAwake = 0;
 inline constexpr Reasons kAnything = ~kAwake;
 inline constexpr Reasons kClock = 1;
 inline constexpr Reasons kGate = 2;  // The barrier, or a branch's outlet.
+// The agent waits for one of these. An output's frames are kAnything to it, and so wake it from both.
+inline constexpr Reasons kOnlyOutput = 1;
+inline constexpr Reasons kRoomForInput = 2;
 // For a node's inputs and ports, counted together. Rings that share a bit may wake it early, which is harmless.
 constexpr Reasons reason_for_ring(std::size_t index) { return 4U << index % 30; }
 

@@ -6,7 +6,8 @@
 
 namespace tidelock {
 namespace {
-constexpr Duration kCheckPeriod = 20ms;
+constexpr Duration kRedialPeriod = 20ms;
+constexpr Duration kQuietPeriod = 250ms;  // While the backup answers.
 constexpr Duration kPatience = 5s;
 }  // namespace
 
@@ -18,18 +19,17 @@ Head::Head(LogAccess access, LogId log, Replica& replica, Task on_change)
       on_change_(std::move(on_change)),
       end_(tail_.first),
       backup_{tail_.first},
-      ticker_(access.loop, kCheckPeriod, [this] {
-        if (!unreplicated_.empty() && (!connection_ || access_.loop.now() - heard_at_ > kPatience)) connect();
-      }) {
+      ticker_(access.loop, kQuietPeriod, [this] { tick(); }) {
   TL_ASSERT(replica.synced_end() == 0);
 }
 
 void Head::append(ByteView frames) {
-  const Batch batch{end_, replica_.format().make(end_, frames, committed())};
-  end_ += replica_.format().count(batch.records);
+  const Frames batch{end_, replica_.format(), replica_.format().make(end_, frames, committed())};
+  end_ = batch.end();
   uncommitted_.push_back({{batch.first, end_}, access_.loop.now()});
   replica_.store(batch.first, batch.records);
-  recent_.add({batch.first, replica_.format(), batch.records}, access_.loop.now());
+  recent_.add(batch);
+  recent_.shed(committed(), access_.loop.now());
   unreplicated_.push_back(batch);
   if (unreplicated_.size() == 1) heard_at_ = access_.loop.now();
   if (connection_) {
@@ -46,15 +46,23 @@ void Head::time_commits(LatencyHistogram& latency) {
   }
 }
 
+void Head::tick() {
+  recent_.shed(committed(), access_.loop.now());
+  if (!unreplicated_.empty() && (!connection_ || access_.loop.now() - heard_at_ > kPatience)) connect();
+}
+
 void Head::connect() {
   heard_at_ = access_.loop.now();
   connection_ = access_.network.dial(access_.directory.machines[tail_.pair[1].machine].address, Lane::log);
   connection_->on_message = [this](const Message& message) { receive(message); };
-  connection_->on_close = [this](const std::string&) { connection_.reset(); };
-  for (const Batch& batch : unreplicated_) replicate(batch);
+  connection_->on_close = [this](const std::string&) {
+    ticker_.set_period(kRedialPeriod);
+    connection_.reset();
+  };
+  for (const Frames& batch : unreplicated_) replicate(batch);
 }
 
-void Head::replicate(const Batch& batch) {
+void Head::replicate(const Frames& batch) {
   send(*connection_, Replicate{access_.directory.run, log_, tail_.epoch, batch.first}, {batch.records});
 }
 
@@ -62,11 +70,9 @@ void Head::receive(const Message& message) {
   const auto answer = expect<Replicated>(message);
   well_formed(answer.end >= backup_.end && answer.end <= end_, "a backup that lost count");
   backup_ = answer;
+  ticker_.set_period(kQuietPeriod);
   heard_at_ = access_.loop.now();
-  while (!unreplicated_.empty() &&
-         unreplicated_.front().first + replica_.format().count(unreplicated_.front().records) <= backup_.end) {
-    unreplicated_.pop_front();
-  }
+  while (!unreplicated_.empty() && unreplicated_.front().end() <= backup_.end) unreplicated_.pop_front();
   on_change_();
 }
 

@@ -26,23 +26,20 @@ class Head {
   void note_heard(Round end) { heard_ = std::max(heard_, std::min(end, committed())); }
   void append(ByteView frames);
   // Committed records from `wanted.first` on, if they are still in memory.
-  Buffers recent(Rounds wanted) { return recent_.find(wanted.within({0, committed()}), access_.loop.now()); }
+  Buffers recent(Rounds wanted) const { return recent_.find(wanted.within({0, committed()})); }
+  void note_audience() { recent_.note_audience(access_.loop.now()); }
   // Counts what has been committed since the last call.
   void time_commits(LatencyHistogram& latency);
 
  private:
-  struct Batch {
-    Round first = 0;
-    Buffer records;
-  };
-
   struct Arrival {
     Rounds rounds;
     Time time{};
   };
 
+  void tick();
   void connect();
-  void replicate(const Batch& batch);
+  void replicate(const Frames& batch);
   void receive(const Message& message);
 
   LogAccess access_;
@@ -53,7 +50,7 @@ class Head {
   Round end_;
   Round heard_ = 0;
   Replicated backup_;
-  std::deque<Batch> unreplicated_;
+  std::deque<Frames> unreplicated_;
   std::deque<Arrival> uncommitted_;
   RecentRecords recent_;
   ConnectionPtr connection_;

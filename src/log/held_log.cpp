@@ -2,8 +2,7 @@
 
 namespace tidelock {
 
-HeldLog::HeldLog(const LogHost& host, LogId log, const std::map<Epoch, Replica::FileSizes>& found)
-    : host_(host), log_(log) {
+HeldLog::HeldLog(const LogHost& host, LogId log, const std::map<Epoch, FileSizes>& found) : host_(host), log_(log) {
   for (const auto& [epoch, files] : found) {
     Replica& replica = open(epoch, files);
     // Damage is forgotten at a restart, and a loss must not be called off on the word of a file's size.
@@ -11,8 +10,8 @@ HeldLog::HeldLog(const LogHost& host, LogId log, const std::map<Epoch, Replica::
   }
 }
 
-Replica& HeldLog::open(Epoch epoch, const Replica::FileSizes& found) {
-  const Replica::Place place{host_.access.directory.run, log_, epoch, layout().frame_bytes};
+Replica& HeldLog::open(Epoch epoch, const FileSizes& found) {
+  const ReplicaPlace place{host_.access.directory.run, log_, epoch, layout().frame_bytes};
   return replicas_
       .try_emplace(epoch, host_.access.loop, host_.disk, host_.tuning, place, found, [this] { on_change(); })
       .first->second;
@@ -146,6 +145,10 @@ Holding HeldLog::holding() const {
 
 bool HeldLog::disk_full() const {
   return std::ranges::any_of(replicas_, [](const auto& entry) { return entry.second.disk_full(); });
+}
+
+bool HeldLog::behind() const {
+  return std::ranges::any_of(replicas_, [](const auto& entry) { return entry.second.behind(); });
 }
 
 }  // namespace tidelock

@@ -27,7 +27,7 @@ struct Duty {
 
 class HeldLog {
  public:
-  HeldLog(const LogHost& host, LogId log, const std::map<Epoch, Replica::FileSizes>& found);
+  HeldLog(const LogHost& host, LogId log, const std::map<Epoch, FileSizes>& found);
 
   void follow_layout();
   void tick();
@@ -46,11 +46,12 @@ class HeldLog {
   std::vector<Duty> duties() const;
   Holding holding() const;
   bool disk_full() const;
+  bool behind() const;
 
  private:
   const LogLayout& layout() const { return host_.access.directory.logs[log_]; }
   bool has_role(std::size_t position) const;
-  Replica& open(Epoch epoch, const Replica::FileSizes& found = {});
+  Replica& open(Epoch epoch, const FileSizes& found = {});
   void take_roles();
   void drop_what_is_not_mine();
   void on_change();

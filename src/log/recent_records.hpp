@@ -1,5 +1,5 @@
-// The latest records of a log that somebody is following, kept by reference. Ten readers then cost no more reading and
-// checking than none. A log that nobody follows keeps nothing.
+// The latest records of a log, kept by reference, so that whoever follows it costs no reading and checking.
+// Normally a record stays until just after its commit. For an audience of read-only clients, who may lag, more stay.
 #pragma once
 
 #include <deque>
@@ -11,15 +11,19 @@ namespace tidelock {
 class RecentRecords {
  public:
   // Each call's frames follow on from the last's.
-  void add(const Frames& frames, Time now) {
-    const std::size_t most_bytes = now <= wanted_until_ ? kMostBytes : 0;
-    bytes_ += batches_.emplace_back(frames).records.size();
-    for (; bytes_ > most_bytes; batches_.pop_front()) bytes_ -= batches_.front().records.size();
+  void add(const Frames& frames) { bytes_ += batches_.emplace_back(frames).records.size(); }
+  void note_audience(Time now) { audience_until_ = now + 1s; }
+
+  void shed(Round committed, Time now) {
+    const Round keep_from = now <= audience_until_ ? 0 : committed;
+    while (!batches_.empty() && (bytes_ > kMostBytes || batches_.front().end() <= keep_from)) {
+      bytes_ -= batches_.front().records.size();
+      batches_.pop_front();
+    }
   }
 
   // About one message's worth from `wanted.first` on, or nothing if that round is not here.
-  Buffers find(Rounds wanted, Time now) {
-    wanted_until_ = now + 1s;
+  Buffers find(Rounds wanted) const {
     Buffers found;
     auto batch = std::ranges::upper_bound(batches_, wanted.first, {}, &Frames::end);
     if (batch == batches_.end() || batch->first > wanted.first) return found;
@@ -35,7 +39,7 @@ class RecentRecords {
 
   std::deque<Frames> batches_;
   std::size_t bytes_ = 0;
-  Time wanted_until_ = -kNever;
+  Time audience_until_ = -kNever;
 };
 
 }  // namespace tidelock

@@ -38,7 +38,7 @@ class RecordFormat {
   std::uint32_t seed_;
 };
 
-// Consecutive frames, as a reader gets them.
+// Consecutive frames, in their records.
 struct Frames {
   Round first = 0;
   RecordFormat format;

@@ -3,28 +3,18 @@
 #pragma once
 
 #include <deque>
-#include <map>
-#include <set>
 
 #include "core/disk.hpp"
 #include "core/loop.hpp"
-#include "log/file_name.hpp"
-#include "log/record.hpp"
+#include "log/file_map.hpp"
 
 namespace tidelock {
 
 class Replica {
  public:
-  using FileSizes = std::map<Round, std::uint64_t>;  // By first round.
-  struct Place {
-    RunId run = 0;
-    LogId log = 0;
-    Epoch epoch = 0;
-    std::uint32_t frame_bytes = 0;
-  };
-
   // `found` are the files that an earlier process left. `on_change` runs when durable() or idle() may have changed.
-  Replica(Loop& loop, Disk& disk, const LogTuning& tuning, Place place, const FileSizes& found, Task on_change);
+  Replica(Loop& loop, Disk& disk, const LogTuning& tuning, const ReplicaPlace& place, const FileSizes& found,
+          Task on_change);
 
   const RecordFormat& format() const { return format_; }
   bool loaded() const { return doubts_ == 0; }
@@ -41,10 +31,14 @@ class Replica {
   void store(Round first, Buffer records);
   void drop_unwritten() { queue_.clear(); }
   std::size_t queued_bytes() const;
+  // Whether records come faster than the disk takes them.
+  bool behind() const { return queued_bytes() >= files_.records_per_write() * format_.record_bytes(); }
   // As much from the start of `wanted` as one read can give.
   Rounds readable(Rounds wanted) const;
   // Gives sound records from `wanted.first` on: perhaps fewer, perhaps none. Damage that it meets leaves durable().
-  void read(Rounds wanted, std::function<void(Buffer)> done, bool afresh = false);
+  void read(Rounds wanted, std::function<void(Buffer)> done);
+  // Looks for damage in readable() rounds, on the medium itself.
+  void scrub(Rounds rounds);
   // Reads what it has of these rounds, and is not loaded() until it has.
   void doubt(Rounds rounds);
   // Lets the disk's cache forget the rounds well before this one.
@@ -55,42 +49,32 @@ class Replica {
   void trim(Round round);
 
  private:
-  struct Batch {
-    Round first = 0;
-    Buffer records;
-  };
+  enum class Source { cache_or_medium, medium };
 
-  std::string path(Round file) const { return LogFileName{place_.log, place_.epoch, file}.path(place_.run); }
+  void read_file(Rounds rounds, Source source, std::function<void(Buffer)> done);
+  void read_sound(Rounds rounds, Source source, std::function<void(Buffer)> done);
   Buffer inspect(Rounds rounds, const Buffer& records);
-  // Where a tear can be, and so all that start-up reads of a file.
-  Rounds last_write(Rounds file) const { return {file.end - std::min(file.count(), records_per_write_), file.end}; }
-  bool ends_soundly(Rounds file) const { return durable_.covers(last_write(file)); }
-  Rounds file_for(Round round);
-  bool flag_tear_before(Round round);
   void write_next();
-  bool finish_write(Round file, DiskResult result);
-  void wrote(Round file, Rounds rounds, const Buffers& parts, DiskResult result);
+  void flag(Rounds file);
+  Buffers dequeue(Rounds rounds);
+  bool finish_write(Rounds file, DiskResult result);
+  void wrote(Rounds file, Rounds rounds, const Buffers& parts, DiskResult result);
 
   Loop& loop_;
   Disk& disk_;
-  Place place_;
   RecordFormat format_;
-  Round records_per_file_;
-  Round records_per_write_;
+  FileMap files_;
   Task on_change_;
 
-  std::map<Round, Round> files_;  // First round to end. They never overlap.
-  std::set<Round> flagged_;       // Files with part of a record at their end, which start-up never trusts.
   RoundSet durable_;
   RoundSet decayed_;
   Round synced_end_ = 0;
   Round commit_mark_ = 0;
   Round evicted_end_ = 0;
   std::size_t doubts_ = 0;
-  std::deque<Batch> queue_;  // Grows while a write is syncing, which is what makes a group commit.
+  std::deque<Frames> queue_;  // Grows while a write is syncing, which is what makes a group commit.
   bool looking_again_ = false;
-  bool writing_ = false;
-  Round file_being_written_ = 0;
+  std::optional<Round> writing_;  // To the file that starts there, or waiting to try it again.
   bool disk_full_ = false;
   Lifetime life_;
 };

@@ -12,6 +12,7 @@ class Scrubber {
 
  private:
   using Key = std::pair<LogId, Epoch>;
+  static constexpr int kMostTurnsGiven = 9;
 
   // A segment that has been read waits until all the others have, or a long one would get no more reads than each of
   // many short ones. Its end is fixed when its pass begins, so one that is growing holds nobody up for ever.
@@ -28,8 +29,16 @@ class Scrubber {
     passes_ = std::move(passes);
   }
 
+  // While the disk is what holds the observation back, only one turn in several is taken.
+  bool gives_way() {
+    const bool behind = std::ranges::any_of(logs_, [](const auto& entry) { return entry.second.behind(); });
+    turns_given_ = behind && turns_given_ < kMostTurnsGiven ? turns_given_ + 1 : 0;
+    return turns_given_ > 0;
+  }
+
   // Reading is all it takes: a replica forgets what is damaged, and the mender fetches it again.
   void read_next() {
+    if (gives_way()) return;
     update_passes();
     const auto unread = [](const auto& pass) { return !pass.second.empty(); };
     auto next = std::find_if(passes_.upper_bound(last_), passes_.end(), unread);
@@ -44,13 +53,13 @@ class Scrubber {
     const Rounds batch = replica.readable(left);
     if (batch.empty()) return;
     left.first = batch.end;
-    replica.read(
-        batch, [](const Buffer&) {}, true);
+    replica.scrub(batch);
   }
 
   HeldLogs& logs_;
   std::map<Key, Rounds> passes_;  // What is left of each segment's present pass.
   Key last_;
+  int turns_given_ = 0;
   Ticker ticker_;
 };
 

@@ -13,7 +13,7 @@ LogService::LogService(LogHost host)
         for (auto& [log, held] : logs_) held.tick();
       }) {
   const Directory& directory = host_.access.directory;
-  std::map<LogId, std::map<Epoch, Replica::FileSizes>> found;
+  std::map<LogId, std::map<Epoch, FileSizes>> found;
   for (const FileInfo& file : host_.disk.list(LogFileName::folder(directory.run))) {
     const auto name = LogFileName::parse(file.name);
     if (name && name->log < directory.logs.size()) found[name->log][name->epoch][name->first] = file.size;
@@ -38,7 +38,7 @@ void LogService::follow_directory() {
   for (LogId log = 0; log < layouts.size(); ++log) {
     if (mine(layouts[log].tail.holders()) || std::ranges::any_of(layouts[log].sealed, mine, &Segment::holders) ||
         std::ranges::any_of(layouts[log].abandoned, was_mine)) {
-      logs_.try_emplace(log, host_, log, std::map<Epoch, Replica::FileSizes>{});
+      logs_.try_emplace(log, host_, log, std::map<Epoch, FileSizes>{});
     }
   }
   for (auto& [log, held] : logs_) held.follow_layout();
@@ -87,10 +87,12 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
     answer.committed = head->committed();
     rounds.end = std::min(rounds.end, answer.committed);
   }
-  if (session.connection->may_write()) {
-    held->note_read(rounds.first);
-  } else if (Buffers recent = head != nullptr ? head->recent(rounds) : Buffers{}; !recent.empty()) {
-    return session.reply(answer, std::move(recent));
+  const bool spectator = !session.connection->may_write();
+  if (!spectator) held->note_read(rounds.first);
+  // A mender gets what is on the disk, so that damage to one copy has the other one looked at.
+  if (head != nullptr && (request.follow || spectator)) {
+    if (spectator) head->note_audience();
+    if (Buffers recent = head->recent(rounds); !recent.empty()) return session.reply(answer, std::move(recent));
   }
   replica->read(rounds,
                 session.request.guard([&session, answer](const Buffer& records) { session.reply(answer, {records}); }));

@@ -6,6 +6,8 @@ namespace tidelock {
 namespace {
 constexpr Duration kCheckPeriod = 20ms;
 constexpr Duration kPatience = 5s;  // A head repeats itself more often than this.
+constexpr Duration kGatherTime = 8ms;
+constexpr std::size_t kWorthSendingBytes = kLogBatchBytes / 2;
 }  // namespace
 
 LogWriter::LogWriter(LogAccess access, LogId log, Round first, std::size_t window_bytes)
@@ -15,6 +17,7 @@ LogWriter::LogWriter(LogAccess access, LogId log, Round first, std::size_t windo
       window_(std::max<Round>(1, std::min(window_bytes, kLogWindowBytes) / frame_bytes_)),
       acked_(first),
       end_(first),
+      sent_(first),
       progress_at_(access.loop.now()),
       heard_at_(progress_at_),
       ticker_(access.loop, kCheckPeriod, [this] { keep_connected(); }) {
@@ -29,9 +32,22 @@ void LogWriter::push(Buffer frames) {
   const Round count = frames.size() / frame_bytes_;
   TL_ASSERT(count > 0 && count <= room() && frames.size() % frame_bytes_ == 0);
   if (settled()) progress_at_ = access_.loop.now();
-  if (connection_) send(*connection_, Append{access_.directory.run, log_, end_, acked_}, {frames});
-  unacked_.push_back(std::move(frames));
+  if ((end_ - sent_ + count) * frame_bytes_ > kLogBatchBytes) send_gathered();
+  gathered_.push_back(std::move(frames));
   end_ += count;
+  const Duration wait = sent_at_ + kGatherTime - access_.loop.now();
+  if (wait <= 0ms || room() == 0 || (end_ - sent_) * frame_bytes_ >= kWorthSendingBytes) return send_gathered();
+  if (gathered_.size() == 1) access_.loop.after(wait, gathering_.guard([this] { send_gathered(); }));
+}
+
+void LogWriter::send_gathered() {
+  if (gathered_.empty()) return;
+  gathering_.renew();
+  unacked_.insert(unacked_.end(), gathered_.begin(), gathered_.end());
+  if (connection_) send(*connection_, Append{access_.directory.run, log_, sent_, acked_}, std::move(gathered_));
+  gathered_.clear();
+  sent_ = end_;
+  sent_at_ = access_.loop.now();
 }
 
 void LogWriter::keep_connected() {
@@ -65,7 +81,7 @@ void LogWriter::receive(const Message& message) {
     return on_refused(refused);
   }
   const auto acked = expect<Acked>(message);
-  well_formed(acked.end <= end_, "more was acknowledged than sent");
+  well_formed(acked.end <= sent_, "more was acknowledged than sent");
   accepted_ |= acked.end >= acked_;
   while (acked_ < acked.end) {
     Buffer& oldest = unacked_.front();

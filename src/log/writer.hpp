@@ -1,5 +1,8 @@
 // Appends frames to a log, and keeps resending them to whichever machine is its head until they are acknowledged.
 // Feeds and outputs are both written with it.
+//
+// A message costs two syncs and a dozen wake-ups on its way to the graph, however little it holds. So frames that come
+// in a trickle are gathered for a few milliseconds, here at the source, and everything after sees fewer batches.
 #pragma once
 
 #include <deque>
@@ -29,6 +32,7 @@ class LogWriter {
  private:
   const LogLayout& layout() const { return access_.directory.logs[log_]; }
   void keep_connected();
+  void send_gathered();
   void receive(const Message& message);
 
   LogAccess access_;
@@ -37,7 +41,10 @@ class LogWriter {
   Round window_;
   Round acked_;
   Round end_;
-  std::deque<Buffer> unacked_;
+  Round sent_;
+  std::deque<Buffer> unacked_;  // From `acked_` up to `sent_`.
+  Buffers gathered_;            // From there up to `end_`.
+  Time sent_at_ = -kNever;
   bool answered_ = false;  // On this connection.
   bool accepted_ = false;
   bool refused_ = false;
@@ -46,6 +53,7 @@ class LogWriter {
   Time progress_at_;
   Time heard_at_;
   Ticker ticker_;
+  Lifetime gathering_;
 };
 
 }  // namespace tidelock

@@ -9,7 +9,7 @@
 namespace tidelock::sim {
 namespace {
 
-constexpr Replica::Place kPlace{.run = 1, .log = 2, .epoch = 3, .frame_bytes = 56};
+constexpr ReplicaPlace kPlace{.run = 1, .log = 2, .epoch = 3, .frame_bytes = 56};
 constexpr std::size_t kRecordBytes = 64;
 
 // A replica with ten records to a file and four to a write, in a process that can be started again.
@@ -20,7 +20,7 @@ struct Holder {
   void start() {
     computer.power_on();
     process = &computer.spawn("agent");
-    Replica::FileSizes found;
+    FileSizes found;
     for (const FileInfo& file : process->disk().list(LogFileName::folder(kPlace.run))) {
       found[LogFileName::parse(file.name).value().first] = file.size;
     }

@@ -1,0 +1,53 @@
+#include "log/writer.hpp"
+
+#include <gtest/gtest.h>
+
+#include "core/wire.hpp"
+#include "world/world.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+constexpr std::uint32_t kFrameBytes = 4096;
+
+// A writer, and a head that notes how many frames each message has and never answers.
+struct Writer : testing::Test {
+  Writer() {
+    head.network().serve(Lane::log, [this](ConnectionPtr accepted) {
+      head.own(std::move(accepted)).on_message = [this](const Message& message) {
+        EXPECT_EQ(expect<Append>(message).first, received);
+        received += batches.emplace_back(message.body.size() / kFrameBytes);
+      };
+    });
+    world.run_for(1s);
+    batches.clear();
+  }
+  void push(Round count) { writer.push(Buffer(std::string(count * kFrameBytes, 'x'))); }
+
+  World world{1, Weather{}};
+  Process& head = world.add_computer("m0").spawn("agent");
+  Process& client = world.add_computer("m1").spawn("client");
+  Directory directory{
+      .run = 1,
+      .machines = {{.address = head.address()}},
+      .logs = {{.frame_bytes = kFrameBytes, .tail = {.pair = {Holder{.machine = 0}, Holder{.machine = 0}}}}}};
+  LogWriter& writer =
+      client.emplace<LogWriter>(LogAccess{client.loop(), client.network(), directory}, 0, 0, kLogWindowBytes);
+  Round received = 0;
+  std::vector<Round> batches;
+};
+
+TEST_F(Writer, SendsALoneFrameAtOnceAndGathersThoseCloseBehindIt) {
+  for (int i = 0; i < 5; ++i) push(1);
+  world.run_for(1s);
+  EXPECT_EQ(batches, (std::vector<Round>{1, 4}));
+}
+
+TEST_F(Writer, NeverGathersMoreThanOneMessageHolds) {
+  for (const Round count : {1, 100, 256, 100, 100, 3}) push(count);
+  world.run_for(1s);
+  EXPECT_EQ(batches, (std::vector<Round>{1, 100, 256, 200, 3}));
+}
+
+}  // namespace
+}  // namespace tidelock::sim
