@@ -91,6 +91,8 @@ CROWDED_BUGS = {
         "link/region_view.cpp", "if (!core_) rota().staff_an_idle_core();", ""),
     "wake no core after losing one's own": (
         "link/rota.cpp", "staff(core);\n  staff_an_idle_core();", "staff(core);"),
+    "rewind to a later cut before the rate is known": (
+        "coordinator/cut_keeper.cpp", "schedule.on_track() &&", "measured &&"),
     "pin a node after a rewind": (
         "link/region_view.cpp", "moves && !header().superseded", "moves"),
 }
@@ -131,7 +133,7 @@ def main():
     missed = 0
     tree = copy_tree()
     build(tree, options.jobs)
-    if unplanted := hunt(tree, 2000, options.jobs):
+    if unplanted := hunt(tree, 2000, options.jobs) or hunt(tree, 500, options.jobs, crowded=True):
         sys.exit("seed {} fails with nothing planted: {}".format(*unplanted))
     print("| bug | first seed | caught by |\n|---|---|---|", flush=True)
     for name, (path, right, wrong) in (BUGS | CROWDED_BUGS).items():

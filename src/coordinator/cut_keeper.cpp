@@ -73,9 +73,11 @@ void CutKeeper::update(const Plan& plan, const Census& census, const Progress& p
       schedule.name_next(loop_.now(), 3 * plan.report_period(), part.safe);
       part.directive.take = schedule.under_way();
     }
-    // A machine has come back with a checkpoint that saves replaying all the way from an old one.
+    // A machine has come back with a checkpoint that saves replaying all the way from an old one. Until the rate
+    // is known, the last generation's last cut would pass for one, and each rewind would lead to the next.
     const Round worth_a_rewind = schedule.rounds_in(4 * schedule.period());
-    wants_rewind_ |= measured && !restoring && part.usable > std::max(start, schedule.front() + worth_a_rewind);
+    wants_rewind_ |=
+        schedule.on_track() && !restoring && part.usable > std::max(start, schedule.front() + worth_a_rewind);
     std::set wanted{restoring ? start : 0, part.usable.value_or(0)};
     wanted.insert(part.directive.take.begin(), part.directive.take.end());
     wanted.insert(part.directive.landmarks.begin(), part.directive.landmarks.end());

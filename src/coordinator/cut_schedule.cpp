@@ -29,6 +29,7 @@ void CutSchedule::note_front(Time now, Round front) {
     const auto [then, front_then] = *sample_;
     if (now - then < kRateWindow) return;
     rate_ = static_cast<double>(front - std::min(front, front_then)) / to_seconds(now - then);
+    on_track_ = true;
   }
   sample_ = {now, front};
 }

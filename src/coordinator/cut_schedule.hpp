@@ -25,7 +25,12 @@ class CutSchedule {
   // `front` is the latest cut that any node has passed.
   void note_front(Time now, Round front);
   // The front will jump, which says nothing of the rate.
-  void lose_track() { sample_.reset(); }
+  void lose_track() {
+    sample_.reset();
+    on_track_ = false;
+  }
+  // Whether the rate has been measured since then.
+  bool on_track() const { return on_track_; }
   void finish_up_to(Round cut);
   // Some nodes heard of these too late.
   void abandon(const std::vector<Round>& missed);
@@ -42,6 +47,7 @@ class CutSchedule {
   Round front_ = 0;
   std::optional<std::pair<Time, Round>> sample_;  // Of the front.
   double rate_ = 0;
+  bool on_track_ = false;
 };
 
 }  // namespace tidelock

@@ -144,5 +144,46 @@ TEST(RealThreads, ACrowdGivesTheRightBytesThoughCoresAreTakenFromRunningNodes) {
   for (std::uint64_t seed = 11; seed <= 16 && !HasFailure(); ++seed) CrowdOfThreads(seed, 0).run(true);
 }
 
+// Nodes seldom meet within the few instructions that extend or end a loan. Here both ends do nothing else, and one
+// thread's buffers are the other's a moment later.
+TEST(RealThreads, ALoanIsNeverEndedAndExtendedAtOnce) {
+  sim::SimRegion region(64 * kKiB);
+  region.header().loans = {512, 32 * kKiB, 2 * kCacheLine};
+  const auto place = [](std::size_t link) {
+    return RingPlace{.counters_offset = kKiB + link * sizeof(RingCounters),
+                     .slots_offset = 8 * kKiB + link * kKiB,
+                     .slots = 2,
+                     .frame_bytes = sizeof(Round),
+                     .borrows = true};
+  };
+  std::atomic<Round> wrong = 0;
+  const auto write = [&](const std::stop_token& token, Ring ring, Round tag) {
+    for (Loans loans(region); !token.stop_requested(); std::this_thread::yield()) {
+      for (Round frame = ring.written(); frame < ring.room_end() && !token.stop_requested();
+           ring.publish_written(++frame)) {
+        loans.borrow(ring, frame + 1, 0);
+        *reinterpret_cast<Round*>(ring.slot(frame)) = 2 * frame + tag;
+      }
+    }
+  };
+  const auto read = [&](const std::stop_token& token, Ring ring, Round tag) {
+    for (Loans loans(region); !token.stop_requested(); std::this_thread::yield()) {
+      for (Round frame = ring.read(); frame < ring.written(); loans.give_back_if_drained(ring)) {
+        loans.follow(ring);
+        if (*reinterpret_cast<const Round*>(ring.slot(frame)) != 2 * frame + tag) ++wrong;
+        ring.publish_read(++frame);
+      }
+    }
+  };
+  std::list<std::jthread> threads;
+  for (const Round link : {0, 1}) {
+    threads.emplace_back(write, Ring(region, place(link)), link);
+    threads.emplace_back(read, Ring(region, place(link)), link);
+  }
+  std::this_thread::sleep_for(1s);
+  threads.clear();
+  EXPECT_EQ(wrong, 0U);
+}
+
 }  // namespace
 }  // namespace tidelock
