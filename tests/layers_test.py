@@ -8,12 +8,22 @@ from pathlib import Path
 ROOT = Path(__file__).resolve().parents[1]
 
 
+def accepts(files):
+    with tempfile.TemporaryDirectory() as root:
+        for path, text in files.items():
+            Path(root, path).parent.mkdir(parents=True)
+            Path(root, path).write_text(text)
+        return subprocess.run([sys.executable, ROOT / "tools/check_layers.py", root], capture_output=True).returncode == 0
+
+
 class Layers(unittest.TestCase):
     def passes(self, path, header):
-        with tempfile.TemporaryDirectory() as root:
-            Path(root, path).parent.mkdir(parents=True)
-            Path(root, path).write_text(f"#include {header}\n")
-            return subprocess.run([sys.executable, ROOT / "tools/check_layers.py", root], capture_output=True).returncode == 0
+        return accepts({path: f"#include {header}\n"})
+
+    def test_no_two_headers_define_one_type(self):
+        header = "namespace tidelock {\nclass Thing {\n};\n}\n"
+        self.assertFalse(accepts({"src/log/a.hpp": header, "src/link/b.hpp": header}))
+        self.assertTrue(accepts({"src/log/a.hpp": header, "src/link/b.hpp": header.replace("tidelock", "tidelock::other")}))
 
     def test_a_folder_includes_only_those_above_it(self):
         self.assertTrue(self.passes("src/node/a.cpp", '"link/b.hpp"'))

@@ -1,5 +1,8 @@
 #!/usr/bin/env python3
-"""Checks that each folder includes only those above it, and that only the last three know the operating system."""
+"""Checks that each folder includes only those above it, and that only the last three know the operating system.
+
+Also that no two headers define one type: the linker would mix up their functions without a word.
+"""
 import re
 import sys
 from pathlib import Path
@@ -41,11 +44,24 @@ def objection(path, header, quoted):
     return layer not in MAY_USE_THE_SYSTEM and is_system(header, PURE_LIBRARIES) and "protocols are handed the system"
 
 
+def types_in(header):
+    """The full names of the classes that a header defines outside any other."""
+    namespace = ""
+    for line in header.read_text().splitlines():
+        if opened := re.match(r"namespace ([\w:]+) \{", line):
+            namespace = opened[1]
+        elif defined := re.match(r"(?:class|struct|enum class) (\w+)(?: final)?(?: : .*)? \{", line):
+            yield f"{namespace}::{defined[1]}"
+
+
 def main():
     root = Path(sys.argv[1]) if sys.argv[1:] else Path(__file__).resolve().parent.parent
-    problems = []
+    problems, homes = [], {}
     for file in sorted(file for top in ("include", "stages", "src") for file in (root / top).rglob("*.[ch]pp")):
         path = file.relative_to(root)
+        for name in types_in(file) if file.suffix == ".hpp" else ():
+            if homes.setdefault(name, path) != path:
+                problems.append(f"{path}: defines {name}, and so does {homes[name]}")
         for number, line in enumerate(file.read_text().splitlines(), start=1):
             include = re.match(r'\s*#\s*include\s*([<"])([^>"]+)', line)
             if include and (root / "stages" / include[2]).is_file():

@@ -6,7 +6,7 @@
 // coasts: it follows the schedule alone, in the largest steps that the links allow, exactly as under greedy pacing.
 #pragma once
 
-#include "clock/capacity.hpp"
+#include "clock/capacity_estimate.hpp"
 #include "clock/gauge.hpp"
 #include "clock/law.hpp"
 #include "clock/leeway.hpp"
@@ -57,7 +57,7 @@ class Clock {
   ClockSite site_;
   Round coasting_step_;
   Controller controller_;
-  Capacity capacity_;
+  CapacityEstimate capacity_;
   Beacon floor_;
   Leeway leeway_;
   double phase_;     // Rounds that have come due, with their fraction.

@@ -53,8 +53,8 @@ TEST(Beacon, OldNewsGivesWayToNewAndThenEnds) {
   EXPECT_EQ(Beacon::slower(slow.aged(1h), {1e9}).capacity, 1e9);
 }
 
-TEST(Capacity, OneLostTimeSliceHardlyCountsButALastingChangeDoes) {
-  Capacity capacity;
+TEST(CapacityEstimate, OneLostTimeSliceHardlyCountsButALastingChangeDoes) {
+  CapacityEstimate capacity;
   capacity.note(1, 20ms);
   for (int turn = 0; turn < 4; ++turn) capacity.note(10, 1ms);
   EXPECT_NEAR(capacity.rounds_per_s(), 10'000, 100);

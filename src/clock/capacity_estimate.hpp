@@ -12,7 +12,7 @@ namespace tidelock {
 // It leans towards hope. Too high an estimate costs some stalls nearby, but too low a one slows the whole graph, and
 // among 900 nodes there is always one that has just lost its core for a while. So it learns slowly, unless the
 // evidence of a change is steady.
-class Capacity {
+class CapacityEstimate {
  public:
   void note(Round rounds, Duration took) {
     const double sample_s = std::max(to_seconds(took), 1e-9) / static_cast<double>(rounds);
