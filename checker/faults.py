@@ -1,6 +1,7 @@
 """What the nemesis can do to a lab. A fault that lasts is a context manager, and is undone on the way out."""
 import itertools
 import os
+import resource
 import signal
 import subprocess
 import time
@@ -208,6 +209,37 @@ class Nemesis:
         finally:
             machine.sabotage.sync_delay_ms = 0
         self.announce(f"cure the disk of {machine.name}")
+
+    @contextmanager
+    def unreadable(self, *machines):
+        self.announce(f"fail every read of {names(machines)}")
+        for machine in machines:
+            machine.sabotage.reads_fail = True
+        yield
+        self.announce(f"cure the disk of {names(machines)}")
+        for machine in machines:
+            machine.sabotage.reads_fail = False
+        self.revive(machines)
+
+    @contextmanager
+    def short_of_descriptors(self, machine):
+        self.announce(f"let the agent of {machine.name} open nothing more")
+        pid = machine.process.pid
+        usual, in_use = resource.prlimit(pid, resource.RLIMIT_NOFILE), len(os.listdir(f"/proc/{pid}/fd"))
+        resource.prlimit(pid, resource.RLIMIT_NOFILE, (self.rng.randint(in_use // 2, in_use), usual[1]))
+        yield
+        self.announce(f"give {machine.name} its descriptors back")
+        with suppress(ProcessLookupError):
+            resource.prlimit(pid, resource.RLIMIT_NOFILE, usual)
+        self.revive([machine])
+
+    def revive(self, machines):
+        """Starts the agents that have given up with a message, as their supervisor would. A crash is not excused."""
+        time.sleep(0.5)
+        for machine in (machine for machine in machines if machine.process.poll() in (1, 2)):
+            self.announce(f"start {machine.name}, which gave up")
+            machine.kill()
+            machine.start()
 
     def damage(self, machines, log, rounds):
         """Flips a bit in each of these machines' records of these rounds, and returns what the frames were."""

@@ -8,10 +8,11 @@
 #include <stdlib.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <time.h>
 #include <unistd.h>
 
-static struct { atomic_long clock_offset_s, sync_delay_ms, syncs_to_fail; } harmless, *orders = &harmless;
+static struct { atomic_long clock_offset_s, sync_delay_ms, syncs_to_fail, reads_fail; } harmless, *orders = &harmless;
 
 static int (*real_clock_gettime)(clockid_t, struct timespec*);
 
@@ -34,4 +35,9 @@ int fdatasync(int file) {
   long one = 1;
   if (atomic_compare_exchange_strong(&orders->syncs_to_fail, &one, 0)) return errno = EIO, -1;
   return syscall(SYS_fdatasync, file);
+}
+
+ssize_t preadv2(int file, const struct iovec* parts, int count, off_t offset, int flags) {
+  if (orders->reads_fail) return errno = EIO, -1;
+  return syscall(SYS_preadv2, file, parts, count, offset, 0, flags);
 }

@@ -6,7 +6,7 @@ from pathlib import Path
 
 
 class Orders(ctypes.Structure):
-    _fields_ = [(name, ctypes.c_long) for name in ("clock_offset_s", "sync_delay_ms", "syncs_to_fail")]
+    _fields_ = [(name, ctypes.c_long) for name in ("clock_offset_s", "sync_delay_ms", "syncs_to_fail", "reads_fail")]
 
 
 def infiltrate(machine):

@@ -1,6 +1,7 @@
 """Machines so crowded that nodes hand their cores to each other, and links borrow their buffers."""
 import os
 from contextlib import suppress
+from dataclasses import replace
 from functools import partial
 
 from scenarios.processes import hold_up, kill_only
@@ -51,3 +52,17 @@ def trees(n):
 def hub(n):
     """Given 16 cores there are under 8 nodes to each, so it is the hub that calls for a rota."""
     jostle(n)
+
+
+def draw_observatory(rng, shape):
+    return draw_trees(rng, replace(shape, rate=shape.rate // 4), sources=540)
+
+
+@scenario(machines=8, cores=8, draw=draw_observatory)
+def nine_hundred(n):
+    """About as many processes as the observatory has, at a rate that 8 cores can carry."""
+    n.settle()
+    kill_only(n, [n.rng.choice(n.graph.nodes)["name"]])
+    hold_up(n, n.rng.choice(n.graph.nodes)["name"])
+    survive(n, n.powerless(n.victim()))
+    black_out(n)

@@ -51,6 +51,52 @@ def failed_sync(n):
     black_out(n)
 
 
+@scenario(machines=4, sabotage=True)
+def unreadable(n):
+    """What cannot be read must come from the other copy. And it is not gone: the disk may get better."""
+    feed = n.rng.choice(n.graph.feeds)
+    for place in (0, 1):
+        n.settle()
+        with n.unreadable(n.holders(feed)[place]):
+            n.kill_nodes([feed])
+            n.flows()
+            n.recorder.read_everything()
+    for restarted in (False, True):
+        n.settle()
+        with n.recorder.undisturbed(), n.unreadable(*(holders := n.holders(feed))):
+            with n.killed(*holders if restarted else [n.rng.choice([m for m in n.lab.machines if m not in holders])]):
+                n.pause(0.5)
+            time.sleep(3)
+    n.settle()
+
+
+@scenario(machines=4, sabotage=True)
+def unreadable_tail(n):
+    """Only the two disks know of the last rounds, and for a while they cannot say. That is no torn tail."""
+    n.settle()
+    holders = n.holders(feed := n.rng.choice(n.graph.feeds))
+    with n.recorder.undisturbed():
+        with n.frozen_nodes([feed]):
+            n.recorder.lead_s += 3  # A burst, so that what etcd has noted is far behind.
+            n.flows([feed])
+            with ExitStack() as cure:
+                with n.killed(*n.lab.machines):
+                    cure.enter_context(n.unreadable(*holders))
+                time.sleep(4)
+        n.settle()
+
+
+@scenario(machines=4)
+def descriptors(n):
+    for _ in range(5):
+        n.settle()
+        with n.short_of_descriptors(n.victim()):
+            n.pause(1)
+            n.kill_nodes([n.rng.choice(n.graph.nodes)["name"]], n.recorder.status)
+            time.sleep(2)
+    black_out(n)
+
+
 @scenario(sabotage=True)
 def wrong_clocks(n):
     def jump():

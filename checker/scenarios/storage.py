@@ -1,8 +1,8 @@
 """Disks that lose power, go back in time, fill up or are damaged."""
 import time
 
-from disks import flip_bit
-from faults import entry
+from disks import TRAILER_BYTES, flip_bit
+from faults import entry, names
 from scenarios.story import black_out, outlast, scenario, survive
 
 
@@ -55,6 +55,33 @@ def old_disks(n):
             stale.disk.go_back_to_copy()
         time.sleep(3)
     n.settle()
+
+
+@scenario(machines=5)
+def two_old_disks(n):
+    """Both holders of a feed come back from snapshots. It must stay closed until one of the real disks is back."""
+    n.settle()
+    holders = n.rng.sample(n.holders(feed := n.rng.choice(n.graph.feeds)), 2)
+    for machine in holders:
+        machine.disk.take_copy()
+    n.flows()
+    time.sleep(1)
+    real = holders[0].disk.root / "real"
+    with n.recorder.undisturbed():
+        everything = n.lab.machines + n.lab.members
+        with n.killed(*n.rng.choice([holders, everything]), why=f"give {names(holders)} old disks after killing"):
+            holders[0].disk.folder.rename(real)
+            for machine in holders:
+                machine.disk.go_back_to_copy()
+        n.recorder.await_status(lambda status: all(machine["up"] for machine in status["machines"]))
+        time.sleep(3)
+        shown = entry(n.status(), feed)
+        n.recorder.expect("messages", f"{feed} is open, and status names missing rounds", [False, True],
+                          [shown["open"], bool(shown["no_copy"])])
+        with n.killed(holders[0], why="give its real disk to"):
+            holders[0].disk.erase()
+            real.rename(holders[0].disk.folder)
+        n.settle()
 
 
 @scenario()
@@ -145,6 +172,24 @@ def damage(n):
     with n.killed(*n.lab.machines, why=f"damage the last acknowledged rounds on {machine.name} after killing"):
         time.sleep(0.2)
         n.damage([machine], feed, range(n.journal.durable[feed] - 3, n.journal.durable[feed]))
+    n.settle()
+
+
+@scenario()
+def deleted_files(n):
+    """Somebody tidies up under a running agent."""
+    n.settle()
+    n.flows()
+    machine = n.rng.choice(n.holders(n.graph.feeds[0]))
+    frames = {log: {round_: record[:-TRAILER_BYTES] for round_ in range(0, n.journal.durable[log], 7)
+                    for _, _, record in machine.disk.records(n.graph, log, round_)} for log in n.graph.frame_bytes}
+    n.announce(f"delete the logs and checkpoints of {machine.name}")
+    logs = [file.path for log in frames for file in machine.disk.log_files(n.graph, log)]
+    for path in logs + machine.disk.checkpoints():
+        path.unlink(missing_ok=True)
+    n.kill_nodes([n.graph.feeds[0]])
+    n.flows()
+    await_mending(n, frames)
     n.settle()
 
 
