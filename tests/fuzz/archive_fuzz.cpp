@@ -28,7 +28,7 @@ struct MemoryFiles final : Files {
   std::map<std::string, Buffer> files;
 };
 
-struct SmallObservation final : Observation {
+struct SmallObservation final : SavedObservation {
   const Plan& plan() const override { return logs; }
   const Graph& graph() const override { return small_graph(); }
   Round end(LogId /*log*/) override { return kRounds; }
