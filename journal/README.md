@@ -15,6 +15,7 @@ present ones. Begin with the first four.
 - [Checkpoints of a 200 MB state](large-states.md)
 - [A drain is a failure that still answers](drain-as-a-failure.md)
 - [Partitions that leave the coordinator in touch](rifts-and-minorities.md)
+- [A hung disk is a machine that is down, unless all disks are slow](hung-disks.md)
 
 **Clocks**
 

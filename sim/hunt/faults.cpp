@@ -217,6 +217,23 @@ std::string Nemesis::fail_sync() {
   return computer.name();
 }
 
+// It may outlive the storm, which is seldom long enough for it to be noticed. Its writes land after its logs have
+// moved.
+std::string Nemesis::hang_disk() {
+  Computer& computer = victim().computer();
+  const bool reads_too = random_.chance(0.5);
+  computer.drive().hang(reads_too ? Drive::Hang::everything : Drive::Hang::writes);
+  const Task cure = [this, &computer] {
+    spdlog::warn("CURE the disk of {}", computer.name());
+    computer.drive().hang(Drive::Hang::nothing);
+    const MachineId id = cluster_.plan().find_machine(computer.name());
+    if (id != kNoMachine && !cluster_.plan().machines[id].up)
+      ++tally_["hung disks that woke on a machine counted as down"];
+  };
+  if (!never_undo_) world_.after(random_.between(0s, 10s), cure);
+  return computer.name() + (reads_too ? ", reads too" : "");
+}
+
 std::string Nemesis::kill_client() {
   clients_.kill_one();
   return "one";

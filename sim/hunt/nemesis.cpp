@@ -59,6 +59,7 @@ void Nemesis::choose_kinds() {
                      {"cut from etcd", &Nemesis::cut_from_etcd},
                      {"fill a disk", &Nemesis::fill_disk},
                      {"fail a sync", &Nemesis::fail_sync},
+                     {"hang a disk", &Nemesis::hang_disk},
                      {"drain", &Nemesis::drain},
                      {"rebalance", &Nemesis::rebalance}});
     add_some(0.5, {{"flip a bit", &Nemesis::flip_bit},
@@ -72,14 +73,12 @@ void Nemesis::choose_kinds() {
 }
 
 void Nemesis::plan_lasting_fault() {
-  static constexpr Kind kLasting[] = {{"lasting: cut a path", &Nemesis::cut_path},
-                                      {"lasting: cut a path", &Nemesis::cut_path},
-                                      {"lasting: isolate", &Nemesis::isolate},
-                                      {"lasting: pause a computer", &Nemesis::pause_computer},
-                                      {"lasting: pause a node", &Nemesis::pause_node},
-                                      {"lasting: fill a disk", &Nemesis::fill_disk},
-                                      {"lasting: cut from etcd", &Nemesis::cut_from_etcd},
-                                      {"lasting: cut the power", &Nemesis::cut_power}};
+  static constexpr Kind kLasting[] = {
+      {"lasting: cut a path", &Nemesis::cut_path},     {"lasting: cut a path", &Nemesis::cut_path},
+      {"lasting: isolate", &Nemesis::isolate},         {"lasting: pause a computer", &Nemesis::pause_computer},
+      {"lasting: pause a node", &Nemesis::pause_node}, {"lasting: fill a disk", &Nemesis::fill_disk},
+      {"lasting: hang a disk", &Nemesis::hang_disk},   {"lasting: cut from etcd", &Nemesis::cut_from_etcd},
+      {"lasting: cut the power", &Nemesis::cut_power}};
   world_.after(random_.between(0ms, scenario_.storm / 3), striking_.guard([this] {
     never_undo_ = true;
     const bool struck = !cluster_.plan().logs.empty() && strike(random_.pick(kLasting));
@@ -163,6 +162,7 @@ void Nemesis::relent() {
     computer.resume_all();
     computer.drive().set_capacity(Drive::kAmpleBytes);
     computer.drive().fail_next_syncs(0);
+    if (scenario_.lasting) computer.drive().hang(Drive::Hang::nothing);
   }
   for (SimMachine& machine : cluster_.machines()) restart_later(machine);
 }

@@ -14,7 +14,7 @@ class Nemesis {
   void on_new_plan();
   // Leaves nothing but the lasting fault.
   void ease_off();
-  // Ends every fault but the loss of machines, and starts no more.
+  // Ends every fault but the loss of machines and a hang that will end by itself, and starts no more.
   void relent();
   Generation generation_at_last_fault() const { return generation_at_last_fault_; }
   bool is_gone(const std::string& machine) const { return gone_.contains(machine); }
@@ -60,6 +60,7 @@ class Nemesis {
   std::string empty_disk();
   std::string fill_disk();
   std::string fail_sync();
+  std::string hang_disk();
   std::string kill_client();
   std::string start_reader();
   std::string start_rival();

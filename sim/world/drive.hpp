@@ -40,6 +40,9 @@ class Drive {
   static constexpr std::uint64_t kAmpleBytes = std::uint64_t{1} << 40;
   void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }
   void fail_next_syncs(unsigned count) { syncs_to_fail_ = count; }
+  // Operations stop wherever they have got to, and go on from there when the drive no longer hangs.
+  enum class Hang { nothing, writes, everything };
+  void hang(Hang what) { hang_ = what; }
 
  private:
   friend class ProcessDisk;
@@ -72,6 +75,7 @@ class Drive {
   std::uint64_t used_bytes_ = 0;
   std::uint64_t capacity_bytes_ = kAmpleBytes;
   unsigned syncs_to_fail_ = 0;
+  Hang hang_ = Hang::nothing;
 };
 
 }  // namespace tidelock::sim

@@ -7,14 +7,29 @@ namespace tidelock::sim {
 namespace {
 
 constexpr double kShortWriteChance = 0.1;
+constexpr Duration kHangPoll = 100ms;
 
 }  // namespace
 
 ProcessDisk::ProcessDisk(Process& process) : process_(process), drive_(process.computer().drive()) {}
 
-void ProcessDisk::later(Task step) {
+template <class Result>
+std::function<void(Result)> ProcessDisk::timed(std::function<void(Result)> done) {
+  return [this, began = under_way_.insert(under_way_.end(), process_.world().now()),
+          done = std::move(done)](Result result) {
+    under_way_.erase(began);
+    done(std::move(result));
+  };
+}
+
+Duration ProcessDisk::longest_wait() { return under_way_.empty() ? 0s : process_.world().now() - under_way_.front(); }
+
+void ProcessDisk::later(Task step, Drive::Hang stopped_by) {
   World& world = process_.world();
-  world.at(world.now() + world.weather().disk.draw(world.random()), process_, std::move(step));
+  const Duration delay = world.weather().disk.draw(world.random()) + (drive_.hang_ >= stopped_by ? kHangPoll : 0s);
+  world.at(world.now() + delay, process_, [this, step = std::move(step), stopped_by]() mutable {
+    drive_.hang_ >= stopped_by ? later(std::move(step), stopped_by) : step();
+  });
 }
 
 std::vector<FileInfo> ProcessDisk::list(const std::string& folder) {
@@ -33,11 +48,13 @@ std::vector<FileInfo> ProcessDisk::list(const std::string& folder) {
 
 void ProcessDisk::read(const std::string& path, std::uint64_t offset, std::size_t size,
                        std::function<void(Buffer)> done) {
-  later([this, path, offset, size, done = std::move(done)]() mutable {
-    const std::string_view all = drive_.visible(path).value_or("");
-    Buffer bytes{std::string(all.substr(std::min(offset, all.size()), size))};
-    later([bytes = std::move(bytes), done = std::move(done)] { done(bytes); });
-  });
+  later(
+      [this, path, offset, size, done = timed(std::move(done))]() mutable {
+        const std::string_view all = drive_.visible(path).value_or("");
+        Buffer bytes{std::string(all.substr(std::min(offset, all.size()), size))};
+        later([bytes = std::move(bytes), done = std::move(done)] { done(bytes); }, Drive::Hang::everything);
+      },
+      Drive::Hang::everything);
 }
 
 void ProcessDisk::write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) {
@@ -47,7 +64,8 @@ void ProcessDisk::write(const std::string& path, std::uint64_t offset, Buffers b
   if (name.file->failed_for == process_.id()) {
     throw BrokenInvariant(process_.name() + " wrote to " + path + " again after a failed sync");
   }
-  auto write = std::make_shared<Write>(Write{path, name, name.file, offset, Buffer::join(bytes), std::move(done)});
+  auto write =
+      std::make_shared<Write>(Write{path, name, name.file, offset, Buffer::join(bytes), timed(std::move(done))});
   process_.world().note(offset + checksum(write->bytes.view()));
   later([this, write] { copy_some(write); });
 }
@@ -81,7 +99,7 @@ void ProcessDisk::replace(const std::string& path, Buffers bytes, Done done) {
   Drive::Name& name = drive_.names_[path];
   const Buffer content = Buffer::join(bytes);
   process_.world().note(checksum(content.view()));
-  later([this, &name, removals = name.removals, content, done = std::move(done)] {
+  later([this, &name, removals = name.removals, content, done = timed(std::move(done))] {
     if (content.size() > drive_.free_bytes()) return done(DiskResult::full);
     if (drive_.sync_fails()) return done(DiskResult::failed);
     const auto file = std::make_shared<Drive::File>();

@@ -2,6 +2,8 @@
 // wait before each, so operations overtake each other, and a process can die between any two steps.
 #pragma once
 
+#include <list>
+
 #include "core/loop.hpp"
 #include "world/drive.hpp"
 
@@ -20,6 +22,7 @@ class ProcessDisk final : public Disk {
   void replace(const std::string& path, Buffers bytes, Done done) override;
   void remove(const std::string& path) override;
   std::uint64_t free_bytes() override { return drive_.free_bytes(); }
+  Duration longest_wait() override;
 
  private:
   struct Write {
@@ -33,12 +36,15 @@ class ProcessDisk final : public Disk {
   };
   using WritePtr = std::shared_ptr<Write>;
 
-  void later(Task step);
+  template <class Result>
+  std::function<void(Result)> timed(std::function<void(Result)> done);
+  void later(Task step, Drive::Hang stopped_by = Drive::Hang::writes);
   void copy_some(const WritePtr& write);
   void sync(const Write& write);
 
   Process& process_;
   Drive& drive_;
+  std::list<Time> under_way_;  // Since when, oldest first.
 };
 
 }  // namespace tidelock::sim

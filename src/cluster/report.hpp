@@ -42,6 +42,7 @@ struct Report {
   bool urgent = false;
   std::uint64_t free_bytes = 0;
   bool disk_full = false;
+  std::uint32_t disk_wait_ms = 0;  // See Disk::longest_wait.
 
   RunId run = 0;                 // Once it has looked at what its disk holds of it.
   Generation started = 0;        // The last for which it had all the pieces.
@@ -56,9 +57,10 @@ struct Report {
   std::vector<Incarnation> unreachable;              // Peers that it works with, and that do not answer it.
   std::string page;                                  // The URL at which it can be watched.
   std::map<LogId, Round> fetched;  // By feed: how much has been read for its node, and so was committed.
-  TL_FIELDS(machine, pid, revision, urgent, free_bytes, disk_full, run, started, broken, failure, submission, nodes,
-            links, holdings, shelf, missed_cuts, unreachable, page, fetched)
+  TL_FIELDS(machine, pid, revision, urgent, free_bytes, disk_full, disk_wait_ms, run, started, broken, failure,
+            submission, nodes, links, holdings, shelf, missed_cuts, unreachable, page, fetched)
 
+  Duration disk_wait() const { return disk_wait_ms * 1ms; }
   const Holding* holding(LogId log) const {
     const auto found = std::ranges::lower_bound(holdings, log, {}, &Holding::log);
     return found != holdings.end() && found->log == log ? &*found : nullptr;

@@ -101,7 +101,10 @@ std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
     }
   }
   count_heads(plan);
-  heed_rifts(plan);
+  hung_disks_.update(plan, reports(), now);
+  for (const MachineId id : hung_disks_.set_aside()) set_aside(id, plan);
+  rifts_.update(plan, reports(), now);
+  for (const auto& [id, peer] : rifts_.set_aside()) set_aside(id, plan);
 
   std::vector<MachineId> lost;
   calling_roll_ = false;
@@ -151,16 +154,17 @@ bool Census::may_judge() const {
 
 bool Census::gives_way() const { return !may_judge() && (alive_ < 2 || loop_.now() >= *outnumbered_since_); }
 
-void Census::heed_rifts(const Plan& plan) {
+std::vector<const Report*> Census::reports() const {
   std::vector<const Report*> reports;
   reports.reserve(by_id_.size());
   for (const Member* member : by_id_) reports.push_back(member != nullptr ? &member->report : nullptr);
-  rifts_.update(plan, reports, loop_.now());
-  for (const auto& [id, peer] : rifts_.set_aside()) {
-    members_.at(plan.machines[id].name).up_since = loop_.now();
-    by_id_[id] = nullptr;
-    --alive_;
-  }
+  return reports;
+}
+
+void Census::set_aside(MachineId id, const Plan& plan) {
+  members_.at(plan.machines[id].name).up_since = loop_.now();
+  by_id_[id] = nullptr;
+  --alive_;
 }
 
 void Census::heed_standings(Plan& plan) {

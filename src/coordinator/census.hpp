@@ -8,6 +8,7 @@
 #include <set>
 
 #include "cluster/report.hpp"
+#include "coordinator/hung_disks.hpp"
 #include "coordinator/rifts.hpp"
 #include "core/loop.hpp"
 
@@ -44,6 +45,7 @@ class Census {
   // declares nobody dead and lets its pulse stop, so that the others take over. If none does, they are dead after all.
   bool gives_way() const;
   const Rifts& rifts() const { return rifts_; }
+  const HungDisks& hung_disks() const { return hung_disks_; }
   const Report* last_words(const std::string& name) const;
   bool short_of_disk(MachineId id) const;
   bool settled(MachineId id) const;  // Up for long enough to be given its old work back.
@@ -63,7 +65,8 @@ class Census {
   void allow_for_own_pause();
   void count_heads(const Plan& plan);
   bool may_judge() const;
-  void heed_rifts(const Plan& plan);
+  std::vector<const Report*> reports() const;
+  void set_aside(MachineId id, const Plan& plan);
   void heed_standings(Plan& plan);
 
   Loop& loop_;
@@ -78,6 +81,7 @@ class Census {
   std::vector<const Member*> by_id_;  // Those alive.
   std::optional<Time> outnumbered_since_;
   std::set<Incarnation> replaced_;
+  HungDisks hung_disks_;
   Rifts rifts_;
   std::vector<bool> takes_work_;
   std::size_t alive_ = 0;

@@ -72,6 +72,14 @@ void describe_log(const Plan& plan, const Census& census, const RunSteering& run
                   old && shown > 0 ? ", as both have come back with old or empty disks" : ""));
 }
 
+void describe_disk(const Census& census, MachineId id, const std::string& name, Status& status) {
+  if (census.short_of_disk(id)) status.problems.push_back(fmt::format("the disk of machine {} is full", name));
+  if (!census.is_alive(id) && !census.hung_disks().set_aside().contains(id)) return;
+  if (const Duration wait = census.last_words(name)->disk_wait(); wait >= HungDisks::kLeastPatience) {
+    status.problems.push_back(fmt::format("the disk of machine {} has not answered for {} s", name, wait / 1s));
+  }
+}
+
 void describe_run(const Plan& plan, const Census& census, const RunSteering& run, Status& status) {
   const Graph& graph = run.graph();
   const Progress& progress = run.progress();
@@ -125,7 +133,7 @@ Status describe(const Plan& plan, const Census& census, const RunSteering* run, 
       status.problems.push_back(
           fmt::format("machine {} is set aside while it is cut off from {}", name, plan.machines[aside.at(id)].name));
     }
-    if (census.short_of_disk(id)) status.problems.push_back(fmt::format("the disk of machine {} is full", name));
+    describe_disk(census, id, name, status);
   }
   if (const std::size_t wanted = plan.state == RunState::starting ? std::max(plan.options.machines, 2U) : 2;
       census.alive() < wanted && plan.run != 0) {

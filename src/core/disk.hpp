@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/buffer.hpp"
+#include "core/loop.hpp"
 
 namespace tidelock {
 
@@ -49,6 +50,8 @@ class Disk {
   virtual void remove(const std::string& path) = 0;
 
   virtual std::uint64_t free_bytes() = 0;  // A recent figure.
+  // The age of the oldest operation that the medium has been given and has not finished. Time in a queue is left out.
+  virtual Duration longest_wait() = 0;
 };
 
 }  // namespace tidelock

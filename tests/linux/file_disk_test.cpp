@@ -1,6 +1,8 @@
 #include "linux/disk/file_disk.hpp"
 
+#include <fcntl.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include "linux/os/process.hpp"
 #include "support.hpp"
@@ -40,6 +42,19 @@ TEST_P(RealDisk, ReadsGiveWhatWasWrittenAndFewerBytesAtTheEnd) {
   EXPECT_TRUE(read("a/b/c", 4'000'000, 10).empty());
   EXPECT_TRUE(read("missing", 0, 10).empty());
   EXPECT_GT(disk->free_bytes(), 0U);
+}
+
+TEST_P(RealDisk, OneWriteThatHangsIsNoticedThoughOthersFinish) {
+  ASSERT_EQ(mkfifo((folder.path / "pipe").c_str(), 0600), 0);  // Opening it blocks until it has a reader.
+  bool answered = false;
+  disk->write("pipe", 0, {patterned(10)}, [&](DiskResult) { answered = true; });
+  EXPECT_TRUE(run_until(loop, [&] { return disk->longest_wait() > 50ms; }));
+  EXPECT_EQ(write("other", 0, {patterned(10)}), DiskResult::ok);
+  EXPECT_GT(disk->longest_wait(), 50ms);
+
+  const Fd reader(open((folder.path / "pipe").c_str(), O_RDONLY | O_NONBLOCK));
+  ASSERT_TRUE(run_until(loop, [&] { return answered; }));
+  EXPECT_EQ(disk->longest_wait(), 0s);
 }
 
 TEST_P(RealDisk, RandomWritesAndReadsAgreeWithAStringInMemory) {

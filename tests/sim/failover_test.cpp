@@ -102,6 +102,67 @@ TEST_F(Failover, AFullDiskIsForgottenOnceThereIsRoom) {
   EXPECT_THAT(status().problems, testing::IsEmpty());
 }
 
+TEST_F(Failover, RoutesRoundAnyHungDiskUntilItAnswers) {
+  start(4);
+  for (std::size_t sick = 0; sick < 4; ++sick) {  // The first is the coordinator's.
+    computer(sick).drive().hang(sick % 2 == 0 ? Drive::Hang::writes : Drive::Hang::everything);
+    world.run_for(9s);
+    expect_on_schedule();
+    const Generation generation = cluster.plan().generation;
+    world.run_for(20s);
+    EXPECT_EQ(cluster.plan().generation, generation);
+    EXPECT_THAT(status().problems,
+                Contains(HasSubstr("disk of machine " + computer(sick).name() + " has not answered")));
+
+    computer(sick).drive().hang(Drive::Hang::nothing);
+    world.run_for(6s);
+    EXPECT_EQ(cluster.plan().placement, cluster.plan().home);
+    EXPECT_THAT(status().problems, testing::IsEmpty());
+  }
+}
+
+TEST_F(Failover, TwoDisksThatHangTogetherAreRoutedRoundAfterAMinute) {
+  start(5);
+  for (const std::size_t sick : {1, 2}) computer(sick).drive().hang(Drive::Hang::writes);
+  world.run_for(50s);
+  EXPECT_EQ(up(), 5);
+  world.run_for(30s);
+  EXPECT_EQ(up(), 3);
+  expect_on_schedule();
+}
+
+TEST_F(Failover, AHungDiskIsNamedButKeptIfOnlyOneOtherMachineIsLeft) {
+  start(2);
+  computer(1).drive().hang(Drive::Hang::writes);
+  world.run_for(90s);
+  EXPECT_EQ(up(), 2);
+  EXPECT_THAT(status().problems, Contains(HasSubstr("disk of machine m1 has not answered")));
+}
+
+TEST_F(Failover, ADiskThatKeepsStallingDoesNotKeepRewindingTheGraph) {
+  start(4);
+  const Generation generation = cluster.plan().generation;
+  for (int stall = 0; stall < 10; ++stall) {
+    computer(1).drive().hang(Drive::Hang::writes);
+    world.run_for(8s);
+    computer(1).drive().hang(Drive::Hang::nothing);
+    world.run_for(5s);
+  }
+  EXPECT_EQ(cluster.plan().generation, generation + 2);  // Away once, and home again.
+}
+
+TEST_F(Failover, DisksThatAreAllSlowCreepOnWithNoFailover) {
+  start(5);
+  const Plan before = cluster.plan();
+  for (const Duration step : {1s, 3s, 8s}) {  // A write takes two or more.
+    const Round saved = status().logs[0].committed;
+    world.weather().disk = {.least = step / 2, .jitter = step};
+    world.run_for(120s);
+    EXPECT_GT(status().logs[0].committed, saved);
+    EXPECT_TRUE(cluster.plan() == before) << step / 1s;
+  }
+}
+
 TEST_F(Failover, AHealthyGraphRunsOnWithoutEtcd) {
   start(3);
   world.etcd().set_up(false);

@@ -14,10 +14,15 @@ WorkerPool::~WorkerPool() {
 void WorkerPool::enqueue(Job job) {
   std::unique_lock lock(mutex_);
   jobs_.push_back(std::move(job));
-  const std::size_t wanted = std::min(busy_ + jobs_.size(), max_threads_);
+  const std::size_t wanted = std::min(busy_.size() + jobs_.size(), max_threads_);
   lock.unlock();
   changed_.notify_one();
   if (threads_.size() < wanted) threads_.push_back(start_thread(name_, [this] { serve(); }));
+}
+
+Duration WorkerPool::longest_at_work() {
+  const std::lock_guard lock(mutex_);
+  return busy_.empty() ? Duration{} : std::chrono::steady_clock::now() - busy_.front();
 }
 
 void WorkerPool::serve() {
@@ -27,11 +32,11 @@ void WorkerPool::serve() {
     if (closing_) return;
     Job job = std::move(jobs_.front());
     jobs_.pop_front();
-    ++busy_;
+    const auto began = busy_.insert(busy_.end(), std::chrono::steady_clock::now());
     lock.unlock();
     job.work();
     lock.lock();
-    --busy_;  // Before the callback can submit more, or that would start a thread for nothing.
+    busy_.erase(began);  // Before the callback can submit more, or that would start a thread for nothing.
     lock.unlock();
     loop_.post([job = std::move(job)] { job.done(); });
     lock.lock();

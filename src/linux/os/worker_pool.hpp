@@ -3,6 +3,7 @@
 
 #include <condition_variable>
 #include <deque>
+#include <list>
 #include <mutex>
 
 #include "linux/os/thread.hpp"
@@ -25,6 +26,9 @@ class WorkerPool {
              life_.guard([result, done = std::move(done)]() mutable { done(std::move(*result)); })});
   }
 
+  // How long ago the oldest unfinished work began, or zero.
+  Duration longest_at_work();
+
  private:
   struct Job {
     Task work;
@@ -42,7 +46,7 @@ class WorkerPool {
   std::mutex mutex_;  // Guards all below.
   std::condition_variable changed_;
   std::deque<Job> jobs_;
-  std::size_t busy_ = 0;
+  std::list<std::chrono::steady_clock::time_point> busy_;  // Since when, for each job under way. Oldest first.
   bool closing_ = false;
 };
 
