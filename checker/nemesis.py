@@ -40,6 +40,7 @@ class Setting:
     pages: int = 300  # Of the largest state.
     pacing: str = None  # By default, drawn.
     retain: int = None
+    followers_skip: bool = False  # For a retention so short that the checker's own readers can fall behind it.
     ends: str = "whole"  # Or "lossy", with rounds gone for good, or "stalled" by that.
     afterwards: Callable = lambda nemesis: None  # Once the run has ended.
 
@@ -85,6 +86,7 @@ def play(name, seed, rate, folder, program=PROGRAM):
         lab = Lab(program, Path(scratch), folder, machines, disks, setting.members, agent_options, cores)
         recorder = Recorder(program, lab.cluster_options, graph, folder, seed)
         recorder.lead_s = rng.choice([0, 0, 0.3])
+        recorder.followers_skip = setting.followers_skip
         try:
             for machine in lab.machines * setting.sabotage:
                 infiltrate(machine)

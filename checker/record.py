@@ -33,6 +33,7 @@ class Recorder:
         self.lead_s = 0  # How far the antennas run ahead of the schedule.
         self.status = None
         self.calm = False  # No mischief.
+        self.followers_skip = False  # Whether one that trimming has overtaken starts again at the end.
         self._mischief = threading.Lock()
         self._over = threading.Event()
         self._held_until = dict.fromkeys(graph.feeds, 0)
@@ -51,16 +52,16 @@ class Recorder:
         self._await_clients(self.followers.values())
         self.journal.note("resume")
         subprocess.run(self._submission, check=True)
-        self._follow()
+        for output, follower in self.followers.items():
+            self._follow(output, follower.end)
 
-    def _follow(self):
-        for output in self.graph.outputs:
-            first = self.followers[output].end if output in self.followers else 0
-            self.followers[output] = Reader(self.journal, self.command, output, "follower", first, follow=True)
+    def _follow(self, output, first):
+        self.followers[output] = Reader(self.journal, self.command, output, "follower", first, follow=True)
 
     def begin(self):
         self.began = time.time()
-        self._follow()
+        for output in self.graph.outputs:
+            self._follow(output, 0)
         for voice, feed in enumerate(self.graph.feeds):
             self.antennas[feed] = Feeder(self.journal, self.command, feed, 0, voice, "antenna")
         self._threads = [in_background(self._transmit, feed) for feed in self.graph.feeds]
@@ -87,6 +88,9 @@ class Recorder:
     def _watch(self):
         while not self._over.wait(0.1):
             self.ask()
+            for output, follower in self.followers.items():
+                if self.followers_skip and not follower.running() and "trimmed" in follower.errors():
+                    self._follow(output, self.journal.durable[output] - 1)
 
     def ask(self):
         asked = time.time()
@@ -178,7 +182,8 @@ class Recorder:
         self.antennas[feed].kill()
 
     def reached(self, logs):
-        return [self.followers[log].end if log in self.followers else self.journal.durable[log] for log in logs]
+        followed = {log: each.end if each.end > each.first else 0 for log, each in self.followers.items()}
+        return [followed.get(log, self.journal.durable[log]) for log in logs]
 
     def await_rounds(self, target, why, logs=None):
         """Waits for as long as there is progress, so a slow host is no failure. The judge sees whether it got there."""

@@ -24,7 +24,7 @@ def report(h):
     if not followers:
         return
     start, end = followers[0].t, max(follower.steps[-1].t for follower in followers)
-    rounds = min(h.durable(follower.log) for follower in followers)
+    rounds = min(max(each.end for each in followers if each.log == log) for log in {each.log for each in followers})
     rivals = Counter(feeder.end > feeder.first for feeder in h.feeders if feeder.role == "rival")
     yield (f"{rounds} rounds in {end - start:.1f} s: {rounds / (end - start):.0f} rounds/s of {h.graph.rate}; "
            f"{len(h.graph.nodes)} nodes, {len(h.feeders)} feeders "

@@ -27,7 +27,7 @@ def await_trimming(n):
     n.recorder.expect("progress", "every log is trimmed", True, trimmed(n.recorder.await_status(trimmed)))
 
 
-@scenario(draw=draw_deep, retain=1000)
+@scenario(draw=draw_deep, retain=1000, followers_skip=True)
 def deep(n):
     """The delays along the chain add up to more than --retain keeps."""
     await_trimming(n)
@@ -50,7 +50,7 @@ def islands(n):
     lose_a_disk_in_the_dark(n)
 
 
-@scenario(draw=draw_wide, machines=4, retain=600)
+@scenario(draw=draw_wide, machines=4, retain=600, followers_skip=True)
 def turnover(n):
     """Frames so large that files are filled and deleted every few seconds, also while they are being copied."""
     await_trimming(n)
