@@ -4,7 +4,7 @@ import signal
 import time
 from contextlib import ExitStack
 
-from scenarios.storms import squall
+from scenarios.storms import draw_fault, squall
 from scenarios.story import black_out, outlast, scenario, survive
 
 FOR_GOOD_MS = 10**9
@@ -32,6 +32,38 @@ def hung_disk(n):
     for place in (1, 0):
         n.settle()
         survive(n, n.slow_disk(n.holders(n.graph.feeds[0])[place], FOR_GOOD_MS))
+
+
+@scenario(machines=5, sabotage=True)
+def hung_coordinator(n):
+    """The disk stays hung through the loss of another machine, and through a restart of its own agent."""
+    n.settle()
+    with n.slow_disk(hung := n.coordinator(), FOR_GOOD_MS):
+        def named(status):
+            return any(f"disk of machine {hung.name}" in problem for problem in status["problems"])
+        n.recorder.expect("messages", "status names the hung disk", True, named(n.recorder.await_status(named)))
+        n.flows()
+        n.recorder.await_second_copies()
+        with n.killed(n.rng.choice([machine for machine in n.lab.machines if machine is not hung])):
+            n.flows()
+        with n.killed(hung):
+            n.pause(1)
+        n.flows()
+    n.settle()
+
+
+@scenario(machines=4, sabotage=True)
+def sick_storm(n):
+    """Squalls in which half the faults are disks that dawdle, or hang with writes in them."""
+    def draw(n, machine):
+        sick = n.rng.random() < 0.5
+        return n.slow_disk(machine, n.rng.choice([200, FOR_GOOD_MS])) if sick else draw_fault(n, machine)
+    for _ in range(2):
+        n.settle()
+        with n.slow_disk(hung := n.victim(), FOR_GOOD_MS):
+            time.sleep(n.rng.uniform(3, 6))
+            squall(n, lambda n, machine: draw_fault(n, machine) if machine is hung else draw(n, machine))
+        black_out(n)
 
 
 @scenario(disks="ext4", sabotage=True)

@@ -17,7 +17,7 @@ def draw_fault(n, machine):
     return n.rng.choice(faults)(machine)
 
 
-def squall(n):
+def squall(n, draw_fault=draw_fault):
     """Faults that overlap, and end in any order."""
     lasting = {}
     for _ in range(n.rng.randint(4, 12)):
