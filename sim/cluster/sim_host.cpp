@@ -42,7 +42,12 @@ Process* SimHost::node_process(NodeId node) const {
   return found != nodes_.end() && found->second->alive() ? found->second : nullptr;
 }
 
+void SimHost::require_memory() const {
+  if (agent_.computer().short_of_memory) throw Failure("out of memory");
+}
+
 RegionPtr SimHost::make_region(std::size_t bytes) {
+  require_memory();
   auto region = std::make_shared<SimRegion>(bytes);
   region->listen(kRelayBell, [this] { relay_thread_.after(wake_up(), [this] { relay_.on_bell(); }); });
   region->listen(kAgentBell, [this] {
@@ -54,10 +59,12 @@ RegionPtr SimHost::make_region(std::size_t bytes) {
 }
 
 std::shared_ptr<SharedMemory> SimHost::make_slate(std::size_t bytes) {
+  require_memory();
   return std::make_shared<HeapMemory<SharedMemory>>(bytes);
 }
 
 std::unique_ptr<NodeProcess> SimHost::start_node(const NodeSetup& setup, const std::shared_ptr<SharedMemory>& slate) {
+  require_memory();
   auto node = std::make_unique<SimNode>(agent_, workload_, setup, slate);
   nodes_[setup.id] = &node->process();
   return node;

@@ -22,6 +22,7 @@ class SimHost final : public Host {
   void start_relay(RelayJob job) override;
 
  private:
+  void require_memory() const;
   Duration wake_up() const { return workload_.wake_up.draw(agent_.world().random()); }
 
   Process& agent_;

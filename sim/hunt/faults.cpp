@@ -234,6 +234,15 @@ std::string Nemesis::hang_disk() {
   return computer.name() + (reads_too ? ", reads too" : "");
 }
 
+// Not in the first generation, where it means that the graph does not fit.
+std::string Nemesis::use_up_memory() {
+  if (cluster_.plan().generation < 2) return {};
+  Computer& computer = victim().computer();
+  computer.short_of_memory = true;
+  in_a_while([&computer] { computer.short_of_memory = false; });
+  return computer.name();
+}
+
 std::string Nemesis::kill_client() {
   clients_.kill_one();
   return "one";

@@ -60,6 +60,7 @@ void Nemesis::choose_kinds() {
                      {"fill a disk", &Nemesis::fill_disk},
                      {"fail a sync", &Nemesis::fail_sync},
                      {"hang a disk", &Nemesis::hang_disk},
+                     {"use up memory", &Nemesis::use_up_memory},
                      {"drain", &Nemesis::drain},
                      {"rebalance", &Nemesis::rebalance}});
     add_some(0.5, {{"flip a bit", &Nemesis::flip_bit},
@@ -160,6 +161,7 @@ void Nemesis::relent() {
   world_.etcd().heal_all();
   for (Computer& computer : world_.computers()) {
     computer.resume_all();
+    computer.short_of_memory = false;
     computer.drive().set_capacity(Drive::kAmpleBytes);
     computer.drive().fail_next_syncs(0);
     if (scenario_.lasting) computer.drive().hang(Drive::Hang::nothing);

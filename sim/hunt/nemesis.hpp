@@ -61,6 +61,7 @@ class Nemesis {
   std::string fill_disk();
   std::string fail_sync();
   std::string hang_disk();
+  std::string use_up_memory();
   std::string kill_client();
   std::string start_reader();
   std::string start_rival();

@@ -31,6 +31,8 @@ class Computer {
   void power_on();
   bool powered() const { return powered_; }
 
+  bool short_of_memory = false;  // Its agent can make no shared memory, and start no node.
+
   Time now() const;  // Drifts, and starts anywhere at each boot.
   Duration unix_time() const;
   void jump_unix_time(Duration by) { unix_offset_ += by; }

@@ -26,8 +26,11 @@ Crew::Crew(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const Cut
 void Crew::employ(const std::vector<NodeId>& nodes, const std::vector<std::uint32_t>& processes) {
   std::erase_if(members_, [&](const auto& member) { return !std::ranges::binary_search(nodes, member.first); });
   for (const NodeId node : nodes) {
-    Member& member = members_[node];
-    if (!member.memory) member.memory = host_.make_slate(slate_bytes(is_audited(*graph_, node)));
+    if (!members_.contains(node)) {
+      auto memory = host_.make_slate(slate_bytes(is_audited(*graph_, node)));  // First, since it may throw.
+      members_[node].memory = std::move(memory);
+    }
+    Member& member = members_.at(node);
     member.processes = std::max(member.processes, processes[node]);
     member.wanted = true;
     member.undelivered.reset();
@@ -68,7 +71,7 @@ void Crew::start_soon() {
       try {
         start(node, member);
       } catch (const Failure& failure) {
-        return on_failure(fmt::format("cannot start node {}: {}", graph_->nodes[node].name, failure.what()));
+        return on_shortage(fmt::format("cannot start node {}: {}", graph_->nodes[node].name, failure.what()));
       }
     }
   }));

@@ -23,7 +23,8 @@ class Crew {
 
   std::function<void(Piece)> on_piece;
   std::function<void(Generation)> on_broken;
-  std::function<void(std::string)> on_failure;  // Starting the node again would not help.
+  std::function<void(std::string)> on_failure;   // Starting the node again would not help.
+  std::function<void(std::string)> on_shortage;  // Of what a process needs. It tries again when next employed.
 
  private:
   struct Undelivered {

@@ -21,7 +21,8 @@ class Feeder {
     restart_at_ = loop_.now() + kRestartPause;
     submission_ = plan.submission;
     feeds_ = std::move(feeds);
-    process_ = feeds_.empty() ? nullptr : host_.start_feeder(plan.run, feeds_);
+    process_.reset();
+    if (!feeds_.empty()) process_ = host_.start_feeder(plan.run, feeds_);
   }
   bool crashed() const { return process_ && process_->crashed(); }
   void stop() { process_.reset(); }

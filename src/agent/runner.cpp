@@ -8,6 +8,7 @@
 namespace tidelock {
 namespace {
 constexpr Duration kClockDriftPerDirective = 10us;
+constexpr Duration kShortagePause = 1s;
 
 // Who may be to blame for what `node` wrote: the nearest plugins' nodes, if any lead to it.
 std::string suspects(const Graph& graph, NodeId node) {
@@ -41,6 +42,7 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<c
       feeder_(access.loop, host) {
   crew_.on_piece = [this](const Piece& piece) { shelve(piece); };
   crew_.on_failure = [this](std::string reason) { fail(std::move(reason)); };
+  crew_.on_shortage = [this](std::string reason) { fall_short(std::move(reason)); };
   crew_.on_broken = [this](Generation generation) {
     broken_ = std::max(broken_, generation);
     on_news_();
@@ -53,14 +55,16 @@ void Runner::follow_plan() {
   if (!running) {
     crew_.dismiss();
     feeder_.stop();
+    shortage_.clear();
     return;
   }
   if (plan_.halted || started_ == plan_.generation || failed_submission_ == plan_.submission) return;
+  if (employed_for_ == plan_.generation && !shortage_.empty()) return;
   try {
     if (employed_for_ != plan_.generation) employ();
     begin_generation();
   } catch (const Failure& failure) {
-    fail(fmt::format("machine {}: {}", plan_.machines[access_.self].name, failure.what()));
+    fall_short(failure.what());
   }
 }
 
@@ -72,12 +76,14 @@ void Runner::end_generation() {
 // Processes start while the pieces are still on their way.
 void Runner::employ() {
   employed_for_ = plan_.generation;
+  shortage_.clear();
   nodes_.clear();
   std::vector<NodeId> mine;
   for (NodeId node = 0; node < plan_.placement.size(); ++node) {
-    if (plan_.placement[node] == access_.self) nodes_[shape_.part[node]].push_back(mine.emplace_back(node));
+    if (plan_.placement[node] == access_.self) mine.push_back(node);
   }
   crew_.employ(mine, plan_.processes);
+  for (const NodeId node : mine) nodes_[shape_.part[node]].push_back(node);
   feeder_.follow(plan_, *graph_, access_.self);
 }
 
@@ -153,6 +159,18 @@ void Runner::fail(std::string reason) {
   on_news_();
 }
 
+// A generation that is half set up cannot be finished later, so after a pause it asks for the next.
+void Runner::fall_short(std::string reason) {
+  if (!shortage_.empty()) return;
+  spdlog::error("{}", reason);
+  shortage_ = std::move(reason);
+  on_news_();
+  access_.loop.after(kShortagePause, life_.guard([this, generation = employed_for_] {
+    broken_ = std::max(broken_, generation);
+    on_news_();
+  }));
+}
+
 void Runner::note_links() {
   for (const LinkReport& link : circuit_->links()) {
     links_[link.link] = {link.link, link.occupancy, std::max(link.peak, links_[link.link].peak)};
@@ -162,6 +180,7 @@ void Runner::note_links() {
 void Runner::report(Report& report) {
   report.started = started_;
   report.broken = broken_;
+  report.shortage = shortage_;
   report.failure = failure_;
   report.submission = failed_submission_;
   report.nodes = crew_.report();

@@ -35,6 +35,7 @@ class Runner {
   void output_refused(LogId log, const Refused& refused);
   void note_links();
   void fail(std::string reason);
+  void fall_short(std::string reason);
 
   LogAccess access_;
   Host& host_;
@@ -50,12 +51,14 @@ class Runner {
   std::unique_ptr<Circuit> circuit_;
   Generation started_ = 0;  // The last that began here,
   Generation broken_ = 0;   // and the last that cannot go on without a rewind.
+  std::string shortage_;    // What the generation that it was last employed for could not get.
   std::string failure_;
   std::uint64_t failed_submission_ = 0;
   std::map<LinkId, LinkReport> links_;  // With their peaks over all generations.
   std::vector<CutDirective> cuts_;
   Schedule schedule_;
   Feeder feeder_;
+  Lifetime life_;
 };
 
 }  // namespace tidelock

@@ -47,6 +47,7 @@ struct Report {
   RunId run = 0;                 // Once it has looked at what its disk holds of it.
   Generation started = 0;        // The last for which it had all the pieces.
   Generation broken = 0;         // The last in which it lost a node.
+  std::string shortage;          // What it could not get for its nodes, such as memory or descriptors.
   std::string failure;           // Why the run cannot go on.
   std::uint64_t submission = 0;  // Under which it failed.
   std::vector<NodeReport> nodes;
@@ -57,8 +58,8 @@ struct Report {
   std::vector<Incarnation> unreachable;              // Peers that it works with, and that do not answer it.
   std::string page;                                  // The URL at which it can be watched.
   std::map<LogId, Round> fetched;  // By feed: how much has been read for its node, and so was committed.
-  TL_FIELDS(machine, pid, revision, urgent, free_bytes, disk_full, disk_wait_ms, run, started, broken, failure,
-            submission, nodes, links, holdings, shelf, missed_cuts, unreachable, page, fetched)
+  TL_FIELDS(machine, pid, revision, urgent, free_bytes, disk_full, disk_wait_ms, run, started, broken, shortage,
+            failure, submission, nodes, links, holdings, shelf, missed_cuts, unreachable, page, fetched)
 
   Duration disk_wait() const { return disk_wait_ms * 1ms; }
   const Holding* holding(LogId log) const {

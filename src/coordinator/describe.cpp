@@ -134,6 +134,8 @@ Status describe(const Plan& plan, const Census& census, const RunSteering* run, 
           fmt::format("machine {} is set aside while it is cut off from {}", name, plan.machines[aside.at(id)].name));
     }
     describe_disk(census, id, name, status);
+    if (const Report* report = census.latest(id); report != nullptr && !report->shortage.empty())
+      status.problems.push_back(fmt::format("machine {} keeps trying to run its nodes: {}", name, report->shortage));
   }
   if (const std::size_t wanted = plan.state == RunState::starting ? std::max(plan.options.machines, 2U) : 2;
       census.alive() < wanted && plan.run != 0) {

@@ -94,6 +94,10 @@ void RunSteering::heed_reports(Plan& plan, const Census& census) const {
     if (!report->failure.empty() && report->submission == plan.submission) {
       plan.state = RunState::failed;
       plan.failure = report->failure;
+    } else if (!report->shortage.empty() && plan.generation == 1 && !plan.halted) {
+      // A graph that cannot even start does not fit. A shortage that comes later may pass, and is waited out.
+      plan.state = RunState::failed;
+      plan.failure = "machine " + plan.machines[id].name + ": " + report->shortage;
     }
   }
 }

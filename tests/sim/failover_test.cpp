@@ -163,6 +163,39 @@ TEST_F(Failover, DisksThatAreAllSlowCreepOnWithNoFailover) {
   }
 }
 
+TEST_F(Failover, AShortageOfMemoryIsNamedAndWaitedOut) {
+  start(4);
+  computer(1).short_of_memory = true;
+  cluster.node_process(0)->kill();
+  world.run_for(9500ms);
+  EXPECT_THAT(status().problems, Contains(HasSubstr("machine m1 keeps trying")));
+  EXPECT_LE(cluster.plan().generation, 12U);
+
+  computer(1).short_of_memory = false;
+  world.run_for(5s);
+  expect_on_schedule();
+  EXPECT_THAT(status().problems, testing::IsEmpty());
+}
+
+TEST_F(Failover, ADrainEndsTheWaitForAMachineThatIsShortOfMemory) {
+  start(4);
+  computer(1).short_of_memory = true;
+  cluster.node_process(1)->kill();
+  world.run_for(3s);
+  cluster.ask({.verb = Verb::set_standing, .machine = "m1", .standing = Standing::drained}, 1s);
+  world.run_for(5s);
+  expect_on_schedule();
+}
+
+TEST_F(Failover, AGraphThatCannotStartForWantOfMemoryFails) {
+  cluster.add_machines(3);
+  computer(1).short_of_memory = true;
+  cluster.submit(parse_graph(kPair, "pair.toml", cluster.workload().catalog), {.machines = 3});
+  world.run_for(500ms);
+  EXPECT_EQ(cluster.plan().state, RunState::failed);
+  EXPECT_EQ(cluster.plan().failure, "machine m1: out of memory");
+}
+
 TEST_F(Failover, AHealthyGraphRunsOnWithoutEtcd) {
   start(3);
   world.etcd().set_up(false);
