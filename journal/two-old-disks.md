@@ -38,3 +38,17 @@ nothing else has noticed, the reopened log refuses it for a gap, and it now says
 alarms, since last rounds that were damaged on both disks can look as if they were never written, so rounds that are trimmed,
 decayed or known to be lost count as shown. In 5,000 seeds of the hunt, which erases rounds and restarts
 everything, no feed waited without cause.
+
+## Disks that only cannot be read
+
+The checker restarted both holders while their reads failed, for 3 s (`unreadable`, `unreadable_tail`). The feed then stayed
+closed for good, and status blamed old disks. There were two causes; `old_disks_test.cpp` has a test of each.
+
+- The agent could not read its folder's label, and wrote a new one, so the disk became another for ever. It now stops, with a
+  message, if the label is there and the read comes back short.
+- Records that could not be read counted as never written. With no witness of a later round, a seal would have cut them off as a
+  torn tail. They now count as decayed: the segment ends after them, status names them, and the scrubber takes them back once
+  they can be read. Stopping the agent here too would have let one bad sector keep a whole machine out.
+
+The price is that a last write which really was torn, and which neither disk can read at the seal, is reported as lost though
+it was never acknowledged.

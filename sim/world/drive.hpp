@@ -43,6 +43,8 @@ class Drive {
   // Operations stop wherever they have got to, and go on from there when the drive no longer hangs.
   enum class Hang { nothing, writes, everything };
   void hang(Hang what) { hang_ = what; }
+  // Reads give nothing of the files whose paths end so.
+  void fail_reads(std::optional<std::string> ending) { unreadable_ = std::move(ending); }
 
  private:
   friend class ProcessDisk;
@@ -76,6 +78,7 @@ class Drive {
   std::uint64_t capacity_bytes_ = kAmpleBytes;
   unsigned syncs_to_fail_ = 0;
   Hang hang_ = Hang::nothing;
+  std::optional<std::string> unreadable_;
 };
 
 }  // namespace tidelock::sim

@@ -50,7 +50,8 @@ void ProcessDisk::read(const std::string& path, std::uint64_t offset, std::size_
                        std::function<void(Buffer)> done) {
   later(
       [this, path, offset, size, done = timed(std::move(done))]() mutable {
-        const std::string_view all = drive_.visible(path).value_or("");
+        const bool fails = drive_.unreadable_ && path.ends_with(*drive_.unreadable_);
+        const std::string_view all = fails ? "" : drive_.visible(path).value_or("");
         Buffer bytes{std::string(all.substr(std::min(offset, all.size()), size))};
         later([bytes = std::move(bytes), done = std::move(done)] { done(bytes); }, Drive::Hang::everything);
       },

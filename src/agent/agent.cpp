@@ -16,6 +16,14 @@ struct FolderLabel {
   TL_FIELDS(format, disk)
 };
 
+// A new label says that the disk is not the one that it was, and that cannot be taken back.
+void check_was_read_whole(Disk& disk, const Buffer& label) {
+  for (const FileInfo& file : disk.list("")) {
+    if (file.name != FolderLabel::kPath || label.size() >= std::min<std::uint64_t>(file.size, kKiB)) continue;
+    throw Failure("cannot read the file `label` in this machine's folder; if the disk is otherwise sound, delete it");
+  }
+}
+
 }  // namespace
 
 Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host, AgentConfig config)
@@ -34,6 +42,7 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
       throw Failure(
           fmt::format("this folder has format {}, and this tidelock reads {}", label->format, FolderLabel::kFormat));
     }
+    check_was_read_whole(disk_, file);
     const FolderLabel label{.disk = loop_.random()};
     disk_.replace(FolderLabel::kPath, encode_file(label), life_.guard([this, label](DiskResult) { join(label.disk); }));
   }));

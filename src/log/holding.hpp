@@ -17,7 +17,7 @@ struct Holding {
   Round committed = 0;            // A lower bound for the tail.
   bool fenced = false;            // It is one of the tail's pair, and will never append to that epoch again.
   Round synced_end = 0;           // How far this process got in the tail.
-  RoundSet decayed;               // In the tail: written whole, and damaged since.
+  RoundSet decayed;               // In the tail: written whole and damaged since, or unreadable.
   Round heard = 0;                // From the head: a writer has had the acknowledgement for all rounds below this.
   TL_FIELDS(log, copies, committed, fenced, synced_end, decayed, heard)
 

@@ -58,7 +58,10 @@ Buffer Replica::inspect(Rounds rounds, const Buffer& records) {
       sound_prefix = std::min(sound_prefix, i);
     }
   }
-  durable_.remove({rounds.first + present, rounds.end});
+  // The file has these, so the read failed. They may be whole, and must not be cut off as a torn write would be.
+  const Rounds unread{rounds.first + present, rounds.end};
+  durable_.remove(unread);
+  decayed_.add(unread);
   return format_.slice(records, 0, sound_prefix);
 }
 

@@ -21,7 +21,7 @@ class Replica {
   bool idle() const { return loaded() && !writing_ && queue_.empty(); }
   bool disk_full() const { return disk_full_; }
   const RoundSet& durable() const { return durable_; }
-  // Records that were written whole, and have been damaged since.
+  // Records that were written whole, and have been damaged since; or that cannot be read.
   const RoundSet& decayed() const { return decayed_; }
   // One past the last round that this process has synced, whatever has happened to it since.
   Round synced_end() const { return synced_end_; }

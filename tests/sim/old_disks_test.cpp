@@ -183,5 +183,33 @@ TEST_F(OldDisks, IfOnlyTheClientKnowsItNamesTheLostRounds) {
   EXPECT_THAT(complaint, HasSubstr("rounds 1000 to 1999 were acknowledged and have been lost"));
 }
 
+// The disks are up to date, but for a while they cannot show it.
+struct UnreadableDisks : OldDisks, testing::WithParamInterface<const char*> {};
+INSTANTIATE_TEST_SUITE_P(Files, UnreadableDisks, testing::Values("", ".log"));
+
+TEST_P(UnreadableDisks, AreTakenNeitherForOldNorForTorn) {
+  take_snapshots();
+  world.etcd().set_up(false);  // So that only the two disks know of the last rounds.
+  cluster.node_process(0)->pause();
+  feed(kEast);
+  cut_all_power();
+  world.etcd().set_up(true);
+  for (auto& [holder, image] : snapshots) {
+    holder->computer().drive().fail_reads(GetParam());
+    holder->on_failure = [](const std::string& message) { EXPECT_THAT(message, HasSubstr("cannot read")); };
+  }
+  for (SimMachine& each : cluster.machines()) each.start();
+  world.run_for(10s);
+
+  for (auto& [holder, image] : snapshots) {
+    holder->computer().drive().fail_reads(std::nullopt);
+    if (!holder->running()) holder->start();
+  }
+  world.run_for(20s);
+  EXPECT_EQ(tail().state, TailState::open);
+  EXPECT_EQ(tail().first, 2000U);
+  EXPECT_THAT(cluster.status().value().problems, testing::IsEmpty());
+}
+
 }  // namespace
 }  // namespace tidelock::sim
