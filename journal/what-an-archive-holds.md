@@ -38,7 +38,8 @@ them to real agents. Keeping old cuts during every run would make disk grow with
 
 `--retain` is the exception, since without a checkpoint a trimmed log cannot be run at all. The latest cut would do, but it
 is a fifth of a second old, and so would the archive be. So with retention the coordinator keeps *landmarks*: the first cut
-after the trim point, and then one every third of the retention, five at most. They are chosen afresh from what the
+after the trim point, and then one every third of the retention, five at most: if trimming lags, the oldest and the newest
+four. (The oldest five, our first choice, left an archive of 1,223 rounds where 7,364 were to be had.) They are chosen afresh from what the
 machines report, so there is nothing to hand over when the coordinator changes. They stay in memory like any other
 piece, which matters for large states.
 

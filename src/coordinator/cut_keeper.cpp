@@ -131,7 +131,8 @@ void CutKeeper::choose_landmarks(Part& part, const Plan& plan) {
     landmarks.push_back(cut);
     next = cut + spacing;
   }
-  if (landmarks.size() > kMostLandmarks) landmarks.resize(kMostLandmarks);
+  // The oldest serves if the run stops now, and the newest few once trimming has caught up.
+  if (landmarks.size() > kMostLandmarks) landmarks.erase(landmarks.begin() + 1, landmarks.end() - (kMostLandmarks - 1));
 }
 
 // False until every node of the part has been heard from in this generation.
