@@ -87,6 +87,7 @@ bool AppendSession::settle_known_rounds() {
 }
 
 void AppendSession::compare(const Frames& logged) {
+  if (refused_) return;  // The rounds were trimmed while they were being read, and nothing is waiting any more.
   while (next_ < logged.end()) {
     const ByteView frame = logged.at(next_);
     if (std::memcmp(frame.data(), waiting_.front().data(), frame.size()) != 0) {
