@@ -51,6 +51,12 @@ class BadSurroundings(Case):
         nameless = ["" if word == "spare" else word for word in self.agent(self.scratch / "folder")]
         self.assert_one_line(attempt(*nameless), 2, "--name is empty")
 
+    def test_an_etcd_that_never_answers_is_named_too(self):
+        with socket.create_server(("127.0.0.1", 0)) as mute:
+            self.no_etcd = f"127.0.0.1:{mute.getsockname()[1]}"
+            self.nowhere = ("--etcd", f"http://{self.no_etcd}", *self.nowhere[2:])
+            self.test_an_agent_says_that_it_waits_for_etcd()
+
     def test_a_busy_port_is_named(self):
         with socket.create_server(("127.0.0.1", 0)) as taken:
             port = taken.getsockname()[1]

@@ -36,7 +36,7 @@ void ClientSession::run_for(Duration duration) {
 
 void ClientSession::await_store(Duration timeout) {
   if (run_until([&] { return view_.store_answered(); }, timeout)) return;
-  throw Failure("cannot reach " + (store_.last_error().empty() ? "etcd" : store_.last_error()));
+  throw Failure("cannot reach " + store_.last_error());
 }
 
 void ClientSession::await_observation() {

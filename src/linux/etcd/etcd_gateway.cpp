@@ -93,6 +93,7 @@ EtcdGateway::EtcdGateway(EtcdAccess access) : access_(std::move(access)) {
   if (access_.urls.empty()) throw BadInput("no etcd URL was given");
   for (std::string& url : access_.urls) url = checked_url(url);
   check_files(access_);
+  last_error_ = fmt::format("etcd at {}: no answer", access_.urls[0]);  // For as long as the first call takes.
   if (!access_.login_file.empty()) login_request_ = read_login_request(access_.login_file);
 }
 
