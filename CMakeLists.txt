@@ -51,7 +51,7 @@ file(GLOB protocol_sources CONFIGURE_DEPENDS src/core/*.cpp src/graph/*.cpp src/
 add_library(tidelock_protocols STATIC ${protocol_sources})
 target_include_directories(tidelock_protocols PUBLIC include src)
 target_compile_definitions(tidelock_protocols PUBLIC MSGPACK_NO_BOOST)
-target_link_libraries(tidelock_protocols PUBLIC fmt::fmt spdlog::spdlog OpenSSL::Crypto isal tidelock_stages)
+target_link_libraries(tidelock_protocols PUBLIC fmt::fmt spdlog::spdlog OpenSSL::Crypto isal zstd tidelock_stages)
 
 include(cmake/page.cmake)
 include(cmake/stage_code.cmake)

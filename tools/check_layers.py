@@ -14,7 +14,8 @@ SUBLAYERS = {"linux": "os keys disk network etcd graph host cluster".split(),
 MAY_USE_THE_SYSTEM = {"linux", "cli", "ms"}
 # Any header that ends in .h or has a folder is taken for the system's, unless it is one of these.
 STAGE_LIBRARIES = ("tidelock/", "immintrin.h")
-PURE_LIBRARIES = (*STAGE_LIBRARIES, "boost/graph/", "fmt/", "isa-l/", "msgpack", "nlohmann/", "openssl/", "spdlog/", "toml++/")
+PURE_LIBRARIES = (*STAGE_LIBRARIES, "boost/graph/", "fmt/", "isa-l/", "msgpack", "nlohmann/", "openssl/", "spdlog/", "toml++/",
+                  "zstd.h")
 STANDARD_BUT_SYSTEM = {"csignal", "filesystem", "fstream", "future", "iostream", "thread"}
 
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/patch.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
@@ -80,11 +81,19 @@ void Liaison::report(bool urgent) {
 }
 
 void Liaison::receive(const Message& message) {
-  if (message.type == PlanUpdate::kType) return holder_.learn({expect<PlanUpdate>(message).revision, message.body});
+  if (message.type == PlanUpdate::kType) return update_plan(expect<PlanUpdate>(message), message.body);
   const auto directive = expect<Directive>(message);
   heard_at_ = loop_.now();
   coordinator_has_store_ = directive.has_store;
   if (directive.revision == holder_.revision()) on_directive(directive);
+}
+
+void Liaison::update_plan(const PlanUpdate& update, const Buffer& patch) {
+  if (update.revision <= holder_.revision()) return;
+  // etcd has given it a plan in between, which a new session will tell the coordinator.
+  if (update.base != kAbsent && update.base != holder_.revision()) return connect(), report_now();
+  const Buffer base = update.base == kAbsent ? Buffer() : holder_.encoded_plan();
+  holder_.learn({update.revision, apply_patch(base, patch, Store::kMaxValueBytes)});
 }
 
 // Machines take turns to step in, so that they do not all write to etcd at once.

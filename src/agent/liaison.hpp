@@ -26,6 +26,7 @@ class Liaison {
   void connect();
   void report(bool urgent);
   void receive(const Message& message);
+  void update_plan(const PlanUpdate& update, const Buffer& patch);
   Duration turn() const;
   void poll_plan();
   void poll_pulse();

@@ -1,6 +1,13 @@
 #include "client/cluster_view.hpp"
 
 namespace tidelock {
+namespace {
+constexpr Duration kRestingPeriod = 2s;
+constexpr Duration kHurriedPeriod = 50ms;
+constexpr Duration kRestingPeriodPerLog = 20ms;
+constexpr Duration kHurriedPeriodPerLog = 4ms;
+constexpr int kLatenciesPerPoll = 8;
+}  // namespace
 
 ClusterView::ClusterView(Loop& loop, Network& network, Store& store)
     : loop_(loop), network_(network), store_(store), ticker_(loop, 25ms, [this] {
@@ -9,13 +16,26 @@ ClusterView::ClusterView(Loop& loop, Network& network, Store& store)
   poll();
 }
 
+// Each log has a client, so together they ask about 50 times a second at most. Those that began together drift apart.
+Duration ClusterView::resting_period() const {
+  const Duration period = std::max<Duration>(kRestingPeriod, kRestingPeriodPerLog * plan_.logs.size());
+  return period * 3 / 4 + Duration(loop_.random() % (period / 2).count());
+}
+
+// A few that hurry get quick answers and keep the pace. If hundreds do, the queue at etcd slows them all.
+Duration ClusterView::hurried_period() const {
+  return std::max(kHurriedPeriod,
+                  std::min<Duration>(kLatenciesPerPoll * latency_, kHurriedPeriodPerLog * plan_.logs.size()));
+}
+
 void ClusterView::poll() {
   polling_ = true;
   polled_at_ = loop_.now();
-  next_poll_ = polled_at_ + (pinned_ ? kRestingPeriod : kHurriedPeriod);
+  next_poll_ = polled_at_ + (pinned_ ? resting_period() : hurried_period());
   store_.get(kPlanKey, revision_, life_.guard([this](const std::optional<Stored>& stored) {
     polling_ = false;
     store_answered_ |= stored.has_value();
+    if (stored) latency_ = loop_.now() - polled_at_;
     if (!stored || stored->revision <= revision_) return;
     revision_ = stored->revision;
     Plan next = decode_plan(stored->value);

@@ -24,11 +24,11 @@ class ClusterView {
   bool replaced() const { return replaced_; }  // By another observation, since it was pinned.
 
   // Call while held up.
-  void hurry() { next_poll_ = std::min(next_poll_, polled_at_ + kHurriedPeriod); }
+  void hurry() { next_poll_ = std::min(next_poll_, polled_at_ + hurried_period()); }
 
  private:
-  static constexpr Duration kHurriedPeriod = 50ms;
-  static constexpr Duration kRestingPeriod = 2s;
+  Duration resting_period() const;
+  Duration hurried_period() const;
   void poll();
 
   Loop& loop_;
@@ -42,6 +42,7 @@ class ClusterView {
   bool polling_ = false;
   Time polled_at_{};
   Time next_poll_{};
+  Duration latency_{};  // Of the last poll that was answered.
   Ticker ticker_;
   Lifetime life_;
 };

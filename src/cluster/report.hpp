@@ -68,11 +68,12 @@ struct Report {
   }
 };
 
-// The body is the plan.
+// The body is a patch that gives the plan. Every machine gets every plan, and a failure changes little of one.
 struct PlanUpdate {
   static constexpr std::uint8_t kType = 2;
   Revision revision = kAbsent;
-  TL_FIELDS(revision)
+  Revision base = kAbsent;  // Of the plan to patch; with none, the patch has it all.
+  TL_FIELDS(revision, base)
 };
 
 // Have these pieces on disk.

@@ -39,6 +39,7 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, PlanHolder&
       census_(loop, holder.plan(), presumed_dead),
       chronicle_(loop, store),
       note_(loop, store),
+      patches_({holder.revision(), holder.encoded_plan()}),
       began_at_(loop.now()),
       store_heard_at_(loop.now()),
       steps_(loop, 25ms, [this] { step(); }),
@@ -92,8 +93,9 @@ void Coordinator::hear(Session& session, Report report) {
 
 void Coordinator::send_plan(Session& session) {
   if (session.plan_sent >= holder_.revision() || session.connection->queued_bytes() > kMiB) return;
-  session.plan_sent = holder_.revision();
-  send(*session.connection, PlanUpdate{session.plan_sent}, {holder_.encoded_plan()});
+  patches_.follow({holder_.revision(), holder_.encoded_plan()});
+  const auto [base, patch] = patches_.from(std::exchange(session.plan_sent, holder_.revision()));
+  send(*session.connection, PlanUpdate{session.plan_sent, base}, {patch});
 }
 
 void Coordinator::on_new_plan() {

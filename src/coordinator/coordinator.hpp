@@ -3,6 +3,7 @@
 #pragma once
 
 #include "coordinator/chronicle.hpp"
+#include "coordinator/plan_patches.hpp"
 #include "coordinator/progress_note.hpp"
 #include "coordinator/run_steering.hpp"
 #include "core/sessions.hpp"
@@ -66,6 +67,7 @@ class Coordinator {
   Chronicle chronicle_;
   Sessions<Session> sessions_;
   ProgressNote note_;
+  PlanPatches patches_;
   std::unique_ptr<RunSteering> run_;
   RunId steered_run_ = 0;
   bool proposing_ = false;
