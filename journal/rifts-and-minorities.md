@@ -22,6 +22,24 @@ The first version missed a machine whose reports reach the coordinator while not
 In the simulator the graph is back on schedule within 3.5 s, and does not rewind again while the rift lasts. Not covered: a client cut off
 from a log's head, and a mender cut off from the only other copy of an old segment. Both wait for the partition to heal.
 
+## A machine that cannot be dialled
+
+Behind a stateful firewall a machine keeps its connections and accepts no more. Its reports and its answers to pings went on over
+old ones, so it looked healthy while the next generation could never be wired to it. If it coordinated, `status` hung too.
+
+**Noticing.** Every tenth ping now goes on a new connection. Doing so every time would be simpler and three seconds quicker, but each
+closed connection holds a port for a minute, and a busy machine is slower to shake hands than to echo. For that reason too, an attempt that has been replaced may
+still answer. Pings now go both ways, since nobody pinged a log's head but its node's machine, which is usually itself. And the
+first three machines ping the coordinator, and any machine that only coordinates, since those may share nothing with anybody.
+
+**Choosing.** With pings both ways, a partition gives two complaints and a firewall one, so the machine complained of goes. The order
+of the rest changed as well. A machine in several rifts now goes first, even if it coordinates, in which case it hands the role on. Under the
+old order, with "already down" first and the coordinator exempt, its peers would have gone one at a time. Only rifts that are a second old count
+for this. Peers check at different moments, so the first to complain of a coordinator may be set aside until the second does.
+
+The hunt now has this fault, both passing and lasting. Its first 10,000 seeds found nothing wrong with the remedy, but one crashed: a head that refused a
+resent frame as trimmed, while it was reading the log to compare it, went on to compare the frames that it had dropped.
+
 ## A coordinator on the small side
 
 A coordinator that could reach etcd and one other machine kept its role, wrote off the rest, and moved everything onto two machines: with 2 of 7

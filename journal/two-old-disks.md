@@ -36,8 +36,9 @@ nothing else has noticed, the reopened log refuses it for a gap, and it now says
 
 `tests/sim/old_disks_test.cpp` leaves one kind of witness at a time; 6 of its 7 tests failed before, and the other guards the operator's seal. We feared false
 alarms, since last rounds that were damaged on both disks can look as if they were never written, so rounds that are trimmed,
-decayed or known to be lost count as shown. In 5,000 seeds of the hunt, which erases rounds and restarts
-everything, no feed waited without cause.
+decayed or known to be lost count as shown. The hunt found no false alarm, but one true one in 15,000
+seeds: having erased a feed's rounds, it saw nothing left to protect, and gave both machines old disks. Its operator now
+seals such a feed, if no drive has any record of the last confirmed round, sound or not.
 
 ## Disks that only cannot be read
 

@@ -18,7 +18,10 @@ void Aftermath::act_as_operator() {
       return plan().holder(holder.machine) != holder || gone(holder);
     };
     if (tail.state != TailState::sealing || !std::ranges::all_of(tail.pair, restarted)) continue;
-    if (std::ranges::none_of(tail.pair, gone) && !std::ranges::all_of(tail.pair, new_disk)) continue;
+    const Round confirmed = referee_.confirmed(log);
+    const bool both_old =
+        scenario_.erasure && confirmed > tail.first && !referee_.drives().has_trace({log, tail.epoch}, confirmed - 1);
+    if (std::ranges::none_of(tail.pair, gone) && !std::ranges::all_of(tail.pair, new_disk) && !both_old) continue;
     spdlog::warn("the operator seals {}", plan().logs[log].title());
     ++tally_["seals by the operator"];
     cluster_.ask({.verb = Verb::seal, .log = log, .epoch = tail.epoch}, 10s);

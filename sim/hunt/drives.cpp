@@ -155,6 +155,17 @@ bool Drives::can_spare(const SimMachine& machine, const Drive::Image& after, boo
   });
 }
 
+bool Drives::has_trace(EpochKey key, Round round) const {
+  for (const SimMachine& machine : cluster_.machines()) {
+    for (const auto& [path, bytes] : machine.computer().drive().snapshot()) {
+      const auto file = log_file(path);
+      if (!file || EpochKey{file->log, file->epoch} != key || file->first > round) continue;
+      if (round < file->first + format_of(cluster_.plan(), *file).count(borrow(bytes))) return true;
+    }
+  }
+  return false;
+}
+
 void Drives::erase(LogId log, Round round) {
   for (const SimMachine& machine : cluster_.machines()) {
     Drive& drive = machine.computer().drive();

@@ -22,6 +22,8 @@ class Drives {
   // Whether the run keeps a copy of all that cannot be made again if this machine's drive comes to hold just `after`.
   // It errs towards no. With `silently`, the machine will not know, so even unacknowledged records count.
   bool can_spare(const SimMachine& machine, const Drive::Image& after, bool silently) const;
+  // Whether any drive has a record of the round in that epoch, sound or not.
+  bool has_trace(EpochKey key, Round round) const;
   // Damages every copy of the round.
   void erase(LogId log, Round round);
 

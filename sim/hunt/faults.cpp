@@ -117,6 +117,16 @@ std::string Nemesis::isolate() {
   return computer.name() + (from_etcd ? ", from etcd too" : "");
 }
 
+std::string Nemesis::deafen() {
+  Computer& computer = victim().computer();
+  world_.fabric().deafen(computer);
+  in_a_while([this, &computer] {
+    spdlog::warn("HEAL {}", computer.name());
+    world_.fabric().heal(computer);
+  });
+  return computer.name();
+}
+
 std::string Nemesis::split() {
   std::vector<Computer*> sides[2];
   std::string what = "on one side";

@@ -53,6 +53,7 @@ void Nemesis::choose_kinds() {
                      {"restart all", &Nemesis::restart_everything},
                      {"cut a path", &Nemesis::cut_path},
                      {"isolate", &Nemesis::isolate},
+                     {"deafen", &Nemesis::deafen},
                      {"split the network", &Nemesis::split},
                      {"slow down", &Nemesis::slow_down},
                      {"stop etcd", &Nemesis::stop_etcd},
@@ -74,12 +75,16 @@ void Nemesis::choose_kinds() {
 }
 
 void Nemesis::plan_lasting_fault() {
-  static constexpr Kind kLasting[] = {
-      {"lasting: cut a path", &Nemesis::cut_path},     {"lasting: cut a path", &Nemesis::cut_path},
-      {"lasting: isolate", &Nemesis::isolate},         {"lasting: pause a computer", &Nemesis::pause_computer},
-      {"lasting: pause a node", &Nemesis::pause_node}, {"lasting: fill a disk", &Nemesis::fill_disk},
-      {"lasting: hang a disk", &Nemesis::hang_disk},   {"lasting: cut from etcd", &Nemesis::cut_from_etcd},
-      {"lasting: cut the power", &Nemesis::cut_power}};
+  static constexpr Kind kLasting[] = {{"lasting: cut a path", &Nemesis::cut_path},
+                                      {"lasting: cut a path", &Nemesis::cut_path},
+                                      {"lasting: isolate", &Nemesis::isolate},
+                                      {"lasting: deafen", &Nemesis::deafen},
+                                      {"lasting: pause a computer", &Nemesis::pause_computer},
+                                      {"lasting: pause a node", &Nemesis::pause_node},
+                                      {"lasting: fill a disk", &Nemesis::fill_disk},
+                                      {"lasting: hang a disk", &Nemesis::hang_disk},
+                                      {"lasting: cut from etcd", &Nemesis::cut_from_etcd},
+                                      {"lasting: cut the power", &Nemesis::cut_power}};
   world_.after(random_.between(0ms, scenario_.storm / 3), striking_.guard([this] {
     never_undo_ = true;
     const bool struck = !cluster_.plan().logs.empty() && strike(random_.pick(kLasting));

@@ -49,6 +49,7 @@ class Nemesis {
   std::string strand_output();
   std::string cut_path();
   std::string isolate();
+  std::string deafen();
   std::string split();
   std::string reset_connections();
   std::string slow_down();

@@ -69,6 +69,12 @@ bool Fabric::passes(const Computer& from, const Computer& to) const {
   return from.powered() && to.powered() && !cuts_.contains({from.index(), to.index()});
 }
 
+bool Fabric::may_open(const Computer& from, const Computer& to) const {
+  return &from == &to || !deaf_.contains(to.index());
+}
+
+void Fabric::deafen(const Computer& computer) { deaf_.insert(computer.index()); }
+
 void Fabric::cut_one_way(const Computer& from, const Computer& to) {
   if (&from != &to) cuts_.insert({from.index(), to.index()});
 }
@@ -89,11 +95,13 @@ void Fabric::heal(const Computer& one, const Computer& other) {
 }
 
 void Fabric::heal(const Computer& computer) {
+  deaf_.erase(computer.index());
   for (const Computer& other : world_.computers()) heal(computer, other);
 }
 
 void Fabric::heal_all() {
   cuts_.clear();
+  deaf_.clear();
   retry_blocked();
 }
 

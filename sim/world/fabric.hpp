@@ -22,6 +22,8 @@ class Fabric {
   void heal(const Computer& computer);
   void heal_all();
   bool passes(const Computer& from, const Computer& to) const;
+  // As a stateful firewall would: other computers' new connections to this one get nowhere, and old ones go on.
+  void deafen(const Computer& computer);
   void reset_random_connection();
 
   // For fuzzers: may change a message as it arrives, as only a faulty peer could.
@@ -47,12 +49,14 @@ class Fabric {
   ConnectionPtr dial(Process& from, const Address& address, Lane lane);
   const Listener* listener(const Address& address, Lane lane) const;
   void drop(const Process& process);
+  bool may_open(const Computer& from, const Computer& to) const;
   void retry_blocked();
   const std::vector<Socket*>& open_sockets();
 
   World& world_;
   std::map<Address, Computer*> hosts_;
   std::set<std::pair<std::size_t, std::size_t>> cuts_;  // Indexes of computers: from, to.
+  std::set<std::size_t> deaf_;
   std::deque<Socket> sockets_;  // Kept to the end, so that events can point at them and need no allocation.
   std::vector<Socket*> maybe_open_;
   std::map<std::pair<Address, Lane>, Listener> listeners_;

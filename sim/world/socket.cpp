@@ -84,10 +84,16 @@ void Socket::await_next() {
   }
 }
 
+bool Socket::has_path() const {
+  const Fabric& fabric = world_.fabric();
+  const bool opening = inbox_.front().kind == Packet::Kind::open;
+  return fabric.passes(peer_->computer_, computer_) && (!opening || fabric.may_open(peer_->computer_, computer_));
+}
+
 void Socket::arrive() {
   awaiting_ = false;
   if (inbox_.empty()) return;
-  if (!world_.fabric().passes(peer_->computer_, computer_)) return wait_for_path();
+  if (!has_path()) return wait_for_path();
   Packet packet = std::move(inbox_.front());
   inbox_.pop_front();
   inbox_bytes_ -= packet.size();
@@ -116,7 +122,7 @@ void Socket::time_out() {
 
 // After a retransmission timeout, so connections come back one by one.
 void Socket::retry() {
-  if (!blocked_ || inbox_.empty() || !world_.fabric().passes(peer_->computer_, computer_)) return;
+  if (!blocked_ || inbox_.empty() || !has_path()) return;
   blocked_ = false;
   inbox_.front().arrival = world_.now() + world_.random().any_scale(1ms, 200ms);
   await_next();

@@ -39,6 +39,7 @@ class Socket {
   void enqueue(Packet packet);
   void lose_some_of_inbox();
   void await_next();
+  bool has_path() const;  // For the first packet in the inbox.
   void arrive();
   void wait_for_path();
   void time_out();

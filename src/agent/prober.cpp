@@ -7,12 +7,25 @@ namespace {
 
 constexpr Duration kPingPeriod = 400ms;
 constexpr int kPingsPerConnection = 2;  // Then it dials again, instead of waiting out TCP's growing timeouts.
+constexpr int kPingsPerCheck = 10;  // Then it dials again in any case, since a firewall may spare only old connections.
+constexpr int kSentries = 3;
+
+// A coordinator may share nothing with anybody, so the first few machines watch it, and any that would take its place.
+void add_sentry_duty(const Plan& plan, MachineId self, std::set<MachineId>& peers) {
+  const auto works = [](const Machine& machine) { return machine.up && machine.cores > 0; };
+  if (std::count_if(plan.machines.begin(), plan.machines.begin() + self, works) >= kSentries) return;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const Machine& machine = plan.machines[id];
+    if (id != self && (machine.cores == 0 || machine.name == plan.coordinator.name)) peers.insert(id);
+  }
+}
 
 std::set<MachineId> peers_of(const Graph& graph, const Plan& plan, MachineId self) {
   std::set<MachineId> peers;
-  const auto join = [&](MachineId from, MachineId to) {
-    if (from == self && to != self) peers.insert(to);
+  const auto join = [&](MachineId one, MachineId other) {
+    if (one != other && (one == self || other == self)) peers.insert(one == self ? other : one);
   };
+  add_sentry_duty(plan, self, peers);
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const Tail& tail = plan.logs[log].tail;
     if (tail.state == TailState::open) join(tail.pair[0].machine, tail.pair[1].machine);
@@ -63,16 +76,20 @@ void Prober::also_watch(MachineId peer) {
 }
 
 void Prober::ping_all() {
-  for (auto& entry : peers_) {
-    Peer& peer = entry.second;
-    if (!peer.connection || (peer.unanswered > 0 && peer.unanswered % kPingsPerConnection == 0)) {
-      peer.connection = network_.dial(plan_.machines[entry.first].address, Lane::echo);
-      peer.connection->on_message = [&peer](const Message&) { peer.unanswered = 0; };
-      peer.connection->on_close = [&peer](const std::string&) { peer.connection.reset(); };
-    }
+  const bool check = ++pings_ % kPingsPerCheck == 0;
+  for (auto& [id, peer] : peers_) {
+    if (peer.unanswered == 0) peer.previous.reset();
+    if (!peer.connection || (peer.unanswered == 0 ? check : peer.unanswered % kPingsPerConnection == 0)) dial(id, peer);
     peer.connection->send(0, {}, {});
     ++peer.unanswered;
   }
+}
+
+void Prober::dial(MachineId id, Peer& peer) {
+  peer.previous = std::exchange(peer.connection, network_.dial(plan_.machines[id].address, Lane::echo));
+  if (peer.previous) peer.previous->on_close = [](const std::string&) {};
+  peer.connection->on_message = [&peer](const Message&) { peer.unanswered = 0; };
+  peer.connection->on_close = [&peer](const std::string&) { peer.connection.reset(); };
 }
 
 std::vector<Incarnation> Prober::unreachable() const {

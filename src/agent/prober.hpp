@@ -1,5 +1,5 @@
 // Finds the peers that this machine works with and cannot reach. Both may still hear the coordinator, which would
-// otherwise see two healthy machines and a graph that has stopped.
+// otherwise see two healthy machines and a graph that has stopped. To reach a peer is also to be able to dial it.
 #pragma once
 
 #include "cluster/plan.hpp"
@@ -21,7 +21,8 @@ class Prober {
   struct Peer {
     Incarnation incarnation = 0;
     ConnectionPtr connection;
-    int unanswered = 0;  // Counting pings instead of time, so that a pause of this process blames nobody.
+    ConnectionPtr previous;  // It may yet answer, if handshakes are merely slow.
+    int unanswered = 0;      // Counting pings instead of time, so that a pause of this process blames nobody.
     bool unreachable() const;
   };
   struct Caller {
@@ -29,10 +30,12 @@ class Prober {
   };
 
   void ping_all();
+  void dial(MachineId id, Peer& peer);
 
   Network& network_;
   const Plan& plan_;
   std::map<MachineId, Peer> peers_;
+  std::uint64_t pings_ = 0;
   Sessions<Caller> callers_;
   Ticker ticker_;
 };

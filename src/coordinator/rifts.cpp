@@ -14,8 +14,9 @@ bool is_witness(const Plan& plan, MachineId machine) {
 
 }  // namespace
 
-void Rifts::gather(const std::vector<const Report*>& reports, Time now) {
+std::set<MachineId> Rifts::gather(const std::vector<const Report*>& reports, Time now) {
   const std::map<Rift, Time> before = std::exchange(since_, {});
+  std::set<MachineId> accused;
   for (MachineId id = 0; id < reports.size(); ++id) {
     if (reports[id] == nullptr || reports[id]->unreachable.empty()) continue;
     for (MachineId peer = 0; peer < reports.size(); ++peer) {
@@ -24,19 +25,24 @@ void Rifts::gather(const std::vector<const Report*>& reports, Time now) {
         continue;
       const Rift rift = std::minmax(id, peer);
       since_[rift] = before.contains(rift) ? before.at(rift) : now;
+      accused.insert(peer);
     }
   }
+  return accused;
 }
 
 void Rifts::update(const Plan& plan, const std::vector<const Report*>& reports, Time now) {
-  gather(reports, now);
+  const std::set<MachineId> accused = gather(reports, now);
   std::map<MachineId, int> rifts_of;
-  for (const auto& [rift, since] : since_) ++rifts_of[rift.first], ++rifts_of[rift.second];
-  // One that is down already costs nothing to keep down, and one that a seal waits for costs the most.
+  for (const auto& [rift, since] : since_) {
+    if (now - since >= kStaleComplaint) ++rifts_of[rift.first], ++rifts_of[rift.second];
+  }
+  // A machine that is in several rifts is their likely cause, even if it coordinates. Otherwise one that is down costs
+  // nothing to keep down, one that can dial but not be dialled is at fault, and one that a seal waits for costs most.
   const auto worth = [&](MachineId id) {
     const Machine& machine = plan.machines[id];
-    return std::tuple(machine.name == plan.coordinator.name, machine.up, -rifts_of[id], is_witness(plan, id),
-                      std::ranges::count(plan.placement, id));
+    return std::tuple(-std::max(rifts_of[id], 1), machine.name == plan.coordinator.name, machine.up,
+                      !accused.contains(id), is_witness(plan, id), std::ranges::count(plan.placement, id));
   };
 
   set_aside_.clear();

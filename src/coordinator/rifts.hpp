@@ -2,6 +2,8 @@
 // down, so the usual failover routes round the rift. It is taken back when its peer can reach it again.
 #pragma once
 
+#include <set>
+
 #include "cluster/report.hpp"
 
 namespace tidelock {
@@ -15,7 +17,7 @@ class Rifts {
 
  private:
   using Rift = std::pair<MachineId, MachineId>;
-  void gather(const std::vector<const Report*>& reports, Time now);
+  std::set<MachineId> gather(const std::vector<const Report*>& reports, Time now);  // Gives those complained of.
 
   std::map<Rift, Time> since_;
   std::map<MachineId, MachineId> set_aside_;

@@ -42,6 +42,14 @@ struct Failover : testing::Test {
     EXPECT_GT(now.progress() + 100, now.scheduled);
     EXPECT_GT(now.checkpoint + 1000, now.scheduled);
   }
+  void expect_only_down(const Computer& faulty) {
+    const Plan settled = cluster.plan();
+    for (const Machine& machine : settled.machines)
+      EXPECT_EQ(machine.up, machine.name != faulty.name()) << machine.name;
+    expect_on_schedule();
+    world.run_for(20s);
+    EXPECT_TRUE(cluster.plan() == settled);
+  }
 };
 
 TEST_F(Failover, RoutesRoundARiftUntilItHeals) {
@@ -58,6 +66,37 @@ TEST_F(Failover, RoutesRoundARiftUntilItHeals) {
   world.run_for(6s);
   EXPECT_EQ(cluster.plan().placement, cluster.plan().home);
   EXPECT_EQ(up(), 4);
+}
+
+TEST_F(Failover, RoutesRoundAMachineThatAcceptsNoNewConnections) {
+  for (const std::size_t deaf : {1, 2}) {
+    deaf == 1 ? start(4) : world.run_for(6s);
+    world.fabric().deafen(computer(deaf));
+    cluster.node_process(0)->kill();  // The next generation needs new connections.
+    world.run_for(8s);
+    expect_only_down(computer(deaf));
+    world.fabric().heal_all();
+  }
+}
+
+TEST_F(Failover, ACoordinatorThatAcceptsNoNewConnectionsHandsOver) {
+  start(3);
+  world.fabric().deafen(computer(0));
+  world.run_for(10s);
+  expect_only_down(computer(0));
+}
+
+TEST_F(Failover, ADedicatedCoordinatorGetsItsRoleBackOnlyOnceItCanBeDialled) {
+  start(6);
+  cluster.add_machines(1, {.cores = 0});
+  world.run_for(5s);
+  ASSERT_EQ(cluster.plan().coordinator.name, "m6");
+  world.fabric().deafen(computer(6));
+  world.run_for(10s);
+  expect_only_down(computer(6));
+  world.fabric().heal_all();
+  world.run_for(6s);
+  EXPECT_EQ(cluster.plan().coordinator.name, "m6");
 }
 
 TEST_F(Failover, ACoordinatorInTheMinorityGivesWay) {
