@@ -22,6 +22,7 @@ class Referee {
   Round compared() const { return reference_.round(); }  // Rounds of output that the reference has vouched for.
   std::uint64_t borrowing_turns() const { return borrowing_turns_; }
   Drives& drives() { return drives_; }
+  const Drives& drives() const { return drives_; }
   // By log, the confirmed rounds that have not been trimmed and have fewer than one or two sound copies.
   std::vector<RoundSet> short_of(int copies) const;
   void check_nothing_lost() const;

@@ -5,8 +5,7 @@ namespace {
 constexpr Duration kRestingPeriod = 2s;
 constexpr Duration kHurriedPeriod = 50ms;
 constexpr Duration kRestingPeriodPerLog = 20ms;
-constexpr Duration kHurriedPeriodPerLog = 4ms;
-constexpr int kLatenciesPerPoll = 8;
+constexpr Duration kHurriedPeriodPerLog = 500us;
 }  // namespace
 
 ClusterView::ClusterView(Loop& loop, Network& network, Store& store)
@@ -16,16 +15,15 @@ ClusterView::ClusterView(Loop& loop, Network& network, Store& store)
   poll();
 }
 
-// Each log has a client, so together they ask about 50 times a second at most. Those that began together drift apart.
+// Each log has a client, so together they ask about 50 times a second. Those that began together drift apart.
 Duration ClusterView::resting_period() const {
   const Duration period = std::max<Duration>(kRestingPeriod, kRestingPeriodPerLog * plan_.logs.size());
   return period * 3 / 4 + Duration(loop_.random() % (period / 2).count());
 }
 
-// A few that hurry get quick answers and keep the pace. If hundreds do, the queue at etcd slows them all.
+// And 2,000 times a second if all are held up at once, as when every disk is saturated.
 Duration ClusterView::hurried_period() const {
-  return std::max(kHurriedPeriod,
-                  std::min<Duration>(kLatenciesPerPoll * latency_, kHurriedPeriodPerLog * plan_.logs.size()));
+  return std::max<Duration>(kHurriedPeriod, kHurriedPeriodPerLog * plan_.logs.size());
 }
 
 void ClusterView::poll() {
@@ -35,7 +33,6 @@ void ClusterView::poll() {
   store_.get(kPlanKey, revision_, life_.guard([this](const std::optional<Stored>& stored) {
     polling_ = false;
     store_answered_ |= stored.has_value();
-    if (stored) latency_ = loop_.now() - polled_at_;
     if (!stored || stored->revision <= revision_) return;
     revision_ = stored->revision;
     Plan next = decode_plan(stored->value);

@@ -42,7 +42,6 @@ class ClusterView {
   bool polling_ = false;
   Time polled_at_{};
   Time next_poll_{};
-  Duration latency_{};  // Of the last poll that was answered.
   Ticker ticker_;
   Lifetime life_;
 };
