@@ -32,12 +32,14 @@ closed connection holds a port for a minute, and a busy machine is slower to sha
 still answer. Pings now go both ways, since nobody pinged a log's head but its node's machine, which is usually itself. And the
 first three machines ping the coordinator, and any machine that only coordinates, since those may share nothing with anybody.
 
-**Choosing.** With pings both ways, a partition gives two complaints and a firewall one, so the machine complained of goes. The order
-of the rest changed as well. A machine in several rifts now goes first, even if it coordinates, in which case it hands the role on. Under the
-old order, with "already down" first and the coordinator exempt, its peers would have gone one at a time. Only rifts that are a second old count
-for this. Peers check at different moments, so the first to complain of a coordinator may be set aside until the second does.
+**Choosing.** With pings both ways, a partition gives two complaints and a firewall one, so a machine that is complained of and does not
+complain goes, even if it coordinates, in which case it hands the role on. A machine in several rifts that are a second old now goes before all others. Under the
+old order, with "already down" first and the coordinator exempt, its peers would have gone one at a time.
 
-The hunt now has this fault, both passing and lasting. Its first 10,000 seeds found nothing wrong with the remedy, but one crashed: a head that refused a
+At first the coordinator gave up its role only on two complaints. The hunt found a case in which there is never a second: the other machines
+had lost their connections to it, could not make new ones, and saw its pulse. One complaint is now enough, since handing over costs no rewind.
+
+The hunt now has this fault, both passing and lasting. One of its first 10,000 seeds crashed, for an older reason: a head that refused a
 resent frame as trimmed, while it was reading the log to compare it, went on to compare the frames that it had dropped.
 
 ## A coordinator on the small side

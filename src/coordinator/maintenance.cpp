@@ -68,9 +68,8 @@ void hand_over_if_better(Plan& plan, const Census& census) {
   if (self == kNoMachine || !(census.is_alive(self) || census.rifts().set_aside().contains(self))) return;
   const auto fitness = [&](MachineId id) {
     const bool dedicated = plan.machines[id].cores == 0 && plan.standing(id) == Standing::in_service;
-    return dedicated && (id == self ? census.is_alive(id) : census.settled(id))
-               ? 2
-               : static_cast<int>(census.takes_work(id));
+    if (!census.is_alive(id) || census.rifts().seems_deaf(id)) return 0;
+    return dedicated && (id == self || census.settled(id)) ? 2 : static_cast<int>(census.takes_work(id));
   };
   MachineId best = self;
   for (MachineId id = 0; id < plan.machines.size(); ++id) best = fitness(id) > fitness(best) ? id : best;

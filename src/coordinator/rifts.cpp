@@ -14,9 +14,9 @@ bool is_witness(const Plan& plan, MachineId machine) {
 
 }  // namespace
 
-std::set<MachineId> Rifts::gather(const std::vector<const Report*>& reports, Time now) {
+void Rifts::gather(const std::vector<const Report*>& reports, Time now) {
   const std::map<Rift, Time> before = std::exchange(since_, {});
-  std::set<MachineId> accused;
+  deaf_.clear();
   for (MachineId id = 0; id < reports.size(); ++id) {
     if (reports[id] == nullptr || reports[id]->unreachable.empty()) continue;
     for (MachineId peer = 0; peer < reports.size(); ++peer) {
@@ -25,24 +25,23 @@ std::set<MachineId> Rifts::gather(const std::vector<const Report*>& reports, Tim
         continue;
       const Rift rift = std::minmax(id, peer);
       since_[rift] = before.contains(rift) ? before.at(rift) : now;
-      accused.insert(peer);
+      if (now - since_[rift] >= kStaleComplaint && reports[peer]->unreachable.empty()) deaf_.insert(peer);
     }
   }
-  return accused;
 }
 
 void Rifts::update(const Plan& plan, const std::vector<const Report*>& reports, Time now) {
-  const std::set<MachineId> accused = gather(reports, now);
+  gather(reports, now);
   std::map<MachineId, int> rifts_of;
   for (const auto& [rift, since] : since_) {
     if (now - since >= kStaleComplaint) ++rifts_of[rift.first], ++rifts_of[rift.second];
   }
-  // A machine that is in several rifts is their likely cause, even if it coordinates. Otherwise one that is down costs
-  // nothing to keep down, one that can dial but not be dialled is at fault, and one that a seal waits for costs most.
+  // One that is in several rifts is their likely cause. One that is down already costs nothing to keep down, and one
+  // that a seal waits for costs the most.
   const auto worth = [&](MachineId id) {
     const Machine& machine = plan.machines[id];
-    return std::tuple(-std::max(rifts_of[id], 1), machine.name == plan.coordinator.name, machine.up,
-                      !accused.contains(id), is_witness(plan, id), std::ranges::count(plan.placement, id));
+    return std::tuple(-std::max(rifts_of[id], 1), machine.up, !seems_deaf(id), machine.name == plan.coordinator.name,
+                      is_witness(plan, id), std::ranges::count(plan.placement, id));
   };
 
   set_aside_.clear();

@@ -14,12 +14,15 @@ class Rifts {
   void update(const Plan& plan, const std::vector<const Report*>& reports, Time now);
   // Each machine that is set aside, with one that it is cut off from.
   const std::map<MachineId, MachineId>& set_aside() const { return set_aside_; }
+  // It reaches all its peers, and one cannot reach it. It may have had to stay in service.
+  bool seems_deaf(MachineId id) const { return deaf_.contains(id); }
 
  private:
   using Rift = std::pair<MachineId, MachineId>;
-  std::set<MachineId> gather(const std::vector<const Report*>& reports, Time now);  // Gives those complained of.
+  void gather(const std::vector<const Report*>& reports, Time now);
 
   std::map<Rift, Time> since_;
+  std::set<MachineId> deaf_;
   std::map<MachineId, MachineId> set_aside_;
 };
 

@@ -86,6 +86,17 @@ TEST_F(Failover, ACoordinatorThatAcceptsNoNewConnectionsHandsOver) {
   expect_only_down(computer(0));
 }
 
+TEST_F(Failover, ACoordinatorThatMostCannotDialHandsOverToOneThatItStillHears) {
+  start(4);
+  world.fabric().deafen(computer(0));
+  for (const std::size_t restarted : {1, 3}) {
+    computer(restarted).kill_all();
+    cluster.machines()[restarted].start();
+  }
+  world.run_for(15s);
+  expect_only_down(computer(0));
+}
+
 TEST_F(Failover, ADedicatedCoordinatorGetsItsRoleBackOnlyOnceItCanBeDialled) {
   start(6);
   cluster.add_machines(1, {.cores = 0});
