@@ -48,6 +48,7 @@ present ones. Begin with the first four.
 **Clients and strangers**
 
 - [Talking to etcd](talking-to-etcd.md)
+- [What grows with the square of the cluster](six-hundred-machines.md)
 - [Trusting what is in etcd](trusting-etcd.md)
 - [Encrypting between machines](encrypting-between-machines.md)
 - [Keeping readers and strangers out of the way](readers-and-strangers.md)
