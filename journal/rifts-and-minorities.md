@@ -19,8 +19,15 @@ until the next ping. If more than two machines and more than a third would go, t
 
 The first version missed a machine whose reports reach the coordinator while nothing comes back (seed 26391). It now complains of the coordinator too.
 
-In the simulator the graph is back on schedule within 3.5 s, and does not rewind again while the rift lasts. Not covered: a client cut off
-from a log's head, and a mender cut off from the only other copy of an old segment. Both wait for the partition to heal.
+In the simulator the graph is back on schedule within 3.5 s, and does not rewind again while the rift lasts. Not covered: a mender cut off
+from the only other copy of an old segment, which waits for the partition to heal.
+
+## A client that cannot reach the head
+
+No machine is at fault here, so none can be set aside. The client could ask the coordinator to swap the pair, but two clients on
+different sides would swap it for ever. Instead a writer whose head has been silent for 5 s, and is still in the plan, tries the backup in turn,
+which passes its messages on unread. That needs no agreement, and no second append path. A reader could already take the count from
+`status` and the rounds from the backup.
 
 ## A machine that cannot be dialled
 

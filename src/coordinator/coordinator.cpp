@@ -189,7 +189,8 @@ void Coordinator::answer_clients() {
   }
   if (answers.empty()) return;
   const Task send_all = [answers] { std::ranges::for_each(answers, &Task::operator()); };
-  run_&& has_store() ? note_.save(run_->progress(), send_all) : send_all();
+  if (!run_ || !has_store()) return send_all();
+  note_.save(run_->progress(), send_all);
 }
 
 Status Coordinator::status() {

@@ -81,4 +81,12 @@ struct Fetched {
   TL_FIELDS(from_head, committed, next_held)
 };
 
+// Writer to backup, if the head does not answer it. All that follows is passed on to the head, and its answers back.
+struct Detour {
+  static constexpr std::uint8_t kType = 8;
+  RunId run = 0;
+  LogId log = 0;
+  TL_FIELDS(run, log)
+};
+
 }  // namespace tidelock

@@ -51,6 +51,11 @@ HeldLog* LogService::find(RunId run, LogId log) {
 }
 
 void LogService::receive(Session& session, const Message& message) {
+  if (session.head) {
+    well_formed(session.head->queued_bytes() <= kLogWindowBytes + kMaxMessageBytes, "frames beyond the window");
+    return session.head->send(message.type, message.head, {message.body});
+  }
+  if (message.type == Detour::kType) return lead_to_head(session, expect<Detour>(message));
   if (message.type == Fetch::kType) {
     well_formed(session.connection->queued_bytes() <= kMaxMessageBytes, "a reader that does not read");
     well_formed(!std::exchange(session.busy, true), "a reader that does not wait for its answer");
@@ -63,6 +68,19 @@ void LogService::receive(Session& session, const Message& message) {
   sessions_.close(session);
   if (held == nullptr) return;
   from_writer ? held->adopt_writer(std::move(connection), message) : held->adopt_head(std::move(connection), message);
+}
+
+// The head will take the writer to have this machine's key.
+void LogService::lead_to_head(Session& session, const Detour& detour) {
+  if (!session.connection->may_write() || find(detour.run, detour.log) == nullptr) return sessions_.close(session);
+  const Directory& directory = host_.access.directory;
+  const Machine& head = directory.machines[directory.logs[detour.log].tail.pair[0].machine];
+  session.head = host_.access.network.dial(head.address, Lane::log);
+  session.head->on_close = [this, &session](const std::string&) { sessions_.close(session); };
+  session.head->on_message = [&writer = *session.connection](const Message& answer) {
+    well_formed(writer.queued_bytes() <= kMaxMessageBytes, "a writer that does not read");
+    writer.send(answer.type, answer.head, {answer.body});
+  };
 }
 
 void LogService::Session::reply(const Fetched& answer, Buffers records) {

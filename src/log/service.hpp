@@ -19,6 +19,7 @@ class LogService {
  private:
   struct Session {
     ConnectionPtr connection;
+    ConnectionPtr head;  // For a writer on a detour.
     Lifetime request;
     bool busy = false;  // Each fetch costs a read from the disk, so they must not pile up.
 
@@ -27,6 +28,7 @@ class LogService {
 
   HeldLog* find(RunId run, LogId log);
   void receive(Session& session, const Message& message);
+  void lead_to_head(Session& session, const Detour& detour);
   void serve(Session& session, const Fetch& request, bool may_wait);
 
   LogHost host_;

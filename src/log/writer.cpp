@@ -20,6 +20,7 @@ LogWriter::LogWriter(LogAccess access, LogId log, Round first, std::size_t windo
       sent_(first),
       progress_at_(access.loop.now()),
       heard_at_(progress_at_),
+      answered_at_(progress_at_),
       ticker_(access.loop, kCheckPeriod, [this] { keep_connected(); }) {
   keep_connected();
 }
@@ -56,12 +57,16 @@ void LogWriter::keep_connected() {
   if (epoch_ != tail.epoch || now - heard_at_ > kPatience) connection_.reset();
   if (connection_ || refused_ || tail.state != TailState::open) return;
 
-  epoch_ = tail.epoch;
+  if (std::exchange(epoch_, tail.epoch) != tail.epoch) answered_at_ = now;
+  // A head that stays silent and is not replaced may be cut off from this writer alone. It tries both ways in turn.
+  on_detour_ = !on_detour_ && now - answered_at_ > kPatience;
   answered_ = false;
   heard_at_ = now;
-  connection_ = access_.network.dial(access_.directory.machines[tail.pair[0].machine].address, Lane::log);
+  connection_ =
+      access_.network.dial(access_.directory.machines[tail.pair[on_detour_ ? 1 : 0].machine].address, Lane::log);
   connection_->on_message = [this](const Message& message) { receive(message); };
   connection_->on_close = [this](const std::string&) { connection_.reset(); };
+  if (on_detour_) send(*connection_, Detour{access_.directory.run, log_});
   Append append{access_.directory.run, log_, acked_, acked_};
   send(*connection_, append);
   for (const Buffer& frames : unacked_) {
@@ -71,7 +76,7 @@ void LogWriter::keep_connected() {
 }
 
 void LogWriter::receive(const Message& message) {
-  heard_at_ = access_.loop.now();
+  heard_at_ = answered_at_ = access_.loop.now();
   answered_ = true;
   if (message.type == Refused::kType) {
     auto refused = expect<Refused>(message);

@@ -48,10 +48,12 @@ class LogWriter {
   bool answered_ = false;  // On this connection.
   bool accepted_ = false;
   bool refused_ = false;
+  bool on_detour_ = false;
   ConnectionPtr connection_;
   Epoch epoch_ = 0;  // That the connection was made for.
   Time progress_at_;
-  Time heard_at_;
+  Time heard_at_;     // Or when the connection was made.
+  Time answered_at_;  // Or when the epoch began.
   Ticker ticker_;
   Lifetime gathering_;
 };

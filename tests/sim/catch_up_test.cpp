@@ -153,6 +153,25 @@ TEST_F(CatchUp, AFeedWhoseTwoDisksComeBackEmptyStaysClosedAndSaysWhatIsMissing) 
   EXPECT_TRUE(cluster.plan().logs[0].lost.covers({0, 2000}));
 }
 
+TEST_F(CatchUp, ClientsThatAreCutOffFromTheHeadsGoThroughTheBackups) {
+  start(kFed);
+  for (const LogLayout& log : cluster.plan().logs) {
+    const std::string& head = cluster.plan().machines[log.tail.pair[0].machine].name;
+    world.fabric().cut(desk, cluster.machines()[std::stoul(head.substr(1))].computer());
+  }
+  feed({0, 2000});
+  world.run_for(8s);
+  EXPECT_EQ(saved(), 2000 + kDelay);
+
+  const auto [process, view] = client();
+  auto& reader = process.emplace<ReadClient>(view, 1, Rounds{2000, kForever}, true);
+  Round read = 0;
+  reader.next([&](const std::optional<Frames>& frames) { read = frames.value().end(); });
+  world.run_for(10s);
+  EXPECT_EQ(read, 2000 + kDelay);
+  EXPECT_EQ(cluster.plan().generation, 1U);
+}
+
 TEST_F(CatchUp, HoldersThatMerelyRestartAreWaitedFor) {
   start(kUnfed);
   cluster.on_new_plan = [this](const Plan&) { EXPECT_FALSE(output().catching_up()); };
