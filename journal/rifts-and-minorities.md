@@ -29,6 +29,9 @@ different sides would swap it for ever. Instead a writer whose head has been sil
 which passes its messages on unread. That needs no agreement, and no second append path. A reader could already take the count from
 `status` and the rounds from the backup.
 
+With five real agents and a firewall rule, one run of each: a `feed` cut off from its head went 5.4 s without an acknowledgement, with no rewind. A worker
+that accepted no new connections was set aside after 1.9 s, and a coordinator after 5.2 s. Every byte was right.
+
 ## A machine that cannot be dialled
 
 Behind a stateful firewall a machine keeps its connections and accepts no more. Its reports and its answers to pings went on over

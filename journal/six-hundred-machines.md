@@ -19,7 +19,7 @@ card, with its directives queued behind. Loopback hides this; at 3 Gbit/s it wou
 
 A list of changed machines and logs would need code for each field, would still carry the placement, and would carry every log when `--retain` trims them
 all. Instead zstd compresses the new plan with the old one as its prefix. Across the loss of a machine, that gave 103 bytes from zstd's own command, against
-23 KB for the plan compressed alone, which is what an agent gets if it has missed one. The patch has a checksum, and the agent ends up with the very bytes that are in etcd.
+23 KB for the plan compressed alone, which is what an agent gets if it has missed one. With every log trimmed as well it was 1.5 KB. The patch has a checksum, and the agent ends up with the very bytes that are in etcd.
 
 ## Clients ask in proportion to their number
 
