@@ -80,6 +80,7 @@ cores, and so ticked every 9 rounds. Agents now know which of them share cores, 
 - Nodes are pinned. A stage that starts threads late, or that waits for a device, wants `agent --no-rota`, which is also
   the old design for comparison. Agents of *different* clusters on one host do not know of each other.
 - A node frozen during its turn keeps its core from others for up to 40 ms.
+- Other work on the same cores, even at the lowest priority, can halve the rate: see below.
 - With fewer than 8 nodes a core and no hub, none of this applies. That includes the real 600 machines.
 
 Not built: one buffer for a fan-out (few links here would use it), and receiving straight into the ring (copies and
@@ -91,3 +92,21 @@ The independent check found sound machines taken for dead in 4 of 6 runs of a 10
 began exactly as a generation did, and lasted 0.5 to 1.4 s. The one long call there was `MADV_COLLAPSE`, on the agent's
 loop. It now runs on a thread of its own, and the agent waits 100 ms for it at most. The four seeds then held under a like
 load. We did not time the call itself.
+
+
+## Strangers on the cores
+
+While builds and sweeps at idle priority kept a load average of 70 to 200 on one host, the 900-node graph used under 7 of its 32 cores.
+These runs checked every byte. Each cell is one run, and the load changed from minute to minute.
+
+| rounds/s | heavy load | 2 to 37 tasks runnable |
+|---|---|---|
+| as built | 6,286 7,937 7,304 6,484 6,392 | 6,944 9,327 11,359 29,349 |
+| `--no-rota` | 14,435 | |
+| without `SCHED_BATCH` | 15,017 12,268 17,107 16,037 | 12,003 15,054 |
+| `SCHED_BATCH`, except when called to an idle core | 18,144 17,240 | 12,145 15,562 13,775 19,023 |
+
+We take the cause to be that a `SCHED_BATCH` node, woken on a core that the rota left idle, does not preempt a stranger there, and is pinned so
+that it cannot go elsewhere. The last row mends that at two system calls for each such wake (experiments/scheduling/preempt-on-idle-core.patch).
+It was not adopted. The hub, which wakes idle cores all the time, paid about 20% more CPU and 6% of its rate in two pairs of runs; the best run of all, at
+the quietest moment, was of the code as built; and no quiet host was to hand to settle it. On a host that is shared with other work, use `--no-rota`.

@@ -27,6 +27,9 @@ each input was stretched with noise to 100 connections, mostly naming the right 
 - The coordinator could be led to write a plan that every agent refused. Two ways to that were found by reading and closed
   (an absurd cut in a report, a submission with the run's own id); the input passes now, but which it used was not traced.
 
+Later runs of 7 to 12 minutes a target found two more, both through `tamper`. An absurd rate overflowed in judging whether a cut is worth
+a rewind. And a head met records of the epoch that it was to begin, and broke an assertion; it now stops with a message.
+
 **Found by reading**, while writing the targets, and open to the read-only key: a request could name one large piece
 thousands of times; fetches could pile up reads without waiting for answers; and nested lists could each claim as many items
 as the message had bytes. A sender of pieces could also claim 256 GB, which was allocated at once.

@@ -79,8 +79,8 @@ CROWDED_BUGS = {
         "agent/wiring.cpp", "frames_held == 0 && ", ""),
     "forget a branch's sources when its outlet has room": (
         "link/ring.hpp", "place_.writer - place_.branch_bells;", "place_.writer;"),
-    "hold a branch back to the very end": (
-        "node/node.cpp", "room_end < assignment_.end", "room_end < kForever"),
+    "hold a branch's sources too far back": (
+        "agent/crowding.cpp", "branch.lags[node] = lag;", "branch.lags[node] = 2 * lag;"),
     "let a node with two ports into a branch": (
         "agent/crowding.cpp", "spec.outputs.size() != 1", "spec.outputs.size() < 1"),
     "lose the nodes that an idle core takes over": (

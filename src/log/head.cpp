@@ -20,7 +20,8 @@ Head::Head(LogAccess access, LogId log, Replica& replica, Task on_change)
       end_(tail_.first),
       backup_{tail_.first},
       ticker_(access.loop, kQuietPeriod, [this] { tick(); }) {
-  TL_ASSERT(replica.synced_end() == 0);
+  // Only a forged plan can ask for this, and to obey would give one round two values.
+  if (replica.synced_end() != 0) throw Failure("the plan opens an epoch of a log that this machine has written before");
 }
 
 void Head::append(ByteView frames) {

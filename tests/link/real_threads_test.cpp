@@ -78,7 +78,7 @@ class CrowdOfThreads {
 
   void run(bool tending) {
     ASSERT_TRUE(region_.has_rota());
-    for (Time moved_at = monotonic_now(); compared_ < kRounds * graph_.outputs.size();) {
+    for (Time moved_at = monotonic_now(); !finished();) {
       region_.bell(kAgentBell).waiting_for = kAnything;
       const Round before = compared_;
       for (const auto& [log, placed] : wiring_.logs) {
@@ -93,6 +93,14 @@ class CrowdOfThreads {
   }
 
  private:
+  // Nodes far upstream have rounds left when the outputs are complete, and must get through those too.
+  bool finished() {
+    return compared_ == kRounds * graph_.outputs.size() && std::ranges::all_of(wiring_.links, [&](const auto& link) {
+             return Ring(region_, link.second.ring).read() == kRounds &&
+                    Ring(region_, link.second.ring).occupancy() == graph_.links[link.first].delay;
+           });
+  }
+
   void fill(LogId log, Ring ring) {
     const Round end = std::min(ring.room_end(), kRounds);
     if (ring.written() == end) return;
