@@ -94,6 +94,10 @@ With true prices that had a gap of up to 2.6 times on the observatory, and more 
    and the all-to-all this is the whole gain: they were never in a poor local minimum, as we had thought, but each machine
    had to have a node. Otherwise all are used, so that one machine's loss moves few nodes.
 
+On one host the new placement is nearly the old one, and we could measure no change. The observatory on 8 machines, in
+turn, on a host with a load of 45 to 85: 6,801, 6,842, 6,665, 7,893 and 6,560 rounds/s before, and 6,551, 6,648, 6,970 and
+6,273 after, at 0.75 to 0.94 µs of CPU a node and round for both. That is too noisy to show a change of under 10%.
+
 ## Why not METIS
 
 It lowers the total cut at equal weights, which is not our aim, and it loses on the busiest machine in all but two rows.
