@@ -30,6 +30,12 @@ loses its head pays up to 0.2 s more to find the next. The clients begin togethe
 We first slowed a client by how long etcd had taken to answer it, which would have cost a lone client nothing. But etcd had cores to spare,
 answered in 3 ms, and used 6.4 of them for 8,639 requests/s. A fixed bound is also simpler.
 
+## The roll call lasts while machines arrive
+
+A new coordinator gave all machines 1.25 s to find it, which each does by fetching the plan from etcd. In a run at 100 rounds/s, with the host's load
+near 480, it called at least three live machines down. We take it that they were still in etcd's queue. The roll call now ends only once no new machine has
+called for as long as a silence is tolerated.
+
 ## Left as it is
 
 - Two thirds of the coordinator's time is in the kernel, for 4,000 reports a second and their answers. Nothing of ours takes over 4%.

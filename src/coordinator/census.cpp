@@ -43,6 +43,8 @@ bool Census::hear(Report report) {
     patience_ = std::min(2 * patience_, kMostPatience);
     patience_changed_at_ = now;
   }
+  // Hundreds of machines fetch the plan that names this coordinator one after another.
+  if (is_new && now < roll_call_ends_) roll_call_ends_ = std::max(roll_call_ends_, now + least_patience_);
   if (!same || member.written_off) member.up_since = now;
   if (report.disk_full) member.full_at = now;
   member.report = std::move(report);

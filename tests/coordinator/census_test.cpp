@@ -79,6 +79,14 @@ TEST_F(Roll, ANewCoordinatorGivesMachinesTimeToFindIt) {
   EXPECT_FALSE(census->calling_roll());
 }
 
+TEST_F(Roll, TheRollIsCalledForAsLongAsMachinesKeepArriving) {
+  for (MachineId id = 5; id < 7; ++id) plan.machines.push_back(machine(id));
+  EXPECT_THAT(pass(900ms, {0, 1, 2, 3}), IsEmpty());
+  EXPECT_THAT(pass(400ms, {0, 1, 2, 3, 4}), IsEmpty());
+  EXPECT_THAT(pass(400ms, {0, 1, 2, 3, 4, 5}), IsEmpty());
+  EXPECT_THAT(pass(200ms, {0, 1, 2, 3, 4, 5}), ElementsAre(6));
+}
+
 TEST_F(Roll, ANewCoordinatorDoesNotWaitForTheOneThatFellSilent) {
   take_over_from(104);
   EXPECT_THAT(pass(25ms, {0, 1, 2, 3}), ElementsAre(4));
