@@ -75,7 +75,7 @@ Seeds 1 to 100,000, on a busy 32-core host. Each sweep took about 57 minutes of 
 
 ## What it does not reach
 
-Graphs have at most 6 nodes and runs 500 rounds, so the log's 32 MiB window never fills. etcd never loses data. Both copies are erased only below etcd's marks, and two old disks
+Graphs have at most 6 nodes, or about 50 when [crowded](simulating-a-crowd.md), and runs 500 rounds, so the log's 32 MiB window never fills. etcd never loses data. Both copies are erased only below etcd's marks, and two old disks
 at once are injected only after an erasure; [two-old-disks.md](two-old-disks.md) has the tests for the rest. Stages are deterministic and do not crash, and there is one observation a seed. Those have tests with real processes, or are
 [known limits](../docs/promises.md).
 

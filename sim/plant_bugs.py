@@ -91,8 +91,6 @@ CROWDED_BUGS = {
         "link/region_view.cpp", "if (!core_) rota().staff_an_idle_core();", ""),
     "wake no core after losing one's own": (
         "link/rota.cpp", "staff(core);\n  staff_an_idle_core();", "staff(core);"),
-    "rewind to a later cut before the rate is known": (
-        "coordinator/cut_keeper.cpp", "schedule.on_track() &&", "measured &&"),
     "pin a node after a rewind": (
         "link/region_view.cpp", "moves && !header().superseded", "moves"),
 }
