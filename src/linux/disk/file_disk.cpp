@@ -16,8 +16,6 @@ constexpr std::size_t kMaxInlineReadBytes = kMiB;
 // Syncing the whole file system takes one call, but waits for other programs' data too. A few files go one by one.
 constexpr std::size_t kMaxSingleSyncs = 64;
 constexpr Duration kFreeBytesLifetime = 100ms;
-constexpr Duration kRemovalPause = 25ms;
-constexpr Duration kMostRemovalLag = 4s;
 
 }  // namespace
 
@@ -105,6 +103,7 @@ std::uint64_t FileDisk::free_bytes() {
 }
 
 void FileDisk::enqueue(const std::string& path, Kind kind, Folder::Extent extent, Done done) {
+  removal_pace_.note_written(Buffer::total_size(extent.bytes));
   Changes& changes = changes_[path];
   const bool shares_a_sync = kind == Kind::write && changes.size() > 1 && changes.back().kind == Kind::write;
   if (!shares_a_sync) changes.push_back({kind});
@@ -124,12 +123,11 @@ void FileDisk::start_next(const std::string& path) {
       [this, path](DiskResult result) { finish(path, result); });
 }
 
-// The pauses shrink as removal falls behind, so it keeps up with any rate of writing.
 void FileDisk::start_removal(const std::string& path) {
   remover_.submit(
-      [this, path, deadline = std::chrono::steady_clock::now() + kMostRemovalLag] {
-        const Duration left = std::max<Duration>(0s, deadline - std::chrono::steady_clock::now());
-        folder_.remove_gently(path, kRemovalPause * left.count() / kMostRemovalLag.count());
+      [this, path, asked_at = RemovalPace::Clock::now()] {
+        folder_.remove_in_steps(path, RemovalPace::kStepBytes,
+                                [&](std::uint64_t bytes) { removal_pace_.await_turn(bytes, asked_at); });
         return DiskResult::ok;
       },
       [this, path](DiskResult result) { finish(path, result); });

@@ -6,6 +6,7 @@
 
 #include "linux/disk/folder.hpp"
 #include "linux/disk/recent_writes.hpp"
+#include "linux/disk/removal_pace.hpp"
 #include "linux/os/worker_pool.hpp"
 
 namespace tidelock {
@@ -51,6 +52,7 @@ class FileDisk final : public Disk {
   bool all_synced_ = false;
   std::uint64_t free_bytes_ = 0;
   Time free_bytes_expiry_{};
+  RemovalPace removal_pace_;
   Lifetime life_;
   WorkerPool readers_;
   WorkerPool writers_;

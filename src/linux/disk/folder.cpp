@@ -145,16 +145,19 @@ void Folder::remove(const std::string& name) {
   forget_name(name);
 }
 
-void Folder::remove_gently(const std::string& name, Duration pause) {
-  constexpr off_t kLeastStepBytes = 4 * kMiB;
-  constexpr off_t kMostSteps = 16;
+void Folder::remove_in_steps(const std::string& name, std::uint64_t least_step_bytes,
+                             const std::function<void(std::uint64_t)>& before_step) {
+  constexpr std::uint64_t kMostSteps = 32;
   const Fd file(openat(fd_.get(), name.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   remove(name);
   struct stat status {};
   if (!file || fstat(file.get(), &status) < 0 || status.st_nlink > 0) return;  // Another name still needs the bytes.
-  const off_t step = std::max(kLeastStepBytes, status.st_size / kMostSteps);
-  for (off_t size = status.st_size - step; size > 0 && ftruncate(file.get(), size) == 0; size -= step) {
-    std::this_thread::sleep_for(pause);
+  std::uint64_t left = status.st_size;
+  for (const std::uint64_t most = std::max(least_step_bytes, left / kMostSteps); left > 0;) {
+    const std::uint64_t step = std::min(most, left);
+    before_step(step);
+    left -= step;
+    if (ftruncate(file.get(), static_cast<off_t>(left)) < 0) return;
   }
 }
 

@@ -1,7 +1,6 @@
 // Durable operations on the files below one folder. They block, and any thread may call them.
 #pragma once
 
-#include <chrono>
 #include <filesystem>
 #include <mutex>
 #include <optional>
@@ -41,9 +40,9 @@ class Folder {
   DiskResult write(const std::string& name, std::span<const Extent> extents, WriteMode mode);
   DiskResult replace(const std::string& name, const Buffers& bytes, mode_t mode = 0666);
   void remove(const std::string& name);
-  // The same, but frees a large file's blocks in steps, with `pause` between them. A file system that discards what it
-  // frees keeps the disk from all other work meanwhile: see journal/live-tier.md.
-  void remove_gently(const std::string& name, std::chrono::nanoseconds pause);
+  // The same, but frees a large file's blocks in steps, and first tells `before_step` the size of each.
+  void remove_in_steps(const std::string& name, std::uint64_t least_step_bytes,
+                       const std::function<void(std::uint64_t)>& before_step);
   std::uint64_t free_bytes() const;
 
   // Gives nothing unless all the bytes are in memory already.
