@@ -47,6 +47,13 @@ def restart_etcd(cluster, _):
 FAULTS = {fault.__name__: fault for fault in (kill_node, freeze_machine, restart_machine, wipe_machine, restart_etcd)}
 
 
+def longest_gap(reader, arrivals_before):
+    """Its length and its start. One that is still going on counts too."""
+    times = [at for at, _ in reader.arrivals[max(0, arrivals_before - 1):]]
+    times += [time.monotonic()] * (reader.seen() < reader.rounds)
+    return max((after - before, before) for before, after in itertools.pairwise(times))
+
+
 def usage(cluster):
     descriptors = 0
     for pid, _ in cluster.processes():
@@ -74,11 +81,12 @@ def main():
             threading.Thread(target=graph.right_digest, args=(output, rounds), daemon=True).start()
         for turn, fault in zip(range(seconds // options.period), faults):
             time.sleep(max(0, run.started + options.period * (turn + 0.5) - time.monotonic()))
-            began = time.monotonic()
+            began, seen = time.monotonic(), len(run.reader.arrivals)
             fault(cluster, rng)
             time.sleep(max(0, began + min(25, options.period - 2) - time.monotonic()))
-            lag_s = time.monotonic() - run.started - run.reader.seen() / options.rate
-            print(f"at {began - run.started:4.0f} s: {fault.__name__:15} gap {run.reader.longest_gap(began):.2f} s; "
+            lag_s = min(seconds, time.monotonic() - run.started) - run.reader.seen() / options.rate
+            gap_s, gap_began = longest_gap(run.reader, seen)
+            print(f"at {began - run.started:4.0f} s: {fault.__name__:15} gap {gap_s:.2f} s, {gap_began - began:4.1f} s later; "
                   f"then {lag_s:.1f} s behind, {usage(cluster)}", flush=True)
         run.finish()
     print(f"{rounds} rounds, {run.status['rewinds']} rewinds, all bytes right (SEED={SEED})")
