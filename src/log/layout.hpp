@@ -106,7 +106,7 @@ struct Directory {
 // Tests shrink these, to reach every edge with little data.
 struct LogTuning {
   std::size_t file_bytes = 64 * kMiB;
-  std::size_t write_bytes = 4 * kMiB;  // The most that is unsynced in a file, and so the most that can be torn.
+  std::size_t write_bytes = 8 * kMiB;  // The most that is unsynced in a file, and so the most that can be torn.
   Duration scrub_pause = 100ms;        // Between one batch and the next.
 };
 

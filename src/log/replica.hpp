@@ -32,7 +32,7 @@ class Replica {
   void drop_unwritten() { queue_.clear(); }
   std::size_t queued_bytes() const;
   // Whether records come faster than the disk takes them.
-  bool behind() const { return queued_bytes() >= files_.records_per_write() * format_.record_bytes(); }
+  bool behind() const { return queued_bytes() >= 4 * kLogBatchBytes; }
   // As much from the start of `wanted` as one read can give.
   Rounds readable(Rounds wanted) const;
   // Gives sound records from `wanted.first` on: perhaps fewer, perhaps none. Damage that it meets leaves durable().
