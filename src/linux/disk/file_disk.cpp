@@ -104,6 +104,7 @@ std::uint64_t FileDisk::free_bytes() {
 
 void FileDisk::enqueue(const std::string& path, Kind kind, Folder::Extent extent, Done done) {
   removal_pace_.note_written(Buffer::total_size(extent.bytes));
+  if (kind != Kind::remove && being_removed(path)) removal_pace_.hurry();  // This has to wait for that.
   Changes& changes = changes_[path];
   const bool shares_a_sync = kind == Kind::write && changes.size() > 1 && changes.back().kind == Kind::write;
   if (!shares_a_sync) changes.push_back({kind});
