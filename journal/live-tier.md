@@ -25,7 +25,7 @@ while 500 to 770 MB were discarded. That was the soak test trimming its logs: th
 every agent unlinks whole 64 MiB files, and this disk does little else until it has discarded them. So any observation with
 `--retain` does the same to itself.
 
-`Folder::remove_gently` now unlinks the file and then shortens it in steps of 4 MiB, on a thread of its own.
+The first remedy unlinked the file and then shortened it in steps of 4 MiB, on a thread of its own.
 With 2 feeds and `--retain 20000`, and the soak test's own stalls still in every figure:
 
 | how a file is freed | 99% acknowledged within, ms |
@@ -39,8 +39,105 @@ a backlog. The second looks at time alone, and reaches the floor that the soak t
 space comes back up to about 4 s later. Once the soak test had ended, one run of each gave 298 ms for freeing at once, and 23 ms
 for the steps.
 
-Not built: reusing old files, which would avoid discards altogether. Recovery tells a torn record from a damaged one by the
-zeros that a missed sector leaves ([log-on-disk.md](log-on-disk.md)), and a reused file has none.
+## Reusing files instead of freeing them
+
+With 4 feeds that was not enough: 99% took 138 ms in one run. The disk writes 1 GB/s and discards as much, and each takes
+about half of its time. `experiments/linux/reuse.cpp` has 12 logs and nothing else. Each figure is one run on the shared host:
+
+| an old file is | 99% synced within, ms: 1.0 GB/s | 1.3 GB/s | 1.6 GB/s |
+|---|---|---|---|
+| kept | | 17 | |
+| freed in steps | 27 | 25 | 549 |
+| zeroed with `fallocate`, and reused | 202 | 160 | 303 |
+| overwritten as it is | 16 | 11 | 24 |
+
+We had hoped for zeroing, since it keeps what recovery relies on: a sector that a write missed reads as zeros
+([log-on-disk.md](log-on-disk.md)). But the device's counters showed that this kernel discards a zeroed range too, all at once.
+
+Overwriting wins clearly, and we did not take it. A stale record fails its checksum, which covers its place. But a record
+torn across stale bytes looks just like one that was acknowledged and has decayed, and a file's size would no longer say
+where the log ends. Either a power cut would report losses that never happened, or real ones would pass in silence. It
+would take a format with a stamp in every sector. Mounting without `discard` should have the same effect for nothing; we
+could not try that here.
+
+So freeing was made even instead. Trimming comes every 2 s, and the discards still swung between 110 and 1,280 MB/s.
+`RemovalPace` now frees 9 bytes for every 8 that are written, 2 MiB at a time. With 4 feeds and `--retain 20000`, 99% in ms:
+
+| | acknowledged | from there to saved |
+|---|---|---|
+| shared host, 10 s, paced by the clock | 24, 28 | 21, 47 |
+| in turn with those, paced by the writes | 17, 31 | 14, 58 |
+| a quiet EPYC host, 20 s, paced by the writes | 16, **88**, 22 | 11, 91, 18 |
+
+The first two rows do not differ by more than their noise. We keep the new rule because it also spreads out a backlog,
+which the old one let go after 4 s. One run of the three on the quiet host missed the aim of 50 ms. We have no counters from that run. The disk has other
+tenants, and this load leaves it little slack.
+
+## The gaps in the soak test
+
+Each etcd outage cost about 0.3 s. We ran that commit again beside the device's counters. The gaps, 0.51 and 0.36 s, came
+1.5 s after etcd was back, when the first plan trimmed all that had piled up: the disk discarded 2 GB or more and wrote
+almost nothing meanwhile. With paced removal the longest gap around an outage was 0.02 to 0.03 s, five times out of five.
+
+The one gap of 2.46 s, after a disk was wiped, did not come again: three wipes at that commit gave 0.17 to 0.59 s, and twelve
+since gave 0.21 to 0.64 s. That commit also freed a surplus copy all at once when a repair ended, and the test itself deletes
+gigabytes from the shared disk, so discards are the suspect, but no more than that. The test now says when each gap began.
+
+    bench/soak.py --minutes 1.4 --period 12 --fault wipe_machine --fault restart_etcd
+
+Four feeds are too many for a soak test on this one disk. `observatory --feeds 4 --live` held its rate until trimming and the
+first repair were added to its 1 GB/s, and was then 13 s behind after a minute, with the disk always busy. Two feeds
+kept up through all five kinds of fault.
+
+## Small batches
+
+On machines of one core, at only 2,000 rounds/s, the agent's main thread had been the largest user of CPU. We pinned 8 agents
+to a core each, with a feed each. Nearly half of that thread's samples were in being woken and waking others, and about 7% in copies and
+checksums. Frames came 500 times a second, and each batch cost two syncs of four disk operations each.
+
+So `LogWriter` gathers frames for up to 8 ms or 512 KiB. Three smaller changes followed. A head serves its followers from
+the records that it still has in memory, a feed's pump is woken by its node only when it waits for room, and a head's timer runs less often.
+One run each, on a busy host:
+
+| share of a core, and times scheduled a second | main thread | disk writers | the whole machine |
+|---|---|---|---|
+| no gathering | 12.8%, 3,234 | 16.0%, 5,287 | 46% |
+| 4 ms | 10.4%, 2,356 | 12.3%, 3,555 | 40% |
+| **8 ms** | 8.1%, 1,492 | 8.2%, 1,869 | 33% |
+| later: before all four changes | 11.7%, 3,814 | 15.2%, 6,030 | 42% |
+| and after | 6.7%, 1,362 | 7.4%, 1,869 | 29% |
+
+The price is up to 8 ms more before an acknowledgement, and again before a save. A client that waits for each
+acknowledgement before it sends more gets 125 of them a second.
+
+## Flat out
+
+Eight feeds seemed 5 to 10% slower than at v0.1-baseline. On the quiet EPYC host the disk was busy for the whole of every run, at about 2.3
+GB/s, so only the work given to the disk can matter. Seconds for 80,000 rounds:
+
+| | seconds |
+|---|---|
+| v0.1-baseline | 2.95, 2.63, 2.90, 2.77, 3.01, 2.76 |
+| now, with writes of up to 4 MiB | 2.59, 2.95, 2.78 |
+| no scrubbing | 2.62, 2.70, 2.76 |
+| no eviction | 2.56, 2.86, 3.04 |
+| direct writes | 3.16, 3.08, 3.53 |
+| **writes of up to 8 MiB** | 2.65, 2.73, 2.61 |
+
+One real difference from the baseline is that the scrubber now reads the medium, 80 MB/s for 8 agents. In these runs it
+already gave way, nine turns in ten, while a log was behind. But `bench/throughput.py` still made that build 8% slower
+(medians of five: 30,753 and 33,322), where the whole time shows no difference. It leaves out the first fifth of the output, which the
+baseline reaches later while its feeds run ahead, so part of the loss was probably in the measure.
+
+Writes of 8 MiB make about a fifth fewer disk operations. Start-up reads twice as much of each unfinished file for it. With
+`--rounds 120000`, in alternation:
+
+| | rounds/s | median |
+|---|---|---|
+| v0.1-baseline | 25,895; 34,643; 26,407; 29,700; 24,291; 25,056 | 26,151 |
+| now | 35,370; 34,149; 28,652; 29,834; 28,938; 27,225 | 29,386 |
+
+That is 12% more, but the ranges overlap. Plain writers of 8 MiB reach no more on this disk than the logs do.
 
 ## The page cache
 

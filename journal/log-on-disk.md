@@ -23,8 +23,23 @@ The worry about 2 was the count of syncs, so we measured write and `fdatasync` o
 | 256 | 256 KB | 2,145 |
 
 Many files are as fast as few, once each sync carries a few hundred kilobytes. A replica has one write under way and
-queues the rest, so its batches grow by themselves until the disk's bandwidth is the limit. We chose 2, and did not
-build 1.
+queues the rest, so its batches grow by themselves until the disk's bandwidth is the limit. We chose 2.
+
+Later we built the write path of 1, in `experiments/linux/shared_journal.cpp`. Records are due every 8 ms. These are medians
+of three runs of 1.5 s on a quiet host; no run was more than 7% from its median in rate or wait.
+
+| logs | load | a file each | one journal | four journals |
+|---|---|---|---|---|
+| 8 | 65 MB/s: mean wait, cores | 5.1 ms, 0.18 | 4.8 ms, 0.04 | 4.9 ms, 0.10 |
+| 512 | 420 MB/s: mean wait, cores | 27.8 ms, 1.69 | 9.0 ms, 0.14 | 8.6 ms, 0.22 |
+| 8 | flat out, MB/s | 2,291 | 1,608 | 2,134 |
+| 512 | flat out, MB/s | 2,398 | 1,629 | 2,250 |
+
+So the argument was half right. Flat out, files are as fast as anything, and a single journal loses 30%, probably because it
+cannot copy and sync at once. But with many slow logs on a machine a journal waits a third as long, on a twelfth of the CPU:
+files then make 12,000 small syncs a second. The observatory has about two logs on each machine, where there is little to
+share, and the journal's figures leave out its index and compaction. Files stay. For hundreds of slow logs on one machine,
+a few journals would be the better design.
 
 ## What follows from epochs
 
