@@ -6,6 +6,7 @@ Inflict the faults from elsewhere while it runs. It needs Python 3.11's standard
 import argparse
 import contextlib
 import json
+import os
 import random
 import subprocess
 import sys
@@ -101,7 +102,7 @@ class Recorder:
         if done.returncode != 0:
             return None
         self.status = status = json.loads(done.stdout)
-        self.journal.note("status", asked=asked, status=status)
+        self.journal.note("status", asked=asked, status=status, load=os.getloadavg()[0])
         for log in status["inputs"] + status["outputs"]:
             self.journal.told(log["name"], log.get("acked", log.get("saved")))
         return status

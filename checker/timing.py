@@ -19,6 +19,10 @@ def quiet_part(gaps, start, end):
     return max((min(to, end) - max(since, start) for since, to in gaps if to > start and since < end), default=0)
 
 
+def most_load(h):
+    return max((getattr(event, "load", 0) for event in h.events["status"]), default=0)
+
+
 def report(h):
     followers = [reader for reader in h.readers if reader.role == "follower" and reader.steps]
     if not followers:
@@ -29,7 +33,8 @@ def report(h):
     yield (f"{rounds} rounds in {end - start:.1f} s: {rounds / (end - start):.0f} rounds/s of {h.graph.rate}; "
            f"{len(h.graph.nodes)} nodes, {len(h.feeders)} feeders "
            f"({rivals[True]} of {rivals.total()} rivals won rounds), {len(h.readers)} readers, "
-           f"{len(h.events['status'])} statuses, {len(h.searches())} searches of the disks")
+           f"{len(h.events['status'])} statuses, {len(h.searches())} searches of the disks; "
+           f"the clients' host had a load of up to {most_load(h):.0f}")
 
     outputs = list(silences(followers))
     acks = list(silences([feeder for feeder in h.feeders if feeder.role == "antenna"]))

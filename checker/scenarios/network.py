@@ -36,3 +36,21 @@ def cut_pairs(n):
         n.settle()
         one, other = n.rng.sample(n.lab.machines, 2)
         survive(n, n.cut([one], [other], hears=n.rng.random() < 0.3))
+
+
+@scenario(network=True, machines=5)
+def firewalls(n):
+    """Machines that keep their connections but take no new ones, and heads that only the clients cannot reach."""
+    for choose in (n.coordinator, n.victim):
+        n.settle()
+        with n.recorder.undisturbed(), n.unreachable(choose()):
+            n.kill_nodes([n.rng.choice(n.graph.nodes)["name"]], n.recorder.status)
+            n.flows()
+    for log in (n.graph.feeds[0], n.rng.choice(list(n.graph.outputs))):
+        n.settle()
+        with n.recorder.undisturbed(), n.cut([n.holders(log)[0]], [], clients=True):
+            n.flows()
+    n.settle()
+    with n.cut([n.holders(n.graph.feeds[0])[0]], [], clients=True):  # With rivals, who go through the backup too.
+        time.sleep(8)
+    n.settle()
