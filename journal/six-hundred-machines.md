@@ -30,11 +30,20 @@ loses its head pays up to 0.2 s more to find the next. The clients begin togethe
 We first slowed a client by how long etcd had taken to answer it, which would have cost a lone client nothing. But etcd had cores to spare,
 answered in 3 ms, and used 6.4 of them for 8,639 requests/s. A fixed bound is also simpler.
 
-## The roll call lasts while machines arrive
+## Losing the coordinator while etcd is slow
 
-A new coordinator gave all machines 1.25 s to find it, which each does by fetching the plan from etcd. In a run at 100 rounds/s, with the host's load
-near 480, it called at least three live machines down. We take it that they were still in etcd's queue. The roll call now ends only once no new machine has
-called for as long as a silence is tolerated.
+Every agent that misses the coordinator polls etcd, and learns of the next by fetching the whole plan. While etcd has cores to spare that is no trouble to
+the one that takes over. In two runs at 100 rounds/s, with the host's load near 500, it was: once live machines were called down, and once etcd did not answer `status` at all.
+So we gave etcd one core, shared with two busy loops, and killed the coordinator.
+
+| | a successor after | live machines called down |
+|---|---|---|
+| the roll call goes on until no new machine has called for 0.6 s | none in 12 s | |
+| also, all but the first nine in turn rest for four times as long as their last poll took, 2 s at most | 1.8 s | 2, with 3 rewinds |
+| the same, resting 1.8 s at most, and the roll call waits 2.4 s for the next | 1.7 s; 1.7 s | none; none |
+
+The last is what is built. The output had no gap over 0.11 s in those two runs. The price is that among 600, a machine that dies together with the coordinator is
+replaced 2.4 s after the last of the others has called, and not 1.25 s after the takeover. Both times shrink with the cluster.
 
 ## Left as it is
 

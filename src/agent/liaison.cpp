@@ -9,7 +9,9 @@ namespace tidelock {
 namespace {
 constexpr Duration kPulsePatience = 350ms;
 constexpr Duration kTurnLength = 150ms;
+constexpr int kFirstTurns = 8;  // The rest follow each other closely.
 constexpr Duration kRedial = 2s;
+constexpr int kLongestRestPeriods = 12;  // Less than a new coordinator waits for the next machine to call.
 }  // namespace
 
 Liaison::Liaison(Loop& loop, Network& network, Store& store, PlanHolder& holder, const Machine& self)
@@ -60,7 +62,7 @@ void Liaison::tick() {
   report(false);
   const bool in_touch = followed_ != 0 && coordinator_has_store_ && now - heard_at_ < 4 * period;
   if (in_touch) pulse_.reset();
-  if (!in_touch && !polling_ && now >= poll_at_ && followed_ != self_.incarnation) poll_plan();
+  if (!in_touch && !polling_ && now >= std::max(poll_at_, rest_until_) && followed_ != self_.incarnation) poll_plan();
 }
 
 void Liaison::report_now() {
@@ -104,13 +106,21 @@ Duration Liaison::turn() const {
     if (machine.name == self_.name) break;
     rank += machine.up && machine.name != plan.coordinator.name ? 1 : 0;
   }
-  return std::min(rank, 8) * kTurnLength + std::max(rank - 8, 0) * 5ms;
+  return std::min(rank, kFirstTurns) * kTurnLength + std::max(rank - kFirstTurns, 0) * 5ms;
+}
+
+// If hundreds ask a slow etcd without a pause, the few whose turn it is to take over cannot get through.
+Duration Liaison::rest_after(Duration poll) const {
+  if (turn() <= kFirstTurns * kTurnLength) return {};
+  return std::min(4 * poll, kLongestRestPeriods * holder_.plan().report_period());
 }
 
 void Liaison::poll_plan() {
   polling_ = true;
+  polled_at_ = loop_.now();
   store_.get(kPlanKey, holder_.revision(), life_.guard([this](const std::optional<Stored>& stored) {
     polling_ = false;
+    rest_until_ = loop_.now() + rest_after(loop_.now() - polled_at_);
     poll_at_ = loop_.now() + (turn() < 3 * kTurnLength ? 25ms : holder_.plan().report_period() * 2);
     if (std::exchange(store_was_silent_, !stored) != !stored)
       spdlog::warn(stored ? "etcd answers again" : "etcd does not answer");

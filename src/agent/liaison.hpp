@@ -28,6 +28,7 @@ class Liaison {
   void receive(const Message& message);
   void update_plan(const PlanUpdate& update, const Buffer& patch);
   Duration turn() const;
+  Duration rest_after(Duration poll) const;
   void poll_plan();
   void poll_pulse();
   void take_over();
@@ -48,7 +49,9 @@ class Liaison {
   Time ticked_at_;
   Time dialled_at_{};
   Time heard_at_;
+  Time polled_at_{};
   Time poll_at_{};
+  Time rest_until_{};
   std::optional<std::pair<Revision, Time>> pulse_;  // The last seen, and since when.
   Ticker ticker_;
   Lifetime life_;

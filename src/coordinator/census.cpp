@@ -43,8 +43,10 @@ bool Census::hear(Report report) {
     patience_ = std::min(2 * patience_, kMostPatience);
     patience_changed_at_ = now;
   }
-  // Hundreds of machines fetch the plan that names this coordinator one after another.
-  if (is_new && now < roll_call_ends_) roll_call_ends_ = std::max(roll_call_ends_, now + least_patience_);
+  // Hundreds of machines fetch the plan that names this coordinator one after another, and rest if etcd is slow.
+  if (is_new && now < roll_call_ends_) {
+    roll_call_ends_ = std::max(roll_call_ends_, now + std::max(least_patience_, 16 * report_period_));
+  }
   if (!same || member.written_off) member.up_since = now;
   if (report.disk_full) member.full_at = now;
   member.report = std::move(report);
