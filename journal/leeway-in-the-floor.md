@@ -36,3 +36,20 @@ chose the row before last from one seed, and the settling test caught it.
 The constants were chosen from about 35 settings on these same simulated cases, so they may flatter the result.
 [docs/performance.md](../docs/performance.md) has the figures from real processes. The tables in the other entries on the
 clocks are from before this change.
+
+## Five seeds were too few
+
+Later the settling test failed, at 1.42 s, after changes that did not touch the clocks. So we ran its case of 100 hops on
+seeds 21 to 120, with several times for which a backlog must last:
+
+| a lasting backlog is averaged over | median settling, after a node slows | seeds over 1 s | the same, after it recovers |
+|---|---|---|---|
+| 0.3 s, as it was | 0.82 s | 28 of 100 | 0 |
+| **0.6 s** | 0.68 s | 9 | 1 |
+| 0.8 s | 0.68 s | 14 | 0 |
+| 1.2 s | 0.75 s | 16 | 1 |
+
+On seeds 1 to 20, which we tried first, 0.3 s missed in 6 and 0.6 s in none; a shorter time, a heavier weight and a smaller
+claim missed in 3 to 5. We took 0.6 s. In `clocks_bench` (one seed) it moves rates by 2% or less either way, and centring by 2
+points or less. It was not tried on real processes. **On 100 hops the aim of one second is still missed in about one seed
+of ten**, by up to a second, so an unrelated change can make that test fail again.

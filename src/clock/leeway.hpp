@@ -25,7 +25,7 @@ class Leeway {
   static constexpr double kMostExtra = 0.3;
   static constexpr double kMostBacklog = 1.5;
   static constexpr double kLastingWeight = 5;
-  static constexpr double kLastingS = 0.3;
+  static constexpr double kLastingS = 0.6;  // Long chains settle soonest at about this; see the journal.
 
   double lasting_ = 0;
 };
