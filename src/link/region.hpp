@@ -42,6 +42,7 @@ struct Seat {
   std::atomic<std::uint32_t> called;  // 1 once it may start its next turn.
   std::atomic<std::uint32_t> core;    // Of that turn, or its last.
   std::atomic<bool> pinned;
+  std::atomic<bool> waits_its_turn;  // When roused, it does not preempt what is running on its core.
   std::atomic<BellId> branch_begin;  // The bells of its branch, or just its own.
   std::atomic<BellId> branch_end;
 

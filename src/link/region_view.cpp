@@ -38,13 +38,18 @@ void RegionView::call(BellId node, Rota::Core core) {
     seat.pinned = true;
   }
   seat.called = 1;
-  // After a rewind the pid is that of a node with another seat, or of a stranger.
-  if (moves && !header().superseded) pin(seat.pid, header().rota.first_core + core);
-  if (node != self_) rouse(node);
+  if (header().superseded)
+    return;  // All are awake, and the pid may be that of a node with another seat, or a stranger's.
+  if (moves) pin(seat.pid, header().rota.first_core + core);
+  if (node == self_) return;
+  // A core that the rota left idle may be running other work, which will not hand it over.
+  if (core != core_) let_preempt(node);
+  rouse(node);
 }
 
 void RegionView::give_up_core() {
-  if (const auto core = std::exchange(core_, {})) rota().hand_over(self_, *core);
+  if (core_) rota().hand_over(self_, *core_);
+  core_.reset();
 }
 
 std::optional<RegionView::Wait> RegionView::must_wait() {

@@ -1,7 +1,7 @@
 // One process's view of a region: how it wakes the others, and how a node sleeps between its turns.
 //
 // A node that is on the rota is not woken when its bell has no reasons left, but only once it has been given a core.
-// A subclass supplies the two things that take an operating system, and a node's driver sleeps like this:
+// A subclass supplies what takes an operating system, and a node's driver sleeps like this:
 //
 //   give_up_core();
 //   while (const auto wait = must_wait()) if (sleeping on `wait` ran out of time) time_is_up();
@@ -36,6 +36,9 @@ class RegionView : public Region {
   // Ends the sleep of whoever has this bell. It may be awake already.
   virtual void rouse(BellId id) = 0;
   virtual void pin(int pid, std::uint32_t machine_core) = 0;
+  // For its next turn only.
+  virtual void let_preempt(BellId /*node*/) {}
+  Seat& own_seat() const { return bell(self_).seat; }
 
  private:
   void wake(BellId id) override;

@@ -22,10 +22,9 @@ bool futex_wait(Futex& word, std::uint32_t expected, Time until) {
   return result == 0 || errno != ETIMEDOUT;
 }
 
-// Under SCHED_BATCH, a node that is handed a core lets the last one go to sleep, and does not preempt it.
-void change_policy(int from, int to) {
+void set_policy(pid_t process, int policy) {
   const sched_param none{};
-  if (sched_getscheduler(0) == from) sched_setscheduler(0, to, &none);
+  sched_setscheduler(process, policy, &none);
 }
 
 }  // namespace
@@ -34,13 +33,26 @@ Time monotonic_now() { return std::chrono::steady_clock::now().time_since_epoch(
 
 void MappedRegion::enter(const Assignment& assignment) {
   RegionView::enter(assignment.bell, assignment.branch(), gettid());
-  if (has_rota()) change_policy(SCHED_OTHER, SCHED_BATCH);
+  sets_policy_ = has_rota() && sched_getscheduler(0) == SCHED_OTHER;
+  wait_turns();
 }
 
 void MappedRegion::leave() {
   if (!has_rota()) return;
   unpin(0);
-  change_policy(SCHED_BATCH, SCHED_OTHER);
+  if (sets_policy_) set_policy(0, SCHED_OTHER);
+}
+
+// Under SCHED_BATCH, a node that is handed a core lets the last one go to sleep, and does not preempt it.
+void MappedRegion::wait_turns() {
+  if (!sets_policy_ || own_seat().waits_its_turn) return;
+  set_policy(0, SCHED_BATCH);
+  own_seat().waits_its_turn = true;
+}
+
+void MappedRegion::let_preempt(BellId node) {
+  Seat& seat = bell(node).seat;
+  if (seat.waits_its_turn.exchange(false)) set_policy(seat.pid, SCHED_OTHER);
 }
 
 void MappedRegion::sleep(Time until) {
@@ -50,6 +62,7 @@ void MappedRegion::sleep(Time until) {
     until = kNever;
     time_is_up();
   }
+  wait_turns();
 }
 
 void MappedRegion::rouse(BellId id) {

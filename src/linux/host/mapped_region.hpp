@@ -31,10 +31,13 @@ class MappedRegion final : public RegionView {
  private:
   void rouse(BellId id) override;
   void pin(int pid, std::uint32_t machine_core) override;
+  void let_preempt(BellId node) override;
+  void wait_turns();
 
   std::shared_ptr<Mapping> mapping_;
   std::span<std::byte> bytes_;
   LoopBells loop_bells_;
+  bool sets_policy_ = false;  // It is on the rota, and nobody has chosen a scheduling policy for it.
 };
 
 }  // namespace tidelock
