@@ -107,6 +107,14 @@ These runs checked every byte. Each cell is one run, and the load changed from m
 | `SCHED_BATCH`, except when called to an idle core | 18,144 17,240 | 12,145 15,562 13,775 19,023 |
 
 We take the cause to be that a `SCHED_BATCH` node, woken on a core that the rota left idle, does not preempt a stranger there, and is pinned so
-that it cannot go elsewhere. The last row mends that at two system calls for each such wake (experiments/scheduling/preempt-on-idle-core.patch).
-It was not adopted. The hub, which wakes idle cores all the time, paid about 20% more CPU and 6% of its rate in two pairs of runs; the best run of all, at
-the quietest moment, was of the code as built; and no quiet host was to hand to settle it. On a host that is shared with other work, use `--no-rota`.
+that it cannot go elsewhere. The last row mends that at two system calls for each such wake.
+
+We held it back at first, since on the busy host the hub seemed to pay 20% more CPU for it. A quiet EPYC with 32 cores said otherwise, in alternation:
+
+| rounds/s | always `SCHED_BATCH` | except when called to an idle core |
+|---|---|---|
+| observatory | 15,803 16,894 18,088 | 17,892 16,894 18,538 |
+| observatory beside 4 busy loops | 12,562 12,718 13,029 | 14,630 14,800 15,296 |
+| hub | 21,365 20,274 24,456 | 25,019 21,728 26,192 |
+
+It lost no pair, so it is now the design. On 8 real machines of 4 cores, single runs could not tell it from the other, or from `--no-rota`.

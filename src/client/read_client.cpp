@@ -67,7 +67,7 @@ void ReadClient::give_up_in_time() {
 
 void ReadClient::learn_end() {
   if (end_known_ || std::exchange(probing_, true)) return;
-  prober_.ask_end([this](std::optional<Round> end) {
+  const auto note_end = [this](std::optional<Round> end) {
     probing_ = false;
     const Plan& plan = view_.plan();
     if (plan.state == RunState::done && !plan.logs[log_].is_feed) end = std::max(end.value_or(0), plan.options.rounds);
@@ -75,7 +75,8 @@ void ReadClient::learn_end() {
     end_known_ = true;
     rounds_.end = std::min(rounds_.end, *end);
     go_on();
-  });
+  };
+  prober_.ask_end(note_end, follow_ && !view_.plan().logs[log_].is_feed);
 }
 
 }  // namespace tidelock

@@ -36,8 +36,6 @@ struct RunOptions {
   bool operator==(const RunOptions&) const = default;
 };
 
-enum class RunState : std::uint8_t { idle, starting, running, done, stopped, failed };
-
 // What the operator has said about a machine.
 enum class Standing : std::uint8_t {
   in_service,
@@ -53,7 +51,6 @@ struct Plan : Directory {
   std::uint64_t submission = 0;  // Lets a client repeat a request whose answer it missed.
   BlobName graph;
   RunOptions options;
-  RunState state = RunState::idle;
   std::string failure;
   std::int64_t origin_unix_ns = 0;  // When round 0 was due; 0 until the next generation sets it.
 
@@ -74,7 +71,6 @@ struct Plan : Directory {
     const MachineId id = find_machine(agent.name);
     return id != kNoMachine && machines[id].incarnation == agent.incarnation;
   }
-  bool ended() const { return state == RunState::done || state == RunState::stopped || state == RunState::failed; }
   // Agents report less often in a large cluster, so that the coordinator's load has a bound.
   Duration report_period() const { return std::max<Duration>(25ms, machines.size() * 250us); }
 };

@@ -19,7 +19,8 @@ class Head {
   Epoch epoch() const { return tail_.epoch; }
   Round end() const { return end_; }
   Round committed() const { return std::min(std::max(tail_.first, replica_.synced_end()), backup_.end); }
-  bool has_room() const { return (end_ - committed()) * replica_.format().frame_bytes() < kLogWindowBytes; }
+  bool has_room() const { return !shut() && (end_ - committed()) * replica_.format().frame_bytes() < kLogWindowBytes; }
+  bool is_complete() const { return shut() && committed() == end_; }
   std::string notice() const;  // Why nothing is being committed, if the reason is known.
 
   Round heard() const { return heard_; }
@@ -37,6 +38,8 @@ class Head {
     Time time{};
   };
 
+  // Frames that arrive after the end of the run would be saved behind the backs of those who had followed it.
+  bool shut() const { return access_.directory.ended() && !access_.directory.logs[log_].is_feed; }
   void tick();
   void connect();
   void replicate(const Frames& batch);

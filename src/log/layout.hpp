@@ -86,13 +86,17 @@ struct LogLayout {
   std::string title() const;  // "feed dish3"
 };
 
+enum class RunState : std::uint8_t { idle, starting, running, done, stopped, failed };
+
 // All that it takes to find a log. Its owner updates it in place, and those who refer to it look again now and then.
 struct Directory {
   RunId run = 0;
+  RunState state = RunState::idle;
   std::vector<Machine> machines;
   std::vector<LogLayout> logs;
   bool operator==(const Directory&) const = default;
 
+  bool ended() const { return state == RunState::done || state == RunState::stopped || state == RunState::failed; }
   Holder holder(MachineId id) const { return {id, machines[id].incarnation, machines[id].disk}; }
   MachineId find_machine(const std::string& name) const;        // kNoMachine if there is none.
   LogId find_log(const std::string& name, bool is_feed) const;  // Throws BadInput.

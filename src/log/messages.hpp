@@ -78,7 +78,8 @@ struct Fetched {
   bool from_head = false;
   Round committed = 0;         // Only the head knows.
   Round next_held = kForever;  // The first round after the one asked for that this holder has.
-  TL_FIELDS(from_head, committed, next_held)
+  bool last = false;           // The head of an output will commit no more, since the run has ended.
+  TL_FIELDS(from_head, committed, next_held, last)
 };
 
 // Writer to backup, if the head does not answer it. All that follows is passed on to the head, and its answers back.

@@ -14,7 +14,8 @@ class LogReader {
   // been trimmed or lost; see obstacle().
   void read(Rounds wanted, std::function<void(Frames)> done);
   // Asks the head how much is committed. Gives nothing if there is no head just now, or the log is catching up.
-  void ask_end(std::function<void(std::optional<Round>)> done);
+  // With `for_good`, it also gives nothing while an output may yet grow.
+  void ask_end(std::function<void(std::optional<Round>)> done, bool for_good = false);
   // Lets it read that far even while the log has no head.
   void note_committed(Round end) { committed_ = std::max(committed_, end); }
 

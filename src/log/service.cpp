@@ -103,6 +103,7 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
     }
     answer.from_head = true;
     answer.committed = head->committed();
+    answer.last = head->is_complete();
     rounds.end = std::min(rounds.end, answer.committed);
   }
   const bool spectator = !session.connection->may_write();
