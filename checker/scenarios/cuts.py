@@ -27,6 +27,17 @@ def await_trimming(n):
     n.recorder.expect("progress", "every log is trimmed", True, trimmed(n.recorder.await_status(trimmed)))
 
 
+def await_deletion(n):
+    """Of what status calls trimmed now. If it were asked again, the disks would have had no time for a later trim."""
+    status = n.status()
+    firsts = {log["name"]: log["first"] for log in status["inputs"] + status["outputs"]}
+    def hoarded():
+        return [(machine.name, log) for machine in n.lab.machines for log, first in firsts.items()
+                if sum(file.first < first for file in machine.disk.log_files(n.graph, log)) > 1]
+    n.eventually(lambda: not hoarded())
+    n.recorder.expect("repair", "disks that keep more than one file of trimmed rounds", [], hoarded())
+
+
 @scenario(draw=draw_deep, retain=1000, followers_skip=True)
 def deep(n):
     """The delays along the chain add up to more than --retain keeps."""
@@ -60,13 +71,10 @@ def turnover(n):
         erase_one(n)
         lose_a_disk_in_the_dark(n)
     survive(n, n.frozen(n.victim()))
-    def hoarded():
-        firsts = {log["name"]: log["first"] for log in n.status()["inputs"] + n.status()["outputs"]}
-        return [(machine.name, log) for machine in n.lab.machines for log, first in firsts.items()
-                if sum(file.first < first for file in machine.disk.log_files(n.graph, log)) > 1]
     with n.recorder.silence():
-        n.eventually(lambda: not hoarded())
-        n.recorder.expect("repair", "disks that keep more than one file of trimmed rounds", [], hoarded())
+        await_deletion(n)
+        time.sleep(1)  # Trimming goes on for a while after the input has stopped.
+        await_deletion(n)
 
 
 def export_what_is_retained(n):

@@ -142,7 +142,8 @@ def export_and_audit(n, *options):
         archive = Path(scratch) / "archive"
         n.order("export", "--to", str(archive), *options)
         audit = subprocess.run([n.recorder.program, "audit", archive], capture_output=True, text=True)
-        n.recorder.expect("output", "the archive's audit", "identical", (audit.stdout + audit.stderr).splitlines()[0])
+        n.recorder.expect("output", f"the archive's audit and its exit code ({audit.stderr.strip()})",
+                          ["identical\n", 0], [audit.stdout, audit.returncode])
         return n.journal.note_archive(archive)
 
 
