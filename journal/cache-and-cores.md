@@ -60,6 +60,13 @@ time and the others 20%, so placement seemed to be at fault. It was not: countin
 evened that out and gave 19,065 and 19,300 (experiments/scheduling/cold-nodes.patch). One more core for each machine,
 shared with its neighbour, gave 18,083; larger branches 17,203; small pages 18,089.
 
+## What is left
+
+A profile of the observatory on the EPYC, at 20,289 rounds/s on the day of this design, has 23% of the time idle, 27% in the stages, and
+about 5% in copies and checksums for the network and the logs. Most of the rest goes into 330,000 switches between processes a second: 12%
+in the kernel's own switch and wake-up, and a long tail of short functions, which we take to be waiting for a cold TLB. A turn is already
+55 rounds, and the bound allows 64.
+
 ## The hub
 
 100 feeds into one node gave 13,400. `mix` read 256 bytes of each frame in turn, which no prefetcher follows. Reading one
