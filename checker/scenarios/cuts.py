@@ -28,14 +28,19 @@ def await_trimming(n):
 
 
 def await_deletion(n):
-    """Of what status calls trimmed now. If it were asked again, the disks would have had no time for a later trim."""
-    status = n.status()
-    firsts = {log["name"]: log["first"] for log in status["inputs"] + status["outputs"]}
-    def hoarded():
-        return [(machine.name, log) for machine in n.lab.machines for log, first in firsts.items()
-                if sum(file.first < first for file in machine.disk.log_files(n.graph, log)) > 1]
-    n.eventually(lambda: not hoarded())
-    n.recorder.expect("repair", "disks that keep more than one file of trimmed rounds", [], hoarded())
+    """The disks must be seen clean of what status calls trimmed, and again over 2 s later, which is the time between
+    two trims. The look that ends the wait is the one that is judged: another could meet a trim a moment old."""
+    clean_at, hoarded = [], []
+    def clean_twice():
+        status = n.status()
+        firsts = {log["name"]: log["first"] for log in status["inputs"] + status["outputs"]}
+        hoarded[:] = [(machine.name, log) for machine in n.lab.machines for log, first in firsts.items()
+                      if sum(file.first < first for file in machine.disk.log_files(n.graph, log)) > 1]
+        if not hoarded:
+            clean_at.append(time.monotonic())
+        return not hoarded and clean_at[-1] - clean_at[0] > 2.5
+    n.eventually(clean_twice)
+    n.recorder.expect("repair", "disks that keep more than one file of trimmed rounds", [], hoarded)
 
 
 @scenario(draw=draw_deep, retain=1000, followers_skip=True)
@@ -72,8 +77,6 @@ def turnover(n):
         lose_a_disk_in_the_dark(n)
     survive(n, n.frozen(n.victim()))
     with n.recorder.silence():
-        await_deletion(n)
-        time.sleep(1)  # Trimming goes on for a while after the input has stopped.
         await_deletion(n)
 
 
