@@ -31,15 +31,17 @@ def await_deletion(n):
     """The disks must be seen clean of what status calls trimmed, and again over 2 s later, which is the time between
     two trims. The look that ends the wait is the one that is judged: another could meet a trim a moment old."""
     clean_at, hoarded = [], []
-    def clean_twice():
+    def look():
         status = n.status()
         firsts = {log["name"]: log["first"] for log in status["inputs"] + status["outputs"]}
         hoarded[:] = [(machine.name, log) for machine in n.lab.machines for log, first in firsts.items()
                       if sum(file.first < first for file in machine.disk.log_files(n.graph, log)) > 1]
         if not hoarded:
             clean_at.append(time.monotonic())
-        return not hoarded and clean_at[-1] - clean_at[0] > 2.5
-    n.eventually(clean_twice)
+        return clean_twice()
+    def clean_twice():
+        return bool(clean_at) and clean_at[-1] - clean_at[0] > 2.5
+    n.eventually(lambda: clean_twice() or look())
     n.recorder.expect("repair", "disks that keep more than one file of trimmed rounds", [], hoarded)
 
 
