@@ -36,3 +36,17 @@ tenth. We therefore left the relay alone. Compression was not tried, since anten
 
 With all 512 feeds logged it is the same on every machine at once: each sends and receives about 480 Mbit/s, and 8 of the 11 that we
 sampled were under 25% idle.
+
+## On machines of four cores
+
+On 8 of them, at about 10,000 rounds/s, none was out of CPU: they were 22 to 64% idle, and the busiest moved 2.2 to 2.5 Gbit/s.
+We suspected the rota, since it pins nodes to cores that the tunnel needs. Single runs, at bounds 64 and 256:
+
+| | rounds/s |
+|---|---|
+| as it then was | 9,854 and 11,756; later 9,256 and 9,181, and 8,012 at bound 1,024 |
+| `--no-rota` | 7,550 and 10,791 |
+| nodes that [preempt strangers](cache-and-cores.md#strangers-on-the-cores) | 8,091 and 10,709 |
+
+So it is neither the rota nor the bound. We take it to be the tunnels' bandwidth, which is about 3 Gbit/s, but have not shown that.
+Another cluster of the same kind, an hour later, gave 12,800 to 17,100, and bare was faster there too.
