@@ -32,8 +32,9 @@ void LogReader::attempt() {
   note_committed(layout().tail.first);
   const Segment segment = layout().segment_of(wanted_.first);
   const bool follow = wanted_.first >= committed_;
-  const Rounds rounds =
-      wanted_.within({segment.rounds.first, follow ? kForever : std::min(committed_, segment.rounds.end)});
+  const Round end = follow ? kForever : std::min(committed_, segment.rounds.end);
+  // A head may still have lost rounds in memory. Whether a reader stops at them must not depend on that.
+  const Rounds rounds = wanted_.within({segment.rounds.first, std::min(end, layout().lost.next(wanted_.first))});
   fetcher_.fetch({run, log_, segment.epoch, rounds, follow}, follow ? std::vector{segment.holders[0]} : segment.holders,
                  [this](const Fetched& answer, const Frames& frames) {
                    note_committed(answer.committed);
