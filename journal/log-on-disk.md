@@ -78,3 +78,12 @@ When the backup dies, the head may have rounds that only it has. Sealing at the 
 rounds afterwards, saves a step. But if the head's disk is lost in between, the plan promises rounds that nobody has and
 that were never acknowledged, and the log is stuck. So the next pair fetches them first. It costs one more write to etcd
 in each failover. [log-seal-model.md](log-seal-model.md) has the model check.
+
+## Where a reader stops
+
+The checker found two ways in which readers disagreed with `status`. Neither gave a wrong byte, and we built only one remedy for each.
+
+- **After `stop`,** a follower could end while the head still had rounds in flight (2 of 7 runs). Asking only that nothing be in flight would
+  have let a frozen writer add more later. So a head takes no more output once the run has ended, and says when its last round is committed.
+- **Rounds damaged on both disks** were still served from the head's memory to a reader that began before them (8 of 12 runs). A reader now
+  stops at them (0 of 12). It would be better to mend the disks from that memory, and so keep the rounds; that is not built.

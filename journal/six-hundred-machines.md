@@ -45,6 +45,12 @@ So we gave etcd one core, shared with two busy loops, and killed the coordinator
 The last is what is built. The output had no gap over 0.11 s in those two runs. The price is that among 600, a machine that dies together with the coordinator is
 replaced 2.4 s after the last of the others has called, and not 1.25 s after the takeover. Both times shrink with the cluster.
 
+## Noticing a silent machine
+
+The coordinator waited six report periods, which is 0.9 s among 600, so gaps would have grown with the cluster. It now waits one period and
+475 ms, which lets a report be equally late at any size: 0.625 s among 600. The thresholds for its own pauses and for a closed connection
+had to be kept above one period. We measured no alternative. On 300 real machines no sound one was taken for dead in the run with faults.
+
 ## Left as it is
 
 - Two thirds of the coordinator's time is in the kernel, for 4,000 reports a second and their answers. Nothing of ours takes over 4%.
