@@ -32,6 +32,7 @@ class Nemesis:
         self.lab, self.recorder, self.rng = lab, recorder, rng
         self.graph, self.journal = recorder.graph, recorder.journal
         self.last = "the start"
+        self.lost = {}  # For each log, the rounds that a scenario has destroyed, as status must list them.
         self._searches = itertools.count(1)
 
     def announce(self, what):
@@ -53,13 +54,14 @@ class Nemesis:
             raise Stuck
 
     def settle(self):
-        """Demands progress, every running machine back and two copies of everything. Any one disk may go after that."""
+        """Demands progress, every running machine back and two copies of all that is not lost. Then any disk may go."""
         self.flows()
         running = sorted(machine.name for machine in self.lab.machines if machine.process)
         def state(status):
             logs = status["inputs"] + status["outputs"]
             return [sorted(machine["name"] for machine in status["machines"] if machine["up"]),
-                    [log for log in logs if log["one_copy"] or log["no_copy"] or not log["open"]]]
+                    [log for log in logs
+                     if log["one_copy"] or log["no_copy"] != self.lost.get(log["name"], []) or not log["open"]]]
         got = state(self.recorder.await_status(lambda status: state(status) == [running, []]))
         self.recorder.expect("repair", f"machines up, and logs in want, after {self.last}", [running, []], got)
         if got != [running, []]:

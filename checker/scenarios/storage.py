@@ -219,7 +219,7 @@ def expect_named(n, log, frames):
     n.journal.note("loss", log=log, first=first, end=end)
     def missing(status):
         return entry(status, log)["no_copy"]
-    wanted = [{"from": first, "to": end}]
+    n.lost[log] = wanted = [{"from": first, "to": end}]
     n.recorder.read(log, "into the loss")
     with n.recorder.silence():
         status = n.recorder.await_status(lambda status: missing(status) == wanted)
@@ -231,30 +231,40 @@ def expect_named(n, log, frames):
     n.recorder.read(log, "final", first=end).wait(n.recorder.patience_s)
 
 
-def put_back(n, log, frames):
-    """Whether an agent that still had the frames in memory mends both disks, before status calls them lost."""
-    wanted = [{"from": min(frames), "to": max(frames) + 1}]
+def not_put_back(n, log, frames):
+    """An agent that still has frames in memory may mend both disks. Returns the others, once status names just those."""
+    left = []
+    def decided(status):
+        left[:] = unmended(n, log, frames)
+        return entry(status, log)["no_copy"] == ([{"from": min(left), "to": max(left) + 1}] if left else [])
     n.recorder.read(log, "into the loss")
     with n.recorder.silence():
-        n.recorder.await_status(lambda status: entry(status, log)["no_copy"] == wanted or not unmended(n, log, frames))
-    return not unmended(n, log, frames)
+        n.recorder.await_status(decided)
+    return {round_: frames[round_] for round_ in left}
 
 
 @scenario(ends="lossy")
 def both_copies(n):
+    """Under running agents the rounds may be mended. Then the next are damaged too, when no memory can have them."""
     n.settle()
     n.flows()
+    lost, beyond = {}, {}
     with n.recorder.undisturbed():
         for log in (n.rng.choice(n.graph.feeds), n.rng.choice(list(n.graph.outputs))):
             first = n.rng.randrange(1, 100)
-            end = first + n.rng.randint(1, 20)
+            beyond[log] = first + n.rng.randint(1, 20)
             with n.frozen(*n.lab.machines):  # Or one copy might be mended before the other is damaged.
-                frames = destroy(n, log, first, end)
-            if put_back(n, log, frames):
-                n.settle()
-                with n.killed(*n.lab.machines):
-                    destroy(n, log, first, end)
-                n.flows()
+                frames = destroy(n, log, first, beyond[log])
+            lost[log] = not_put_back(n, log, frames)
+            if lost[log]:
+                expect_named(n, log, lost[log])
+        n.settle()
+        with n.killed(*n.lab.machines):
+            for log, first in beyond.items():
+                lost[log] = lost[log] or destroy(n, log, first, first + n.rng.randint(1, 20))
+            n.audit("after mending or loss")
+        n.flows()
+        for log, frames in lost.items():
             expect_named(n, log, frames)
         n.flows()
 
