@@ -67,16 +67,19 @@ void ReadClient::give_up_in_time() {
 
 void ReadClient::learn_end() {
   if (end_known_ || std::exchange(probing_, true)) return;
-  const auto note_end = [this](std::optional<Round> end) {
+  prober_.ask_end([this](std::optional<LogReader::End> answer) {
     probing_ = false;
     const Plan& plan = view_.plan();
+    // When a run stops, frames of output may be on their way to the disks, and a follower is owed those too.
+    const bool must_be_last = follow_ && !plan.logs[log_].is_feed;
+    std::optional<Round> end;
+    if (answer && (answer->last || !must_be_last)) end = answer->committed;
     if (plan.state == RunState::done && !plan.logs[log_].is_feed) end = std::max(end.value_or(0), plan.options.rounds);
     if (!end) return give_up_in_time();
     end_known_ = true;
     rounds_.end = std::min(rounds_.end, *end);
     go_on();
-  };
-  prober_.ask_end(note_end, follow_ && !view_.plan().logs[log_].is_feed);
+  });
 }
 
 }  // namespace tidelock

@@ -20,13 +20,13 @@ SyntheticFeed::SyntheticFeed(ClusterView& view, LogId log, FeedSource source, Ro
 }
 
 void SyntheticFeed::find_end() {
-  reader_.ask_end([this](std::optional<Round> end) {
+  reader_.ask_end([this](std::optional<LogReader::End> end) {
     if (!end) {
       view_.hurry();
       return view_.loop().after(20ms, life_.guard([this] { find_end(); }));
     }
     const std::size_t window = std::clamp(kAllWindowsBytes / view_.plan().logs.size(), 2 * kMiB, 16 * kMiB);
-    client_ = std::make_unique<FeedClient>(view_, log_, *end, window);
+    client_ = std::make_unique<FeedClient>(view_, log_, end->committed, window);
     client_->on_refused = [](const Refused& refused) { throw Failure(explain(refused)); };
     client_->on_acked = [this](const Acked& acked) {
       read_ = std::max(read_, acked.read);

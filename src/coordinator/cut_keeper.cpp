@@ -51,38 +51,44 @@ void CutKeeper::update(const Plan& plan, const Census& census, const Progress& p
     assess(part, plan, progress);
     choose_landmarks(part, plan);
     const bool measured = measure(part, plan, progress);
-    const Round start = plan.halted ? kForever : plan.cuts[id];
-    std::vector<Round> missed;
-    bool restoring = false;
-    for (const NodeId node : part.nodes) {
-      const Report* report = census.latest(plan.placement[node]);
-      if (report == nullptr || report->started != plan.generation) {
-        restoring = true;
-        const bool gone = start != 0 && !(part.cuts.contains(start) && part.cuts[start].contains(node));
-        wants_rewind_ |= gone && report != nullptr;
-      } else if (const auto miss = report->missed_cuts.find(id); miss != report->missed_cuts.end()) {
-        missed.insert(missed.end(), miss->second.begin(), miss->second.end());
-      }
-    }
-    part.directive.keep_from = restoring ? std::min(part.safe, start) : part.safe;
+    const Start start = start_of(id, plan, census);
+    wants_rewind_ |= start.lacks_pieces;
+    part.directive.keep_from = start.restoring ? std::min(part.safe, start.cut) : part.safe;
     if (plan.state != RunState::running) continue;
     CutSchedule& schedule = part.schedule;
-    if (measured && !restoring && !plan.halted) {
-      schedule.finish_up_to(std::max(part.safe, start - std::min<Round>(start, 1)));
-      schedule.abandon(missed);
+    if (measured && !start.restoring && !plan.halted) {
+      // No node will reach a cut before its start. The start's own pieces may still need their second copies.
+      schedule.finish_before(std::max(part.safe + 1, start.cut));
+      schedule.abandon(start.missed);
       schedule.name_next(loop_.now(), 3 * plan.report_period(), part.safe);
       part.directive.take = schedule.under_way();
     }
     // A machine has come back with a checkpoint that saves replaying all the way from an old one. Until the rate
     // is known, the last generation's last cut would pass for one, and each rewind would lead to the next.
-    const Round worth_a_rewind = schedule.rounds_in(4 * schedule.period());
-    wants_rewind_ |=
-        schedule.on_track() && !restoring && part.usable > std::max(start, schedule.front() + worth_a_rewind);
-    std::set wanted{restoring ? start : 0, part.usable.value_or(0)};
+    const Round worth_a_rewind = std::max(start.cut, schedule.front() + schedule.rounds_in(4 * schedule.period()));
+    wants_rewind_ |= schedule.on_track() && !start.restoring && part.usable > worth_a_rewind;
+    std::set wanted{start.restoring ? start.cut : 0, part.usable.value_or(0)};
     wanted.insert(part.directive.take.begin(), part.directive.take.end());
     wanted.insert(part.directive.landmarks.begin(), part.directive.landmarks.end());
     for (const Round cut : wanted) order(part, cut, plan, census, buddies);
   }
+}
+
+CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const Census& census) const {
+  const Part& part = parts_[id];
+  Start start{.cut = plan.halted ? kForever : plan.cuts[id]};
+  const auto pieces = part.cuts.find(start.cut);
+  for (const NodeId node : part.nodes) {
+    const Report* report = census.latest(plan.placement[node]);
+    if (report == nullptr || report->started != plan.generation) {
+      start.restoring = true;
+      const bool has_piece = start.cut == 0 || (pieces != part.cuts.end() && pieces->second.contains(node));
+      start.lacks_pieces |= report != nullptr && !has_piece;
+    } else if (const auto miss = report->missed_cuts.find(id); miss != report->missed_cuts.end()) {
+      start.missed.insert(start.missed.end(), miss->second.begin(), miss->second.end());
+    }
+  }
+  return start;
 }
 
 void CutKeeper::gather(const Plan& plan, const Census& census) {

@@ -19,6 +19,8 @@ class CutKeeper {
   std::optional<Round> usable(PartId part) const { return parts_[part].usable; }
   // The latest that is on two disks. Nothing before it will be needed again.
   Round safe(PartId part) const { return parts_[part].safe; }
+  // The same, or an earlier one that nodes are still going back to.
+  Round needed_from(PartId part) const { return parts_[part].directive.keep_from; }
   // Whether some part should start afresh: it waits for pieces that nobody has, or is behind a usable cut.
   bool wants_rewind() const { return wants_rewind_; }
   // Whether some cut that is kept would not be on two disks without the machines that are leaving.
@@ -45,6 +47,15 @@ class CutKeeper {
     CutDirective directive;
   };
 
+  // How the present generation is getting on in one part.
+  struct Start {
+    Round cut = 0;              // Where it began; kForever while it is halted.
+    bool restoring = false;     // Some machine has yet to start its nodes there.
+    bool lacks_pieces = false;  // And never will.
+    std::vector<Round> missed;  // Later cuts, of which some node heard too late.
+  };
+
+  Start start_of(PartId id, const Plan& plan, const Census& census) const;
   void gather(const Plan& plan, const Census& census);
   void assess(Part& part, const Plan& plan, const Progress& progress) const;
   static void choose_landmarks(Part& part, const Plan& plan);

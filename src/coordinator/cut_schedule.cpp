@@ -34,8 +34,8 @@ void CutSchedule::note_front(Time now, Round front) {
   sample_ = {now, front};
 }
 
-void CutSchedule::finish_up_to(Round cut) {
-  if (std::erase_if(under_way_, [&](Round each) { return each <= cut; }) > 0) misses_ = 0;
+void CutSchedule::finish_before(Round cut) {
+  if (std::erase_if(under_way_, [&](Round each) { return each < cut; }) > 0) misses_ = 0;
 }
 
 void CutSchedule::abandon(const std::vector<Round>& missed) {

@@ -31,7 +31,7 @@ class CutSchedule {
   }
   // Whether the rate has been measured since then.
   bool on_track() const { return on_track_; }
-  void finish_up_to(Round cut);
+  void finish_before(Round cut);
   // Some nodes heard of these too late.
   void abandon(const std::vector<Round>& missed);
   // `notice` is how long the nodes may take to hear of a cut. It must lie beyond `safe`.

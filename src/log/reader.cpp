@@ -43,14 +43,14 @@ void LogReader::attempt() {
                  });
 }
 
-void LogReader::ask_end(std::function<void(std::optional<Round>)> done, bool for_good) {
+void LogReader::ask_end(std::function<void(std::optional<End>)> done) {
   const Tail& tail = layout().tail;
   fetcher_.fetch(
       {access_.directory.run, log_, tail.epoch, {}, true}, {tail.pair[0].machine},
-      [this, for_good, sure = layout().least_sure_end(), done = std::move(done)](const Fetched& answer, const Frames&) {
+      [this, sure = layout().least_sure_end(), done = std::move(done)](const Fetched& answer, const Frames&) {
         note_committed(answer.committed);
-        const bool known = answer.from_head && answer.committed >= sure && (answer.last || !for_good);
-        done(known ? std::optional(answer.committed) : std::nullopt);
+        const bool known = answer.from_head && answer.committed >= sure;
+        done(known ? std::optional(End{answer.committed, answer.last}) : std::nullopt);
       });
 }
 

@@ -13,9 +13,12 @@ class LogReader {
   // Gives one or more frames from `wanted.first` on, however long that takes. It gives none only if that round has
   // been trimmed or lost; see obstacle().
   void read(Rounds wanted, std::function<void(Frames)> done);
+  struct End {
+    Round committed = 0;
+    bool last = false;  // It is an output of a run that has ended, and will grow no more.
+  };
   // Asks the head how much is committed. Gives nothing if there is no head just now, or the log is catching up.
-  // With `for_good`, it also gives nothing while an output may yet grow.
-  void ask_end(std::function<void(std::optional<Round>)> done, bool for_good = false);
+  void ask_end(std::function<void(std::optional<End>)> done);
   // Lets it read that far even while the log has no head.
   void note_committed(Round end) { committed_ = std::max(committed_, end); }
 

@@ -23,7 +23,7 @@ class ServedObservation final : public archive::SavedObservation {
   Round end(LogId log) override {
     std::optional<Round> end;
     LogReader reader(session_.view().access(), log);
-    reader.ask_end([&](std::optional<Round> answer) { end = answer.value_or(0); });
+    reader.ask_end([&](std::optional<LogReader::End> answer) { end = answer ? answer->committed : 0; });
     session_.run_until([&] { return end.has_value(); });
     return std::max(*end, status_.logs.at(log).committed);
   }
