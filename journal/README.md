@@ -9,6 +9,7 @@ present ones. Begin with the first four.
 - [Everyone rewinds; no link keeps a history](rewind-instead-of-history.md)
 - [Cut the graph where its links are empty](where-to-cut.md)
 - [One plan in etcd, and a coordinator with no lease](one-plan-and-a-coordinator.md)
+- [When the plan fills up](when-the-plan-fills.md)
 - [Model-checking the log's seal](log-seal-model.md)
 - [Two old disks: prove that they are old, not how much they had](two-old-disks.md)
 - [An output does not wait for its machines](outputs-catch-up.md), which replaced [Saved output waits for its witness](saved-output-waits.md)

@@ -30,4 +30,4 @@ first version let `acked` fall back by a second's worth when the coordinator and
 ## What it costs
 
 The plan is one value, so each change is sent whole to every agent, and it is limited to 1 MiB. Each failure adds a
-segment to the logs that it touches, until retention trims them.
+segment to the logs that it touches, until retention trims them or [the plan is full](when-the-plan-fills.md).

@@ -120,7 +120,8 @@ void Agent::follow_plan() {
     coordinator_.reset();
   } else if (!coordinator_) {
     PlanHolder& holder = *this;
-    coordinator_ = std::make_unique<Coordinator>(loop_, network_, store_, holder, graphs_, liaison_->deposed());
+    coordinator_ = std::make_unique<Coordinator>(loop_, network_, store_, holder, graphs_, liaison_->deposed(),
+                                                 config_.most_plan_bytes);
   }
   if (share_) share_->logs.follow_directory();
   run_nodes();

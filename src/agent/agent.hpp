@@ -15,8 +15,9 @@ struct AgentConfig {
   std::uint32_t cores = 1;
   int pid = 0;
   LogTuning log_tuning;
-  std::string page;            // The URL at which it can be watched.
-  std::uint64_t core_set = 0;  // See Machine.
+  std::size_t most_plan_bytes = Store::kMaxValueBytes;  // Tests shrink it.
+  std::string page;                                     // The URL at which it can be watched.
+  std::uint64_t core_set = 0;                           // See Machine.
 };
 
 class Agent final : private PlanHolder {

@@ -63,7 +63,7 @@ struct Plan : Directory {
   std::uint64_t rebalance = 0;           // The request that chose the homes, so that a repeat of it does nothing.
 
   TL_FIELDS(format, run, machines, logs, coordinator, submission, graph, options, state, failure, origin_unix_ns,
-            generation, halted, cuts, placement, home, processes, standings, rebalance)
+            generation, halted, cuts, placement, home, processes, standings, rebalance, full)
   bool operator==(const Plan&) const = default;
 
   Standing standing(MachineId id) const { return standings.contains(id) ? standings.at(id) : Standing::in_service; }

@@ -29,12 +29,13 @@ void keep_to_graph(Report& report, const Graph* graph) {
 }  // namespace
 
 Coordinator::Coordinator(Loop& loop, Network& network, Store& store, PlanHolder& holder, GraphCache& graphs,
-                         Incarnation presumed_dead)
+                         Incarnation presumed_dead, std::size_t most_plan_bytes)
     : loop_(loop),
       network_(network),
       store_(store),
       holder_(holder),
       graphs_(graphs),
+      room_(most_plan_bytes),
       self_(holder.plan().coordinator.incarnation),
       census_(loop, holder.plan(), presumed_dead),
       chronicle_(loop, store),
@@ -131,6 +132,7 @@ void Coordinator::step() {
     next.halted |= std::ranges::count(next.placement, lost) > 0;
   }
   if (follow_graph(plan)) run_->steer(next, census_);
+  room_.keep(next, plan, holder_.encoded_plan().size());
   if (run_) chronicle_.note_progress(plan, run_->graph(), run_->progress());
   direct_agents(next);
   if (!catching_up(next)) answer_clients();
@@ -195,6 +197,7 @@ void Coordinator::answer_clients() {
 
 Status Coordinator::status() {
   Status status = describe(holder_.plan(), census_, run_.get(), schedule_age());
+  if (auto problem = room_.problem()) status.problems.push_back(std::move(*problem));
   status.events = chronicle_.events();
   status.unix_ms = loop_.unix_time() / 1ms;
   return status;

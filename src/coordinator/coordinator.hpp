@@ -4,6 +4,7 @@
 
 #include "coordinator/chronicle.hpp"
 #include "coordinator/plan_patches.hpp"
+#include "coordinator/plan_room.hpp"
 #include "coordinator/progress_note.hpp"
 #include "coordinator/run_steering.hpp"
 #include "core/sessions.hpp"
@@ -26,7 +27,7 @@ class PlanHolder {
 class Coordinator {
  public:
   Coordinator(Loop& loop, Network& network, Store& store, PlanHolder& holder, GraphCache& graphs,
-              Incarnation presumed_dead);
+              Incarnation presumed_dead, std::size_t most_plan_bytes);
   ~Coordinator();
 
   void on_new_plan();
@@ -62,6 +63,7 @@ class Coordinator {
   Store& store_;
   PlanHolder& holder_;
   GraphCache& graphs_;
+  PlanRoom room_;
   Incarnation self_;
   Census census_;
   Chronicle chronicle_;

@@ -147,18 +147,23 @@ void RunSteering::rewind_if_needed(Plan& plan, const Census& census) const {
 // Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says.
 // So does input that its writer may yet resend, which could not be compared once it was gone.
 void RunSteering::trim(Plan& plan, const Census& census) {
-  if (plan.options.retain == kForever || plan.ended() || loop_.now() < trim_at_) return;
-  trim_at_ = loop_.now() + kTrimPeriod;
+  if (plan.options.retain == kForever) return;
+  if (loop_.now() >= trim_turn_ends_) {
+    trim_turn_ends_ = loop_.now() + kTrimPeriod;
+    trimmed_before_turn_.clear();
+    for (const LogLayout& log : plan.logs) trimmed_before_turn_.push_back(log.trimmed);
+  }
   for (LogId log = 0; log < plan.logs.size(); ++log) {
+    // Once in each turn, which spares etcd. A log that is recovering as the turn begins does not miss it.
+    if (plan.logs[log].trimmed > trimmed_before_turn_.at(log)) continue;
     const PartId part = cuts_.shape().part[graph_->log(log).node];
     const Round committed = progress_.committed(log);
-    const Round needed_from = std::min(cuts_.safe(part), cuts_.directives()[part].keep_from);
     Round unwanted = committed - std::min(committed, plan.options.retain);
     if (graph_->is_feed(log)) {
       const Holding* head = census.holding(plan.logs[log].tail.pair[0].machine, log);
       unwanted = std::min(unwanted, head == nullptr ? 0 : head->heard);
     }
-    plan.logs[log].trimmed = std::max(plan.logs[log].trimmed, std::min(unwanted, needed_from));
+    plan.logs[log].trimmed = std::max(plan.logs[log].trimmed, std::min(unwanted, cuts_.needed_from(part)));
   }
 }
 

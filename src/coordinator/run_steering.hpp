@@ -40,7 +40,8 @@ class RunSteering {
   CutKeeper cuts_;
   std::set<std::pair<LogId, Epoch>> forced_;
   std::map<LogId, Time> closed_since_;  // Of outputs.
-  Time trim_at_{};
+  Time trim_turn_ends_ = -kNever;
+  std::vector<Round> trimmed_before_turn_;  // By log.
   std::optional<Time> saved_at_;
 };
 

@@ -19,7 +19,7 @@ class Head {
   Epoch epoch() const { return tail_.epoch; }
   Round end() const { return end_; }
   Round committed() const { return std::min(std::max(tail_.first, replica_.synced_end()), backup_.end); }
-  bool has_room() const { return !shut() && (end_ - committed()) * replica_.format().frame_bytes() < kLogWindowBytes; }
+  bool has_room() const;
   bool is_complete() const { return shut() && committed() == end_; }
   std::string notice() const;  // Why nothing is being committed, if the reason is known.
 

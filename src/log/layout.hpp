@@ -88,12 +88,17 @@ struct LogLayout {
 
 enum class RunState : std::uint8_t { idle, starting, running, done, stopped, failed };
 
+inline constexpr std::string_view kWhenFull =
+    "so many failures have split the logs that the plan is full, and nothing more is acknowledged; export the run and "
+    "start another, or submit it again with --retain";
+
 // All that it takes to find a log. Its owner updates it in place, and those who refer to it look again now and then.
 struct Directory {
   RunId run = 0;
   RunState state = RunState::idle;
   std::vector<Machine> machines;
   std::vector<LogLayout> logs;
+  bool full = false;  // There is no room to list more segments, so no log takes frames.
   bool operator==(const Directory&) const = default;
 
   bool ended() const { return state == RunState::done || state == RunState::stopped || state == RunState::failed; }

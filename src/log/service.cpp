@@ -108,13 +108,14 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
   }
   const bool spectator = !session.connection->may_write();
   if (!spectator) held->note_read(rounds.first);
-  // A mender gets what is on the disk, so that damage to one copy has the other one looked at.
-  if (head != nullptr && (request.follow || spectator)) {
-    if (spectator) head->note_audience();
-    if (Buffers recent = head->recent(rounds); !recent.empty()) return session.reply(answer, std::move(recent));
-  }
-  replica->read(rounds,
-                session.request.guard([&session, answer](const Buffer& records) { session.reply(answer, {records}); }));
+  if (head != nullptr && spectator) head->note_audience();
+  Buffers recent = head != nullptr ? head->recent(rounds) : Buffers{};
+  if (!recent.empty() && (request.follow || spectator)) return session.reply(answer, std::move(recent));
+  // A mender gets what is on the disk, so that damage to one copy has the other one looked at. If that is damaged too,
+  // memory may have the last copy.
+  replica->read(rounds, session.request.guard([&session, answer, recent](const Buffer& records) {
+    session.reply(answer, records.empty() ? recent : Buffers{records});
+  }));
 }
 
 std::vector<Holding> LogService::holdings() const {

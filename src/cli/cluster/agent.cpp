@@ -86,9 +86,13 @@ int serve(const Options& options) {
   const std::string page = page_url(http, http_socket, address);
   spdlog::info("machine {} listens on {}, and has its page and metrics at {}", options.name, address, page);
   const std::uint64_t core_set = options.no_rota || options.coordinate_only ? 0 : name_of_cores();
-  const Agent agent(
-      loop, network, disk, store, host,
-      {options.name, address, options.coordinate_only ? 0 : usable_cores(), getpid(), {}, page, core_set});
+  const Agent agent(loop, network, disk, store, host,
+                    {.name = options.name,
+                     .address = address,
+                     .cores = options.coordinate_only ? 0 : usable_cores(),
+                     .pid = getpid(),
+                     .page = page,
+                     .core_set = core_set});
   const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host),
                         [&] { return glance_at(agent, options.name, disk); });
   loop.after(3s, [&] {

@@ -1,0 +1,132 @@
+// What keeps a long run with many failures within its means: room in the plan, trimming, and mending.
+#include <gmock/gmock.h>
+
+#include "client/feed_client.hpp"
+#include "client/read_client.hpp"
+#include "cluster/sim_cluster.hpp"
+#include "core/codec.hpp"
+#include "graph/graph_file.hpp"
+#include "hunt/narrator.hpp"
+#include "log/file_name.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+
+constexpr const char* kGraph = R"(
+name = "dish"
+defaults = { frame = 16 }
+node = [{ name = "dish", stage = "input", machine = "m1" }]
+output = [{ name = "out", from = "dish" }]
+)";
+constexpr LogId kFeed = 0;
+constexpr std::size_t kSmallPlanBytes = 1200;
+
+struct Housekeeping : testing::Test {
+  World world{1, Weather{}};
+  Narrator narrator{world, false};
+  SimCluster cluster{world};
+  const Graph graph = parse_graph(kGraph, "dish.toml", cluster.workload().catalog);
+  FeedClient* feeder = nullptr;
+  Acked acked;
+
+  ClusterView& view_for(Process& process) {
+    auto& view = process.emplace<ClusterView>(process.loop(), process.network(), process.store());
+    world.run_for(100ms);
+    return view;
+  }
+  void start(AgentConfig config, Round retain = kForever) {
+    cluster.add_machines(1, config);  // It starts first, and so coordinates.
+    world.run_for(100ms);
+    cluster.add_machines(3, config);
+    ASSERT_TRUE(cluster.submit(graph, {.retain = retain, .machines = 4}));
+    Process& process = world.add_computer("antenna").spawn("feed");
+    feeder = &process.emplace<FeedClient>(view_for(process), kFeed, 0, kMiB);
+    feeder->on_acked = [this](const Acked& latest) { acked = latest; };
+  }
+  bool feed(Round frames) {
+    feeder->push(Buffer(std::string(16 * frames, 'x')));
+    return world.run_until([&] { return feeder->settled(); }, world.now() + 5s);
+  }
+  const LogLayout& layout() const { return cluster.plan().logs[kFeed]; }
+  SimMachine& holder(std::size_t position) {
+    const MachineId id = layout().tail.pair[position].machine;
+    return cluster.machines()[std::stoul(cluster.plan().machines[id].name.substr(1))];
+  }
+  static void restart(SimMachine& machine) {
+    machine.computer().cut_power();
+    machine.start();
+  }
+};
+
+TEST_F(Housekeeping, APlanThatFillsUpStopsTheLogsUntilTrimmingMakesRoom) {
+  cluster.on_new_plan = [&](const Plan&) { EXPECT_LE(encode(cluster.plan()).size(), kSmallPlanBytes); };
+  start({.cores = 4, .most_plan_bytes = kSmallPlanBytes});
+  int failures = 0;
+  bool warned = false;
+  for (; feed(100) && failures < 100; ++failures) {
+    warned = testing::Value(cluster.status().value().problems, Contains(HasSubstr("% full")));
+    restart(holder(0));
+    world.run_for(2s);
+  }
+  EXPECT_GT(failures, 3);
+  EXPECT_TRUE(warned);
+  EXPECT_THAT(acked.notice, HasSubstr("the plan is full"));
+  EXPECT_THAT(cluster.status().value().problems, Contains(HasSubstr("the plan is full")));
+
+  for (int more = 0; more < 50; ++more) {
+    restart(holder(0));
+    world.run_for(2s);
+  }
+  EXPECT_FALSE(feeder->settled());
+  EXPECT_EQ(cluster.status().value().logs[kFeed].committed, 100 * failures);
+
+  ASSERT_TRUE(cluster.submit(graph, {.retain = 100, .machines = 4}));
+  EXPECT_TRUE(feed(100));
+  EXPECT_FALSE(cluster.plan().full);
+}
+
+TEST_F(Housekeeping, AGraphWithNoRoomInThePlanFailsAndSaysSo) {
+  cluster.add_machines(3, {.cores = 4, .most_plan_bytes = 600});
+  cluster.submit(graph, {.machines = 3});
+  world.run_for(1s);
+  EXPECT_EQ(cluster.plan().state, RunState::failed);
+  EXPECT_THAT(cluster.status().value().failure, HasSubstr("2 feeds and outputs are more than"));
+}
+
+TEST_F(Housekeeping, TrimmingGoesOnThoughNoCoordinatorLastsForTwoSeconds) {
+  start({.cores = 4}, 100);
+  for (int failure = 0; failure < 10; ++failure) {
+    restart(cluster.machines()[std::stoul(cluster.plan().coordinator.name.substr(1))]);
+    for (const Time until = world.now() + 1900ms; world.now() < until; world.run_for(50ms)) {
+      feeder->push(Buffer(std::string(std::size_t{16} * 10, 'x')));
+    }
+  }
+  EXPECT_GT(layout().trimmed, acked.end * 3 / 4);
+}
+
+TEST_F(Housekeeping, RoundsThatAreDamagedOnBothDisksAreMendedFromTheHeadsMemory) {
+  start({.cores = 4});
+  // A head keeps its latest rounds only while somebody with a read-only key is reading.
+  Process& process = world.add_computer("astronomer").spawn("read");
+  process.may_write = false;
+  auto& reader = process.emplace<ReadClient>(view_for(process), kFeed, Rounds{0, kForever}, true);
+  const std::function<void(std::optional<Frames>)> read_on = [&](const std::optional<Frames>&) {
+    reader.next(read_on);
+  };
+  reader.next(read_on);
+  world.run_for(100ms);
+  ASSERT_TRUE(feed(100));
+
+  const std::string path = LogFileName{kFeed, layout().tail.epoch, 0}.path(cluster.plan().run);
+  const std::string sound(holder(0).computer().drive().durable(path).value());
+  for (const std::size_t position : {0, 1}) holder(position).computer().drive().flip_bit(path, 4 * sound.size());
+  world.run_for(5s);
+  for (const std::size_t position : {0, 1}) EXPECT_TRUE(holder(position).computer().drive().durable(path) == sound);
+  EXPECT_TRUE(layout().lost.empty());
+}
+
+}  // namespace
+}  // namespace tidelock::sim
