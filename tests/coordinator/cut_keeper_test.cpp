@@ -51,5 +51,35 @@ struct LaterCut : testing::Test {
 TEST_F(LaterCut, IsNotWorthARewindIfTheNodeWillSoonBeThere) { EXPECT_FALSE(leads_to_a_rewind(kStart + 8)); }
 TEST_F(LaterCut, IsWorthARewindIfItSavesALongReplay) { EXPECT_TRUE(leads_to_a_rewind(kStart + 100'000)); }
 
+// Two machines have a cut for every 100 rounds up to 1,000, and 250 rounds are to be retained.
+std::vector<Round> landmarks_when_trimmed_to(Round trimmed) {
+  World world{1, Weather{}};
+  Loop& loop = world.add_computer("a").spawn("agent").loop();
+  Plan plan;
+  plan.run = 1;
+  plan.machines = {{.name = "m0", .incarnation = 1, .up = true}, {.name = "m1", .incarnation = 2, .up = true}};
+  plan.logs = {{.trimmed = trimmed}};
+  plan.placement = {0};
+  plan.options.retain = 250;
+  Census census(loop, plan, 0);
+  for (const Machine& machine : plan.machines) {
+    Report report{.machine = machine, .revision = 1, .run = plan.run};
+    for (Round cut = 100; cut <= 1000; cut += 100) report.shelf.push_back({cut, true, {0}});
+    census.hear(report);
+  }
+  census.update(plan, 1);
+  CutKeeper keeper{loop, std::make_shared<Graph>(parse_graph(kGraph, "one.toml", built_in_stages()))};
+  keeper.update(plan, census, {.logs = {{.committed = 1000}}, .nodes = {{}}});
+  return keeper.directives()[0].landmarks;
+}
+
+TEST(Landmarks, AreSpreadOverWhatIsRetained) {
+  EXPECT_EQ(landmarks_when_trimmed_to(750), (std::vector<Round>{800, 900, 1000}));
+}
+
+TEST(Landmarks, AreTheOldestAndTheNewestFewWhileTrimmingLags) {
+  EXPECT_EQ(landmarks_when_trimmed_to(150), (std::vector<Round>{200, 700, 800, 900, 1000}));
+}
+
 }  // namespace
 }  // namespace tidelock::sim

@@ -1,0 +1,67 @@
+#include <gtest/gtest.h>
+
+#include "core/wire.hpp"
+#include "log/service.hpp"
+#include "world/world.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+constexpr std::uint32_t kFrameBytes = 16;
+constexpr Round kFed = 100;
+
+// A feed on two machines, and writers that note every refusal, even one that should not have come.
+struct Resending : testing::Test {
+  Resending() {
+    for (Process* holder : {&head, &backup}) {
+      const auto id = static_cast<MachineId>(services.size());
+      services.push_back(&holder->emplace<LogService>(LogHost{{holder->loop(), holder->network(), directory, id},
+                                                              holder->disk(),
+                                                              directory.machines[id].incarnation,
+                                                              {},
+                                                              [] {}}));
+    }
+    feed('x');
+  }
+
+  void feed(char byte) {
+    Connection& connection = client.own(client.network().dial(head.address(), Lane::log));
+    connection.on_message = [this](const Message& message) {
+      if (message.type == Refused::kType) refusals.push_back(expect<Refused>(message).reason);
+    };
+    send(connection, Append{directory.run}, {Buffer(std::string(kFed * kFrameBytes, byte))});
+    world.run_for(100ms);
+  }
+
+  Directory directory{
+      .run = 1,
+      .machines = {{.address = "m0:1", .incarnation = 1, .up = true},
+                   {.address = "m1:1", .incarnation = 2, .up = true}},
+      .logs = {{.is_feed = true, .frame_bytes = kFrameBytes, .tail = {.pair = {Holder{0, 1}, Holder{1, 2}}}}}};
+  World world{1, Weather{}};
+  Process& head = world.add_computer("m0").spawn("agent");
+  Process& backup = world.add_computer("m1").spawn("agent");
+  Process& client = world.add_computer("desk").spawn("client");
+  std::vector<LogService*> services;
+  std::vector<Refusal> refusals;
+};
+
+TEST_F(Resending, OtherBytesAreRefused) {
+  feed('y');
+  EXPECT_EQ(refusals, std::vector{Refusal::conflict});
+}
+
+TEST_F(Resending, RoundsThatAreTrimmedWhileTheyAreBeingReadAreNotComparedAfterAll) {
+  head.computer().drive().hang(Drive::Hang::everything);
+  feed('y');
+  ASSERT_TRUE(refusals.empty());
+
+  directory.logs[0].trimmed = kFed / 2;
+  for (LogService* service : services) service->follow_directory();
+  head.computer().drive().hang(Drive::Hang::nothing);
+  world.run_for(1s);
+  EXPECT_EQ(refusals, std::vector{Refusal::trimmed});
+}
+
+}  // namespace
+}  // namespace tidelock::sim
