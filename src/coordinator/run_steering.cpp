@@ -144,8 +144,15 @@ void RunSteering::rewind_if_needed(Plan& plan, const Census& census) const {
   }
 }
 
+// The present generation may have started before the safe cut, if that became usable only after the rewind.
+Round RunSteering::round_now(const Plan& plan, NodeId node) const {
+  const NodeReport& report = progress_.nodes[node];
+  if (report.generation == plan.generation) return report.round;
+  return plan.cuts.empty() ? 0 : plan.cuts[cuts_.shape().part[node]];
+}
+
 // Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says.
-// So does input that its writer may yet resend, which could not be compared once it was gone.
+// So does input that its node has yet to read, or that its writer may yet resend, to be compared.
 void RunSteering::trim(Plan& plan, const Census& census) {
   if (plan.options.retain == kForever) return;
   if (loop_.now() >= trim_turn_ends_) {
@@ -162,6 +169,7 @@ void RunSteering::trim(Plan& plan, const Census& census) {
     if (graph_->is_feed(log)) {
       const Holding* head = census.holding(plan.logs[log].tail.pair[0].machine, log);
       unwanted = std::min(unwanted, head == nullptr ? 0 : head->heard);
+      unwanted = std::min(unwanted, round_now(plan, graph_->log(log).node));
     }
     plan.logs[log].trimmed = std::max(plan.logs[log].trimmed, std::min(unwanted, cuts_.needed_from(part)));
   }

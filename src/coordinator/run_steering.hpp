@@ -30,6 +30,7 @@ class RunSteering {
   void heed_reports(Plan& plan, const Census& census) const;
   std::vector<MachineId> placement_now(Plan& plan, const Census& census) const;
   void rewind_if_needed(Plan& plan, const Census& census) const;
+  Round round_now(const Plan& plan, NodeId node) const;
   void trim(Plan& plan, const Census& census);
   Remedy remedy_for(const Plan& plan, LogId log);
   bool finished(const Plan& plan);
