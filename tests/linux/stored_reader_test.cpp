@@ -1,35 +1,97 @@
 #include "linux/disk/stored_reader.hpp"
 
+#include "../log/records.hpp"
 #include "core/checked_file.hpp"
+#include "log/file_name.hpp"
 #include "support.hpp"
 
 namespace tidelock {
 namespace {
 
-// A stopped cluster with one output, of which no round is on disk.
+using testing::HasSubstr;
+
+// A cluster with one output, that was stopped before its last round.
 class StoredReading : public testing::Test {
  protected:
+  static constexpr Epoch kEpoch = 2;
+
   StoredReading() {
     plan.run = 1;
-    plan.machines = {{.name = "m0"}, {.name = "m1"}};
-    plan.logs = {{.name = "out", .frame_bytes = 4, .tail = {.epoch = 2, .pair = {Holder{0}, Holder{1}}}}};
+    plan.machines = {{.name = "m0"}, {.name = "m1"}, {.name = "m2"}};
+    plan.logs = {{.name = "out", .frame_bytes = 4, .tail = {.epoch = kEpoch, .pair = {Holder{0}, Holder{1}}}}};
+    for (const Machine& machine : plan.machines) create_directories(folder.path / machine.name / run_folder(plan.run));
   }
 
-  std::optional<Frames> read(Rounds rounds) {
-    folder.put("m0/" + PlanFile::path(plan.run), Buffer::join(encode_file(PlanFile{1, encode(plan)})).text());
-    return StoredReader(folder.path, "out", false, rounds).next();
+  // No record says that any round from 10 on was saved.
+  Buffer records(Round end) const {
+    return Buffer::join(Buffers{make_records(format, {0, 10}), make_records(format, {10, end}, 10)});
+  }
+  Buffer damaged(const Buffer& sound, Round round) const {
+    return with_bit_flipped(sound, 8 * round * format.record_bytes());
+  }
+  void store(const std::string& machine, const Buffer& bytes) const {
+    folder.put(machine + "/" + LogFileName{0, kEpoch, 0}.path(plan.run), bytes.text());
+  }
+  // Says where it ended.
+  Round read(Rounds rounds = {0, kForever}) {
+    folder.put("m2/" + PlanFile::path(plan.run), Buffer::join(encode_file(PlanFile{1, encode(plan)})).text());
+    StoredReader reader(folder.path, "out", false, rounds);
+    while (const auto frames = reader.next()) rounds.first = frames->end();
+    return rounds.first;
+  }
+  std::string failure() {
+    return error_of<Failure>([&] { read(); });
   }
 
+  const RecordFormat format{1, 0, kEpoch, 4};
   ScratchFolder folder;
   Plan plan;
 };
 
-TEST_F(StoredReading, EndsWhereTheSavedRoundsEnd) { EXPECT_FALSE(read({0, kForever})); }
+TEST_F(StoredReading, EndsWhereTheSavedRoundsEnd) {
+  EXPECT_EQ(read(), 0U);
+  store("m0", records(20));
+  store("m1", records(15));
+  EXPECT_EQ(read(), 15U);
+}
+
+TEST_F(StoredReading, LeavesOutRoundsThatReachedOnlyOneDiskOrWereTornOnBoth) {
+  store("m0", make_records(format, {0, 10}));
+  EXPECT_EQ(read(), 0U);
+  const Buffer zeros(std::string(5 * format.record_bytes(), '\0'));
+  for (const char* machine : {"m0", "m1"}) store(machine, Buffer::join(Buffers{records(15), zeros}));
+  EXPECT_EQ(read(), 15U);
+}
+
+TEST_F(StoredReading, GivesTheLastRoundsThoughOneMachineIsGone) {
+  store("m0", make_records(format, {0, 10}));
+  remove_all(folder.path / "m1");
+  EXPECT_EQ(read(), 10U);
+  store("m0", records(20));
+  EXPECT_EQ(read(), 20U);
+}
+
+TEST_F(StoredReading, GivesTheLastRoundsThoughEachCopyHasItsOwnDamage) {
+  store("m0", damaged(records(20), 12));
+  store("m1", damaged(records(18), 17));
+  EXPECT_EQ(read(), 18U);
+}
+
+TEST_F(StoredReading, NamesALastRoundThatIsDamagedInBothCopies) {
+  for (const char* machine : {"m0", "m1"}) store(machine, damaged(records(20), 19));
+  EXPECT_THAT(failure(), HasSubstr("lost both copies of rounds 19"));
+}
+
+TEST_F(StoredReading, DoesNotGuessTheEndIfBothMachinesAreGone) {
+  for (const char* machine : {"m0", "m1"}) remove_all(folder.path / machine);
+  EXPECT_THAT(failure(), HasSubstr("may have had more rounds"));
+  EXPECT_EQ(read({0, 0}), 0U);
+}
 
 TEST_F(StoredReading, DoesNotPassOffTheEndOfAnOutputThatWasCatchingUpAsItsTrueEnd) {
   plan.logs[0].abandoned = {{.epoch = 1, .pair = plan.logs[0].tail.pair, .ceiling = 100}};
-  EXPECT_THAT(error_of<Failure>([&] { read({0, kForever}); }), testing::HasSubstr("still catching up"));
-  EXPECT_FALSE(read({0, 0}));
+  EXPECT_THAT(failure(), HasSubstr("still catching up"));
+  EXPECT_EQ(read({0, 0}), 0U);
 }
 
 }  // namespace

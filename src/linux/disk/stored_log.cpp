@@ -46,35 +46,70 @@ StoredLog::StoredLog(const fs::path& dir, const Plan& plan, LogId log)
   }
   // The tail is saved as far as any record says so, and from there on for as long as both copies go.
   const Tail& tail = layout_.tail;
+  const Round first = std::max(tail.first, layout_.trimmed);
   const bool complete = plan.state == RunState::done && !layout_.is_feed;
-  end_ = std::max({tail.first, layout_.trimmed, complete ? plan.options.rounds : 0,
-                   commit_mark_on(tail.pair[0].machine), commit_mark_on(tail.pair[1].machine)});
+  end_ = std::max({first, complete ? plan.options.rounds : 0, commit_mark_on(tail.pair[0].machine),
+                   commit_mark_on(tail.pair[1].machine)});
   const auto sound_on = [&](const Holder& holder) {
     return format(tail.epoch).count(read_copy(holder.machine, tail.epoch, {end_, kForever}));
   };
   while (const Round count = std::min(sound_on(tail.pair[0]), sound_on(tail.pair[1]))) end_ += count;
+
+  // A copy that is gone, or that lacks a saved round, cannot show that later ones were not saved. Nor can damage.
+  std::vector<MachineId> witnesses;
+  for (const Holder& holder : tail.pair) {
+    const bool reaches_end = end_ > first ? !record_on(holder.machine, end_ - 1).empty()
+                                          : exists(dir / plan.machines[holder.machine].name / run_folder(run_));
+    if (reaches_end) witnesses.push_back(holder.machine);
+  }
+  end_is_known_ = complete || !witnesses.empty();
+  while (!witnesses.empty() && may_have_been_saved(end_, witnesses)) ++end_;
+}
+
+// They all have a record for it, and one of those is sound or none is torn.
+bool StoredLog::may_have_been_saved(Round round, const std::vector<MachineId>& witnesses) const {
+  const RecordFormat records = format(layout_.tail.epoch);
+  bool sound = false;
+  bool torn = false;
+  for (const MachineId machine : witnesses) {
+    const Buffer record = record_on(machine, round);
+    if (record.empty()) return false;
+    sound |= records.is_sound(round, record, 0);
+    torn |= records.may_be_torn(round, record, 0);
+  }
+  return sound || !torn;
 }
 
 Round StoredLog::commit_mark_on(MachineId machine) const {
   const Epoch epoch = layout_.tail.epoch;
   const auto files = files_.find({machine, epoch});
   if (files == files_.end()) return 0;
-  const auto& [first, path] = *files->second.rbegin();
-  for (Round round = first + size_of(path) / format(epoch).record_bytes(); round-- > first;) {
-    const Buffer record = read_copy(machine, epoch, {round, round + 1});
-    if (!record.empty()) return format(epoch).commit_mark(round, record, 0);
+  for (auto file = files->second.rbegin(); file != files->second.rend(); ++file) {
+    const auto& [first, path] = *file;
+    for (Round round = first + size_of(path) / format(epoch).record_bytes(); round-- > first;) {
+      const Buffer record = read_copy(machine, epoch, {round, round + 1});
+      if (!record.empty()) return format(epoch).commit_mark(round, record, 0);
+    }
   }
   return 0;
 }
 
-Buffer StoredLog::read_copy(MachineId machine, Epoch epoch, Rounds wanted) const {
+Buffer StoredLog::read_unchecked(MachineId machine, Epoch epoch, Rounds wanted) const {
   const auto files = files_.find({machine, epoch});
   if (files == files_.end() || files->second.begin()->first > wanted.first) return {};
   const auto& [first, path] = *std::prev(files->second.upper_bound(wanted.first));
   const RecordFormat records = format(epoch);
   const Round count = std::min(wanted.count(), records.fit(kLogBatchBytes));
-  return records.sound_prefix(wanted.first, read_if_possible(path, (wanted.first - first) * records.record_bytes(),
-                                                             count * records.record_bytes()));
+  const std::size_t record_bytes = records.record_bytes();
+  return records.slice(read_if_possible(path, (wanted.first - first) * record_bytes, count * record_bytes), 0);
+}
+
+Buffer StoredLog::read_copy(MachineId machine, Epoch epoch, Rounds wanted) const {
+  return format(epoch).sound_prefix(wanted.first, read_unchecked(machine, epoch, wanted));
+}
+
+Buffer StoredLog::record_on(MachineId machine, Round round) const {
+  return read_unchecked(machine, layout_.tail.epoch, {round, round + 1});
 }
 
 Frames StoredLog::read(Rounds wanted) const {

@@ -17,8 +17,10 @@ class StoredLog {
   // Each machine's folder is `dir`/its name.
   StoredLog(const std::filesystem::path& dir, const Plan& plan, LogId log);
 
-  // How many rounds are known to have been saved.
+  // How many rounds were saved. Where one copy is gone or damaged, the other's word is taken.
   Round end() const { return end_; }
+  // Otherwise both copies of the last rounds are gone, and end() is only a lower bound.
+  bool end_is_known() const { return end_is_known_; }
   // One or more frames from `wanted.first` on. Throws Failure if no folder has a sound copy of that round.
   Frames read(Rounds wanted) const;
 
@@ -26,7 +28,10 @@ class StoredLog {
   using Files = std::map<Round, std::filesystem::path>;  // By first round.
 
   RecordFormat format(Epoch epoch) const { return {run_, log_, epoch, layout_.frame_bytes}; }
-  Buffer read_copy(MachineId machine, Epoch epoch, Rounds wanted) const;
+  Buffer read_unchecked(MachineId machine, Epoch epoch, Rounds wanted) const;
+  Buffer read_copy(MachineId machine, Epoch epoch, Rounds wanted) const;  // As far as it is sound.
+  Buffer record_on(MachineId machine, Round round) const;                 // Of the tail, sound or not.
+  bool may_have_been_saved(Round round, const std::vector<MachineId>& witnesses) const;
   Round commit_mark_on(MachineId machine) const;
 
   RunId run_;
@@ -34,6 +39,7 @@ class StoredLog {
   LogLayout layout_;
   std::map<std::pair<MachineId, Epoch>, Files> files_;
   Round end_ = 0;
+  bool end_is_known_ = false;
 };
 
 }  // namespace tidelock
