@@ -30,7 +30,10 @@ void FeedPump::pump() {
   if (reader_.busy() || fetched_end_ >= end_ || waiting_bytes >= kLogBatchBytes) return;
   reader_.read({fetched_end_, end_}, [this](const Frames& frames) {
     // The round is lost. The graph waits here, and status says why: it must never go on with other bytes.
-    if (frames.records.empty()) return loop_.after(1s, life_.guard([this] { pump(); }));
+    if (frames.records.empty()) {
+      retry_.renew();
+      return loop_.after(1s, retry_.guard([this] { pump(); }));
+    }
     fetched_end_ = fetched_.emplace_back(frames).end();
     pump();
   });

@@ -25,7 +25,7 @@ class FeedPump {
   LogReader reader_;
   std::deque<Frames> fetched_;  // Read ahead, so that a trip to the log is never between a node and its next frame.
   Round fetched_end_;
-  Lifetime life_;
+  Lifetime retry_;
 };
 
 class OutputPump {
