@@ -8,6 +8,8 @@
 namespace tidelock {
 namespace {
 
+constexpr Duration kFullDiskRetry = 500ms;
+
 struct FolderLabel {
   static constexpr const char* kPath = "label";
   static constexpr std::uint32_t kFormat = 1;  // Of everything in the folder.
@@ -146,9 +148,13 @@ void Agent::run_nodes() {
 void Agent::save_plan() {
   if (!share_ || std::exchange(saving_plan_, true)) return;
   disk_.replace(PlanFile::path(plan_.run), encode_file(PlanFile{revision_, encoded_}),
-                life_.guard([this, saved = revision_](DiskResult) {
-                  saving_plan_ = false;
-                  if (saved != revision_) save_plan();
+                life_.guard([this, saved = revision_](DiskResult result) {
+                  const bool full = result == DiskResult::full;
+                  const Task go_on = life_.guard([this, full, saved] {
+                    saving_plan_ = false;
+                    if (full || saved != revision_) save_plan();
+                  });
+                  full ? loop_.after(kFullDiskRetry, go_on) : go_on();
                 }));
 }
 

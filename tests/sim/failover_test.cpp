@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include "cluster/sim_cluster.hpp"
+#include "core/checked_file.hpp"
 #include "graph/graph_file.hpp"
 #include "hunt/narrator.hpp"
 
@@ -150,6 +151,18 @@ TEST_F(Failover, AFullDiskIsForgottenOnceThereIsRoom) {
   for (Computer& each : world.computers()) each.drive().set_capacity(Drive::kAmpleBytes);
   world.run_for(6s);
   EXPECT_THAT(status().problems, testing::IsEmpty());
+}
+
+// `read --dir` finds a log's rounds by this file, and would end early with an old one.
+TEST_F(Failover, APlanThatDidNotFitOnADiskIsWrittenOnceThereIsRoom) {
+  start(3);
+  for (Computer& each : world.computers()) each.drive().set_capacity(0);
+  cluster.ask({.verb = Verb::stop}, 1s);
+  world.run_for(2s);
+  for (Computer& each : world.computers()) each.drive().set_capacity(Drive::kAmpleBytes);
+  world.run_for(1s);
+  const Buffer file(std::string(computer(1).drive().durable(PlanFile::path(cluster.plan().run)).value()));
+  EXPECT_TRUE(decode_plan(decode_file<PlanFile>(file).value().plan) == cluster.plan());
 }
 
 TEST_F(Failover, RoutesRoundAnyHungDiskUntilItAnswers) {
