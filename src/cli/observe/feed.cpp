@@ -34,7 +34,7 @@ class InputPump {
   }
 
   bool ended() const { return ended_; }
-  std::size_t leftover_bytes() const { return partial_.size(); }
+  std::size_t leftover_bytes() const { return partial_bytes_; }
 
   void resume() {
     while (!may_block_ && wants_more()) read_some();
@@ -49,19 +49,27 @@ class InputPump {
   bool wants_more() const { return !ended_ && feed_.room() > 0; }
 
   void read_some() {
-    std::size_t size = feed_.room() * frame_bytes_;
+    std::size_t size = feed_.room() * frame_bytes_ - partial_bytes_;
     if (int waiting = 0; may_block_ && ioctl(fd_, FIONREAD, &waiting) == 0) {
-      size = std::min(size, partial_.size() + std::max(waiting, 1));
+      size = std::min<std::size_t>(size, std::max(waiting, 1));
     }
-    const Buffer bytes = Buffer::build(size, [&](std::span<std::byte> to) {
-      std::ranges::copy(partial_.view(), to.begin());
-      const ssize_t got = TEMP_FAILURE_RETRY(read(fd_, &to[partial_.size()], size - partial_.size()));
-      ended_ = or_fail(got, "read standard input") == 0;
-      size = partial_.size() + got;
+    const Buffer piece = Buffer::build(size, [&](std::span<std::byte> to) {
+      size = or_fail(TEMP_FAILURE_RETRY(read(fd_, to.data(), to.size())), "read standard input");
     });
-    const std::size_t whole = size - size % frame_bytes_;
-    partial_ = bytes.slice(whole, size - whole);
-    if (whole > 0) feed_.push(bytes.slice(0, whole));
+    ended_ = size == 0;
+    if (!ended_) take(piece.slice(0, size));
+  }
+
+  // A large frame comes through a pipe in many pieces, which are joined only once.
+  void take(const Buffer& piece) {
+    partial_.push_back(piece);
+    partial_bytes_ += piece.size();
+    if (partial_bytes_ < frame_bytes_) return;
+    const Buffer bytes = Buffer::join(std::exchange(partial_, {}));
+    partial_bytes_ %= frame_bytes_;
+    const std::size_t whole = bytes.size() - partial_bytes_;
+    if (partial_bytes_ > 0) partial_.push_back(bytes.slice(whole));
+    feed_.push(bytes.slice(0, whole));
   }
 
   EventLoop& loop_;
@@ -70,7 +78,8 @@ class InputPump {
   std::size_t frame_bytes_;
   bool may_block_ = false;
   bool ended_ = false;
-  Buffer partial_;
+  Buffers partial_;
+  std::size_t partial_bytes_ = 0;
   Watch watch_;
 };
 
