@@ -22,6 +22,11 @@ The first version missed a machine whose reports reach the coordinator while not
 In the simulator the graph is back on schedule within 3.5 s, and does not rewind again while the rift lasts. Not covered: a mender cut off
 from the only other copy of an old segment, which waits for the partition to heal.
 
+The checker later showed a poor choice. A machine came back empty and was cut off from its partner alone; the partner, with the only copy of
+a feed, was set aside, and the graph stopped until the heal. So a machine that has rounds to fetch now goes first, other things being
+equal. In one run each of `stranded_mender` (seed 993869, on a busy host) that gap fell from 12.3 s to 2.1 s. If the only copy is cut off from most
+machines, the graph still waits.
+
 ## A client that cannot reach the head
 
 No machine is at fault here, so none can be set aside. The client could ask the coordinator to swap the pair, but two clients on

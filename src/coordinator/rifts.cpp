@@ -12,6 +12,25 @@ bool is_witness(const Plan& plan, MachineId machine) {
   });
 }
 
+// Whether it has yet to fetch rounds that the plan gives it, perhaps from the far side of the rift.
+bool is_mending(const Plan& plan, MachineId machine, const Report& report) {
+  for (LogId id = 0; id < plan.logs.size(); ++id) {
+    const LogLayout& log = plan.logs[id];
+    const Holding* holding = report.holding(id);
+    const auto lacks = [&](Epoch epoch, Rounds rounds) {
+      const RoundSet* copy = holding == nullptr ? nullptr : holding->copy_of(epoch);
+      return !rounds.empty() && (copy == nullptr || !copy->covers(rounds));
+    };
+    for (const Segment& segment : log.sealed) {
+      const bool listed = std::ranges::count(segment.holders, machine) > 0;
+      if (listed && lacks(segment.epoch, segment.rounds.within({log.trimmed, kForever}))) return true;
+    }
+    const bool is_next = std::ranges::count(log.tail.next, machine, &Holder::machine) > 0;
+    if (log.tail.state == TailState::copying && is_next && lacks(log.tail.epoch, log.tail.copy)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void Rifts::gather(const std::vector<const Report*>& reports, Time now) {
@@ -37,11 +56,12 @@ void Rifts::update(const Plan& plan, const std::vector<const Report*>& reports, 
     if (now - since >= kStaleComplaint) ++rifts_of[rift.first], ++rifts_of[rift.second];
   }
   // One that is in several rifts is their likely cause. One that is down already costs nothing to keep down, and one
-  // that a seal waits for costs the most.
+  // that a seal waits for costs the most. The peer of one that is mending may have the only copy.
   const auto worth = [&](MachineId id) {
     const Machine& machine = plan.machines[id];
     return std::tuple(-std::max(rifts_of[id], 1), machine.up, !seems_deaf(id), machine.name == plan.coordinator.name,
-                      is_witness(plan, id), std::ranges::count(plan.placement, id));
+                      is_witness(plan, id), !is_mending(plan, id, *reports[id]),
+                      std::ranges::count(plan.placement, id));
   };
 
   set_aside_.clear();
