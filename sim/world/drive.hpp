@@ -26,6 +26,7 @@ class Drive {
   // Called when a write has been synced, and for each file that a listing makes durable.
   std::function<void(const std::string& path, std::uint64_t offset, std::size_t size)> on_durable;
   std::uint64_t used_bytes() const { return used_bytes_; }
+  std::uint64_t bytes_asked_for() const { return bytes_asked_for_; }  // By all reads so far.
   std::uint64_t free_bytes() const { return capacity_bytes_ - std::min(capacity_bytes_, used_bytes_); }
 
   // Faults.
@@ -75,6 +76,7 @@ class Drive {
   const Weather& weather_;
   std::map<std::string, Name, std::less<>> names_;  // Never erased, so that operations can hold on to them.
   std::uint64_t used_bytes_ = 0;
+  std::uint64_t bytes_asked_for_ = 0;
   std::uint64_t capacity_bytes_ = kAmpleBytes;
   unsigned syncs_to_fail_ = 0;
   Hang hang_ = Hang::nothing;

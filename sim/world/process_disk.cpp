@@ -48,6 +48,7 @@ std::vector<FileInfo> ProcessDisk::list(const std::string& folder) {
 
 void ProcessDisk::read(const std::string& path, std::uint64_t offset, std::size_t size,
                        std::function<void(Buffer)> done) {
+  drive_.bytes_asked_for_ += size;
   later(
       [this, path, offset, size, done = timed(std::move(done))]() mutable {
         const bool fails = drive_.unreadable_ && path.ends_with(*drive_.unreadable_);

@@ -92,8 +92,8 @@ void Replica::read(Rounds wanted, std::function<void(Buffer)> done) {
   read_sound(readable(wanted), Source::cache_or_medium, std::move(done));
 }
 
-void Replica::scrub(Rounds rounds) {
-  read_sound(readable(rounds), Source::medium, [](const Buffer&) {});
+void Replica::scrub(Rounds rounds, Task done) {
+  read_sound(readable(rounds), Source::medium, [done = std::move(done)](const Buffer&) { done(); });
 }
 
 void Replica::read_sound(Rounds rounds, Source source, std::function<void(Buffer)> done) {

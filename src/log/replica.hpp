@@ -38,7 +38,7 @@ class Replica {
   // Gives sound records from `wanted.first` on: perhaps fewer, perhaps none. Damage that it meets leaves durable().
   void read(Rounds wanted, std::function<void(Buffer)> done);
   // Looks for damage in readable() rounds, on the medium itself.
-  void scrub(Rounds rounds);
+  void scrub(Rounds rounds, Task done);
   // Reads what it has of these rounds, and is not loaded() until it has.
   void doubt(Rounds rounds);
   // Lets the disk's cache forget the rounds well before this one.

@@ -38,7 +38,8 @@ class Scrubber {
 
   // Reading is all it takes: a replica forgets what is damaged, and the mender fetches it again.
   void read_next() {
-    if (gives_way()) return;
+    if (turns_owed_ > 0) return void(--turns_owed_);
+    if (!reading_.expired() || gives_way()) return;
     update_passes();
     const auto unread = [](const auto& pass) { return !pass.second.empty(); };
     auto next = std::find_if(passes_.upper_bound(last_), passes_.end(), unread);
@@ -47,19 +48,25 @@ class Scrubber {
     last_ = next->first;
     Rounds& left = next->second;
     Replica& replica = *logs_.at(last_.first).replica(last_.second);
+    // A turn pays for one batch, and the least that can be read is one record, however large.
+    turns_owed_ = replica.format().record_bytes() / kLogBatchBytes;
     const Round sound_from = replica.durable().next(left.first);
     replica.look_again(left.within({0, sound_from}));
     left.first = sound_from;
     const Rounds batch = replica.readable(left);
     if (batch.empty()) return;
     left.first = batch.end;
-    replica.scrub(batch);
+    const auto read = std::make_shared<Rounds>(batch);
+    reading_ = read;
+    replica.scrub(batch, [read] {});
   }
 
   HeldLogs& logs_;
   std::map<Key, Rounds> passes_;  // What is left of each segment's present pass.
   Key last_;
   int turns_given_ = 0;
+  std::size_t turns_owed_ = 0;
+  std::weak_ptr<Rounds> reading_;  // Until the read ends, even if its replica has gone and no callback runs.
   Ticker ticker_;
 };
 

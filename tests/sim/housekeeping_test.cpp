@@ -28,7 +28,7 @@ struct Housekeeping : testing::Test {
   World world{1, Weather{}};
   Narrator narrator{world, false};
   SimCluster cluster{world};
-  const Graph graph = parse_graph(kGraph, "dish.toml", cluster.workload().catalog);
+  Graph graph = parse_graph(kGraph, "dish.toml", cluster.workload().catalog);
   FeedClient* feeder = nullptr;
   Acked acked;
 
@@ -126,6 +126,32 @@ TEST_F(Housekeeping, RoundsThatAreDamagedOnBothDisksAreMendedFromTheHeadsMemory)
   world.run_for(5s);
   for (const std::size_t position : {0, 1}) EXPECT_TRUE(holder(position).computer().drive().durable(path) == sound);
   EXPECT_TRUE(layout().lost.empty());
+}
+
+TEST_F(Housekeeping, TheScrubReadsNoFasterWhenFramesAreLarge) {
+  std::string text = kGraph;
+  graph = parse_graph(text.replace(text.find("16"), 2, "4194304, delay = 1, bound = 2"), "large.toml",
+                      cluster.workload().catalog);
+  start({.cores = 4});
+  ASSERT_TRUE(feed(4 * kMiB / 16));
+  world.run_for(1s);
+  const Drive& drive = holder(1).computer().drive();
+  const std::uint64_t before = drive.bytes_asked_for();
+  world.run_for(5s);
+  EXPECT_GT(drive.bytes_asked_for() - before, 20 * kMiB);
+  EXPECT_LT(drive.bytes_asked_for() - before, 55 * kMiB);
+}
+
+TEST_F(Housekeeping, TheScrubDoesNotPileReadsOnADiskThatHangs) {
+  start({.cores = 4});
+  ASSERT_TRUE(feed(100));
+  world.run_for(1s);
+  Drive& drive = holder(1).computer().drive();
+  drive.hang(Drive::Hang::everything);
+  world.run_for(200ms);
+  const std::uint64_t before = drive.bytes_asked_for();
+  world.run_for(3s);
+  EXPECT_EQ(drive.bytes_asked_for(), before);
 }
 
 }  // namespace
