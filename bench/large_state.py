@@ -10,7 +10,9 @@ import socket
 import time
 from pathlib import Path
 
-from harness import Cluster, Graph, Observation
+from harness import Cluster, Graph, Observation, longest_gap
+
+ROUND_ON_SLATE = slice(64, 72)  # See src/node/slate.hpp.
 
 GRAPH = """
 name = "large"
@@ -28,7 +30,7 @@ def longest_node_stall(pid, seconds):
     with open(slate, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as memory:
         longest, last, since, end = 0, None, 0, time.monotonic() + seconds
         while (now := time.monotonic()) < end:
-            if (round_ := memory[64:72]) != last:
+            if (round_ := memory[ROUND_ON_SLATE]) != last:
                 last, since = round_, time.monotonic()
             longest = max(longest, now - since)
             time.sleep(0.0002)
@@ -67,8 +69,32 @@ def most_used(cluster, seconds):
     return memory, disk
 
 
-def large(cluster):
+def large_node(cluster):
     return cluster.status()["nodes"][1]
+
+
+def measure_calm(cluster, run, pool, options):
+    machines = sorted(cluster.status()["machines"], key=lambda each: each["name"])
+    start = time.monotonic()
+    node = pool.apply_async(longest_node_stall, (large_node(cluster)["pid"], options.seconds))
+    agents = pool.starmap_async(longest_agent_stall, [(each["address"], options.seconds) for each in machines])
+    memory, disk = most_used(cluster, options.seconds)
+    status = cluster.status()
+    pool.close()
+    pool.join()
+    print(f"longest stall: node {node.get() * 1e3:.0f} ms, agents m0 to m2 {[round(s * 1e3) for s in agents.get()]} ms, "
+          f"saved output {longest_gap(run.reader.arrivals, start) * 1e3:.0f} ms; {status['rewinds']} rewinds")
+    print(f"most on one machine: {memory / 1e6:.0f} MB in its agent, {disk / 1e6:.0f} MB of checkpoint files; "
+          f"the checkpoint is {(status['nodes'][1]['round'] - status['checkpoint']) / options.rate:.1f} s old")
+
+
+def measure_recoveries(cluster, run, options):
+    faults = {"node": lambda: os.kill(large_node(cluster)["pid"], signal.SIGKILL), "machine": lambda: cluster.kill("m1")}
+    for what, fault in faults.items():
+        start = time.monotonic()
+        fault()
+        run.reader.wait_for(run.reader.seen() + 4 * options.rate)
+        print(f"its {what} killed: output paused for {longest_gap(run.reader.arrivals, start) * 1e3:.0f} ms")
 
 
 def main():
@@ -80,24 +106,8 @@ def main():
     with multiprocessing.Pool(4) as pool, Cluster(3) as cluster:
         run = Observation(cluster, Graph(GRAPH.format(pages=options.pages)), (options.seconds + 11) * options.rate, rate=options.rate)
         run.reader.wait_for(options.rate)
-        machines = sorted(cluster.status()["machines"], key=lambda each: each["name"])
-        start = time.monotonic()
-        node = pool.apply_async(longest_node_stall, (large(cluster)["pid"], options.seconds))
-        agents = pool.starmap_async(longest_agent_stall, [(each["address"], options.seconds) for each in machines])
-        memory, disk = most_used(cluster, options.seconds)
-        status = cluster.status()
-        pool.close()
-        pool.join()
-        print(f"longest stall: node {node.get() * 1e3:.0f} ms, agents m0 to m2 {[round(s * 1e3) for s in agents.get()]} ms, "
-              f"saved output {run.reader.longest_gap(start) * 1e3:.0f} ms; {status['rewinds']} rewinds")
-        print(f"most on one machine: {memory / 1e6:.0f} MB in its agent, {disk / 1e6:.0f} MB of checkpoint files; "
-              f"the checkpoint is {(status['nodes'][1]['round'] - status['checkpoint']) / options.rate:.1f} s old")
-
-        for what, fault in (("node", lambda: os.kill(large(cluster)["pid"], signal.SIGKILL)), ("machine", lambda: cluster.kill("m1"))):
-            start = time.monotonic()
-            fault()
-            run.reader.wait_for(run.reader.seen() + 4 * options.rate)
-            print(f"its {what} killed: output paused for {run.reader.longest_gap(start) * 1e3:.0f} ms")
+        measure_calm(cluster, run, pool, options)
+        measure_recoveries(cluster, run, options)
         print(f"every byte is right, after {run.finish().status['rewinds']} rewinds")
 
 

@@ -10,13 +10,13 @@ from harness import Cluster, Graph, Observation, delays, percentile
 
 
 def acknowledged_by_all(antennas):
-    """A (time, rounds so far) record of the rounds that every feed has had acknowledged."""
+    """A timeline of the rounds that every feed has had acknowledged."""
     events = sorted((at, rounds, i) for i, antenna in enumerate(antennas) for at, rounds in antenna.acked)
-    latest, record = [0] * len(antennas), []
+    latest, timeline = [0] * len(antennas), []
     for at, rounds, i in events:
         latest[i] = rounds
-        record.append((at, min(latest)))
-    return record
+        timeline.append((at, min(latest)))
+    return timeline
 
 
 def lateness(antenna):

@@ -3,12 +3,7 @@
 import argparse
 import time
 
-from harness import Cluster, Graph, Observation
-
-
-def longest_gap(records, start, end):
-    times = [at for at, _ in records]
-    return max(b - a for a, b in zip(times, times[1:]) if b >= start and a <= end)
+from harness import Cluster, Graph, Observation, longest_gap
 
 
 def steps(cluster, graph):

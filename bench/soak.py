@@ -47,7 +47,7 @@ def restart_etcd(cluster, _):
 FAULTS = {fault.__name__: fault for fault in (kill_node, freeze_machine, restart_machine, wipe_machine, restart_etcd)}
 
 
-def longest_gap(reader, arrivals_before):
+def longest_gap_since(reader, arrivals_before):
     """Its length and its start. One that is still going on counts too."""
     times = [at for at, _ in reader.arrivals[max(0, arrivals_before - 1):]]
     times += [time.monotonic()] * (reader.seen() < reader.rounds)
@@ -85,7 +85,7 @@ def main():
             fault(cluster, rng)
             time.sleep(max(0, began + min(25, options.period - 2) - time.monotonic()))
             lag_s = min(seconds, time.monotonic() - run.started) - run.reader.seen() / options.rate
-            gap_s, gap_began = longest_gap(run.reader, seen)
+            gap_s, gap_began = longest_gap_since(run.reader, seen)
             print(f"at {began - run.started:4.0f} s: {fault.__name__:15} gap {gap_s:.2f} s, {gap_began - began:4.1f} s later; "
                   f"then {lag_s:.1f} s behind, {usage(cluster)}", flush=True)
         run.finish()

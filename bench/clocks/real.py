@@ -9,20 +9,18 @@
 """
 import argparse
 import contextlib
-import json
 import math
 import os
 import random
 import re
 import signal
-import statistics
 import subprocess
 import sys
 import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import SCRATCH, SEED, Cluster, Graph, Observation, delays, percentile
+from harness import SCRATCH, SEED, Cluster, Graph, Observation, Trace, delays, longest_gap, percentile
 
 PACINGS = ("floor", "greedy", "barrier")
 
@@ -32,49 +30,6 @@ def drifting_chain():
     works = random.Random(SEED).sample(range(500, 1001, 17), 30)
     text = Graph.generate("chain").path.read_text()
     return Graph(re.sub(r'(stage = "mix"\nparams = \{ seed = \d+)', lambda found: f"{found[1]}, work = {works.pop()}", text))
-
-
-class Trace:
-    """Records while it is entered."""
-
-    def __init__(self, cluster, path):
-        self.cluster, self.path = cluster, path
-
-    def __enter__(self):
-        with open(self.path, "w") as file:
-            self.process = self.cluster.spawn("trace", "--seconds", 600, stdout=file)
-        while not self.path.stat().st_size:
-            time.sleep(0.005)
-        self.began, self.cpu_s = time.monotonic(), self.cluster.cpu_seconds()
-        return self
-
-    def __exit__(self, *_):
-        self.cpu_s, self.seconds = self.cluster.cpu_seconds() - self.cpu_s, self.now()
-        self.process.kill()
-        self.process.wait()
-        self.heading, *self.samples = map(json.loads, self.path.read_text().split("\n")[:-1])
-
-    def now(self):
-        return time.monotonic() - self.began
-
-    def stalled(self):
-        ticks, stalled = (self.samples[-1][key] - self.samples[0][key] for key in ("ticks", "stalled_ticks"))
-        return f"{stalled / max(1, ticks):.1%}"
-
-    def centred(self):
-        return f"{statistics.mean(16 <= frames <= 48 for sample in self.samples for frames in sample['occupancies']):.0%}"
-
-    def settling(self, start, end):
-        """How long after `start` some node's rate, over 200 ms, was last 5% off the median node's, and off the final rate."""
-        samples = [sample for sample in self.samples if start <= sample["time_s"] < end]
-        final = statistics.mean(rate for sample in samples[len(samples) // 2:] for rate in sample["rates"])
-        apart = unsettled = start
-        for i in range(4, len(samples) + 1):
-            rates = [statistics.mean(node) for node in zip(*(sample["rates"] for sample in samples[i - 4:i]))]
-            def off(aim): return any(abs(rate - aim) > 0.05 * aim for rate in rates)
-            apart = samples[i - 1]["time_s"] if off(statistics.median(rates)) else apart
-            unsettled = samples[i - 1]["time_s"] if off(final) else unsettled
-        return f"{final:.0f}", f"{apart - start:.2f} s", f"{unsettled - start:.2f} s"
 
 
 class Bench:
@@ -140,7 +95,7 @@ def pause(bench):
             woke, cpu_s = time.monotonic(), bench.cluster.cpu_seconds() - cpu_s
             reader.wait_for(168_000)
     last_late = max(at for at, seen in reader.arrivals if at - seen / 20_000 > usual_lag + 0.25)
-    gap = max(b[0] - a[0] for antenna in bench.run.antennas for a, b in zip(antenna.acked, antenna.acked[1:]))
+    gap = max(longest_gap(antenna.acked) for antenna in bench.run.antennas)
     return f"{last_late - woke:.2f} s", f"{gap:.2f} s", f"{cpu_s / 2:.2f}"
 
 
@@ -214,14 +169,19 @@ def live_observatory(bench):
 
 def idle(bench):
     """900 nodes on 8 machines that wait for a feed | cores used by agents and nodes | ticks a second"""
+    def used():
+        return bench.cluster.cpu_seconds(), sum(node["ticks"] for node in bench.cluster.status()["nodes"])
+
     with Cluster(8) as bench.cluster:
         bench.cluster.call("submit", TWO_LIVE.path, "--machines", 8)
         time.sleep(2)
-        def read(): return bench.cluster.cpu_seconds(), sum(node["ticks"] for node in bench.cluster.status()["nodes"])
-        before, _, after = read(), time.sleep(3), read()
+        before = used()
+        time.sleep(3)
+        after = used()
     return f"{(after[0] - before[0]) / 3:.2f}", f"{(after[1] - before[1]) / 3:.0f}"
 
 
+# Each case gives a row of its table, whose heading is its docstring. These are the contenders, unless --with names others.
 CASES = {case: ("greedy", "floor") for case in (drift, step, pause)} | {contention: ("greedy", "floor") * 3}
 CASES |= {case: PACINGS for case in (chain, observatory, live_chain, live_observatory)} | {idle: ("floor",)}
 

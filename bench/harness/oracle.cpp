@@ -1,5 +1,5 @@
-// The right bytes for a graph of reference stages, quickly, and with none of the runtime's code. bench/harness.py
-// builds it and describes the graph on its standard input.
+// The right bytes for a graph of reference stages, quickly, and with none of the runtime's code. graph.py builds
+// it and describes the graph on its standard input.
 //
 // In `noise` and `mix`, word j depends only on words with the same j mod 1024. So the 1024 columns are cut into strips,
 // and each thread runs the whole graph on one strip, which fits in its cache.
