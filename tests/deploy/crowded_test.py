@@ -1,12 +1,33 @@
 """Machines with far more nodes than cores, where nodes take turns by a rota and links borrow their memory."""
+import contextlib
+import ctypes
 import os
 import random
 import signal
 import unittest
 
-from support import Cluster, Graph, Observation, eventually
+from support import Cluster, Graph, Observation, eventually, named
 
 CORES = sorted(os.sched_getaffinity(0))
+PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
+
+
+def ptrace(request, pid):
+    if ctypes.CDLL(None, use_errno=True).ptrace(request, pid, None, None) != 0:
+        raise OSError(ctypes.get_errno(), "ptrace")
+
+
+@contextlib.contextmanager
+def frozen_unnoticed(pid):
+    """An agent replaces a node that a signal has stopped, after six seconds. Of a debugger's stop it is never told."""
+    ptrace(PTRACE_SEIZE, pid)
+    ptrace(PTRACE_INTERRUPT, pid)
+    assert os.WIFSTOPPED(os.waitpid(pid, 0)[1])
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)  # Until its debugger has, its agent cannot.
 
 
 def uneven_tree(draw, name, feeds):
@@ -48,6 +69,7 @@ class CrowdedTest(unittest.TestCase):
             self.assertGreaterEqual(run.finish().status["rewinds"], 1)
 
     def test_a_frozen_node_does_not_keep_the_only_core_from_another_part_of_the_graph(self):
+        """How soon it lets go is a matter for simulated time: see tests/agent/frozen_node_test.cpp."""
         os.sched_setaffinity(0, CORES[-1:])
         draw = random.Random(2)
         graph = Graph('name = "two"\n' + uneven_tree(draw, "a", 12) + uneven_tree(draw, "b", 12))
@@ -56,19 +78,18 @@ class CrowdedTest(unittest.TestCase):
             run = Observation(cluster, Graph(for_m0), 10**9)
             other = run.readers[1]
             other.wait_for(200)
-            frozen = next(node for node in cluster.status()["nodes"] if node["name"] == "a0")
-            os.kill(frozen["pid"], signal.SIGSTOP)
-            goal = other.seen() + 2000  # More than was on its way.
-            eventually(lambda: other.seen() > goal)
-            self.assertEqual(cluster.status()["rewinds"], 0)  # So it did not wait for the node to be replaced.
+            with frozen_unnoticed(named(cluster.status()["nodes"], "a0")["pid"]):
+                goal = other.seen() + 2000  # More than was on its way.
+                eventually(lambda: other.seen() > goal)
+                self.assertEqual(cluster.status()["rewinds"], 0)  # A rewind would have freed the core too.
 
     def test_status_does_not_blame_nodes_that_are_behind_only_because_their_branch_runs_on_demand(self):
         os.sched_setaffinity(0, CORES[-2:])
         with Cluster(2) as cluster:
             run = Observation(cluster, Graph.generate("chain --hops 30"), 10**9, rate=100)
             run.reader.wait_for(150)
-            eventually(lambda: cluster.status()["held_back_by"] is None, 20)
+            eventually(lambda: cluster.status()["held_back_by"] is None, patience_s=20)
 
 
 if __name__ == "__main__":
-    unittest.main()
+    unittest.main(warnings="ignore")
