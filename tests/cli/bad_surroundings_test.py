@@ -28,7 +28,10 @@ class BadSurroundings(Case):
         (self.scratch / "key").write_bytes(tidelock("key", "new"))
         deaf = self.enterContext(socket.socket())
         deaf.bind(("127.0.0.1", 0))
-        self.no_etcd = f"127.0.0.1:{deaf.getsockname()[1]}"
+        self.pose_as_etcd(deaf)
+
+    def pose_as_etcd(self, sink):
+        self.no_etcd = f"127.0.0.1:{sink.getsockname()[1]}"
         self.nowhere = ("--etcd", f"http://{self.no_etcd}", "--key", self.scratch / "key")
 
     def agent(self, folder, port=0):
@@ -41,21 +44,22 @@ class BadSurroundings(Case):
             for done in pool.map(lambda command: attempt(*command, *self.nowhere), commands):
                 self.assert_one_line(done, 1, f"cannot reach .*{self.no_etcd}")
 
-    def test_an_agent_says_that_it_waits_for_etcd(self):
+    def assert_an_agent_says_that_it_waits(self):
         with subprocess.Popen([PROGRAM, *self.agent(self.scratch / "spare")], stderr=subprocess.PIPE, text=True) as agent:
             said = next(line for line in agent.stderr if "error" in line)
             agent.terminate()
         self.assertRegex(said, f"cannot reach .*{self.no_etcd}.*still trying")
+
+    def test_an_agent_says_that_it_waits_for_etcd(self):
+        self.assert_an_agent_says_that_it_waits()
 
     def test_an_agent_whose_name_is_an_unset_variable_is_refused(self):
         nameless = ["" if word == "spare" else word for word in self.agent(self.scratch / "folder")]
         self.assert_one_line(attempt(*nameless), 2, "--name is empty")
 
     def test_an_etcd_that_never_answers_is_named_too(self):
-        with socket.create_server(("127.0.0.1", 0)) as mute:
-            self.no_etcd = f"127.0.0.1:{mute.getsockname()[1]}"
-            self.nowhere = ("--etcd", f"http://{self.no_etcd}", *self.nowhere[2:])
-            self.test_an_agent_says_that_it_waits_for_etcd()
+        self.pose_as_etcd(self.enterContext(socket.create_server(("127.0.0.1", 0))))
+        self.assert_an_agent_says_that_it_waits()
 
     def test_a_busy_port_is_named(self):
         with socket.create_server(("127.0.0.1", 0)) as taken:

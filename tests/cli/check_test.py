@@ -6,7 +6,7 @@ import unittest
 from support import PROGRAM, ROOT
 
 
-def tidelock(command, shape, *options):
+def on_graph(command, shape, *options):
     graph = subprocess.check_output([sys.executable, ROOT / "tools/graphs.py", *shape.split()], text=True)
     return subprocess.run([PROGRAM, command, "/dev/stdin", *options], input=graph, capture_output=True, text=True)
 
@@ -14,26 +14,26 @@ def tidelock(command, shape, *options):
 class Check(unittest.TestCase):
     def test_every_generated_graph_can_run_at_its_rate(self):
         for shape in ("observatory", "observatory --live --feeds 2", "chain", "all-to-all", "hub", "zipf"):
-            done = tidelock("check", shape)
+            done = on_graph("check", shape)
             self.assertEqual(done.returncode, 0, done.stderr)
             self.assertNotIn("rounds/s", done.stderr)
 
     def test_the_observatory_has_its_900_nodes_and_few_warnings(self):
-        done = tidelock("check", "observatory --live")
+        done = on_graph("check", "observatory --live")
         self.assertIn("nodes 900, links 915, feeds 512, outputs 2", done.stdout)
         self.assertIn("303 TB an hour", done.stdout)
         self.assertLessEqual(len(done.stderr.splitlines()), 4)
 
     def test_a_long_round_trip_names_the_bound_that_fixes_it(self):
-        self.assertIn("raise every bound to at least 101", tidelock("check", "chain", "--round-trip", "5ms").stderr)
-        self.assertEqual(tidelock("check", "chain --bound 101", "--round-trip", "5").stderr, "")
+        self.assertIn("raise every bound to at least 101", on_graph("check", "chain", "--round-trip", "5ms").stderr)
+        self.assertEqual(on_graph("check", "chain --bound 101", "--round-trip", "5").stderr, "")
 
     def test_a_tight_feedback_loop_asks_for_delay(self):
-        self.assertRegex(tidelock("check", "observatory", "--round-trip", "5ms").stderr, "no bound allows .* total delay")
+        self.assertRegex(on_graph("check", "observatory", "--round-trip", "5ms").stderr, "no bound allows .* total delay")
 
     def test_reference_refuses_an_unknown_output_and_an_unfed_input(self):
         for shape, output, message in (("chain", "otu", "did you mean 'out'"), ("chain --live", "out", "--synthetic")):
-            done = tidelock("reference", shape, "--rounds", "1", "--output", output)
+            done = on_graph("reference", shape, "--rounds", "1", "--output", output)
             self.assertEqual(done.returncode, 2)
             self.assertIn(message, done.stderr)
 

@@ -1,13 +1,13 @@
 """Follows docs/tutorial-stage.md as a user would: against an installed Tidelock, outside the repository."""
 import array
-import os
 import shutil
 import subprocess
 import tempfile
 import unittest
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
+from support import BUILD, ROOT
+
 EXAMPLE = ROOT / "examples/moving_average"
 
 
@@ -19,7 +19,7 @@ class Tutorial(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         cls.scratch = Path(cls.enterClassContext(tempfile.TemporaryDirectory()))
-        succeed("cmake", "--install", os.environ.get("TIDELOCK_BUILD", ROOT / "build"), "--prefix", cls.scratch)
+        succeed("cmake", "--install", BUILD, "--prefix", cls.scratch)
         cls.program = cls.scratch / "bin/tidelock"
         cls.graph = cls.build("good")
 

@@ -1,3 +1,4 @@
+"""`trace` and `status` show what the clocks are doing, and what holds a graph back."""
 import json
 import subprocess
 import sys

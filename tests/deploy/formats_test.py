@@ -39,7 +39,7 @@ class AnotherVersion(unittest.TestCase):
         for plan in folder.glob("*/runs/*/plan"):
             plan.write_bytes(checked_file([1, pack([99])]))
         result = attempt("read", "--dir", folder, "science")
-        self.assertEqual((result.returncode, result.stdout), (1, ""))
+        self.assertEqual((result.returncode, result.stdout), (1, b""))
         self.assertIn("format 99", result.stderr)
 
     def test_clients_and_agents_name_its_wire_version(self):
@@ -50,7 +50,7 @@ class AnotherVersion(unittest.TestCase):
                 server = socket.create_server(("127.0.0.1", int(machine["address"].split(":")[1])))
                 threading.Thread(target=greet_as_version_99, args=[server], daemon=True).start()
             for command in (["status"], ["read", "science"], ["feed", "feed0"]):
-                result = attempt(*command, *cluster.address, input="x" * 4096)
+                result = attempt(*command, *cluster.address, input=bytes(4096))
                 self.assertEqual(result.returncode, 1)
                 self.assertIn("version 99", result.stderr)
             cluster.start("m0")

@@ -6,7 +6,7 @@ import unittest
 import urllib.request
 
 from impostor import CHECKPOINT, CONTROL, LANES, LOG, Impostor
-from support import Clients, Cluster, Observation, Reader, attempt, eventually, small_graph
+from support import Clients, Cluster, Observation, Reader, attempt, eventually, small_graph, tidelock
 
 RATE = 200
 REPORT, REQUEST, ANSWER = 1, 4, 5
@@ -14,16 +14,22 @@ APPEND, REFUSED, REPLICATE, FETCH, FETCHED = 1, 3, 4, 6, 7
 WANT_PIECES, CHUNK = 1, 2
 
 
+def call_etcd(url, verb, **fields):
+    request = {name: base64.b64encode(value).decode() for name, value in fields.items()}
+    with urllib.request.urlopen(f"{url}/v3/kv/{verb}", json.dumps(request).encode()) as reply:
+        return json.load(reply)
+
+
 class OnARunningGraph(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         cls.graph = small_graph()
         cls.cluster = cls.enterClassContext(Cluster(3))
-        cls.etcd = cls.cluster.address[1]
+        cls.etcd = cls.cluster.etcd
         cls.observation = Observation(cls.cluster, cls.graph, 1000 * RATE, rate=RATE)
         cls.observation.reader.wait_for(RATE)
         cls.readers_key = cls.cluster.root / "readers.key"
-        cls.readers_key.write_text(attempt("key", "read-only", cls.cluster.root / "key").stdout)
+        cls.readers_key.write_bytes(tidelock("key", "read-only", cls.cluster.root / "key"))
 
     def tearDown(self):
         """Whatever was tried, the agents live, and the graph goes on to the right bytes."""
@@ -44,7 +50,7 @@ class OnARunningGraph(unittest.TestCase):
 
     def test_the_read_only_key_is_refused_by_every_command_that_changes_something(self):
         for command in self.changes():
-            result = attempt(*command, "--etcd", self.etcd, "--key", self.readers_key, input="x" * 4096 * 1000)
+            result = attempt(*command, "--etcd", self.etcd, "--key", self.readers_key, input=bytes(4096 * 1000))
             self.assertEqual(result.returncode, 2, command)
             self.assertIn("read-only", result.stderr)
 
@@ -80,36 +86,28 @@ class OnARunningGraph(unittest.TestCase):
             self.assertEqual((result.returncode, len(lines)), (1, 1), (command, lines))
             self.assertIn("wrong key", lines[0])
 
-    def call_etcd(self, verb, **fields):
-        request = {name: base64.b64encode(value).decode() for name, value in fields.items()}
-        with urllib.request.urlopen(f"{self.etcd}/v3/kv/{verb}", json.dumps(request).encode()) as reply:
-            return json.load(reply)
-
     def test_garbage_and_old_values_in_etcd_do_not_even_stop_a_failover(self):
-        old_plan = base64.b64decode(self.call_etcd("range", key=b"/tidelock/plan")["kvs"][0]["value"])
+        old_plan = base64.b64decode(call_etcd(self.etcd, "range", key=b"/tidelock/plan")["kvs"][0]["value"])
         self.cluster.call("drain", "m1")
         for value in (b"", os.urandom(300), old_plan[:-1], old_plan):
             for name in (b"plan", b"pulse", b"progress"):
-                self.call_etcd("put", key=b"/tidelock/" + name, value=value)
+                call_etcd(self.etcd, "put", key=b"/tidelock/" + name, value=value)
         status = self.cluster.status()
         self.assertEqual([machine["name"] for machine in status["machines"] if machine["drained"]], ["m1"])
         self.cluster.call("drain", "m1", "--undo")
         self.cluster.kill(status["coordinator"])
-        self.call_etcd("put", key=b"/tidelock/plan", value=old_plan)
+        call_etcd(self.etcd, "put", key=b"/tidelock/plan", value=old_plan)
         self.cluster.start(status["coordinator"])
         eventually(lambda: not self.cluster.status()["problems"])
 
 
 class WithoutThePlan(unittest.TestCase):
-    call_etcd = OnARunningGraph.call_etcd
-
     def test_a_healthy_graph_goes_on_when_everything_in_etcd_is_deleted(self):
         with Cluster(3) as cluster:
-            self.etcd = cluster.address[1]
             run = Observation(cluster, small_graph(), 4 * RATE, rate=RATE)
             for reader in run.readers:
                 reader.wait_for(RATE)
-            self.call_etcd("deleterange", key=b"/tidelock/", range_end=b"/tidelock0")
+            call_etcd(cluster.etcd, "deleterange", key=b"/tidelock/", range_end=b"/tidelock0")
             for reader in run.readers:
                 reader.check()
             self.assertEqual([cluster.groups[name].poll() for name in cluster.machines], [None] * 3)

@@ -13,14 +13,14 @@ class SecuredCluster(Cluster):
         super().__init__(3, ["--encrypt"])
         subprocess.run([ROOT / "deploy/make-certificates", self.root, "127.0.0.1"], check=True, capture_output=True)
         (self.root / "login").write_text("tidelock:open: sesame\n")
-        plain = self.address[1]
-        self.url = self.address[1] = plain.replace("http", "https")
+        plain = self.etcd
+        self.etcd = self.address[1] = plain.replace("http", "https")
         self.credentials = {"--etcd-ca": self.root / "ca.pem", "--etcd-cert": self.root / "client.pem",
                             "--etcd-cert-key": self.root / "client.key", "--etcd-login": self.root / "login"}
         extra = [word for option in self.credentials.items() for word in option]
         self.address += extra
         for name, command in self.commands.items():
-            command[:] = [self.url if word == plain else word for word in command] + (extra if name != "etcd" else [])
+            command[:] = [self.etcd if word == plain else word for word in command] + (extra if name != "etcd" else [])
         self.commands["etcd"] += ["--cert-file", self.root / "member.pem", "--key-file", self.root / "member.key",
                                   "--client-cert-auth", "--trusted-ca-file", self.root / "ca.pem"]
         self.start("etcd")
@@ -34,7 +34,7 @@ class SecuredCluster(Cluster):
         self.kill("etcd")
 
     def etcdctl(self, *words):
-        return subprocess.run(["etcdctl", "--endpoints", self.url, "--cacert", self.root / "ca.pem", "--cert", self.root / "client.pem",
+        return subprocess.run(["etcdctl", "--endpoints", self.etcd, "--cacert", self.root / "ca.pem", "--cert", self.root / "client.pem",
                                "--key", self.root / "client.key", *words], capture_output=True)
 
     def status_with(self, changes):

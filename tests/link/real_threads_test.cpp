@@ -189,7 +189,12 @@ TEST(RealThreads, ALoanIsNeverEndedAndExtendedAtOnce) {
     threads.emplace_back(read, Ring(region, place(link)), link);
   }
   std::this_thread::sleep_for(1s);
+  const auto both_ran = [&] { return std::min(Ring(region, place(0)).read(), Ring(region, place(1)).read()) >= 1000; };
+  for (const Time limit = monotonic_now() + kPatience; !both_ran() && monotonic_now() < limit;) {
+    std::this_thread::sleep_for(10ms);
+  }
   threads.clear();
+  EXPECT_TRUE(both_ran()) << "with no frames, none can be wrong";
   EXPECT_EQ(wrong, 0U);
 }
 

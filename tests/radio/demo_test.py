@@ -5,7 +5,7 @@ import tempfile
 import unittest
 from pathlib import Path
 
-from textbook import PROGRAM
+from support import PROGRAM
 
 
 class Demo(unittest.TestCase):

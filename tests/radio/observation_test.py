@@ -1,17 +1,14 @@
 """A night in miniature, on a real cluster: VDIF with holes, a dead antenna, corrections and a killed machine."""
-import json
-import os
-import signal
 import struct
 import subprocess
 import tempfile
-import time
 import unittest
 from pathlib import Path
 
 import numpy as np
 
-from textbook import PROGRAM, Array, tidelock
+from support import PROGRAM, Run, attempt, tidelock
+from textbook import Array
 
 RATE = 1_024_000  # Real samples a second: 1,000 rounds of 1,024.
 ROUND = 1024
@@ -32,22 +29,8 @@ def vdif(codes, lost=(), invalid=()):
 
 
 class Observation(unittest.TestCase):
-    def start(self, *words, **options):
-        process = self.enterContext(subprocess.Popen([PROGRAM, *map(str, words)], **options))
-        self.addCleanup(process.kill)
-        return process
-
-    def await_status(self, condition):
-        while self.cluster.poll() is None:
-            done = subprocess.run([PROGRAM, "status", "--dir", self.dir, "--json"], capture_output=True)
-            if done.returncode == 0 and condition(status := json.loads(done.stdout)):
-                return status
-            time.sleep(0.05)
-        self.fail("the cluster ended")
-
     def feed(self, antenna, stream, *options):
-        words = [PROGRAM, "feed", "--dir", self.dir, antenna, "--vdif", "--thread", "1", *map(str, options)]
-        return subprocess.run(words, input=stream, capture_output=True)
+        return attempt("feed", "--dir", self.dir, antenna, "--vdif", "--thread", 1, *options, input=stream)
 
     def order(self, line, answer):
         print(line, file=self.operator.stdin, flush=True)
@@ -62,10 +45,12 @@ class Observation(unittest.TestCase):
         orders.write_text("correct ant1 from=250 gain=1.5 phase=40\n")
         self.array = Array(graph)
         self.rounds = self.array.rounds_for(INTEGRATIONS)
-        self.cluster = self.start("run", graph, "--dir", self.dir, "--rounds", self.rounds, "--rate", "max")
-        self.await_status(lambda status: status["state"] == "running")
-        self.operator = self.start("operate", "--dir", self.dir, "--orders", orders, "--lead", 0.2,
-                                   stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True)
+        self.cluster = Run(graph, self.dir, "--rounds", self.rounds, "--rate", "max")
+        self.addCleanup(self.cluster.close)
+        self.cluster.wait_until(lambda status: status["state"] == "running")
+        self.operator = self.enterContext(subprocess.Popen([PROGRAM, "operate", "--dir", self.dir, "--orders", orders, "--lead", "0.2"],
+                                                           stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
+        self.addCleanup(self.operator.kill)
         self.assertEqual(self.operator.stdout.readline(), "ant1 is corrected from round 250\n")
 
     def test_the_output_is_what_the_textbook_makes_of_the_same_night(self):
@@ -76,22 +61,21 @@ class Observation(unittest.TestCase):
 
         for antenna, until in ((0, 1000), (1, 1000), (2, 600)):
             self.assertEqual(self.feed(f"ant{antenna}", streams[antenna], "--until", until).returncode, 0)
-        self.await_status(lambda status: [feed["acked"] for feed in status["inputs"][1:]] == [1000, 1000, 600])
+        self.cluster.wait_until(lambda status: [feed["acked"] for feed in status["inputs"][1:]] == [1000, 1000, 600])
         self.order("nonsense\nmissing ant2", "ant2 is missing from round 600")
         self.order("correct all from=1300 delay=7.3e-6 rate=1e-9", "all is corrected from round 1300")
-        status = self.await_status(lambda status: status["outputs"][0]["saved"] >= 1000)
-        host = next(node["machine"] for node in status["nodes"] if node["name"] == "filter_ant1")
-        os.killpg(next(machine["pid"] for machine in status["machines"] if machine["name"] == host), signal.SIGKILL)
+        self.cluster.wait_for_round(1000)
+        self.cluster.kill_machine_of("filter_ant1")
         self.order("correct ant0 from=1500 delay=-2e-6", "ant0 is corrected from round 1500")
         self.order("back ant2 from=1100", "ant2 is back from round 1100: feed it with --from 1100")
 
         damaged = self.feed("ant0", streams[0][:5 * 1032] + bytes(64))
         self.assertEqual(damaged.returncode, 2)
-        self.assertIn(b"byte offset 5160", damaged.stderr)
+        self.assertIn("byte offset 5160", damaged.stderr)
         for antenna, first in ((0, 0), (1, 1000), (2, 1100)):
             fed = self.feed(f"ant{antenna}", streams[antenna], "--from", first, "--until", self.rounds)
             self.assertEqual(fed.returncode, 0, fed.stderr)
-        self.assertEqual((self.cluster.wait(), self.operator.wait()), (0, 0))
+        self.assertEqual((self.cluster.finish()[0], self.operator.wait()), (0, 0))
 
         signals = 16.0 * codes - 24
         for frame in (7, 8, 300, 20, 400):

@@ -2,22 +2,14 @@
 
 It shares no code with the stages, and takes its geometry by another road: through azimuth and elevation.
 """
-import os
-import subprocess
 import tomllib
 from pathlib import Path
 
 import numpy as np
 
-ROOT = Path(__file__).resolve().parents[2]
-PROGRAM = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build")) / "tidelock"
 LIGHT_SPEED = 299792458
 SPECTRA_PER_ROUND = 16
 RECORD = np.dtype([("sum", "<c8"), ("weight", "<u4")])
-
-
-def tidelock(*words, stdin=None):
-    return subprocess.run([PROGRAM, *map(str, words)], input=stdin, stdout=subprocess.PIPE, check=True).stdout
 
 
 def voltages(frames, real=False):

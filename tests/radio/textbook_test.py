@@ -11,7 +11,8 @@ from astropy.io import fits
 from astropy.wcs import WCS, FITSFixedWarning
 from casacore.tables import table
 
-from textbook import LIGHT_SPEED, Array, tidelock, voltages
+from support import tidelock
+from textbook import LIGHT_SPEED, Array, voltages
 
 CENTRE = (170, -50)
 SOURCES = [(170.5, -49.8, 0.3), (168.7, -50.7, 0.15), (171.1, -51.2, 0.06), (169.2, -48.9, 0.1)]
@@ -62,7 +63,7 @@ class Simulated(unittest.TestCase):
             self.assertLess(np.sqrt(np.mean(np.abs(measured - expected) ** 2)), 1.5 * radiometer)
 
     def export(self, *options):
-        tidelock("ms", self.graph, "--to", self.folder / "sky.ms", *options, stdin=self.output)
+        tidelock("ms", self.graph, "--to", self.folder / "sky.ms", *options, input=self.output)
         return str(self.folder / "sky.ms")
 
     def test_wsclean_finds_each_source_within_a_pixel_and_five_percent(self):

@@ -9,7 +9,7 @@ import unittest
 import urllib.error
 import urllib.parse
 
-from rig import ROOT, Run, eventually, get
+from support import ROOT, WatchedRun, eventually, get
 
 RULES = ROOT / "deploy/alerts.yml"
 
@@ -17,7 +17,7 @@ RULES = ROOT / "deploy/alerts.yml"
 class Metrics(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
-        cls.cluster = cls.enterClassContext(Run())
+        cls.cluster = cls.enterClassContext(WatchedRun())
 
     def scrape(self):
         return get(self.cluster.page + "/metrics").read().decode()

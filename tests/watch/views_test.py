@@ -1,18 +1,17 @@
 """What an operator sees while things fail: the events, the terminal view and the page."""
 import importlib.util
 import shutil
-import signal
 import subprocess
 import unittest
 
-from rig import PROGRAM, Run, eventually
+from support import PROGRAM, WatchedRun, eventually
 
 HAS_BROWSER = shutil.which("chromedriver") and importlib.util.find_spec("selenium")
 
 
 class Views(unittest.TestCase):
     def setUp(self):
-        self.cluster = self.enterContext(Run())
+        self.cluster = self.enterContext(WatchedRun())
 
     def test_events_outlive_the_coordinator_that_saw_them(self):
         def told():
@@ -36,8 +35,7 @@ class Views(unittest.TestCase):
         self.cluster.kill("nodes", "hop1")
         screen = eventually(lambda: "1 rewinds" in (text := tmux("capture-pane", "-p")) and "back where" in text and text)
         self.assertRegex(screen, r"(?s)\Achain: running, round \d+, \d+ rounds/s.*The fullest links\n.* of 64")
-        self.cluster.kill("nodes", "hop2", signal.SIGSTOP)
-        eventually(lambda: "What holds it back\n  node hop2 " in tmux("capture-pane", "-p"))
+        self.cluster.while_frozen("hop2", lambda: "What holds it back\n  node hop2 " in tmux("capture-pane", "-p"))
         tmux("send-keys", "C-c")
         self.assertNotIn("fullest", eventually(lambda: "exit code 0" in (text := tmux("capture-pane", "-p")) and text))
 
@@ -49,8 +47,11 @@ class Views(unittest.TestCase):
             options.add_argument(flag)
         browser = self.enterContext(webdriver.Chrome(options=options))
 
+        def page():
+            return browser.execute_script("return document.body.innerText")
+
         def shows(text):
-            return eventually(lambda: text in browser.execute_script("return document.body.innerText"))
+            eventually(lambda: text in page())
 
         browser.get(self.cluster.status()["machines"][1]["page"])  # Unlike m0's, this port does not come back.
         shows("4 nodes, 3 links")
@@ -60,8 +61,7 @@ class Views(unittest.TestCase):
         self.cluster.kill("machines", "m1")
         shows("m1 came back")
         shows("Nothing: it is on schedule.")
-        self.cluster.kill("nodes", "hop2", signal.SIGSTOP)
-        shows("What holds it back\nnode hop2 ")
+        self.cluster.while_frozen("hop2", lambda: "What holds it back\nnode hop2 " in page())
 
 
 if __name__ == "__main__":

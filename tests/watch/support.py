@@ -1,28 +1,21 @@
 """A running `tidelock run`, for the tests of what watches one."""
 import contextlib
+import functools
 import json
 import os
 import re
 import signal
 import subprocess
+import sys
 import tempfile
-import time
 import urllib.request
 from pathlib import Path
 
-ROOT = Path(__file__).resolve().parents[2]
-PROGRAM = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build")) / "tidelock"
+sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
+import program  # noqa: E402
+from program import PROGRAM, ROOT, named  # noqa: E402
 
-
-def eventually(probe, patience_s=60):
-    """The first true thing that `probe` returns."""
-    deadline = time.monotonic() + patience_s
-    while time.monotonic() < deadline:
-        with contextlib.suppress(OSError, subprocess.CalledProcessError):
-            if found := probe():
-                return found
-        time.sleep(0.1)
-    raise AssertionError(f"it never happened; the last answer was {probe()!r}")
+eventually = functools.partial(program.eventually, patience_s=60, ignoring=(OSError, subprocess.CalledProcessError))
 
 
 def get(url, **headers):
@@ -30,7 +23,7 @@ def get(url, **headers):
     return direct.open(urllib.request.Request(url, headers=headers), timeout=10)
 
 
-class Run(contextlib.ExitStack):
+class WatchedRun(contextlib.ExitStack):
     """One logged feed, then hop0, hop1 and hop2, on three machines."""
 
     def __init__(self):
@@ -53,5 +46,12 @@ class Run(contextlib.ExitStack):
         return json.loads(subprocess.check_output([PROGRAM, "status", "--dir", self.dir, "--json"]))
 
     def kill(self, kind, name, number=signal.SIGKILL):
-        pid = eventually(lambda: next(each["pid"] for each in self.status()[kind] if each["name"] == name))
+        pid = eventually(lambda: named(self.status()[kind], name)["pid"])
         os.kill(pid, number)
+
+    def while_frozen(self, node, probe):
+        """Waits for `probe`. The agent replaces a frozen node after six seconds, so each new process is frozen too."""
+        def look():
+            self.kill("nodes", node, signal.SIGSTOP)
+            return probe()
+        return eventually(look)

@@ -1,0 +1,89 @@
+"""What all the Python tests share: the built program, waiting for it, and `tidelock run` in the background."""
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[1]
+BUILD = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build"))
+PROGRAM = BUILD / "tidelock"
+PATIENCE_S = int(os.environ.get("TIDELOCK_PATIENCE_S", 90))
+
+
+def attempt(*arguments, **options):
+    """Runs a command that may fail. Its standard output is bytes, and its standard error text."""
+    options.setdefault("input", b"")
+    done = subprocess.run([PROGRAM, *map(str, arguments)], capture_output=True, timeout=PATIENCE_S, **options)
+    done.stderr = done.stderr.decode(errors="replace")
+    return done
+
+
+def tidelock(*arguments, **options):
+    """The standard output of a command that must succeed."""
+    done = attempt(*arguments, **options)
+    assert done.returncode == 0, f"{arguments}: {done.stderr}"
+    return done.stdout
+
+
+def eventually(probe, patience_s=PATIENCE_S, ignoring=()):
+    """The first true thing that `probe` returns. It may raise the errors in `ignoring` meanwhile."""
+    deadline = time.monotonic() + patience_s
+    while True:
+        try:
+            if answer := probe():
+                return answer
+        except ignoring as error:
+            answer = error
+        assert time.monotonic() < deadline, f"it never happened; the last answer was {answer!r}"
+        time.sleep(0.05)
+
+
+def named(entries, name):
+    return next(entry for entry in entries if entry["name"] == name)
+
+
+class Run:
+    """`tidelock run`, in the background."""
+
+    def __init__(self, graph, folder, *options, program=PROGRAM):
+        self.dir = folder
+        self.process = subprocess.Popen([program, "run", graph, "--dir", folder, *map(str, options)],
+                                        stdin=subprocess.DEVNULL, stderr=subprocess.PIPE, text=True)
+
+    def status(self):
+        done = attempt("status", "--dir", self.dir, "--json")
+        return json.loads(done.stdout) if done.returncode == 0 else None
+
+    def wait_until(self, condition):
+        def look():
+            assert self.process.poll() is None, self.process.stderr.read()
+            status = self.status()
+            return status and status["outputs"] and all(node["pid"] for node in status["nodes"]) and condition(status) and status
+        return eventually(look)
+
+    def wait_for_round(self, round):
+        return self.wait_until(lambda status: all(output["saved"] >= round for output in status["outputs"]))
+
+    def kill_machine_of(self, node):
+        status = self.wait_until(lambda status: True)
+        os.killpg(named(status["machines"], named(status["nodes"], node)["machine"])["pid"], signal.SIGKILL)
+
+    def access(self):
+        return "--etcd", (self.dir / "etcd.url").read_text().strip(), "--key", self.dir / "key"
+
+    def leave_cluster_idle(self):
+        """Ends the observation with `run` frozen, so that the agents stay."""
+        self.process.send_signal(signal.SIGSTOP)
+        tidelock("stop", *self.access())
+        return self.access()
+
+    def finish(self):
+        """Its exit code and what it said."""
+        said = self.process.communicate(timeout=PATIENCE_S)[1]
+        return self.process.returncode, said
+
+    def close(self):
+        self.process.kill()
+        self.process.communicate()
