@@ -5,6 +5,7 @@ import {layOut} from "./layout.js";
 const SHADES = 8;  // Links of one shade are drawn in one stroke.
 const MARGIN = 6;
 const MOST_ZOOM = 200;
+const MOST_LABELS = 6;  // With one word. A lost machine restarts too many nodes to name.
 
 function shade(index) {
   const share = Math.abs(index / SHADES - .5) * 200;
@@ -86,7 +87,8 @@ export class GraphView {
   }
 
   drawNodes(pen) {
-    const saving = new Map(this.status.outputs.map(output => [output.node, output.name]));
+    const saving = new Map();
+    for (const {node, name} of this.status.outputs) saving.set(node, saving.has(node) ? "several outputs" : name);
     const dots = new Path2D();
     pen.fillStyle = colour("dim");
     this.status.nodes.forEach(({name}, i) => {
@@ -104,12 +106,14 @@ export class GraphView {
   }
 
   drawMarks(pen, width) {
-    const few = this.marks.size <= 6;
+    const uses = new Map();
+    for (const {word} of this.marks.values()) uses.set(word, (uses.get(word) ?? 0) + 1);
     pen.textAlign = "center";
     pen.font = "600 12px system-ui, sans-serif";
     this.status.nodes.forEach(({name}, i) => {
       const mark = this.marks.get(name), {x, y, radius} = this.points[i];
       if (!mark) return;
+      const few = uses.get(mark.word) <= MOST_LABELS;
       pen.fillStyle = colour(mark.colour);
       pen.beginPath();
       pen.arc(x, y, few ? Math.max(radius + 2, 6) : radius + .7, 0, 2 * Math.PI);

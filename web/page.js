@@ -56,14 +56,21 @@ function showMachines({machines, coordinator, held_back_by: by}) {
   }));
 }
 
-// Every output matters, but of hundreds of feeds only those that are furthest behind.
+const healthOf = log => log.no_copy.length || !log.open ? "failure" : log.one_copy.length ? "warn" : "";
+
+// Of many logs, those in trouble come first, then outputs, then the feeds that are furthest behind.
 function showLogs({outputs, inputs}) {
-  const logs = [...outputs, ...[...inputs].sort((a, b) => inputs.length > MOST_LINES ? a.acked - b.acked : 0)];
-  byId("logs").replaceChildren(...logs.slice(0, MOST_LINES).map(log => {
-    const health = log.no_copy.length || !log.open ? "failure" : log.one_copy.length ? "warn" : "";
+  let logs = [...outputs, ...inputs];
+  if (logs.length > MOST_LINES) {
+    logs = [...outputs, ...[...inputs].sort((a, b) => a.acked - b.acked)];
+    logs = ["failure", "warn", ""].flatMap(health => logs.filter(log => healthOf(log) === health));
+  }
+  const rows = logs.slice(0, MOST_LINES).map(log => {
     const rounds = "saved" in log ? `${count(log.saved)} saved` : `${count(log.acked)} acked`;
-    return make("tr", [make("td", log.name), make("td", `on ${log.machines.join(", ")}`, health), make("td", rounds)]);
-  }));
+    return make("tr", [make("td", log.name), make("td", `on ${log.machines.join(", ")}`, healthOf(log)), make("td", rounds)]);
+  });
+  byId("logs").replaceChildren(...rows);
+  byId("logs-shown").textContent = rows.length < logs.length ? `${rows.length} of ${count(logs.length)}` : "";
 }
 
 function showEvents({events}) {
@@ -73,15 +80,21 @@ function showEvents({events}) {
   }));
 }
 
+function restartedLately(node) {
+  const known = restarts.get(node.name) ?? {count: node.restarts, time: 0};
+  const time = node.restarts > known.count ? Date.now() : known.time;
+  restarts.set(node.name, {count: node.restarts, time});
+  return Date.now() - time < RESTART_SHOWN_MS;
+}
+
+// A node has one mark, and a later one here replaces an earlier.
 function marksOf(status) {
   const marks = new Map();
+  for (const node of status.nodes.filter(restartedLately)) marks.set(node.name, {colour: "bad", word: "restarted"});
   const {kind, name} = status.held_back_by ?? {};
   const culprit = kind === "output" ? status.outputs.find(output => output.name === name).node : name?.split(" -> ").at(-1);
   if (culprit && kind !== "machine") marks.set(culprit, {colour: "warn", word: kind === "link" ? "waits" : "holds it back"});
   for (const node of status.nodes) {
-    const known = restarts.get(node.name) ?? {count: node.restarts, time: 0};
-    restarts.set(node.name, {count: node.restarts, time: node.restarts > known.count ? Date.now() : known.time});
-    if (Date.now() - restarts.get(node.name).time < RESTART_SHOWN_MS) marks.set(node.name, {colour: "bad", word: "restarted"});
     if (node.pid === 0 && status.state === "running") marks.set(node.name, {colour: "bad", word: "is down"});
   }
   return marks;
