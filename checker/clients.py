@@ -19,7 +19,7 @@ class Journal:
     def __init__(self, folder, graph):
         folder.mkdir(parents=True, exist_ok=True)
         (folder / "graph.toml").write_text(graph.text)
-        self.folder, self.graph, self.pool = folder, graph, Pool(folder)
+        self.folder, self.graph, self.pool = folder, graph, Pool(folder, graph)
         self.ids = itertools.count()
         self.durable = dict.fromkeys(graph.frame_bytes, 0)  # The most that anybody was told, by feed or output.
         self._events = open(folder / "events.jsonl", "w", buffering=1)
@@ -135,12 +135,12 @@ class Reader(Client):
         self.process.stdin.close()
 
     def listen(self):
-        pending = b""
+        pending = bytearray()
         with open(self.journal.folder / f"{self.id}.crc", "wb") as file:
             while chunk := self.process.stdout.read1(PIPE_BYTES):
                 pending += chunk
                 found = digests(pending, self.frame_bytes)
-                pending = pending[len(found) * self.frame_bytes:]
+                del pending[:len(found) * self.frame_bytes]
                 if found:
                     file.write(found)
                     self.advance(self.end + len(found))

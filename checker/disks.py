@@ -35,13 +35,13 @@ def log_files(folder, graph, log):
 class Disk:
     """A plain folder, a small "tmpfs", or an "ext4" of its own, which forgets unsynced writes when it loses power."""
 
-    def __init__(self, root, kind):
+    def __init__(self, root, kind, gigabytes=4):
         self.root, self.kind, self.folder = root, kind, root / "data"
         self.image, self.copy = root.with_suffix(".image"), root.with_suffix(".old")
         root.mkdir()
         if kind == "ext4":
-            subprocess.run(["mkfs.ext4", "-q", "-m0", f"-b{BLOCK_BYTES}", "-Elazy_journal_init", self.image, "4G"],
-                           check=True, stdout=subprocess.DEVNULL)
+            subprocess.run(["mkfs.ext4", "-q", "-m0", f"-b{BLOCK_BYTES}", "-Elazy_journal_init", self.image,
+                            f"{gigabytes}G"], check=True, stdout=subprocess.DEVNULL)
         self._mount()
 
     def _mount(self):

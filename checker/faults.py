@@ -50,7 +50,7 @@ class Nemesis:
 
     def flows(self, logs=None):
         """Demands progress on rounds that were not yet sent."""
-        if not self.recorder.await_rounds(self.recorder.due() + MARGIN_ROUNDS, self.last, logs):
+        if not self.recorder.await_rounds(self.recorder.due() + self.graph.up_to(MARGIN_ROUNDS), self.last, logs):
             raise Stuck
 
     def settle(self):

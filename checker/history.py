@@ -19,7 +19,8 @@ def load_digests(path):
 class History:
     def __init__(self, folder):
         self.folder = folder
-        self.graph, self.pool = Graph((folder / "graph.toml").read_text()), Pool(folder)
+        self.graph = Graph((folder / "graph.toml").read_text())
+        self.pool = Pool(folder, self.graph)
         self.events = defaultdict(list)
         with open(folder / "events.jsonl") as lines:
             for line in lines:

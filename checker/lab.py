@@ -66,9 +66,10 @@ class Server:
 
 
 class Lab:
-    def __init__(self, program, scratch, logs, machines, disks, members=1, agent_options=(), cores=None):
+    def __init__(self, program, scratch, logs, machines, disks, members=1, agent_options=(), cores=None, gigabytes=4):
         self.networked = INSIDE in os.environ
         self.key, self._scratch, self._disks, self._reserved = scratch / "key", scratch, disks, []
+        self._gigabytes = gigabytes
         self.key.write_bytes(os.urandom(32))
         if self.networked:
             shell(f"mount -t tmpfs run /run; ip link set lo up; ip link add name lan type bridge; "
@@ -85,7 +86,7 @@ class Lab:
     def add_machine(self, *options):
         name = f"m{(number := next(self._machine_numbers))}"
         machine = Server(name, self._host(name, 10 + number), self.members[0].log.parent)
-        self._equip(machine, Disk(self._scratch / name, self._disks), 7000)
+        self._equip(machine, Disk(self._scratch / name, self._disks, self._gigabytes), 7000)
         machine.command += options
         self.machines.append(machine)
         return machine

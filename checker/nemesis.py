@@ -31,6 +31,7 @@ class Setting:
     machines: int = None  # By default, drawn.
     members: int = 1  # Of etcd.
     disks: str = None  # By default, the best that this host permits.
+    gigabytes: int = 4  # Of each ext4 disk.
     network: bool = False
     sabotage: bool = False  # Of clocks and syncs.
     rounds: int = None  # By default, until the story is told.
@@ -83,7 +84,8 @@ def play(name, seed, rate, folder, program=PROGRAM):
     print(f"{name}, seed {seed}: {machines} machines on {disks}, {pacing}", *agent_options, flush=True)
     with tempfile.TemporaryDirectory(prefix="lab-") as scratch:
         folder.mkdir(parents=True, exist_ok=True)
-        lab = Lab(program, Path(scratch), folder, machines, disks, setting.members, agent_options, cores)
+        lab = Lab(program, Path(scratch), folder, machines, disks, setting.members, agent_options, cores,
+                  setting.gigabytes)
         recorder = Recorder(program, lab.cluster_options, graph, folder, seed)
         recorder.lead_s = rng.choice([0, 0, 0.3])
         recorder.followers_skip = setting.followers_skip

@@ -19,12 +19,11 @@ class Pool:
     A frame is a window into them. Its place differs for every round, and for every `voice` that sends that round.
     """
     PLACES = 16777213  # A prime.
-    BYTES = PLACES + (1 << 21)
 
-    def __init__(self, folder):
+    def __init__(self, folder, graph):
         self.path = Path(folder) / "pool"
         if not self.path.exists():
-            self.path.write_bytes(os.urandom(self.BYTES))
+            self.path.write_bytes(os.urandom(self.PLACES + max(graph.frame_bytes.values())))
         self.view = memoryview(self.path.read_bytes())
 
     def offset(self, voice, round_):
@@ -38,10 +37,10 @@ class Pool:
         return b"".join(self.frame(voice, round_, frame_bytes) for round_ in range(first, end))
 
 
-def describe(graph, rounds):
+def describe(graph, pool, rounds):
     """The graph in the form that oracle.c reads. A node's ports are its links and then its outputs."""
     index = {node["name"]: i for i, node in enumerate(graph.nodes)}
-    rows = [(rounds, len(graph.links) + len(graph.outputs), len(graph.nodes), Pool.BYTES, "pool")]
+    rows = [(rounds, len(graph.links) + len(graph.outputs), len(graph.nodes), len(pool.view), "pool")]
     rows += [(index[link["from"]], index[link["to"]], link["delay"], link["frame"] // 4) for link in graph.links]
     rows += [(index[output["from"]], -1, 0, output["frame"] // 4) for output in graph.outputs.values()]
     for node in graph.nodes:
@@ -63,7 +62,7 @@ def right_digests(graph, pool, offsets, rounds):
             (scratch / f"{feed}.offsets").write_bytes(places)
         with subprocess.Popen(["./oracle"], cwd=scratch, stdin=subprocess.PIPE, stdout=subprocess.PIPE,
                               bufsize=1 << 20) as oracle:
-            oracle.stdin.write(describe(graph, rounds))
+            oracle.stdin.write(describe(graph, pool, rounds))
             oracle.stdin.close()
             for _ in range(rounds):
                 for name, output in graph.outputs.items():

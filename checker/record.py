@@ -84,7 +84,7 @@ class Recorder:
             elif antenna.sent >= self.limit:
                 antenna.end_input()
             elif antenna.sent < self.due() and time.time() > self._held_until[feed]:
-                antenna.send(min(self.due(), antenna.sent + 256))
+                antenna.send(min(self.due(), antenna.sent + self.graph.up_to(256)))
 
     def _watch(self):
         while not self._over.wait(0.1):
@@ -144,7 +144,7 @@ class Recorder:
 
     def _old_rounds(self, log, most):
         first = self.rng.randint(0, max(0, self.journal.durable[log] - 1))
-        return first, min(self.journal.durable[log], first + self.rng.randint(1, most))
+        return first, min(self.journal.durable[log], first + self.rng.randint(1, self.graph.up_to(most)))
 
     def reread(self, feed):
         log = self.rng.choice([feed, *self.graph.outputs])
@@ -153,13 +153,13 @@ class Recorder:
 
     def read_the_end(self, feed):
         log = self.rng.choice([feed, *self.graph.outputs])
-        self.read(log, "the end", first=max(0, self.journal.durable[log] - 20))
+        self.read(log, "the end", first=max(0, self.journal.durable[log] - self.graph.up_to(20)))
 
     def follow_awhile(self, _):
         log = self.rng.choice(list(self.graph.outputs))
-        first = self.journal.durable[log] + self.rng.randint(0, 50)
-        if first + 50 <= self.limit:
-            self.read(log, "short follower", first=first, to=first + 50, follow=True)
+        first = self.journal.durable[log] + self.rng.randint(0, rounds := self.graph.up_to(50))
+        if first + rounds <= self.limit:
+            self.read(log, "short follower", first=first, to=first + rounds, follow=True)
 
     def resend(self, feed):
         self._visit(feed, "resend", *self._old_rounds(feed, 100))
@@ -171,7 +171,8 @@ class Recorder:
         """A rival races the antenna for rounds that nobody has yet. Either may win each, but never both."""
         self._held_until[feed] = time.time() + self.rng.uniform(0, 0.04)
         first = self.rng.choice([self.antennas[feed].sent, self.journal.durable[feed]])
-        self._visit(feed, "rival", first, min(self.limit, first + self.rng.randint(1, 60)), rival=True)
+        end = first + self.rng.randint(1, self.graph.up_to(60))
+        self._visit(feed, "rival", first, min(self.limit, end), rival=True)
 
     def leave_a_gap(self, feed):
         self._visit(feed, "gap", 1 << 40, (1 << 40) + 1)

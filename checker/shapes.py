@@ -19,6 +19,10 @@ class Graph:
         self.frame_bytes = {feed: port_bytes.get(feed, defaults["frame"]) for feed in self.feeds}
         self.frame_bytes |= {name: output["frame"] for name, output in self.outputs.items()}
 
+    def up_to(self, rounds):
+        """Fewer, if frames are so large that these would come to over 128 MiB."""
+        return min(rounds, max(3, (128 << 20) // max(self.frame_bytes.values())))
+
 
 @dataclass
 class Shape:
@@ -145,3 +149,17 @@ def draw_wide(rng, shape):
     return graph_of(shape.rate * 2 // 5, node("feed0", "input"),
                     *chain(rng, ["feed0", "mix0", "mix1", "mix2"], [8, 32], size),
                     link_table("mix2", "mix0", 4096, 16, 16), output_table("out0", "mix2", size))
+
+
+def draw_giant(rng, _):
+    """Frames larger than a log's longest write or a writer's window, or the largest of all, at 64 MiB a second."""
+    size = rng.choice([(9 << 20) + 4, 33 << 20, 64 << 20])
+    return graph_of((64 << 20) // size, node("feed0", "input"), node("mix0", "mix", seed=rng.getrandbits(32)),
+                    link_table("feed0", "mix0", size, 1, rng.randint(1, 2)), output_table("out0", "mix0", size))
+
+
+def draw_unfed(rng, shape):
+    """One output that depends on a feed, and one that depends on none."""
+    return graph_of(shape.rate, node("feed0", "input"), node("sky", "noise", seed=rng.getrandbits(32)),
+                    *chain(rng, ["feed0", "mix0"], [shape.delay]), output_table("out0", "mix0"),
+                    *chain(rng, ["sky", "mix1", "mix2"], [shape.delay]), output_table("out1", "mix2"))

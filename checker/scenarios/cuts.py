@@ -1,10 +1,14 @@
 """Graphs and loads that are hard on checkpoints and on trimming."""
+import signal
+import subprocess
+import tempfile
 import time
+from pathlib import Path
 
-from scenarios.operators import export_and_audit
+from scenarios.operators import audit_archive, export_and_audit
 from scenarios.storms import erase_one, squall
 from scenarios.story import black_out, scenario, survive
-from shapes import draw_deep, draw_islands, draw_wide
+from shapes import draw_deep, draw_giant, draw_islands, draw_wide
 
 
 def rewind_often(n):
@@ -82,6 +86,18 @@ def turnover(n):
         await_deletion(n)
 
 
+@scenario(draw=draw_giant, machines=3, disks="ext4", gigabytes=12)
+def giants(n):
+    """A frame takes so long to send and to write that faults land in the middle of one."""
+    n.settle()
+    n.kill_nodes(["mix0"])
+    survive(n, n.powerless(n.holders("feed0")[n.rng.randrange(2)]))
+    black_out(n)
+    squall(n)
+    n.settle()
+    erase_one(n)
+
+
 def export_what_is_retained(n):
     rounds = export_and_audit(n)
     n.announce(f"(the archive has {len(rounds)} rounds)")
@@ -96,3 +112,41 @@ def trimmed_archive(n):
     n.settle()
     erase_one(n)
     black_out(n)
+
+
+def export_slowly(n, archive, stage):
+    """Freezes an export once it has begun the file `stage`, until all that it set out to copy has been trimmed."""
+    n.announce(f"export, and freeze that at {stage}")
+    with subprocess.Popen([*n.recorder.command("export"), "--to", archive], stdout=subprocess.DEVNULL,
+                          stderr=subprocess.PIPE, text=True) as export:
+        try:
+            while export.poll() is None and not any(archive.glob(stage)):
+                time.sleep(0.0005)
+            export.send_signal(signal.SIGSTOP)
+            end = n.recorder.due()
+            n.recorder.await_status(lambda status: all(log["first"] > end
+                                                       for log in status["inputs"] + status["outputs"]))
+            export.send_signal(signal.SIGCONT)
+            n.eventually(lambda: export.poll() is not None)
+        finally:
+            export.kill()
+        return export.wait(), export.stderr.read()
+
+
+@scenario(retain=1500)
+def overtaken_export(n):
+    """It may fail and say why. But it may not hang, nor leave anything that passes for an archive and is none."""
+    await_trimming(n)
+    codes = []
+    for stage in ("graph.toml", "inputs/*", "outputs/*"):
+        with tempfile.TemporaryDirectory() as scratch:
+            code, errors = export_slowly(n, archive := Path(scratch) / "archive", stage)
+            codes.append(code)
+            if code == 0:
+                audit_archive(n, archive)
+                continue
+            audit = subprocess.run([n.recorder.program, "audit", archive], capture_output=True)
+            n.recorder.expect("messages", f"export's exit code, whether it blames trimming ({errors.strip()}), "
+                              "and the exit code of an audit", [1, True, 2], [code, "trim" in errors, audit.returncode])
+    n.recorder.expect("progress", "some export was overtaken", True, any(codes))
+    n.settle()

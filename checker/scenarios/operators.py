@@ -10,6 +10,7 @@ from pathlib import Path
 from faults import entry
 from scenarios.storms import squall
 from scenarios.story import black_out, scenario, survive
+from shapes import draw_unfed
 
 
 def work_of(status, machine):
@@ -95,6 +96,35 @@ def forced_seal(n):
     n.settle()
 
 
+def read_plainly(n, log):
+    reader = n.recorder.read(log, "the end", first=max(0, n.journal.durable[log] - 20))
+    reader.wait(2 * n.recorder.patience_s)
+    return reader.process.poll()
+
+
+@scenario(machines=6, draw=draw_unfed, ends="stalled")
+def sealed_output(n):
+    """Nothing shows when an output with no feed and no last round has caught up, until the operator says so."""
+    n.settle()
+    while set(n.holders("out1")) == set(n.holders("feed0")):
+        survive(n, n.killed(n.holders("out1")[1]))
+    gone, other = n.rng.sample(n.holders("out1"), 2)
+    with ExitStack() as away:
+        gone.signal(signal.SIGSTOP)  # So that it cannot show the end in the moment that it outlives the other.
+        with n.killed(other):
+            away.enter_context(n.killed(gone))
+        n.flows()
+        n.recorder.expect("messages", "the exit code of a read before the seal", 1, read_plainly(n, "out1"))
+        n.order("seal", "out1", "--output", "--accept-loss")
+        n.recorder.expect("progress", "the exit code of a read after the seal", 0, read_plainly(n, "out1"))
+        n.settle()
+    n.settle()  # It is back, with rounds of the old epoch beyond the end that was chosen.
+    with n.killed(other, why="erase the disk of"):
+        other.disk.erase()
+    n.settle()
+    black_out(n)
+
+
 @scenario(machines=4)
 def stop_and_resume(n):
     """A stop comes in the middle of a recovery. Followers must still end at the last round that is called saved."""
@@ -136,15 +166,19 @@ def bystanders(n):
     n.settle()
 
 
+def audit_archive(n, archive):
+    """Returns the rounds that it has. Its input goes into the record, as if a client had read it."""
+    audit = subprocess.run([n.recorder.program, "audit", archive], capture_output=True, text=True)
+    n.recorder.expect("output", f"the archive's audit and its exit code ({audit.stderr.strip()})",
+                      ["identical\n", 0], [audit.stdout, audit.returncode])
+    return n.journal.note_archive(archive)
+
+
 def export_and_audit(n, *options):
-    """Returns the rounds that the archive has. Its input goes into the record, as if a client had read it."""
     with tempfile.TemporaryDirectory() as scratch:
         archive = Path(scratch) / "archive"
         n.order("export", "--to", str(archive), *options)
-        audit = subprocess.run([n.recorder.program, "audit", archive], capture_output=True, text=True)
-        n.recorder.expect("output", f"the archive's audit and its exit code ({audit.stderr.strip()})",
-                          ["identical\n", 0], [audit.stdout, audit.returncode])
-        return n.journal.note_archive(archive)
+        return audit_archive(n, archive)
 
 
 @scenario()

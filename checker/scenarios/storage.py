@@ -232,11 +232,14 @@ def expect_named(n, log, frames):
 
 
 def not_put_back(n, log, frames):
-    """An agent that still has frames in memory may mend both disks. Returns the others, once status names just those."""
+    """An agent that still has frames in memory may mend both disks. Returns the others, once status calls just those
+    lost. That no disk has them is not yet that: it is also true, and shown, while they are being put back."""
     left = []
     def decided(status):
         left[:] = unmended(n, log, frames)
-        return entry(status, log)["no_copy"] == ([{"from": min(left), "to": max(left) + 1}] if left else [])
+        named = [{"from": min(left), "to": max(left) + 1}] if left else []
+        given_up = any(f" {log} has lost both copies" in problem for problem in status["problems"])
+        return (entry(status, log)["no_copy"], given_up) == (named, bool(left))
     n.recorder.read(log, "into the loss")
     with n.recorder.silence():
         n.recorder.await_status(decided)

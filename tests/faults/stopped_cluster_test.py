@@ -20,7 +20,7 @@ class StoppedCluster(unittest.TestCase):
     def setUp(self):
         self.scratch = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.folder = self.scratch / "cluster"
-        self.right = right_digests(GRAPH, Pool(self.scratch), {}, ROUNDS)["out0"]
+        self.right = right_digests(GRAPH, Pool(self.scratch, GRAPH), {}, ROUNDS)["out0"]
         (self.scratch / "graph.toml").write_text(GRAPH.text)
         subprocess.run([PROGRAM, "run", self.scratch / "graph.toml", "--dir", self.folder, f"--rounds={ROUNDS}"], check=True)
 

@@ -1,0 +1,83 @@
+"""Sound bytes in the wrong place, and orders that are given at the wrong time."""
+import os
+import shutil
+import subprocess
+import time
+from contextlib import suppress
+
+from disks import TRAILER_BYTES
+from scenarios.storage import await_mending
+from scenarios.story import black_out, scenario
+
+
+def swap_disks(one, other):
+    aside = one.disk.root / "aside"
+    one.disk.folder.rename(aside)
+    shutil.move(other.disk.folder, one.disk.folder)
+    shutil.move(aside, other.disk.folder)
+
+
+def swap_for_a_while(n, pairs):
+    machines = [machine for pair in pairs for machine in pair]
+    with n.killed(*machines, why="swap, in pairs, the disks of"):
+        for pair in pairs:
+            swap_disks(*pair)
+    time.sleep(5)
+    n.announce("swap them back")
+    for machine in machines:
+        machine.kill()  # Its agent may have refused the disk.
+    for pair in pairs:
+        swap_disks(*pair)
+    for machine in machines:
+        machine.start()
+    n.settle()
+
+
+@scenario(machines=5)
+def swapped_disks(n):
+    """A feed's disks are put into other machines, and later put back. Nobody may have tidied them up meanwhile."""
+    n.settle()
+    swap_for_a_while(n, [n.holders(n.rng.choice(n.graph.feeds))])
+    holders = n.holders(n.rng.choice(n.graph.feeds))
+    swap_for_a_while(n, list(zip(holders, n.rng.sample([m for m in n.lab.machines if m not in holders], 2))))
+
+
+@scenario()
+def misdirected_writes(n):
+    """A whole record, with its checksum, lands on another round's. So does a whole checkpoint."""
+    n.settle()
+    n.flows()
+    frames = {}
+    with n.killed(*n.lab.machines, why="put records and checkpoints in the wrong places after killing"):
+        for log in n.graph.frame_bytes:
+            source, target = n.rng.sample(range(300), 2)
+            machine = n.rng.choice([m for m in n.lab.machines if any(m.disk.records(n.graph, log, target))])
+            path, offset, record = next(machine.disk.records(n.graph, log, target))
+            frames[log] = {target: record[:-TRAILER_BYTES]}
+            with open(path, "r+b") as file:
+                os.pwrite(file.fileno(), next(machine.disk.records(n.graph, log, source))[2], offset)
+        for machine in n.lab.machines:
+            if cuts := machine.disk.checkpoints():
+                contents = [path.read_bytes() for path in cuts]
+                for path, content in zip(cuts, contents[1:] + contents[:1]):
+                    path.write_bytes(content)
+    n.flows()
+    n.recorder.read_everything()
+    await_mending(n, frames)
+    n.settle()
+
+
+@scenario(machines=5)
+def hasty_orders(n):
+    """`forget` and `rebalance` are given for machines that are down, and have the only copies of a feed."""
+    for _ in range(2):
+        n.settle()
+        holders = n.holders(n.rng.choice(n.graph.feeds))
+        with n.killed(*holders):
+            time.sleep(1)
+            for words in [["forget", machine.name] for machine in holders] + [["rebalance"]]:
+                n.announce(" ".join(words))
+                with suppress(subprocess.TimeoutExpired):  # It may refuse, or wait.
+                    subprocess.run([*n.recorder.command(words[0]), *words[1:]], capture_output=True, timeout=3)
+            time.sleep(2)
+    black_out(n)

@@ -1,0 +1,13 @@
+"""Sound bytes in the wrong place."""
+import unittest
+
+from support import Scenario
+
+
+class Mixups(Scenario):
+    def test_a_record_in_another_rounds_place_is_never_served(self):
+        self.holds("misdirected_writes")
+
+
+if __name__ == "__main__":
+    unittest.main(verbosity=2)

@@ -1,0 +1,13 @@
+"""An export that is slower than trimming."""
+import unittest
+
+from support import Scenario
+
+
+class OvertakenExport(Scenario):
+    def test_it_says_why_and_leaves_no_archive(self):
+        self.holds("overtaken_export")
+
+
+if __name__ == "__main__":
+    unittest.main(verbosity=2)
