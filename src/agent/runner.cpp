@@ -156,6 +156,7 @@ void Runner::fail(std::string reason) {
   if (std::exchange(failed_submission_, plan_.submission) == plan_.submission) return;
   spdlog::error("{}", reason);
   failure_ = std::move(reason);
+  broken_ = started_;  // If the graph has just been submitted again, the failure is not heeded, and this must be.
   on_news_();
 }
 

@@ -5,6 +5,7 @@
 #include "core/checked_file.hpp"
 #include "graph/graph_file.hpp"
 #include "hunt/narrator.hpp"
+#include "node/audit.hpp"
 
 namespace tidelock::sim {
 namespace {
@@ -163,6 +164,19 @@ TEST_F(Failover, APlanThatDidNotFitOnADiskIsWrittenOnceThereIsRoom) {
   world.run_for(1s);
   const Buffer file(std::string(computer(1).drive().durable(PlanFile::path(cluster.plan().run)).value()));
   EXPECT_TRUE(decode_plan(decode_file<PlanFile>(file).value().plan) == cluster.plan());
+}
+
+// The failure is reported under the old submission, when the plan has the new one already.
+TEST_F(Failover, ANodeThatFailsJustAsItsGraphIsSubmittedAgainDoesNotLeaveTheRunHanging) {
+  start(3);
+  world.weather().etcd = {50ms};
+  cluster.on_new_plan = [this](const Plan& before) {
+    if (cluster.plan().submission == before.submission) return;
+    cluster.workload().on_turn = [](NodeId, const Assignment&, Round) { throw Nondeterminism("it differs"); };
+  };
+  cluster.ask({Verb::submit, cluster.plan().submission + 1, cluster.plan().graph, cluster.plan().options}, 5s);
+  world.run_for(5s);
+  EXPECT_EQ(cluster.plan().state, RunState::failed);
 }
 
 TEST_F(Failover, RoutesRoundAnyHungDiskUntilItAnswers) {
