@@ -42,6 +42,24 @@ def swapped_disks(n):
     swap_for_a_while(n, list(zip(holders, n.rng.sample([m for m in n.lab.machines if m not in holders], 2))))
 
 
+@scenario(machines=5)
+def empty_mounts(n):
+    """Agents start before their disks are mounted. Rounds that were called lost meanwhile must come back with them."""
+    for everyone in (True, False):
+        n.settle()
+        machines = n.lab.machines if everyone else n.holders(n.rng.choice(n.graph.feeds))
+        with n.recorder.undisturbed():
+            with n.killed(*machines, why="hide the disks of"):
+                for machine in machines:
+                    machine.disk.folder.rename(machine.disk.root / "real")
+            time.sleep(6)
+            with n.killed(*machines, why="mount the disks of"):
+                for machine in machines:
+                    machine.disk.erase()
+                    (machine.disk.root / "real").rename(machine.disk.folder)
+            n.settle()
+
+
 @scenario()
 def misdirected_writes(n):
     """A whole record, with its checksum, lands on another round's. So does a whole checkpoint."""
