@@ -1,6 +1,7 @@
 """Machines that are neither well nor dead: slow disks, wrong clocks, short freezes, and agents without their nodes."""
 import os
 import signal
+import subprocess
 import time
 from contextlib import ExitStack
 
@@ -116,6 +117,39 @@ def unreadable_tail(n):
                     cure.enter_context(n.unreadable(*holders))
                 time.sleep(4)
         n.settle()
+
+
+def as_if_run_here(lab):
+    """A folder for --dir."""
+    (view := lab.key.with_name("view")).mkdir()
+    (view / "etcd.url").write_text("http://127.0.0.1:1")
+    (view / "key").symlink_to(lab.key)
+    (view / "lock").touch()
+    for machine in lab.machines:
+        (view / machine.name).symlink_to(machine.disk.folder)
+    return view
+
+
+@scenario(machines=4, sabotage=True, disks="ext4")
+def folders_after_failover(n):
+    """The power fails just after a new head's first acknowledgement. `read --dir` must give it, or exit 1."""
+    folder, feed = as_if_run_here(n.lab), n.graph.feeds[0]
+    n.recorder.calm_down()
+    for delay_ms in (0, 60, 150, 150, 150, 300):
+        n.settle()
+        head = n.holders(feed)[0]
+        with ExitStack() as stack:
+            for machine in n.lab.machines:
+                stack.enter_context(n.slow_disk(machine, delay_ms))
+            stack.enter_context(n.killed(head))
+            n.recorder.await_rounds(n.recorder.antennas[feed].sent + 5, n.last, [feed])
+            stack.enter_context(n.powerless(*(machine for machine in n.lab.machines if machine is not head)))
+            told = n.journal.durable[feed]
+            read = subprocess.run([n.recorder.program, "read", "--dir", folder, feed, "--feed"], capture_output=True)
+            got = len(read.stdout) // n.graph.frame_bytes[feed]
+            n.recorder.expect("kept", f"read --dir gave {got} of {told} rounds, and exited {read.returncode}", True,
+                              read.returncode == 1 or (read.returncode == 0 and got >= told))
+    n.settle()
 
 
 @scenario(machines=4)
