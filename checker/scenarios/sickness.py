@@ -135,14 +135,16 @@ def folders_after_failover(n):
     """The power fails just after a new head's first acknowledgement. `read --dir` must give it, or exit 1."""
     folder, feed = as_if_run_here(n.lab), n.graph.feeds[0]
     n.recorder.calm_down()
-    for delay_ms in (0, 60, 150, 150, 150, 300):
+    for delay_ms in (0, 60, *[150] * 6):
         n.settle()
         head = n.holders(feed)[0]
         with ExitStack() as stack:
             for machine in n.lab.machines:
                 stack.enter_context(n.slow_disk(machine, delay_ms))
             stack.enter_context(n.killed(head))
-            n.recorder.await_rounds(n.recorder.antennas[feed].sent + 5, n.last, [feed])
+            sent, deadline = n.recorder.antennas[feed].sent, time.time() + n.recorder.patience_s
+            while n.journal.durable[feed] <= sent + 5 and time.time() < deadline:
+                time.sleep(0.0002)  # The moment is short.
             stack.enter_context(n.powerless(*(machine for machine in n.lab.machines if machine is not head)))
             told = n.journal.durable[feed]
             read = subprocess.run([n.recorder.program, "read", "--dir", folder, feed, "--feed"], capture_output=True)
