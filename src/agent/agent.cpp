@@ -3,29 +3,12 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "agent/folder_label.hpp"
 #include "core/checked_file.hpp"
 
 namespace tidelock {
 namespace {
-
 constexpr Duration kFullDiskRetry = 500ms;
-
-struct FolderLabel {
-  static constexpr const char* kPath = "label";
-  static constexpr std::uint32_t kFormat = 1;  // Of everything in the folder.
-  std::uint32_t format = kFormat;
-  DiskId disk = 0;
-  TL_FIELDS(format, disk)
-};
-
-// A new label says that the disk is not the one that it was, and that cannot be taken back.
-void check_was_read_whole(Disk& disk, const Buffer& label) {
-  for (const FileInfo& file : disk.list("")) {
-    if (file.name != FolderLabel::kPath || label.size() >= std::min<std::uint64_t>(file.size, kKiB)) continue;
-    throw Failure("cannot read the file `label` in this machine's folder; if the disk is otherwise sound, delete it");
-  }
-}
-
 }  // namespace
 
 Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host, AgentConfig config)
@@ -38,16 +21,7 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
       self_{config_.name, config_.address, loop.random() | 1, 0, config_.cores, true, config_.core_set},
       graphs_(loop, store, [this] { run_nodes(); }),
       prober_(loop, network, plan_) {
-  disk.read(FolderLabel::kPath, 0, kKiB, life_.guard([this](const Buffer& file) {
-    if (const auto label = decode_file<FolderLabel>(file)) {
-      if (label->format == FolderLabel::kFormat) return join(label->disk);
-      throw Failure(
-          fmt::format("this folder has format {}, and this tidelock reads {}", label->format, FolderLabel::kFormat));
-    }
-    check_was_read_whole(disk_, file);
-    const FolderLabel label{.disk = loop_.random()};
-    disk_.replace(FolderLabel::kPath, encode_file(label), life_.guard([this, label](DiskResult) { join(label.disk); }));
-  }));
+  claim_folder(disk, {.disk = loop.random(), .machine = config_.name}, life_, [this](DiskId id) { join(id); });
 }
 
 void Agent::join(DiskId disk) {

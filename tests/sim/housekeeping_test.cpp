@@ -128,6 +128,22 @@ TEST_F(Housekeeping, RoundsThatAreDamagedOnBothDisksAreMendedFromTheHeadsMemory)
   EXPECT_TRUE(layout().lost.empty());
 }
 
+TEST_F(Housekeeping, AnAgentRefusesAnotherMachinesFolderAndDeletesNothingInIt) {
+  start({.cores = 4});
+  ASSERT_TRUE(feed(100));
+  SimMachine& owner = holder(0);
+  const Drive::Image folder = owner.computer().drive().snapshot();
+  SimMachine& stranger =
+      cluster.machines().emplace_back(world.add_computer("m9"), cluster.workload(), AgentConfig{.name = "m9"});
+  std::string complaint;
+  stranger.on_failure = [&](const std::string& message) { complaint = message; };
+  stranger.computer().drive().restore(folder);
+  stranger.start();
+  world.run_for(5s);
+  EXPECT_THAT(complaint, HasSubstr("belongs to machine " + owner.computer().name()));
+  EXPECT_TRUE(stranger.computer().drive().snapshot() == folder);
+}
+
 TEST_F(Housekeeping, TheScrubReadsNoFasterWhenFramesAreLarge) {
   std::string text = kGraph;
   graph = parse_graph(text.replace(text.find("16"), 2, "4194304, delay = 1, bound = 2"), "large.toml",

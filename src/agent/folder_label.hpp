@@ -1,0 +1,22 @@
+// The file that says which disk an agent's folder is, and whose.
+#pragma once
+
+#include "core/disk.hpp"
+#include "core/loop.hpp"
+#include "core/machine.hpp"
+
+namespace tidelock {
+
+struct FolderLabel {
+  static constexpr std::uint32_t kFormat = 1;  // Of everything in the folder.
+  std::uint32_t format = kFormat;
+  DiskId disk = 0;
+  std::string machine;  // Empty in labels from before there was this field.
+  TL_FIELDS(format, disk, machine)
+};
+
+// Gives the disk's identity: the one in its label, or `fresh`'s if it had none. Throws Failure, later, if the folder is
+// not for `fresh.machine` to use.
+void claim_folder(Disk& disk, const FolderLabel& fresh, Lifetime& life, std::function<void(DiskId)> done);
+
+}  // namespace tidelock
