@@ -126,9 +126,9 @@ void FileDisk::start_next(const std::string& path) {
 
 void FileDisk::start_removal(const std::string& path) {
   remover_.submit(
-      [this, path, asked_at = RemovalPace::Clock::now()] {
+      [this, path, ticket = removal_pace_.ask()] {
         folder_.remove_in_steps(path, RemovalPace::kStepBytes,
-                                [&](std::uint64_t bytes) { removal_pace_.await_turn(bytes, asked_at); });
+                                [&](std::uint64_t bytes) { removal_pace_.await_turn(bytes, ticket); });
         return DiskResult::ok;
       },
       [this, path](DiskResult result) { finish(path, result); });

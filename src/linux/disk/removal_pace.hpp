@@ -15,21 +15,30 @@ class RemovalPace {
   static constexpr std::uint64_t kStepBytes = 2 * kMiB;
   using Clock = std::chrono::steady_clock;
 
-  // Any thread may call these two.
+  // When a removal was asked for. All that is written from then on pays for it, and nothing from before.
+  struct Ticket {
+    Clock::time_point asked_at;
+    std::uint64_t allowed = 0;
+  };
+
+  // Any thread may call these three.
+  Ticket ask() const { return {Clock::now(), allowed_}; }
   void note_written(std::uint64_t bytes) { allowed_ += bytes + bytes / 8; }
   // The removals asked for so far no longer wait.
   void hurry() { hurried_at_ = Clock::now(); }
 
   // One thread calls it, before each step. With little being written it goes on all the same, and the sooner the longer
-  // ago the removal was `asked_at`.
-  void await_turn(std::uint64_t bytes, Clock::time_point asked_at) {
-    if (asked_at <= hurried_at_.load()) return;
+  // ago the removal was asked for. Says whether writes had paid for the step.
+  bool await_turn(std::uint64_t bytes, const Ticket& ticket) {
+    if (ticket.asked_at <= hurried_at_.load()) return false;
     const Clock::time_point now = Clock::now();
-    const auto patience = kLongestPause - (now - asked_at) / (kMostLag / kLongestPause);
-    while (freed_ > allowed_ + kStepBytes && Clock::now() < now + patience) std::this_thread::sleep_for(kPoll);
-    // Neither credit nor debt builds up.
-    const std::uint64_t allowed = allowed_;
-    freed_ = std::clamp(freed_, allowed - std::min(allowed, kStepBytes), allowed + kStepBytes) + bytes;
+    const auto patience = kLongestPause - (now - ticket.asked_at) / (kMostLag / kLongestPause);
+    freed_ = std::max(freed_, ticket.allowed);
+    const auto paid = [&] { return freed_ <= allowed_ + kStepBytes; };
+    while (!paid() && Clock::now() < now + patience) std::this_thread::sleep_for(kPoll);
+    if (!paid()) return false;  // No debt builds up.
+    freed_ += bytes;
+    return true;
   }
 
  private:
