@@ -2,6 +2,7 @@
 
 #include <bit>
 #include <cstdint>
+#include <utility>
 
 #include "core/types.hpp"
 
@@ -33,6 +34,23 @@ struct Beacon {
     return age + more < 2 * kDoubling ? Beacon{capacity, std::chrono::ceil<Age>(age + more)} : Beacon{};
   }
   static Beacon slower(Beacon a, Beacon b) { return a.limit() <= b.limit() ? a : b; }
+};
+
+// The slowest that a node knows of. The neighbour who told of it gets the next slowest back, since an echo would hide
+// what that neighbour says next. Round a cycle it does come back, and then only its age ends it.
+struct Floor {
+  Beacon slowest;
+  int link = -1;     // On which that came.
+  Beacon otherwise;  // The slowest without that link.
+
+  void add(Beacon heard, int on_link) {
+    if (heard.limit() < slowest.limit()) {
+      std::swap(heard, slowest);
+      link = on_link;
+    }
+    otherwise = Beacon::slower(otherwise, heard);
+  }
+  Beacon news_for(int to_link) const { return to_link == link ? otherwise : slowest; }
 };
 
 }  // namespace tidelock

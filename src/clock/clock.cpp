@@ -58,7 +58,7 @@ Time Clock::time_of(double round, const ClockReading& reading) const {
 }
 
 double Clock::choose_step(double rate, double slack) const {
-  const double worth_waking = std::min(floor_.limit() * to_seconds(kWorkPerTick), slack / 2);
+  const double worth_waking = std::min(floor_.slowest.limit() * to_seconds(kWorkPerTick), slack / 2);
   const double wanted = std::min(std::max(slack / kTicksPerSlack, worth_waking), rate * to_seconds(kLongestTick));
   const double shortest_s = std::max(to_seconds(kShortestTick), site_.nodes_per_core * to_seconds(kCoreTimePerTick));
   return std::max({1.0, wanted, rate * shortest_s * (coasting() ? kHysteresis : 1)});
@@ -72,12 +72,20 @@ Tick Clock::coast(const ClockReading& reading) {
   return {due, time_of(static_cast<double>(due + coasting_step_), reading)};
 }
 
+void Clock::update_floor(const LinkReading& links, Duration elapsed) {
+  // A low claim is held for a while, and fades here. If it faded on its way, far nodes would see it rise the most.
+  const double claimed = capacity() * leeway_.factor(links, elapsed);
+  least_claim_ = Beacon::slower({static_cast<float>(claimed)}, least_claim_.aged(elapsed));
+  const Beacon own{claimed > 0 ? static_cast<float>(least_claim_.limit()) : 0};
+  // On average, a neighbour spoke half a tick ago.
+  const auto with_own = [&](Beacon heard) { return Beacon::slower(own, heard.aged(elapsed / 2)); };
+  floor_ = {with_own(links.heard.slowest), links.heard.link, with_own(links.heard.otherwise)};
+}
+
 Tick Clock::tick(const ClockReading& reading) {
   if (settings_.pacing != Pacing::elastic) return coast(reading);
   const Duration elapsed = reading.now - std::exchange(last_tick_, reading.now);
-  // On average, a neighbour spoke half a tick ago.
-  const double claimed = capacity() * leeway_.factor(reading.links, elapsed);
-  floor_ = Beacon::slower({static_cast<float>(claimed)}, reading.links.heard.aged(elapsed / 2));
+  update_floor(reading.links, elapsed);
   if (capacity() == 0) return coast(reading);
 
   const auto round = static_cast<double>(reading.round);
@@ -88,7 +96,7 @@ Tick Clock::tick(const ClockReading& reading) {
   phase_ = std::min(std::max(round, phase_ + rate_ * to_seconds(elapsed)), furthest);
 
   const double asked = settings_.rate + kCatchUpPerS * (scheduled - phase_);
-  const double shared_rate = std::min(asked, kMargin * floor_.limit());
+  const double shared_rate = std::min(asked, kMargin * floor_.slowest.limit());
   const double free_slack = site_.slack - reading.links.in_flight / 2;
   step_ = choose_step(shared_rate, free_slack);
   if (step_ > free_slack / 2) return coast(reading);

@@ -40,7 +40,7 @@ class Clock {
   Tick tick(const ClockReading& reading);
   void note_work(Round rounds, Duration took) { capacity_.note(rounds, took); }
 
-  Beacon beacon() const { return floor_; }
+  const Floor& floor() const { return floor_; }
   double capacity() const { return capacity_.rounds_per_s(); }
   bool coasting() const { return rate_ == 0; }
   // The most rounds to run before looking at the links again, and before telling the neighbours.
@@ -51,6 +51,7 @@ class Clock {
   double scheduled_at(const ClockReading& reading) const;
   Time time_of(double round, const ClockReading& reading) const;
   double choose_step(double rate, double slack) const;
+  void update_floor(const LinkReading& links, Duration elapsed);
   Tick coast(const ClockReading& reading);
 
   ClockSettings settings_;
@@ -58,7 +59,8 @@ class Clock {
   Round coasting_step_;
   Controller controller_;
   CapacityEstimate capacity_;
-  Beacon floor_;
+  Beacon least_claim_;
+  Floor floor_;
   Leeway leeway_;
   double phase_;     // Rounds that have come due, with their fraction.
   double rate_ = 0;  // In rounds per second.

@@ -16,7 +16,7 @@ struct LinkReading {
   int links = 0;
   double pull = 0;       // Each link adds from -1, "wait for me", to 1, "I am waiting for you".
   double in_flight = 0;  // The most frames' worth of round trip on any link.
-  Beacon heard;
+  Floor heard;
 };
 
 class Gauge {
@@ -28,14 +28,17 @@ class Gauge {
   void read(std::uint32_t occupancy, Beacon heard, LinkReading& sum) {
     fill_ = static_cast<float>(occupancy) / bound_;
     if (heard.capacity > 0) gap_ += kLearning * (static_cast<float>(heard.fill) / kFull - fill_ - gap_);
-    ++sum.links;
+    position_ = sum.links++;
     sum.pull += sign_ * (2 * fill_ + gap_ - 1);
     sum.in_flight = std::max<double>(sum.in_flight, sign_ * gap_ * bound_);
-    sum.heard = Beacon::slower(sum.heard, heard);
+    sum.heard.add(heard, position_);
   }
 
   // What to send to the other end.
-  Beacon stamp(Beacon floor) const { return {floor.capacity, floor.age, static_cast<std::uint16_t>(fill_ * kFull)}; }
+  Beacon stamp(const Floor& floor) const {
+    const Beacon news = floor.news_for(position_);
+    return {news.capacity, news.age, static_cast<std::uint16_t>(fill_ * kFull)};
+  }
 
  private:
   static constexpr float kFull = UINT16_MAX;
@@ -43,6 +46,7 @@ class Gauge {
 
   float sign_;
   float bound_;
+  int position_ = 0;  // Among its node's gauges.
   float fill_ = 0.5F;
   float gap_ = 0;  // How much fuller the link usually looks from the other end.
 };

@@ -173,10 +173,10 @@ void Node::run_round() {
 
 // Credits first, so that a link from a node to itself is never seen to hold too much.
 void Node::publish() {
-  const Beacon beacon = clock_->beacon();
-  for (std::size_t i = 0; i < inputs_.size(); ++i) inputs_[i].publish_read(round_, gauges_[i].stamp(beacon));
+  const Floor& floor = clock_->floor();
+  for (std::size_t i = 0; i < inputs_.size(); ++i) inputs_[i].publish_read(round_, gauges_[i].stamp(floor));
   for (std::size_t i = 0; i < ports_.size(); ++i)
-    ports_[i].publish_written(round_ + assignment_.ports[i].delay, port_gauge(i).stamp(beacon));
+    ports_[i].publish_written(round_ + assignment_.ports[i].delay, port_gauge(i).stamp(floor));
   for (Ring& ring : inputs_) loans_->give_back_if_drained(ring);
   for (Ring& ring : ports_) ring.notify_reader();
   for (Ring& ring : inputs_) ring.notify_writer();

@@ -38,8 +38,8 @@ TEST(Gauge, FramesOnTheWireSlowNeitherEnd) {
   LinkReading at_writer;
   LinkReading at_reader;
   for (int tick = 0; tick < 1000; ++tick) {
-    writer.read(50, reader.stamp({1000}), at_writer = {});
-    reader.read(30, writer.stamp({1000}), at_reader = {});
+    writer.read(50, reader.stamp({.slowest = {1000}}), at_writer = {});
+    reader.read(30, writer.stamp({.slowest = {1000}}), at_reader = {});
   }
   EXPECT_NEAR(at_reader.pull, 0.25, 0.001);
   EXPECT_NEAR(at_writer.pull, -0.25, 0.001);
