@@ -19,6 +19,12 @@ good (`swapped_disks`, seed 27813: "has lost both copies of rounds 0 to 6116"). 
 | Delete only what this process has seen itself relieved of. | Files would be left for ever by a machine that was down when its duty ended, which is the usual case. Not built. |
 | **Put the name in the folder's label, and refuse to start under another.** | A few lines. The machines stay down, which the cluster knows how to bear, and the message says which name to use. |
 
+## A copy that nobody counted on
+
+The same deletion had a second victim. A holder died and was replaced, a round was then damaged on both new copies, and the old holder came back with
+that round sound, and deleted it. That is three faults, and the loss was named, but we promise that one sound copy is enough. It now keeps
+such a segment while the plan shows a holder down or a round lost or suspect, and the coordinator lists it again if it has a round that the others lack.
+
 ## What is left
 
 A folder whose label has been lost or damaged gets a new one, under whatever name it is next started with. That and a wrong name

@@ -140,14 +140,17 @@ void LogSteering::steer_segment(LogId log, Segment& segment) {
   if (awaited(segment.holders)) return;
   const Rounds kept = segment.rounds.within({plan_.logs[log].trimmed, kForever});
   std::vector<MachineId> whole;
+  RoundSet anywhere;
   std::size_t able = 0;
   for (const MachineId machine : segment.holders) {
-    if (census_.is_leaving(machine)) continue;
     const RoundSet* rounds = census_.copy_on(machine, log, segment.epoch);
+    if (rounds != nullptr) anywhere.add(*rounds);
+    if (census_.is_leaving(machine)) continue;
     const bool is_whole = rounds != nullptr && rounds->covers(kept);
     if (is_whole) whole.push_back(machine);
     able += is_whole || (plan_.machines[machine].up && !census_.short_of_disk(machine)) ? 1 : 0;
   }
+  if (!anywhere.covers(kept) && recall_holder(log, segment, anywhere.missing(kept))) return;
   note_losses(log, segment);
   if (whole.size() >= 2) {
     // Only now is a holder that is down forgotten: until here, it may have had the only sound copy of some round.
@@ -156,6 +159,18 @@ void LogSteering::steer_segment(LogId log, Segment& segment) {
     const MachineId extra = pick(segment.holders, plan_.logs[log].tail.holders());
     if (extra != kNoMachine && !census_.short_of_disk(extra)) segment.holders.push_back(extra);
   }
+}
+
+// Lists a former holder again, if it has kept some of the rounds that are wanted.
+bool LogSteering::recall_holder(LogId log, Segment& segment, const RoundSet& wanted) const {
+  for (MachineId id = 0; id < plan_.machines.size(); ++id) {
+    const RoundSet* copy = census_.copy_on(id, log, segment.epoch);
+    const auto helps = [&](Rounds run) { return copy->next(run.first) < run.end; };
+    if (copy == nullptr || std::ranges::none_of(wanted.runs(), helps)) continue;
+    segment.holders.push_back(id);
+    return true;
+  }
+  return false;
 }
 
 void LogSteering::note_losses(LogId log, const Segment& segment) {

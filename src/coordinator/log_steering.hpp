@@ -28,6 +28,7 @@ class LogSteering {
 
   void seal(LogId log, Remedy remedy);
   void steer_segment(LogId log, Segment& segment);
+  bool recall_holder(LogId log, Segment& segment, const RoundSet& wanted) const;
   void note_losses(LogId log, const Segment& segment);
 
   Plan& plan_;

@@ -52,6 +52,15 @@ void HeldLog::take_roles() {
   if (has_role(1) && !backup_) backup_ = std::make_unique<Backup>(tail, open(tail.epoch));
 }
 
+// A machine that was replaced while it was away may come back with the last sound copy of some round.
+bool HeldLog::in_want(Epoch epoch) const {
+  const auto segment = std::ranges::find(layout().sealed, epoch, &Segment::epoch);
+  if (segment == layout().sealed.end()) return false;
+  const auto touches = [&](const RoundSet& set) { return set.next(segment->rounds.first) < segment->rounds.end; };
+  const auto down = [&](MachineId id) { return !host_.access.directory.machines[id].up; };
+  return touches(layout().lost) || touches(layout().suspect) || std::ranges::any_of(segment->holders, down);
+}
+
 void HeldLog::drop_what_is_not_mine() {
   const std::vector<Duty> mine = duties();
   for (auto entry = replicas_.begin(); entry != replicas_.end();) {
@@ -59,7 +68,7 @@ void HeldLog::drop_what_is_not_mine() {
     const bool needed = std::ranges::count(mine, epoch, [](const Duty& duty) { return duty.segment.epoch; }) > 0;
     if (!needed) replica.drop_unwritten();
     // The tail is spared: what an abandoned attempt to seal it left here may be of use to the next.
-    const bool doomed = !needed && epoch < layout().tail.epoch && replica.idle();
+    const bool doomed = !needed && epoch < layout().tail.epoch && replica.idle() && !in_want(epoch);
     replica.trim(doomed ? kForever : layout().trimmed);
     entry = doomed ? replicas_.erase(entry) : std::next(entry);
   }

@@ -53,6 +53,7 @@ class HeldLog {
   bool has_role(std::size_t position) const;
   Replica& open(Epoch epoch, const FileSizes& found = {});
   void take_roles();
+  bool in_want(Epoch epoch) const;
   void drop_what_is_not_mine();
   void on_change();
   void evict_the_past(Replica& tail);

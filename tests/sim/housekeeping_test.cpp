@@ -128,6 +128,28 @@ TEST_F(Housekeeping, RoundsThatAreDamagedOnBothDisksAreMendedFromTheHeadsMemory)
   EXPECT_TRUE(layout().lost.empty());
 }
 
+TEST_F(Housekeeping, AMachineThatWasReplacedComesBackWithTheLastSoundCopy) {
+  start({.cores = 4});
+  ASSERT_TRUE(feed(100));
+  SimMachine& away = holder(0);
+  const std::string path = LogFileName{kFeed, layout().tail.epoch, 0}.path(cluster.plan().run);
+  const std::string sound(away.computer().drive().durable(path).value());
+  away.computer().cut_power();
+  world.run_for(5s);
+  for (SimMachine& machine : cluster.machines()) {
+    Drive& drive = machine.computer().drive();
+    if (&machine != &away && drive.durable(path)) drive.flip_bit(path, 4 * sound.size());
+  }
+  world.run_for(5s);
+  ASSERT_FALSE(layout().lost.empty());
+
+  away.start();
+  world.run_for(5s);
+  EXPECT_TRUE(layout().lost.empty());
+  const auto has_it = [&](const SimMachine& machine) { return machine.computer().drive().durable(path) == sound; };
+  EXPECT_EQ(std::ranges::count_if(cluster.machines(), has_it), 2);
+}
+
 TEST_F(Housekeeping, AnAgentRefusesAnotherMachinesFolderAndDeletesNothingInIt) {
   start({.cores = 4});
   ASSERT_TRUE(feed(100));
