@@ -53,3 +53,28 @@ On seeds 1 to 20, which we tried first, 0.3 s missed in 6 and 0.6 s in none; a s
 claim missed in 3 to 5. We took 0.6 s. In `clocks_bench` (one seed) it moves rates by 2% or less either way, and centring by 2
 points or less. It was not tried on real processes. **On 100 hops the aim of one second is still missed in about one seed
 of ten**, by up to a second, so an unrelated change can make that test fail again.
+
+## The misses were an echo
+
+One did, at 1.72 s: a change to the agent's label, which only shifted the random draws. So we looked at two of the seeds that miss. The slow
+node was steady. What strayed was the far end of the chain, which now and then ran up to 9% fast for 50 ms.
+
+A node used to tell every neighbour the slowest claim that it had heard, the neighbour it came from included. So an old low claim bounced between
+neighbours and hid its author's newer ones until it had faded. Those then had 75 hops to go, and all that while the old one went on fading at the far
+end, steeply by then.
+
+| 100 hops, seeds 1 to 60 | median, worst settling after a node slows | seeds of 1 s or more | the same, after it recovers |
+|---|---|---|---|
+| as it was | 0.68, 1.72 s | 6 | 0.45, 1.20 s; 1 |
+| a lasting backlog is forgotten over 1.2 s, or over 2 s | 0.75, 1.50; 0.82, 1.73 | 9; 8 | 0.45, 0.82; 0, and 0.45, 1.65; 1 |
+| it is learnt over 0.3 s, and forgotten over 1.2 s | 0.97, 1.57 | 27 | 0.45, 0.68; 0 |
+| the backlog is smoothed over 10 ms, or 30 | 0.75, 1.65; 0.82, 1.72 | 6; 10 | 0.45, 1.57; 1, and 0.45, 1.80; 3 |
+| a beacon fades over 200 ms, not 150; and with 10 ms of smoothing too | 0.75, 1.80; 0.68, 1.50 | 7; 4 | 0.60, 1.72; 2, and 0.60, 1.72; 3 |
+| **no echo, and a claim fades at its source** | 0.68, 1.05 | 1 | 0.30, 0.53; 0 |
+
+The middle rows are our wrong guesses: that the loop was ringing, and that the claim was noisy. The last is what routing protocols call split
+horizon. Holding a claim for half as long, or for 1.7 times as long, made little difference.
+
+On seeds 61 to 160, which played no part in the choice, **1 of 100 missed after a node slows (1.05 s), and 1 after it recovers (1.43 s).** The rates
+under flicker rose by up to 2%. In two pairs of runs with real processes on a busy host we could not tell the two designs apart. A graph with cycles still
+has an echo, by the long way round.
