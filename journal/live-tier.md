@@ -73,6 +73,10 @@ The first two rows do not differ by more than their noise. We keep the new rule 
 which the old one let go after 4 s. One run of the three on the quiet host missed the aim of 50 ms. We have no counters from that run. The disk has other
 tenants, and this load leaves it little slack.
 
+That rule had a flaw, which a test of large states found by failing once. It let no credit build up, so one write of a 49 MB checkpoint paid for only
+a step or two, and old checkpoints were freed more slowly than new ones came. In 20 s one machine went from 3 files to 10. Now all that is written after a
+removal was asked for pays for it, and the same run stays between 2 and 4 files.
+
 ## The gaps in the soak test
 
 Each etcd outage cost about 0.3 s. We ran that commit again beside the device's counters. The gaps, 0.51 and 0.36 s, came
