@@ -209,6 +209,24 @@ def rot(n):
         n.recorder.expect("repair", "the bit is mended on the medium", True, n.eventually(mended))
 
 
+@scenario(machines=6)
+def third_copy(n):
+    """A holder is replaced, and both later copies are damaged. What the first still has must mend them."""
+    for feed in n.graph.feeds[:2]:
+        n.settle()
+        round_ = n.rng.randrange(100)
+        replaced = n.rng.choice([m for m in n.lab.machines if any(m.disk.records(n.graph, feed, round_))])
+        with n.recorder.undisturbed():
+            with n.killed(replaced):
+                n.settle()
+                with n.killed(*(others := [machine for machine in n.lab.machines if machine is not replaced])):
+                    frames = n.damage(others, feed, [round_])
+                n.recorder.read(feed, "into the loss")
+                n.recorder.await_status(lambda status: any("has lost both" in each for each in status["problems"]))
+            await_mending(n, {feed: frames})
+    n.settle()
+
+
 def destroy(n, log, first, end):
     n.announce(f"damage both copies of rounds {first} to {end - 1} of {log}")
     return n.damage(n.lab.machines, log, range(first, end))
