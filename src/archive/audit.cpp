@@ -103,7 +103,7 @@ Verdict audit(const Archive& archive, const Checkpoint& start, SavedObservation&
   for (LogId log = graph.log_of_output(0); log < graph.log_count(); ++log) {
     const LogSpec& output = graph.log(log);
     const Rounds rounds{shape.round_at(output.node, start.cuts.at(shape.part[output.node])), archive.manifest().rounds};
-    if (const Round end = replay.end(log); end < rounds.end) {
+    if (const Round end = replay.end(log, rounds.end); end < rounds.end) {
       throw Failure(fmt::format("output {} has saved only {} rounds of {}", output.name, end, rounds.end));
     }
     OutputCheck check(archive, output);

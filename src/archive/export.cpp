@@ -39,10 +39,10 @@ class Exporter {
   void find_end() {
     if (graph_.outputs.empty()) throw Failure("the graph has no output, so there is nothing that a re-run could prove");
     for (LogId log = graph_.log_of_output(0); log < graph_.log_count(); ++log) {
-      end_ = std::min(end_, observation_.end(log));
+      end_ = observation_.end(log, end_);
     }
     std::vector<Round> feed_ends;
-    for (LogId log = 0; graph_.is_feed(log); ++log) feed_ends.push_back(observation_.end(log));
+    for (LogId log = 0; graph_.is_feed(log); ++log) feed_ends.push_back(observation_.end(log, end_));
     furthest_ = furthest_rounds(graph_, feed_ends, end_);
     for (const LogSpec& output : graph_.outputs) end_ = std::min(end_, furthest_[output.node]);
     for (Round& round : furthest_) round = std::min(round, end_);

@@ -19,8 +19,8 @@ class SavedObservation {
   virtual const Plan& plan() const = 0;
   virtual const Graph& graph() const = 0;
 
-  // How many rounds have been saved.
-  virtual Round end(LogId log) = 0;
+  // How many rounds have been saved, up to `enough`. It throws rather than give a lower bound that is short of that.
+  virtual Round end(LogId log, Round enough) = 0;
   virtual void read(LogId log, Rounds rounds, const FrameSink& sink) = 0;
 
   // The cuts of which the part may have a checkpoint, in order, and what there is of one.

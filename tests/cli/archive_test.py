@@ -7,7 +7,7 @@ import shutil
 import signal
 import unittest
 
-from support import Case, Run, attempt, build_plugin, tidelock
+from support import Case, Run, attempt, build_plugin, eventually, tidelock
 
 ROUNDS, FRAME = 3000, 1024
 
@@ -23,6 +23,13 @@ node = [{ name = "dish", stage = "input" }, { name = "sum", stage = "sum" },
 link = [{ from = "dish", to = "sum" }, { from = "sum", to = "a", delay = 5, bound = 90 }, { from = "dish", to = "b", delay = 7 },
         { from = "a", to = "b" }, { from = "b", to = "a", delay = 11 }, { from = "alone", to = "c" }]
 output = [{ name = "out", from = "b" }, { name = "aside", from = "c" }]
+"""
+LONE = """
+name = "lone"
+defaults = { frame = 64 }
+rate = 2000
+node = [{ name = "dish", stage = "noise", params = { seed = 3 } }]
+output = [{ name = "out", from = "dish" }]
 """
 
 
@@ -147,6 +154,24 @@ class Archives(Case):
         access = run.leave_cluster_idle()
         os.kill(next(each["pid"] for each in status["machines"] if each["name"] != status["coordinator"]), signal.SIGSTOP)
         self.assert_verdict(attempt("replay", self.archive, "--from", 750, *access), 0, "identical")
+
+    def test_an_output_that_has_no_head_is_archived_only_as_far_as_was_asked(self):
+        run = self.start(self.graph(LONE), "--machines", 2)
+        status = run.wait_for_round(100)
+        access = run.leave_cluster_idle()
+        # One machine is too few to open the log again.
+        os.kill(next(each["pid"] for each in status["machines"] if each["name"] != status["coordinator"]), signal.SIGKILL)
+        eventually(lambda: not all(each["up"] for each in run.status()["machines"]))
+        self.assert_one_line(attempt("export", *access, "--to", self.scratch / "all"), 1, "output out may have more")
+        tidelock("export", *access, "--to", self.scratch / "some", "--rounds", 100)
+
+    def test_a_stopped_cluster_that_cannot_show_an_outputs_end_is_not_archived_short(self):
+        run = self.start(self.graph(LONE), "--machines", 3)
+        run.wait_for_round(100)
+        tidelock("stop", "--dir", run.dir)
+        for machine in {log.parents[3] for log in run.dir.glob("*/runs/*/logs/*.log")}:
+            shutil.rmtree(machine)
+        self.assert_one_line(attempt("export", "--dir", run.dir, "--to", self.scratch / "all"), 1, "output out may have")
 
     def test_a_trimmed_observation_is_archived_from_a_checkpoint(self):
         run = self.start(self.shared / "graph.toml", "--synthetic", 1, "--retain", 4000)

@@ -94,5 +94,15 @@ TEST_F(StoredReading, DoesNotPassOffTheEndOfAnOutputThatWasCatchingUpAsItsTrueEn
   EXPECT_EQ(read({0, 0}), 0U);
 }
 
+TEST_F(StoredReading, StopsAndSaysSoWhereAFailoverThatNoPlanFileKnowsOfTookOver) {
+  for (const char* machine : {"m0", "m1"}) store(machine, records(20));
+  const Buffer later = make_records({1, 0, kEpoch + 1, 4}, {15, 30}, 15);
+  for (const std::string machine : {"m1", "m2"}) {
+    folder.put(machine + "/" + LogFileName{0, kEpoch + 1, 15}.path(plan.run), later.text());
+  }
+  EXPECT_THAT(failure(), HasSubstr("from round 15 on"));
+  EXPECT_EQ(read({0, 15}), 15U);
+}
+
 }  // namespace
 }  // namespace tidelock

@@ -1,3 +1,5 @@
+#include <fmt/format.h>
+
 #include <set>
 
 #include "checkpoint/exchange.hpp"
@@ -6,6 +8,9 @@
 
 namespace tidelock {
 namespace {
+
+constexpr Duration kHeadPatience = 10s;  // Longer than a failover.
+constexpr Duration kRetry = 50ms;
 
 class ServedObservation final : public archive::SavedObservation {
  public:
@@ -20,12 +25,18 @@ class ServedObservation final : public archive::SavedObservation {
   const Graph& graph() const override { return graph_; }
 
   // The coordinator's figures are a report old, and a feed's may be older than an output's. So it asks each head.
-  Round end(LogId log) override {
-    std::optional<Round> end;
-    LogReader reader(session_.view().access(), log);
-    reader.ask_end([&](std::optional<LogReader::End> answer) { end = answer ? answer->committed : 0; });
-    session_.run_until([&] { return end.has_value(); });
-    return std::max(*end, status_.logs.at(log).committed);
+  Round end(LogId log, Round enough) override {
+    const Round at_least = status_.logs.at(log).committed;
+    if (at_least >= enough) return enough;
+    for (const Time deadline = session_.loop().now() + kHeadPatience; session_.loop().now() < deadline;) {
+      if (const auto end = ask_end(log)) return std::clamp(*end, at_least, enough);
+      session_.view().hurry();
+      session_.run_for(kRetry);
+    }
+    throw Failure(
+        fmt::format("{} may have more from round {} on, but its machines cannot say; see `tidelock status`, "
+                    "or export with --rounds",
+                    plan().logs[log].title(), at_least));
   }
 
   void read(LogId log, Rounds rounds, const FrameSink& sink) override {
@@ -69,6 +80,19 @@ class ServedObservation final : public archive::SavedObservation {
   }
 
  private:
+  std::optional<Round> ask_end(LogId log) {
+    if (plan().state == RunState::done && !plan().logs[log].is_feed) return plan().options.rounds;
+    std::optional<Round> end;
+    bool answered = false;
+    LogReader reader(session_.view().access(), log);
+    reader.ask_end([&](std::optional<LogReader::End> answer) {
+      answered = true;
+      if (answer) end = answer->committed;
+    });
+    session_.run_until([&] { return answered; });
+    return end;
+  }
+
   ClientSession& session_;
   Graph graph_;
   Status status_;

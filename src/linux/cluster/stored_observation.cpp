@@ -20,7 +20,11 @@ class StoredObservation final : public archive::SavedObservation {
   const Plan& plan() const override { return plan_; }
   const Graph& graph() const override { return graph_; }
 
-  Round end(LogId log) override { return StoredLog(dir_, plan_, log).end(); }
+  Round end(LogId log, Round enough) override {
+    const StoredLog stored(dir_, plan_, log);
+    if (stored.end() < enough) stored.check_end_is_known();
+    return std::min(stored.end(), enough);
+  }
 
   void read(LogId log, Rounds rounds, const FrameSink& sink) override {
     for (const StoredLog stored(dir_, plan_, log); !rounds.empty();) {

@@ -62,8 +62,29 @@ StoredLog::StoredLog(const fs::path& dir, const Plan& plan, LogId log)
                                           : exists(dir / plan.machines[holder.machine].name / run_folder(run_));
     if (reaches_end) witnesses.push_back(holder.machine);
   }
-  end_is_known_ = complete || !witnesses.empty();
+  has_witness_ = complete || !witnesses.empty();
   while (!witnesses.empty() && may_have_been_saved(end_, witnesses)) ++end_;
+  end_ = std::min(end_, first_of_later_epochs());
+}
+
+void StoredLog::check_end_is_known() const {
+  if (first_of_later_epochs() != kForever) {
+    throw Failure(fmt::format("{} may have more from round {} on, since a failover that no folder's plan shows; {}",
+                              layout_.title(), end_, "start the cluster to read it"));
+  }
+  if (!has_witness_) throw Failure(layout_.title() + " may have had more rounds, in folders that are gone");
+  if (end_ < layout_.least_sure_end()) {
+    throw Failure(layout_.title() + " was still catching up, and may have had more rounds");
+  }
+}
+
+// An agent acts on a plan while it is still writing it to its folder.
+Round StoredLog::first_of_later_epochs() const {
+  Round first = kForever;
+  for (const auto& [place, files] : files_) {
+    if (place.second > layout_.tail.epoch) first = std::min(first, files.begin()->first);
+  }
+  return first;
 }
 
 // They all have a record for it, and one of those is sound or none is torn.

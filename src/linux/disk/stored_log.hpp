@@ -19,8 +19,8 @@ class StoredLog {
 
   // How many rounds were saved. Where one copy is gone or damaged, the other's word is taken.
   Round end() const { return end_; }
-  // Otherwise both copies of the last rounds are gone, and end() is only a lower bound.
-  bool end_is_known() const { return end_is_known_; }
+  // Throws Failure if that is only a lower bound.
+  void check_end_is_known() const;
   // One or more frames from `wanted.first` on. Throws Failure if no folder has a sound copy of that round.
   Frames read(Rounds wanted) const;
 
@@ -33,13 +33,14 @@ class StoredLog {
   Buffer record_on(MachineId machine, Round round) const;                 // Of the tail, sound or not.
   bool may_have_been_saved(Round round, const std::vector<MachineId>& witnesses) const;
   Round commit_mark_on(MachineId machine) const;
+  Round first_of_later_epochs() const;  // kForever if none has a file.
 
   RunId run_;
   LogId log_;
   LogLayout layout_;
   std::map<std::pair<MachineId, Epoch>, Files> files_;
   Round end_ = 0;
-  bool end_is_known_ = false;
+  bool has_witness_ = false;
 };
 
 }  // namespace tidelock

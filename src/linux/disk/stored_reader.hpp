@@ -20,11 +20,8 @@ class StoredReader {
       rounds_.first = frames.end();
       return frames;
     }
-    const LogLayout& layout = plan_.logs[id_];
-    if (rounds_.empty()) return std::nullopt;
-    if (!log_.end_is_known()) throw Failure(layout.title() + " may have had more rounds, in folders that are gone");
-    if (log_.end() >= layout.least_sure_end()) return std::nullopt;
-    throw Failure(layout.title() + " was still catching up, and may have had more rounds");
+    if (!rounds_.empty()) log_.check_end_is_known();
+    return std::nullopt;
   }
 
  private:
