@@ -126,7 +126,8 @@ void HeldLog::tick() {
 }
 
 void HeldLog::adopt_writer(ConnectionPtr connection, const Message& first) {
-  if (head_) writers_.emplace_back(host_.access, log_, *head_, furthest_read_, std::move(connection), first);
+  if (!head_ || head_->epoch() < expect<Append>(first).epoch) return;
+  writers_.emplace_back(host_.access, log_, *head_, furthest_read_, std::move(connection), first);
 }
 
 void HeldLog::adopt_head(ConnectionPtr connection, const Message& first) {

@@ -1,5 +1,7 @@
 #include "log/mender.hpp"
 
+#include <set>
+
 namespace tidelock {
 namespace {
 constexpr Duration kLookPeriod = 100ms;
@@ -16,6 +18,13 @@ void Mender::look() {
     job.needed = false;
     active += job.active ? 1 : 0;
   }
+  const auto start = [&](Key key) {
+    Job& job = jobs_.at(key);
+    job.active = true;
+    ++active;
+    step(key, job);
+  };
+  std::set<std::pair<Time, Key>> rested;  // They take turns, or a few that keep timing out would starve the others.
   for (auto& [log, held] : logs_) {
     for (const auto& [segment, urgent] : held.duties()) {
       const Replica* replica = held.replica(segment.epoch);
@@ -23,11 +32,16 @@ void Mender::look() {
       const Key key{log, segment.epoch};
       Job& job = jobs_.try_emplace(key, host_.access).first->second;
       job.needed = true;
-      if (job.active || (!urgent && (active >= kBackgroundJobs || host_.access.loop.now() < job.resume_at))) continue;
-      job.active = true;
-      ++active;
-      step(key, job);
+      if (job.active) continue;
+      if (urgent) {
+        start(key);
+      } else if (job.resume_at <= host_.access.loop.now()) {
+        rested.emplace(job.resume_at, key);
+      }
     }
+  }
+  for (const auto& [since, key] : rested) {
+    if (active < kBackgroundJobs) start(key);
   }
   std::erase_if(jobs_, [](const auto& entry) { return !entry.second.needed; });
 }

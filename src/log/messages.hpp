@@ -12,7 +12,8 @@ struct Append {
   LogId log = 0;
   Round first = 0;
   Round heard = 0;  // How much the writer knows to be acknowledged, and so will never send again.
-  TL_FIELDS(run, log, first, heard)
+  Epoch epoch = 0;  // The latest that it knows of. An earlier one's head may lack rounds, and would call them lost.
+  TL_FIELDS(run, log, first, heard, epoch)
 };
 
 // Head to writer.
@@ -21,7 +22,8 @@ struct Acked {
   Round end = 0;       // All rounds below it are on two disks, and those that this writer sent have its bytes.
   Round read = 0;      // How far readers have got.
   std::string notice;  // Why nothing more can be acknowledged for now, if that is so.
-  TL_FIELDS(end, read, notice)
+  Epoch epoch = 0;     // The head's, which may be later than any that the writer's plan shows.
+  TL_FIELDS(end, read, notice, epoch)
   bool operator==(const Acked&) const = default;
 };
 

@@ -41,11 +41,15 @@ void LogWriter::push(Buffer frames) {
   if (gathered_.size() == 1) access_.loop.after(wait, gathering_.guard([this] { send_gathered(); }));
 }
 
+Append LogWriter::append_from(Round first) const {
+  return {access_.directory.run, log_, first, acked_, std::max(epoch_, acked_in_)};
+}
+
 void LogWriter::send_gathered() {
   if (gathered_.empty()) return;
   gathering_.renew();
   unacked_.insert(unacked_.end(), gathered_.begin(), gathered_.end());
-  if (connection_) send(*connection_, Append{access_.directory.run, log_, sent_, acked_}, std::move(gathered_));
+  if (connection_) send(*connection_, append_from(sent_), std::move(gathered_));
   gathered_.clear();
   sent_ = end_;
   sent_at_ = access_.loop.now();
@@ -67,7 +71,7 @@ void LogWriter::keep_connected() {
   connection_->on_message = [this](const Message& message) { receive(message); };
   connection_->on_close = [this](const std::string&) { connection_.reset(); };
   if (on_detour_) send(*connection_, Detour{access_.directory.run, log_});
-  Append append{access_.directory.run, log_, acked_, acked_};
+  Append append = append_from(acked_);
   send(*connection_, append);
   for (const Buffer& frames : unacked_) {
     send(*connection_, append, {frames});
@@ -87,6 +91,7 @@ void LogWriter::receive(const Message& message) {
   }
   const auto acked = expect<Acked>(message);
   well_formed(acked.end <= sent_, "more was acknowledged than sent");
+  acked_in_ = acked.epoch;
   accepted_ |= acked.end >= acked_;
   while (acked_ < acked.end) {
     Buffer& oldest = unacked_.front();

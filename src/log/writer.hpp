@@ -31,6 +31,7 @@ class LogWriter {
 
  private:
   const LogLayout& layout() const { return access_.directory.logs[log_]; }
+  Append append_from(Round first) const;
   void keep_connected();
   void send_gathered();
   void receive(const Message& message);
@@ -50,7 +51,8 @@ class LogWriter {
   bool refused_ = false;
   bool on_detour_ = false;
   ConnectionPtr connection_;
-  Epoch epoch_ = 0;  // That the connection was made for.
+  Epoch epoch_ = 0;     // That the connection was made for.
+  Epoch acked_in_ = 0;  // Of the last head that answered.
   Time progress_at_;
   Time heard_at_;     // Or when the connection was made.
   Time answered_at_;  // Or when the epoch began.

@@ -1,0 +1,106 @@
+// Log services and a writer, each with a directory of its own, so that any of them can be behind the others.
+#include "log/service.hpp"
+
+#include <gtest/gtest.h>
+
+#include "log/writer.hpp"
+#include "world/world.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+constexpr std::uint32_t kFrameBytes = 16;
+constexpr MachineId kMachines = 4;
+constexpr Round kBatch = 100;
+
+Pair pair_of(MachineId head, MachineId backup) { return {Holder{head, head + 1}, Holder{backup, backup + 1}}; }
+
+struct LogServices : testing::Test {
+  LogServices() {
+    for (MachineId id = 0; id < kMachines; ++id) {
+      agents[id] = &world.add_computer("m" + std::to_string(id)).spawn("agent");
+      latest.machines.push_back({.address = agents[id]->address(), .incarnation = id + 1, .up = true});
+    }
+    for (MachineId id = 0; id < kMachines; ++id) {
+      Process& agent = *agents[id];
+      known[id] = latest;
+      services[id] = &agent.emplace<LogService>(
+          LogHost{{agent.loop(), agent.network(), known[id], id}, agent.disk(), id + 1, {}, [] {}});
+    }
+    writers_view = latest;
+    writer = &client.emplace<LogWriter>(LogAccess{client.loop(), client.network(), writers_view}, 0, 0, kMiB);
+    writer->on_acked = [](const Acked&) {};
+    writer->on_refused = [](const Refused& refused) { ADD_FAILURE() << "refused at round " << refused.round; };
+  }
+
+  bool feed() {
+    writer->push(Buffer(std::string(kBatch * kFrameBytes, 'x')));
+    return world.run_until([&] { return writer->settled(); }, world.now() + 20s);
+  }
+  void fail_over_to(MachineId head, MachineId backup) {
+    Tail& tail = latest.logs[0].tail;
+    latest.logs[0].sealed.push_back({tail.epoch, {tail.first, writer->acked()}, tail.holders()});
+    tail = {.epoch = tail.epoch + 1, .first = writer->acked(), .pair = pair_of(head, backup)};
+  }
+  void tell(std::initializer_list<MachineId> machines) {
+    for (const MachineId id : machines) {
+      known[id] = latest;
+      services[id]->follow_directory();
+    }
+  }
+
+  Directory latest{.run = 1, .logs = {{.is_feed = true, .frame_bytes = kFrameBytes, .tail = {.pair = pair_of(0, 1)}}}};
+  std::array<Directory, kMachines> known;
+  Directory writers_view;
+  World world{1, Weather{}};
+  Process& client = world.add_computer("desk").spawn("client");
+  std::array<Process*, kMachines> agents{};
+  std::array<LogService*, kMachines> services{};
+  LogWriter* writer = nullptr;
+};
+
+TEST_F(LogServices, AHeadThatIsTwoPlansBehindDoesNotCallLaterRoundsLost) {
+  ASSERT_TRUE(feed());
+  fail_over_to(1, 2);
+  tell({1, 2});
+  writers_view = latest;
+  ASSERT_TRUE(feed() && feed());
+  fail_over_to(0, 2);
+  tell({1, 2});
+  writers_view = latest;
+  world.run_for(1s);
+  tell({0});
+  EXPECT_TRUE(feed());
+}
+
+TEST_F(LogServices, ADeposedHeadDoesNotCallLostWhatItsSuccessorTookByWayOfTheBackup) {
+  ASSERT_TRUE(feed());
+  world.fabric().cut(client.computer(), agents[0]->computer());
+  fail_over_to(2, 3);
+  tell({1, 2, 3});
+  ASSERT_TRUE(feed() && feed());
+
+  world.fabric().heal_all();
+  agents[1]->kill();
+  world.run_for(10s);
+  writers_view = latest;
+  EXPECT_TRUE(feed());
+}
+
+TEST_F(LogServices, SegmentsThatCannotBeFetchedDoNotKeepTheMenderFromTheRest) {
+  constexpr Epoch kOutOfReach = 8;
+  for (Epoch epoch = 0; epoch <= kOutOfReach; ++epoch) {
+    ASSERT_TRUE(feed());
+    fail_over_to(epoch + 1 == kOutOfReach ? 2 : 0, 1);
+    tell({0, 1, 2});
+    writers_view = latest;
+  }
+  for (const MachineId id : {0, 1}) world.fabric().cut(agents[3]->computer(), agents[id]->computer());
+  for (Segment& segment : latest.logs[0].sealed) segment.holders.push_back(3);
+  tell({3});
+  world.run_for(2min);
+  EXPECT_EQ(services[3]->holdings().at(0).copy_of(kOutOfReach)->end(), writer->acked());
+}
+
+}  // namespace
+}  // namespace tidelock::sim
