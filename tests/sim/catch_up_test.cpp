@@ -132,6 +132,22 @@ TEST_F(CatchUp, TheOperatorCanVouchThatItHasCaughtUp) {
   EXPECT_TRUE(read_ends_at(1'000'000));
 }
 
+TEST_F(CatchUp, AFollowerOfARunThatWasStoppedMeanwhileEndsOnlyWhenTheOperatorVouches) {
+  start(kUnfed);
+  lose_both();
+  world.run_for(5s);
+  cluster.ask({.verb = Verb::stop}, 1s);
+  const auto [process, view] = client();
+  bool ended = false;
+  process.emplace<ReadClient>(view, 0, Rounds{1'000'000, kForever}, true)
+      .next([&](const std::optional<Frames>& frames) { ended = !frames; });
+  world.run_for(20s);
+  EXPECT_FALSE(ended);
+  cluster.ask({.verb = Verb::seal, .log = 0, .epoch = output().abandoned.at(0).epoch}, 1s);
+  world.run_for(3s);
+  EXPECT_TRUE(ended);
+}
+
 TEST_F(CatchUp, AFeedWhoseTwoDisksComeBackEmptyStaysClosedAndSaysWhatIsMissing) {
   start(kFed);
   feed({0, 2000});
