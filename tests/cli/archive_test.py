@@ -7,7 +7,7 @@ import shutil
 import signal
 import unittest
 
-from support import Case, Run, attempt, build_plugin, eventually, tidelock
+from support import Case, Run, attempt, build_plugin, named, tidelock
 
 ROUNDS, FRAME = 3000, 1024
 
@@ -157,11 +157,10 @@ class Archives(Case):
 
     def test_an_output_that_has_no_head_is_archived_only_as_far_as_was_asked(self):
         run = self.start(self.graph(LONE), "--machines", 2)
-        status = run.wait_for_round(100)
+        status = run.wait_for_round(4000)
         access = run.leave_cluster_idle()
-        # One machine is too few to open the log again.
-        os.kill(next(each["pid"] for each in status["machines"] if each["name"] != status["coordinator"]), signal.SIGKILL)
-        eventually(lambda: not all(each["up"] for each in run.status()["machines"]))
+        # The head is beside the node, and one machine is too few to open the log again.
+        os.kill(named(status["machines"], status["nodes"][0]["machine"])["pid"], signal.SIGKILL)
         self.assert_one_line(attempt("export", *access, "--to", self.scratch / "all"), 1, "output out may have more")
         tidelock("export", *access, "--to", self.scratch / "some", "--rounds", 100)
 
