@@ -71,6 +71,15 @@ TEST_F(StoredReading, GivesTheLastRoundsThoughOneMachineIsGone) {
   EXPECT_EQ(read(), 20U);
 }
 
+TEST_F(StoredReading, TakesNoWordFromAMachineThatHasStartedAgainOnAnEmptyDisk) {
+  store("m0", make_records(format, {0, 10}));
+  ++plan.machines[1].disk;
+  EXPECT_EQ(read(), 10U);
+  store("m0", {});
+  ++plan.machines[0].disk;
+  EXPECT_THAT(failure(), HasSubstr("may have had more rounds"));
+}
+
 TEST_F(StoredReading, GivesTheLastRoundsThoughEachCopyHasItsOwnDamage) {
   store("m0", damaged(records(20), 12));
   store("m1", damaged(records(18), 17));

@@ -58,6 +58,7 @@ StoredLog::StoredLog(const fs::path& dir, const Plan& plan, LogId log)
   // A copy that is gone, or that lacks a saved round, cannot show that later ones were not saved. Nor can damage.
   std::vector<MachineId> witnesses;
   for (const Holder& holder : tail.pair) {
+    if (plan.machines[holder.machine].disk != holder.disk) continue;
     const bool reaches_end = end_ > first ? !record_on(holder.machine, end_ - 1).empty()
                                           : exists(dir / plan.machines[holder.machine].name / run_folder(run_));
     if (reaches_end) witnesses.push_back(holder.machine);
