@@ -1,4 +1,6 @@
 """What all the Python tests share: the built program, waiting for it, and `tidelock run` in the background."""
+import contextlib
+import ctypes
 import json
 import os
 import signal
@@ -10,12 +12,13 @@ ROOT = Path(__file__).resolve().parents[1]
 BUILD = Path(os.environ.get("TIDELOCK_BUILD", ROOT / "build"))
 PROGRAM = BUILD / "tidelock"
 PATIENCE_S = int(os.environ.get("TIDELOCK_PATIENCE_S", 90))
+PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
 
 
 def attempt(*arguments, **options):
     """Runs a command that may fail. Its standard output is bytes, and its standard error text."""
-    options.setdefault("input", b"")
-    done = subprocess.run([PROGRAM, *map(str, arguments)], capture_output=True, timeout=PATIENCE_S, **options)
+    options = {"input": b"", "timeout": PATIENCE_S} | options
+    done = subprocess.run([PROGRAM, *map(str, arguments)], capture_output=True, **options)
     done.stderr = done.stderr.decode(errors="replace")
     return done
 
@@ -42,6 +45,24 @@ def eventually(probe, patience_s=PATIENCE_S, ignoring=()):
 
 def named(entries, name):
     return next(entry for entry in entries if entry["name"] == name)
+
+
+def ptrace(request, pid):
+    if ctypes.CDLL(None, use_errno=True).ptrace(request, pid, None, None) != 0:
+        raise OSError(ctypes.get_errno(), "ptrace")
+
+
+@contextlib.contextmanager
+def frozen_unnoticed(pid):
+    """An agent replaces a node that a signal has stopped, after six seconds. Of a debugger's stop it is never told."""
+    ptrace(PTRACE_SEIZE, pid)
+    ptrace(PTRACE_INTERRUPT, pid)
+    assert os.WIFSTOPPED(os.waitpid(pid, 0)[1])
+    try:
+        yield
+    finally:
+        os.kill(pid, signal.SIGKILL)
+        os.waitpid(pid, 0)  # Until its debugger has, its agent cannot.
 
 
 class Run:

@@ -135,7 +135,7 @@ def folders_after_failover(n):
     """The power fails just after a new head's first acknowledgement. `read --dir` must give it, or exit 1."""
     folder, feed = as_if_run_here(n.lab), n.graph.feeds[0]
     n.recorder.calm_down()
-    for delay_ms in (0, 60, *[150] * 6):
+    for delay_ms in (0, 60, *[150] * 6, 300):
         n.settle()
         head = n.holders(feed)[0]
         with ExitStack() as stack:
@@ -147,6 +147,7 @@ def folders_after_failover(n):
                 time.sleep(0.0002)  # The moment is short.
             stack.enter_context(n.powerless(*(machine for machine in n.lab.machines if machine is not head)))
             told = n.journal.durable[feed]
+            n.recorder.expect("progress", f"a new head acknowledges, with {delay_ms} ms a sync", True, told > sent + 5)
             read = subprocess.run([n.recorder.program, "read", "--dir", folder, feed, "--feed"], capture_output=True)
             got = len(read.stdout) // n.graph.frame_bytes[feed]
             n.recorder.expect("kept", f"read --dir gave {got} of {told} rounds, and exited {read.returncode}", True,

@@ -1,33 +1,13 @@
 """Machines with far more nodes than cores, where nodes take turns by a rota and links borrow their memory."""
-import contextlib
-import ctypes
 import os
 import random
 import signal
+import time
 import unittest
 
-from support import Cluster, Graph, Observation, eventually, named
+from support import Cluster, Graph, Observation, eventually, frozen_unnoticed, longest_gap, named
 
 CORES = sorted(os.sched_getaffinity(0))
-PTRACE_SEIZE, PTRACE_INTERRUPT = 0x4206, 0x4207
-
-
-def ptrace(request, pid):
-    if ctypes.CDLL(None, use_errno=True).ptrace(request, pid, None, None) != 0:
-        raise OSError(ctypes.get_errno(), "ptrace")
-
-
-@contextlib.contextmanager
-def frozen_unnoticed(pid):
-    """An agent replaces a node that a signal has stopped, after six seconds. Of a debugger's stop it is never told."""
-    ptrace(PTRACE_SEIZE, pid)
-    ptrace(PTRACE_INTERRUPT, pid)
-    assert os.WIFSTOPPED(os.waitpid(pid, 0)[1])
-    try:
-        yield
-    finally:
-        os.kill(pid, signal.SIGKILL)
-        os.waitpid(pid, 0)  # Until its debugger has, its agent cannot.
 
 
 def uneven_tree(draw, name, feeds):
@@ -69,7 +49,7 @@ class CrowdedTest(unittest.TestCase):
             self.assertGreaterEqual(run.finish().status["rewinds"], 1)
 
     def test_a_frozen_node_does_not_keep_the_only_core_from_another_part_of_the_graph(self):
-        """How soon it lets go is a matter for simulated time: see tests/agent/frozen_node_test.cpp."""
+        """A closer bound on how soon it lets go is a matter for simulated time: see tests/agent/frozen_node_test.cpp."""
         os.sched_setaffinity(0, CORES[-1:])
         draw = random.Random(2)
         graph = Graph('name = "two"\n' + uneven_tree(draw, "a", 12) + uneven_tree(draw, "b", 12))
@@ -79,9 +59,10 @@ class CrowdedTest(unittest.TestCase):
             other = run.readers[1]
             other.wait_for(200)
             with frozen_unnoticed(named(cluster.status()["nodes"], "a0")["pid"]):
-                goal = other.seen() + 2000  # More than was on its way.
+                since, goal = time.monotonic(), other.seen() + 2000  # More than was on its way.
                 eventually(lambda: other.seen() > goal)
                 self.assertEqual(cluster.status()["rewinds"], 0)  # A rewind would have freed the core too.
+                self.assertLess(longest_gap(other.arrivals, since), 6)  # Sooner than a replacement would have.
 
     def test_status_does_not_blame_nodes_that_are_behind_only_because_their_branch_runs_on_demand(self):
         os.sched_setaffinity(0, CORES[-2:])

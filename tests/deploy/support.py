@@ -6,12 +6,13 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 import program  # noqa: E402
-from program import ROOT, attempt, named, tidelock  # noqa: E402, F401
+from program import ROOT, frozen_unnoticed, named, tidelock  # noqa: E402, F401
 
 os.environ["TIDELOCK"] = str(program.PROGRAM)
 sys.path.insert(0, str(ROOT / "bench"))
-from harness import Clients, Cluster, Graph, Observation, Reader  # noqa: E402, F401
+from harness import Clients, Cluster, Graph, Observation, Reader, longest_gap  # noqa: E402, F401
 
+attempt = functools.partial(program.attempt, timeout=60)
 eventually = functools.partial(program.eventually, patience_s=60)
 
 

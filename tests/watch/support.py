@@ -13,7 +13,7 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
 import program  # noqa: E402
-from program import PROGRAM, ROOT, named  # noqa: E402
+from program import PROGRAM, ROOT, frozen_unnoticed, named  # noqa: E402
 
 eventually = functools.partial(program.eventually, patience_s=60, ignoring=(OSError, subprocess.CalledProcessError))
 
@@ -45,13 +45,20 @@ class WatchedRun(contextlib.ExitStack):
     def status(self):
         return json.loads(subprocess.check_output([PROGRAM, "status", "--dir", self.dir, "--json"]))
 
-    def kill(self, kind, name, number=signal.SIGKILL):
-        pid = eventually(lambda: named(self.status()[kind], name)["pid"])
-        os.kill(pid, number)
+    def pid(self, kind, name):
+        return eventually(lambda: named(self.status()[kind], name)["pid"])
 
-    def while_frozen(self, node, probe):
-        """Waits for `probe`. The agent replaces a frozen node after six seconds, so each new process is frozen too."""
-        def look():
-            self.kill("nodes", node, signal.SIGSTOP)
-            return probe()
-        return eventually(look)
+    def kill(self, kind, name):
+        os.kill(self.pid(kind, name), signal.SIGKILL)
+
+    def await_blame(self, node, view):
+        """Freezes the node twice, and waits for the text of `view` to say so: first unknown to its agent, then by a signal."""
+        def blamed(why):
+            return re.search(f"What holds it back\n *node {node} .*{why}", view())
+
+        def blamed_as_frozen():
+            os.kill(self.pid("nodes", node), signal.SIGSTOP)  # Again each time, since its agent replaces it after six seconds.
+            return blamed("is frozen")
+        with frozen_unnoticed(self.pid("nodes", node)):
+            eventually(lambda: blamed(""))
+        eventually(blamed_as_frozen)

@@ -35,7 +35,7 @@ class Views(unittest.TestCase):
         self.cluster.kill("nodes", "hop1")
         screen = eventually(lambda: "1 rewinds" in (text := tmux("capture-pane", "-p")) and "back where" in text and text)
         self.assertRegex(screen, r"(?s)\Achain: running, round \d+, \d+ rounds/s.*The fullest links\n.* of 64")
-        self.cluster.while_frozen("hop2", lambda: "What holds it back\n  node hop2 " in tmux("capture-pane", "-p"))
+        self.cluster.await_blame("hop2", lambda: tmux("capture-pane", "-p"))
         tmux("send-keys", "C-c")
         self.assertNotIn("fullest", eventually(lambda: "exit code 0" in (text := tmux("capture-pane", "-p")) and text))
 
@@ -61,7 +61,7 @@ class Views(unittest.TestCase):
         self.cluster.kill("machines", "m1")
         shows("m1 came back")
         shows("Nothing: it is on schedule.")
-        self.cluster.while_frozen("hop2", lambda: "What holds it back\nnode hop2 " in page())
+        self.cluster.await_blame("hop2", page)
 
 
 if __name__ == "__main__":
