@@ -4,12 +4,10 @@
 #include <spdlog/spdlog.h>
 
 #include "agent/folder_label.hpp"
+#include "agent/lasting_file.hpp"
 #include "core/checked_file.hpp"
 
 namespace tidelock {
-namespace {
-constexpr Duration kFullDiskRetry = 500ms;
-}  // namespace
 
 Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host, AgentConfig config)
     : loop_(loop),
@@ -21,7 +19,7 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
       self_{config_.name, config_.address, loop.random() | 1, 0, config_.cores, true, config_.core_set},
       graphs_(loop, store, [this] { run_nodes(); }),
       prober_(loop, network, plan_) {
-  claim_folder(disk, {.disk = loop.random(), .machine = config_.name}, life_, [this](DiskId id) { join(id); });
+  claim_folder(loop, disk, {.disk = loop.random(), .machine = config_.name}, life_, [this](DiskId id) { join(id); });
 }
 
 void Agent::join(DiskId disk) {
@@ -110,7 +108,7 @@ void Agent::run_nodes() {
   if (!graph || !share_ || !share_->shelf.loaded()) return;
   if (!share_->runner) {
     check_plan(plan_, *graph);
-    disk_.replace(graph_path(plan_.run), encode_file(*graph), [](DiskResult) {});
+    write_once_there_is_room(loop_, disk_, life_, graph_path(plan_.run), encode_file(*graph));
     share_->runner = std::make_unique<Runner>(share_->access, host_, plan_, graph, share_->shelf,
                                               [this] { liaison_->report_now(); });
     liaison_->report_now();

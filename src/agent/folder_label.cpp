@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "agent/lasting_file.hpp"
 #include "core/checked_file.hpp"
 
 namespace tidelock {
@@ -32,15 +33,15 @@ void check_is_for(const std::string& machine, const FolderLabel& label) {
 
 }  // namespace
 
-void claim_folder(Disk& disk, const FolderLabel& fresh, Lifetime& life, std::function<void(DiskId)> done) {
-  disk.read(kPath, 0, kMostBytes, life.guard([&disk, &life, fresh, done = std::move(done)](const Buffer& file) {
+void claim_folder(Loop& loop, Disk& disk, const FolderLabel& fresh, Lifetime& life, std::function<void(DiskId)> done) {
+  disk.read(kPath, 0, kMostBytes, life.guard([&loop, &disk, &life, fresh, done = std::move(done)](const Buffer& file) {
     const std::optional<FolderLabel> found = decode_file<FolderLabel>(file);
     found ? check_is_for(fresh.machine, *found) : check_was_read_whole(disk, file);
     if (found && !found->machine.empty()) return done(found->disk);
 
     FolderLabel label = fresh;
     if (found) label.disk = found->disk;
-    disk.replace(kPath, encode_file(label), life.guard([done, id = label.disk](DiskResult) { done(id); }));
+    write_once_there_is_room(loop, disk, life, kPath, encode_file(label), [done, id = label.disk] { done(id); });
   }));
 }
 

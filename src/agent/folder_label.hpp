@@ -17,6 +17,6 @@ struct FolderLabel {
 
 // Gives the disk's identity: the one in its label, or `fresh`'s if it had none. Throws Failure, later, if the folder is
 // not for `fresh.machine` to use.
-void claim_folder(Disk& disk, const FolderLabel& fresh, Lifetime& life, std::function<void(DiskId)> done);
+void claim_folder(Loop& loop, Disk& disk, const FolderLabel& fresh, Lifetime& life, std::function<void(DiskId)> done);
 
 }  // namespace tidelock

@@ -166,6 +166,30 @@ TEST_F(Failover, APlanThatDidNotFitOnADiskIsWrittenOnceThereIsRoom) {
   EXPECT_TRUE(decode_plan(decode_file<PlanFile>(file).value().plan) == cluster.plan());
 }
 
+// Without its label the disk would count as new at the next start, and without the graph a folder cannot be exported.
+TEST_F(Failover, ALabelAndAGraphThatDidNotFitOnADiskAreWrittenOnceThereIsRoom) {
+  start(3);
+  const auto disk = [&] { return cluster.plan().machines[cluster.plan().find_machine("m1")].disk; };
+  const auto restart = [&] {
+    computer(1).cut_power();
+    cluster.machines()[1].start();
+    world.run_for(2s);
+  };
+  const DiskId before = disk();
+  computer(1).cut_power();
+  computer(1).drive().wipe();
+  computer(1).drive().set_capacity(0);
+  restart();
+  const DiskId while_full = disk();
+  ASSERT_NE(while_full, before);
+
+  computer(1).drive().set_capacity(Drive::kAmpleBytes);
+  world.run_for(1s);
+  EXPECT_TRUE(computer(1).drive().durable(graph_path(cluster.plan().run)));
+  restart();
+  EXPECT_EQ(disk(), while_full);
+}
+
 // The failure is reported under the old submission, when the plan has the new one already.
 TEST_F(Failover, ANodeThatFailsJustAsItsGraphIsSubmittedAgainDoesNotLeaveTheRunHanging) {
   start(3);
