@@ -2,9 +2,13 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/progress.hpp"
+#include "core/codec.hpp"
+
 namespace tidelock {
 namespace {
 constexpr Duration kWatchPeriod = 50ms;
+constexpr Duration kCoordinatorPatience = 2s;
 constexpr int kMostFailedProbes = 200;  // Ten seconds, which is longer than a failover.
 }  // namespace
 
@@ -45,7 +49,12 @@ void ReadClient::watch() {
   view_.hurry();
   if (!follow_ || view_.plan().ended()) learn_end();
   // While the log has no head, only the coordinator can say how much of it may be read.
-  if (now - asked_at_ < 1s || call_ || now < ask_status_at_) return;
+  if (now - asked_at_ < 1s || now < ask_status_at_) return;
+  ask_status_at_ = now + kCoordinatorPatience;
+  call_ ? read_progress_note() : ask_coordinator();
+}
+
+void ReadClient::ask_coordinator() {
   call_ = std::make_unique<ControlCall>(view_, Request{}, [this](const Answer& answer) {
     call_.reset();
     ask_status_at_ = view_.loop().now() + 1s;
@@ -56,6 +65,19 @@ void ReadClient::watch() {
     reader_.note_committed(committed_);
     go_on();
   });
+}
+
+// The coordinator may be on the very machine that this client is cut off from. What it leaves in etcd is a second old.
+void ReadClient::read_progress_note() {
+  view_.store().get(kProgressKey, kAbsent, life_.guard([this](const std::optional<Stored>& stored) {
+    if (!stored || stored->value.empty()) return;
+    const auto progress = decode<Progress>(stored->value);
+    if (progress.run != view_.plan().run || log_ >= progress.logs.size()) return;
+    if (progress.logs[log_].epoch != view_.plan().logs[log_].tail.epoch) return;
+    committed_ = std::max(committed_, progress.logs[log_].committed);
+    reader_.note_committed(committed_);
+    go_on();
+  }));
 }
 
 // Status gives only a lower bound, and to end there in silence would pass part of the log off as all of it.

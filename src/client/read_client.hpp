@@ -17,6 +17,8 @@ class ReadClient {
 
  private:
   void watch();
+  void ask_coordinator();
+  void read_progress_note();
   void learn_end();
   void give_up_in_time();
   void go_on();
@@ -36,6 +38,7 @@ class ReadClient {
   Time asked_at_{};
   Time ask_status_at_{};
   Ticker ticker_;
+  Lifetime life_;
 };
 
 }  // namespace tidelock

@@ -188,6 +188,21 @@ TEST_F(CatchUp, ClientsThatAreCutOffFromTheHeadsGoThroughTheBackups) {
   EXPECT_EQ(cluster.plan().generation, 1U);
 }
 
+TEST_F(CatchUp, AFollowerThatIsCutOffFromTheHeadAndTheCoordinatorReadsFromTheBackup) {
+  cluster.add_machines(1, {.cores = 0});  // It coordinates, and holds no log.
+  world.run_for(100ms);
+  start(kUnfed);
+  world.fabric().cut(desk, cluster.machines()[0].computer());
+  world.fabric().cut(desk, holder(0).computer());
+  const auto [process, view] = client();
+  bool given = false;
+  process.emplace<ReadClient>(view, 0, Rounds{0, kForever}, true).next([&](const std::optional<Frames>& frames) {
+    given = frames.has_value();
+  });
+  world.run_for(15s);
+  EXPECT_TRUE(given);
+}
+
 TEST_F(CatchUp, HoldersThatMerelyRestartAreWaitedFor) {
   start(kUnfed);
   cluster.on_new_plan = [this](const Plan&) { EXPECT_FALSE(output().catching_up()); };
