@@ -31,7 +31,7 @@ struct MemoryFiles final : Files {
 struct SmallObservation final : SavedObservation {
   const Plan& plan() const override { return logs; }
   const Graph& graph() const override { return small_graph(); }
-  Round end(LogId /*log*/) override { return kRounds; }
+  Round end(LogId /*log*/, Round enough) override { return std::min(kRounds, enough); }
   void read(LogId log, Rounds rounds, const FrameSink& sink) override {
     std::array<std::byte, 8> fed{};
     for (Round round = rounds.first; round < rounds.end; ++round) {
