@@ -30,6 +30,8 @@ failures follow. The coordinator marks the plan `full` while there is room for t
 ([plan_room.hpp](../src/coordinator/plan_room.hpp)). It is the same stall as a full disk's: `feed` and status say why, status has warned
 from 75%, and everything can be read. Trimming makes room, and then the logs go on by themselves.
 
+The list of lost rounds can still grow while the plan is full. It would take some ten thousand separate losses of both copies to use up the slack.
+
 ## What else a long run of failures showed
 
 **Trimming stood still for up to 16 s** under continuous faults, and we had guessed that checkpoints were lagging. A trace of the

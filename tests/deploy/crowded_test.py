@@ -35,6 +35,15 @@ def uneven_tree(draw, name, feeds):
     return "\n".join([*tables, f'[[output]]\nname = "{name}"\nfrom = "{last}"\n'])
 
 
+def kill_a_node(cluster, draw):
+    """False if the one drawn had ended since status named it."""
+    try:
+        os.kill(draw.choice([node["pid"] for node in cluster.status()["nodes"] if node["pid"]]), signal.SIGKILL)
+    except ProcessLookupError:
+        return False
+    return True
+
+
 class CrowdedTest(unittest.TestCase):
     def test_every_byte_is_right_though_nodes_are_killed(self):
         os.sched_setaffinity(0, CORES[-2:])
@@ -45,7 +54,7 @@ class CrowdedTest(unittest.TestCase):
             self.assertTrue(any(len(os.sched_getaffinity(node["pid"])) == 1 for node in cluster.status()["nodes"]))
             for seen in (2000, 4000, 6000):
                 run.reader.wait_for(seen)
-                os.kill(draw.choice([node["pid"] for node in cluster.status()["nodes"] if node["pid"]]), signal.SIGKILL)
+                eventually(lambda: kill_a_node(cluster, draw))
             self.assertGreaterEqual(run.finish().status["rewinds"], 1)
 
     def test_a_frozen_node_does_not_keep_the_only_core_from_another_part_of_the_graph(self):
