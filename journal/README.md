@@ -13,6 +13,7 @@ present ones. Begin with the first four.
 - [Model-checking the log's seal](log-seal-model.md)
 - [Two old disks: prove that they are old, not how much they had](two-old-disks.md)
 - [Whose disk it is](whose-disk-it-is.md)
+- [Whose time it is](whose-time-it-is.md)
 - [An output does not wait for its machines](outputs-catch-up.md), which replaced [Saved output waits for its witness](saved-output-waits.md)
 - [Checkpoints of a 200 MB state](large-states.md)
 - [A drain is a failure that still answers](drain-as-a-failure.md)

@@ -133,6 +133,7 @@ void Agent::save_plan() {
 Report Agent::make_report() {
   Report report{.machine = self_, .pid = config_.pid, .revision = revision_, .free_bytes = disk_.free_bytes()};
   report.disk_wait_ms = static_cast<std::uint32_t>(disk_.longest_wait() / 1ms);
+  report.time.unix_ns = std::clamp(loop_.unix_time(), 0ns, kLatestUnixTime).count();
   report.page = config_.page;
   report.unreachable = prober_.unreachable();
   if (!share_ || !share_->runner) return report;

@@ -104,7 +104,7 @@ void Runner::begin_generation() {
 }
 
 void Runner::obey(const Directive& directive) {
-  if (plan_.origin_unix_ns != 0) keep_schedule(Duration(directive.schedule_age_ns));
+  if (directive.schedule_age_ns) keep_schedule(Duration(*directive.schedule_age_ns));
   if (feeder_.crashed()) feeder_.follow(plan_, *graph_, access_.self);
   if (directive.cuts.size() != shape_.parts) return;
   cuts_ = directive.cuts;
@@ -184,6 +184,10 @@ void Runner::report(Report& report) {
   report.shortage = shortage_;
   report.failure = failure_;
   report.submission = failed_submission_;
+  if (schedule_.origin_unix_ns != 0) {
+    report.time.origin_unix_ns = schedule_.origin_unix_ns;
+    report.time.schedule_age_ns = (access_.loop.now() - schedule_.origin).count();
+  }
   report.nodes = crew_.report();
   if (circuit_) note_links();
   for (const auto& [id, link] : links_) report.links.push_back(link);

@@ -34,6 +34,21 @@ struct LinkReport {
   TL_FIELDS(link, occupancy, peak)
 };
 
+inline constexpr Duration kLatestUnixTime{INT64_MAX / 2};  // In 2116. Differences of such times cannot overflow.
+inline bool is_sane_time(std::int64_t ns) { return ns > -kNever.count() / 2 && ns < kNever.count() / 2; }
+
+// What a new coordinator works the schedule out from.
+struct TimeReport {
+  std::int64_t unix_ns = 0;
+  std::int64_t origin_unix_ns = 0;  // Of the schedule that the agent has been told, if any.
+  std::int64_t schedule_age_ns = 0;
+  TL_FIELDS(unix_ns, origin_unix_ns, schedule_age_ns)
+
+  void check() const {
+    well_formed(unix_ns >= 0 && unix_ns <= kLatestUnixTime.count() && is_sane_time(schedule_age_ns), "an absurd time");
+  }
+};
+
 struct Report {
   static constexpr std::uint8_t kType = 1;
   Machine machine;
@@ -58,8 +73,9 @@ struct Report {
   std::vector<Incarnation> unreachable;              // Peers that it works with, and that do not answer it.
   std::string page;                                  // The URL at which it can be watched.
   std::map<LogId, Round> fetched;  // By feed: how much has been read for its node, and so was committed.
+  TimeReport time;
   TL_FIELDS(machine, pid, revision, urgent, free_bytes, disk_full, disk_wait_ms, run, started, broken, shortage,
-            failure, submission, nodes, links, holdings, shelf, missed_cuts, unreachable, page, fetched)
+            failure, submission, nodes, links, holdings, shelf, missed_cuts, unreachable, page, fetched, time)
 
   Duration disk_wait() const { return disk_wait_ms * 1ms; }
   const Holding* holding(LogId log) const {
@@ -97,15 +113,14 @@ struct CutDirective {
 struct Directive {
   static constexpr std::uint8_t kType = 3;
   Revision revision = kAbsent;
-  bool has_store = true;             // Otherwise it can decide nothing, and another should take over if it can.
-  std::int64_t schedule_age_ns = 0;  // Since round 0 was due, so that machines' own wall clocks do not matter.
-  std::vector<CutDirective> cuts;    // By part.
+  bool has_store = true;  // Otherwise it can decide nothing, and another should take over if it can.
+  std::optional<std::int64_t>
+      schedule_age_ns;             // Since round 0 was due, so that machines' own wall clocks do not matter.
+  std::vector<CutDirective> cuts;  // By part.
   std::vector<PieceOrder> orders;
   TL_FIELDS(revision, has_store, schedule_age_ns, cuts, orders)
 
-  void check() const {
-    well_formed(schedule_age_ns > -kNever.count() / 2 && schedule_age_ns < kNever.count() / 2, "an absurd schedule");
-  }
+  void check() const { well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule"); }
 };
 
 }  // namespace tidelock

@@ -12,7 +12,6 @@ constexpr Duration kPulsePeriod = 100ms;
 constexpr Duration kProgressPeriod = 1s;
 constexpr Duration kStorePatience = 2s;
 constexpr Duration kProposalRetry = 50ms;
-constexpr Duration kScheduleSlack = 100ms;  // So that a machine with a fast clock does not keep pulling it forward.
 
 // Steering indexes by the numbers in a report. Until there is a graph to check them by, it counts as not yet made.
 void keep_to_graph(Report& report, const Graph* graph) {
@@ -41,6 +40,7 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, PlanHolder&
       chronicle_(loop, store),
       note_(loop, store),
       patches_({holder.revision(), holder.encoded_plan()}),
+      schedule_(loop, holder.plan()),
       began_at_(loop.now()),
       store_heard_at_(loop.now()),
       steps_(loop, 25ms, [this] { step(); }),
@@ -80,6 +80,7 @@ void Coordinator::hear(Session& session, Report report) {
   // A stranger counts only once it has seen the present plan. It may be a late message from an agent that has since
   // been restarted, and admitting that would throw out its successor.
   if (report.revision < holder_.revision() && holder_.plan().has_other(machine)) return send_plan(session);
+  schedule_.hear(report);
   if (!census_.hear(std::move(report))) return;
   if (!session.machine) {
     // An agent has one connection, so any other of its is dead, and its closing would say nothing.
@@ -134,6 +135,7 @@ void Coordinator::step() {
   if (follow_graph(plan)) run_->steer(next, census_);
   room_.keep(next, plan, holder_.encoded_plan().size());
   if (run_) chronicle_.note_progress(plan, run_->graph(), run_->progress());
+  schedule_.update(plan, census_.calling_roll(), run_ ? run_->progress().front() : 0);
   direct_agents(next);
   if (!catching_up(next)) answer_clients();
   hand_over_if_better(next, census_);
@@ -153,7 +155,8 @@ void Coordinator::step() {
 // `seen` is the plan with this step's changes, which etcd does not have yet.
 void Coordinator::direct_agents(const Plan& seen) {
   const bool steering = run_ && !holder_.plan().placement.empty();
-  Directive directive{holder_.revision(), has_store(), schedule_age().count()};
+  Directive directive{holder_.revision(), has_store()};
+  if (const auto age = schedule_.age()) directive.schedule_age_ns = age->count();
   if (steering) directive.cuts = run_->cuts().directives();
   for (auto& [id, session] : sessions_) {
     if (!std::exchange(session.owed_directive, false) || !session.machine) continue;
@@ -196,7 +199,7 @@ void Coordinator::answer_clients() {
 }
 
 Status Coordinator::status() {
-  Status status = describe(holder_.plan(), census_, run_.get(), schedule_age());
+  Status status = describe(holder_.plan(), census_, run_.get(), schedule_.age().value_or(0ns));
   if (auto problem = room_.problem()) status.problems.push_back(std::move(*problem));
   status.events = chronicle_.events();
   status.unix_ms = loop_.unix_time() / 1ms;
@@ -213,20 +216,6 @@ void Coordinator::propose(const Plan& next) {
     chronicle_.note_decision(holder_.plan(), decode_plan(encoded));
     holder_.learn({revision, encoded});
   }));
-}
-
-// The wall clock is read once, so a jump in it does not move the schedule. It may have been set back before that, but
-// no node runs a round that is not due.
-Duration Coordinator::schedule_age() {
-  const std::int64_t origin = holder_.plan().origin_unix_ns;
-  if (origin == 0) return {};
-  if (origin_.first != origin) origin_ = {origin, loop_.now() - (loop_.unix_time() - Duration(origin))};
-  if (const double rate = holder_.plan().options.clock.rate; run_ && rate > 0 && !run_->progress().furthest.empty()) {
-    const Round furthest = std::ranges::max(run_->progress().furthest);
-    const Time latest = loop_.now() - from_seconds(static_cast<double>(furthest) / rate);
-    if (origin_.second > latest + kScheduleSlack) origin_.second = latest;
-  }
-  return loop_.now() - origin_.second;
 }
 
 void Coordinator::pulse() {

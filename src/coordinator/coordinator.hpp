@@ -7,6 +7,7 @@
 #include "coordinator/plan_room.hpp"
 #include "coordinator/progress_note.hpp"
 #include "coordinator/run_steering.hpp"
+#include "coordinator/schedule.hpp"
 #include "core/sessions.hpp"
 
 namespace tidelock {
@@ -55,7 +56,6 @@ class Coordinator {
   bool has_store() const;
   bool catching_up(const Plan& seen) const;
   Status status();
-  Duration schedule_age();
   void pulse();
 
   Loop& loop_;
@@ -70,6 +70,7 @@ class Coordinator {
   Sessions<Session> sessions_;
   ProgressNote note_;
   PlanPatches patches_;
+  Schedule schedule_;
   std::unique_ptr<RunSteering> run_;
   RunId steered_run_ = 0;
   bool proposing_ = false;
@@ -77,7 +78,6 @@ class Coordinator {
   int store_calls_ = 0;
   Time began_at_;
   Time store_heard_at_;
-  std::pair<std::int64_t, Time> origin_;  // The plan's, and the same moment on this machine's clock.
   Ticker steps_;
   Ticker pulses_;
   Lifetime life_;

@@ -32,6 +32,7 @@ struct Progress {
 
   void update(const Plan& plan, const Graph& graph, const Census& census);
   void raise_to(const Progress& other);  // Wherever that is of the same run, and further on.
+  Round front() const { return furthest.empty() ? 0 : std::ranges::max(furthest); }
   Round committed(LogId log) const { return logs[log].committed; }
 };
 

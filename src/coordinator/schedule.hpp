@@ -1,0 +1,31 @@
+// When round 0 was due, on this machine's steady clock. The plan gives that moment only as a date, and wall clocks may
+// be wrong. So a coordinator that inherits a schedule takes it from the agents, who have kept it on steady clocks.
+#pragma once
+
+#include "cluster/plan.hpp"
+#include "cluster/report.hpp"
+#include "core/loop.hpp"
+
+namespace tidelock {
+
+class Schedule {
+ public:
+  Schedule(Loop& loop, const Plan& inherited) : loop_(loop), date_ns_(inherited.origin_unix_ns) {}
+
+  void hear(const Report& report);
+  // `furthest` is the latest round that any node is known to have reached.
+  void update(const Plan& plan, bool calling_roll, Round furthest);
+  // Since round 0 was due. Nothing until that is known.
+  std::optional<Duration> age() const;
+
+ private:
+  std::optional<Time> by_wall_clocks() const;
+
+  Loop& loop_;
+  std::int64_t date_ns_;  // The plan's.
+  std::optional<Time> origin_;
+  bool settled_ = false;
+  std::map<std::string, Time> by_wall_clock_;  // Of each machine.
+};
+
+}  // namespace tidelock
