@@ -43,6 +43,8 @@ trimmed: the output, which is ready first, used up the feed's turn. Now each log
 
 **Rounds were called lost while the head still had them in memory.** It keeps up to 16 MiB for read-only followers, and gave those to readers
 but never to a mender. It now does, if its own disk fails it too. That saves only the latest rounds, and only while somebody follows; it is not a third copy.
+At first the coordinator could still decide on a loss before the mending was synced, and a test on an overloaded host saw one called and then called off.
+The head now reports what it has in memory, and those rounds are not counted as missing.
 
 **The scrub could take a whole disk.** It read one batch every 100 ms, and a batch is at least one frame. With frames of 64 MiB that was 640 MB/s for each
 machine, and on one host three agents starved etcd and stopped the graph with no fault at all. It now pays for a large record with as many

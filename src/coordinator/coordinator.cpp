@@ -170,7 +170,9 @@ bool Coordinator::has_store() const { return loop_.now() - store_heard_at_ < kSt
 // The note that a new coordinator inherits can be old, if etcd was away. Logs that reopen soon will give better counts.
 bool Coordinator::catching_up(const Plan& seen) const {
   const auto closed = [](const LogLayout& log) { return log.tail.state != TailState::open; };
-  return census_.calling_roll() || (loop_.now() - began_at_ < 3s && std::ranges::any_of(seen.logs, closed));
+  // One that is reopening in this step has its count only once etcd has the new plan.
+  const bool any_closed = std::ranges::any_of(seen.logs, closed) || std::ranges::any_of(holder_.plan().logs, closed);
+  return census_.calling_roll() || (loop_.now() - began_at_ < 3s && any_closed);
 }
 
 // A status is never behind an acknowledgement that came before the question, since it waits for the next reports. Nor

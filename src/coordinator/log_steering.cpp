@@ -88,12 +88,13 @@ void LogSteering::steer(LogId log, Remedy remedy) {
     tail.state = TailState::sealing;
     return;
   }
-  Round on_both = kForever;
+  Round only_on_disks = kForever;  // Later rounds cannot have been lost.
   for (const Holder& holder : tail.pair) {
     const Holding* holding = census_.holding(holder.machine, log);
-    on_both = std::min(on_both, holding == nullptr ? 0 : holding->synced_end);
+    if (holding == nullptr) return;
+    only_on_disks = std::min({only_on_disks, holding->synced_end, holding->in_memory_from});
   }
-  note_losses(log, {tail.epoch, {tail.first, on_both}, tail.holders()});
+  note_losses(log, {tail.epoch, {tail.first, only_on_disks}, tail.holders()});
 }
 
 void LogSteering::seal(LogId log, Remedy remedy) {

@@ -28,6 +28,7 @@ class Head {
   void append(ByteView frames);
   // Committed records from `wanted.first` on, if they are still in memory.
   Buffers recent(Rounds wanted) const { return recent_.find(wanted.within({0, committed()})); }
+  Round in_memory_from() const { return recent_.first(); }
   void note_audience() { recent_.note_audience(access_.loop.now()); }
   // Counts what has been committed since the last call.
   void time_commits(LatencyHistogram& latency);

@@ -148,6 +148,7 @@ Holding HeldLog::holding() const {
     holding.fenced = tail.state != TailState::open;
     holding.decayed = replica.decayed();
     holding.heard = head_ ? head_->heard() : 0;
+    holding.in_memory_from = head_ ? head_->in_memory_from() : kForever;
     holding.synced_end = std::max(tail.first, replica.synced_end());
   }
   return holding;

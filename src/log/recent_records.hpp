@@ -12,6 +12,7 @@ class RecentRecords {
  public:
   // Each call's frames follow on from the last's.
   void add(const Frames& frames) { bytes_ += batches_.emplace_back(frames).records.size(); }
+  Round first() const { return batches_.empty() ? kForever : batches_.front().first; }
   void note_audience(Time now) { audience_until_ = now + 1s; }
 
   void shed(Round committed, Time now) {

@@ -123,6 +123,8 @@ TEST_F(Housekeeping, RoundsThatAreDamagedOnBothDisksAreMendedFromTheHeadsMemory)
   const std::string path = LogFileName{kFeed, layout().tail.epoch, 0}.path(cluster.plan().run);
   const std::string sound(holder(0).computer().drive().durable(path).value());
   for (const std::size_t position : {0, 1}) holder(position).computer().drive().flip_bit(path, 4 * sound.size());
+  world.weather().disk.least = 100ms;  // So that mending takes longer than deciding.
+  cluster.on_new_plan = [&](const Plan&) { EXPECT_TRUE(layout().lost.empty()); };
   world.run_for(5s);
   for (const std::size_t position : {0, 1}) EXPECT_TRUE(holder(position).computer().drive().durable(path) == sound);
   EXPECT_TRUE(layout().lost.empty());
