@@ -67,6 +67,9 @@ about 5% in copies and checksums for the network and the logs. Most of the rest 
 in the kernel's own switch and wake-up, and a long tail of short functions, which we take to be waiting for a cold TLB. A turn is already
 55 rounds, and the bound allows 64.
 
+On the quiet Xeon at commit 9e1ffa0, a profile at 28,788 rounds/s had 31% of the time idle, 26% in the stages, 8% in the relays, and most of the
+rest in switching between processes.
+
 ## The hub
 
 100 feeds into one node gave 13,400. `mix` read 256 bytes of each frame in turn, which no prefetcher follows. Reading one
@@ -74,6 +77,9 @@ frame at a time gave 16,200, and asking for the next meanwhile 17,600 to 21,100.
 the kernel, waking 100 feeds one by one. On a rota it only marks them ready: 23,700. When it wakes one idle core, and the
 node that starts there wakes the next, 24,200 and 26,800 (two at a time: 23,800 and 28,100). So a machine with a node of
 64 links has a rota however few its nodes. That nearly doubles the CPU that the graph uses at full speed, from 6 cores to 11.
+
+At commit 9e1ffa0 we asked the uneven graphs for 20,000 rounds/s. Over 300,000 rounds on an EPYC, three runs of each gave 19,990 to 20,003: the hub on 8 to 9
+cores, the all-to-all on 6 and the Zipf graph on 11. Over 80,000 rounds on the Xeon the hub gave 18,320, 19,971 and 21,020. We did not find out why it fell behind.
 
 ## Elastic clocks on a shared host
 

@@ -78,3 +78,9 @@ horizon. Holding a claim for half as long, or for 1.7 times as long, made little
 On seeds 61 to 160, which played no part in the choice, **1 of 100 missed after a node slows (1.05 s), and 1 after it recovers (1.43 s).** The rates
 under flicker rose by up to 2%. In two pairs of runs with real processes on a busy host we could not tell the two designs apart. A graph with cycles still
 has an echo, by the long way round.
+
+## A step on real processes
+
+At commit 9e1ffa0, on the quiet Xeon, `bench/clocks/real.py step` took the rate from about 9,600 to 7,031, 7,007 and 5,330 rounds/s. Every node was within 5% of the
+final rate after 1.30, 1.15 and 2.15 s, and once freed after 2.51, 0.85 and 2.36 s, in phases of 2.5 s. Greedy took 1.19 and 2.41 s. Once freed, the elastic nodes
+were within 5% of *each other* after 0.40 to 0.65 s, but their common rate still wandered.

@@ -77,6 +77,11 @@ That rule had a flaw, which a test of large states found by failing once. It let
 a step or two, and old checkpoints were freed more slowly than new ones came. In 20 s one machine went from 3 files to 10. Now all that is written after a
 removal was asked for pays for it, and the same run stays between 2 and 4 files.
 
+## The tail at a later commit
+
+At commit 9e1ffa0, on the quiet Xeon, 4 feeds had 99% acknowledged in 17, 17 and **70** ms, and with `--retain 20000` in 30, 31 and 47. We did not trace the miss.
+The same six runs at d872710 gave 13 to 19 ms. The disk has other tenants, so we do not count that as a gain.
+
 ## The gaps in the soak test
 
 Each etcd outage cost about 0.3 s. We ran that commit again beside the device's counters. The gaps, 0.51 and 0.36 s, came
