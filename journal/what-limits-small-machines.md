@@ -50,3 +50,30 @@ We suspected the rota, since it pins nodes to cores that the tunnel needs. Singl
 
 So it is neither the rota nor the bound. We take it to be the tunnels' bandwidth, which is about 3 Gbit/s, but have not shown that.
 Another cluster of the same kind, an hour later, gave 12,800 to 17,100, and bare was faster there too.
+
+## The same programme on other clusters, at 9e1ffa0
+
+[docs/performance.md](../docs/performance.md#real-machines) has the final code's figures, and explains the columns. These are from clusters of the same
+kinds some hours earlier. On 64 machines bare was faster in proportion, so that difference is the cluster's. On 300 bare was not, and we cannot say whether
+the later, lower figures come from one slow machine or from a change in the code: the two commits were never run on one cluster.
+
+| machines, rounds | bound | Tidelock | bare | ratio of means |
+|---|---|---|---|---|
+| 8 of 4 cores, 40,000 | 64 | 12,798; 17,115 | 8,054; 9,116 | 1.7 |
+| | 256 | 13,556; 15,392 | 8,959; 6,741 | 1.8 |
+| 64 of 1 core, 30,000 | 64 | 6,615; 6,409 | 2,528; 2,745 | 2.5 |
+| | 256 | 6,638; 7,313 | 3,242; 3,372 | 2.1 |
+| 300 of 1 core, 25,000 | 64 | 6,073; 6,378 | 4,259; 3,255 | 1.7 |
+| | 256 | 8,581; 8,318 | 4,712; 4,667 | 1.8 |
+
+| machines | logged feeds | flat out, one run | its gaps over 0.2 s | etcd requests/s at 500 and 2,000 rounds/s |
+|---|---|---|---|---|
+| 8 | 8 | 25,041 | none | not measured; 25 |
+| 64 | 64 | 6,873 | 0.32, 0.21 | 47; 47 |
+| 300 | all 512 | 4,002 | 0.21, 0.20, 0.24 | 45; 48 |
+
+| machines | node killed | machine frozen 3 s | its return | cut off 5 s | its return | destroyed |
+|---|---|---|---|---|---|---|
+| 8 | – / 0.25 | – / 0.25 | – / 0.27 | – / 0.22 | – / 0.25 | 0.38 / 0.54 |
+| 64 | 0.22 / 0.48 | 0.35 / 1.15 | 0.22 / 0.47 | – / 0.45 | – / 0.52 | 0.21 / 0.47 |
+| 300 | – / 0.64 | 0.33 / 1.95 | 0.23 / 0.90 | 0.35 / 0.82 | 0.43 / 0.98 | 0.51 / 1.75 |
