@@ -49,6 +49,7 @@ class SimCluster {
   std::deque<SimMachine>& machines() { return machines_; }
   // They are named m0, m1, and so on, and start at once. The name and address in `config` are filled in.
   void add_machines(std::size_t count, AgentConfig config = {.cores = 4});
+  SimMachine& machine(const std::string& name) { return machines_.at(std::stoul(name.substr(1))); }
   Process* node_process(NodeId node) const;  // Null unless it has one.
 
   // What etcd has now, which no fault can hide from this.

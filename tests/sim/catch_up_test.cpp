@@ -173,7 +173,7 @@ TEST_F(CatchUp, ClientsThatAreCutOffFromTheHeadsGoThroughTheBackups) {
   start(kFed);
   for (const LogLayout& log : cluster.plan().logs) {
     const std::string& head = cluster.plan().machines[log.tail.pair[0].machine].name;
-    world.fabric().cut(desk, cluster.machines()[std::stoul(head.substr(1))].computer());
+    world.fabric().cut(desk, cluster.machine(head).computer());
   }
   feed({0, 2000});
   world.run_for(8s);

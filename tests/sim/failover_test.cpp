@@ -314,7 +314,7 @@ TEST_F(Failover, AnOutputWhoseTwoDisksComeBackEmptyGoesOnAndSaysWhatIsMissing) {
   start(4);
   const Round saved = status().logs[0].committed;
   for (const Holder& holder : Pair(cluster.plan().logs[0].tail.pair)) {
-    SimMachine& machine = cluster.machines()[std::stoul(cluster.plan().machines[holder.machine].name.substr(1))];
+    SimMachine& machine = cluster.machine(cluster.plan().machines[holder.machine].name);
     machine.computer().cut_power();
     machine.computer().drive().wipe();
     machine.start();

@@ -53,7 +53,7 @@ struct Housekeeping : testing::Test {
   const LogLayout& layout() const { return cluster.plan().logs[kFeed]; }
   SimMachine& holder(std::size_t position) {
     const MachineId id = layout().tail.pair[position].machine;
-    return cluster.machines()[std::stoul(cluster.plan().machines[id].name.substr(1))];
+    return cluster.machine(cluster.plan().machines[id].name);
   }
   static void restart(SimMachine& machine) {
     machine.computer().cut_power();
@@ -99,7 +99,7 @@ TEST_F(Housekeeping, AGraphWithNoRoomInThePlanFailsAndSaysSo) {
 TEST_F(Housekeeping, TrimmingGoesOnThoughNoCoordinatorLastsForTwoSeconds) {
   start({.cores = 4}, 100);
   for (int failure = 0; failure < 10; ++failure) {
-    restart(cluster.machines()[std::stoul(cluster.plan().coordinator.name.substr(1))]);
+    restart(cluster.machine(cluster.plan().coordinator.name));
     for (const Time until = world.now() + 1900ms; world.now() < until; world.run_for(50ms)) {
       feeder->push(Buffer(std::string(std::size_t{16} * 10, 'x')));
     }

@@ -49,9 +49,7 @@ struct OldDisks : testing::Test {
   }
 
   const Tail& tail() const { return cluster.plan().logs[kEast].tail; }
-  SimMachine& machine(MachineId id) {
-    return cluster.machines()[std::stoul(cluster.plan().machines[id].name.substr(1))];
-  }
+  SimMachine& machine(MachineId id) { return cluster.machine(cluster.plan().machines[id].name); }
   void feed(LogId log) {
     feeds[log]->push(Buffer(std::string(16'000, 'x')));
     ASSERT_TRUE(world.run_until([&] { return feeds[log]->settled(); }, world.now() + 1s));

@@ -41,7 +41,7 @@ struct Stop : testing::Test {
   }
   Computer& holder(std::size_t index) {
     const std::string& name = cluster.plan().machines[cluster.plan().logs[0].tail.pair[index].machine].name;
-    return cluster.machines()[std::stoul(name.substr(1))].computer();
+    return cluster.machine(name).computer();
   }
   // The head has synced rounds that the frozen machine has not, and they may yet be saved.
   void stop_while_frozen(Computer& computer, Duration freeze) {

@@ -32,7 +32,7 @@ TEST(Trimming, SparesTheInputThatAReplayHasYetToRead) {
 
   // The rewind cannot use the latest cut, since the output before it is saved only a moment later.
   const std::string backup = cluster.plan().machines[cluster.plan().logs[1].tail.pair[1].machine].name;
-  Drive& drive = cluster.machines()[std::stoul(backup.substr(1))].computer().drive();
+  Drive& drive = cluster.machine(backup).computer().drive();
   drive.hang(Drive::Hang::writes);
   world.run_for(600ms);
   cluster.node_process(kTone)->kill();
