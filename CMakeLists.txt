@@ -12,6 +12,7 @@ if(NOT CMAKE_BUILD_TYPE)
 endif()
 set(CMAKE_CXX_FLAGS_RELEASE "-O2 -g1")
 
+option(TIDELOCK_RADIO "Build the radio telescope in radio/ as well as the runtime" ON)
 set(TIDELOCK_SANITIZE "" CACHE STRING "Sanitizers to build with, as -fsanitize= takes them")
 add_compile_options(-Wall -Wextra -Werror -Wno-missing-field-initializers -ffp-contract=off
                     -ffile-prefix-map=${CMAKE_SOURCE_DIR}/=)
@@ -47,7 +48,7 @@ target_compile_options(tidelock_stages PRIVATE -O3)
 # The protocols are handed time, network and disk, so they run unchanged on Linux and in the simulator.
 file(GLOB protocol_sources CONFIGURE_DEPENDS src/core/*.cpp src/graph/*.cpp src/clock/*.cpp src/link/*.cpp
      src/log/*.cpp src/node/*.cpp src/checkpoint/*.cpp src/cluster/*.cpp src/coordinator/*.cpp src/agent/*.cpp
-     src/client/*.cpp src/watch/*.cpp src/archive/*.cpp src/radio/*.cpp)
+     src/client/*.cpp src/watch/*.cpp src/archive/*.cpp)
 add_library(tidelock_protocols STATIC ${protocol_sources})
 target_include_directories(tidelock_protocols PUBLIC include src)
 target_compile_definitions(tidelock_protocols PUBLIC MSGPACK_NO_BOOST)
@@ -69,10 +70,11 @@ target_link_libraries(tidelock PRIVATE tidelock_linux)
 include(cmake/install.cmake)
 
 enable_testing()
-add_subdirectory(src/ms)
 add_subdirectory(python)
 add_subdirectory(sim)
 add_subdirectory(tests)
 add_subdirectory(model)
-add_subdirectory(bench/radio)
 add_subdirectory(bench/clocks)
+if(TIDELOCK_RADIO)
+  add_subdirectory(radio)
+endif()

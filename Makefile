@@ -1,4 +1,5 @@
 # make            build/tidelock, after installing any Debian packages that are missing
+#                 RADIO=OFF, in a fresh build/, leaves out radio/ and builds the runtime alone
 # make demo       a small radio telescope observes through a failure; the picture is build/demo/sky.png
 # make python     the Python package, in build/python
 # make test       all tests; TESTS=regex picks some
@@ -9,6 +10,7 @@
 # make deb        a Debian package, in build/
 JOBS ?= $(shell tools/jobs)
 PREFIX ?= /usr/local
+RADIO ?= ON
 TESTS ?= .
 FUZZ_SECONDS ?= 20
 
@@ -50,7 +52,7 @@ lint: lint-packages test-packages build/build.ninja
 	@clang-format --dry-run --Werror $(SOURCES)
 	tools/check_layers.py
 	cmake build >/dev/null
-	@printf '%s\n' $(filter src/%.cpp stages/%.cpp sim/%.cpp,$(SOURCES)) | \
+	@printf '%s\n' $(filter-out radio/tests/% radio/bench/%,$(filter src/% stages/% sim/% radio/%,$(filter %.cpp,$(SOURCES)))) | \
 	  xargs -P $(JOBS) -n 1 clang-tidy -p build --quiet --extra-arg=-w --extra-arg=-fno-caret-diagnostics
 
 install: python
@@ -66,7 +68,7 @@ build-asan/build.ninja: OPTIONS = -DTIDELOCK_SANITIZE=address,undefined
 build-tsan/build.ninja: OPTIONS = -DTIDELOCK_SANITIZE=thread
 build-fuzz/build.ninja: OPTIONS = -DTIDELOCK_SANITIZE=fuzzer-no-link,address,undefined -DCMAKE_CXX_COMPILER=clang++
 %/build.ninja: | packages
-	cmake -S . -B $* -G Ninja $(OPTIONS) --log-level=WARNING
+	cmake -S . -B $* -G Ninja -DTIDELOCK_RADIO=$(RADIO) $(OPTIONS) --log-level=WARNING
 
 packages:
 	@tools/install-packages tools/packages.txt

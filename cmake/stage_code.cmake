@@ -1,6 +1,8 @@
 # An archive records which built-in stages made it, as a hash of the names and contents of their sources.
+set(folder.reference stages/reference)
+set(folder.radio radio/stages)
 foreach(family reference radio)
-  file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_SOURCE_DIR} stages/${family}/*.[ch]pp stages/${family}/*.inl)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_SOURCE_DIR} ${folder.${family}}/*.[ch]pp ${folder.${family}}/*.inl)
   set(listing "")
   foreach(source ${sources})
     file(SHA256 ${CMAKE_SOURCE_DIR}/${source} hash)

@@ -16,8 +16,11 @@ target_link_libraries(tidelock_tests PRIVATE tidelock_linux tidelock_simulator G
 gtest_discover_tests(tidelock_tests DISCOVERY_MODE PRE_TEST)
 
 # Each *_test.py is a program that tests the command line. It finds the build in $TIDELOCK_BUILD.
-file(GLOB_RECURSE scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.py)
-foreach(script ${scripts})
-  add_test(NAME ${script} COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/${script})
-  set_tests_properties(${script} PROPERTIES LABELS script ENVIRONMENT TIDELOCK_BUILD=${CMAKE_BINARY_DIR})
-endforeach()
+function(add_script_tests prefix)
+  file(GLOB_RECURSE scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.py)
+  foreach(script ${scripts})
+    add_test(NAME ${prefix}${script} COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/${script})
+    set_tests_properties(${prefix}${script} PROPERTIES LABELS script ENVIRONMENT TIDELOCK_BUILD=${CMAKE_BINARY_DIR})
+  endforeach()
+endfunction()
+add_script_tests("")

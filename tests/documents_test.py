@@ -4,7 +4,7 @@ import unittest
 from pathlib import Path
 
 ROOT = Path(__file__).resolve().parents[1]
-FOLDERS = "bench checker cmake deploy docs examples experiments include journal model python sim src stages tests tools web".split()
+FOLDERS = "bench checker cmake deploy docs examples experiments include journal model python radio sim src stages tests tools web".split()
 FILES = [*ROOT.glob("*.md"), *(path for folder in FOLDERS for path in (ROOT / folder).rglob("*") if path.is_file())]
 DOCUMENTS = [path for path in FILES if path.suffix == ".md"]
 SOURCES = [path for path in FILES if path.suffix in (".cpp", ".hpp", ".py", ".pml")]

@@ -32,6 +32,13 @@ class Layers(unittest.TestCase):
         self.assertFalse(self.passes("src/linux/os/a.cpp", '"linux/network/b.hpp"'))
         self.assertFalse(self.passes("stages/mine/a.cpp", '"core/b.hpp"'))
 
+    def test_radio_stands_on_the_runtime_and_not_the_other_way(self):
+        self.assertTrue(self.passes("radio/cli/a.cpp", '"client/b.hpp"'))
+        self.assertFalse(self.passes("src/cli/observe/a.cpp", '"radio/cli/b.hpp"'))
+        self.assertFalse(self.passes("radio/stages/a.cpp", '"core/b.hpp"'))
+        self.assertFalse(self.passes("radio/stages/a.cpp", '"radio/correlator/b.hpp"'))
+        self.assertFalse(self.passes("radio/correlator/a.cpp", '"linux/os/b.hpp"'))
+
     def test_protocols_include_no_system_header(self):
         self.assertTrue(self.passes("src/linux/a.cpp", "<unistd.h>"))
         self.assertFalse(self.passes("src/log/a.cpp", "<unistd.h>"))

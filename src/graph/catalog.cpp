@@ -3,8 +3,11 @@
 #include <fmt/format.h>
 
 #include "core/error.hpp"
-#include "radio/radio.hpp"
 #include "reference/reference.hpp"
+
+#ifdef TIDELOCK_RADIO
+#include "radio/stages/radio.hpp"
+#endif
 
 namespace tidelock {
 
@@ -35,7 +38,9 @@ std::vector<std::string> Catalog::names() const {
 Catalog built_in_stages() {
   Catalog catalog;
   catalog.add(reference::stages(), false);
+#ifdef TIDELOCK_RADIO
   catalog.add(radio::stages(), false);
+#endif
   return catalog;
 }
 

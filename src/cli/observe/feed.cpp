@@ -5,8 +5,7 @@
 
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
-#include "cli/radio/vdif_flags.hpp"
-#include "cli/radio/vdif_input.hpp"
+#include "cli/common/feed_format.hpp"
 #include "client/feed_client.hpp"
 #include "linux/cluster/client_session.hpp"
 
@@ -17,8 +16,7 @@ struct Options {
   ClusterOptions cluster;
   std::string node;
   Round from = 0;
-  bool is_vdif = false;
-  VdifFlags vdif;
+  std::vector<FeedFormat::Open> formats;
 };
 
 // Moves a descriptor's bytes to a feed, as fast as its window allows.
@@ -89,10 +87,12 @@ int feed(const Options& options) {
   const LogId log = session.view().plan().find_log(options.node, true);
   const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;
 
-  std::optional<VdifPipe> vdif;
-  if (options.is_vdif) vdif.emplace(options.vdif.resolve(session.graph(), options.from, frame_bytes));
+  std::unique_ptr<Decoder> decoder;
+  for (const FeedFormat::Open& open : options.formats) {
+    if (!decoder) decoder = open([&] { return session.graph(); }, options.from, frame_bytes);
+  }
   FeedClient client(session.view(), log, options.from);
-  InputPump input(session.loop(), vdif ? vdif->fd() : STDIN_FILENO, client, frame_bytes);
+  InputPump input(session.loop(), decoder ? decoder->fd() : STDIN_FILENO, client, frame_bytes);
   Acked last{.end = options.from};
   client.on_refused = [](const Refused& refused) { throw BadInput(explain(refused)); };
   client.on_acked = [&](const Acked& acked) {
@@ -109,7 +109,7 @@ int feed(const Options& options) {
     if (options.cluster.is_stopped())
       throw Failure(fmt::format("the cluster has ended; resend from round {}", last.end));
   }
-  if (vdif) vdif->finish();
+  if (decoder) decoder->finish();
   if (input.leftover_bytes() > 0) {
     throw BadInput(fmt::format("the input ends {} bytes into a frame of {}; that frame was not sent",
                                input.leftover_bytes(), frame_bytes));
@@ -122,8 +122,7 @@ Action define(CLI::App& app) {
   options->cluster.add_to(app);
   app.add_option("node", options->node, "The input node")->required();
   app.add_option("--from", options->from, "The round of the first frame (default: 0)")->check(is_round());
-  auto* vdif = app.add_flag("--vdif", options->is_vdif, "Standard input is VDIF, whose time stamps decide the rounds");
-  for (CLI::Option* option : options->vdif.add_to(app)) option->needs(vdif);
+  for (const FeedFormat::Define define_format : FeedFormat::all()) options->formats.push_back(define_format(app));
   return [options] { return feed(*options); };
 }
 

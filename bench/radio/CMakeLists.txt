@@ -1,6 +1,0 @@
-find_package(benchmark QUIET)
-if(benchmark_FOUND)
-  add_executable(radio_bench EXCLUDE_FROM_ALL stages_bench.cpp)
-  target_include_directories(radio_bench PRIVATE ${PROJECT_SOURCE_DIR}/tests)
-  target_link_libraries(radio_bench PRIVATE tidelock_stages benchmark::benchmark)
-endif()

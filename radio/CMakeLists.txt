@@ -1,0 +1,17 @@
+# The correlator's stages are built in, beside the reference stages.
+file(GLOB_RECURSE stage_sources CONFIGURE_DEPENDS stages/*.cpp)
+target_sources(tidelock_stages PRIVATE ${stage_sources})
+target_include_directories(tidelock_stages PUBLIC ${PROJECT_SOURCE_DIR})
+target_compile_definitions(tidelock_protocols PRIVATE TIDELOCK_RADIO)
+
+file(GLOB library_sources CONFIGURE_DEPENDS correlator/*.cpp vdif/*.cpp)
+add_library(tidelock_radio STATIC ${library_sources})
+target_link_libraries(tidelock_radio PUBLIC tidelock_protocols)
+
+file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp)
+target_sources(tidelock PRIVATE ${cli_sources})
+target_link_libraries(tidelock PRIVATE tidelock_radio)
+
+add_subdirectory(ms)
+add_subdirectory(tests)
+add_subdirectory(bench)

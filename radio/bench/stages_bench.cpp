@@ -1,0 +1,76 @@
+// Whole stages, as the runtime steps them, on one core and with each set of kernels that it can run.
+#include <benchmark/benchmark.h>
+
+#include <cstdlib>
+
+#include "radio/stages/kernels/kernels.hpp"
+#include "radio/tests/rig.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+constexpr std::size_t kFrameBytes = 4096;
+
+void time_rounds(benchmark::State& state, Rig& rig, std::size_t inputs) {
+  std::mt19937 random;
+  for (std::size_t input = 0; input < inputs; ++input) randomise(rig.input<Sample>(input), random, 30);
+  for (auto _ : state) rig.step();
+}
+
+void sky(benchmark::State& state) {
+  const std::vector<double> sources = {100, -45, 0.2, 100.1, -45, 0.1, 100, -45.1, 0.1};
+  Rig rig(sky_type(), {antenna_params({{"sources", sources}}), {}, {kFrameBytes}});
+  time_rounds(state, rig, 0);
+}
+
+void filter_bank(benchmark::State& state) {
+  Rig rig(filter_bank_type(), {antenna_params({{"lag", 0}, {"taps", state.range(0)}}), {kFrameBytes}, {kFrameBytes}});
+  time_rounds(state, rig, 1);
+}
+
+void corner_turn(benchmark::State& state) {
+  const std::vector<std::size_t> frames(16, kFrameBytes);
+  Rig rig(corner_turn_type(), {{{"channels", 128}}, frames, frames});
+  time_rounds(state, rig, frames.size());
+}
+
+// Counts the products that are wanted, not those that fill up a tile. The time includes flags, carries and slices.
+void correlate(benchmark::State& state) {
+  constexpr std::int64_t kIntegration = 2000;
+  const std::size_t inputs = state.range(0);
+  const std::size_t sums = state.range(1) * baseline_count(inputs);
+  Rig rig(correlate_type(), {{{"channels", state.range(1)}, {"integration", kIntegration}, {"lag", 0}},
+                             {state.range(1) * inputs * sizeof(Cell)},
+                             {divide_up(sums, kIntegration) * sizeof(Visibility)}});
+  time_rounds(state, rig, 1);
+  state.counters["multiply_adds"] = {static_cast<double>(sums * kSpectraPerRound),
+                                     benchmark::Counter::kIsIterationInvariantRate};
+}
+
+benchmark::internal::Benchmark* add(const std::string& name, const Kernels& kernels, void (*run)(benchmark::State&)) {
+  const std::string set(kernels.name);
+  const auto with_kernels = [=](benchmark::State& state) {
+    setenv("TIDELOCK_KERNELS", set.c_str(), 1);
+    run(state);
+  };
+  return benchmark::RegisterBenchmark((name + "/" + set).c_str(), with_kernels)->Unit(benchmark::kMicrosecond);
+}
+
+}  // namespace
+}  // namespace tidelock::radio
+
+int main(int argc, char** argv) {
+  using namespace tidelock::radio;
+  for (const Kernels* kernels : usable_kernels()) {
+    add("sky", *kernels, sky);
+    add("filter_bank", *kernels, filter_bank)->ArgName("taps")->Arg(4)->Arg(16);
+    add("correlate", *kernels, correlate)
+        ->ArgNames({"inputs", "channels"})
+        ->Args({8, 128})
+        ->Args({512, 1})
+        ->Args({512, 4});
+  }
+  add("corner_turn", kScalarKernels, corner_turn);
+  benchmark::Initialize(&argc, argv);
+  benchmark::RunSpecifiedBenchmarks();
+}

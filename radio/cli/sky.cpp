@@ -1,0 +1,80 @@
+#include <thread>
+
+#include "cli/command.hpp"
+#include "graph/frame_ring.hpp"
+#include "linux/graph/load_graph.hpp"
+#include "linux/os/fd.hpp"
+#include "radio/correlator/correlator.hpp"
+#include "radio/correlator/sky_model.hpp"
+#include "radio/stages/radio.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  std::string graph;
+  std::string antenna;
+  std::string sky;
+  std::uint32_t seed = 0;
+  Round from = 0;
+  Round until = kForever;
+  double rate = 0;
+};
+
+// The stage that `correlator --simulate` would have put in the antenna's place.
+Setup sky_setup(const Options& options) {
+  const Graph graph = load_graph(options.graph).graph;
+  const auto correlator = radio::Correlator::in(graph);
+  if (correlator.real) throw BadInput("the simulated sky has complex voltages only; write the graph without --real");
+  const Setup filter = setup_of(graph, correlator.inputs[correlator.input_named(options.antenna)].filter_bank);
+  Setup setup = {filter.params, {}, {filter.input_bytes[0]}};
+  setup.params["seed"] = options.seed;
+  setup.params["sources"] =
+      radio::to_parameter(options.sky.empty() ? radio::default_sky(correlator.observation.centre)
+                                              : radio::parse_sky(read_file(options.sky), options.sky));
+  try {
+    radio::sky_type().check(setup);
+  } catch (const std::invalid_argument& error) {
+    throw BadInput(options.sky + ": " + error.what());
+  }
+  return setup;
+}
+
+int print_frames(const Options& options) {
+  const Setup setup = sky_setup(options);
+  const auto stage = radio::sky_type().make(setup);
+  const std::size_t frame_bytes = setup.port_bytes[0];
+  const std::size_t batch = radio::divide_up(64 * kKiB, frame_bytes);
+  FrameRing memory(1, batch * frame_bytes);
+  const auto began = std::chrono::steady_clock::now();
+  for (Round round = options.from; round < options.until;) {
+    std::size_t bytes = 0;
+    for (const Round end = std::min(round + batch, options.until); round < end; ++round, bytes += frame_bytes) {
+      const PortFrame port = {memory[0].data + bytes, frame_bytes};
+      stage->step({round, {}, {&port, 1}});
+    }
+    if (options.rate > 0)
+      std::this_thread::sleep_until(began + from_seconds(static_cast<double>(round - options.from) / options.rate));
+    write_fully(STDOUT_FILENO, {memory[0].data, bytes});
+  }
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  app.add_option("graph", options->graph, "A correlator's graph file")->required();
+  app.add_option("antenna", options->antenna, "One of its antennas")->required();
+  app.add_option("--sky", options->sky, "The sources, as JSON; by default, three near the centre");
+  app.add_option("--seed", options->seed, "Of the noise. Give all antennas the same");
+  app.add_option("--from", options->from, "The first round")->check(is_round());
+  app.add_option("--until", options->until, "Stop before this round")->check(is_round());
+  app.add_option("--rate", options->rate, "Rounds a second; by default, as fast as they are read")
+      ->check(CLI::PositiveNumber);
+  return [options] { return print_frames(*options); };
+}
+
+const Command kCommand(Group::radio, "sky", "Print what an antenna would record of a simulated sky, for `feed`",
+                       define);
+
+}  // namespace
+}  // namespace tidelock::cli

@@ -1,0 +1,38 @@
+#include "radio/cli/vdif_flags.hpp"
+
+#include <cmath>
+
+#include "cli/command.hpp"
+#include "radio/cli/utc.hpp"
+#include "radio/correlator/correlator.hpp"
+
+namespace tidelock::cli {
+
+std::vector<CLI::Option*> VdifFlags::add_to(CLI::App& app) {
+  return {app.add_option("--thread", options.thread, "The VDIF thread to take")->capture_default_str(),
+          app.add_option("--channel", options.channel, "The channel of that thread to take")->capture_default_str(),
+          app.add_flag("--twos-complement", options.twos_complement, "The samples are not offset binary"),
+          app.add_option("--sample-rate", options.sample_rate, "Of one channel; by default, the correlator's"),
+          app.add_option("--start", start, "When round 0 was sampled, in UTC; by default, the correlator's start"),
+          app.add_option("--until", options.until, "Stop before this round, and flag up to it if the stream ends first")
+              ->check(is_round()),
+          app.add_option("--max-gap", options.max_gap_s, "Refuse a jump in time of more seconds than this")
+              ->capture_default_str()};
+}
+
+radio::VdifOptions VdifFlags::resolve(const Graph& graph, Round from, std::size_t round_bytes) const {
+  radio::VdifOptions resolved = options;
+  resolved.from = from;
+  resolved.round_bytes = round_bytes;
+  if (!start.empty()) resolved.start = parse_utc(start);
+  if (!radio::Correlator::is_in(graph)) return resolved;
+
+  const auto correlator = radio::Correlator::in(graph);
+  resolved.real = correlator.real;
+  if (!resolved.start) resolved.start = correlator.observation.start;
+  if (resolved.sample_rate == 0)
+    resolved.sample_rate = std::llround(correlator.observation.bandwidth_hz * (correlator.real ? 2 : 1));
+  return resolved;
+}
+
+}  // namespace tidelock::cli

@@ -1,0 +1,21 @@
+// The options that `vdif` and `feed --vdif` share.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+#include "graph/graph.hpp"
+#include "radio/vdif/vdif_converter.hpp"
+
+namespace tidelock::cli {
+
+// Must stay where it is from add_to() until the options are parsed.
+struct VdifFlags {
+  radio::VdifOptions options;
+  std::string start;
+
+  std::vector<CLI::Option*> add_to(CLI::App& app);
+  // What the flags leave open is taken from the graph's correlator, if it has one. Throws BadInput.
+  radio::VdifOptions resolve(const Graph& graph, Round from, std::size_t round_bytes) const;
+};
+
+}  // namespace tidelock::cli

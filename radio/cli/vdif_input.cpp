@@ -1,0 +1,36 @@
+#include "radio/cli/vdif_input.hpp"
+
+#include <fmt/format.h>
+
+#include "linux/os/thread.hpp"
+
+namespace tidelock::cli {
+
+void convert_standard_input(const radio::VdifOptions& options, int output) {
+  radio::VdifConverter converter(options, [output](ByteView frames) { write_fully(output, frames); });
+  std::vector<std::byte> chunk(256 * kKiB);
+  while (!converter.done()) {
+    const ssize_t got = ::read(STDIN_FILENO, chunk.data(), chunk.size());
+    if (got == 0) break;
+    if (got > 0 || errno != EINTR) converter.push(ByteView(chunk).first(or_fail(got, "read standard input")));
+  }
+  converter.finish();
+  const auto& counts = converter.counts();
+  fmt::print(stderr, "VDIF thread {}: {} valid frames, {} invalid, {} repeated or too late; {:.1f} rounds flagged\n",
+             options.thread, counts.frames, counts.invalid, counts.dropped,
+             static_cast<double>(counts.flagged_bytes) / static_cast<double>(options.round_bytes));
+}
+
+VdifPipe::VdifPipe(const radio::VdifOptions& options) {
+  Pipe pipe = make_pipe();
+  frames_ = std::move(pipe.reading);
+  const auto convert = std::make_shared<std::packaged_task<void()>>([options, end = pipe.writing.release()] {
+    const Fd output(end);
+    convert_standard_input(options, output.get());
+  });
+  outcome_ = convert->get_future();
+  // Detached, since it may be waiting for input that never comes when the feed is refused.
+  start_thread("vdif", [convert] { (*convert)(); }).detach();
+}
+
+}  // namespace tidelock::cli

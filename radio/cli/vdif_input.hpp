@@ -1,0 +1,26 @@
+// VDIF on standard input, as an antenna's frames.
+#pragma once
+
+#include <future>
+
+#include "cli/common/feed_format.hpp"
+#include "linux/os/fd.hpp"
+#include "radio/vdif/vdif_converter.hpp"
+
+namespace tidelock::cli {
+
+// Writes the frames to the descriptor `output`, and ends by saying on standard error what was flagged.
+void convert_standard_input(const radio::VdifOptions& options, int output);
+
+class VdifPipe final : public Decoder {
+ public:
+  explicit VdifPipe(const radio::VdifOptions& options);
+  int fd() const override { return frames_.get(); }
+  void finish() override { outcome_.get(); }
+
+ private:
+  Fd frames_;
+  std::future<void> outcome_;
+};
+
+}  // namespace tidelock::cli

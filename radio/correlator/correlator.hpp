@@ -1,0 +1,50 @@
+// The correlator in a graph, read back from its stages' parameters. The graph file is the only record of an
+// observation's settings, so an archive that holds the graph holds those too.
+#pragma once
+
+#include "graph/graph.hpp"
+#include "radio/stages/frames.hpp"
+#include "radio/stages/geometry.hpp"
+
+namespace tidelock::radio {
+
+struct Input {
+  std::string name;  // Of the node that the voltages come from.
+  NodeId filter_bank = 0;
+  Vector position = {};
+};
+
+struct Engine {
+  std::size_t channels = 0;
+  std::size_t slice_bytes = 0;  // Its share of each frame of the output.
+};
+
+struct Correlator {
+  // Throws BadInput if the graph has none, or if a stage's `lag` is not what its links add up to.
+  static Correlator in(const Graph& graph);
+  static bool is_in(const Graph& graph);
+
+  std::size_t input_named(const std::string& name) const;  // Throws BadInput.
+  double round_seconds() const { return static_cast<double>(channels * kSpectraPerRound) / observation.bandwidth_hz; }
+  double channel_width_hz() const { return observation.bandwidth_hz / static_cast<double>(channels); }
+  double channel_hz(std::size_t channel) const;
+  // When the middle of an integration was sampled, in seconds from the start.
+  double middle_seconds(std::uint64_t integration) const;
+  // The output's round that holds the first slice of an integration. All earlier integrations are complete by then.
+  Round first_slice(std::uint64_t integration) const { return lag + (integration + 1) * integration_rounds; }
+
+  Observation observation;
+  bool real = false;
+  std::size_t channels = 0;
+  std::size_t held_back = 0;  // Samples, by the filter banks.
+  std::vector<Input> inputs;
+  std::string control;  // The control feed's name, if there is one.
+
+  std::string output;
+  std::size_t frame_bytes = 0;
+  Round integration_rounds = 0;
+  Round lag = 0;  // From the antennas to the output.
+  std::vector<Engine> engines;
+};
+
+}  // namespace tidelock::radio

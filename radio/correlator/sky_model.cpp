@@ -1,0 +1,51 @@
+#include "radio/correlator/sky_model.hpp"
+
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "core/error.hpp"
+#include "radio/stages/phasor.hpp"
+
+namespace tidelock::radio {
+
+Direction beside(Direction centre, double east_deg, double north_deg) {
+  const double dec = std::clamp(centre.dec_deg + north_deg, -90.0, 90.0);
+  const double ra = centre.ra_deg + east_deg / std::max(phasor_of_degrees(dec).re, 0.01);
+  return {ra - 360 * std::floor(ra / 360), dec};
+}
+
+SkyModel default_sky(Direction centre) {
+  return {{beside(centre, 0.3, 0.2), 0.2}, {beside(centre, -0.9, 0.6), 0.1}, {beside(centre, 0.5, -1.1), 0.05}};
+}
+
+SkyModel parse_sky(const std::string& json, const std::string& path) {
+  try {
+    const nlohmann::json file = nlohmann::json::parse(json);
+    SkyModel sky;
+    for (const nlohmann::json& source : file.at("sources")) {
+      sky.push_back({{source.at("ra_deg"), source.at("dec_deg")}, source.at("flux")});
+    }
+    return sky;
+  } catch (const nlohmann::json::exception& error) {
+    throw BadInput(fmt::format(R"({}: {}; write {{"sources": [{{"ra_deg": 200, "dec_deg": -40, "flux": 0.2}}]}})", path,
+                               error.what()));
+  }
+}
+
+std::string to_json(const SkyModel& sky) {
+  nlohmann::ordered_json sources = nlohmann::ordered_json::array();
+  for (const Source& source : sky) {
+    sources.push_back({{"ra_deg", source.place.ra_deg}, {"dec_deg", source.place.dec_deg}, {"flux", source.flux}});
+  }
+  return nlohmann::ordered_json{{"sources", sources}}.dump(2) + "\n";
+}
+
+std::vector<double> to_parameter(const SkyModel& sky) {
+  std::vector<double> values;
+  for (const Source& source : sky)
+    values.insert(values.end(), {source.place.ra_deg, source.place.dec_deg, source.flux});
+  return values;
+}
+
+}  // namespace tidelock::radio

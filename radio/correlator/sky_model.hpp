@@ -1,0 +1,25 @@
+// Point sources, and their file: {"sources": [{"ra_deg": 200.0, "dec_deg": -40.0, "flux": 0.2}]}.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "radio/stages/geometry.hpp"
+
+namespace tidelock::radio {
+
+struct Source {
+  Direction place;
+  double flux = 0;  // 1 is as strong as a receiver's noise.
+};
+using SkyModel = std::vector<Source>;
+
+// Degrees east and north of `centre`, as they appear on the sky.
+Direction beside(Direction centre, double east_deg, double north_deg);
+SkyModel default_sky(Direction centre);
+
+SkyModel parse_sky(const std::string& json, const std::string& path);  // Throws BadInput.
+std::string to_json(const SkyModel& sky);
+std::vector<double> to_parameter(const SkyModel& sky);  // The `sources` of the sky stage.
+
+}  // namespace tidelock::radio

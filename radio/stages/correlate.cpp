@@ -1,0 +1,113 @@
+// correlate: multiplies every input with every other, in some channels, and integrates.
+//
+//   inputs  Cell[channels][some inputs]
+//   ports   Visibility[], the same on each
+//   params  `channels`; `integration`, in rounds; `lag`, the sum of the links' delays since the antennas
+//
+// A link carries one frame of one size in every round, so an integration, Visibility[channels][baselines], leaves in
+// slices while the next one is being summed. Integration n starts to leave in round lag + (n + 1) * integration.
+// Whatever room is left over is zeros.
+#include <algorithm>
+
+#include "radio/stages/cells.hpp"
+#include "radio/stages/integrator.hpp"
+#include "radio/stages/radio.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+class Correlate : public Stage {
+ public:
+  explicit Correlate(const Setup& setup)
+      : lag_(setup.get("lag")),
+        integration_(setup.get("integration")),
+        baselines_(baseline_count(count_inputs(setup))),
+        channels_(setup.get("channels"), Integrator(count_inputs(setup))) {}
+
+  void step(const Step& step) override {
+    const Round round = step.round - std::min(step.round, lag_);
+    for (const PortFrame& port : step.ports) write_slice(round % integration_, port.as<Visibility>());
+    if (step.round < lag_) return;
+
+    collect(step.inputs, round % kBatchRounds);
+    if ((round + 1) % kBatchRounds == 0) {
+      for (Integrator& channel : channels_) channel.add_batch();
+    }
+    if ((round + 1) % integration_ == 0) finish();
+  }
+
+  void state(State& state) override {
+    for (Integrator& channel : channels_) channel.state(state);
+    state(leaving_);
+  }
+
+ private:
+  void collect(std::span<const InputFrame> frames, std::size_t slot) {
+    std::size_t first_input = 0;
+    for (const InputFrame& frame : frames) {
+      const std::size_t width = frame.size / sizeof(Cell) / channels_.size();
+      const Cell* cell = frame.as<Cell>().data();
+      for (Integrator& channel : channels_) {
+        for (std::size_t input = first_input; input < first_input + width; ++input) {
+          std::ranges::copy(*cell++, &channel.series(input)[slot * kSpectraPerRound]);
+        }
+      }
+      first_input += width;
+    }
+  }
+
+  void finish() {
+    leaving_.resize(channels_.size() * baselines_);
+    for (std::size_t channel = 0; channel < channels_.size(); ++channel) {
+      channels_[channel].finish(std::span(leaving_).subspan(channel * baselines_, baselines_));
+    }
+  }
+
+  void write_slice(std::size_t index, std::span<Visibility> slice) const {
+    const std::size_t begin = std::min(index * slice.size(), leaving_.size());
+    const std::size_t count = std::min(slice.size(), leaving_.size() - begin);
+    std::fill(std::copy_n(leaving_.data() + begin, count, slice.begin()), slice.end(), Visibility{});
+  }
+
+  const Round lag_;
+  const Round integration_;
+  const std::size_t baselines_;
+  std::vector<Integrator> channels_;
+  std::vector<Visibility> leaving_;
+};
+
+void check(const Setup& setup) {
+  const std::size_t inputs = count_inputs(setup);
+  require(inputs <= kMaxInputs, "give it at most " + std::to_string(kMaxInputs) + " antennas");
+  require(setup.get("integration") % kBatchRounds == 0, "make integration a multiple of 8 rounds");
+  const std::size_t least =
+      divide_up(setup.get("channels") * baseline_count(inputs), setup.get("integration")) * sizeof(Visibility);
+  for (const std::size_t bytes : setup.port_bytes) {
+    require(bytes >= least && bytes % sizeof(Visibility) == 0,
+            "give each port a frame of " + std::to_string(least) + " bytes, or a larger multiple of 12");
+  }
+}
+
+Cost cost(const Setup& setup) {
+  const std::size_t inputs = count_inputs(setup);
+  const std::size_t channels = setup.get("channels");
+  const std::size_t sums = channels * baseline_count(inputs);
+  return {.round_ns = 0.4 * static_cast<double>(sums) + 12 * static_cast<double>(channels * inputs),
+          .state_bytes = 36 * sums + channels * inputs * sizeof(Series)};
+}
+
+}  // namespace
+
+StageType correlate_type() {
+  return {.name = "correlate",
+          .inputs = {1},
+          .ports = {1},
+          .params = {channels_parameter(),
+                     {"integration", Kind::integer, std::nullopt, kBatchRounds, kMaxIntegrationRounds},
+                     {"lag", Kind::integer, std::nullopt, 0}},
+          .check = check,
+          .cost = cost,
+          .make = make<Correlate>};
+}
+
+}  // namespace tidelock::radio

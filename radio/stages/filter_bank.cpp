@@ -1,0 +1,162 @@
+// filter_bank: splits one antenna's voltages into channels, and points it at the centre of the field.
+//
+//   inputs  Sample[16 * channels]; then, if wanted, the control feed: Correction[]. Both links have the same delay.
+//   ports   Cell[channels], the same on each
+//   params  those of an Antenna; `input`, the number that corrections know it by; `lag`, the delay of its links;
+//           `taps`; `real`, if the voltages are; `max_delay`, in samples, the same for all antennas; and the `gain`,
+//           `phase` and `delay` that hold until a correction changes them
+//
+// Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
+// from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input.
+#include <algorithm>
+#include <bit>
+#include <cmath>
+#include <cstring>
+
+#include "radio/stages/correction.hpp"
+#include "radio/stages/geometry.hpp"
+#include "radio/stages/phasor.hpp"
+#include "radio/stages/polyphase.hpp"
+#include "radio/stages/radio.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+Correction initial_correction(const Setup& setup) {
+  return {.gain = setup.get<double>("gain"),
+          .phase_deg = setup.get<double>("phase"),
+          .delay_s = setup.get<double>("delay")};
+}
+
+// A whole number of frames, so that a frame is never split.
+std::size_t ring_samples(const Setup& setup) {
+  const std::size_t frame = setup.input_bytes[0] / sizeof(Sample);
+  return (2 + divide_up(2 * setup.get("max_delay"), frame)) * frame;
+}
+
+class FilterBank : public Stage {
+ public:
+  explicit FilterBank(const Setup& setup)
+      : observation_(Antenna::from(setup).observation),
+        position_(observation_.earth_fixed(Antenna::from(setup).position)),
+        lag_(setup.get("lag")),
+        max_delay_(setup.get("max_delay")),
+        gains_(setup.input_bytes[0] / sizeof(Cell)),
+        polyphase_(gains_.size(), setup.get("taps"), setup.get<bool>("real")),
+        delayed_(polyphase_.span()),
+        calibration_(static_cast<std::uint16_t>(setup.get("input")), initial_correction(setup)),
+        ring_(ring_samples(setup), kFlagged) {}
+
+  void step(const Step& step) override {
+    const PortFrame& first = step.ports[0];
+    if (step.round < lag_ || !channelise(step.round - lag_, step.inputs, first.as<Cell>())) {
+      std::ranges::fill(first.as<Sample>(), kFlagged);
+    }
+    for (const PortFrame& port : step.ports.subspan(1)) std::memcpy(port.data, first.data, port.size);
+  }
+
+  void state(State& state) override {
+    state(ring_);
+    calibration_.state(state);
+  }
+
+ private:
+  std::size_t frame_samples() const { return gains_.size() * kSpectraPerRound; }
+  double seconds_at(Round round) const {
+    return static_cast<double>(round) * static_cast<double>(frame_samples()) / observation_.bandwidth_hz;
+  }
+
+  // When the middle of a round's window was sampled. The Earth has turned on while the ring held it back.
+  double sampled_at(Round round) const {
+    const std::size_t age = max_delay_ + delayed_.size() / 2;
+    return seconds_at(round + 1) - static_cast<double>(age) / observation_.bandwidth_hz;
+  }
+
+  // Returns false if the round has no good data.
+  bool channelise(Round round, std::span<const InputFrame> inputs, std::span<Cell> cells) {
+    const std::size_t head = round % (ring_.size() / frame_samples()) * frame_samples();
+    std::memcpy(&ring_[head], inputs[0].data, inputs[0].size);
+    for (const InputFrame& control : inputs.subspan(1)) {
+      for (const Correction& correction : control.as<Correction>()) calibration_.receive(correction);
+    }
+
+    const Correction& correction = calibration_.at(round);
+    const double late = correction.delay_s + correction.delay_rate * seconds_at(round - correction.from);
+    const double early = observation_.advance(position_, observation_.centre, sampled_at(round)) - late;
+    const double samples = early * observation_.bandwidth_hz;
+    const double whole = std::floor(samples + 0.5);
+    if (correction.gain == 0 || std::abs(whole) > static_cast<double>(max_delay_)) return false;
+
+    read_ring(head + frame_samples(), max_delay_ + static_cast<std::int64_t>(whole));
+    set_gains(correction.gain, correction.phase_deg / 360 - early * observation_.frequency_hz, samples - whole);
+    polyphase_.channelise(delayed_, gains_, cells);
+    return true;
+  }
+
+  void read_ring(std::size_t end, std::size_t held_back) {
+    const std::size_t begin = (end + ring_.size() - held_back - delayed_.size()) % ring_.size();
+    const std::size_t before_wrap = std::min(delayed_.size(), ring_.size() - begin);
+    std::copy_n(&ring_[begin], before_wrap, delayed_.data());
+    std::copy_n(ring_.data(), delayed_.size() - before_wrap, delayed_.data() + before_wrap);
+  }
+
+  void set_gains(double amplitude, double turns, double samples_early) {
+    const Phasor slope = phasor(-samples_early / static_cast<double>(gains_.size()));
+    Phasor gain = Phasor{amplitude, 0} * phasor(turns - samples_early * polyphase_.first_channel());
+    for (Complex& channel : gains_) {
+      channel = {static_cast<float>(gain.re), static_cast<float>(gain.im)};
+      gain = gain * slope;
+    }
+  }
+
+  const Observation observation_;
+  const Vector position_;
+  const Round lag_;
+  const std::int64_t max_delay_;
+  std::vector<Complex> gains_;
+  Polyphase polyphase_;
+  std::vector<Sample> delayed_;
+
+  Calibration calibration_;
+  std::vector<Sample> ring_;
+};
+
+void check(const Setup& setup) {
+  Antenna::from(setup);
+  const std::size_t bytes = setup.input_bytes[0];
+  require(std::has_single_bit(bytes) && bytes >= 4 * sizeof(Cell) && bytes <= kMaxChannels * sizeof(Cell),
+          "give its first input a frame of 32 bytes for each channel, with 4, 8, 16, ... or 4096 channels");
+  require(setup.input_bytes.size() == 1 || setup.input_bytes[1] % sizeof(Correction) == 0,
+          "give its second input, the control feed, a frame of 48 bytes");
+  for (const std::size_t port : setup.port_bytes) {
+    require(port == bytes, "give its ports the frame of its first input, " + std::to_string(bytes) + " bytes");
+  }
+  require(initial_correction(setup).in_range(),
+          "keep gain within 0 to 1e6, phase within 360 degrees and delay within 1 s");
+}
+
+Cost cost(const Setup& setup) {
+  return {.round_ns = 1.5 * static_cast<double>(setup.input_bytes[0]),
+          .state_bytes = ring_samples(setup) * sizeof(Sample)};
+}
+
+}  // namespace
+
+StageType filter_bank_type() {
+  return {.name = "filter_bank",
+          .inputs = {1, 2},
+          .ports = {1},
+          .params = Antenna::parameters({{"input", Kind::integer, std::nullopt, 0, kMaxInputs - 1},
+                                         {"lag", Kind::integer, std::nullopt, 0},
+                                         {"taps", Kind::integer, 4, 1, kMaxTaps},
+                                         {"real", Kind::boolean, false},
+                                         {"max_delay", Kind::integer, 1024, 0, 1 << 26},
+                                         {"gain", Kind::real, 1.0},
+                                         {"phase", Kind::real, 0.0},
+                                         {"delay", Kind::real, 0.0}}),
+          .check = check,
+          .cost = cost,
+          .make = make<FilterBank>};
+}
+
+}  // namespace tidelock::radio

@@ -1,0 +1,61 @@
+#include "radio/stages/polyphase.hpp"
+
+#include <bit>
+#include <cmath>
+
+#include "radio/stages/phasor.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+std::vector<double> windowed_sinc(std::size_t length, std::size_t taps, double energy) {
+  std::vector<double> weights(length);
+  double sum_of_squares = 0;
+  for (std::size_t n = 0; n < length; ++n) {
+    const double x = (static_cast<double>(n) + 0.5) / static_cast<double>(length);
+    weights[n] = (1 - phasor(x).re) * sinc((x - 0.5) * static_cast<double>(taps));
+    sum_of_squares += weights[n] * weights[n];
+  }
+  for (double& weight : weights) weight *= std::sqrt(energy / sum_of_squares);
+  return weights;
+}
+
+bool any_flagged(std::span<const Sample> samples) {
+  std::uint16_t found = 0;  // No early exit, so that the loop is vectorised.
+  for (const Sample& sample : samples)
+    found |= std::bit_cast<std::uint16_t>(sample) == std::bit_cast<std::uint16_t>(kFlagged);
+  return found != 0;
+}
+
+}  // namespace
+
+Polyphase::Polyphase(std::size_t channels, std::size_t taps, bool real)
+    : channels_(channels), taps_(taps), real_(real), reversed_(channels), scratch_(channels) {
+  const std::size_t per_sample = real ? 2 : 1;
+  const std::vector<double> weights =
+      windowed_sinc(per_sample * taps * channels, taps, static_cast<double>(per_sample));
+  for (std::size_t point = 0; point < channels; ++point) {
+    for (std::size_t tap = 0; tap < taps; ++tap) {
+      const std::size_t n = per_sample * (tap * channels + point);
+      window_.push_back({static_cast<float>(weights[n]), static_cast<float>(weights[n + per_sample - 1])});
+    }
+    const Phasor twiddle = phasor(-0.5 * static_cast<double>(point) / static_cast<double>(channels));
+    twiddles_.push_back({static_cast<float>(twiddle.re), static_cast<float>(twiddle.im)});
+    reversed_[point] = static_cast<std::uint16_t>(reversed_[point / 2] / 2 + point % 2 * (channels / 2));
+  }
+}
+
+void Polyphase::channelise(std::span<const Sample> samples, std::span<const Complex> gains, std::span<Cell> cells) {
+  kernels_.channelise({channels_, taps_, real_, samples.data(), window_.data(), twiddles_.data(), reversed_.data(),
+                       gains.data(), scratch_.data(), cells.data()});
+  if (any_flagged(samples)) spread_flags(samples, cells);
+}
+
+void Polyphase::spread_flags(std::span<const Sample> samples, std::span<Cell> cells) const {
+  for (std::size_t spectrum = 0; spectrum < kSpectraPerRound; ++spectrum) {
+    if (!any_flagged(samples.subspan(spectrum * channels_, taps_ * channels_))) continue;
+    for (Cell& cell : cells) cell[spectrum] = kFlagged;
+  }
+}
+
+}  // namespace tidelock::radio

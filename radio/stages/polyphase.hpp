@@ -1,0 +1,34 @@
+// A critically sampled polyphase filter bank: a Hann-windowed sinc, folded and Fourier transformed.
+// White noise comes out as large as it went in.
+#pragma once
+
+#include "radio/stages/kernels/kernels.hpp"
+
+namespace tidelock::radio {
+
+class Polyphase {
+ public:
+  Polyphase(std::size_t channels, std::size_t taps, bool real);
+
+  // How many samples one round's spectra are made from. Rounds overlap by all but one tap.
+  std::size_t span() const { return (taps_ - 1 + kSpectraPerRound) * channels_; }
+  // In bandwidths from the frequency that the receiver mixes down to 0.
+  double first_channel() const { return real_ ? 0 : -0.5; }
+
+  // A spectrum is flagged if any sample under its window is.
+  void channelise(std::span<const Sample> samples, std::span<const Complex> gains, std::span<Cell> cells);
+
+ private:
+  void spread_flags(std::span<const Sample> samples, std::span<Cell> cells) const;
+
+  const Kernels& kernels_ = chosen_kernels();
+  std::size_t channels_;
+  std::size_t taps_;
+  bool real_;
+  std::vector<Complex> window_;
+  std::vector<Complex> twiddles_;
+  std::vector<std::uint16_t> reversed_;
+  std::vector<ChannelScratch> scratch_;
+};
+
+}  // namespace tidelock::radio

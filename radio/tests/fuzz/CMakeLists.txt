@@ -1,0 +1,1 @@
+add_fuzzers(tidelock_radio)

@@ -1,0 +1,89 @@
+// The digests below are the correlator's contract with every archive: if one changes, old observations stop auditing.
+// clang_test.py builds this same file with another compiler.
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <cstdlib>
+
+#include "radio/stages/correction.hpp"
+#include "radio/stages/kernels/kernels.hpp"
+#include "rig.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+// Fowler-Noll-Vo, of a stage's frames and of its state, since a checkpoint may be restored on another kind of CPU.
+class Digest : public State {
+ public:
+  void bytes(std::span<std::byte> memory) override {
+    for (const std::byte byte : memory) value = (value ^ std::to_integer<std::uint64_t>(byte)) * 0x100000001B3;
+  }
+  void step(Rig& rig) {
+    rig.step();
+    bytes(rig.port<std::byte>());
+  }
+  std::uint64_t value = 0xCBF29CE484222325;
+};
+
+class SameBits : public testing::TestWithParam<const char*> {
+ protected:
+  void SetUp() override {
+    const auto usable = usable_kernels();
+    if (std::ranges::find(usable, GetParam(), &Kernels::name) == usable.end()) GTEST_SKIP() << "not on this CPU";
+    setenv("TIDELOCK_KERNELS", GetParam(), 1);
+    ASSERT_EQ(chosen_kernels().name, GetParam());
+  }
+  void TearDown() override { unsetenv("TIDELOCK_KERNELS"); }
+
+  std::mt19937 random_;
+  Digest digest_;
+};
+
+TEST_P(SameBits, FromTheSky) {
+  const std::vector<double> sources = {100, -45, 0.3, 101, -44, 40, 280, 45, 0.1};
+  Rig rig(sky_type(), {antenna_params({{"sources", sources}, {"seed", 7}}), {}, {4096}});
+  for (const Round first : {Round{0}, (Round{1} << 21) - 4, Round{1} << 33}) {
+    for (rig.round = first; rig.round < first + 8;) digest_.step(rig);
+  }
+  EXPECT_EQ(digest_.value, 0xF577DEA4F7E79FD6U);
+}
+
+TEST_P(SameBits, FromTheFilterBank) {
+  for (const auto& [channels, taps, real] :
+       {std::tuple(128U, 4, false), {4U, 16, false}, {1024U, 1, true}, {64U, 7, true}}) {
+    const std::size_t bytes = channels * sizeof(Cell);
+    Rig rig(filter_bank_type(), {antenna_params({{"lag", 2}, {"taps", taps}, {"real", real}, {"max_delay", 100}}),
+                                 {bytes, sizeof(Correction)},
+                                 {bytes}});
+    while (rig.round < 24) {
+      randomise(rig.input<Sample>(), random_, rig.round % 2 == 0 ? 127 : 20);
+      if (rig.round == 9) rig.input<Sample>()[5] = kFlagged;
+      if (rig.round == 5) rig.input<Correction>(1)[0] = {Correction::kTag, 0, 7, 12, 2.5, 33, 3.1e-7, 1e-5};
+      digest_.step(rig);
+    }
+    rig.stage().state(digest_);
+  }
+  EXPECT_EQ(digest_.value, 0x298714218AD72015U);
+}
+
+TEST_P(SameBits, FromCrossMultiplication) {
+  for (const std::size_t inputs : {2, 8, 17, 41, 512}) {
+    const std::size_t slice = divide_up(baseline_count(inputs), 16) * sizeof(Visibility);
+    Rig rig(correlate_type(), {{{"channels", 1}, {"integration", 16}, {"lag", 3}}, {inputs * sizeof(Cell)}, {slice}});
+    while (rig.round < 45) {
+      const std::span<Sample> samples = rig.input<Sample>();
+      randomise(samples, random_, 127);
+      samples[random_() % samples.size()] = kFlagged;
+      samples[random_() % samples.size()].im = -128;
+      digest_.step(rig);
+    }
+    rig.stage().state(digest_);
+  }
+  EXPECT_EQ(digest_.value, 0x54F24A02A9FF2753U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Kernels, SameBits, testing::Values("scalar", "avx2", "avx512"),
+                         [](const auto& test) { return test.param; });
+
+}  // namespace
+}  // namespace tidelock::radio

@@ -1,0 +1,6 @@
+"""Lets these tests use tests/program.py."""
+import sys
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests"))
+from program import PROGRAM, ROOT, Run, attempt, tidelock  # noqa: E402, F401

@@ -1,0 +1,152 @@
+#include <gmock/gmock.h>
+
+#include "radio/vdif/vdif_converter.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+using testing::ElementsAre;
+using Values = std::vector<int>;
+
+constexpr std::int64_t k2020 = 1577836800;  // Epoch 40.
+constexpr int kFlag = -128;
+
+struct Frame {
+  std::uint32_t number = 0;
+  std::uint32_t seconds = 0;
+  std::uint32_t thread = 0;
+  bool invalid = false;
+  bool legacy = false;
+  std::uint32_t bits = 8;
+  bool complex = false;
+  std::uint32_t log_channels = 0;
+  std::uint32_t epoch = 40;
+  std::string payload = std::string(8, static_cast<char>(128 + 10 * thread + number % 10));
+
+  std::string bytes() const {
+    const std::uint32_t header = legacy ? 16 : 32;
+    const std::array<std::uint32_t, 8> words = {
+        std::uint32_t{invalid} << 31 | std::uint32_t{legacy} << 30 | seconds, epoch << 24 | number,
+        log_channels << 24 | (header + static_cast<std::uint32_t>(payload.size())) / 8,
+        std::uint32_t{complex} << 31 | (bits - 1) << 26 | thread << 16};
+    return std::string(reinterpret_cast<const char*>(words.data()), header) + payload;
+  }
+};
+
+std::string stream(const std::vector<Frame>& frames) {
+  std::string bytes;
+  for (const Frame& frame : frames) bytes += frame.bytes();
+  return bytes;
+}
+
+Values convert(const std::string& bytes, const VdifOptions& options, std::size_t piece = 7) {
+  Values values;
+  VdifConverter converter(options, [&](ByteView out) {
+    for (const std::byte byte : out) values.push_back(static_cast<std::int8_t>(byte));
+  });
+  const Buffer all(bytes);
+  for (std::size_t at = 0; at < bytes.size(); at += piece) converter.push(all.slice(at, piece).view());
+  converter.finish();
+  return values;
+}
+
+// Four frames a second, each a round. Gives one value for each.
+Values rounds(const std::vector<Frame>& frames, VdifOptions options = {}) {
+  if (options.sample_rate == 0) options.sample_rate = 32;
+  options.round_bytes = 8;
+  const Values values = convert(stream(frames), options);
+  EXPECT_EQ(convert(stream(frames), options, 4096), values);
+  Values firsts;
+  for (std::size_t i = 0; i < values.size(); i += 8) firsts.push_back(values[i]);
+  return firsts;
+}
+
+Values decoded(Frame frame, VdifOptions options = {}) {
+  frame.payload = std::string("\x1E\xB4\x00\xFF\x80\x7F\x01\x81", 8);
+  options.sample_rate = 64;
+  options.round_bytes = 4;
+  Values values = convert(frame.bytes(), options);
+  values.resize(4);
+  return values;
+}
+
+auto refusal(const std::string& text) { return testing::ThrowsMessage<BadInput>(testing::HasSubstr(text)); }
+
+TEST(Vdif, SamplesAreOffsetBinaryFromTheLowBitsUp) {
+  EXPECT_THAT(decoded({.bits = 1}), ElementsAre(-16, 16, 16, 16));
+  EXPECT_THAT(decoded({.bits = 2}), ElementsAre(8, 24, -8, -24));
+  EXPECT_THAT(decoded({.bits = 4}), ElementsAre(39, -39, -21, 21));
+  EXPECT_THAT(decoded({.bits = 8}), ElementsAre(-98, 52, -127, 127));
+  EXPECT_THAT(decoded({.legacy = true}), ElementsAre(-98, 52, -127, 127));
+  EXPECT_THAT(decoded({}, {.twos_complement = true}), ElementsAre(30, -76, 0, -1));
+}
+
+TEST(Vdif, OneChannelIsTakenWithBothItsParts) {
+  EXPECT_THAT(decoded({.complex = true, .log_channels = 1}, {.channel = 1}), ElementsAre(-127, 127, -127, 1));
+  EXPECT_THAT(decoded({.bits = 2, .complex = true, .log_channels = 1}, {.channel = 1}), ElementsAre(-8, -24, 24, 8));
+  EXPECT_THAT(decoded({.bits = 1, .log_channels = 2}, {.channel = 2}), ElementsAre(16, -16, 16, -16));
+  EXPECT_THAT([] { decoded({}, {.channel = 1}); }, refusal("only channels 0 to 0"));
+}
+
+TEST(Vdif, OneThreadIsTaken) {
+  const std::vector<Frame> frames = {
+      {.thread = 3}, {.thread = 1}, {.number = 1, .thread = 1}, {.number = 1, .thread = 3}};
+  EXPECT_THAT(rounds(frames, {.thread = 1}), ElementsAre(10, 11));
+  EXPECT_THAT([&] { rounds(frames); }, refusal("one of 1, 3"));
+}
+
+TEST(Vdif, InvalidAndMissingFramesAreFlagged) {
+  EXPECT_THAT(rounds({{1}, {.number = 2, .invalid = true}, {1, 1}, {.number = 2, .seconds = 1, .invalid = true}}),
+              ElementsAre(kFlag, 1, kFlag, kFlag, kFlag, 1, kFlag));
+  EXPECT_THAT(rounds({{0}, {.number = 99999, .seconds = 5555, .invalid = true, .bits = 7}, {2}}),
+              ElementsAre(0, kFlag, 2));
+}
+
+TEST(Vdif, FramesArePutInOrderAndRepeatsDropped) {
+  EXPECT_THAT(rounds({{0}, {2}, {2}, {3}, {1}, {0}}), ElementsAre(0, 1, 2, 3));
+}
+
+TEST(Vdif, AFrameThatIsTooLateStaysFlagged) {
+  std::vector<Frame> frames;
+  for (std::uint32_t number = 1; number <= VdifConverter::kReorderFrames + 1; ++number) frames.push_back({number});
+  frames.push_back({0});
+  EXPECT_EQ(rounds(frames, {.sample_rate = 800})[0], kFlag);
+}
+
+TEST(Vdif, TimeStampsDecideTheRounds) {
+  const std::vector<Frame> frames = {{3, 4}, {0, 5}, {1, 5}, {2, 5}};
+  EXPECT_THAT(rounds(frames, {.start = k2020 + 5}), ElementsAre(0, 1, 2));
+  EXPECT_THAT(rounds(frames, {.start = k2020 + 5, .from = 1, .until = 2}), ElementsAre(1));
+  EXPECT_THAT(rounds(frames, {.start = k2020 + 4, .from = 2, .until = 8}), ElementsAre(kFlag, 3, 0, 1, 2, kFlag));
+  EXPECT_THAT([&] { rounds(frames, {.start = k2020 + 6}); }, refusal("ends before round 0"));
+}
+
+TEST(Vdif, SecondsFromAnOldEpochIncludeLeapSeconds) {
+  constexpr std::uint32_t kFrom2015 = 1826 * 86400 + 2;
+  EXPECT_THAT(rounds({{.number = 1, .seconds = kFrom2015, .epoch = 30}}, {.start = k2020}), ElementsAre(kFlag, 1));
+}
+
+TEST(Vdif, DamageIsReportedWithItsByteOffset) {
+  EXPECT_THAT([] { rounds({{0}, {.number = 1, .bits = 5}}); }, refusal("offset 40: samples have 5 bits"));
+  EXPECT_THAT(
+      [] {
+        rounds({{0}, {1}, {.number = 2, .complex = true}});
+      },
+      refusal("offset 80: its length, station or kind"));
+  EXPECT_THAT([] { rounds({{0}, {.payload = ""}}); }, refusal("offset 40: its length"));
+  EXPECT_THAT([] { rounds({{0}, {4}}); }, refusal("offset 40: it is frame 4"));
+  EXPECT_THAT([] { rounds({{0}, {1, 1000}}); }, refusal("offset 40: its time"));
+  EXPECT_THAT([] { rounds({{0, 1000}, {1, 0}}); }, refusal("offset 40: its time"));
+  EXPECT_THAT(
+      [] {
+        convert(stream({{0}, {1}}).substr(0, 75), {.sample_rate = 32});
+      },
+      refusal("offset 40: it is cut short"));
+}
+
+TEST(Vdif, TheWrongKindOfSampleIsRefused) {
+  EXPECT_THAT([] { rounds({{0}}, {.real = false}); }, refusal("with --real"));
+}
+
+}  // namespace
+}  // namespace tidelock::radio

@@ -1,0 +1,173 @@
+#include "radio/vdif/vdif_converter.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+#include <cmath>
+
+#include "radio/stages/frames.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+constexpr auto kFlagByte = static_cast<std::byte>(kFlagged.re);
+static_assert(kFlagged.re == kFlagged.im);
+
+constexpr std::int64_t kFar = std::int64_t{1} << 61;
+constexpr std::uint64_t kMaxSampleRate = std::uint64_t{1} << 38;
+constexpr std::uint64_t kPatienceFrames = 16384;  // Many turns of the 1,024 threads that a stream can have.
+
+std::int64_t position_of_round(Round round, std::uint64_t round_bytes) {
+  if (round > kFar / round_bytes) throw BadInput(fmt::format("round {} is too far off", round));
+  return static_cast<std::int64_t>(round * round_bytes);
+}
+
+}  // namespace
+
+VdifConverter::VdifConverter(const VdifOptions& options, Sink sink)
+    : options_(options),
+      sink_(std::move(sink)),
+      first_(position_of_round(options.from, options.round_bytes)),
+      next_(first_),
+      end_(options.until ? position_of_round(*options.until, options.round_bytes) : kFar) {
+  if (options.sample_rate == 0 || options.sample_rate > kMaxSampleRate) {
+    throw BadInput("VDIF headers do not say how many samples make a second; give --sample-rate");
+  }
+}
+
+void VdifConverter::refuse(const std::string& problem) const {
+  throw BadInput(fmt::format("the VDIF frame at byte offset {}: {}", offset_, problem));
+}
+
+void VdifConverter::push(ByteView bytes) {
+  unparsed_.insert(unparsed_.end(), bytes.begin(), bytes.end());
+  ByteView rest = unparsed_;
+  while (!done() && rest.size() >= VdifHeader::kLegacyBytes) {
+    const VdifHeader header = VdifHeader::parse(rest);
+    check_format(header);
+    const std::size_t frame_bytes = header.format.frame_bytes;
+    if (rest.size() < frame_bytes) break;
+    take(header, rest.first(frame_bytes).subspan(header.format.header_bytes));
+    rest = rest.subspan(frame_bytes);
+    offset_ += frame_bytes;
+  }
+  unparsed_.erase(unparsed_.begin(), unparsed_.end() - std::ssize(done() ? ByteView() : rest));
+}
+
+void VdifConverter::finish() {
+  if (done()) return;
+  while (!held_.empty()) release_first();
+  if (!done() && !unparsed_.empty()) refuse(fmt::format("it is cut short, after {} bytes", unparsed_.size()));
+  if (counts_.frames + counts_.invalid == 0) refuse_absent_thread();
+  if (next_ == first_ && !options_.until) refuse(fmt::format("the stream ends before round {}", options_.from));
+  flag_up_to(options_.until ? end_ : position_of_round(divide_up(next_, options_.round_bytes), options_.round_bytes));
+}
+
+// Recorders leave rubbish in the header of an invalid frame, so only its length has to make sense.
+void VdifConverter::check_format(const VdifHeader& header) {
+  const VdifFormat& format = header.format;
+  if (format.frame_bytes <= format.header_bytes)
+    refuse(fmt::format("its length, {} bytes, leaves no room for data", format.frame_bytes));
+  if (header.invalid) {
+    const auto same_length = [&](const auto& thread) { return thread.second.frame_bytes == format.frame_bytes; };
+    if (threads_.empty() || std::ranges::any_of(threads_, same_length)) return;
+    refuse(fmt::format("its length, {} bytes, is that of no thread", format.frame_bytes));
+  }
+  if (const std::string flaw = format.flaw(); !flaw.empty()) refuse(flaw);
+  if (threads_.try_emplace(header.thread, format).first->second != format) {
+    refuse(fmt::format("its length, station or kind of sample is not that of thread {} so far", header.thread));
+  }
+}
+
+void VdifConverter::take(const VdifHeader& header, ByteView payload) {
+  if (header.thread != options_.thread) {
+    if (++frames_of_others_ == kPatienceFrames && counts_.frames + counts_.invalid == 0) refuse_absent_thread();
+    return;
+  }
+  if (header.invalid) {
+    ++counts_.invalid;
+    // If it can be placed, the feed goes on through an outage. If not, the gap that it leaves is flagged later.
+    const auto known = threads_.find(header.thread);
+    const bool sensible = known != threads_.end() ? known->second == header.format : header.format.flaw().empty();
+    if (sensible && options_.start && misfit(header).empty()) {
+      hold(position_of(header), std::vector(header.format.samples() * header.format.parts, kFlagByte));
+    }
+    return;
+  }
+  if (!options_.start) options_.start = header.unix_time();
+  if (const std::string problem = misfit(header); !problem.empty()) refuse(problem);
+  ++counts_.frames;
+  hold(position_of(header), decode_vdif(header.format, payload, options_.channel, options_.twos_complement));
+}
+
+// Why a well-formed frame cannot go into this feed, if it cannot.
+std::string VdifConverter::misfit(const VdifHeader& header) const {
+  const VdifFormat& format = header.format;
+  if (options_.channel >= format.channels) return fmt::format("it has only channels 0 to {}", format.channels - 1);
+  if (options_.real && *options_.real != (format.parts == 1)) {
+    return format.parts == 1 ? "its samples are real; write the graph with --real"
+                             : "its samples are complex; write the graph without --real";
+  }
+  if (options_.sample_rate % format.samples() != 0 || header.frame >= options_.sample_rate / format.samples()) {
+    return fmt::format("it is frame {} of its second, with {} samples, which does not fit {} samples a second",
+                       header.frame, format.samples(), options_.sample_rate);
+  }
+  const double gap_s =
+      static_cast<double>(position_of(header) - next_) / static_cast<double>(options_.sample_rate * format.parts);
+  const bool before_the_feed = next_ == first_ && gap_s < 0;
+  if (std::abs(gap_s) > options_.max_gap_s && !before_the_feed) {
+    return fmt::format(
+        "its time, {} s since 1970, is {:+.0f} s from that of round {}; if that is right, raise --max-gap",
+        header.unix_time(), gap_s, next_ / options_.round_bytes);
+  }
+  return {};
+}
+
+VdifConverter::Position VdifConverter::position_of(const VdifHeader& header) const {
+  const auto second_bytes = static_cast<std::int64_t>(options_.sample_rate * header.format.parts);
+  const std::int64_t seconds =
+      std::clamp(header.seconds_after(*options_.start), -kFar / second_bytes, kFar / second_bytes);
+  return seconds * second_bytes +
+         static_cast<std::int64_t>(header.frame * header.format.samples() * header.format.parts);
+}
+
+void VdifConverter::hold(Position position, std::vector<std::byte> values) {
+  const Position end = position + std::ssize(values);
+  if (end <= first_) return;
+  if (end <= next_ || !held_.emplace(position, std::move(values)).second) ++counts_.dropped;
+  while (!held_.empty() && (held_.begin()->first <= next_ || held_.size() > kReorderFrames)) release_first();
+}
+
+void VdifConverter::release_first() {
+  const auto frame = held_.extract(held_.begin());
+  flag_up_to(frame.key());
+  const Position end = std::min(frame.key() + std::ssize(frame.mapped()), end_);
+  if (end <= next_) return;
+  if (frame.mapped().front() == kFlagByte) counts_.flagged_bytes += end - next_;
+  sink_(ByteView(frame.mapped()).subspan(next_ - frame.key(), end - next_));
+  next_ = end;
+}
+
+void VdifConverter::flag_up_to(Position position) {
+  static constexpr auto kFlags = [] {
+    std::array<std::byte, 16 * kKiB> flags{};
+    flags.fill(kFlagByte);
+    return flags;
+  }();
+  for (position = std::min(position, end_); next_ < position;) {
+    const Position count = std::min(position - next_, std::ssize(kFlags));
+    sink_(ByteView(kFlags).first(count));
+    counts_.flagged_bytes += count;
+    next_ += count;
+  }
+}
+
+void VdifConverter::refuse_absent_thread() const {
+  std::vector<std::uint32_t> seen;
+  for (const auto& [thread, format] : threads_) seen.push_back(thread);
+  refuse(seen.empty() ? "there is none"
+                      : fmt::format("none so far is of thread {}; give --thread, one of {}", options_.thread,
+                                    fmt::join(seen, ", ")));
+}
+
+}  // namespace tidelock::radio

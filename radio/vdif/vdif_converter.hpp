@@ -1,0 +1,78 @@
+// Turns one channel of one thread of a VDIF stream into an antenna's feed.
+//
+// A sample's time stamp decides its place in the feed, and whatever is invalid or missing there is flagged. What comes
+// out depends on the bytes that go in, never on when or in what pieces they come, so a resend repeats it exactly.
+#pragma once
+
+#include <functional>
+#include <map>
+#include <optional>
+
+#include "core/types.hpp"
+#include "radio/vdif/vdif_header.hpp"
+
+namespace tidelock::radio {
+
+struct VdifOptions {
+  std::uint32_t thread = 0;
+  std::uint32_t channel = 0;
+  bool twos_complement = false;       // Against the standard, but some recorders write it, and no header says so.
+  std::uint64_t sample_rate = 0;      // Of one channel, each second. Most headers do not say.
+  std::optional<bool> real;           // What the samples must be.
+  std::optional<std::int64_t> start;  // Of round 0, in seconds since 1970. By default, the first frame's second.
+  std::uint64_t round_bytes = 4096;
+  Round from = 0;
+  std::optional<Round> until;  // Stop here, with flags if the stream ends sooner.
+  // Flags cannot be taken out of a log again, so a longer jump in time is taken for damage.
+  std::uint32_t max_gap_s = 60;
+};
+
+class VdifConverter {
+ public:
+  // A frame is given up for lost once this many later ones have come.
+  static constexpr std::size_t kReorderFrames = 64;
+  using Sink = std::function<void(ByteView)>;
+
+  struct Counts {
+    std::uint64_t frames = 0;   // Valid ones, of the thread.
+    std::uint64_t invalid = 0;  // Of the thread.
+    std::uint64_t dropped = 0;  // Repeated, or too late.
+    std::uint64_t flagged_bytes = 0;
+  };
+
+  VdifConverter(const VdifOptions& options, Sink sink);
+
+  // Both throw BadInput, which gives the byte offset of a damaged frame.
+  void push(ByteView bytes);
+  void finish();  // Fills up the last round with flags.
+
+  bool done() const { return next_ >= end_; }
+  const Counts& counts() const { return counts_; }
+
+ private:
+  using Position = std::int64_t;  // In bytes of the feed, from round 0.
+
+  [[noreturn]] void refuse(const std::string& problem) const;
+  void take(const VdifHeader& header, ByteView payload);
+  void check_format(const VdifHeader& header);
+  std::string misfit(const VdifHeader& header) const;
+  Position position_of(const VdifHeader& header) const;
+  void hold(Position position, std::vector<std::byte> values);
+  void release_first();
+  void flag_up_to(Position position);
+  void refuse_absent_thread() const;
+
+  VdifOptions options_;
+  Sink sink_;
+  std::vector<std::byte> unparsed_;
+  std::uint64_t offset_ = 0;  // Of the frame being parsed.
+  std::map<std::uint32_t, VdifFormat> threads_;
+  std::map<Position, std::vector<std::byte>> held_;
+  Position first_;
+  Position next_;
+  Position end_;
+  std::uint64_t frames_of_others_ = 0;
+  Counts counts_;
+};
+
+}  // namespace tidelock::radio

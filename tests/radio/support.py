@@ -1,6 +1,0 @@
-"""Lets these tests use tests/program.py."""
-import sys
-from pathlib import Path
-
-sys.path.insert(0, str(Path(__file__).resolve().parents[1]))
-from program import PROGRAM, ROOT, Run, attempt, tidelock  # noqa: E402, F401
