@@ -12,7 +12,7 @@ from pathlib import Path
 
 from harness import Cluster, Graph, Observation, longest_gap
 
-ROUND_ON_SLATE = slice(64, 72)  # See src/node/slate.hpp.
+ROUND_IN_CONTROL_BLOCK = slice(64, 72)  # See src/node/control_block.hpp.
 
 GRAPH = """
 name = "large"
@@ -25,12 +25,12 @@ output = [{{ name = "out", from = "last" }}]
 
 
 def longest_node_stall(pid, seconds):
-    """Watches the round on the node's slate."""
-    slate = next(fd for fd in Path(f"/proc/{pid}/fd").iterdir() if "slate" in os.readlink(fd))
-    with open(slate, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as memory:
+    """Watches the round in the node's control block."""
+    control = next(fd for fd in Path(f"/proc/{pid}/fd").iterdir() if "control" in os.readlink(fd))
+    with open(control, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as memory:
         longest, last, since, end = 0, None, 0, time.monotonic() + seconds
         while (now := time.monotonic()) < end:
-            if (round_ := memory[ROUND_ON_SLATE]) != last:
+            if (round_ := memory[ROUND_IN_CONTROL_BLOCK]) != last:
                 last, since = round_, time.monotonic()
             longest = max(longest, now - since)
             time.sleep(0.0002)

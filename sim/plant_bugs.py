@@ -56,7 +56,7 @@ BUGS = {
     "call a cut safe with one copy": (
         "coordinator/cut_keeper.cpp", "&Copy::durable) >= 2", "&Copy::durable) >= 1"),
     "restore a link's frames one slot late": (
-        "node/node.cpp", "std::memcpy(ports_[port].slot(frame), piece", "std::memcpy(ports_[port].slot(frame + 1), piece"),
+        "node/node.cpp", "std::memcpy(ports_[port].slot(frame), snapshot", "std::memcpy(ports_[port].slot(frame + 1), snapshot"),
     "take frames from an old generation": (
         "link/relay.cpp", "hello.generation == job_.generation", "true"),
 }
@@ -84,13 +84,13 @@ CROWDED_BUGS = {
     "let a node with two ports into a branch": (
         "agent/crowding.cpp", "spec.outputs.size() != 1", "spec.outputs.size() < 1"),
     "lose the nodes that an idle core takes over": (
-        "link/rota.cpp", "*node)) make_ready(*node, to);", "*node) && *node == spare.node) make_ready(*node, to);"),
+        "link/scheduler.cpp", "*node)) make_ready(*node, to);", "*node) && *node == spare.node) make_ready(*node, to);"),
     "leave a core busy with nobody on it": (
-        "link/rota.cpp", "      leave_idle(core);\n", ""),
+        "link/scheduler.cpp", "      leave_idle(core);\n", ""),
     "make a node ready and wake no core": (
-        "link/region_view.cpp", "if (!core_) rota().staff_an_idle_core();", ""),
+        "link/region_view.cpp", "if (!core_) scheduler().staff_an_idle_core();", ""),
     "wake no core after losing one's own": (
-        "link/rota.cpp", "staff(core);\n  staff_an_idle_core();", "staff(core);"),
+        "link/scheduler.cpp", "staff(core);\n  staff_an_idle_core();", "staff(core);"),
     "pin a node after a rewind": (
         "link/region_view.cpp", "moves && !header().superseded", "moves"),
 }

@@ -20,7 +20,7 @@ void SimMachine::start() {
   process.emplace<Agent>(process.loop(), process.network(), process.disk(), process.store(), *host_, config_);
 }
 
-SimCluster::SimCluster(World& world) : world_(world), desk_(world.add_computer("desk")) {
+SimCluster::SimCluster(World& world) : world_(world), console_(world.add_computer("console")) {
   world.etcd().on_write = [this](const std::string& key, const Stored& stored) {
     if (key == kProgressKey && on_new_progress) on_new_progress(decode<Progress>(stored.value));
     if (key != kPlanKey) return;
@@ -52,7 +52,7 @@ Process* SimCluster::node_process(NodeId node) const {
 
 std::optional<Status> SimCluster::submit(const Graph& graph, const RunOptions& options, Duration timeout) {
   if (options.synthetic) workload_.synthetic = synthetic_feeds(graph, *options.synthetic);
-  Process& client = desk_.spawn("submit");
+  Process& client = console_.spawn("submit");
   std::optional<BlobName> name;
   client.emplace<BlobUpload>(client.loop(), client.store(), encode(graph),
                              [&](BlobName done) { name = std::move(done); });
@@ -63,7 +63,7 @@ std::optional<Status> SimCluster::submit(const Graph& graph, const RunOptions& o
 }
 
 std::optional<Status> SimCluster::ask(const Request& request, Duration timeout) {
-  Process& client = desk_.spawn("ask");
+  Process& client = console_.spawn("ask");
   std::optional<Answer> answer;
   auto& view = client.emplace<ClusterView>(client.loop(), client.network(), client.store());
   client.emplace<ControlCall>(view, request, [&](Answer given) { answer = std::move(given); });

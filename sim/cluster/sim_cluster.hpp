@@ -66,7 +66,7 @@ class SimCluster {
   World& world_;
   Workload workload_;
   std::deque<SimMachine> machines_;
-  Computer& desk_;
+  Computer& console_;
   Plan plan_;
 };
 

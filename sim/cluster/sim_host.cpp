@@ -58,14 +58,14 @@ RegionPtr SimHost::make_region(std::size_t bytes) {
   return region;
 }
 
-std::shared_ptr<SharedMemory> SimHost::make_slate(std::size_t bytes) {
+std::shared_ptr<SharedMemory> SimHost::make_control_block(std::size_t bytes) {
   require_memory();
   return std::make_shared<HeapMemory<SharedMemory>>(bytes);
 }
 
-std::unique_ptr<NodeProcess> SimHost::start_node(const NodeSetup& setup, const std::shared_ptr<SharedMemory>& slate) {
+std::unique_ptr<NodeProcess> SimHost::start_node(const NodeSetup& setup, const std::shared_ptr<SharedMemory>& control) {
   require_memory();
-  auto node = std::make_unique<SimNode>(agent_, workload_, setup, slate);
+  auto node = std::make_unique<SimNode>(agent_, workload_, setup, control);
   nodes_[setup.id] = &node->process();
   return node;
 }

@@ -16,8 +16,9 @@ class SimHost final : public Host {
   Process* node_process(NodeId node) const;  // Null unless it is alive here.
 
   RegionPtr make_region(std::size_t bytes) override;
-  std::shared_ptr<SharedMemory> make_slate(std::size_t bytes) override;
-  std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup, const std::shared_ptr<SharedMemory>& slate) override;
+  std::shared_ptr<SharedMemory> make_control_block(std::size_t bytes) override;
+  std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
+                                          const std::shared_ptr<SharedMemory>& control) override;
   std::unique_ptr<FeederProcess> start_feeder(RunId run, const std::vector<LogId>& feeds) override;
   void start_relay(RelayJob job) override;
 

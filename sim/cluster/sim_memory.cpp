@@ -12,7 +12,7 @@ void SimRegion::pin(int pid, std::uint32_t /*machine_core*/) {
   check(!header().superseded, "turns", "process {} was pinned from a generation that is over", pid);
 }
 
-// Tending would mend any slip of the rota's, at the price of a stall, so the run's finishing proves little.
+// Tending would mend any slip of the scheduler's, at the price of a stall, so the run's finishing proves little.
 void SimRegion::tend() {
   BellId ready = 0;
   BellId running = 0;

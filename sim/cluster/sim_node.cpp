@@ -12,15 +12,15 @@ class SimNode::Driver {
   struct Order {
     Assignment assignment;
     RegionPtr region;
-    Buffer piece;
+    Buffer snapshot;
   };
 
-  Driver(Process& process, const Workload& workload, const NodeSetup& setup, std::shared_ptr<SharedMemory> slate)
+  Driver(Process& process, const Workload& workload, const NodeSetup& setup, std::shared_ptr<SharedMemory> control)
       : process_(process),
         workload_(workload),
         id_(setup.id),
-        slate_(std::move(slate)),
-        node_(setup, *workload.catalog.find(setup.spec.stage), *slate_,
+        control_(std::move(control)),
+        node_(setup, *workload.catalog.find(setup.spec.stage), *control_,
               [this](Round cut, ByteView frames, Stage& stage) { checkpoint(cut, frames, stage); }) {
     resume_after(workload.process_start.draw(process.world().random()), &Driver::take_order);
   }
@@ -31,7 +31,7 @@ class SimNode::Driver {
     if (std::exchange(idle_, false)) resume_after(wake_up(), &Driver::take_order);
   }
 
-  std::function<void(Piece)> on_piece;
+  std::function<void(Snapshot)> on_snapshot;
   std::function<void(NodeExit)> on_exit;
 
  private:
@@ -71,7 +71,7 @@ class SimNode::Driver {
       if (std::exchange(rousable_, false)) resume_after(wake_up(), &Driver::wait);
     }));
     region_->enter(assignment_.bell, assignment_.branch(), static_cast<int>(process_.id()));
-    node_.assign(assignment_, region_, order.piece.view(), process_.now());
+    node_.assign(assignment_, region_, order.snapshot.view(), process_.now());
     begin_turn();
   }
 
@@ -85,7 +85,7 @@ class SimNode::Driver {
 
   // The frames that it read are still in their slots, since it has not yet given credit for them.
   void show(Round rounds) const {
-    const Round end = slate_->at<Slate>(0).round;
+    const Round end = control_->at<ControlBlock>(0).round;
     if (workload_.on_turn) workload_.on_turn(id_, assignment_, end);
     if (!workload_.on_input || assignment_.inputs.empty() || assignment_.inputs[0].is_link) return;
     const Ring feed(*region_, assignment_.inputs[0].ring);
@@ -102,8 +102,8 @@ class SimNode::Driver {
       return resume_after(kEmptyTurn, &Driver::begin_turn);
     }
     until_ = sleep->until;
-    // On the rota, a node can be called to another core before it has given up its own.
-    region_->has_rota() ? resume_after(wake_up(), &Driver::go_to_sleep) : go_to_sleep();
+    // On the scheduler, a node can be called to another core before it has given up its own.
+    region_->has_scheduler() ? resume_after(wake_up(), &Driver::go_to_sleep) : go_to_sleep();
   }
 
   void go_to_sleep() {
@@ -127,13 +127,13 @@ class SimNode::Driver {
   void checkpoint(Round cut, ByteView frames, Stage& stage) {
     std::vector<std::byte> bytes(frames.begin(), frames.end());
     save_state(stage, [&](ByteView more) { bytes.insert(bytes.end(), more.begin(), more.end()); });
-    on_piece({cut, id_, checksum(bytes), Buffer::copy_of(bytes)});
+    on_snapshot({cut, id_, checksum(bytes), Buffer::copy_of(bytes)});
   }
 
   Process& process_;
   const Workload& workload_;
   NodeId id_;
-  std::shared_ptr<SharedMemory> slate_;
+  std::shared_ptr<SharedMemory> control_;
   Node node_;
   Assignment assignment_;
   std::shared_ptr<SimRegion> region_;
@@ -147,19 +147,20 @@ class SimNode::Driver {
   Lifetime life_;
 };
 
-SimNode::SimNode(Process& agent, const Workload& workload, const NodeSetup& setup, std::shared_ptr<SharedMemory> slate)
+SimNode::SimNode(Process& agent, const Workload& workload, const NodeSetup& setup,
+                 std::shared_ptr<SharedMemory> control)
     : process_(agent.computer().spawn(setup.spec.name)),
-      driver_(&process_.emplace<Driver>(process_, workload, setup, std::move(slate))) {
-  driver_->on_piece = [&agent, tell = life_.guard([this](const Piece& piece) { on_piece(piece); })](
-                          const Piece& piece) { agent.post(std::bind_front(tell, piece)); };
+      driver_(&process_.emplace<Driver>(process_, workload, setup, std::move(control))) {
+  driver_->on_snapshot = [&agent, tell = life_.guard([this](const Snapshot& snapshot) { on_snapshot(snapshot); })](
+                             const Snapshot& snapshot) { agent.post(std::bind_front(tell, snapshot)); };
   driver_->on_exit = [&agent, tell = life_.guard([this](const NodeExit& exit) { std::exchange(on_exit, {})(exit); })](
                          const NodeExit& exit) { agent.post(std::bind_front(tell, exit)); };
 }
 
 SimNode::~SimNode() { process_.kill(); }
 
-void SimNode::assign(const Assignment& assignment, const RegionPtr& region, const Buffer& piece) {
-  if (process_.alive()) driver_->give({assignment, region, piece});
+void SimNode::assign(const Assignment& assignment, const RegionPtr& region, const Buffer& snapshot) {
+  if (process_.alive()) driver_->give({assignment, region, snapshot});
 }
 
 }  // namespace tidelock::sim

@@ -10,13 +10,13 @@ namespace tidelock::sim {
 // The agent's handle. The process itself can be killed and paused like any other.
 class SimNode final : public NodeProcess {
  public:
-  SimNode(Process& agent, const Workload& workload, const NodeSetup& setup, std::shared_ptr<SharedMemory> slate);
+  SimNode(Process& agent, const Workload& workload, const NodeSetup& setup, std::shared_ptr<SharedMemory> control);
   ~SimNode() override;
 
   Process& process() const { return process_; }
   int pid() const override { return static_cast<int>(process_.id()); }
   bool frozen() const override { return process_.paused(); }
-  void assign(const Assignment& assignment, const RegionPtr& region, const Buffer& piece) override;
+  void assign(const Assignment& assignment, const RegionPtr& region, const Buffer& snapshot) override;
 
  private:
   class Driver;

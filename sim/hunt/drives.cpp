@@ -37,8 +37,8 @@ void Drives::note_synced(std::size_t machine, const std::string& path, std::uint
   const Buffer bytes = borrow(cluster_.machines()[machine].computer().drive().durable(path)->substr(offset, size));
   const auto file = log_file(path);
   if (!file) {
-    for (const Piece& piece : open_bundle(cluster_.plan().run, bytes))
-      pieces_[{piece.cut, piece.node}] |= 1U << machine;
+    for (const Snapshot& snapshot : open_bundle(cluster_.plan().run, bytes))
+      snapshots_[{snapshot.cut, snapshot.node}] |= 1U << machine;
     return;
   }
   const RecordFormat format = format_of(cluster_.plan(), *file);
@@ -65,9 +65,9 @@ bool Drives::synced_twice(LogId log, Round round, std::optional<ByteView> frame)
   });
 }
 
-bool Drives::piece_synced_twice(Round cut, NodeId node) const {
-  const auto found = pieces_.find({cut, node});
-  return found != pieces_.end() && std::popcount(found->second) >= 2;
+bool Drives::snapshot_synced_twice(Round cut, NodeId node) const {
+  const auto found = snapshots_.find({cut, node});
+  return found != snapshots_.end() && std::popcount(found->second) >= 2;
 }
 
 Drives::Stock Drives::stock_of(const Drive::Image& image) const {
@@ -81,7 +81,8 @@ Drives::Stock Drives::stock_of(const Drive::Image& image) const {
         if (format.is_sound(file->first, bytes, i)) rounds.add({file->first + i, file->first + i + 1});
       }
     } else {
-      for (const Piece& piece : open_bundle(cluster_.plan().run, bytes)) stock.pieces.emplace(piece.cut, piece.node);
+      for (const Snapshot& snapshot : open_bundle(cluster_.plan().run, bytes))
+        stock.snapshots.emplace(snapshot.cut, snapshot.node);
     }
   }
   return stock;
@@ -148,10 +149,11 @@ bool Drives::can_spare(const SimMachine& machine, const Drive::Image& after, boo
   Stock left = stock_of(after);
   if (!keeps_records(victim, now, left, silently)) return false;
   if (cluster_.plan().options.retain == kForever) return true;  // Any checkpoint can be computed again.
-  return std::ranges::all_of(now[victim].pieces, [&](const PieceKey& piece) {
+  return std::ranges::all_of(now[victim].snapshots, [&](const SnapshotKey& snapshot) {
     const auto copies =
-        std::ranges::count_if(now, [&](const auto& each) { return each.second.pieces.contains(piece); });
-    return left.pieces.contains(piece) || copies >= 2 || (!silently && !piece_synced_twice(piece.first, piece.second));
+        std::ranges::count_if(now, [&](const auto& each) { return each.second.snapshots.contains(snapshot); });
+    return left.snapshots.contains(snapshot) || copies >= 2 ||
+           (!silently && !snapshot_synced_twice(snapshot.first, snapshot.second));
   });
 }
 

@@ -16,7 +16,7 @@ class Drives {
   // Whether two drives have at some time synced a record of this round, in one epoch; with `frame`, of those bytes.
   bool synced_twice(LogId log, Round round, std::optional<ByteView> frame) const;
   bool was_on_two(EpochKey key, Round round) const;
-  bool piece_synced_twice(Round cut, NodeId node) const;
+  bool snapshot_synced_twice(Round cut, NodeId node) const;
   // By log, the rounds of which its holders have at least one or two sound copies now, in the right epoch.
   std::vector<RoundSet> held(int copies) const;
   // Whether the run keeps a copy of all that cannot be made again if this machine's drive comes to hold just `after`.
@@ -29,14 +29,14 @@ class Drives {
 
  private:
   using Machines = std::uint32_t;  // A bit for each.
-  using PieceKey = std::pair<Round, NodeId>;
+  using SnapshotKey = std::pair<Round, NodeId>;
   struct Synced {
     Machines on = 0;
     std::uint32_t sum = 0;
   };
   struct Stock {
     std::map<EpochKey, RoundSet> records;
-    std::set<PieceKey> pieces;
+    std::set<SnapshotKey> snapshots;
   };
 
   void note_synced(std::size_t machine, const std::string& path, std::uint64_t offset, std::size_t size);
@@ -46,7 +46,7 @@ class Drives {
 
   SimCluster& cluster_;
   std::map<EpochKey, std::vector<Synced>> records_;  // By round.
-  std::map<PieceKey, Machines> pieces_;
+  std::map<SnapshotKey, Machines> snapshots_;
 };
 
 }  // namespace tidelock::sim

@@ -104,7 +104,7 @@ class GraphWriter {
     return nodes_.size() - 1;
   }
 
-  // It has more links than a bell has bits, and gives its machine a rota however many cores that has.
+  // It has more links than a bell has bits, and gives its machine a scheduler however many cores that has.
   void add_hub() {
     const std::size_t first = nodes_.size();
     for (int i = 0; i < 3; ++i) add_node(i < 2, 0);

@@ -23,7 +23,7 @@ Referee::Referee(SimCluster& cluster, const Scenario& scenario)
   run_reference();
 }
 
-void Referee::witness(LogId log, Round round, ByteView frame, const char* who) {
+void Referee::compare(LogId log, Round round, ByteView frame, const char* who) {
   Buffer& first = frames_[log].at(round);
   if (first.empty()) first = Buffer::copy_of(frame);
   check(std::ranges::equal(first.view(), frame), "same-bytes", "{} has other bytes for round {} of {}", who, round,
@@ -33,7 +33,7 @@ void Referee::witness(LogId log, Round round, ByteView frame, const char* who) {
 void Referee::confirm(LogId log, Round round, ByteView frame, const char* who) {
   check(drives_.synced_twice(log, round, frame), "two-drives", "{} was given round {} of {} before two drives had it",
         who, round, scenario_.graph.log(log).name);
-  witness(log, round, frame, who);
+  compare(log, round, frame, who);
   confirmed_[log] = std::max(confirmed_[log], round + 1);
   if (scenario_.graph.is_feed(log)) run_reference();
 }
@@ -49,7 +49,7 @@ void Referee::confirm_status(const Status& status) {
   // It is the least over the parts, so it must be true of one.
   std::set<PartId> unsafe;
   for (NodeId node = 0; status.checkpoint != 0 && node < shape_.part.size(); ++node) {
-    if (!drives_.piece_synced_twice(status.checkpoint, node)) unsafe.insert(shape_.part[node]);
+    if (!drives_.snapshot_synced_twice(status.checkpoint, node)) unsafe.insert(shape_.part[node]);
   }
   check(unsafe.size() < shape_.parts, "two-drives", "status counts checkpoint {} before two drives had it",
         status.checkpoint);
@@ -66,7 +66,7 @@ void Referee::run_reference() {
     }
     reference_.step();
     for (std::uint32_t output = 0; output < graph.outputs.size(); ++output) {
-      witness(graph.log_of_output(output), round, reference_.output(output), "the reference");
+      compare(graph.log_of_output(output), round, reference_.output(output), "the reference");
     }
   }
 }

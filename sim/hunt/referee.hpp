@@ -28,7 +28,7 @@ class Referee {
   void check_nothing_lost() const;
 
  private:
-  void witness(LogId log, Round round, ByteView frame, const char* who);
+  void compare(LogId log, Round round, ByteView frame, const char* who);
   void run_reference();
   void check_links(NodeId node, const Assignment& assignment, Round round);
 

@@ -12,7 +12,7 @@ void crowd(Scenario& scenario, Random& random) {
   scenario.cores = static_cast<std::uint32_t>(random.between(1, 4));
   scenario.cores_are = random.chance(0.8) ? Cores::each_machines_own : Cores::shared_by_all;
   ClockSettings& clock = scenario.options.clock;
-  if (clock.pacing == Pacing::barrier) clock.pacing = Pacing::greedy;  // A barrier has no use for the rota.
+  if (clock.pacing == Pacing::barrier) clock.pacing = Pacing::greedy;  // A barrier has no use for the scheduler.
 }
 
 }  // namespace

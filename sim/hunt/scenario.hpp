@@ -7,7 +7,7 @@
 
 namespace tidelock::sim {
 
-// What the agents are told of their cores. With the first they never use the rota.
+// What the agents are told of their cores. With the first they never use the scheduler.
 enum class Cores : std::uint8_t { left_to_the_kernel, each_machines_own, shared_by_all };
 
 struct Scenario {

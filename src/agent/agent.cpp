@@ -25,14 +25,14 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
 void Agent::join(DiskId disk) {
   self_.disk = disk;
   PlanHolder& holder = *this;
-  liaison_ = std::make_unique<Liaison>(loop_, network_, store_, holder, self_);
+  session_ = std::make_unique<CoordinatorSession>(loop_, network_, store_, holder, self_);
   // Without the graph it can run nothing, and the others would wait for it.
-  liaison_->make_report = [this] { return graphs_.stuck() ? std::nullopt : std::optional(make_report()); };
-  liaison_->on_directive = [this](const Directive& directive) {
+  session_->make_report = [this] { return graphs_.stuck() ? std::nullopt : std::optional(make_report()); };
+  session_->on_directive = [this](const Directive& directive) {
     if (!share_ || !share_->runner) return;
     share_->runner->obey(directive);
-    share_->courier.obey(directive.orders);
-    for (const PieceOrder& order : directive.orders) {
+    share_->replicator.obey(directive.orders);
+    for (const SnapshotOrder& order : directive.orders) {
       if (order.source != share_->access.self) prober_.also_watch(order.source);
     }
   };
@@ -41,10 +41,10 @@ void Agent::join(DiskId disk) {
 Agent::Share::Share(Agent& agent, MachineId self)
     : access{agent.loop_, agent.network_, agent.plan_, self},
       logs({access, agent.disk_, agent.self_.incarnation, agent.config_.log_tuning,
-            [&agent] { agent.liaison_->report_now(); }, agent.latencies_}),
-      shelf(agent.loop_, agent.disk_, agent.plan_.run, [&agent] { agent.run_nodes(); }),
-      pieces(agent.loop_, agent.network_, agent.plan_.run, shelf),
-      courier(agent.loop_, agent.network_, agent.plan_, shelf, [&agent] { agent.run_nodes(); }) {}
+            [&agent] { agent.session_->report_now(); }, agent.latencies_}),
+      checkpoints(agent.loop_, agent.disk_, agent.plan_.run, [&agent] { agent.run_nodes(); }),
+      snapshots(agent.loop_, agent.network_, agent.plan_.run, checkpoints),
+      replicator(agent.loop_, agent.network_, agent.plan_, checkpoints, [&agent] { agent.run_nodes(); }) {}
 
 // What runs here refers to machines, logs and nodes by number.
 void Agent::check_sequel(const Plan& next) {
@@ -94,24 +94,24 @@ void Agent::follow_plan() {
     coordinator_.reset();
   } else if (!coordinator_) {
     PlanHolder& holder = *this;
-    coordinator_ = std::make_unique<Coordinator>(loop_, network_, store_, holder, graphs_, liaison_->deposed(),
+    coordinator_ = std::make_unique<Coordinator>(loop_, network_, store_, holder, graphs_, session_->deposed(),
                                                  config_.most_plan_bytes);
   }
   if (share_) share_->logs.follow_directory();
   run_nodes();
-  liaison_->on_new_plan();
+  session_->on_new_plan();
   save_plan();
 }
 
 void Agent::run_nodes() {
   const auto graph = graphs_.get(plan_.graph);
-  if (!graph || !share_ || !share_->shelf.loaded()) return;
+  if (!graph || !share_ || !share_->checkpoints.loaded()) return;
   if (!share_->runner) {
     check_plan(plan_, *graph);
     write_once_there_is_room(loop_, disk_, life_, graph_path(plan_.run), encode_file(*graph));
-    share_->runner = std::make_unique<Runner>(share_->access, host_, plan_, graph, share_->shelf,
-                                              [this] { liaison_->report_now(); });
-    liaison_->report_now();
+    share_->runner = std::make_unique<Runner>(share_->access, host_, plan_, graph, share_->checkpoints,
+                                              [this] { session_->report_now(); });
+    session_->report_now();
   }
   share_->runner->follow_plan();
   if (std::exchange(probed_revision_, revision_) != revision_) prober_.follow_plan(*graph, share_->access.self);
@@ -138,9 +138,9 @@ Report Agent::make_report() {
   report.unreachable = prober_.unreachable();
   if (!share_ || !share_->runner) return report;
   report.run = plan_.run;
-  report.disk_full = share_->logs.disk_full() || share_->shelf.disk_full();
+  report.disk_full = share_->logs.disk_full() || share_->checkpoints.disk_full();
   report.holdings = share_->logs.holdings();
-  report.shelf = share_->shelf.inventory();
+  report.checkpoints = share_->checkpoints.inventory();
   share_->runner->report(report);
   return report;
 }

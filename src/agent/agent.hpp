@@ -1,10 +1,10 @@
 // One machine of a cluster. It has no will of its own: it makes the machine match the plan, and reports how it stands.
 #pragma once
 
-#include "agent/courier.hpp"
-#include "agent/liaison.hpp"
+#include "agent/coordinator_session.hpp"
 #include "agent/prober.hpp"
 #include "agent/runner.hpp"
+#include "agent/snapshot_replicator.hpp"
 #include "log/service.hpp"
 
 namespace tidelock {
@@ -34,9 +34,9 @@ class Agent final : private PlanHolder {
     Share(Agent& agent, MachineId self);
     LogAccess access;
     LogService logs;
-    Shelf shelf;
-    PieceServer pieces;
-    Courier courier;
+    CheckpointStore checkpoints;
+    SnapshotServer snapshots;
+    SnapshotReplicator replicator;
     std::unique_ptr<Runner> runner;  // Once the graph has come.
   };
 
@@ -67,7 +67,7 @@ class Agent final : private PlanHolder {
   GraphCache graphs_;
   Prober prober_;
   Revision probed_revision_ = kAbsent;
-  std::unique_ptr<Liaison> liaison_;
+  std::unique_ptr<CoordinatorSession> session_;
   std::unique_ptr<Coordinator> coordinator_;
   std::unique_ptr<Share> share_;
   Lifetime life_;

@@ -4,7 +4,7 @@
 #include <cmath>
 
 #include "graph/load.hpp"
-#include "link/rota.hpp"
+#include "link/scheduler.hpp"
 
 namespace tidelock {
 namespace {
@@ -12,7 +12,7 @@ namespace {
 constexpr double kLeastNodesPerCore = 8;
 constexpr double kMostRoundingLoss = 0.15;  // Of a machine's share of the cores.
 
-// Without a rota, such a node spends half of its time waking its neighbours one by one.
+// Without a scheduler, such a node spends half of its time waking its neighbours one by one.
 bool has_hub(const Graph& graph, const Plan& plan, MachineId self) {
   constexpr int kLeastLinks = 64;
   std::vector<int> links(graph.nodes.size());
@@ -85,7 +85,7 @@ Crowding::Crowding(const Graph& graph, const Plan& plan, MachineId self) {
   const double share = mine.work_ns / ns_per_core;
   first_core = std::min<std::uint32_t>(std::lround(begin), machine.cores - 1);
   const double wanted = std::max(std::round(begin + share) - first_core, std::ceil((1 - kMostRoundingLoss) * share));
-  if (wanted > Rota::kMostCores) return;
+  if (wanted > Scheduler::kMostCores) return;
   cores = static_cast<std::uint32_t>(wanted);
   branches = find_branches(graph, plan, self, loads, ns_per_core);
 }

@@ -29,21 +29,21 @@ std::string suspects(const Graph& graph, NodeId node) {
 
 }  // namespace
 
-Runner::Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<const Graph> graph, Shelf& shelf,
-               Task on_news)
+Runner::Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<const Graph> graph,
+               CheckpointStore& checkpoints, Task on_news)
     : access_(access),
       host_(host),
       plan_(plan),
       graph_(std::move(graph)),
       shape_(cut_shape(*graph_)),
-      shelf_(shelf),
+      checkpoints_(checkpoints),
       on_news_(std::move(on_news)),
-      crew_(access.loop, host, graph_, shape_),
+      supervisor_(access.loop, host, graph_, shape_),
       feeder_(access.loop, host) {
-  crew_.on_piece = [this](const Piece& piece) { shelve(piece); };
-  crew_.on_failure = [this](std::string reason) { fail(std::move(reason)); };
-  crew_.on_shortage = [this](std::string reason) { fall_short(std::move(reason)); };
-  crew_.on_broken = [this](Generation generation) {
+  supervisor_.on_snapshot = [this](const Snapshot& snapshot) { keep(snapshot); };
+  supervisor_.on_failure = [this](std::string reason) { fail(std::move(reason)); };
+  supervisor_.on_shortage = [this](std::string reason) { fall_short(std::move(reason)); };
+  supervisor_.on_broken = [this](Generation generation) {
     broken_ = std::max(broken_, generation);
     on_news_();
   };
@@ -51,9 +51,9 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<c
 
 void Runner::follow_plan() {
   const bool running = plan_.state == RunState::running;
-  if (circuit_ && (!running || plan_.halted || circuit_->generation() != plan_.generation)) end_generation();
+  if (data_path_ && (!running || plan_.halted || data_path_->generation() != plan_.generation)) end_generation();
   if (!running) {
-    crew_.dismiss();
+    supervisor_.dismiss();
     feeder_.stop();
     shortage_.clear();
     return;
@@ -70,10 +70,10 @@ void Runner::follow_plan() {
 
 void Runner::end_generation() {
   note_links();
-  circuit_.reset();
+  data_path_.reset();
 }
 
-// Processes start while the pieces are still on their way.
+// Processes start while the snapshots are still on their way.
 void Runner::employ() {
   employed_for_ = plan_.generation;
   shortage_.clear();
@@ -82,7 +82,7 @@ void Runner::employ() {
   for (NodeId node = 0; node < plan_.placement.size(); ++node) {
     if (plan_.placement[node] == access_.self) mine.push_back(node);
   }
-  crew_.employ(mine, plan_.processes);
+  supervisor_.employ(mine, plan_.processes);
   for (const NodeId node : mine) nodes_[shape_.part[node]].push_back(node);
   feeder_.follow(plan_, *graph_, access_.self);
 }
@@ -90,15 +90,15 @@ void Runner::employ() {
 void Runner::begin_generation() {
   for (const auto& [part, nodes] : nodes_) {
     const Round cut = plan_.cuts[part];
-    if (cut != 0 && shelf_.find(cut, nodes).size() < nodes.size()) return;
+    if (cut != 0 && checkpoints_.find(cut, nodes).size() < nodes.size()) return;
   }
-  circuit_ = std::make_unique<Circuit>(access_, host_, *graph_, Wiring(*graph_, shape_, plan_, access_.self),
-                                       plan_.options.rounds,
-                                       [this](LogId log, const Refused& refused) { output_refused(log, refused); });
-  if (schedule_.origin_unix_ns == plan_.origin_unix_ns) circuit_->set_schedule_origin(schedule_.origin);
-  for (const auto& [node, assignment] : circuit_->assignments()) {
-    const Piece* piece = shelf_.find(assignment.cut, node);
-    crew_.assign(node, assignment, circuit_->region(), piece != nullptr ? piece->bytes : Buffer{});
+  data_path_ = std::make_unique<DataPath>(access_, host_, *graph_, Wiring(*graph_, shape_, plan_, access_.self),
+                                          plan_.options.rounds,
+                                          [this](LogId log, const Refused& refused) { output_refused(log, refused); });
+  if (schedule_.origin_unix_ns == plan_.origin_unix_ns) data_path_->set_schedule_origin(schedule_.origin);
+  for (const auto& [node, assignment] : data_path_->assignments()) {
+    const Snapshot* snapshot = checkpoints_.find(assignment.cut, node);
+    supervisor_.assign(node, assignment, data_path_->region(), snapshot != nullptr ? snapshot->bytes : Buffer{});
   }
   started_ = plan_.generation;
 }
@@ -108,8 +108,8 @@ void Runner::obey(const Directive& directive) {
   if (feeder_.crashed()) feeder_.follow(plan_, *graph_, access_.self);
   if (directive.cuts.size() != shape_.parts) return;
   cuts_ = directive.cuts;
-  shelf_.drop([&](const Piece& piece) {
-    return piece.node >= shape_.part.size() || !cuts_[shape_.part[piece.node]].keeps(piece.cut);
+  checkpoints_.drop([&](const Snapshot& snapshot) {
+    return snapshot.node >= shape_.part.size() || !cuts_[shape_.part[snapshot.node]].keeps(snapshot.cut);
   });
   for (const auto& [part, nodes] : nodes_) {
     for (const NodeId node : nodes) want_next_cut(node);
@@ -120,9 +120,10 @@ void Runner::obey(const Directive& directive) {
 void Runner::want_next_cut(NodeId node) {
   if (cuts_.empty()) return;
   const std::vector<Round>& take = cuts_[shape_.part[node]].take;
-  const auto next = std::ranges::find_if(
-      take, [&](Round cut) { return shelf_.find(cut, node) == nullptr && !crew_.missed(node, started_, cut); });
-  crew_.want_cut(node, next == take.end() ? 0 : *next);
+  const auto next = std::ranges::find_if(take, [&](Round cut) {
+    return checkpoints_.find(cut, node) == nullptr && !supervisor_.missed(node, started_, cut);
+  });
+  supervisor_.want_cut(node, next == take.end() ? 0 : *next);
 }
 
 // Each directive is late by its own delay, so the one that puts the origin earliest is nearest to the truth.
@@ -131,15 +132,15 @@ void Runner::keep_schedule(Duration age) {
     schedule_ = {plan_.origin_unix_ns, plan_.coordinator.incarnation};
   }
   schedule_.origin = std::min(schedule_.origin + kClockDriftPerDirective, access_.loop.now() - age);
-  if (circuit_) circuit_->set_schedule_origin(schedule_.origin);
+  if (data_path_) data_path_->set_schedule_origin(schedule_.origin);
 }
 
-void Runner::shelve(const Piece& piece) {
-  shelf_.add(piece);
-  want_next_cut(piece.node);
-  const std::vector<NodeId>& nodes = nodes_[shape_.part[piece.node]];
-  const auto shelved = [&](NodeId node) { return shelf_.find(piece.cut, node) != nullptr; };
-  if (std::ranges::all_of(nodes, shelved)) shelf_.persist(piece.cut, nodes);
+void Runner::keep(const Snapshot& snapshot) {
+  checkpoints_.add(snapshot);
+  want_next_cut(snapshot.node);
+  const std::vector<NodeId>& nodes = nodes_[shape_.part[snapshot.node]];
+  const auto stored = [&](NodeId node) { return checkpoints_.find(snapshot.cut, node) != nullptr; };
+  if (std::ranges::all_of(nodes, stored)) checkpoints_.persist(snapshot.cut, nodes);
 }
 
 void Runner::output_refused(LogId log, const Refused& refused) {
@@ -173,7 +174,7 @@ void Runner::fall_short(std::string reason) {
 }
 
 void Runner::note_links() {
-  for (const LinkReport& link : circuit_->links()) {
+  for (const LinkReport& link : data_path_->links()) {
     links_[link.link] = {link.link, link.occupancy, std::max(link.peak, links_[link.link].peak)};
   }
 }
@@ -188,14 +189,16 @@ void Runner::report(Report& report) {
     report.time.origin_unix_ns = schedule_.origin_unix_ns;
     report.time.schedule_age_ns = (access_.loop.now() - schedule_.origin).count();
   }
-  report.nodes = crew_.report();
-  if (circuit_) note_links();
+  report.nodes = supervisor_.report();
+  if (data_path_) note_links();
   for (const auto& [id, link] : links_) report.links.push_back(link);
-  if (circuit_) report.fetched = circuit_->fetched();
-  if (!circuit_ || cuts_.empty()) return;
+  if (data_path_) report.fetched = data_path_->fetched();
+  if (!data_path_ || cuts_.empty()) return;
   for (const auto& [part, nodes] : nodes_) {
     for (const Round cut : cuts_[part].take) {
-      const auto missed = [&](NodeId node) { return crew_.missed(node, started_, cut) && !shelf_.find(cut, node); };
+      const auto missed = [&](NodeId node) {
+        return supervisor_.missed(node, started_, cut) && !checkpoints_.find(cut, node);
+      };
       if (std::ranges::any_of(nodes, missed)) report.missed_cuts[part].push_back(cut);
     }
   }

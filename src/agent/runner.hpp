@@ -1,19 +1,19 @@
 // Runs this machine's nodes of one observation, generation after generation, and gathers their checkpoints.
 #pragma once
 
-#include "agent/circuit.hpp"
-#include "agent/crew.hpp"
+#include "agent/data_path.hpp"
 #include "agent/feeder.hpp"
+#include "agent/supervisor.hpp"
 
 namespace tidelock {
 
 class Runner {
  public:
   // `on_news` runs when the coordinator should hear at once.
-  Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<const Graph> graph, Shelf& shelf,
-         Task on_news);
+  Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<const Graph> graph,
+         CheckpointStore& checkpoints, Task on_news);
 
-  // Does whatever the plan and the shelf now allow.
+  // Does whatever the plan and the checkpoint store now allow.
   void follow_plan();
   void obey(const Directive& directive);
   void report(Report& report);
@@ -31,7 +31,7 @@ class Runner {
   void begin_generation();
   void keep_schedule(Duration age);
   void want_next_cut(NodeId node);
-  void shelve(const Piece& piece);
+  void keep(const Snapshot& snapshot);
   void output_refused(LogId log, const Refused& refused);
   void note_links();
   void fail(std::string reason);
@@ -42,13 +42,13 @@ class Runner {
   const Plan& plan_;
   std::shared_ptr<const Graph> graph_;
   CutShape shape_;
-  Shelf& shelf_;
+  CheckpointStore& checkpoints_;
   Task on_news_;
 
-  Crew crew_;
+  Supervisor supervisor_;
   Generation employed_for_ = 0;
   std::map<PartId, std::vector<NodeId>> nodes_;
-  std::unique_ptr<Circuit> circuit_;
+  std::unique_ptr<DataPath> data_path_;
   Generation started_ = 0;  // The last that began here,
   Generation broken_ = 0;   // and the last that cannot go on without a rewind.
   std::string shortage_;    // What the generation that it was last employed for could not get.

@@ -2,7 +2,7 @@
 
 #include "agent/crowding.hpp"
 #include "link/loans.hpp"
-#include "link/rota.hpp"
+#include "link/scheduler.hpp"
 
 namespace tidelock {
 namespace {
@@ -39,11 +39,11 @@ void add_rings(const Graph& graph, const CutShape& shape, const Plan& plan, Wiri
   }
 }
 
-// After the bells come the rota, the loans' ledger, all the rings' counters, their slots, and the loans' buffers.
+// After the bells come the scheduler, the loans' ledger, all the rings' counters, their slots, and the loans' buffers.
 void lay_out_region(const Crowding& crowding, Wiring& wiring) {
   const BellId bells = kFirstNodeBell + wiring.relay.node_count;
-  wiring.rota = {Region::offset_of(bells), crowding.first_core, crowding.cores, bells};
-  wiring.loans.ledger_offset = wiring.rota.offset + Rota::bytes(wiring.rota);
+  wiring.scheduler = {Region::offset_of(bells), crowding.first_core, crowding.cores, bells};
+  wiring.loans.ledger_offset = wiring.scheduler.offset + Scheduler::bytes(wiring.scheduler);
   std::size_t offset = wiring.loans.ledger_offset + Loans::ledger_bytes(crowding.cores);
 
   std::vector<RingPlace*> rings;
@@ -135,7 +135,7 @@ void add_barrier_peers(const Plan& plan, RelayJob& relay) {
 Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self)
     : relay{.run = plan.run, .generation = plan.generation, .self = self} {
   const Crowding crowding(graph, plan, self);
-  for (const NodeId node : depth_first_order(graph)) {  // As the rota wants its bells.
+  for (const NodeId node : depth_first_order(graph)) {  // As the scheduler wants its bells.
     if (plan.placement[node] != self) continue;
     nodes[node] = {plan.generation, plan.cuts[shape.part[node]], plan.options.rounds, plan.options.clock,
                    kFirstNodeBell + relay.node_count++};
@@ -145,7 +145,7 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
   for (const auto& [node, assignment] : nodes) name_reasons(graph, node, *this);
   lay_out_region(crowding, *this);
   for (const Branch& branch : crowding.branches) wire_branch(graph, shape, branch, *this);
-  region_bytes = loans.buffers_offset + loans.buffer_bytes * Loans::kBuffersPerCore * rota.cores;
+  region_bytes = loans.buffers_offset + loans.buffer_bytes * Loans::kBuffersPerCore * scheduler.cores;
 
   // The rings are final, and can be copied to those who use them.
   give_rings_to_nodes(graph, shape, *this);
@@ -154,7 +154,7 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
 }
 
 void Wiring::prepare(Region& region) const {
-  region.header().rota = rota;
+  region.header().scheduler = scheduler;
   region.header().loans = loans;
   region.header().schedule_origin_ns = kNever.count();
   for (const auto* rings : {&links, &logs}) {

@@ -18,7 +18,7 @@ struct Wiring {
   void prepare(Region& region) const;
 
   std::size_t region_bytes = 0;
-  RotaPlace rota;
+  SchedulerPlace scheduler;
   LoanPlace loans;
   std::map<LinkId, Placed> links;
   std::map<LogId, Placed> logs;

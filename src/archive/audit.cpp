@@ -123,11 +123,11 @@ Verdict trace(Archive& archive, const Graph& graph, Rerun& rerun, unsigned check
 
   std::vector<std::uint32_t> record(graph.nodes.size());
   SeriesWriter sums(archive, kTracePath, rounds.first, record.size() * kSumBytes);
-  std::map<Round, std::vector<Piece>> cuts;
+  std::map<Round, std::vector<Snapshot>> cuts;
   Verdict verdict = compare(archive, graph, rerun, [&](Round round) {
     for (NodeId node = 0; node < record.size(); ++node) record[node] = rerun.sum(node, round);
     sums.append(std::as_bytes(std::span(record)));
-    for (const Piece& piece : rerun.take_pieces()) cuts[piece.cut].push_back(piece);
+    for (const Snapshot& snapshot : rerun.take_snapshots()) cuts[snapshot.cut].push_back(snapshot);
     while (!cuts.empty() && cuts.begin()->second.size() == graph.nodes.size()) {
       add_checkpoint(archive, std::vector(parts, cuts.begin()->first), cuts.begin()->second);
       cuts.erase(cuts.begin());

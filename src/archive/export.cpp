@@ -26,7 +26,7 @@ class Exporter {
       const std::string& path = manifest.plugins[plugin.name];
       if (!archive.manifest().files.contains(path)) archive.add(path, plugin.code);
     }
-    add_checkpoint(archive, cuts_, pieces_);
+    add_checkpoint(archive, cuts_, snapshots_);
     for (LogId log = 0; log < graph_.log_count(); ++log) {
       graph_.is_feed(log) ? copy_feed(archive, log) : digest_output(archive, log);
     }
@@ -66,9 +66,9 @@ class Exporter {
     }
     for (const Round cut : observation_.cuts(part)) {
       if (!logs_allow(part, cut)) continue;
-      const std::vector<Piece> pieces = observation_.pieces(cut, nodes);
-      if (pieces.size() < nodes.size()) continue;
-      pieces_.insert(pieces_.end(), pieces.begin(), pieces.end());
+      const std::vector<Snapshot> snapshots = observation_.snapshots(cut, nodes);
+      if (snapshots.size() < nodes.size()) continue;
+      snapshots_.insert(snapshots_.end(), snapshots.begin(), snapshots.end());
       return cut;
     }
     throw Failure(
@@ -107,7 +107,7 @@ class Exporter {
   Round end_;
   std::vector<Round> furthest_;  // By node.
   std::vector<Round> cuts_;      // By part.
-  std::vector<Piece> pieces_;
+  std::vector<Snapshot> snapshots_;
 };
 
 }  // namespace

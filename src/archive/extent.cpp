@@ -8,7 +8,7 @@
 
 namespace tidelock::archive {
 namespace {
-constexpr RunId kAnyRun = 0;  // An archive's pieces serve every re-run.
+constexpr RunId kAnyRun = 0;  // An archive's snapshots serve every re-run.
 }
 
 std::vector<Round> furthest_rounds(const Graph& graph, const std::vector<Round>& feed_ends, Round end) {
@@ -31,29 +31,29 @@ const Checkpoint& checkpoint_before(const Manifest& manifest, Round round) {
   return *found;
 }
 
-std::vector<Piece> pieces_of(const Archive& archive, const Graph& graph, const Checkpoint& checkpoint) {
-  std::vector<Piece> pieces;
-  if (!checkpoint.file.empty()) pieces = open_bundle(kAnyRun, archive.read(checkpoint.file));
-  std::ranges::sort(pieces, {}, &Piece::node);
+std::vector<Snapshot> snapshots_of(const Archive& archive, const Graph& graph, const Checkpoint& checkpoint) {
+  std::vector<Snapshot> snapshots;
+  if (!checkpoint.file.empty()) snapshots = open_bundle(kAnyRun, archive.read(checkpoint.file));
+  std::ranges::sort(snapshots, {}, &Snapshot::node);
 
   const CutShape shape = cut_shape(graph);
   bool fits = checkpoint.cuts.size() == shape.parts;
-  auto next = pieces.begin();
+  auto next = snapshots.begin();
   for (NodeId node = 0; fits && node < graph.nodes.size(); ++node) {
     const Round cut = checkpoint.cuts[shape.part[node]];
     if (cut == 0) continue;
-    fits = next != pieces.end() && next->node == node && next->cut == cut;
+    fits = next != snapshots.end() && next->node == node && next->cut == cut;
     if (fits) ++next;
   }
-  if (fits && next == pieces.end()) return pieces;
+  if (fits && next == snapshots.end()) return snapshots;
   throw BadInput(fmt::format("the archive's checkpoint at round {} does not fit its graph", checkpoint.round()));
 }
 
-void add_checkpoint(Archive& archive, std::vector<Round> cuts, const std::vector<Piece>& pieces) {
+void add_checkpoint(Archive& archive, std::vector<Round> cuts, const std::vector<Snapshot>& snapshots) {
   Checkpoint checkpoint{std::move(cuts)};
-  if (!pieces.empty()) {
+  if (!snapshots.empty()) {
     checkpoint.file = fmt::format("checkpoints/{}.cut", checkpoint.round());
-    archive.add(checkpoint.file, Buffer::join(make_bundle(kAnyRun, pieces)));
+    archive.add(checkpoint.file, Buffer::join(make_bundle(kAnyRun, snapshots)));
   }
   archive.add(std::move(checkpoint));
 }

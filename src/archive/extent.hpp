@@ -4,7 +4,7 @@
 #include <vector>
 
 #include "archive/archive.hpp"
-#include "checkpoint/piece.hpp"
+#include "checkpoint/snapshot.hpp"
 #include "graph/cut.hpp"
 
 namespace tidelock::archive {
@@ -16,9 +16,9 @@ std::vector<Round> furthest_rounds(const Graph& graph, const std::vector<Round>&
 // The last checkpoint at or before `round`. Throws BadInput if the archive starts later.
 const Checkpoint& checkpoint_before(const Manifest& manifest, Round round);
 
-// The pieces of the nodes that do not start from round 0. Throws BadInput.
-std::vector<Piece> pieces_of(const Archive& archive, const Graph& graph, const Checkpoint& checkpoint);
+// The snapshots of the nodes that do not start from round 0. Throws BadInput.
+std::vector<Snapshot> snapshots_of(const Archive& archive, const Graph& graph, const Checkpoint& checkpoint);
 
-void add_checkpoint(Archive& archive, std::vector<Round> cuts, const std::vector<Piece>& pieces);
+void add_checkpoint(Archive& archive, std::vector<Round> cuts, const std::vector<Snapshot>& snapshots);
 
 }  // namespace tidelock::archive

@@ -37,7 +37,7 @@ struct Series {
 // Somewhere that a re-run can start.
 struct Checkpoint {
   std::vector<Round> cuts;  // By part of the graph.
-  std::string file;         // A bundle of its pieces; empty at the start of the observation.
+  std::string file;         // A bundle of its snapshots; empty at the start of the observation.
 
   Round round() const { return std::ranges::max(cuts); }
 };

@@ -26,7 +26,7 @@ Rerun::Rerun(const Archive& archive, const Graph& graph, const Catalog& catalog,
       for_each_(std::move(for_each)),
       stride_(stride_for(graph)),
       nodes_(graph.nodes.size()) {
-  const std::vector<Piece> pieces = pieces_of(archive, graph, start);
+  const std::vector<Snapshot> snapshots = snapshots_of(archive, graph, start);
   for (const LinkSpec& link : graph.links) {
     links_.emplace_back(std::max(link.delay, shape_.frames_held(link)) + stride_, link.frame_bytes);
   }
@@ -46,10 +46,10 @@ Rerun::Rerun(const Archive& archive, const Graph& graph, const Catalog& catalog,
     node.sums.resize(stride_);
     rounds_ = {std::min(rounds_.first, node.rounds.first), std::max(rounds_.end, node.rounds.end)};
   }
-  for (const Piece& piece : pieces) restore(piece);
+  for (const Snapshot& snapshot : snapshots) restore(snapshot);
 }
 
-// In the order of a piece; see checkpoint/piece.hpp.
+// In the order of a snapshot; see checkpoint/snapshot.hpp.
 void Rerun::for_each_held_frame(NodeId id, Round round, const std::function<void(PortFrame)>& visit) {
   for (const LinkId link : graph_.nodes[id].links) {
     const Round end = round + graph_.links[link].delay;
@@ -57,18 +57,18 @@ void Rerun::for_each_held_frame(NodeId id, Round round, const std::function<void
   }
 }
 
-void Rerun::restore(const Piece& piece) {
-  Buffer rest = piece.bytes;
+void Rerun::restore(const Snapshot& snapshot) {
+  Buffer rest = snapshot.bytes;
   bool fits = true;
-  for_each_held_frame(piece.node, nodes_[piece.node].rounds.first, [&](PortFrame frame) {
+  for_each_held_frame(snapshot.node, nodes_[snapshot.node].rounds.first, [&](PortFrame frame) {
     const Buffer held = rest.slice(0, frame.size);
     fits &= held.size() == frame.size;
     std::ranges::copy(held.view(), frame.data);
     rest = rest.slice(held.size());
   });
-  if (fits && restore_state(*nodes_[piece.node].stage, rest.view())) return;
+  if (fits && restore_state(*nodes_[snapshot.node].stage, rest.view())) return;
   throw BadInput(fmt::format("node {} lists another state than its checkpoint at round {} has",
-                             graph_.nodes[piece.node].name, piece.cut));
+                             graph_.nodes[snapshot.node].name, snapshot.cut));
 }
 
 void Rerun::save(NodeId id, Round cut) {
@@ -76,8 +76,8 @@ void Rerun::save(NodeId id, Round cut) {
   const ByteSink sink = [&](ByteView more) { bytes.append(reinterpret_cast<const char*>(more.data()), more.size()); };
   for_each_held_frame(id, shape_.round_at(id, cut), [&](PortFrame frame) { sink(frame.as<std::byte>()); });
   save_state(*nodes_[id].stage, sink);
-  const Buffer piece(std::move(bytes));
-  nodes_[id].pieces.push_back({cut, id, checksum(piece.view()), piece});
+  const Buffer snapshot(std::move(bytes));
+  nodes_[id].snapshots.push_back({cut, id, checksum(snapshot.view()), snapshot});
 }
 
 bool Rerun::want_cut(Round cut) {
@@ -129,10 +129,10 @@ std::uint32_t Rerun::sum(NodeId node, Round round) const {
   return nodes_[node].rounds.contains(round) ? nodes_[node].sums[round % stride_] : 0;
 }
 
-std::vector<Piece> Rerun::take_pieces() {
-  std::vector<Piece> pieces;
-  for (Node& node : nodes_) std::ranges::move(std::exchange(node.pieces, {}), std::back_inserter(pieces));
-  return pieces;
+std::vector<Snapshot> Rerun::take_snapshots() {
+  std::vector<Snapshot> snapshots;
+  for (Node& node : nodes_) std::ranges::move(std::exchange(node.snapshots, {}), std::back_inserter(snapshots));
+  return snapshots;
 }
 
 }  // namespace tidelock::archive

@@ -34,7 +34,7 @@ class Rerun {
   // About the rounds of the last step.
   ByteView output(std::uint32_t output, Round round) { return outputs_[output][round].as<std::byte>(); }
   std::uint32_t sum(NodeId node, Round round) const;  // Of all that it wrote; 0 if the round is not one of its own.
-  std::vector<Piece> take_pieces();
+  std::vector<Snapshot> take_snapshots();
 
  private:
   struct Node {
@@ -45,11 +45,11 @@ class Rerun {
     std::vector<InputFrame> inputs;
     std::vector<PortFrame> ports;
     std::vector<std::uint32_t> sums;
-    std::vector<Piece> pieces;
+    std::vector<Snapshot> snapshots;
   };
 
   void for_each_held_frame(NodeId id, Round round, const std::function<void(PortFrame)>& visit);
-  void restore(const Piece& piece);
+  void restore(const Snapshot& snapshot);
   void save(NodeId id, Round cut);
   void run_round(NodeId id, Round round);
 

@@ -3,7 +3,7 @@
 
 #include <functional>
 
-#include "checkpoint/piece.hpp"
+#include "checkpoint/snapshot.hpp"
 #include "cluster/plan.hpp"
 #include "graph/cut.hpp"
 #include "log/record.hpp"
@@ -25,7 +25,7 @@ class SavedObservation {
 
   // The cuts of which the part may have a checkpoint, in order, and what there is of one.
   virtual std::vector<Round> cuts(PartId part) = 0;
-  virtual std::vector<Piece> pieces(Round cut, const std::vector<NodeId>& nodes) = 0;
+  virtual std::vector<Snapshot> snapshots(Round cut, const std::vector<NodeId>& nodes) = 0;
 
  protected:
   static void hand_over(const Frames& frames, const FrameSink& sink) {

@@ -32,12 +32,12 @@ struct Index {
 
 }  // namespace
 
-Buffers make_bundle(RunId run, const std::vector<Piece>& pieces) {
+Buffers make_bundle(RunId run, const std::vector<Snapshot>& snapshots) {
   Index index{run, {}};
   Buffers parts(2);
-  for (const Piece& piece : pieces) {
-    index.entries.push_back({piece.cut, piece.node, piece.sum, piece.bytes.size()});
-    if (!piece.bytes.empty()) parts.push_back(piece.bytes);
+  for (const Snapshot& snapshot : snapshots) {
+    index.entries.push_back({snapshot.cut, snapshot.node, snapshot.sum, snapshot.bytes.size()});
+    if (!snapshot.bytes.empty()) parts.push_back(snapshot.bytes);
   }
   parts[1] = encode(index);
   const Preamble preamble{kFormatVersion, static_cast<std::uint32_t>(parts[1].size()), checksum(parts[1].view())};
@@ -71,17 +71,17 @@ void BundleReader::check(ByteView so_far) {
     checked_ = end;
     if (end - start_ < place.size) return;
     place.offset = std::exchange(start_, end);
-    place.sound = std::exchange(sum_, ~0U) == place.piece.sum;
+    place.sound = std::exchange(sum_, ~0U) == place.snapshot.sum;
   }
 }
 
-std::vector<Piece> BundleReader::pieces(const Buffer& bundle) {
+std::vector<Snapshot> BundleReader::snapshots(const Buffer& bundle) {
   check(bundle.view());
-  std::vector<Piece> pieces;
+  std::vector<Snapshot> snapshots;
   for (const Place& place : places_) {
-    if (place.sound) pieces.emplace_back(place.piece).bytes = bundle.slice(place.offset, place.size);
+    if (place.sound) snapshots.emplace_back(place.snapshot).bytes = bundle.slice(place.offset, place.size);
   }
-  return pieces;
+  return snapshots;
 }
 
 }  // namespace tidelock

@@ -9,8 +9,8 @@ constexpr Duration kPatience = 3s;
 
 }  // namespace
 
-PieceServer::PieceServer(Loop& loop, Network& network, RunId run, Shelf& shelf)
-    : loop_(loop), network_(network), run_(run), shelf_(shelf) {
+SnapshotServer::SnapshotServer(Loop& loop, Network& network, RunId run, CheckpointStore& checkpoints)
+    : loop_(loop), network_(network), run_(run), checkpoints_(checkpoints) {
   network.serve(Lane::checkpoint, [this](ConnectionPtr accepted) {
     Session& session = sessions_.add(std::move(accepted));
     session.connection->on_message = [this, &session](const Message& message) {
@@ -19,28 +19,28 @@ PieceServer::PieceServer(Loop& loop, Network& network, RunId run, Shelf& shelf)
   });
 }
 
-PieceServer::~PieceServer() { network_.serve(Lane::checkpoint, nullptr); }
+SnapshotServer::~SnapshotServer() { network_.serve(Lane::checkpoint, nullptr); }
 
-void PieceServer::accept_gift(Session& session, const Message& chunk) {
-  well_formed(session.connection->may_write(), "pieces under a read-only key");
-  const auto pieces = session.gift.receive(run_, chunk);
-  if (!pieces) return;
-  well_formed(!pieces->empty(), "pieces of another observation");
-  for (const Piece& piece : *pieces) shelf_.add(piece);
+void SnapshotServer::accept_gift(Session& session, const Message& chunk) {
+  well_formed(session.connection->may_write(), "snapshots under a read-only key");
+  const auto snapshots = session.gift.receive(run_, chunk);
+  if (!snapshots) return;
+  well_formed(!snapshots->empty(), "snapshots of another observation");
+  for (const Snapshot& snapshot : *snapshots) checkpoints_.add(snapshot);
 }
 
-void PieceServer::serve(Session& session, const Message& message) const {
-  auto request = expect<WantPieces>(message);
-  // Or a few bytes could ask for one large piece a thousand times over.
+void SnapshotServer::serve(Session& session, const Message& message) const {
+  auto request = expect<WantSnapshots>(message);
+  // Or a few bytes could ask for one large snapshot a thousand times over.
   std::ranges::sort(request.nodes);
   request.nodes.erase(std::unique(request.nodes.begin(), request.nodes.end()), request.nodes.end());
   const bool idle = (!session.answer || session.answer->finished()) && session.connection->queued_bytes() == 0;
-  well_formed(request.run == run_ && shelf_.loaded() && idle, "an untimely request");
-  session.answer.emplace(loop_, *session.connection, run_, shelf_.find(request.cut, request.nodes));
+  well_formed(request.run == run_ && checkpoints_.loaded() && idle, "an untimely request");
+  session.answer.emplace(loop_, *session.connection, run_, checkpoints_.find(request.cut, request.nodes));
 }
 
-PieceRequest::PieceRequest(Loop& loop, Network& network, const Address& source, RunId run, Round cut,
-                           const std::vector<NodeId>& nodes, Done done)
+SnapshotRequest::SnapshotRequest(Loop& loop, Network& network, const Address& source, RunId run, Round cut,
+                                 const std::vector<NodeId>& nodes, Done done)
     : run_(run),
       done_(std::move(done)),
       connection_(network.dial(source, Lane::checkpoint)),
@@ -49,17 +49,17 @@ PieceRequest::PieceRequest(Loop& loop, Network& network, const Address& source, 
       }) {
   connection_->on_message = [this](const Message& message) { receive(message); };
   connection_->on_close = [this](const std::string&) { finish(std::nullopt); };
-  send(*connection_, WantPieces{run, cut, nodes});
+  send(*connection_, WantSnapshots{run, cut, nodes});
 }
 
-void PieceRequest::receive(const Message& message) {
+void SnapshotRequest::receive(const Message& message) {
   heard_ = true;
-  if (auto pieces = bundle_.receive(run_, message)) finish(std::move(pieces));
+  if (auto snapshots = bundle_.receive(run_, message)) finish(std::move(snapshots));
 }
 
-void PieceRequest::finish(std::optional<std::vector<Piece>> pieces) {
+void SnapshotRequest::finish(std::optional<std::vector<Snapshot>> snapshots) {
   connection_.reset();
-  std::exchange(done_, nullptr)(std::move(pieces));
+  std::exchange(done_, nullptr)(std::move(snapshots));
 }
 
 }  // namespace tidelock

@@ -1,14 +1,14 @@
-// The checkpoint lane. A machine that wants pieces asks for them: a buddy does so to keep the second copy, and a node's
-// new machine does so to restore it. Only a replay's client gives them unasked.
+// The checkpoint lane. A machine that wants snapshots asks for them: a buddy does so to keep the second copy, and a
+// node's new machine does so to restore it. Only a replay's client gives them unasked.
 #pragma once
 
-#include "checkpoint/shelf.hpp"
+#include "checkpoint/checkpoint_store.hpp"
 #include "checkpoint/transfer.hpp"
 #include "core/sessions.hpp"
 
 namespace tidelock {
 
-struct WantPieces {
+struct WantSnapshots {
   static constexpr std::uint8_t kType = 1;
   RunId run = 0;
   Round cut = 0;
@@ -16,11 +16,11 @@ struct WantPieces {
   TL_FIELDS(run, cut, nodes)
 };
 
-// Answers requests from a shelf.
-class PieceServer {
+// Answers requests from a checkpoint store.
+class SnapshotServer {
  public:
-  PieceServer(Loop& loop, Network& network, RunId run, Shelf& shelf);
-  ~PieceServer();
+  SnapshotServer(Loop& loop, Network& network, RunId run, CheckpointStore& checkpoints);
+  ~SnapshotServer();
 
  private:
   struct Session {
@@ -34,21 +34,21 @@ class PieceServer {
   Loop& loop_;
   Network& network_;
   RunId run_;
-  Shelf& shelf_;
+  CheckpointStore& checkpoints_;
   Sessions<Session> sessions_;
 };
 
 // One request. Destroy it to give up.
-class PieceRequest {
+class SnapshotRequest {
  public:
-  // `done` gets the pieces that the source had, or nothing if it could not be asked.
-  using Done = std::function<void(std::optional<std::vector<Piece>>)>;
-  PieceRequest(Loop& loop, Network& network, const Address& source, RunId run, Round cut,
-               const std::vector<NodeId>& nodes, Done done);
+  // `done` gets the snapshots that the source had, or nothing if it could not be asked.
+  using Done = std::function<void(std::optional<std::vector<Snapshot>>)>;
+  SnapshotRequest(Loop& loop, Network& network, const Address& source, RunId run, Round cut,
+                  const std::vector<NodeId>& nodes, Done done);
 
  private:
   void receive(const Message& message);
-  void finish(std::optional<std::vector<Piece>> pieces);
+  void finish(std::optional<std::vector<Snapshot>> snapshots);
 
   RunId run_;
   Done done_;

@@ -10,9 +10,9 @@ constexpr Duration kBurstPause = 500us;
 constexpr std::size_t kFirstCapacity = 32 * kMiB;  // Beyond this, malloc always maps.
 }  // namespace
 
-BundleSender::BundleSender(Loop& loop, Connection& connection, RunId run, const std::vector<Piece>& pieces)
+BundleSender::BundleSender(Loop& loop, Connection& connection, RunId run, const std::vector<Snapshot>& snapshots)
     : loop_(loop), connection_(connection) {
-  const Buffers bundle = make_bundle(run, pieces);
+  const Buffers bundle = make_bundle(run, snapshots);
   rest_.assign(bundle.begin(), bundle.end());
   chunk_.bundle_bytes = Buffer::total_size(bundle);
   send_some();
@@ -33,7 +33,7 @@ void BundleSender::send_some() {
   if (!finished()) loop_.after(kBurstPause, life_.guard([this] { send_some(); }));
 }
 
-std::optional<std::vector<Piece>> BundleReceiver::receive(RunId run, const Message& chunk) {
+std::optional<std::vector<Snapshot>> BundleReceiver::receive(RunId run, const Message& chunk) {
   const std::size_t size = expect<Chunk>(chunk).bundle_bytes;
   const std::size_t end = received_ + chunk.body.size();
   well_formed(received_ < end && end <= size, "a chunk that does not fit its bundle");
@@ -52,7 +52,7 @@ std::optional<std::vector<Piece>> BundleReceiver::receive(RunId run, const Messa
 
   const ByteView bytes(memory_.get(), size);
   received_ = capacity_ = 0;
-  return reader_->pieces(Buffer(std::shared_ptr<const void>(std::move(memory_)), bytes));
+  return reader_->snapshots(Buffer(std::shared_ptr<const void>(std::move(memory_)), bytes));
 }
 
 }  // namespace tidelock

@@ -24,7 +24,7 @@ struct Chunk {
 // `connection`.
 class BundleSender {
  public:
-  BundleSender(Loop& loop, Connection& connection, RunId run, const std::vector<Piece>& pieces);
+  BundleSender(Loop& loop, Connection& connection, RunId run, const std::vector<Snapshot>& snapshots);
   bool finished() const { return rest_.empty(); }
 
  private:
@@ -40,8 +40,8 @@ class BundleSender {
 // Its memory grows with what has come, whatever size the sender claims.
 class BundleReceiver {
  public:
-  // Gives the sound pieces after the last chunk. Throws Malformed.
-  std::optional<std::vector<Piece>> receive(RunId run, const Message& chunk);
+  // Gives the sound snapshots after the last chunk. Throws Malformed.
+  std::optional<std::vector<Snapshot>> receive(RunId run, const Message& chunk);
 
  private:
   struct Free {

@@ -2,11 +2,11 @@
 // sender sees it, so none needs to arrive and a new coordinator needs no history.
 #pragma once
 
-#include "checkpoint/shelf.hpp"
+#include "checkpoint/checkpoint_store.hpp"
 #include "cluster/plan.hpp"
 #include "graph/cut.hpp"
 #include "log/holding.hpp"
-#include "node/slate.hpp"
+#include "node/control_block.hpp"
 
 namespace tidelock {
 
@@ -60,7 +60,7 @@ struct Report {
   std::uint32_t disk_wait_ms = 0;  // See Disk::longest_wait.
 
   RunId run = 0;                 // Once it has looked at what its disk holds of it.
-  Generation started = 0;        // The last for which it had all the pieces.
+  Generation started = 0;        // The last for which it had all the snapshots.
   Generation broken = 0;         // The last in which it lost a node.
   std::string shortage;          // What it could not get for its nodes, such as memory or descriptors.
   std::string failure;           // Why the run cannot go on.
@@ -68,14 +68,14 @@ struct Report {
   std::vector<NodeReport> nodes;
   std::vector<LinkReport> links;
   std::vector<Holding> holdings;  // By log.
-  std::vector<ShelvedCut> shelf;
+  std::vector<StoredCut> checkpoints;
   std::map<PartId, std::vector<Round>> missed_cuts;  // Asked for when a node was already past them.
   std::vector<Incarnation> unreachable;              // Peers that it works with, and that do not answer it.
   std::string page;                                  // The URL at which it can be watched.
   std::map<LogId, Round> fetched;  // By feed: how much has been read for its node, and so was committed.
   TimeReport time;
   TL_FIELDS(machine, pid, revision, urgent, free_bytes, disk_full, disk_wait_ms, run, started, broken, shortage,
-            failure, submission, nodes, links, holdings, shelf, missed_cuts, unreachable, page, fetched, time)
+            failure, submission, nodes, links, holdings, checkpoints, missed_cuts, unreachable, page, fetched, time)
 
   Duration disk_wait() const { return disk_wait_ms * 1ms; }
   const Holding* holding(LogId log) const {
@@ -92,8 +92,8 @@ struct PlanUpdate {
   TL_FIELDS(revision, base)
 };
 
-// Have these pieces on disk.
-struct PieceOrder {
+// Have these snapshots on disk.
+struct SnapshotOrder {
   Round cut = 0;
   MachineId source = 0;
   std::vector<NodeId> nodes;
@@ -103,10 +103,10 @@ struct PieceOrder {
 struct CutDirective {
   std::vector<Round> take;  // In order.
   Round keep_from = 0;
-  std::vector<Round> landmarks;  // Earlier cuts to keep all the same, in order.
-  TL_FIELDS(take, keep_from, landmarks)
+  std::vector<Round> retained;  // Earlier cuts to keep all the same, in order.
+  TL_FIELDS(take, keep_from, retained)
 
-  bool keeps(Round cut) const { return cut >= keep_from || std::ranges::binary_search(landmarks, cut); }
+  bool keeps(Round cut) const { return cut >= keep_from || std::ranges::binary_search(retained, cut); }
 };
 
 // The answer to a report. Nothing in it has to be agreed, or to last.
@@ -117,7 +117,7 @@ struct Directive {
   std::optional<std::int64_t>
       schedule_age_ns;             // Since round 0 was due, so that machines' own wall clocks do not matter.
   std::vector<CutDirective> cuts;  // By part.
-  std::vector<PieceOrder> orders;
+  std::vector<SnapshotOrder> orders;
   TL_FIELDS(revision, has_store, schedule_age_ns, cuts, orders)
 
   void check() const { well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule"); }

@@ -20,9 +20,10 @@ void keep_to_graph(Report& report, const Graph* graph) {
   for (const LinkReport& link : report.links) well_formed(link.link < graph->links.size(), "an unknown link");
   for (const Holding& holding : report.holdings) well_formed(holding.log < graph->log_count(), "an unknown log");
   for (const auto& [feed, end] : report.fetched) well_formed(graph->is_feed(feed) && end < kForever, "an unknown feed");
-  // A stray piece is not the agent's doing, and it will drop it when it gets the answer to this.
-  std::erase_if(report.shelf, [](const ShelvedCut& shelved) { return shelved.cut >= kForever; });
-  for (ShelvedCut& cut : report.shelf) std::erase_if(cut.nodes, [&](NodeId id) { return id >= graph->nodes.size(); });
+  // A stray snapshot is not the agent's doing, and it will drop it when it gets the answer to this.
+  std::erase_if(report.checkpoints, [](const StoredCut& stored) { return stored.cut >= kForever; });
+  for (StoredCut& cut : report.checkpoints)
+    std::erase_if(cut.nodes, [&](NodeId id) { return id >= graph->nodes.size(); });
 }
 
 }  // namespace
@@ -36,8 +37,8 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, PlanHolder&
       graphs_(graphs),
       room_(most_plan_bytes),
       self_(holder.plan().coordinator.incarnation),
-      census_(loop, holder.plan(), presumed_dead),
-      chronicle_(loop, store),
+      detector_(loop, holder.plan(), presumed_dead),
+      history_(loop, store),
       note_(loop, store),
       patches_({holder.revision(), holder.encoded_plan()}),
       schedule_(loop, holder.plan()),
@@ -51,7 +52,7 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, PlanHolder&
     session.connection->on_message = [this, &session](const Message& message) { receive(session, message); };
   });
   sessions_.on_close = [this](const Session& session) {
-    if (session.machine) census_.hung_up(session.machine->name, session.machine->incarnation);
+    if (session.machine) detector_.hung_up(session.machine->name, session.machine->incarnation);
   };
   pulse();
 }
@@ -81,7 +82,7 @@ void Coordinator::hear(Session& session, Report report) {
   // been restarted, and admitting that would throw out its successor.
   if (report.revision < holder_.revision() && holder_.plan().has_other(machine)) return send_plan(session);
   schedule_.hear(report);
-  if (!census_.hear(std::move(report))) return;
+  if (!detector_.hear(std::move(report))) return;
   if (!session.machine) {
     // An agent has one connection, so any other of its is dead, and its closing would say nothing.
     for (auto& [id, other] : sessions_) {
@@ -129,21 +130,21 @@ void Coordinator::step() {
   if (plan.coordinator.incarnation != self_) return;
   steps_.set_period(plan.report_period());
   Plan next = plan;
-  for (const MachineId lost : census_.update(next, holder_.revision())) {
+  for (const MachineId lost : detector_.update(next, holder_.revision())) {
     next.halted |= std::ranges::count(next.placement, lost) > 0;
   }
-  if (follow_graph(plan)) run_->steer(next, census_);
+  if (follow_graph(plan)) run_->steer(next, detector_);
   room_.keep(next, plan, holder_.encoded_plan().size());
-  if (run_) chronicle_.note_progress(plan, run_->graph(), run_->progress());
-  schedule_.update(plan, census_.calling_roll(), run_ ? run_->progress().front() : 0);
+  if (run_) history_.note_progress(plan, run_->graph(), run_->progress());
+  schedule_.update(plan, detector_.calling_roll(), run_ ? run_->progress().front() : 0);
   direct_agents(next);
-  if (!catching_up(next)) answer_clients();
-  hand_over_if_better(next, census_);
+  if (!warming_up(next)) answer_clients();
+  hand_over_if_better(next, detector_);
 
   for (auto& [id, session] : sessions_) {
     if (!session.request) continue;
     const std::string refusal = is_maintenance(*session.request)
-                                    ? apply_maintenance(*session.request, next, census_, run_.get())
+                                    ? apply_maintenance(*session.request, next, detector_, run_.get())
                                     : apply_request(*session.request, next);
     if (refusal.empty()) continue;
     session.request.reset();
@@ -168,11 +169,11 @@ void Coordinator::direct_agents(const Plan& seen) {
 bool Coordinator::has_store() const { return loop_.now() - store_heard_at_ < kStorePatience; }
 
 // The note that a new coordinator inherits can be old, if etcd was away. Logs that reopen soon will give better counts.
-bool Coordinator::catching_up(const Plan& seen) const {
+bool Coordinator::warming_up(const Plan& seen) const {
   const auto closed = [](const LogLayout& log) { return log.tail.state != TailState::open; };
   // One that is reopening in this step has its count only once etcd has the new plan.
   const bool any_closed = std::ranges::any_of(seen.logs, closed) || std::ranges::any_of(holder_.plan().logs, closed);
-  return census_.calling_roll() || (loop_.now() - began_at_ < 3s && any_closed);
+  return detector_.calling_roll() || (loop_.now() - began_at_ < 3s && any_closed);
 }
 
 // A status is never behind an acknowledgement that came before the question, since it waits for the next reports. Nor
@@ -201,9 +202,9 @@ void Coordinator::answer_clients() {
 }
 
 Status Coordinator::status() {
-  Status status = describe(holder_.plan(), census_, run_.get(), schedule_.age().value_or(0ns));
+  Status status = describe(holder_.plan(), detector_, run_.get(), schedule_.age().value_or(0ns));
   if (auto problem = room_.problem()) status.problems.push_back(std::move(*problem));
-  status.events = chronicle_.events();
+  status.events = history_.events();
   status.unix_ms = loop_.unix_time() / 1ms;
   return status;
 }
@@ -215,14 +216,14 @@ void Coordinator::propose(const Plan& next) {
     // Otherwise the next pulse finds out what etcd has.
     if (result != PutResult::ok) return loop_.after(kProposalRetry, life_.guard([this] { proposing_ = false; }));
     proposing_ = false;
-    chronicle_.note_decision(holder_.plan(), decode_plan(encoded));
+    history_.note_decision(holder_.plan(), decode_plan(encoded));
     holder_.learn({revision, encoded});
   }));
 }
 
 void Coordinator::pulse() {
   if (store_calls_ > 0) return;
-  if (!census_.gives_way() || holder_.plan().machines.size() < 2 || loop_.now() - began_at_ < 1s) {
+  if (!detector_.gives_way() || holder_.plan().machines.size() < 2 || loop_.now() - began_at_ < 1s) {
     ++store_calls_;
     store_.put(kPulseKey, {}, kAnyRevision, life_.guard([this](PutResult, Revision) { --store_calls_; }));
   }

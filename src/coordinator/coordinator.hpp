@@ -2,7 +2,7 @@
 // plan to etcd, and hands it round. It is on the path of no round, and any agent can take its place.
 #pragma once
 
-#include "coordinator/chronicle.hpp"
+#include "coordinator/event_history.hpp"
 #include "coordinator/plan_patches.hpp"
 #include "coordinator/plan_room.hpp"
 #include "coordinator/progress_note.hpp"
@@ -54,7 +54,7 @@ class Coordinator {
   void direct_agents(const Plan& seen);
   void answer_clients();
   bool has_store() const;
-  bool catching_up(const Plan& seen) const;
+  bool warming_up(const Plan& seen) const;
   Status status();
   void pulse();
 
@@ -65,8 +65,8 @@ class Coordinator {
   GraphCache& graphs_;
   PlanRoom room_;
   Incarnation self_;
-  Census census_;
-  Chronicle chronicle_;
+  FailureDetector detector_;
+  EventHistory history_;
   Sessions<Session> sessions_;
   ProgressNote note_;
   PlanPatches patches_;

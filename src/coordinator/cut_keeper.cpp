@@ -6,17 +6,17 @@ namespace tidelock {
 namespace {
 
 constexpr Duration kShortestPeriod = 150ms;  // A rewind goes back about this far.
-constexpr Round kLandmarksRetained = 3;
-constexpr std::size_t kMostLandmarks = 5;  // Trimming may lag far behind a short retention.
+constexpr Round kRetainedPerWindow = 3;
+constexpr std::size_t kMostRetained = 5;  // Trimming may lag far behind a short retention.
 
 // For each machine, the next one that can keep a second copy.
-std::vector<MachineId> buddies_of(const Plan& plan, const Census& census) {
+std::vector<MachineId> buddies_of(const Plan& plan, const FailureDetector& detector) {
   const auto count = static_cast<MachineId>(plan.machines.size());
   std::vector<MachineId> buddies(count, kNoMachine);
   for (MachineId id = 0; id < count; ++id) {
     for (MachineId step = 1; step < count && buddies[id] == kNoMachine; ++step) {
       const MachineId other = (id + step) % count;
-      if (census.latest(other) != nullptr && census.takes_work(other) && !census.short_of_disk(other))
+      if (detector.latest(other) != nullptr && detector.takes_work(other) && !detector.short_of_disk(other))
         buddies[id] = other;
     }
   }
@@ -41,23 +41,23 @@ CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
   for (LogId log = 0; log < graph_->log_count(); ++log) parts_[shape_.part[graph_->log(log).node]].logs.push_back(log);
 }
 
-void CutKeeper::update(const Plan& plan, const Census& census, const Progress& progress) {
-  gather(plan, census);
-  const std::vector<MachineId> buddies = buddies_of(plan, census);
+void CutKeeper::update(const Plan& plan, const FailureDetector& detector, const Progress& progress) {
+  gather(plan, detector);
+  const std::vector<MachineId> buddies = buddies_of(plan, detector);
   orders_.clear();
   wants_rewind_ = false;
   for (PartId id = 0; id < parts_.size(); ++id) {
     Part& part = parts_[id];
     assess(part, plan, progress);
-    choose_landmarks(part, plan);
+    choose_retained(part, plan);
     const bool measured = measure(part, plan, progress);
-    const Start start = start_of(id, plan, census);
-    wants_rewind_ |= start.lacks_pieces;
+    const Start start = start_of(id, plan, detector);
+    wants_rewind_ |= start.lacks_snapshots;
     part.directive.keep_from = start.restoring ? std::min(part.safe, start.cut) : part.safe;
     if (plan.state != RunState::running) continue;
     CutSchedule& schedule = part.schedule;
     if (measured && !start.restoring && !plan.halted) {
-      // No node will reach a cut before its start. The start's own pieces may still need their second copies.
+      // No node will reach a cut before its start. The start's own snapshots may still need their second copies.
       schedule.finish_before(std::max(part.safe + 1, start.cut));
       schedule.abandon(start.missed);
       schedule.name_next(loop_.now(), 3 * plan.report_period(), part.safe);
@@ -69,21 +69,21 @@ void CutKeeper::update(const Plan& plan, const Census& census, const Progress& p
     wants_rewind_ |= schedule.on_track() && !start.restoring && part.usable > worth_a_rewind;
     std::set wanted{start.restoring ? start.cut : 0, part.usable.value_or(0)};
     wanted.insert(part.directive.take.begin(), part.directive.take.end());
-    wanted.insert(part.directive.landmarks.begin(), part.directive.landmarks.end());
-    for (const Round cut : wanted) order(part, cut, plan, census, buddies);
+    wanted.insert(part.directive.retained.begin(), part.directive.retained.end());
+    for (const Round cut : wanted) order(part, cut, plan, detector, buddies);
   }
 }
 
-CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const Census& census) const {
+CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const FailureDetector& detector) const {
   const Part& part = parts_[id];
   Start start{.cut = plan.halted ? kForever : plan.cuts[id]};
-  const auto pieces = part.cuts.find(start.cut);
+  const auto snapshots = part.cuts.find(start.cut);
   for (const NodeId node : part.nodes) {
-    const Report* report = census.latest(plan.placement[node]);
+    const Report* report = detector.latest(plan.placement[node]);
     if (report == nullptr || report->started != plan.generation) {
       start.restoring = true;
-      const bool has_piece = start.cut == 0 || (pieces != part.cuts.end() && pieces->second.contains(node));
-      start.lacks_pieces |= report != nullptr && !has_piece;
+      const bool has_snapshot = start.cut == 0 || (snapshots != part.cuts.end() && snapshots->second.contains(node));
+      start.lacks_snapshots |= report != nullptr && !has_snapshot;
     } else if (const auto miss = report->missed_cuts.find(id); miss != report->missed_cuts.end()) {
       start.missed.insert(start.missed.end(), miss->second.begin(), miss->second.end());
     }
@@ -91,15 +91,15 @@ CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const Census& 
   return start;
 }
 
-void CutKeeper::gather(const Plan& plan, const Census& census) {
+void CutKeeper::gather(const Plan& plan, const FailureDetector& detector) {
   for (Part& part : parts_) part.cuts.clear();
   for (MachineId machine = 0; machine < plan.machines.size(); ++machine) {
-    const Report* report = census.latest(machine);
+    const Report* report = detector.latest(machine);
     if (report == nullptr) continue;
-    for (const ShelvedCut& shelved : report->shelf) {
-      for (const NodeId node : shelved.nodes) {
-        parts_[shape_.part.at(node)].cuts[shelved.cut][node].push_back(
-            {machine, shelved.durable, census.is_leaving(machine)});
+    for (const StoredCut& stored : report->checkpoints) {
+      for (const NodeId node : stored.nodes) {
+        parts_[shape_.part.at(node)].cuts[stored.cut][node].push_back(
+            {machine, stored.durable, detector.is_leaving(machine)});
       }
     }
   }
@@ -125,20 +125,20 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
 
 // A log that has been trimmed can be run again only from a checkpoint, and the latest leaves nothing to run. So a few
 // older ones stay, spread over what is retained. They follow from what the machines have, and need no record.
-void CutKeeper::choose_landmarks(Part& part, const Plan& plan) {
-  std::vector<Round>& landmarks = part.directive.landmarks;
-  landmarks.clear();
+void CutKeeper::choose_retained(Part& part, const Plan& plan) {
+  std::vector<Round>& retained = part.directive.retained;
+  retained.clear();
   if (plan.options.retain == kForever) return;
-  const Round spacing = plan.options.retain / kLandmarksRetained + 1;
+  const Round spacing = plan.options.retain / kRetainedPerWindow + 1;
   Round next = 0;
   for (const LogId log : part.logs) next = std::max(next, plan.logs[log].trimmed);
   for (const auto& [cut, copies] : part.cuts) {
     if (cut < next || cut > part.safe || copies.size() < part.nodes.size()) continue;
-    landmarks.push_back(cut);
+    retained.push_back(cut);
     next = cut + spacing;
   }
   // The oldest serves if the run stops now, and the newest few once trimming has caught up.
-  if (landmarks.size() > kMostLandmarks) landmarks.erase(landmarks.begin() + 1, landmarks.end() - (kMostLandmarks - 1));
+  if (retained.size() > kMostRetained) retained.erase(retained.begin() + 1, retained.end() - (kMostRetained - 1));
 }
 
 // False until every node of the part has been heard from in this generation.
@@ -153,8 +153,9 @@ bool CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) 
   return true;
 }
 
-// A node's piece belongs on its machine and on that machine's buddy. If its own disk is full, the next one stands in.
-void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const Census& census,
+// A node's snapshot belongs on its machine and on that machine's buddy. If its own disk is full, the next one stands
+// in.
+void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const FailureDetector& detector,
                       const std::vector<MachineId>& buddies) {
   const auto found = part.cuts.find(cut);
   if (found == part.cuts.end()) return;
@@ -164,7 +165,7 @@ void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const Censu
     if (durable == 0 && !complete) continue;  // Its machine is still gathering the bundle.
     const MachineId machine = plan.placement[node];
     const MachineId buddy = std::ranges::count_if(copies, &Copy::lasts) < 2 ? buddies[machine] : kNoMachine;
-    const MachineId stand_in = buddy != kNoMachine && census.short_of_disk(machine) ? buddies[buddy] : kNoMachine;
+    const MachineId stand_in = buddy != kNoMachine && detector.short_of_disk(machine) ? buddies[buddy] : kNoMachine;
     for (const MachineId keeper : {machine, buddy, stand_in}) {
       const auto own = std::ranges::find(copies, keeper, &Copy::machine);
       if (keeper == kNoMachine || (own != copies.end() && own->durable)) continue;
@@ -179,7 +180,7 @@ bool CutKeeper::needs_leavers() const {
     const auto exposed = [&](Round cut) {
       return part.cuts.contains(cut) && std::ranges::any_of(part.cuts.at(cut), at_risk);
     };
-    return exposed(part.safe) || std::ranges::any_of(part.directive.landmarks, exposed);
+    return exposed(part.safe) || std::ranges::any_of(part.directive.retained, exposed);
   });
 }
 
@@ -190,8 +191,8 @@ std::vector<CutDirective> CutKeeper::directives() const {
   return directives;
 }
 
-std::vector<PieceOrder> CutKeeper::orders(MachineId machine) const {
-  std::vector<PieceOrder> orders;
+std::vector<SnapshotOrder> CutKeeper::orders(MachineId machine) const {
+  std::vector<SnapshotOrder> orders;
   for (auto order = orders_.lower_bound({machine, 0, 0}); order != orders_.end(); ++order) {
     const auto [keeper, cut, source] = order->first;
     if (keeper != machine) break;

@@ -7,7 +7,7 @@ namespace {
 
 constexpr double kStateBytesPerS = 200e6;  // What one node's checkpoints may cost its machine's disk.
 constexpr Round kMostUnderWay = 8;
-constexpr std::size_t kStateBytesUnderWay = 16 * kMiB;  // Of one node, unless a single piece is larger.
+constexpr std::size_t kStateBytesUnderWay = 16 * kMiB;  // Of one node, unless a single snapshot is larger.
 constexpr Round kLeastLead = 8;
 constexpr int kMostMisses = 12;
 constexpr Duration kRateWindow = 100ms;
@@ -51,7 +51,7 @@ void CutSchedule::name_next(Time now, Duration notice, Round safe) {
   if (now - named_at_ >= 2 * ahead) std::erase_if(under_way_, [&](Round cut) { return cut > next + lead; });
 
   const Round allowed = std::min(most_under_way_, 1 + depth_ / lead);
-  // A cut is under way while the front comes up to it, while it crosses the graph, and while its pieces are stored.
+  // A cut is under way while the front comes up to it, while it crosses the graph, and while its snapshots are stored.
   const Round spacing = (lead + depth_ + lead) / allowed;
   if (!under_way_.empty() && (under_way_.size() >= allowed || next < under_way_.back() + std::max<Round>(1, spacing)))
     return;

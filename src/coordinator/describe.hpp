@@ -6,6 +6,6 @@
 namespace tidelock {
 
 // `run` is null until the graph has been loaded.
-Status describe(const Plan& plan, const Census& census, const RunSteering* run, Duration schedule_age);
+Status describe(const Plan& plan, const FailureDetector& detector, const RunSteering* run, Duration schedule_age);
 
 }  // namespace tidelock

@@ -6,19 +6,19 @@ namespace tidelock {
 namespace {
 
 // By node: how many rounds it has surely run, or for an input node been given.
-std::vector<Round> rounds_seen(const Plan& plan, const Graph& graph, const CutShape& shape, const Census& census,
-                               const Progress& progress) {
+std::vector<Round> rounds_seen(const Plan& plan, const Graph& graph, const CutShape& shape,
+                               const FailureDetector& detector, const Progress& progress) {
   std::vector<Round> seen = progress.furthest;
   const auto note = [&](NodeId node, Round rounds) { seen[node] = std::max(seen[node], rounds); };
   for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
     note(graph.log(log).node, progress.logs[log].most());
   }
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    const Report* report = census.latest(id);
+    const Report* report = detector.latest(id);
     if (report == nullptr) continue;
     for (const auto& [feed, end] : report->fetched) note(graph.log(feed).node, end);
-    for (const ShelvedCut& shelved : report->shelf) {
-      for (const NodeId node : shelved.nodes) note(node, shape.round_at(node, shelved.cut));
+    for (const StoredCut& stored : report->checkpoints) {
+      for (const NodeId node : stored.nodes) note(node, shape.round_at(node, stored.cut));
     }
     for (const Holding& holding : report->holdings) {
       if (graph.is_feed(holding.log)) continue;
@@ -47,24 +47,24 @@ void spread_upstream(const Graph& graph, std::vector<Round>& rounds) {
 
 }  // namespace
 
-void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape, const Census& census,
+void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape, const FailureDetector& detector,
                     Progress& progress) {
   std::vector<Round> rounds;
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     if (plan.can_vouch(plan.logs[feed].tail.pair)) continue;
-    if (rounds.empty()) spread_upstream(graph, rounds = rounds_seen(plan, graph, shape, census, progress));
+    if (rounds.empty()) spread_upstream(graph, rounds = rounds_seen(plan, graph, shape, detector, progress));
     progress.logs[feed].committed = std::max(progress.committed(feed), rounds[graph.log(feed).node]);
   }
 }
 
-bool all_evidence_is_in(const Plan& plan, const Census& census) {
+bool all_evidence_is_in(const Plan& plan, const FailureDetector& detector) {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    if (plan.machines[id].up && census.current(id) == nullptr) return false;
+    if (plan.machines[id].up && detector.current(id) == nullptr) return false;
   }
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const Tail& tail = plan.logs[log].tail;
     const auto still_reading = [&](const Holder& holder) {
-      return plan.machines[holder.machine].up && census.copy_on(holder.machine, log, tail.epoch) == nullptr;
+      return plan.machines[holder.machine].up && detector.copy_on(holder.machine, log, tail.epoch) == nullptr;
     };
     if (!plan.logs[log].is_feed && std::ranges::any_of(tail.pair, still_reading)) return false;
   }

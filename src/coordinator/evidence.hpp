@@ -1,6 +1,6 @@
 // When both of a feed's holders have restarted, both disks may be old, and neither can tell. But no node runs a round
 // before its input is committed, so whatever the graph has made of that input shows how much there was: the frames that
-// an agent has fetched, the round that a node has reached, a piece of a checkpoint, a record of an output.
+// an agent has fetched, the round that a node has reached, a snapshot of a checkpoint, a record of an output.
 //
 // It is gathered only then, from the usual reports, so a healthy cluster pays nothing for it.
 #pragma once
@@ -10,10 +10,10 @@
 namespace tidelock {
 
 // Raises the marks of the feeds that have lost both of their holders' processes.
-void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape, const Census& census,
+void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape, const FailureDetector& detector,
                     Progress& progress);
 
 // Whether every machine that is up has seen the present plan, and has read what its disk holds of the outputs.
-bool all_evidence_is_in(const Plan& plan, const Census& census);
+bool all_evidence_is_in(const Plan& plan, const FailureDetector& detector);
 
 }  // namespace tidelock

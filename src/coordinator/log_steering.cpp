@@ -5,18 +5,18 @@
 
 namespace tidelock {
 
-LogSteering::LogSteering(Plan& plan, const Graph& graph, const Census& census, const Progress& progress)
+LogSteering::LogSteering(Plan& plan, const Graph& graph, const FailureDetector& detector, const Progress& progress)
     : plan_(plan),
       graph_(graph),
-      census_(census),
+      detector_(detector),
       progress_(progress),
       load_(plan.machines.size()),
-      evidence_is_in_(all_evidence_is_in(plan, census)) {
+      evidence_is_in_(all_evidence_is_in(plan, detector)) {
   for (const LogLayout& log : plan.logs) {
     for (const Holder& holder : log.tail.pair) load_[holder.machine] += log.frame_bytes;
   }
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    roomy_ += census.takes_work(id) && !census.short_of_disk(id) ? 1 : 0;
+    roomy_ += detector.takes_work(id) && !detector.short_of_disk(id) ? 1 : 0;
   }
 }
 
@@ -39,11 +39,11 @@ void LogSteering::open_all(const std::vector<MachineId>& backups) {
 // The best live machine that is not taken, or kNoMachine.
 MachineId LogSteering::pick(const std::vector<MachineId>& taken, const std::vector<MachineId>& preferred) {
   const auto cost = [&](MachineId id) {
-    return std::tuple(census_.short_of_disk(id), std::ranges::find(preferred, id) - preferred.begin(), load_[id]);
+    return std::tuple(detector_.short_of_disk(id), std::ranges::find(preferred, id) - preferred.begin(), load_[id]);
   };
   MachineId best = kNoMachine;
   for (MachineId id = 0; id < plan_.machines.size(); ++id) {
-    if (!census_.takes_work(id) || std::ranges::count(taken, id) > 0) continue;
+    if (!detector_.takes_work(id) || std::ranges::count(taken, id) > 0) continue;
     if (best == kNoMachine || cost(id) < cost(best)) best = id;
   }
   return best;
@@ -66,13 +66,13 @@ Pair LogSteering::pick_pair(LogId log) {
 }
 
 bool LogSteering::serves(const Holder& holder) const {
-  return plan_.is_present(holder) && !census_.is_leaving(holder.machine) &&
-         !(census_.short_of_disk(holder.machine) && roomy_ >= 2);
+  return plan_.is_present(holder) && !detector_.is_leaving(holder.machine) &&
+         !(detector_.short_of_disk(holder.machine) && roomy_ >= 2);
 }
 
 // Whether any of them is up, and has yet to say what it makes of the present plan.
 bool LogSteering::awaited(const std::vector<MachineId>& machines) const {
-  return std::ranges::any_of(machines, [&](MachineId id) { return plan_.machines[id].up && !census_.current(id); });
+  return std::ranges::any_of(machines, [&](MachineId id) { return plan_.machines[id].up && !detector_.current(id); });
 }
 
 void LogSteering::steer(LogId log, Remedy remedy) {
@@ -90,7 +90,7 @@ void LogSteering::steer(LogId log, Remedy remedy) {
   }
   Round only_on_disks = kForever;  // Later rounds cannot have been lost.
   for (const Holder& holder : tail.pair) {
-    const Holding* holding = census_.holding(holder.machine, log);
+    const Holding* holding = detector_.holding(holder.machine, log);
     if (holding == nullptr) return;
     only_on_disks = std::min({only_on_disks, holding->synced_end, holding->in_memory_from});
   }
@@ -102,16 +102,16 @@ void LogSteering::seal(LogId log, Remedy remedy) {
   Tail& tail = layout.tail;
   if (awaited(tail.holders()) || (layout.is_feed && !plan_.can_vouch(tail.pair) && !evidence_is_in_)) return;
 
-  std::array<Witness, 2> witnesses;
+  std::array<TailHolder, 2> holders_now;
   for (std::size_t i = 0; i < 2; ++i) {
     const Holder& then = tail.pair[i];
     const Holder now = plan_.holder(then.machine);
-    const Holding* holding = census_.holding(then.machine, log);
+    const Holding* holding = detector_.holding(then.machine, log);
     if (plan_.machines[then.machine].up && (holding == nullptr || !holding->fenced)) return;  // Still reading its disk.
     if (holding != nullptr && holding->copy_of(tail.epoch) == nullptr) return;
-    witnesses[i] = {holding, now.incarnation == then.incarnation, now.disk == then.disk};
+    holders_now[i] = {holding, now.incarnation == then.incarnation, now.disk == then.disk};
   }
-  const auto copy = choose_end(layout, witnesses, progress_.committed(log), remedy != Remedy::wait);
+  const auto copy = choose_end(layout, holders_now, progress_.committed(log), remedy != Remedy::wait);
   if (!copy) {
     tail.state = TailState::sealing;
     return;
@@ -122,7 +122,7 @@ void LogSteering::seal(LogId log, Remedy remedy) {
     tail.copy = *copy;
   tail.state = TailState::copying;
   const auto has_copy = [&](const Holder& holder) {
-    const RoundSet* rounds = census_.copy_on(holder.machine, log, tail.epoch);
+    const RoundSet* rounds = detector_.copy_on(holder.machine, log, tail.epoch);
     return copy->empty() || (rounds != nullptr && rounds->covers(*copy));
   };
   if (!std::ranges::all_of(tail.next, has_copy)) return;
@@ -131,7 +131,7 @@ void LogSteering::seal(LogId log, Remedy remedy) {
   std::vector holders{tail.pair[0].machine, tail.pair[1].machine};
   if (plan_.any_up(holders)) holders = tail.holders();
   if (copy->end > tail.first) layout.sealed.push_back({tail.epoch, {tail.first, copy->end}, holders});
-  if (remedy == Remedy::catch_up && !choose_end(layout, witnesses, progress_.committed(log), false)) {
+  if (remedy == Remedy::catch_up && !choose_end(layout, holders_now, progress_.committed(log), false)) {
     layout.abandoned.push_back({tail.epoch, tail.pair, plan_.options.rounds});
   }
   tail = {.epoch = tail.epoch + 1, .first = copy->end, .pair = tail.next};
@@ -144,12 +144,12 @@ void LogSteering::steer_segment(LogId log, Segment& segment) {
   RoundSet anywhere;
   std::size_t able = 0;
   for (const MachineId machine : segment.holders) {
-    const RoundSet* rounds = census_.copy_on(machine, log, segment.epoch);
+    const RoundSet* rounds = detector_.copy_on(machine, log, segment.epoch);
     if (rounds != nullptr) anywhere.add(*rounds);
-    if (census_.is_leaving(machine)) continue;
+    if (detector_.is_leaving(machine)) continue;
     const bool is_whole = rounds != nullptr && rounds->covers(kept);
     if (is_whole) whole.push_back(machine);
-    able += is_whole || (plan_.machines[machine].up && !census_.short_of_disk(machine)) ? 1 : 0;
+    able += is_whole || (plan_.machines[machine].up && !detector_.short_of_disk(machine)) ? 1 : 0;
   }
   if (!anywhere.covers(kept) && recall_holder(log, segment, anywhere.missing(kept))) return;
   note_losses(log, segment);
@@ -158,14 +158,14 @@ void LogSteering::steer_segment(LogId log, Segment& segment) {
     segment.holders = {whole[0], whole[1]};
   } else if (able < 2 && plan_.any_up(segment.holders)) {
     const MachineId extra = pick(segment.holders, plan_.logs[log].tail.holders());
-    if (extra != kNoMachine && !census_.short_of_disk(extra)) segment.holders.push_back(extra);
+    if (extra != kNoMachine && !detector_.short_of_disk(extra)) segment.holders.push_back(extra);
   }
 }
 
 // Lists a former holder again, if it has kept some of the rounds that are wanted.
 bool LogSteering::recall_holder(LogId log, Segment& segment, const RoundSet& wanted) const {
   for (MachineId id = 0; id < plan_.machines.size(); ++id) {
-    const RoundSet* copy = census_.copy_on(id, log, segment.epoch);
+    const RoundSet* copy = detector_.copy_on(id, log, segment.epoch);
     const auto helps = [&](Rounds run) { return copy->next(run.first) < run.end; };
     if (copy == nullptr || std::ranges::none_of(wanted.runs(), helps)) continue;
     segment.holders.push_back(id);
@@ -179,7 +179,7 @@ void LogSteering::note_losses(LogId log, const Segment& segment) {
   RoundSet anywhere;
   bool all_answered = true;
   for (const MachineId machine : segment.holders) {
-    const RoundSet* rounds = census_.copy_on(machine, log, segment.epoch);
+    const RoundSet* rounds = detector_.copy_on(machine, log, segment.epoch);
     all_answered &= rounds != nullptr;
     if (rounds != nullptr) anywhere.add(*rounds);
   }

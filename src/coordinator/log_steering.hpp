@@ -14,8 +14,8 @@ enum class Remedy : std::uint8_t {
 
 class LogSteering {
  public:
-  // Changes `plan`, which the census has just updated.
-  LogSteering(Plan& plan, const Graph& graph, const Census& census, const Progress& progress);
+  // Changes `plan`, which the failure detector has just updated.
+  LogSteering(Plan& plan, const Graph& graph, const FailureDetector& detector, const Progress& progress);
 
   void open_all(const std::vector<MachineId>& backups);  // By log. One that is short of disk is passed over.
   void steer(LogId log, Remedy remedy);
@@ -33,7 +33,7 @@ class LogSteering {
 
   Plan& plan_;
   const Graph& graph_;
-  const Census& census_;
+  const FailureDetector& detector_;
   const Progress& progress_;
   std::vector<double> load_;  // By machine: the bytes that it writes in a round.
   std::size_t roomy_ = 0;     // Machines that are alive and have disk to spare.

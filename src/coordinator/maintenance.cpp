@@ -30,30 +30,31 @@ std::string set_standing(const std::string& name, Standing standing, Plan& plan)
   return {};
 }
 
-bool all_have_reported(const Plan& plan, const Census& census) {
+bool all_have_reported(const Plan& plan, const FailureDetector& detector) {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    if (plan.machines[id].up && census.latest(id) == nullptr) return false;
+    if (plan.machines[id].up && detector.latest(id) == nullptr) return false;
   }
   return true;
 }
 
 // Nodes go home only to a settled machine, so moving sooner would cost a second rewind.
-bool all_have_settled(const Plan& plan, const Census& census) {
+bool all_have_settled(const Plan& plan, const FailureDetector& detector) {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    if (census.takes_work(id) && !census.settled(id)) return false;
+    if (detector.takes_work(id) && !detector.settled(id)) return false;
   }
-  return all_have_reported(plan, census);
+  return all_have_reported(plan, detector);
 }
 
 }  // namespace
 
-std::string apply_maintenance(const Request& request, Plan& plan, const Census& census, const RunSteering* run) {
+std::string apply_maintenance(const Request& request, Plan& plan, const FailureDetector& detector,
+                              const RunSteering* run) {
   if (request.verb == Verb::set_standing) return set_standing(request.machine, request.standing, plan);
   if (plan.rebalance == request.submission) return {};
   if (plan.state != RunState::running) return "no observation is running; the next one will use every machine";
-  if (run == nullptr || census.workers() < 2 || !all_have_settled(plan, census)) return {};  // Not yet.
+  if (run == nullptr || detector.workers() < 2 || !all_have_settled(plan, detector)) return {};  // Not yet.
   plan.rebalance = request.submission;
-  run->rebalance(plan, census);
+  run->rebalance(plan, detector);
   return {};
 }
 
@@ -63,20 +64,20 @@ bool is_carried_out(const Request& request, const Plan& plan) {
   return id != kNoMachine && plan.standing(id) == request.standing;
 }
 
-void hand_over_if_better(Plan& plan, const Census& census) {
+void hand_over_if_better(Plan& plan, const FailureDetector& detector) {
   const MachineId self = plan.find_machine(plan.coordinator.name);
-  if (self == kNoMachine || !(census.is_alive(self) || census.rifts().set_aside().contains(self))) return;
+  if (self == kNoMachine || !(detector.is_alive(self) || detector.partitions().set_aside().contains(self))) return;
   const auto fitness = [&](MachineId id) {
     const bool dedicated = plan.machines[id].cores == 0 && plan.standing(id) == Standing::in_service;
-    if (!census.is_alive(id) || census.rifts().seems_deaf(id)) return 0;
-    return dedicated && (id == self || census.settled(id)) ? 2 : static_cast<int>(census.takes_work(id));
+    if (!detector.is_alive(id) || detector.partitions().seems_deaf(id)) return 0;
+    return dedicated && (id == self || detector.settled(id)) ? 2 : static_cast<int>(detector.takes_work(id));
   };
   MachineId best = self;
   for (MachineId id = 0; id < plan.machines.size(); ++id) best = fitness(id) > fitness(best) ? id : best;
   if (best != self) plan.coordinator = plan.machines[best];
 }
 
-std::string needed_for(MachineId machine, const Plan& plan, const Census& census, const RunSteering* run) {
+std::string needed_for(MachineId machine, const Plan& plan, const FailureDetector& detector, const RunSteering* run) {
   const auto among = [&](const std::vector<MachineId>& ids) { return std::ranges::count(ids, machine) > 0; };
   if (plan.coordinator.name == plan.machines[machine].name) return "coordinating";
   for (const LogLayout& log : plan.logs) {
@@ -84,15 +85,15 @@ std::string needed_for(MachineId machine, const Plan& plan, const Census& census
     if (std::ranges::any_of(log.sealed, among, &Segment::holders)) return "old rounds of " + log.title();
   }
   if (plan.state != RunState::running) return {};
-  if (run == nullptr || !all_have_reported(plan, census)) return "work that is still being counted";
+  if (run == nullptr || !all_have_reported(plan, detector)) return "work that is still being counted";
   for (NodeId node = 0; node < plan.placement.size(); ++node) {
     if (plan.placement[node] == machine) return "node " + run->graph().nodes[node].name;
   }
   const auto restoring = [&](MachineId id) {
-    return census.latest(id) == nullptr || census.latest(id)->started != plan.generation;
+    return detector.latest(id) == nullptr || detector.latest(id)->started != plan.generation;
   };
-  const bool has_pieces = run->cuts().needs_leavers() || std::ranges::any_of(plan.placement, restoring);
-  return census.is_alive(machine) && has_pieces ? "checkpoints" : "";
+  const bool has_snapshots = run->cuts().needs_leavers() || std::ranges::any_of(plan.placement, restoring);
+  return detector.is_alive(machine) && has_snapshots ? "checkpoints" : "";
 }
 
 }  // namespace tidelock

@@ -13,13 +13,14 @@ inline bool is_maintenance(const Request& request) {
 }
 
 // Changes `plan` as asked. Returns why not, or nothing. `run` is null until the graph has been loaded.
-std::string apply_maintenance(const Request& request, Plan& plan, const Census& census, const RunSteering* run);
+std::string apply_maintenance(const Request& request, Plan& plan, const FailureDetector& detector,
+                              const RunSteering* run);
 bool is_carried_out(const Request& request, const Plan& plan);
 
 // Names another coordinator in `plan`, if the present one is being drained, or a machine that only coordinates is up.
-void hand_over_if_better(Plan& plan, const Census& census);
+void hand_over_if_better(Plan& plan, const FailureDetector& detector);
 
 // What would suffer if the machine were switched off now, such as "node sum". Empty if nothing would.
-std::string needed_for(MachineId machine, const Plan& plan, const Census& census, const RunSteering* run);
+std::string needed_for(MachineId machine, const Plan& plan, const FailureDetector& detector, const RunSteering* run);
 
 }  // namespace tidelock

@@ -3,7 +3,7 @@
 // that says how much was on them.
 #pragma once
 
-#include "coordinator/census.hpp"
+#include "coordinator/failure_detector.hpp"
 
 namespace tidelock {
 
@@ -30,7 +30,7 @@ struct Progress {
   std::vector<NodeReport> nodes;
   std::vector<std::uint32_t> occupancies;
 
-  void update(const Plan& plan, const Graph& graph, const Census& census);
+  void update(const Plan& plan, const Graph& graph, const FailureDetector& detector);
   void raise_to(const Progress& other);  // Wherever that is of the same run, and further on.
   Round front() const { return furthest.empty() ? 0 : std::ranges::max(furthest); }
   Round committed(LogId log) const { return logs[log].committed; }

@@ -46,13 +46,13 @@ class ProgressNote {
     const Buffer value = encode(next_);
     store_.put(kProgressKey, value, revision_,
                life_.guard([this, value, served = waiting_.size()](PutResult result, Revision revision) {
-                 if (result == PutResult::conflict) return catch_up(served);
+                 if (result == PutResult::conflict) return reload(served);
                  if (result == PutResult::ok) take({revision, value});
                  finish(served);
                }));
   }
 
-  void catch_up(std::size_t served) {
+  void reload(std::size_t served) {
     store_.get(kProgressKey, kAbsent, life_.guard([this, served](const std::optional<Stored>& stored) {
       if (stored) take(*stored);
       if (stored && revision_ == kAbsent)

@@ -11,13 +11,13 @@ constexpr Duration kTrimPeriod = 2s;
 constexpr Duration kHolderGrace = 1s;        // Holders that are merely restarting are back by then.
 constexpr Duration kStragglerGrace = 300ms;  // For nodes on which the last saved round did not depend.
 
-std::vector<Candidate> candidates(const Plan& plan, const Census& census) {
+std::vector<Candidate> candidates(const Plan& plan, const FailureDetector& detector) {
   std::vector<Candidate> machines;
   machines.reserve(plan.machines.size());
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const Machine& machine = plan.machines[id];
     const std::string host = machine.address.substr(0, machine.address.rfind(':'));
-    machines.push_back({machine.name, machine.cores, census.takes_work(id), host});
+    machines.push_back({machine.name, machine.cores, detector.takes_work(id), host});
   }
   return machines;
 }
@@ -27,21 +27,21 @@ std::vector<Candidate> candidates(const Plan& plan, const Census& census) {
 RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress)
     : loop_(loop), graph_(std::move(graph)), progress_(std::move(progress)), cuts_(loop, graph_) {}
 
-void RunSteering::steer(Plan& plan, const Census& census) {
-  if (plan.state == RunState::starting && census.alive() >= plan.options.machines && census.workers() >= 2)
-    start(plan, census);
+void RunSteering::steer(Plan& plan, const FailureDetector& detector) {
+  if (plan.state == RunState::starting && detector.alive() >= plan.options.machines && detector.workers() >= 2)
+    start(plan, detector);
   if (plan.placement.empty()) return;
-  progress_.update(plan, *graph_, census);
-  weigh_evidence(plan, *graph_, cuts_.shape(), census, progress_);
-  cuts_.update(plan, census, progress_);
-  if (census.workers() < 2) return;  // Nothing can be saved on one machine.
+  progress_.update(plan, *graph_, detector);
+  weigh_evidence(plan, *graph_, cuts_.shape(), detector, progress_);
+  cuts_.update(plan, detector, progress_);
+  if (detector.workers() < 2) return;  // Nothing can be saved on one machine.
 
-  follow_catch_up(plan, *graph_, census, progress_);
-  if (plan.state == RunState::running) heed_reports(plan, census);
+  follow_catch_up(plan, *graph_, detector, progress_);
+  if (plan.state == RunState::running) heed_reports(plan, detector);
   if (plan.state == RunState::running && finished(plan)) plan.state = RunState::done;
-  if (plan.state == RunState::running) rewind_if_needed(plan, census);
-  if (!plan.ended()) trim(plan, census);  // What is left then stays put, to be exported.
-  LogSteering logs(plan, *graph_, census, progress_);
+  if (plan.state == RunState::running) rewind_if_needed(plan, detector);
+  if (!plan.ended()) trim(plan, detector);  // What is left then stays put, to be exported.
+  LogSteering logs(plan, *graph_, detector, progress_);
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     std::erase_if(plan.logs[log].abandoned, [&](const Abandoned& tail) { return forced_.contains({log, tail.epoch}); });
     logs.steer(log, remedy_for(plan, log));
@@ -58,10 +58,10 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
   return (can_replay || complete) && loop_.now() - closed_since >= kHolderGrace ? Remedy::catch_up : Remedy::wait;
 }
 
-void RunSteering::start(Plan& plan, const Census& census) const {
-  const std::vector<Candidate> machines = candidates(plan, census);
+void RunSteering::start(Plan& plan, const FailureDetector& detector) const {
+  const std::vector<Candidate> machines = candidates(plan, detector);
   plan.placement = plan.home = place(*graph_, machines, {});
-  LogSteering(plan, *graph_, census, progress_).open_all(place_backups(*graph_, machines, plan.placement));
+  LogSteering(plan, *graph_, detector, progress_).open_all(place_backups(*graph_, machines, plan.placement));
   plan.state = RunState::running;
   if (!plan.options.replay) return;
 
@@ -77,8 +77,8 @@ void RunSteering::start(Plan& plan, const Census& census) const {
 
 // Nodes go to their new homes as they would after a repair. A log that would be far from its node is closed, to reopen
 // beside it.
-void RunSteering::rebalance(Plan& plan, const Census& census) const {
-  plan.home = place(*graph_, candidates(plan, census), {});
+void RunSteering::rebalance(Plan& plan, const FailureDetector& detector) const {
+  plan.home = place(*graph_, candidates(plan, detector), {});
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     Tail& tail = plan.logs[log].tail;
     const bool beside = std::ranges::count(tail.pair, plan.home[graph_->log(log).node], &Holder::machine) > 0;
@@ -86,9 +86,9 @@ void RunSteering::rebalance(Plan& plan, const Census& census) const {
   }
 }
 
-void RunSteering::heed_reports(Plan& plan, const Census& census) const {
+void RunSteering::heed_reports(Plan& plan, const FailureDetector& detector) const {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    const Report* report = census.latest(id);
+    const Report* report = detector.latest(id);
     if (report == nullptr) continue;
     plan.halted |= report->broken == plan.generation;
     if (!report->failure.empty() && report->submission == plan.submission) {
@@ -103,7 +103,7 @@ void RunSteering::heed_reports(Plan& plan, const Census& census) const {
 }
 
 // Nodes stay where they are, or go home once home has been up for a while. The rest have lost their machine.
-std::vector<MachineId> RunSteering::placement_now(Plan& plan, const Census& census) const {
+std::vector<MachineId> RunSteering::placement_now(Plan& plan, const FailureDetector& detector) const {
   std::vector<MachineId> keep = plan.placement;
   for (NodeId node = 0; node < keep.size(); ++node) {
     const std::string& pin = graph_->nodes[node].machine;
@@ -111,25 +111,25 @@ std::vector<MachineId> RunSteering::placement_now(Plan& plan, const Census& cens
       plan.home[node] = plan.find_machine(pin);
     }
     const MachineId home = plan.home[node];
-    if (census.takes_work(home) && (census.settled(home) || plan.halted)) keep[node] = home;
-    if (!plan.machines[keep[node]].up || census.is_leaving(keep[node])) keep[node] = kNoMachine;
+    if (detector.takes_work(home) && (detector.settled(home) || plan.halted)) keep[node] = home;
+    if (!plan.machines[keep[node]].up || detector.is_leaving(keep[node])) keep[node] = kNoMachine;
   }
   return keep;
 }
 
-void RunSteering::rewind_if_needed(Plan& plan, const Census& census) const {
-  std::vector<MachineId> placement = placement_now(plan, census);
+void RunSteering::rewind_if_needed(Plan& plan, const FailureDetector& detector) const {
+  std::vector<MachineId> placement = placement_now(plan, detector);
   if (!plan.halted && !cuts_.wants_rewind() && placement == plan.placement) return;
   // A machine that has not spoken yet may have the best cut, or may be dead too.
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    if (plan.machines[id].up && census.latest(id) == nullptr) return;
+    if (plan.machines[id].up && detector.latest(id) == nullptr) return;
   }
   std::vector<Round> cuts;
   for (PartId part = 0; part < cuts_.shape().parts; ++part) {
     if (!cuts_.usable(part)) return;
     cuts.push_back(*cuts_.usable(part));
   }
-  if (std::ranges::count(placement, kNoMachine) > 0) placement = place(*graph_, candidates(plan, census), placement);
+  if (std::ranges::count(placement, kNoMachine) > 0) placement = place(*graph_, candidates(plan, detector), placement);
 
   plan.processes = progress_.processes;
   for (std::uint32_t& count : plan.processes) count = std::max(count, std::min(plan.generation, 1U));
@@ -153,7 +153,7 @@ Round RunSteering::round_now(const Plan& plan, NodeId node) const {
 
 // Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says.
 // So does input that its node has yet to read, or that its writer may yet resend, to be compared.
-void RunSteering::trim(Plan& plan, const Census& census) {
+void RunSteering::trim(Plan& plan, const FailureDetector& detector) {
   if (plan.options.retain == kForever) return;
   if (loop_.now() >= trim_turn_ends_) {
     trim_turn_ends_ = loop_.now() + kTrimPeriod;
@@ -167,7 +167,7 @@ void RunSteering::trim(Plan& plan, const Census& census) {
     const Round committed = progress_.committed(log);
     Round unwanted = committed - std::min(committed, plan.options.retain);
     if (graph_->is_feed(log)) {
-      const Holding* head = census.holding(plan.logs[log].tail.pair[0].machine, log);
+      const Holding* head = detector.holding(plan.logs[log].tail.pair[0].machine, log);
       unwanted = std::min(unwanted, head == nullptr ? 0 : head->heard);
       unwanted = std::min(unwanted, round_now(plan, graph_->log(log).node));
     }

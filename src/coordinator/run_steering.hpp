@@ -15,10 +15,10 @@ class RunSteering {
  public:
   RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress);
 
-  // Changes `plan`, which the census has just updated.
-  void steer(Plan& plan, const Census& census);
+  // Changes `plan`, which the failure detector has just updated.
+  void steer(Plan& plan, const FailureDetector& detector);
   // Spreads the graph afresh over the machines that take work, of which there must be one.
-  void rebalance(Plan& plan, const Census& census) const;
+  void rebalance(Plan& plan, const FailureDetector& detector) const;
   void force_seal(LogId log, Epoch epoch) { forced_.emplace(log, epoch); }
 
   const Graph& graph() const { return *graph_; }
@@ -26,12 +26,12 @@ class RunSteering {
   const CutKeeper& cuts() const { return cuts_; }
 
  private:
-  void start(Plan& plan, const Census& census) const;
-  void heed_reports(Plan& plan, const Census& census) const;
-  std::vector<MachineId> placement_now(Plan& plan, const Census& census) const;
-  void rewind_if_needed(Plan& plan, const Census& census) const;
+  void start(Plan& plan, const FailureDetector& detector) const;
+  void heed_reports(Plan& plan, const FailureDetector& detector) const;
+  std::vector<MachineId> placement_now(Plan& plan, const FailureDetector& detector) const;
+  void rewind_if_needed(Plan& plan, const FailureDetector& detector) const;
   Round round_now(const Plan& plan, NodeId node) const;
-  void trim(Plan& plan, const Census& census);
+  void trim(Plan& plan, const FailureDetector& detector);
   Remedy remedy_for(const Plan& plan, LogId log);
   bool finished(const Plan& plan);
 

@@ -5,12 +5,12 @@ namespace {
 
 // The last rounds to be acknowledged have no later record to vouch for them. If every surviving disk had such a round
 // whole, it may have been acknowledged, so its decay is a loss to report and not a torn tail to drop.
-Round end_of_decay(const Tail& tail, const std::array<Witness, 2>& witnesses, Round from, const RoundSet& sound) {
+Round end_of_decay(const Tail& tail, const std::array<TailHolder, 2>& holders_now, Round from, const RoundSet& sound) {
   Round written_end = kForever;
-  for (const Witness& witness : witnesses) {
-    if (witness.holding == nullptr || !witness.same_disk) continue;
-    RoundSet written = *witness.holding->copy_of(tail.epoch);
-    written.add(witness.holding->decayed);
+  for (const TailHolder& holder : holders_now) {
+    if (holder.holding == nullptr || !holder.same_disk) continue;
+    RoundSet written = *holder.holding->copy_of(tail.epoch);
+    written.add(holder.holding->decayed);
     written_end = std::min(written_end, written.reach(from));
   }
   return written_end == kForever ? from : std::max(from, sound.missing({from, written_end}).end());
@@ -18,7 +18,7 @@ Round end_of_decay(const Tail& tail, const std::array<Witness, 2>& witnesses, Ro
 
 }  // namespace
 
-std::optional<Rounds> choose_end(const LogLayout& log, const std::array<Witness, 2>& witnesses, Round committed,
+std::optional<Rounds> choose_end(const LogLayout& log, const std::array<TailHolder, 2>& holders_now, Round committed,
                                  bool forced) {
   const Tail& tail = log.tail;
   committed = std::max(committed, tail.first);
@@ -28,7 +28,7 @@ std::optional<Rounds> choose_end(const LogLayout& log, const std::array<Witness,
   Round trusted_end = kForever;
   RoundSet on_either;
   Round accounted_end = std::max({tail.first, log.trimmed, log.lost.end()});
-  for (const auto& [holding, same_process, same_disk] : witnesses) {
+  for (const auto& [holding, same_process, same_disk] : holders_now) {
     if (holding == nullptr) continue;
     ++answers;
     a_disk_survives |= same_disk;
@@ -44,13 +44,13 @@ std::optional<Rounds> choose_end(const LogLayout& log, const std::array<Witness,
   if (!forced && (answers < 2 || !a_disk_survives)) return std::nullopt;
   if (!forced && trusted == 0 && accounted_end < committed) return std::nullopt;
 
-  committed = std::max(committed, end_of_decay(tail, witnesses, committed, on_either));
+  committed = std::max(committed, end_of_decay(tail, holders_now, committed, on_either));
   // Below `committed`, a round that is missing was damaged, and is mended or reported. Above it, a round that neither
   // has was torn, and so was never acknowledged.
   Rounds copy{committed, std::max(committed, std::min(trusted_end, on_either.reach(committed)))};
   if (answers == 2) {
-    const auto reach = [&](const Witness& witness) { return witness.holding->copy_of(tail.epoch)->reach(committed); };
-    copy.first = std::min({copy.end, reach(witnesses[0]), reach(witnesses[1])});
+    const auto reach = [&](const TailHolder& holder) { return holder.holding->copy_of(tail.epoch)->reach(committed); };
+    copy.first = std::min({copy.end, reach(holders_now[0]), reach(holders_now[1])});
   }
   return copy;
 }

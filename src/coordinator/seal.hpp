@@ -14,15 +14,15 @@
 namespace tidelock {
 
 // One of the pair.
-struct Witness {
+struct TailHolder {
   const Holding* holding = nullptr;  // Null unless it has fenced the tail.
   bool same_process = false;
   bool same_disk = false;
 };
 
 // The rounds that must be copied to the next pair before it opens; the segment ends where they do. Nothing if the
-// witnesses are not enough, unless `forced`. `committed` is a lower bound known from elsewhere.
-std::optional<Rounds> choose_end(const LogLayout& log, const std::array<Witness, 2>& witnesses, Round committed,
+// holders_now are not enough, unless `forced`. `committed` is a lower bound known from elsewhere.
+std::optional<Rounds> choose_end(const LogLayout& log, const std::array<TailHolder, 2>& holders_now, Round committed,
                                  bool forced);
 
 }  // namespace tidelock

@@ -36,7 +36,7 @@ inline constexpr Reasons kRoomForInput = 2;
 // For a node's inputs and ports, counted together. Rings that share a bit may wake it early, which is harmless.
 constexpr Reasons reason_for_ring(std::size_t index) { return 4U << index % 30; }
 
-// A node's part in the rota.
+// A node's part in the scheduler.
 struct Seat {
   std::atomic<std::int32_t> pid;
   std::atomic<std::uint32_t> called;  // 1 once it may start its next turn.
@@ -46,13 +46,13 @@ struct Seat {
   std::atomic<BellId> branch_begin;  // The bells of its branch, or just its own.
   std::atomic<BellId> branch_end;
 
-  bool taken() const { return pid != 0; }  // Never, on a machine with no rota.
+  bool taken() const { return pid != 0; }  // Never, on a machine with no scheduler.
 };
 
-struct RotaPlace {
+struct SchedulerPlace {
   std::uint64_t offset = 0;
   std::uint32_t first_core = 0;  // Among the machine's.
-  std::uint32_t cores = 0;       // 0 if there is no rota.
+  std::uint32_t cores = 0;       // 0 if there is no scheduler.
   BellId bells = 0;
 };
 
@@ -79,7 +79,7 @@ struct alignas(kCacheLine) RegionHeader {
   std::atomic<bool> superseded;
   std::atomic<std::int64_t> schedule_origin_ns;  // On this machine's clock.
   std::atomic<Round> gate;                       // Under barrier pacing, rounds below it may run.
-  RotaPlace rota;
+  SchedulerPlace scheduler;
   LoanPlace loans;
 };
 
@@ -108,7 +108,7 @@ class Region : public SharedMemory {
     if (bell(id).strike_off(happened)) wake(id);
   }
 
-  // Keeps a frozen node from holding up the rota. The agent calls this many times a second.
+  // Keeps a frozen node from holding up the scheduler. The agent calls this many times a second.
   virtual void tend() = 0;
   // Tells the nodes to let go.
   virtual void supersede(BellId bells) = 0;

@@ -4,17 +4,17 @@
 
 namespace tidelock {
 
-Rota RegionView::rota() {
-  return {*this, [this](BellId node, Rota::Core core) { call(node, core); }};
+Scheduler RegionView::scheduler() {
+  return {*this, [this](BellId node, Scheduler::Core core) { call(node, core); }};
 }
 
 void RegionView::enter(BellId self, Bells branch, int pid) {
   self_ = self;
-  if (!has_rota()) return;
+  if (!has_scheduler()) return;
   Seat& seat = bell(self).seat;
   seat.branch_begin = branch.begin;
   seat.branch_end = branch.end;
-  seat.core = branch.begin * header().rota.cores / header().rota.bells;
+  seat.core = branch.begin * header().scheduler.cores / header().scheduler.bells;
   seat.pid = pid;
 }
 
@@ -22,15 +22,15 @@ void RegionView::wake(BellId id) {
   const Seat& seat = bell(id).seat;
   if (seat.taken()) {
     // A reader is best run where its frames have just been written.
-    rota().make_ready(id, core_ && id > self_ ? *core_ : seat.core.load());
-    if (!core_) rota().staff_an_idle_core();
+    scheduler().make_ready(id, core_ && id > self_ ? *core_ : seat.core.load());
+    if (!core_) scheduler().staff_an_idle_core();
   } else if (id < kFirstNodeBell || id != self_) {
     rouse(id);
   }
 }
 
 // The call is written down before the slow steps, so that tend() can finish it if this process is frozen in one.
-void RegionView::call(BellId node, Rota::Core core) {
+void RegionView::call(BellId node, Scheduler::Core core) {
   Seat& seat = bell(node).seat;
   const bool moves = seat.core != core || !seat.pinned;
   if (moves) {
@@ -40,15 +40,15 @@ void RegionView::call(BellId node, Rota::Core core) {
   seat.called = 1;
   if (header().superseded)
     return;  // All are awake, and the pid may be that of a node with another seat, or a stranger's.
-  if (moves) pin(seat.pid, header().rota.first_core + core);
+  if (moves) pin(seat.pid, header().scheduler.first_core + core);
   if (node == self_) return;
-  // A core that the rota left idle may be running other work, which will not hand it over.
+  // A core that the scheduler left idle may be running other work, which will not hand it over.
   if (core != core_) let_preempt(node);
   rouse(node);
 }
 
 void RegionView::give_up_core() {
-  if (core_) rota().hand_over(self_, *core_);
+  if (core_) scheduler().hand_over(self_, *core_);
   core_.reset();
 }
 
@@ -62,23 +62,23 @@ std::optional<RegionView::Wait> RegionView::must_wait() {
     return header().superseded ? std::nullopt : std::optional(Wait{&mine.seat.called, 0});
   }
   core_ = mine.seat.core;
-  rota().staff_an_idle_core();
+  scheduler().staff_an_idle_core();
   return std::nullopt;
 }
 
 void RegionView::carry_on() {
-  if (core_) rota().staff_an_idle_core();
+  if (core_) scheduler().staff_an_idle_core();
 }
 
 void RegionView::tend() {
-  if (!has_rota()) return;
-  for (BellId node = kFirstNodeBell; node < header().rota.bells; ++node) {
+  if (!has_scheduler()) return;
+  for (BellId node = kFirstNodeBell; node < header().scheduler.bells; ++node) {
     if (bell(node).seat.called != 0) rouse(node);
   }
-  rota().reclaim_stuck_cores();
+  scheduler().reclaim_stuck_cores();
 }
 
-// Nodes on the rota are woken all at once, since one that is frozen would never pass its core on.
+// Nodes on the scheduler are woken all at once, since one that is frozen would never pass its core on.
 void RegionView::supersede(BellId bells) {
   header().superseded = true;
   for (BellId node = kFirstNodeBell; node < bells; ++node) {

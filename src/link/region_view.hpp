@@ -1,13 +1,13 @@
 // One process's view of a region: how it wakes the others, and how a node sleeps between its turns.
 //
-// A node that is on the rota is not woken when its bell has no reasons left, but only once it has been given a core.
-// A subclass supplies what takes an operating system, and a node's driver sleeps like this:
+// A node that is on the scheduler is not woken when its bell has no reasons left, but only once it has been given a
+// core. A subclass supplies what takes an operating system, and a node's driver sleeps like this:
 //
 //   give_up_core();
 //   while (const auto wait = must_wait()) if (sleeping on `wait` ran out of time) time_is_up();
 #pragma once
 
-#include "link/rota.hpp"
+#include "link/scheduler.hpp"
 
 namespace tidelock {
 
@@ -24,7 +24,7 @@ class RegionView : public Region {
 
   // The rest is for a node's process.
   void enter(BellId self, Bells branch, int pid);
-  bool has_rota() const { return header().rota.cores > 0; }
+  bool has_scheduler() const { return header().scheduler.cores > 0; }
   void give_up_core();
   // Nothing once the node's next turn has begun.
   std::optional<Wait> must_wait();
@@ -42,11 +42,11 @@ class RegionView : public Region {
 
  private:
   void wake(BellId id) override;
-  Rota rota();
-  void call(BellId node, Rota::Core core);
+  Scheduler scheduler();
+  void call(BellId node, Scheduler::Core core);
 
   BellId self_ = kAgentBell;
-  std::optional<Rota::Core> core_;  // That this node holds.
+  std::optional<Scheduler::Core> core_;  // That this node holds.
 };
 
 }  // namespace tidelock

@@ -1,7 +1,7 @@
 // Reads everything that a machine holds, slowly and for ever, so that damage is found while the other copy is sound.
 #pragma once
 
-#include "log/mender.hpp"
+#include "log/repairer.hpp"
 
 namespace tidelock {
 
@@ -36,7 +36,7 @@ class Scrubber {
     return turns_given_ > 0;
   }
 
-  // Reading is all it takes: a replica forgets what is damaged, and the mender fetches it again.
+  // Reading is all it takes: a replica forgets what is damaged, and the repairer fetches it again.
   void read_next() {
     if (turns_owed_ > 0) return void(--turns_owed_);
     if (!reading_.expired() || gives_way()) return;

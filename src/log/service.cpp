@@ -7,7 +7,7 @@ constexpr Duration kTickPeriod = 500ms;
 
 LogService::LogService(LogHost host)
     : host_(std::move(host)),
-      mender_(host_, logs_),
+      repairer_(host_, logs_),
       scrubber_(host_, logs_),
       ticker_(host_.access.loop, kTickPeriod, [this] {
         for (auto& [log, held] : logs_) held.tick();
@@ -42,7 +42,7 @@ void LogService::follow_directory() {
     }
   }
   for (auto& [log, held] : logs_) held.follow_layout();
-  mender_.look();
+  repairer_.look();
 }
 
 HeldLog* LogService::find(RunId run, LogId log) {
@@ -111,8 +111,8 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
   if (head != nullptr && spectator) head->note_audience();
   Buffers recent = head != nullptr ? head->recent(rounds) : Buffers{};
   if (!recent.empty() && (request.follow || spectator)) return session.reply(answer, std::move(recent));
-  // A mender gets what is on the disk, so that damage to one copy has the other one looked at. If that is damaged too,
-  // memory may have the last copy.
+  // A repairer gets what is on the disk, so that damage to one copy has the other one looked at. If that is damaged
+  // too, memory may have the last copy.
   replica->read(rounds, session.request.guard([&session, answer, recent](const Buffer& records) {
     session.reply(answer, records.empty() ? recent : Buffers{records});
   }));

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "core/sessions.hpp"
-#include "log/mender.hpp"
+#include "log/repairer.hpp"
 #include "log/scrubber.hpp"
 
 namespace tidelock {
@@ -34,7 +34,7 @@ class LogService {
   LogHost host_;
   HeldLogs logs_;
   Sessions<Session> sessions_;  // Readers, and connections that have not yet said what they are for.
-  Mender mender_;
+  Repairer repairer_;
   Scrubber scrubber_;
   Ticker ticker_;
 };

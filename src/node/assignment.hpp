@@ -39,7 +39,7 @@ struct Outlet {
   TL_FIELDS(ring, holds_back, lag)
 };
 
-// For each generation, with its region and the node's piece of the cut.
+// For each generation, with its region and the node's snapshot of the cut.
 struct Assignment {
   Generation generation = 0;
   Round cut = 0;
@@ -52,7 +52,7 @@ struct Assignment {
   std::optional<Outlet> outlet;
   TL_FIELDS(generation, cut, end, clock, bell, inputs, ports, nodes_per_core, outlet)
 
-  // The nodes that the rota keeps on one core with this one.
+  // The nodes that the scheduler keeps on one core with this one.
   Bells branch() const {
     if (!outlet) return {bell, bell + 1};
     return {outlet->ring.writer - outlet->ring.branch_bells, outlet->ring.writer + 1};

@@ -5,7 +5,7 @@
 
 #include "core/checksum.hpp"
 #include "node/assignment.hpp"
-#include "node/slate.hpp"
+#include "node/control_block.hpp"
 
 namespace tidelock {
 

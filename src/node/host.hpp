@@ -1,7 +1,7 @@
 // A machine's processes and shared memory, as an agent is handed them. No callback runs inside the call that caused it.
 #pragma once
 
-#include "checkpoint/piece.hpp"
+#include "checkpoint/snapshot.hpp"
 #include "core/loop.hpp"
 #include "node/assignment.hpp"
 
@@ -24,9 +24,9 @@ class NodeProcess {
   virtual int pid() const = 0;
   virtual bool frozen() const = 0;  // Stopped by a signal.
   // The node takes this up once its present region has been superseded.
-  virtual void assign(const Assignment& assignment, const RegionPtr& region, const Buffer& piece) = 0;
+  virtual void assign(const Assignment& assignment, const RegionPtr& region, const Buffer& snapshot) = 0;
 
-  std::function<void(Piece)> on_piece;
+  std::function<void(Snapshot)> on_snapshot;
   std::function<void(NodeExit)> on_exit;
 };
 
@@ -43,9 +43,9 @@ class Host {
 
   // These throw Failure if the machine lacks the memory or the descriptors.
   virtual RegionPtr make_region(std::size_t bytes) = 0;
-  virtual std::shared_ptr<SharedMemory> make_slate(std::size_t bytes) = 0;
+  virtual std::shared_ptr<SharedMemory> make_control_block(std::size_t bytes) = 0;
   virtual std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
-                                                  const std::shared_ptr<SharedMemory>& slate) = 0;
+                                                  const std::shared_ptr<SharedMemory>& control) = 0;
   virtual std::unique_ptr<FeederProcess> start_feeder(RunId run, const std::vector<LogId>& feeds) = 0;
   virtual void start_relay(RelayJob job) = 0;
 

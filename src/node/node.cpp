@@ -17,17 +17,17 @@ void count(std::atomic<std::uint64_t>& counter) { counter.store(counter.load(kRe
 
 }  // namespace
 
-Node::Node(NodeSetup setup, const StageType& type, SharedMemory& slate, Checkpointer checkpointer)
+Node::Node(NodeSetup setup, const StageType& type, SharedMemory& control, Checkpointer checkpointer)
     : setup_(std::move(setup)),
       type_(type),
-      slate_(slate.at<Slate>(0)),
-      fingerprints_(setup_.audited ? &slate.at<Fingerprints>(sizeof(Slate)) : nullptr),
+      control_(control.at<ControlBlock>(0)),
+      fingerprints_(setup_.audited ? &control.at<Fingerprints>(sizeof(ControlBlock)) : nullptr),
       checkpointer_(std::move(checkpointer)) {
   for (const std::size_t size : setup_.input_bytes) input_frames_.push_back({nullptr, size});
   for (const std::size_t size : setup_.port_bytes) port_frames_.push_back({nullptr, size});
 }
 
-void Node::assign(Assignment assignment, RegionPtr region, ByteView piece, Time now) {
+void Node::assign(Assignment assignment, RegionPtr region, ByteView snapshot, Time now) {
   assignment_ = std::move(assignment);
   region_ = std::move(region);
   inputs_.clear();
@@ -38,15 +38,15 @@ void Node::assign(Assignment assignment, RegionPtr region, ByteView piece, Time 
   outlet_.reset();
   if (assignment_.outlet && assignment_.outlet->holds_back) outlet_.emplace(*region_, assignment_.outlet->ring);
   round_ = published_ = goal_ = assignment_.cut == 0 ? 0 : assignment_.cut + setup_.cut_offset;
-  slate_.cut_taken = assignment_.cut;
-  slate_.round = round_;
-  slate_.generation = assignment_.generation;
+  control_.cut_taken = assignment_.cut;
+  control_.round = round_;
+  control_.generation = assignment_.generation;
 
   if (!stage_ || assignment_.cut == 0) {
     stage_.reset();
     stage_ = type_.make({setup_.spec.params, setup_.input_bytes, setup_.port_bytes});
   }
-  if (assignment_.cut != 0) restore(piece);
+  if (assignment_.cut != 0) restore(snapshot);
   gauges_.clear();
   for (const Ring& ring : inputs_) gauges_.emplace_back(Gauge::End::reader, ring.place().slots);
   for (const Ring& ring : ports_) gauges_.emplace_back(Gauge::End::writer, ring.place().slots);
@@ -54,23 +54,23 @@ void Node::assign(Assignment assignment, RegionPtr region, ByteView piece, Time 
   publish();
 }
 
-void Node::restore(ByteView piece) {
+void Node::restore(ByteView snapshot) {
   for (std::size_t port = 0; port < ports_.size(); ++port) {
     const RingEnd& end = assignment_.ports[port];
     for (Round frame = round_ + end.delay - end.held; frame < round_ + end.delay; ++frame) {
-      TL_ASSERT(piece.size() >= end.ring.frame_bytes);
-      std::memcpy(ports_[port].slot(frame), piece.data(), end.ring.frame_bytes);
-      piece = piece.subspan(end.ring.frame_bytes);
+      TL_ASSERT(snapshot.size() >= end.ring.frame_bytes);
+      std::memcpy(ports_[port].slot(frame), snapshot.data(), end.ring.frame_bytes);
+      snapshot = snapshot.subspan(end.ring.frame_bytes);
     }
   }
-  if (!restore_state(*stage_, piece)) throw Failure("the stage's state() lists other fields than when it was saved");
+  if (!restore_state(*stage_, snapshot)) throw Failure("the stage's state() lists other fields than when it was saved");
 }
 
 // The frames that a link holds at the cut are the last that this node wrote, so they are still in their slots.
 void Node::checkpoint_if_wanted() {
-  const Round cut = slate_.cut_wanted.load(kRelaxed);
-  if (cut == 0 || round_ != cut + setup_.cut_offset || slate_.cut_taken.load(kRelaxed) == cut) return;
-  slate_.cut_taken = cut;
+  const Round cut = control_.cut_wanted.load(kRelaxed);
+  if (cut == 0 || round_ != cut + setup_.cut_offset || control_.cut_taken.load(kRelaxed) == cut) return;
+  control_.cut_taken = cut;
   std::vector<std::byte> frames;
   for (std::size_t port = 0; port < ports_.size(); ++port) {
     const RingEnd& end = assignment_.ports[port];
@@ -133,13 +133,13 @@ void Node::tick(Time now) {
   tick_ = clock_->tick({now, origin, round_, possible, read_links()});
   const Round due = std::min({tick_.due, assignment_.end, round_ + clock_->rounds_per_tick()});
   goal_ = std::min(due, possible);
-  count(slate_.ticks);
-  if (possible < due) count(slate_.stalled_ticks);
+  count(control_.ticks);
+  if (possible < due) count(control_.stalled_ticks);
 }
 
 Round Node::begin_turn(Time now) {
   bell().waiting_for.store(kAwake, kRelaxed);
-  slate_.hold.store(Hold::none, kRelaxed);
+  control_.hold.store(Hold::none, kRelaxed);
   turn_began_ = now;
   if (round_ >= goal_) tick(now);
 
@@ -168,7 +168,7 @@ void Node::run_round() {
   const Step step{round_, input_frames_, port_frames_};
   stage_->step(step);
   if (fingerprints_ != nullptr) audit(setup_, *fingerprints_, step);
-  slate_.round.store(++round_, std::memory_order_release);
+  control_.round.store(++round_, std::memory_order_release);
 }
 
 // Credits first, so that a link from a node to itself is never seen to hold too much.
@@ -191,14 +191,14 @@ std::optional<Sleep> Node::end_turn(Time now) {
   if (round_ > published_) {
     clock_->note_work(round_ - published_, now - turn_began_);
     publish();
-    slate_.capacity.store(static_cast<float>(clock_->capacity()), kRelaxed);
+    control_.capacity.store(static_cast<float>(clock_->capacity()), kRelaxed);
   }
   const bool on_time = round_ >= tick_.due && round_ < assignment_.end && tick_.next > now;
   const Limit tightest = on_time ? Limit{round_, Hold::clock, 0, kClock} : limit();
   if (tightest.round > round_) return std::nullopt;
 
-  slate_.hold.store(tightest.hold, kRelaxed);
-  slate_.held_by.store(tightest.end, kRelaxed);
+  control_.hold.store(tightest.hold, kRelaxed);
+  control_.held_by.store(tightest.end, kRelaxed);
   bell().waiting_for = tightest.blockers;
   // The agent or a neighbour may have moved before it could see the bell.
   const Reasons still = superseded() ? kAwake : on_time ? kClock : limit().blockers;

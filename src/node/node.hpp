@@ -7,7 +7,7 @@
 #include "clock/clock.hpp"
 #include "link/loans.hpp"
 #include "node/assignment.hpp"
-#include "node/slate.hpp"
+#include "node/control_block.hpp"
 
 namespace tidelock {
 
@@ -18,13 +18,13 @@ struct Sleep {
 
 class Node {
  public:
-  // Makes a piece of the frames and the stage's state, and gives it to the agent. Both change once this returns.
+  // Makes a snapshot of the frames and the stage's state, and gives it to the agent. Both change once this returns.
   using Checkpointer = std::function<void(Round cut, ByteView frames, Stage& stage)>;
 
-  Node(NodeSetup setup, const StageType& type, SharedMemory& slate, Checkpointer checkpointer);
+  Node(NodeSetup setup, const StageType& type, SharedMemory& control, Checkpointer checkpointer);
 
   // Starts a generation from its cut. Both a first start and a rewind.
-  void assign(Assignment assignment, RegionPtr region, ByteView piece, Time now);
+  void assign(Assignment assignment, RegionPtr region, ByteView snapshot, Time now);
   bool superseded() const { return region_->header().superseded.load(); }
   Bell& bell() const { return region_->bell(assignment_.bell); }
 
@@ -42,7 +42,7 @@ class Node {
     Reasons blockers = kAwake;  // All that keep it from its next round.
   };
 
-  void restore(ByteView piece);
+  void restore(ByteView snapshot);
   ClockSite site() const;
   Limit limit() const;
   Gauge& port_gauge(std::size_t port) { return gauges_[inputs_.size() + port]; }
@@ -55,7 +55,7 @@ class Node {
 
   NodeSetup setup_;
   const StageType& type_;
-  Slate& slate_;
+  ControlBlock& control_;
   Fingerprints* fingerprints_;
   Checkpointer checkpointer_;
   std::unique_ptr<Stage> stage_;

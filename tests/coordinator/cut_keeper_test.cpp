@@ -34,15 +34,15 @@ struct LaterCut : testing::Test {
 
   // Over the next 300 ms, in which the node runs a round each millisecond.
   bool leads_to_a_rewind(Round cut) {
-    Census census(loop, plan, 0);
+    FailureDetector detector(loop, plan, 0);
     Report report{.machine = plan.machines[0], .revision = 1, .run = plan.run, .started = plan.generation};
-    report.shelf = {{kStart, true, {0}}, {cut, true, {0}}};
+    report.checkpoints = {{kStart, true, {0}}, {cut, true, {0}}};
     Progress progress{.logs = {{.committed = cut}}};
     for (; world.now() < 300ms && !keeper.wants_rewind(); world.run_for(25ms)) {
-      census.hear(report);
-      census.update(plan, report.revision);
+      detector.hear(report);
+      detector.update(plan, report.revision);
       progress.nodes = {{.generation = plan.generation, .round = kStart + world.now() / 1ms}};
-      keeper.update(plan, census, progress);
+      keeper.update(plan, detector, progress);
     }
     return keeper.wants_rewind();
   }
@@ -52,7 +52,7 @@ TEST_F(LaterCut, IsNotWorthARewindIfTheNodeWillSoonBeThere) { EXPECT_FALSE(leads
 TEST_F(LaterCut, IsWorthARewindIfItSavesALongReplay) { EXPECT_TRUE(leads_to_a_rewind(kStart + 100'000)); }
 
 // Two machines have a cut for every 100 rounds up to 1,000, and 250 rounds are to be retained.
-std::vector<Round> landmarks_when_trimmed_to(Round trimmed) {
+std::vector<Round> retained_when_trimmed_to(Round trimmed) {
   World world{1, Weather{}};
   Loop& loop = world.add_computer("a").spawn("agent").loop();
   Plan plan;
@@ -61,24 +61,24 @@ std::vector<Round> landmarks_when_trimmed_to(Round trimmed) {
   plan.logs = {{.trimmed = trimmed}};
   plan.placement = {0};
   plan.options.retain = 250;
-  Census census(loop, plan, 0);
+  FailureDetector detector(loop, plan, 0);
   for (const Machine& machine : plan.machines) {
     Report report{.machine = machine, .revision = 1, .run = plan.run};
-    for (Round cut = 100; cut <= 1000; cut += 100) report.shelf.push_back({cut, true, {0}});
-    census.hear(report);
+    for (Round cut = 100; cut <= 1000; cut += 100) report.checkpoints.push_back({cut, true, {0}});
+    detector.hear(report);
   }
-  census.update(plan, 1);
+  detector.update(plan, 1);
   CutKeeper keeper{loop, std::make_shared<Graph>(parse_graph(kGraph, "one.toml", built_in_stages()))};
-  keeper.update(plan, census, {.logs = {{.committed = 1000}}, .nodes = {{}}});
-  return keeper.directives()[0].landmarks;
+  keeper.update(plan, detector, {.logs = {{.committed = 1000}}, .nodes = {{}}});
+  return keeper.directives()[0].retained;
 }
 
-TEST(Landmarks, AreSpreadOverWhatIsRetained) {
-  EXPECT_EQ(landmarks_when_trimmed_to(750), (std::vector<Round>{800, 900, 1000}));
+TEST(RetainedCuts, AreSpreadOverWhatIsRetained) {
+  EXPECT_EQ(retained_when_trimmed_to(750), (std::vector<Round>{800, 900, 1000}));
 }
 
-TEST(Landmarks, AreTheOldestAndTheNewestFewWhileTrimmingLags) {
-  EXPECT_EQ(landmarks_when_trimmed_to(150), (std::vector<Round>{200, 700, 800, 900, 1000}));
+TEST(RetainedCuts, AreTheOldestAndTheNewestFewWhileTrimmingLags) {
+  EXPECT_EQ(retained_when_trimmed_to(150), (std::vector<Round>{200, 700, 800, 900, 1000}));
 }
 
 }  // namespace

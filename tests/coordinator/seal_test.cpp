@@ -11,24 +11,24 @@ namespace {
 struct ChooseEnd : testing::Test {
   LogLayout log{.tail = {.epoch = 4, .first = 100}};
   const Tail& tail = log.tail;
-  const Witness absent{};
+  const TailHolder absent{};
   std::deque<Holding> holdings;
 
-  Witness restarted(std::initializer_list<Rounds> sound, Round mark = 0, Rounds decayed = {}) {
+  TailHolder restarted(std::initializer_list<Rounds> sound, Round mark = 0, Rounds decayed = {}) {
     Holding& holding = holdings.emplace_back(Holding{.copies = {{tail.epoch}}, .committed = mark, .fenced = true});
     for (const Rounds run : sound) holding.copies[0].rounds.add(run);
     holding.decayed.add(decayed);
     return {&holding, false, true};
   }
-  Witness running(Round synced_end) {
+  TailHolder running(Round synced_end) {
     restarted({{tail.first, synced_end}});
     holdings.back().synced_end = synced_end;
     return {&holdings.back(), true, true};
   }
-  Witness emptied() { return {restarted({}).holding, false, false}; }
+  TailHolder emptied() { return {restarted({}).holding, false, false}; }
 
   // "first..end" of what must be copied, which must not depend on which of the two was the head.
-  std::string choose(const Witness& one, const Witness& other, Round committed = 0, bool forced = false) const {
+  std::string choose(const TailHolder& one, const TailHolder& other, Round committed = 0, bool forced = false) const {
     const auto copy = choose_end(log, {one, other}, committed, forced);
     EXPECT_EQ(copy, choose_end(log, {other, one}, committed, forced));
     return copy ? std::to_string(copy->first) + ".." + std::to_string(copy->end) : "wait";
@@ -92,7 +92,7 @@ TEST_F(ChooseEnd, LastRoundsThatDecayedOnBothDisksStayInTheLog) {
 }
 
 TEST_F(ChooseEnd, SoundRoundsBeyondADecayedOneAreKept) {
-  const Witness holed = restarted({{100, 145}, {146, 150}}, 0, {145, 146});
+  const TailHolder holed = restarted({{100, 145}, {146, 150}}, 0, {145, 146});
   EXPECT_EQ(choose(holed, holed), "150..150");
 }
 

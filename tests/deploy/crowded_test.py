@@ -1,4 +1,4 @@
-"""Machines with far more nodes than cores, where nodes take turns by a rota and links borrow their memory."""
+"""Machines with far more nodes than cores, where nodes take turns by a scheduler and links borrow their memory."""
 import os
 import random
 import signal

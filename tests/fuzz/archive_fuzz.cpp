@@ -40,7 +40,7 @@ struct SmallObservation final : SavedObservation {
     }
   }
   std::vector<Round> cuts(PartId /*part*/) override { return {}; }
-  std::vector<Piece> pieces(Round /*cut*/, const std::vector<NodeId>& /*nodes*/) override { return {}; }
+  std::vector<Snapshot> snapshots(Round /*cut*/, const std::vector<NodeId>& /*nodes*/) override { return {}; }
 
   Plan logs{{.logs = std::vector<LogLayout>(2)}};
 };

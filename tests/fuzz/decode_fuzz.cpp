@@ -1,4 +1,4 @@
-// Any bytes are either refused, in memory in proportion to their size, or give a plan, a status or pieces that their
+// Any bytes are either refused, in memory in proportion to their size, or give a plan, a status or snapshots that their
 // users can take.
 #include "checkpoint/bundle.hpp"
 #include "core/checksum.hpp"
@@ -52,7 +52,7 @@ void use_status(const Buffer& bytes) {
 // The index gets its checksum back, as it would from a hostile writer.
 void use_bundle(Draw& draw) {
   const Buffer state = draw.bytes();
-  Buffers parts = make_bundle(1, std::vector<Piece>(draw.below(4), {5, 0, checksum(state.view()), state}));
+  Buffers parts = make_bundle(1, std::vector<Snapshot>(draw.below(4), {5, 0, checksum(state.view()), state}));
   parts[1] = something_like(parts[1], draw);
   const std::array<std::uint32_t, 3> preamble{1, static_cast<std::uint32_t>(parts[1].size()),
                                               checksum(parts[1].view())};
@@ -62,9 +62,9 @@ void use_bundle(Draw& draw) {
   BundleReader reader(1);
   for (std::size_t end = 0; end < cut_short.size(); end += 1 + draw.below(16))
     reader.check(cut_short.view().first(end));
-  const std::vector<Piece> pieces = reader.pieces(cut_short);
-  TL_ASSERT(pieces.size() == open_bundle(1, cut_short).size());
-  for (const Piece& piece : pieces) TL_ASSERT(checksum(piece.bytes.view()) == piece.sum);
+  const std::vector<Snapshot> snapshots = reader.snapshots(cut_short);
+  TL_ASSERT(snapshots.size() == open_bundle(1, cut_short).size());
+  for (const Snapshot& snapshot : snapshots) TL_ASSERT(checksum(snapshot.bytes.view()) == snapshot.sum);
 }
 
 }  // namespace

@@ -16,7 +16,7 @@ void spoil(sim::Drive::Image& files, RunId run, Draw& draw) {
     case 0: content.resize(at); break;
     case 1: content.insert(at, draw.bytes().text()); break;
     case 2: content.replace(at, 4, draw.ConsumeBytesAsString(4)); break;
-    case 3: files[Shelf::folder(run) + "/x" + std::to_string(draw.below(4))] = content; break;
+    case 3: files[CheckpointStore::folder(run) + "/x" + std::to_string(draw.below(4))] = content; break;
     default: files[LogFileName{draw.make<LogId>(), draw.make<Epoch>(), draw.make<Round>()}.path(run)] = content;
   }
 }

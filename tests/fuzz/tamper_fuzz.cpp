@@ -1,5 +1,5 @@
 // Some of the messages that agents and clients really send each other arrive with one field changed: reports,
-// directives, plans, frames, credits, records and pieces. That may ruin the observation, but not crash a process.
+// directives, plans, frames, credits, records and snapshots. That may ruin the observation, but not crash a process.
 #include <set>
 
 #include "draw.hpp"
@@ -45,7 +45,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   };
   try {
     small.world.run_for(300ms);
-    small.cluster.machines()[1].computer().kill_all();  // For plans, seals and pieces that move.
+    small.cluster.machines()[1].computer().kill_all();  // For plans, seals and snapshots that move.
     small.world.run_for(300ms);
   } catch (const Failure&) {  // A feeder has been told that its frames are refused.
   } catch (const Malformed& error) {

@@ -2,7 +2,7 @@
 
 #include "cluster/sim_memory.hpp"
 #include "link/loans.hpp"
-#include "link/rota.hpp"
+#include "link/scheduler.hpp"
 
 namespace tidelock {
 namespace {
@@ -12,33 +12,33 @@ using testing::IsEmpty;
 using testing::Pair;
 
 // Two cores, and branches of ten bells each.
-struct RotaTest : testing::Test {
+struct SchedulerTest : testing::Test {
   static constexpr BellId kBells = 200;
   sim::SimRegion region{64 * kKiB};
-  std::vector<std::pair<BellId, Rota::Core>> resumed;
+  std::vector<std::pair<BellId, Scheduler::Core>> resumed;
 
-  RotaTest() {
-    region.header().rota = {Region::offset_of(kBells), 0, 2, kBells};
+  SchedulerTest() {
+    region.header().scheduler = {Region::offset_of(kBells), 0, 2, kBells};
     for (BellId bell = 10; bell < kBells; ++bell) {
       region.bell(bell).seat.branch_begin = bell / 10 * 10;
       region.bell(bell).seat.branch_end = bell / 10 * 10 + 10;
     }
   }
-  Rota rota() {
-    return {region, [this](BellId node, Rota::Core core) { resumed.emplace_back(node, core); }};
+  Scheduler scheduler() {
+    return {region, [this](BellId node, Scheduler::Core core) { resumed.emplace_back(node, core); }};
   }
-  auto after_making_ready(std::initializer_list<BellId> nodes, Rota::Core core) {
-    for (const BellId node : nodes) rota().make_ready(node, core);
-    rota().staff_an_idle_core();
+  auto after_making_ready(std::initializer_list<BellId> nodes, Scheduler::Core core) {
+    for (const BellId node : nodes) scheduler().make_ready(node, core);
+    scheduler().staff_an_idle_core();
     return std::exchange(resumed, {});
   }
-  auto after_turn_of(BellId node, Rota::Core core) {
-    rota().hand_over(node, core);
+  auto after_turn_of(BellId node, Scheduler::Core core) {
+    scheduler().hand_over(node, core);
     return std::exchange(resumed, {});
   }
 };
 
-TEST_F(RotaTest, KeepsABranchOnOneCoreAndRunsItInOrder) {
+TEST_F(SchedulerTest, KeepsABranchOnOneCoreAndRunsItInOrder) {
   EXPECT_THAT(after_making_ready({65, 62, 63}, 1), ElementsAre(Pair(62, 1)));
   EXPECT_THAT(after_making_ready({60}, 1), IsEmpty());
   EXPECT_THAT(after_turn_of(62, 1), ElementsAre(Pair(63, 1)));
@@ -47,7 +47,7 @@ TEST_F(RotaTest, KeepsABranchOnOneCoreAndRunsItInOrder) {
   EXPECT_THAT(after_turn_of(60, 1), IsEmpty());
 }
 
-TEST_F(RotaTest, AnIdleCoreTakesAWholeBranchFromABusyOne) {
+TEST_F(SchedulerTest, AnIdleCoreTakesAWholeBranchFromABusyOne) {
   EXPECT_THAT(after_making_ready({10, 11, 120, 129}, 0), ElementsAre(Pair(10, 0)));
   EXPECT_THAT(after_making_ready({}, 0), ElementsAre(Pair(120, 1)));
   EXPECT_THAT(after_turn_of(10, 0), ElementsAre(Pair(11, 0)));
@@ -55,11 +55,11 @@ TEST_F(RotaTest, AnIdleCoreTakesAWholeBranchFromABusyOne) {
   EXPECT_THAT(after_turn_of(120, 1), ElementsAre(Pair(129, 1)));
 }
 
-TEST_F(RotaTest, TakesACoreBackFromANodeThatNeverEndsItsTurn) {
+TEST_F(SchedulerTest, TakesACoreBackFromANodeThatNeverEndsItsTurn) {
   after_making_ready({10, 11, 12}, 0);
-  rota().reclaim_stuck_cores();
+  scheduler().reclaim_stuck_cores();
   EXPECT_THAT(resumed, IsEmpty());
-  rota().reclaim_stuck_cores();
+  scheduler().reclaim_stuck_cores();
   EXPECT_THAT(std::exchange(resumed, {}), ElementsAre(Pair(11, 0)));
   EXPECT_THAT(after_turn_of(10, 0), IsEmpty());  // It has thawed, and has no core to give.
 }
@@ -90,7 +90,7 @@ struct HandingOver : testing::Test {
   std::optional<SeatedNode> first, second;
 
   HandingOver() {
-    agent.header().rota = {Region::offset_of(kBells), 0, 1, kBells};
+    agent.header().scheduler = {Region::offset_of(kBells), 0, 1, kBells};
     first.emplace(agent, kFirst);
     second.emplace(agent, kSecond);
     for (const BellId node : {kFirst, kSecond}) {

@@ -40,8 +40,8 @@ Plan all_on_one_machine(const Graph& graph, double rate) {
 void run_node(const Graph& graph, NodeId id, const Assignment& assignment, const MappedRegion& agents_view) {
   const Catalog catalog = built_in_stages();
   const Setup shape = setup_of(graph, id);
-  sim::HeapMemory<SharedMemory> slate(slate_bytes(false));
-  Node node({id, graph.nodes[id], shape.input_bytes, shape.port_bytes}, *catalog.find(graph.nodes[id].stage), slate,
+  sim::HeapMemory<SharedMemory> control(control_block_bytes(false));
+  Node node({id, graph.nodes[id], shape.input_bytes, shape.port_bytes}, *catalog.find(graph.nodes[id].stage), control,
             {});
   const auto region = std::make_shared<MappedRegion>(agents_view);
   region->enter(assignment);
@@ -74,10 +74,10 @@ class CrowdOfThreads {
       threads_.emplace_back(run_node, std::cref(graph_), id, std::cref(assignment), std::cref(region_));
     }
   }
-  ~CrowdOfThreads() { region_.supersede(wiring_.rota.bells); }
+  ~CrowdOfThreads() { region_.supersede(wiring_.scheduler.bells); }
 
   void run(bool tending) {
-    ASSERT_TRUE(region_.has_rota());
+    ASSERT_TRUE(region_.has_scheduler());
     for (Time moved_at = monotonic_now(); !finished();) {
       region_.bell(kAgentBell).waiting_for = kAnything;
       const Round before = compared_;

@@ -87,7 +87,7 @@ TEST_F(LogServices, ADeposedHeadDoesNotCallLostWhatItsSuccessorTookByWayOfTheBac
   EXPECT_TRUE(feed());
 }
 
-TEST_F(LogServices, SegmentsThatCannotBeFetchedDoNotKeepTheMenderFromTheRest) {
+TEST_F(LogServices, SegmentsThatCannotBeFetchedDoNotKeepTheRepairerFromTheRest) {
   constexpr Epoch kOutOfReach = 8;
   for (Epoch epoch = 0; epoch <= kOutOfReach; ++epoch) {
     ASSERT_TRUE(feed());

@@ -29,7 +29,7 @@ struct CatchUp : testing::Test {
   World world{1, Weather{}};
   Narrator narrator{world, false};
   SimCluster cluster{world};
-  Computer& desk = world.add_computer("clients");
+  Computer& console = world.add_computer("clients");
   Pair old_pair;
 
   void start(const char* source) {
@@ -51,7 +51,7 @@ struct CatchUp : testing::Test {
     holder(1).computer().cut_power();
   }
   std::pair<Process&, ClusterView&> client() {
-    Process& process = desk.spawn("client");
+    Process& process = console.spawn("client");
     auto& view = process.emplace<ClusterView>(process.loop(), process.network(), process.store());
     world.run_until([&] { return !view.plan().logs.empty(); }, world.now() + 1s);
     return {process, view};
@@ -173,7 +173,7 @@ TEST_F(CatchUp, ClientsThatAreCutOffFromTheHeadsGoThroughTheBackups) {
   start(kFed);
   for (const LogLayout& log : cluster.plan().logs) {
     const std::string& head = cluster.plan().machines[log.tail.pair[0].machine].name;
-    world.fabric().cut(desk, cluster.machine(head).computer());
+    world.fabric().cut(console, cluster.machine(head).computer());
   }
   feed({0, 2000});
   world.run_for(8s);
@@ -192,8 +192,8 @@ TEST_F(CatchUp, AFollowerThatIsCutOffFromTheHeadAndTheCoordinatorReadsFromTheBac
   cluster.add_machines(1, {.cores = 0});  // It coordinates, and holds no log.
   world.run_for(100ms);
   start(kUnfed);
-  world.fabric().cut(desk, cluster.machines()[0].computer());
-  world.fabric().cut(desk, holder(0).computer());
+  world.fabric().cut(console, cluster.machines()[0].computer());
+  world.fabric().cut(console, holder(0).computer());
   const auto [process, view] = client();
   bool given = false;
   process.emplace<ReadClient>(view, 0, Rounds{0, kForever}, true).next([&](const std::optional<Frames>& frames) {

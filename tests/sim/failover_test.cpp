@@ -54,7 +54,7 @@ struct Failover : testing::Test {
   }
 };
 
-TEST_F(Failover, RoutesRoundARiftUntilItHeals) {
+TEST_F(Failover, RoutesRoundAPartitionUntilItHeals) {
   start(4);
   world.fabric().cut(computer(1), computer(2));
   world.run_for(3500ms);

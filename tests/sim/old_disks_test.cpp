@@ -28,7 +28,7 @@ struct OldDisks : testing::Test {
   World world{1, Weather{}};
   Narrator narrator{world, false};
   SimCluster cluster{world};
-  Computer& desk = world.add_computer("clients");
+  Computer& console = world.add_computer("clients");
   std::map<LogId, FeedClient*> feeds;
   std::map<SimMachine*, Drive::Image> snapshots;
   std::string complaint;
@@ -38,7 +38,7 @@ struct OldDisks : testing::Test {
     world.run_for(100ms);
     cluster.add_machines(6);
     cluster.submit(parse_graph(kGraph, "dishes.toml", cluster.workload().catalog), {.machines = 7});
-    Process& process = desk.spawn("client");
+    Process& process = console.spawn("client");
     auto& view = process.emplace<ClusterView>(process.loop(), process.network(), process.store());
     world.run_for(1s);
     for (const LogId log : {kEast, kWest}) {

@@ -34,7 +34,7 @@ struct ScratchFolder {
 // A replay is an ordinary observation, with this process as all its feeds' client.
 Status replay(const OpenArchive& open, ClientSession& session, std::uint32_t machines) {
   const Graph& graph = open.loaded.graph;
-  const std::vector<Piece> pieces = pieces_of(open.archive, graph, open.start);
+  const std::vector<Snapshot> snapshots = snapshots_of(open.archive, graph, open.start);
   const RunOptions options{.rounds = open.archive.manifest().rounds,
                            .clock = {.pacing = Pacing::greedy},
                            .machines = machines,
@@ -53,7 +53,7 @@ Status replay(const OpenArchive& open, ClientSession& session, std::uint32_t mac
     };
     feeds.emplace_back(view, log, source, end);
   }
-  const archive::Seeder seeder(view, pieces);
+  const archive::Seeder seeder(view, snapshots);
   watch_run(session, status);
   if (status.state == RunState::failed) throw Failure(status.failure);
   return status;

@@ -28,7 +28,7 @@ struct Options {
   std::string http = "127.0.0.1:0";
   bool direct_io = false;
   bool coordinate_only = false;
-  bool no_rota = false;
+  bool no_pinning = false;
   bool encrypt = false;
 };
 
@@ -85,7 +85,7 @@ int serve(const Options& options) {
   const HostPort http = *HostPort::parse(options.http);
   const std::string page = page_url(http, http_socket, address);
   spdlog::info("machine {} listens on {}, and has its page and metrics at {}", options.name, address, page);
-  const std::uint64_t core_set = options.no_rota || options.coordinate_only ? 0 : name_of_cores();
+  const std::uint64_t core_set = options.no_pinning || options.coordinate_only ? 0 : name_of_cores();
   const Agent agent(loop, network, disk, store, host,
                     {.name = options.name,
                      .address = address,
@@ -117,7 +117,7 @@ Action define(CLI::App& app) {
   app.add_flag("--direct-io", options->direct_io, "Write past the page cache, which is faster on some disks");
   app.add_flag("--coordinate-only", options->coordinate_only,
                "Take no nodes or logs, and be the coordinator while up; for hundreds of machines");
-  app.add_flag("--no-rota", options->no_rota,
+  app.add_flag("--no-pinning", options->no_pinning,
                "Never pin nodes to cores, however many there are; for stages with threads");
   return [options] { return serve(*options); };
 }

@@ -55,28 +55,28 @@ class ServedObservation final : public archive::SavedObservation {
 
   std::vector<Round> cuts(PartId part) override {
     const CutDirective& kept = status_.cuts.at(part);
-    std::set<Round> cuts(kept.landmarks.begin(), kept.landmarks.end());
+    std::set<Round> cuts(kept.retained.begin(), kept.retained.end());
     cuts.insert(kept.keep_from);
     return {cuts.begin(), cuts.end()};
   }
 
-  std::vector<Piece> pieces(Round cut, const std::vector<NodeId>& nodes) override {
-    std::vector<Piece> pieces;
+  std::vector<Snapshot> snapshots(Round cut, const std::vector<NodeId>& nodes) override {
+    std::vector<Snapshot> snapshots;
     std::vector<NodeId> missing = nodes;
     for (const Machine& machine : std::vector(plan().machines)) {
       if (!machine.up || missing.empty()) continue;
       bool answered = false;
-      const auto take = [&](const std::optional<std::vector<Piece>>& given) {
+      const auto take = [&](const std::optional<std::vector<Snapshot>>& given) {
         answered = true;
-        for (const Piece& piece : given.value_or(std::vector<Piece>())) {
-          if (std::erase(missing, piece.node) > 0) pieces.push_back(piece);
+        for (const Snapshot& snapshot : given.value_or(std::vector<Snapshot>())) {
+          if (std::erase(missing, snapshot.node) > 0) snapshots.push_back(snapshot);
         }
       };
-      const PieceRequest request(session_.loop(), session_.view().network(), machine.address, plan().run, cut, missing,
-                                 take);
+      const SnapshotRequest request(session_.loop(), session_.view().network(), machine.address, plan().run, cut,
+                                    missing, take);
       session_.run_until([&] { return answered; });
     }
-    return pieces;
+    return snapshots;
   }
 
  private:

@@ -3,7 +3,7 @@
 #include <set>
 
 #include "checkpoint/bundle.hpp"
-#include "checkpoint/shelf.hpp"
+#include "checkpoint/checkpoint_store.hpp"
 #include "core/checked_file.hpp"
 #include "linux/disk/file_io.hpp"
 #include "linux/disk/stored_log.hpp"
@@ -35,18 +35,18 @@ class StoredObservation final : public archive::SavedObservation {
   }
 
   std::vector<Round> cuts(PartId /*part*/) override {
-    if (shelved_.empty()) load_shelves();
+    if (stored_.empty()) load_checkpoints();
     std::set<Round> cuts;
-    for (const auto& [key, piece] : shelved_) cuts.insert(piece.cut);
+    for (const auto& [key, snapshot] : stored_) cuts.insert(snapshot.cut);
     return {cuts.begin(), cuts.end()};
   }
 
-  std::vector<Piece> pieces(Round cut, const std::vector<NodeId>& nodes) override {
-    std::vector<Piece> pieces;
+  std::vector<Snapshot> snapshots(Round cut, const std::vector<NodeId>& nodes) override {
+    std::vector<Snapshot> snapshots;
     for (const NodeId node : nodes) {
-      if (const auto found = shelved_.find({cut, node}); found != shelved_.end()) pieces.push_back(found->second);
+      if (const auto found = stored_.find({cut, node}); found != stored_.end()) snapshots.push_back(found->second);
     }
-    return pieces;
+    return snapshots;
   }
 
  private:
@@ -57,12 +57,13 @@ class StoredObservation final : public archive::SavedObservation {
     throw Failure("no machine's folder in " + dir_.string() + " has the observation's graph");
   }
 
-  void load_shelves() {
+  void load_checkpoints() {
     for (const Machine& machine : plan_.machines) {
       std::error_code ignored;
-      for (const auto& file : fs::directory_iterator(dir_ / machine.name / Shelf::folder(plan_.run), ignored)) {
-        for (const Piece& piece : open_bundle(plan_.run, read_if_possible(file.path()))) {
-          shelved_.try_emplace({piece.cut, piece.node}, piece);
+      for (const auto& file :
+           fs::directory_iterator(dir_ / machine.name / CheckpointStore::folder(plan_.run), ignored)) {
+        for (const Snapshot& snapshot : open_bundle(plan_.run, read_if_possible(file.path()))) {
+          stored_.try_emplace({snapshot.cut, snapshot.node}, snapshot);
         }
       }
     }
@@ -71,7 +72,7 @@ class StoredObservation final : public archive::SavedObservation {
   fs::path dir_;
   Plan plan_;
   Graph graph_;
-  std::map<std::pair<Round, NodeId>, Piece> shelved_;
+  std::map<std::pair<Round, NodeId>, Snapshot> stored_;
 };
 
 }  // namespace

@@ -56,15 +56,15 @@ StoredLog::StoredLog(const fs::path& dir, const Plan& plan, LogId log)
   while (const Round count = std::min(sound_on(tail.pair[0]), sound_on(tail.pair[1]))) end_ += count;
 
   // A copy that is gone, or that lacks a saved round, cannot show that later ones were not saved. Nor can damage.
-  std::vector<MachineId> witnesses;
+  std::vector<MachineId> whole;
   for (const Holder& holder : tail.pair) {
     if (plan.machines[holder.machine].disk != holder.disk) continue;
     const bool reaches_end = end_ > first ? !record_on(holder.machine, end_ - 1).empty()
                                           : exists(dir / plan.machines[holder.machine].name / run_folder(run_));
-    if (reaches_end) witnesses.push_back(holder.machine);
+    if (reaches_end) whole.push_back(holder.machine);
   }
-  has_witness_ = complete || !witnesses.empty();
-  while (!witnesses.empty() && may_have_been_saved(end_, witnesses)) ++end_;
+  has_whole_copy_ = complete || !whole.empty();
+  while (!whole.empty() && may_have_been_saved(end_, whole)) ++end_;
   end_ = std::min(end_, first_of_later_epochs());
 }
 
@@ -73,7 +73,7 @@ void StoredLog::check_end_is_known() const {
     throw Failure(fmt::format("{} may have more from round {} on, since a failover that no folder's plan shows; {}",
                               layout_.title(), end_, "start the cluster to read it"));
   }
-  if (!has_witness_) throw Failure(layout_.title() + " may have had more rounds, in folders that are gone");
+  if (!has_whole_copy_) throw Failure(layout_.title() + " may have had more rounds, in folders that are gone");
   if (end_ < layout_.least_sure_end()) {
     throw Failure(layout_.title() + " was still catching up, and may have had more rounds");
   }
@@ -89,11 +89,11 @@ Round StoredLog::first_of_later_epochs() const {
 }
 
 // They all have a record for it, and one of those is sound or none is torn.
-bool StoredLog::may_have_been_saved(Round round, const std::vector<MachineId>& witnesses) const {
+bool StoredLog::may_have_been_saved(Round round, const std::vector<MachineId>& whole) const {
   const RecordFormat records = format(layout_.tail.epoch);
   bool sound = false;
   bool torn = false;
-  for (const MachineId machine : witnesses) {
+  for (const MachineId machine : whole) {
     const Buffer record = record_on(machine, round);
     if (record.empty()) return false;
     sound |= records.is_sound(round, record, 0);

@@ -31,7 +31,7 @@ class StoredLog {
   Buffer read_unchecked(MachineId machine, Epoch epoch, Rounds wanted) const;
   Buffer read_copy(MachineId machine, Epoch epoch, Rounds wanted) const;  // As far as it is sound.
   Buffer record_on(MachineId machine, Round round) const;                 // Of the tail, sound or not.
-  bool may_have_been_saved(Round round, const std::vector<MachineId>& witnesses) const;
+  bool may_have_been_saved(Round round, const std::vector<MachineId>& whole) const;
   Round commit_mark_on(MachineId machine) const;
   Round first_of_later_epochs() const;  // kForever if none has a file.
 
@@ -40,7 +40,7 @@ class StoredLog {
   LogLayout layout_;
   std::map<std::pair<MachineId, Epoch>, Files> files_;
   Round end_ = 0;
-  bool has_witness_ = false;
+  bool has_whole_copy_ = false;
 };
 
 }  // namespace tidelock

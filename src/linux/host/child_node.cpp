@@ -10,7 +10,7 @@
 
 namespace tidelock {
 
-ChildNode::ChildNode(EventLoop& loop, const NodeSetup& setup, int slate, MappedRegion::LoopBells bells)
+ChildNode::ChildNode(EventLoop& loop, const NodeSetup& setup, int control, MappedRegion::LoopBells bells)
     : node_(setup.id) {
   std::array<int, 2> ends{};
   or_fail(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "make a socket");
@@ -22,7 +22,7 @@ ChildNode::ChildNode(EventLoop& loop, const NodeSetup& setup, int slate, MappedR
   process_ = std::make_unique<Process>(loop,
                                        ProcessOptions{.argv = {self_exe(), "node", setup.spec.name},
                                                       .program = kRunningProgram,
-                                                      .fds = {theirs.get(), slate, bells[0], bells[1]}},
+                                                      .fds = {theirs.get(), control, bells[0], bells[1]}},
                                        [this](ExitStatus status) { exited(status); });
   watch_ = loop.watch(channel_.get(), EPOLLIN, [this](std::uint32_t events) {
     drain();
@@ -35,19 +35,19 @@ bool ChildNode::frozen() const {
   return waitid(P_PID, pid(), &info, WSTOPPED | WNOHANG | WNOWAIT) == 0 && info.si_pid != 0;
 }
 
-void ChildNode::assign(const Assignment& assignment, const RegionPtr& region, const Buffer& piece) {
+void ChildNode::assign(const Assignment& assignment, const RegionPtr& region, const Buffer& snapshot) {
   const int channel = channel_.get();
-  const auto send_piece = [&] {
-    for (const auto& large : large_pieces_) {
+  const auto send_snapshot = [&] {
+    for (const auto& large : large_snapshots_) {
       const auto mapping = large.lock();
-      if (mapping && mapping->bytes().data() == piece.data())
-        return send_packet_by_fd(channel, {Packet::Kind::piece}, mapping->fd());
+      if (mapping && mapping->bytes().data() == snapshot.data())
+        return send_packet_by_fd(channel, {Packet::Kind::snapshot}, mapping->fd());
     }
-    return send_packet(channel, {Packet::Kind::piece}, piece.view());
+    return send_packet(channel, {Packet::Kind::snapshot}, snapshot.view());
   };
   const bool sent =
       send_packet_by_fd(channel, {Packet::Kind::region}, static_cast<const MappedRegion&>(*region).fd()) &&
-      send_packet(channel, {Packet::Kind::assignment}, encode(assignment).view()) && send_piece();
+      send_packet(channel, {Packet::Kind::assignment}, encode(assignment).view()) && send_snapshot();
   if (!sent) process_->signal(SIGKILL);
 }
 
@@ -59,9 +59,9 @@ void ChildNode::drain() {
       last_words_ = {static_cast<NodeExit::Cause>(packet->header.sum), std::string(payload.text())};
       continue;
     }
-    std::erase_if(large_pieces_, [](const auto& large) { return large.expired(); });
-    if (mapping) large_pieces_.push_back(mapping);
-    on_piece({packet->header.cut, node_, packet->header.sum, payload});
+    std::erase_if(large_snapshots_, [](const auto& large) { return large.expired(); });
+    if (mapping) large_snapshots_.push_back(mapping);
+    on_snapshot({packet->header.cut, node_, packet->header.sum, payload});
   }
 }
 

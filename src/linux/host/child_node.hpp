@@ -10,11 +10,11 @@ namespace tidelock {
 
 class ChildNode final : public NodeProcess {
  public:
-  ChildNode(EventLoop& loop, const NodeSetup& setup, int slate, MappedRegion::LoopBells bells);
+  ChildNode(EventLoop& loop, const NodeSetup& setup, int control, MappedRegion::LoopBells bells);
 
   int pid() const override { return process_->pid(); }
   bool frozen() const override;
-  void assign(const Assignment& assignment, const RegionPtr& region, const Buffer& piece) override;
+  void assign(const Assignment& assignment, const RegionPtr& region, const Buffer& snapshot) override;
 
  private:
   void drain();
@@ -25,7 +25,7 @@ class ChildNode final : public NodeProcess {
   Watch watch_;
   std::unique_ptr<Process> process_;
   std::optional<NodeExit> last_words_;
-  std::vector<std::weak_ptr<Mapping>> large_pieces_;  // So that a rewind can hand one back without a copy.
+  std::vector<std::weak_ptr<Mapping>> large_snapshots_;  // So that a rewind can hand one back without a copy.
 };
 
 }  // namespace tidelock

@@ -5,7 +5,7 @@
 #include <future>
 
 #include "linux/host/child_node.hpp"
-#include "linux/host/mapped_slate.hpp"
+#include "linux/host/mapped_control_block.hpp"
 #include "linux/os/limits.hpp"
 #include "linux/os/thread.hpp"
 
@@ -73,14 +73,15 @@ RegionPtr LinuxHost::make_region(std::size_t bytes) {
   return region;
 }
 
-std::shared_ptr<SharedMemory> LinuxHost::make_slate(std::size_t bytes) {
-  return std::make_shared<MappedSlate>(Mapping::create("tidelock-slate", bytes));
+std::shared_ptr<SharedMemory> LinuxHost::make_control_block(std::size_t bytes) {
+  return std::make_shared<MappedControlBlock>(Mapping::create("tidelock-control", bytes));
 }
 
-std::unique_ptr<NodeProcess> LinuxHost::start_node(const NodeSetup& setup, const std::shared_ptr<SharedMemory>& slate) {
+std::unique_ptr<NodeProcess> LinuxHost::start_node(const NodeSetup& setup,
+                                                   const std::shared_ptr<SharedMemory>& control) {
   if (setup.spec.state_bytes > 16 * kMiB)
     require_memory(setup.spec.state_bytes);  // Asking is slow, for many small ones.
-  return std::make_unique<ChildNode>(loop_, setup, static_cast<const MappedSlate&>(*slate).fd(),
+  return std::make_unique<ChildNode>(loop_, setup, static_cast<const MappedControlBlock&>(*control).fd(),
                                      MappedRegion::LoopBells{agent_bell_.get(), relay_bell_.get()});
 }
 

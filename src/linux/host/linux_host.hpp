@@ -19,8 +19,9 @@ class LinuxHost final : public Host {
   TcpNetwork& relay_network() { return relay_network_; }
 
   RegionPtr make_region(std::size_t bytes) override;
-  std::shared_ptr<SharedMemory> make_slate(std::size_t bytes) override;
-  std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup, const std::shared_ptr<SharedMemory>& slate) override;
+  std::shared_ptr<SharedMemory> make_control_block(std::size_t bytes) override;
+  std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
+                                          const std::shared_ptr<SharedMemory>& control) override;
   std::unique_ptr<FeederProcess> start_feeder(RunId run, const std::vector<LogId>& feeds) override;
   void start_relay(RelayJob job) override;
 

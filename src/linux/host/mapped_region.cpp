@@ -33,12 +33,12 @@ Time monotonic_now() { return std::chrono::steady_clock::now().time_since_epoch(
 
 void MappedRegion::enter(const Assignment& assignment) {
   RegionView::enter(assignment.bell, assignment.branch(), gettid());
-  sets_policy_ = has_rota() && sched_getscheduler(0) == SCHED_OTHER;
+  sets_policy_ = has_scheduler() && sched_getscheduler(0) == SCHED_OTHER;
   wait_turns();
 }
 
 void MappedRegion::leave() {
-  if (!has_rota()) return;
+  if (!has_scheduler()) return;
   unpin(0);
   if (sets_policy_) set_policy(0, SCHED_OTHER);
 }

@@ -31,7 +31,7 @@ bool send_message(int socket, Packet::Header header, ByteView payload, int memor
 
 void release(const Mapping* mapping) { delete mapping; }
 
-// The kernel takes tens of milliseconds to free a large piece, which an agent's loop cannot spare.
+// The kernel takes tens of milliseconds to free a large snapshot, which an agent's loop cannot spare.
 void release_aside(const Mapping* mapping) {
   if (mapping->bytes().size() < 8 * kMiB) return release(mapping);
   start_thread("release", [mapping] { release(mapping); }).detach();

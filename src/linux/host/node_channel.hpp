@@ -9,13 +9,13 @@
 namespace tidelock {
 
 // What a node's process is started with.
-enum NodeDescriptor : int { kChannelFd = 3, kSlateFd, kAgentBellFd, kRelayBellFd };
+enum NodeDescriptor : int { kChannelFd = 3, kControlBlockFd, kAgentBellFd, kRelayBellFd };
 
 struct Packet {
-  enum class Kind : std::uint32_t { setup, region, assignment, piece, last_words };
+  enum class Kind : std::uint32_t { setup, region, assignment, snapshot, last_words };
   struct Header {
     Kind kind = Kind::setup;
-    std::uint32_t sum = 0;  // A piece's checksum, or the cause of an exit.
+    std::uint32_t sum = 0;  // A snapshot's checksum, or the cause of an exit.
     Round cut = 0;
   };
   static constexpr std::size_t kInlineBytes = 32 * kKiB;

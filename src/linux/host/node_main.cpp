@@ -9,8 +9,8 @@
 #include "core/codec.hpp"
 #include "graph/stage_state.hpp"
 #include "linux/graph/plugin.hpp"
+#include "linux/host/mapped_control_block.hpp"
 #include "linux/host/mapped_region.hpp"
-#include "linux/host/mapped_slate.hpp"
 #include "linux/host/node_channel.hpp"
 #include "linux/os/cores.hpp"
 #include "linux/os/time_slice.hpp"
@@ -31,17 +31,17 @@ Packet expect_packet(Packet::Kind kind) {
   return std::move(*packet);
 }
 
-void send_piece(Round cut, ByteView frames, Stage& stage, std::size_t size) {
+void send_snapshot(Round cut, ByteView frames, Stage& stage, std::size_t size) {
   std::uint32_t sum = ~0U;
   std::vector<std::byte> small;
-  const Fd memory = size > Packet::kInlineBytes ? Mapping::create("tidelock-piece", 0) : Fd();
+  const Fd memory = size > Packet::kInlineBytes ? Mapping::create("tidelock-snapshot", 0) : Fd();
   const ByteSink sink = [&](ByteView bytes) {
     sum = checksum(bytes, sum);
     memory ? write_fully(memory.get(), bytes) : void(small.insert(small.end(), bytes.begin(), bytes.end()));
   };
   sink(frames);
   save_state(stage, sink);
-  const Packet::Header header{Packet::Kind::piece, sum, cut};
+  const Packet::Header header{Packet::Kind::snapshot, sum, cut};
   if (!(memory ? send_packet_by_fd(kChannelFd, header, memory.get()) : send_packet(kChannelFd, header, small)))
     _exit(1);
 }
@@ -56,11 +56,11 @@ void checkpoint(Round cut, ByteView frames, Stage& stage) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     unpin(0);
   }
-  send_piece(cut, frames, stage, frames.size() + state_bytes);
+  send_snapshot(cut, frames, stage, frames.size() + state_bytes);
   if (child == 0) _exit(0);
 }
 
-// If the copy dies, its piece never comes. Dying too gets the cut taken again.
+// If the copy dies, its snapshot never comes. Dying too gets the cut taken again.
 void reap_copies(int /*signal*/) {
   const int error = errno;
   for (int status = 0; waitpid(-1, &status, WNOHANG) > 0;) {
@@ -89,21 +89,21 @@ void run_generation(Node& node, MappedRegion& region) {
   for (const Plugin& plugin : std::exchange(setup.plugins, {})) load_plugin(plugin, catalog);
   const StageType* type = catalog.find(setup.spec.stage);
   if (type == nullptr) throw Failure("this machine's tidelock has no stage '" + setup.spec.stage + "'");
-  MappedSlate slate{Fd(kSlateFd)};
-  Node node(std::move(setup), *type, slate, checkpoint);
+  MappedControlBlock control{Fd(kControlBlockFd)};
+  Node node(std::move(setup), *type, control, checkpoint);
   for (;;) {
     const auto region = std::make_shared<MappedRegion>(expect_packet(Packet::Kind::region).memory,
                                                        MappedRegion::LoopBells{kAgentBellFd, kRelayBellFd});
     {
       Packet assignment = expect_packet(Packet::Kind::assignment);
-      Packet piece = expect_packet(Packet::Kind::piece);
+      Packet snapshot = expect_packet(Packet::Kind::snapshot);
       if (region->header().superseded) continue;
       auto decoded = decode<Assignment>(payload_of(assignment));
       // Two nodes that land on one core should take turns before their links run dry. On a crowded machine they all
       // share, and switching less often matters more.
       ask_for_time_slice(decoded.nodes_per_core <= 1 ? kShortSlice : 0us);
       region->enter(decoded);
-      node.assign(std::move(decoded), region, payload_of(piece).view(), monotonic_now());
+      node.assign(std::move(decoded), region, payload_of(snapshot).view(), monotonic_now());
     }
     run_generation(node, *region);
   }

@@ -1,4 +1,4 @@
-#include "coordinator/census.hpp"
+#include "coordinator/failure_detector.hpp"
 
 namespace tidelock {
 namespace {
@@ -14,7 +14,7 @@ Duration least_patience(const Plan& plan) { return std::max(plan.report_period()
 
 }  // namespace
 
-Census::Census(Loop& loop, const Plan& plan, Incarnation presumed_dead)
+FailureDetector::FailureDetector(Loop& loop, const Plan& plan, Incarnation presumed_dead)
     : loop_(loop),
       presumed_dead_(presumed_dead),
       report_period_(plan.report_period()),
@@ -25,15 +25,15 @@ Census::Census(Loop& loop, const Plan& plan, Incarnation presumed_dead)
       updated_at_(loop.now()) {}
 
 // Longer than the time between two reports, or two updates.
-Duration Census::moment() const { return std::max(patience_ / 5, report_period_ * 3 / 2); }
+Duration FailureDetector::moment() const { return std::max(patience_ / 5, report_period_ * 3 / 2); }
 
-bool Census::lives(const Member& member) const {
+bool FailureDetector::lives(const Member& member) const {
   const Time now = loop_.now();
   // After a mere reset, an agent dials again at once.
   return now - member.heard_at < patience_ && (!member.hung_up_at || now - *member.hung_up_at < moment());
 }
 
-bool Census::hear(Report report) {
+bool FailureDetector::hear(Report report) {
   const Time now = loop_.now();
   const auto [entry, is_new] = members_.try_emplace(report.machine.name);
   Member& member = entry->second;
@@ -56,13 +56,13 @@ bool Census::hear(Report report) {
   return true;
 }
 
-void Census::hung_up(const std::string& name, Incarnation incarnation) {
+void FailureDetector::hung_up(const std::string& name, Incarnation incarnation) {
   Member& member = members_.at(name);
   if (member.report.machine.incarnation == incarnation) member.hung_up_at = loop_.now();
 }
 
 // If this process was the one that stood still, the others' reports are waiting in its sockets.
-void Census::allow_for_own_pause() {
+void FailureDetector::allow_for_own_pause() {
   const Duration pause = loop_.now() - std::exchange(updated_at_, loop_.now());
   if (pause < moment()) return;
   if (roll_call_ends_ > updated_at_ - pause) roll_call_ends_ += pause;
@@ -73,7 +73,7 @@ void Census::allow_for_own_pause() {
   }
 }
 
-std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
+std::vector<MachineId> FailureDetector::update(Plan& plan, Revision revision) {
   allow_for_own_pause();
   const Time now = loop_.now();
   report_period_ = plan.report_period();
@@ -107,8 +107,8 @@ std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
   count_heads(plan);
   hung_disks_.update(plan, reports(), now);
   for (const MachineId id : hung_disks_.set_aside()) set_aside(id, plan);
-  rifts_.update(plan, reports(), now);
-  for (const auto& [id, peer] : rifts_.set_aside()) set_aside(id, plan);
+  partitions_.update(plan, reports(), now);
+  for (const auto& [id, peer] : partitions_.set_aside()) set_aside(id, plan);
 
   std::vector<MachineId> lost;
   calling_roll_ = false;
@@ -135,7 +135,7 @@ std::vector<MachineId> Census::update(Plan& plan, Revision revision) {
 }
 
 // Those that are merely late count as silent, or a partition could be written off a few machines at a time.
-void Census::count_heads(const Plan& plan) {
+void FailureDetector::count_heads(const Plan& plan) {
   const Time now = loop_.now();
   int majority = 0;
   bool any_missing = false;
@@ -152,26 +152,26 @@ void Census::count_heads(const Plan& plan) {
   }
 }
 
-bool Census::may_judge() const {
+bool FailureDetector::may_judge() const {
   return alive_ >= 2 && (!outnumbered_since_ || loop_.now() - *outnumbered_since_ > kTimeToGiveWay);
 }
 
-bool Census::gives_way() const { return !may_judge() && (alive_ < 2 || loop_.now() >= *outnumbered_since_); }
+bool FailureDetector::gives_way() const { return !may_judge() && (alive_ < 2 || loop_.now() >= *outnumbered_since_); }
 
-std::vector<const Report*> Census::reports() const {
+std::vector<const Report*> FailureDetector::reports() const {
   std::vector<const Report*> reports;
   reports.reserve(by_id_.size());
   for (const Member* member : by_id_) reports.push_back(member != nullptr ? &member->report : nullptr);
   return reports;
 }
 
-void Census::set_aside(MachineId id, const Plan& plan) {
+void FailureDetector::set_aside(MachineId id, const Plan& plan) {
   members_.at(plan.machines[id].name).up_since = loop_.now();
   by_id_[id] = nullptr;
   --alive_;
 }
 
-void Census::heed_standings(Plan& plan) {
+void FailureDetector::heed_standings(Plan& plan) {
   std::erase_if(plan.standings,
                 [&](const auto& entry) { return entry.second == Standing::forgotten && is_alive(entry.first); });
   // By the plan, not by who has called: a new coordinator that has heard few machines must not undo a drain.
@@ -187,35 +187,35 @@ void Census::heed_standings(Plan& plan) {
   }
 }
 
-const Report* Census::latest(MachineId id) const {
+const Report* FailureDetector::latest(MachineId id) const {
   return by_id_[id] != nullptr && run_ != 0 && by_id_[id]->report.run == run_ ? &by_id_[id]->report : nullptr;
 }
 
-const Report* Census::current(MachineId id) const {
+const Report* FailureDetector::current(MachineId id) const {
   const Report* report = latest(id);
   return report != nullptr && report->revision == revision_ ? report : nullptr;
 }
 
-const Holding* Census::holding(MachineId id, LogId log) const {
+const Holding* FailureDetector::holding(MachineId id, LogId log) const {
   const Report* report = current(id);
   return report == nullptr ? nullptr : report->holding(log);
 }
 
-const RoundSet* Census::copy_on(MachineId id, LogId log, Epoch epoch) const {
+const RoundSet* FailureDetector::copy_on(MachineId id, LogId log, Epoch epoch) const {
   const Holding* held = holding(id, log);
   return held == nullptr ? nullptr : held->copy_of(epoch);
 }
 
-const Report* Census::last_words(const std::string& name) const {
+const Report* FailureDetector::last_words(const std::string& name) const {
   const auto found = members_.find(name);
   return found == members_.end() ? nullptr : &found->second.report;
 }
 
-bool Census::short_of_disk(MachineId id) const {
+bool FailureDetector::short_of_disk(MachineId id) const {
   return by_id_[id] != nullptr && by_id_[id]->full_at && loop_.now() - *by_id_[id]->full_at < kFullDiskMemory;
 }
 
-bool Census::settled(MachineId id) const {
+bool FailureDetector::settled(MachineId id) const {
   return by_id_[id] != nullptr && loop_.now() - by_id_[id]->up_since >= kSettlingTime;
 }
 

@@ -5,8 +5,8 @@
 // its writers, so taking the next ready bell runs a reader just after its writers and on their core. A core with
 // nothing ready takes a whole branch from another.
 //
-// There is no scheduler process and no lock: the rota is words in the region, and whoever ends a turn works it. Holding
-// a core is only a convention. If two nodes think that they hold one, the kernel shares it between them.
+// There is no scheduler process and no lock: the scheduler is words in the region, and whoever ends a turn works it.
+// Holding a core is only a convention. If two nodes think that they hold one, the kernel shares it between them.
 #pragma once
 
 #include <functional>
@@ -16,15 +16,15 @@
 
 namespace tidelock {
 
-class Rota {
+class Scheduler {
  public:
-  using Core = std::uint32_t;  // From 0, among the rota's own.
+  using Core = std::uint32_t;  // From 0, among the scheduler's own.
   static constexpr Core kMostCores = 64;
   // Starts a ready node's turn on a core.
   using Resume = std::function<void(BellId, Core)>;
 
-  static std::size_t bytes(const RotaPlace& place);
-  Rota(const Region& region, Resume resume);
+  static std::size_t bytes(const SchedulerPlace& place);
+  Scheduler(const Region& region, Resume resume);
 
   // Queues the node for `core`, though another may take it. Each call leads to one Resume, provided that one of the
   // next two follows.
@@ -51,7 +51,7 @@ class Rota {
     BellId node;
   };
 
-  static std::size_t core_bytes(const RotaPlace& place);
+  static std::size_t core_bytes(const SchedulerPlace& place);
   Desk& desk(Core core) const { return *reinterpret_cast<Desk*>(desks_ + core * core_bytes_); }
   Word& ready(Core core, BellId node) const;
   std::optional<BellId> first_ready(Core core, BellId begin, BellId end) const;

@@ -1,4 +1,4 @@
-#include "link/rota.hpp"
+#include "link/scheduler.hpp"
 
 #include <algorithm>
 #include <bit>
@@ -18,28 +18,28 @@ bool take(std::atomic<std::uint64_t>& word, BellId node) { return (word.fetch_an
 
 }  // namespace
 
-std::size_t Rota::core_bytes(const RotaPlace& place) {
+std::size_t Scheduler::core_bytes(const SchedulerPlace& place) {
   return sizeof(Desk) + (words_for(place.bells) * sizeof(Word) + kCacheLine - 1) / kCacheLine * kCacheLine;
 }
 
-std::size_t Rota::bytes(const RotaPlace& place) { return kCacheLine + place.cores * core_bytes(place); }
+std::size_t Scheduler::bytes(const SchedulerPlace& place) { return kCacheLine + place.cores * core_bytes(place); }
 
-Rota::Rota(const Region& region, Resume resume)
+Scheduler::Scheduler(const Region& region, Resume resume)
     : region_(region),
-      busy_(region.at<Word>(region.header().rota.offset)),
+      busy_(region.at<Word>(region.header().scheduler.offset)),
       desks_(reinterpret_cast<std::byte*>(&busy_) + kCacheLine),
-      core_bytes_(core_bytes(region.header().rota)),
-      bells_(region.header().rota.bells),
-      all_cores_(kAllBits >> (kMostCores - region.header().rota.cores)),
+      core_bytes_(core_bytes(region.header().scheduler)),
+      bells_(region.header().scheduler.bells),
+      all_cores_(kAllBits >> (kMostCores - region.header().scheduler.cores)),
       resume_(std::move(resume)) {}
 
-Rota::Word& Rota::ready(Core core, BellId node) const {
+Scheduler::Word& Scheduler::ready(Core core, BellId node) const {
   return reinterpret_cast<Word*>(&desk(core) + 1)[node / kWordBits];
 }
 
-void Rota::make_ready(BellId node, Core core) { ready(core, node) |= bit(node); }
+void Scheduler::make_ready(BellId node, Core core) { ready(core, node) |= bit(node); }
 
-std::optional<BellId> Rota::first_ready(Core core, BellId begin, BellId end) const {
+std::optional<BellId> Scheduler::first_ready(Core core, BellId begin, BellId end) const {
   for (BellId at = begin; at < end; at += kWordBits - at % kWordBits) {
     if (const std::uint64_t word = ready(core, at) >> at % kWordBits) {
       at += std::countr_zero(word);
@@ -50,7 +50,7 @@ std::optional<BellId> Rota::first_ready(Core core, BellId begin, BellId end) con
 }
 
 // The search goes once round, so no ready node is passed over twice.
-std::optional<BellId> Rota::take_next(Core core, BellId from) {
+std::optional<BellId> Scheduler::take_next(Core core, BellId from) {
   for (;;) {
     std::optional<BellId> node = first_ready(core, from, bells_);
     if (!node) node = first_ready(core, 0, from);
@@ -58,7 +58,7 @@ std::optional<BellId> Rota::take_next(Core core, BellId from) {
   }
 }
 
-std::optional<Rota::Spare> Rota::find_spare(std::uint64_t among) const {
+std::optional<Scheduler::Spare> Scheduler::find_spare(std::uint64_t among) const {
   for (; among != 0; among &= among - 1) {
     const Core core = std::countr_zero(among);
     const Seat& holder = region_.bell(desk(core).holder).seat;
@@ -68,7 +68,7 @@ std::optional<Rota::Spare> Rota::find_spare(std::uint64_t among) const {
   return {};
 }
 
-void Rota::move_branch(const Spare& spare, Core to) {
+void Scheduler::move_branch(const Spare& spare, Core to) {
   const BellId end = region_.bell(spare.node).seat.branch_end;
   for (std::optional<BellId> node = spare.node; node; node = first_ready(spare.core, *node + 1, end)) {
     if (take(ready(spare.core, *node), *node)) make_ready(*node, to);
@@ -76,7 +76,7 @@ void Rota::move_branch(const Spare& spare, Core to) {
 }
 
 // The caller has the core. If no node wants it, it is left idle, and the answer is false.
-bool Rota::staff(Core core) {
+bool Scheduler::staff(Core core) {
   Desk& mine = desk(core);
   std::optional<BellId> node = take_next(core, mine.holder + 1);
   while (!node) {
@@ -94,14 +94,14 @@ bool Rota::staff(Core core) {
   return true;
 }
 
-void Rota::leave_idle(Core core) {
+void Scheduler::leave_idle(Core core) {
   desk(core).holder = kNobody;
   busy_ &= ~bit(core);
 }
 
 // A core goes idle and then looks for nodes; a node is made ready and then looks for cores. So they cannot miss each
 // other.
-void Rota::staff_an_idle_core() {
+void Scheduler::staff_an_idle_core() {
   while (const std::uint64_t idle = all_cores_ & ~busy_) {
     const std::optional<Spare> own = find_spare(idle);
     if (!own && !find_spare(all_cores_)) return;
@@ -110,12 +110,12 @@ void Rota::staff_an_idle_core() {
   }
 }
 
-void Rota::hand_over(BellId node, Core core) {
+void Scheduler::hand_over(BellId node, Core core) {
   if (desk(core).holder.load(kRelaxed) == node) staff(core);
   staff_an_idle_core();
 }
 
-void Rota::reclaim_stuck_cores() {
+void Scheduler::reclaim_stuck_cores() {
   for (Core core = 0; core < static_cast<Core>(std::popcount(all_cores_)); ++core) {
     const std::uint32_t turns = desk(core).turns.load(kRelaxed);
     if (std::exchange(desk(core).turns_when_checked, turns) == turns) leave_idle(core);

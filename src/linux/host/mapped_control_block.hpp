@@ -5,10 +5,10 @@
 
 namespace tidelock {
 
-// The memory that an agent shares with one node; see node/slate.hpp.
-class MappedSlate final : public SharedMemory {
+// The memory that an agent shares with one node; see node/control_block.hpp.
+class MappedControlBlock final : public SharedMemory {
  public:
-  explicit MappedSlate(Fd fd) : mapping_(std::move(fd)) {}
+  explicit MappedControlBlock(Fd fd) : mapping_(std::move(fd)) {}
   int fd() const { return mapping_.fd(); }
   std::span<std::byte> bytes() const override { return mapping_.bytes(); }
 

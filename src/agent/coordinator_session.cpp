@@ -1,4 +1,4 @@
-#include "agent/liaison.hpp"
+#include "agent/coordinator_session.hpp"
 
 #include <spdlog/spdlog.h>
 
@@ -14,7 +14,8 @@ constexpr Duration kRedial = 2s;
 constexpr int kLongestRestPeriods = 12;  // Less than a new coordinator waits for the next machine to call.
 }  // namespace
 
-Liaison::Liaison(Loop& loop, Network& network, Store& store, PlanHolder& holder, const Machine& self)
+CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& store, PlanHolder& holder,
+                                       const Machine& self)
     : loop_(loop),
       network_(network),
       store_(store),
@@ -26,7 +27,7 @@ Liaison::Liaison(Loop& loop, Network& network, Store& store, PlanHolder& holder,
   poll_plan();
 }
 
-void Liaison::on_new_plan() {
+void CoordinatorSession::on_new_plan() {
   ticker_.set_period(holder_.plan().report_period());
   if (std::exchange(followed_, holder_.plan().coordinator.incarnation) != followed_) {
     heard_at_ = loop_.now();
@@ -38,7 +39,7 @@ void Liaison::on_new_plan() {
   report_now();
 }
 
-void Liaison::connect() {
+void CoordinatorSession::connect() {
   dialled_at_ = loop_.now();
   connection_ = network_.dial(holder_.plan().coordinator.address, Lane::control);
   connection_->on_message = [this](const Message& message) { receive(message); };
@@ -49,7 +50,7 @@ void Liaison::connect() {
   };
 }
 
-void Liaison::tick() {
+void CoordinatorSession::tick() {
   const Time now = loop_.now();
   const Duration period = holder_.plan().report_period();
   // If this process stood still, the silence was its own.
@@ -65,7 +66,7 @@ void Liaison::tick() {
   if (!in_touch && !polling_ && now >= std::max(poll_at_, rest_until_) && followed_ != self_.incarnation) poll_plan();
 }
 
-void Liaison::report_now() {
+void CoordinatorSession::report_now() {
   if (std::exchange(report_due_, true)) return;
   loop_.post(life_.guard([this] {
     report_due_ = false;
@@ -73,7 +74,7 @@ void Liaison::report_now() {
   }));
 }
 
-void Liaison::report(bool urgent) {
+void CoordinatorSession::report(bool urgent) {
   if (!connection_ || connection_->queued_bytes() > kMiB) return;
   std::optional<Report> report = make_report();
   if (!report) return;
@@ -82,7 +83,7 @@ void Liaison::report(bool urgent) {
   send(*connection_, *report);
 }
 
-void Liaison::receive(const Message& message) {
+void CoordinatorSession::receive(const Message& message) {
   if (message.type == PlanUpdate::kType) return update_plan(expect<PlanUpdate>(message), message.body);
   const auto directive = expect<Directive>(message);
   heard_at_ = loop_.now();
@@ -90,7 +91,7 @@ void Liaison::receive(const Message& message) {
   if (directive.revision == holder_.revision()) on_directive(directive);
 }
 
-void Liaison::update_plan(const PlanUpdate& update, const Buffer& patch) {
+void CoordinatorSession::update_plan(const PlanUpdate& update, const Buffer& patch) {
   if (update.revision <= holder_.revision()) return;
   // etcd has given it a plan in between, which a new session will tell the coordinator.
   if (update.base != kAbsent && update.base != holder_.revision()) return connect(), report_now();
@@ -99,7 +100,7 @@ void Liaison::update_plan(const PlanUpdate& update, const Buffer& patch) {
 }
 
 // Machines take turns to step in, so that they do not all write to etcd at once.
-Duration Liaison::turn() const {
+Duration CoordinatorSession::turn() const {
   const Plan& plan = holder_.plan();
   int rank = 0;
   for (const Machine& machine : plan.machines) {
@@ -110,12 +111,12 @@ Duration Liaison::turn() const {
 }
 
 // If hundreds ask a slow etcd without a pause, the few whose turn it is to take over cannot get through.
-Duration Liaison::rest_after(Duration poll) const {
+Duration CoordinatorSession::rest_after(Duration poll) const {
   if (turn() <= kFirstTurns * kTurnLength) return {};
   return std::min(4 * poll, kLongestRestPeriods * holder_.plan().report_period());
 }
 
-void Liaison::poll_plan() {
+void CoordinatorSession::poll_plan() {
   polling_ = true;
   polled_at_ = loop_.now();
   store_.get(kPlanKey, holder_.revision(), life_.guard([this](const std::optional<Stored>& stored) {
@@ -131,7 +132,7 @@ void Liaison::poll_plan() {
   }));
 }
 
-void Liaison::poll_pulse() {
+void CoordinatorSession::poll_pulse() {
   polling_ = true;
   store_.get(kPulseKey, kAbsent, life_.guard([this, asked_at = loop_.now()](const std::optional<Stored>& stored) {
     polling_ = false;
@@ -141,7 +142,7 @@ void Liaison::poll_pulse() {
   }));
 }
 
-void Liaison::take_over() {
+void CoordinatorSession::take_over() {
   Plan next = holder_.plan();
   deposed_ = loop_.now() - heard_at_ >= kPulsePatience ? next.coordinator.incarnation : 0;
   next.coordinator = self_;

@@ -1,5 +1,5 @@
-// The pieces that one machine has, its own nodes' and others'. They stay in memory, so that a rewind never waits for a
-// disk; the files are for when the machine restarts.
+// The snapshots that one machine has, its own nodes' and others'. They stay in memory, so that a rewind never waits for
+// a disk; the files are for when the machine restarts.
 #pragma once
 
 #include <map>
@@ -11,38 +11,38 @@
 namespace tidelock {
 
 // What a machine tells the coordinator that it has of one cut.
-struct ShelvedCut {
+struct StoredCut {
   Round cut = 0;
   bool durable = false;
   std::vector<NodeId> nodes;
   TL_FIELDS(cut, durable, nodes)
 };
 
-class Shelf {
+class CheckpointStore {
  public:
-  // `on_change` runs when it has loaded, and when pieces have become durable.
-  Shelf(Loop& loop, Disk& disk, RunId run, Task on_change);
+  // `on_change` runs when it has loaded, and when snapshots have become durable.
+  CheckpointStore(Loop& loop, Disk& disk, RunId run, Task on_change);
 
   static std::string folder(RunId run) { return run_folder(run) + "/checkpoints"; }
 
   bool loaded() const { return unread_files_ == 0; }
   // It lapses, since nothing may ever ask for another try.
   bool disk_full() const { return loop_.now() < full_until_; }
-  const Piece* find(Round cut, NodeId node) const;
+  const Snapshot* find(Round cut, NodeId node) const;
   // Those of `nodes` that it has.
-  std::vector<Piece> find(Round cut, const std::vector<NodeId>& nodes) const;
-  std::vector<ShelvedCut> inventory() const;
+  std::vector<Snapshot> find(Round cut, const std::vector<NodeId>& nodes) const;
+  std::vector<StoredCut> inventory() const;
 
-  void add(const Piece& piece) { pieces_.try_emplace({piece.cut, piece.node}, Shelved{piece}); }
+  void add(const Snapshot& snapshot) { snapshots_.try_emplace({snapshot.cut, snapshot.node}, Kept{snapshot}); }
   // Writes those of them that are not on disk yet, as one file. If the disk is full, ask again later.
   void persist(Round cut, const std::vector<NodeId>& nodes);
-  // Drops the pieces for which `obsolete` holds, and the files that had no others.
-  void drop(const std::function<bool(const Piece&)>& obsolete);
+  // Drops the snapshots for which `obsolete` holds, and the files that had no others.
+  void drop(const std::function<bool(const Snapshot&)>& obsolete);
 
  private:
   enum class OnDisk : std::uint8_t { no, writing, yes };
-  struct Shelved {
-    Piece piece;
+  struct Kept {
+    Snapshot snapshot;
     OnDisk on_disk = OnDisk::no;
   };
   using Key = std::pair<Round, NodeId>;
@@ -54,7 +54,7 @@ class Shelf {
   RunId run_;
   std::string folder_;
   Task on_change_;
-  std::map<Key, Shelved> pieces_;
+  std::map<Key, Kept> snapshots_;
   std::map<std::string, std::vector<Key>> files_;
   std::size_t unread_files_ = 0;
   Time full_until_{};

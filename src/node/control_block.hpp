@@ -11,7 +11,7 @@ namespace tidelock {
 // Why a node is not running just now.
 enum class Hold : std::uint8_t { none, clock, input, port, barrier, finished, outlet };
 
-struct Slate {
+struct ControlBlock {
   // Written by the agent.
   alignas(kCacheLine) std::atomic<Round> cut_wanted;
 
@@ -33,9 +33,11 @@ struct Fingerprint {
   std::uint32_t ports = 0;
 };
 
-// Follows the slate, for nodes that are audited. A replay reaches back a checkpoint or two, which is far less.
+// Follows the control block, for nodes that are audited. A replay reaches back a checkpoint or two, which is far less.
 using Fingerprints = std::array<Fingerprint, 65536>;
 
-constexpr std::size_t slate_bytes(bool audited) { return sizeof(Slate) + (audited ? sizeof(Fingerprints) : 0); }
+constexpr std::size_t control_block_bytes(bool audited) {
+  return sizeof(ControlBlock) + (audited ? sizeof(Fingerprints) : 0);
+}
 
 }  // namespace tidelock

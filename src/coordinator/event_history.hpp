@@ -11,11 +11,11 @@ namespace tidelock {
 
 inline constexpr const char* kEventsKey = "events";
 
-class Chronicle {
+class EventHistory {
  public:
   static constexpr std::size_t kMostEvents = 50;
 
-  Chronicle(Loop& loop, Store& store);
+  EventHistory(Loop& loop, Store& store);
 
   void note_decision(const Plan& before, const Plan& after);
   void note_progress(const Plan& plan, const Graph& graph, const Progress& progress);

@@ -9,9 +9,9 @@
 
 namespace tidelock {
 
-class Liaison {
+class CoordinatorSession {
  public:
-  Liaison(Loop& loop, Network& network, Store& store, PlanHolder& holder, const Machine& self);
+  CoordinatorSession(Loop& loop, Network& network, Store& store, PlanHolder& holder, const Machine& self);
 
   void report_now();
   void on_new_plan();

@@ -7,21 +7,21 @@
 
 namespace tidelock {
 
-class Crew {
+class Supervisor {
  public:
-  Crew(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape);
+  Supervisor(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape);
 
   // Exactly these nodes run here from now on. `processes` is the plan's count of those that each has had.
   void employ(const std::vector<NodeId>& nodes, const std::vector<std::uint32_t>& processes);
   // Ends the processes, and keeps their last figures.
   void dismiss();
-  void assign(NodeId node, const Assignment& assignment, RegionPtr region, Buffer piece);
+  void assign(NodeId node, const Assignment& assignment, RegionPtr region, Buffer snapshot);
   void want_cut(NodeId node, Round cut);
   // Whether the node is past the cut in this generation, and did not take it.
   bool missed(NodeId node, Generation generation, Round cut) const;
   std::vector<NodeReport> report();
 
-  std::function<void(Piece)> on_piece;
+  std::function<void(Snapshot)> on_snapshot;
   std::function<void(Generation)> on_broken;
   std::function<void(std::string)> on_failure;   // Starting the node again would not help.
   std::function<void(std::string)> on_shortage;  // Of what a process needs. It tries again when next employed.
@@ -30,7 +30,7 @@ class Crew {
   struct Undelivered {
     Assignment assignment;
     RegionPtr region;
-    Buffer piece;
+    Buffer snapshot;
   };
   // One after another, all in the same round.
   struct Crashes {
@@ -49,7 +49,7 @@ class Crew {
     int frozen_checks = 0;
     Speedometer speed;
 
-    Slate& slate() const { return memory->at<Slate>(0); }
+    ControlBlock& control() const { return memory->at<ControlBlock>(0); }
   };
 
   NodeSetup setup_for(NodeId node) const;

@@ -10,11 +10,11 @@
 
 namespace tidelock {
 
-class Circuit {
+class DataPath {
  public:
   using OnRefused = std::function<void(LogId, const Refused&)>;
-  Circuit(LogAccess access, Host& host, const Graph& graph, Wiring wiring, Round end, const OnRefused& on_refused);
-  ~Circuit();
+  DataPath(LogAccess access, Host& host, const Graph& graph, Wiring wiring, Round end, const OnRefused& on_refused);
+  ~DataPath();
 
   Generation generation() const { return wiring_.relay.generation; }
   const RegionPtr& region() const { return region_; }

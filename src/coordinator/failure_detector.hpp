@@ -9,15 +9,15 @@
 
 #include "cluster/report.hpp"
 #include "coordinator/hung_disks.hpp"
-#include "coordinator/rifts.hpp"
+#include "coordinator/partitions.hpp"
 #include "core/loop.hpp"
 
 namespace tidelock {
 
-class Census {
+class FailureDetector {
  public:
   // `presumed_dead` is the last coordinator, if this one has taken over because of its silence.
-  Census(Loop& loop, const Plan& plan, Incarnation presumed_dead);
+  FailureDetector(Loop& loop, const Plan& plan, Incarnation presumed_dead);
 
   // False if another live agent has that name.
   bool hear(Report report);
@@ -44,7 +44,7 @@ class Census {
   // A coordinator that has lost most of the cluster at once is probably the one that is cut off. For a while it
   // declares nobody dead and lets its pulse stop, so that the others take over. If none does, they are dead after all.
   bool gives_way() const;
-  const Rifts& rifts() const { return rifts_; }
+  const Partitions& partitions() const { return partitions_; }
   const HungDisks& hung_disks() const { return hung_disks_; }
   const Report* last_words(const std::string& name) const;
   bool short_of_disk(MachineId id) const;
@@ -82,7 +82,7 @@ class Census {
   std::optional<Time> outnumbered_since_;
   std::set<Incarnation> replaced_;
   HungDisks hung_disks_;
-  Rifts rifts_;
+  Partitions partitions_;
   std::vector<bool> takes_work_;
   std::size_t alive_ = 0;
   bool calling_roll_ = true;

@@ -1,4 +1,4 @@
-#include "agent/circuit.hpp"
+#include "agent/data_path.hpp"
 
 namespace tidelock {
 namespace {
@@ -6,11 +6,11 @@ constexpr std::size_t kOutputMemoryBytes = 256 * kMiB;  // Not yet saved, for al
 constexpr Duration kTendPeriod = 20ms;
 }  // namespace
 
-Circuit::Circuit(LogAccess access, Host& host, const Graph& graph, Wiring wiring, Round end,
-                 const OnRefused& on_refused)
+DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, Wiring wiring, Round end,
+                   const OnRefused& on_refused)
     : host_(host), wiring_(std::move(wiring)), region_(host.make_region(wiring_.region_bytes)) {
   wiring_.prepare(*region_);
-  if (wiring_.rota.cores > 0) tender_.emplace(access.loop, kTendPeriod, [this] { region_->tend(); });
+  if (wiring_.scheduler.cores > 0) tender_.emplace(access.loop, kTendPeriod, [this] { region_->tend(); });
   const auto outputs = std::ranges::count_if(wiring_.logs, [&](const auto& log) { return !graph.is_feed(log.first); });
   for (const auto& [log, placed] : wiring_.logs) {
     const Ring ring(*region_, placed.ring);
@@ -27,25 +27,25 @@ Circuit::Circuit(LogAccess access, Host& host, const Graph& graph, Wiring wiring
   pump();
 }
 
-Circuit::~Circuit() {
+DataPath::~DataPath() {
   host_.on_agent_bell = nullptr;
   host_.start_relay({});
-  region_->supersede(wiring_.rota.bells);
+  region_->supersede(wiring_.scheduler.bells);
 }
 
-void Circuit::pump() {
+void DataPath::pump() {
   region_->bell(kAgentBell).waiting_for = kOnlyOutput;
   for (auto& [log, feed] : feeds_) feed.pump();
   for (OutputPump& output : outputs_) output.pump();
 }
 
-void Circuit::set_schedule_origin(Time origin) {
+void DataPath::set_schedule_origin(Time origin) {
   const Time before(region_->header().schedule_origin_ns.exchange(origin.count()));
   if (before - origin < 10ms) return;
   for (const auto& [node, assignment] : wiring_.nodes) region_->notify(assignment.bell, kClock);
 }
 
-std::vector<LinkReport> Circuit::links() const {
+std::vector<LinkReport> DataPath::links() const {
   std::vector<LinkReport> reports;
   for (const auto& [link, placed] : wiring_.links) {
     if (placed.ring.writer == kRelayBell) continue;
@@ -55,7 +55,7 @@ std::vector<LinkReport> Circuit::links() const {
   return reports;
 }
 
-std::map<LogId, Round> Circuit::fetched() const {
+std::map<LogId, Round> DataPath::fetched() const {
   std::map<LogId, Round> ends;
   for (const auto& [log, feed] : feeds_) ends[log] = feed.fetched_end();
   return ends;

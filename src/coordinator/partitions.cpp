@@ -1,4 +1,4 @@
-#include "coordinator/rifts.hpp"
+#include "coordinator/partitions.hpp"
 
 namespace tidelock {
 namespace {
@@ -6,13 +6,13 @@ namespace {
 // When a partition heals, complaints outlive it until the next ping.
 constexpr Duration kStaleComplaint = 1s;
 
-bool is_witness(const Plan& plan, MachineId machine) {
+bool is_awaited_by_a_seal(const Plan& plan, MachineId machine) {
   return std::ranges::any_of(plan.logs, [&](const LogLayout& log) {
     return log.tail.state != TailState::open && std::ranges::count(log.tail.pair, machine, &Holder::machine) > 0;
   });
 }
 
-// Whether it has yet to fetch rounds that the plan gives it, perhaps from the far side of the rift.
+// Whether it has yet to fetch rounds that the plan gives it, perhaps from the far side of the partition.
 bool is_mending(const Plan& plan, MachineId machine, const Report& report) {
   for (LogId id = 0; id < plan.logs.size(); ++id) {
     const LogLayout& log = plan.logs[id];
@@ -33,8 +33,8 @@ bool is_mending(const Plan& plan, MachineId machine, const Report& report) {
 
 }  // namespace
 
-void Rifts::gather(const std::vector<const Report*>& reports, Time now) {
-  const std::map<Rift, Time> before = std::exchange(since_, {});
+void Partitions::gather(const std::vector<const Report*>& reports, Time now) {
+  const std::map<Partition, Time> before = std::exchange(since_, {});
   deaf_.clear();
   for (MachineId id = 0; id < reports.size(); ++id) {
     if (reports[id] == nullptr || reports[id]->unreachable.empty()) continue;
@@ -42,32 +42,32 @@ void Rifts::gather(const std::vector<const Report*>& reports, Time now) {
       if (reports[peer] == nullptr ||
           std::ranges::count(reports[id]->unreachable, reports[peer]->machine.incarnation) == 0)
         continue;
-      const Rift rift = std::minmax(id, peer);
-      since_[rift] = before.contains(rift) ? before.at(rift) : now;
-      if (now - since_[rift] >= kStaleComplaint && reports[peer]->unreachable.empty()) deaf_.insert(peer);
+      const Partition partition = std::minmax(id, peer);
+      since_[partition] = before.contains(partition) ? before.at(partition) : now;
+      if (now - since_[partition] >= kStaleComplaint && reports[peer]->unreachable.empty()) deaf_.insert(peer);
     }
   }
 }
 
-void Rifts::update(const Plan& plan, const std::vector<const Report*>& reports, Time now) {
+void Partitions::update(const Plan& plan, const std::vector<const Report*>& reports, Time now) {
   gather(reports, now);
-  std::map<MachineId, int> rifts_of;
-  for (const auto& [rift, since] : since_) {
-    if (now - since >= kStaleComplaint) ++rifts_of[rift.first], ++rifts_of[rift.second];
+  std::map<MachineId, int> partitions_of;
+  for (const auto& [partition, since] : since_) {
+    if (now - since >= kStaleComplaint) ++partitions_of[partition.first], ++partitions_of[partition.second];
   }
-  // One that is in several rifts is their likely cause. One that is down already costs nothing to keep down, and one
-  // that a seal waits for costs the most. The peer of one that is mending may have the only copy.
+  // One that is in several partitions is their likely cause. One that is down already costs nothing to keep down, and
+  // one that a seal waits for costs the most. The peer of one that is mending may have the only copy.
   const auto worth = [&](MachineId id) {
     const Machine& machine = plan.machines[id];
-    return std::tuple(-std::max(rifts_of[id], 1), machine.up, !seems_deaf(id), machine.name == plan.coordinator.name,
-                      is_witness(plan, id), !is_mending(plan, id, *reports[id]),
-                      std::ranges::count(plan.placement, id));
+    return std::tuple(-std::max(partitions_of[id], 1), machine.up, !seems_deaf(id),
+                      machine.name == plan.coordinator.name, is_awaited_by_a_seal(plan, id),
+                      !is_mending(plan, id, *reports[id]), std::ranges::count(plan.placement, id));
   };
 
   set_aside_.clear();
   const std::size_t heard = reports.size() - std::ranges::count(reports, nullptr);
-  for (const auto& [rift, since] : since_) {
-    auto [aside, kept] = rift;
+  for (const auto& [partition, since] : since_) {
+    auto [aside, kept] = partition;
     if (set_aside_.contains(aside) || set_aside_.contains(kept) || heard - set_aside_.size() <= 2) continue;
     if (worth(kept) < worth(aside)) std::swap(aside, kept);
     if (!plan.machines[aside].up || now - since >= kStaleComplaint) set_aside_[aside] = kept;

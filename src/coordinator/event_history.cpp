@@ -1,4 +1,4 @@
-#include "coordinator/chronicle.hpp"
+#include "coordinator/event_history.hpp"
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
@@ -16,17 +16,17 @@ std::string list_of(std::string_view noun, const std::vector<std::string>& names
 }
 
 void drop_oldest(std::vector<Event>& events) {
-  if (events.size() > Chronicle::kMostEvents) events.erase(events.begin(), events.end() - Chronicle::kMostEvents);
+  if (events.size() > EventHistory::kMostEvents) events.erase(events.begin(), events.end() - EventHistory::kMostEvents);
 }
 
 }  // namespace
 
-Chronicle::Chronicle(Loop& loop, Store& store)
+EventHistory::EventHistory(Loop& loop, Store& store)
     : loop_(loop), store_(store), ticker_(loop, 250ms, [this] { keep_stored(); }) {
   keep_stored();
 }
 
-void Chronicle::note_decision(const Plan& before, const Plan& after) {
+void EventHistory::note_decision(const Plan& before, const Plan& after) {
   note_machines(before, after);
   if (after.run != before.run) {
     reopened_.clear();
@@ -44,7 +44,7 @@ void Chronicle::note_decision(const Plan& before, const Plan& after) {
   add(Event::Kind::failure, "the observation has ended: " + after.failure);
 }
 
-void Chronicle::note_machines(const Plan& before, const Plan& after) {
+void EventHistory::note_machines(const Plan& before, const Plan& after) {
   std::vector<std::string> joined, lost, back;
   for (MachineId id = 0; id < after.machines.size(); ++id) {
     const Machine& now = after.machines[id];
@@ -62,7 +62,7 @@ void Chronicle::note_machines(const Plan& before, const Plan& after) {
   if (!back.empty()) add(Event::Kind::recovery, list_of("machine", back) + " came back");
 }
 
-void Chronicle::note_logs(const Plan& before, const Plan& after) {
+void EventHistory::note_logs(const Plan& before, const Plan& after) {
   bool all_open = true;
   for (LogId log = 0; log < std::min(before.logs.size(), after.logs.size()); ++log) {
     const Tail& tail = after.logs[log].tail;
@@ -77,7 +77,7 @@ void Chronicle::note_logs(const Plan& before, const Plan& after) {
   reopened_.clear();
 }
 
-void Chronicle::note_progress(const Plan& plan, const Graph& graph, const Progress& progress) {
+void EventHistory::note_progress(const Plan& plan, const Graph& graph, const Progress& progress) {
   if (plan.state != RunState::running || progress.nodes.empty()) return;
   note_deaths(plan, graph, progress);
   if (!rewound_at_ || plan.halted) return;
@@ -90,7 +90,7 @@ void Chronicle::note_progress(const Plan& plan, const Graph& graph, const Progre
 }
 
 // A process that dies is replaced at once, so its death shows as a missing pid or as one process more.
-void Chronicle::note_deaths(const Plan& plan, const Graph& graph, const Progress& progress) {
+void EventHistory::note_deaths(const Plan& plan, const Graph& graph, const Progress& progress) {
   processes_.resize(progress.nodes.size());
   std::vector<std::string> dead;
   for (NodeId node = 0; node < progress.nodes.size(); ++node) {
@@ -105,14 +105,14 @@ void Chronicle::note_deaths(const Plan& plan, const Graph& graph, const Progress
   if (!dead.empty()) add(Event::Kind::failure, list_of("node", dead) + " died");
 }
 
-void Chronicle::add(Event::Kind kind, std::string text) {
+void EventHistory::add(Event::Kind kind, std::string text) {
   spdlog::info("{}", text);
   events_.push_back({loop_.unix_time() / 1ms, kind, std::move(text)});
   drop_oldest(events_);
   unsaved_ = true;
 }
 
-void Chronicle::keep_stored() {
+void EventHistory::keep_stored() {
   if (calling_ || (loaded_ && !unsaved_)) return;
   calling_ = true;
   if (loaded_) {

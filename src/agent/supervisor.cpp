@@ -1,4 +1,4 @@
-#include "agent/crew.hpp"
+#include "agent/supervisor.hpp"
 
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
@@ -18,16 +18,17 @@ bool is_audited(const Graph& graph, NodeId node) {
 
 }  // namespace
 
-Crew::Crew(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape)
+Supervisor::Supervisor(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape)
     : loop_(loop), host_(host), graph_(std::move(graph)), shape_(shape), ticker_(loop, kFrozenCheckPeriod, [this] {
         replace_frozen();
       }) {}
 
-void Crew::employ(const std::vector<NodeId>& nodes, const std::vector<std::uint32_t>& processes) {
+void Supervisor::employ(const std::vector<NodeId>& nodes, const std::vector<std::uint32_t>& processes) {
   std::erase_if(members_, [&](const auto& member) { return !std::ranges::binary_search(nodes, member.first); });
   for (const NodeId node : nodes) {
     if (!members_.contains(node)) {
-      auto memory = host_.make_slate(slate_bytes(is_audited(*graph_, node)));  // First, since it may throw.
+      auto memory =
+          host_.make_control_block(control_block_bytes(is_audited(*graph_, node)));  // First, since it may throw.
       members_[node].memory = std::move(memory);
     }
     Member& member = members_.at(node);
@@ -38,7 +39,7 @@ void Crew::employ(const std::vector<NodeId>& nodes, const std::vector<std::uint3
   start_soon();
 }
 
-void Crew::dismiss() {
+void Supervisor::dismiss() {
   for (auto& [node, member] : members_) {
     member.wanted = false;
     member.undelivered.reset();
@@ -47,7 +48,7 @@ void Crew::dismiss() {
   }
 }
 
-NodeSetup Crew::setup_for(NodeId node) const {
+NodeSetup Supervisor::setup_for(NodeId node) const {
   Setup shape = setup_of(*graph_, node);
   NodeSetup setup{node, graph_->nodes[node], std::move(shape.input_bytes), std::move(shape.port_bytes)};
   if (setup.spec.from_plugin) setup.plugins = graph_->plugins;
@@ -60,7 +61,7 @@ NodeSetup Crew::setup_for(NodeId node) const {
   return setup;
 }
 
-void Crew::start_soon() {
+void Supervisor::start_soon() {
   if (std::exchange(starting_, true)) return;
   loop_.after(0ms, life_.guard([this] {
     starting_ = false;
@@ -77,9 +78,9 @@ void Crew::start_soon() {
   }));
 }
 
-void Crew::start(NodeId node, Member& member) {
+void Supervisor::start(NodeId node, Member& member) {
   member.process = host_.start_node(setup_for(node), member.memory);
-  member.process->on_piece = [this](Piece piece) { on_piece(std::move(piece)); };
+  member.process->on_snapshot = [this](Snapshot snapshot) { on_snapshot(std::move(snapshot)); };
   member.process->on_exit = [this, node](const NodeExit& exit) { bury(node, exit); };
   member.last_pid = member.process->pid();
   member.assigned = 0;
@@ -87,24 +88,24 @@ void Crew::start(NodeId node, Member& member) {
   deliver_assignment(member);
 }
 
-void Crew::assign(NodeId node, const Assignment& assignment, RegionPtr region, Buffer piece) {
+void Supervisor::assign(NodeId node, const Assignment& assignment, RegionPtr region, Buffer snapshot) {
   Member& member = members_.at(node);
-  member.undelivered = {assignment, std::move(region), std::move(piece)};
+  member.undelivered = {assignment, std::move(region), std::move(snapshot)};
   deliver_assignment(member);
 }
 
 // A generation is given to one process only. If that dies, the generation is broken.
-void Crew::deliver_assignment(Member& member) {
+void Supervisor::deliver_assignment(Member& member) {
   if (!member.process || !member.undelivered) return;
-  member.process->assign(member.undelivered->assignment, member.undelivered->region, member.undelivered->piece);
+  member.process->assign(member.undelivered->assignment, member.undelivered->region, member.undelivered->snapshot);
   member.assigned = member.undelivered->assignment.generation;
   member.undelivered.reset();
 }
 
-void Crew::bury(NodeId node, const NodeExit& exit) {
+void Supervisor::bury(NodeId node, const NodeExit& exit) {
   Member& member = members_.at(node);
   const std::string& name = graph_->nodes[node].name;
-  const Round round = member.slate().round;
+  const Round round = member.control().round;
   spdlog::warn("node {} died in round {}: {}", name, round, exit.message);
   std::string failure = exit.cause == NodeExit::Cause::nondeterminism ? exit.message : "";
   if (exit.cause == NodeExit::Cause::crashed) {
@@ -120,29 +121,29 @@ void Crew::bury(NodeId node, const NodeExit& exit) {
   on_broken(member.assigned);
 }
 
-void Crew::replace_frozen() {
+void Supervisor::replace_frozen() {
   for (auto& [node, member] : members_) {
     member.frozen_checks = member.process && member.process->frozen() ? member.frozen_checks + 1 : 0;
     if (member.frozen_checks >= kMostFrozenChecks) bury(node, {NodeExit::Cause::killed, "it was frozen for too long"});
   }
 }
 
-void Crew::want_cut(NodeId node, Round cut) { members_.at(node).slate().cut_wanted = cut; }
+void Supervisor::want_cut(NodeId node, Round cut) { members_.at(node).control().cut_wanted = cut; }
 
-bool Crew::missed(NodeId node, Generation generation, Round cut) const {
-  const Slate& slate = members_.at(node).slate();
-  return slate.generation == generation && slate.round > shape_.round_at(node, cut) && slate.cut_taken != cut;
+bool Supervisor::missed(NodeId node, Generation generation, Round cut) const {
+  const ControlBlock& control = members_.at(node).control();
+  return control.generation == generation && control.round > shape_.round_at(node, cut) && control.cut_taken != cut;
 }
 
-std::vector<NodeReport> Crew::report() {
+std::vector<NodeReport> Supervisor::report() {
   std::vector<NodeReport> reports;
   reports.reserve(members_.size());
   for (auto& [node, member] : members_) {
-    const Slate& slate = member.slate();
-    member.speed.note(slate.round, loop_.now());
-    reports.push_back({node, member.process || !member.wanted ? member.last_pid : 0, member.processes, slate.generation,
-                       slate.round, slate.ticks, slate.stalled_ticks, member.speed.rate(), slate.capacity, slate.hold,
-                       slate.held_by, member.frozen_checks > 0});
+    const ControlBlock& control = member.control();
+    member.speed.note(control.round, loop_.now());
+    reports.push_back({node, member.process || !member.wanted ? member.last_pid : 0, member.processes,
+                       control.generation, control.round, control.ticks, control.stalled_ticks, member.speed.rate(),
+                       control.capacity, control.hold, control.held_by, member.frozen_checks > 0});
   }
   return reports;
 }

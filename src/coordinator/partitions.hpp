@@ -1,5 +1,5 @@
 // Pairs of machines that both reach the coordinator, but not each other. One of each pair is set aside and treated as
-// down, so the usual failover routes round the rift. It is taken back when its peer can reach it again.
+// down, so the usual failover routes round the partition. It is taken back when its peer can reach it again.
 #pragma once
 
 #include <set>
@@ -8,7 +8,7 @@
 
 namespace tidelock {
 
-class Rifts {
+class Partitions {
  public:
   // `reports` are by machine, and null for those that are silent. It leaves at least two machines.
   void update(const Plan& plan, const std::vector<const Report*>& reports, Time now);
@@ -18,10 +18,10 @@ class Rifts {
   bool seems_deaf(MachineId id) const { return deaf_.contains(id); }
 
  private:
-  using Rift = std::pair<MachineId, MachineId>;
+  using Partition = std::pair<MachineId, MachineId>;
   void gather(const std::vector<const Report*>& reports, Time now);
 
-  std::map<Rift, Time> since_;
+  std::map<Partition, Time> since_;
   std::set<MachineId> deaf_;
   std::map<MachineId, MachineId> set_aside_;
 };

@@ -1,4 +1,4 @@
-#include "coordinator/census.hpp"
+#include "coordinator/failure_detector.hpp"
 
 #include <gmock/gmock.h>
 
@@ -19,10 +19,10 @@ constexpr Revision kRevision = 7;
 struct Roll : testing::Test {
   World world{1, Weather{}};
   Plan plan = five_machines();
-  std::optional<Census> census;
+  std::optional<FailureDetector> detector;
 
   Roll() { take_over_from(0); }
-  void take_over_from(Incarnation dead) { census.emplace(world.add_computer("a").spawn("agent").loop(), plan, dead); }
+  void take_over_from(Incarnation dead) { detector.emplace(world.add_computer("a").spawn("agent").loop(), plan, dead); }
 
   static Machine machine(MachineId id, Incarnation incarnation = 0) {
     return {.name = "m" + std::to_string(id), .incarnation = incarnation != 0 ? incarnation : 100 + id, .up = true};
@@ -39,8 +39,8 @@ struct Roll : testing::Test {
   Ids pass(Duration duration, const Ids& talking = {0, 1, 2, 3, 4}) {
     Ids lost;
     for (const Time end = world.now() + duration; world.now() < end; world.run_for(plan.report_period())) {
-      for (const MachineId id : talking) census->hear(report(machine(id)));
-      std::ranges::copy(census->update(plan, kRevision), std::back_inserter(lost));
+      for (const MachineId id : talking) detector->hear(report(machine(id)));
+      std::ranges::copy(detector->update(plan, kRevision), std::back_inserter(lost));
     }
     return lost;
   }
@@ -51,7 +51,7 @@ TEST_F(Roll, AMachineIsDownAfterHalfASecondOfSilence) {
   EXPECT_THAT(pass(400ms, {0, 1, 2, 3}), IsEmpty());
   EXPECT_THAT(pass(200ms, {0, 1, 2, 3}), ElementsAre(4));
   EXPECT_FALSE(plan.machines[4].up);
-  EXPECT_EQ(census->latest(4), nullptr);
+  EXPECT_EQ(detector->latest(4), nullptr);
 }
 
 TEST_F(Roll, AmongSixHundredASilentMachineIsNoticedNearlyAsSoon) {
@@ -66,17 +66,17 @@ TEST_F(Roll, AmongSixHundredASilentMachineIsNoticedNearlyAsSoon) {
 
 TEST_F(Roll, AClosedConnectionIsFatalSoonerUnlessTheAgentDialsAgain) {
   pass(2s);
-  census->hung_up("m3", 103);
-  census->hung_up("m4", 104);
+  detector->hung_up("m3", 103);
+  detector->hung_up("m4", 104);
   EXPECT_THAT(pass(50ms, {0, 1, 2}), IsEmpty());
   EXPECT_THAT(pass(100ms, {0, 1, 2, 3}), ElementsAre(4));
 }
 
 TEST_F(Roll, ANewCoordinatorGivesMachinesTimeToFindIt) {
   EXPECT_THAT(pass(900ms, {0, 1, 2, 3}), IsEmpty());
-  EXPECT_TRUE(census->calling_roll());
+  EXPECT_TRUE(detector->calling_roll());
   EXPECT_THAT(pass(200ms, {0, 1, 2, 3}), ElementsAre(4));
-  EXPECT_FALSE(census->calling_roll());
+  EXPECT_FALSE(detector->calling_roll());
 }
 
 TEST_F(Roll, TheRollIsCalledForAsLongAsMachinesKeepArriving) {
@@ -96,39 +96,39 @@ TEST_F(Roll, ItsOwnPauseIsNotHeldAgainstTheOthers) {
   pass(2s);
   world.run_for(3s);
   EXPECT_THAT(pass(50ms, {0, 1, 2}), IsEmpty());
-  EXPECT_EQ(census->alive(), 5U);
+  EXPECT_EQ(detector->alive(), 5U);
 }
 
 TEST_F(Roll, ATwinIsRefusedWhileTheAgentOfThatNameLives) {
   pass(2s);
-  EXPECT_FALSE(census->hear(report(machine(4, 999))));
+  EXPECT_FALSE(detector->hear(report(machine(4, 999))));
   EXPECT_THAT(pass(25ms), IsEmpty());
   EXPECT_EQ(plan.machines[4].incarnation, 104U);
 }
 
 TEST_F(Roll, ARestartedAgentStaysUpButHasLostItsProcesses) {
   pass(2s);
-  census->hung_up("m4", 104);
-  EXPECT_TRUE(census->hear(report(machine(4, 999))));
-  census->hung_up("m4", 104);
+  detector->hung_up("m4", 104);
+  EXPECT_TRUE(detector->hear(report(machine(4, 999))));
+  detector->hung_up("m4", 104);
   EXPECT_THAT(pass(200ms, {0, 1, 2, 3}), ElementsAre(4));
   EXPECT_EQ(plan.machines[4], machine(4, 999));
 }
 
 TEST_F(Roll, AStrangerJoinsThePlanWithoutMovingAnyoneElse) {
   pass(25ms);
-  census->hear(report({.name = "a-first-name", .incarnation = 9, .up = true}));
+  detector->hear(report({.name = "a-first-name", .incarnation = 9, .up = true}));
   EXPECT_THAT(pass(25ms), IsEmpty());
   EXPECT_EQ(plan.find_machine("a-first-name"), 5U);
-  EXPECT_TRUE(census->takes_work(5));
+  EXPECT_TRUE(detector->takes_work(5));
 }
 
 TEST_F(Roll, ACoordinatorThatLosesMostMachinesGivesWayBeforeItDeclaresThemDead) {
   pass(2s);
   EXPECT_THAT(pass(2s, {0, 1}), IsEmpty());
-  EXPECT_TRUE(census->gives_way());
+  EXPECT_TRUE(detector->gives_way());
   EXPECT_THAT(pass(2s, {0, 1}), ElementsAre(2, 3, 4));
-  EXPECT_FALSE(census->gives_way());
+  EXPECT_FALSE(detector->gives_way());
 }
 
 TEST_F(Roll, ACoordinatorAloneNeverDeclaresAnyoneDead) { EXPECT_THAT(pass(1min, {0}), IsEmpty()); }
@@ -137,30 +137,30 @@ TEST_F(Roll, GrowsMorePatientWhenTheDeadComeBack) {
   pass(2s);
   EXPECT_THAT(pass(700ms, {0, 1, 2, 3}), ElementsAre(4));
   pass(1s);
-  EXPECT_FALSE(census->settled(4));
+  EXPECT_FALSE(detector->settled(4));
   EXPECT_THAT(pass(700ms, {0, 1, 2, 3}), IsEmpty());
   pass(20s);
-  EXPECT_TRUE(census->settled(4));
+  EXPECT_TRUE(detector->settled(4));
   EXPECT_THAT(pass(700ms, {0, 1, 2, 3}), ElementsAre(4));
 }
 
 TEST_F(Roll, AReportIsCurrentOnlyForThePresentPlanAndCountsOnlyForThePresentRun) {
   pass(25ms);
-  EXPECT_NE(census->current(1), nullptr);
-  census->update(plan, kRevision + 1);
-  EXPECT_EQ(census->current(1), nullptr);
-  EXPECT_NE(census->latest(1), nullptr);
+  EXPECT_NE(detector->current(1), nullptr);
+  detector->update(plan, kRevision + 1);
+  EXPECT_EQ(detector->current(1), nullptr);
+  EXPECT_NE(detector->latest(1), nullptr);
   plan.run = 2;
-  census->update(plan, kRevision);
-  EXPECT_EQ(census->latest(1), nullptr);
+  detector->update(plan, kRevision);
+  EXPECT_EQ(detector->latest(1), nullptr);
 }
 
 TEST_F(Roll, ADrainGivesWayWhenFewerThanTwoMachinesWouldBeLeft) {
   for (const MachineId id : {2, 3, 4}) plan.standings[id] = Standing::drained;
   pass(2s);
-  EXPECT_TRUE(census->is_leaving(4));
+  EXPECT_TRUE(detector->is_leaving(4));
   pass(1s, {0, 2, 3, 4});
-  EXPECT_TRUE(census->takes_work(4));
+  EXPECT_TRUE(detector->takes_work(4));
 }
 
 }  // namespace

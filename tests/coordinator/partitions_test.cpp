@@ -1,4 +1,4 @@
-#include "coordinator/rifts.hpp"
+#include "coordinator/partitions.hpp"
 
 #include <gtest/gtest.h>
 
@@ -21,12 +21,12 @@ MachineId set_aside_when_only(MachineId has_it) {
   reports[has_it].holdings.push_back({.copies = {{}}});
   reports[has_it].holdings[0].copies[0].rounds.add({0, 100});
 
-  Rifts rifts;
-  for (const Time now : {0s, 2s}) rifts.update(plan, {&reports[0], &reports[1], &reports[2], &reports[3]}, now);
-  return rifts.set_aside().size() == 1 ? rifts.set_aside().begin()->first : kNoMachine;
+  Partitions partitions;
+  for (const Time now : {0s, 2s}) partitions.update(plan, {&reports[0], &reports[1], &reports[2], &reports[3]}, now);
+  return partitions.set_aside().size() == 1 ? partitions.set_aside().begin()->first : kNoMachine;
 }
 
-TEST(Rifts, KeepTheMachineThatHasTheOnlyCopy) {
+TEST(Partitions, KeepTheMachineThatHasTheOnlyCopy) {
   EXPECT_EQ(set_aside_when_only(1), 2);
   EXPECT_EQ(set_aside_when_only(2), 1);
 }

@@ -1,4 +1,4 @@
-#include "log/mender.hpp"
+#include "log/repairer.hpp"
 
 #include <set>
 
@@ -9,10 +9,10 @@ constexpr Duration kDiskPoll = 1ms;
 constexpr std::size_t kBackgroundJobs = 2;  // Leaves most of the disk and the network to the observation.
 }  // namespace
 
-Mender::Mender(const LogHost& host, HeldLogs& logs)
+Repairer::Repairer(const LogHost& host, HeldLogs& logs)
     : host_(host), logs_(logs), ticker_(host.access.loop, kLookPeriod, [this] { look(); }) {}
 
-void Mender::look() {
+void Repairer::look() {
   std::size_t active = 0;
   for (auto& [key, job] : jobs_) {
     job.needed = false;
@@ -46,14 +46,14 @@ void Mender::look() {
   std::erase_if(jobs_, [](const auto& entry) { return !entry.second.needed; });
 }
 
-void Mender::rest(Job& job) {
+void Repairer::rest(Job& job) {
   job.active = false;
   job.cursor = 0;
   job.resume_at = host_.access.loop.now() + 5 * kLookPeriod;
   host_.access.loop.after(kDiskPoll, job.life.guard([this] { look(); }));
 }
 
-void Mender::step(Key key, Job& job) {
+void Repairer::step(Key key, Job& job) {
   HeldLog& held = logs_.at(key.first);
   const std::vector<Duty> duties = held.duties();
   const auto duty = std::ranges::find(duties, key.second, [](const Duty& each) { return each.segment.epoch; });

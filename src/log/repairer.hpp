@@ -8,9 +8,9 @@ namespace tidelock {
 
 using HeldLogs = std::map<LogId, HeldLog>;
 
-class Mender {
+class Repairer {
  public:
-  Mender(const LogHost& host, HeldLogs& logs);
+  Repairer(const LogHost& host, HeldLogs& logs);
   void look();
 
  private:

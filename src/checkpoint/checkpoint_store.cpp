@@ -1,0 +1,90 @@
+#include "checkpoint/checkpoint_store.hpp"
+
+#include <fmt/format.h>
+
+namespace tidelock {
+namespace {
+constexpr Duration kFullDiskMemory = 1s;
+}
+
+CheckpointStore::CheckpointStore(Loop& loop, Disk& disk, RunId run, Task on_change)
+    : loop_(loop), disk_(disk), run_(run), folder_(folder(run)), on_change_(std::move(on_change)) {
+  for (const FileInfo& file : disk.list(folder_)) {
+    ++unread_files_;
+    const std::string path = folder_ + "/" + file.name;
+    disk.read(path, 0, file.size, life_.guard([this, path](const Buffer& bundle) {
+      std::vector<Key>& keys = files_[path];
+      for (const Snapshot& snapshot : open_bundle(run_, bundle)) {
+        add(snapshot);
+        keys.emplace_back(snapshot.cut, snapshot.node);
+      }
+      mark(keys, OnDisk::yes);
+      if (--unread_files_ == 0) on_change_();
+    }));
+  }
+}
+
+const Snapshot* CheckpointStore::find(Round cut, NodeId node) const {
+  const auto found = snapshots_.find({cut, node});
+  return found == snapshots_.end() ? nullptr : &found->second.snapshot;
+}
+
+std::vector<Snapshot> CheckpointStore::find(Round cut, const std::vector<NodeId>& nodes) const {
+  std::vector<Snapshot> found;
+  for (const NodeId node : nodes) {
+    if (const Snapshot* snapshot = find(cut, node)) found.push_back(*snapshot);
+  }
+  return found;
+}
+
+std::vector<StoredCut> CheckpointStore::inventory() const {
+  std::map<std::pair<Round, bool>, std::vector<NodeId>> groups;
+  for (const auto& [key, stored] : snapshots_) groups[{key.first, stored.on_disk == OnDisk::yes}].push_back(key.second);
+  std::vector<StoredCut> cuts;
+  cuts.reserve(groups.size());
+  for (auto& [group, nodes] : groups) cuts.push_back({group.first, group.second, std::move(nodes)});
+  return cuts;
+}
+
+void CheckpointStore::mark(const std::vector<Key>& keys, OnDisk on_disk) {
+  for (const Key& key : keys) {
+    if (const auto found = snapshots_.find(key); found != snapshots_.end()) found->second.on_disk = on_disk;
+  }
+}
+
+void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
+  std::vector<Snapshot> snapshots;
+  std::vector<Key> keys;
+  for (const NodeId node : nodes) {
+    const auto found = snapshots_.find({cut, node});
+    if (found == snapshots_.end() || found->second.on_disk != OnDisk::no) continue;
+    snapshots.push_back(found->second.snapshot);
+    keys.push_back(found->first);
+  }
+  if (keys.empty()) return;
+  mark(keys, OnDisk::writing);
+  // A name is never used twice, so a torn file can only be one that nobody had counted on.
+  const std::string path = fmt::format("{}/{}-{:016x}.cut", folder_, cut, loop_.random());
+  disk_.write(path, 0, make_bundle(run_, snapshots), life_.guard([this, path, keys](DiskResult result) {
+    if (result == DiskResult::failed) {
+      throw Failure(fmt::format("cannot write or sync {}; this machine stops, and others take its work", path));
+    }
+    const bool full = result == DiskResult::full;
+    full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
+    mark(keys, full ? OnDisk::no : OnDisk::yes);
+    if (full) return disk_.remove(path);
+    files_[path] = keys;
+    on_change_();
+  }));
+}
+
+void CheckpointStore::drop(const std::function<bool(const Snapshot&)>& obsolete) {
+  std::erase_if(snapshots_, [&](const auto& entry) { return obsolete(entry.second.snapshot); });
+  std::erase_if(files_, [&](const auto& file) {
+    if (std::ranges::any_of(file.second, [&](const Key& key) { return snapshots_.contains(key); })) return false;
+    disk_.remove(file.first);
+    return true;
+  });
+}
+
+}  // namespace tidelock
