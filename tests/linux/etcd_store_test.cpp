@@ -85,7 +85,7 @@ TEST_F(EtcdClient, OldRevisionsAreCompacted) {
   EXPECT_THAT(gateway.last_error(), HasSubstr("compacted"));
 }
 
-TEST_F(EtcdClient, DataSurvivesARestartOnAnotherPort) {
+TEST_F(EtcdClient, DataSurvivesARestart) {
   EtcdStore before(loop, {start_real_member()});
   ASSERT_EQ(put(before, patterned(9), kAbsent).first, PutResult::ok);
   EtcdStore after(loop, {start_real_member()});

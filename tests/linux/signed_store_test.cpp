@@ -1,7 +1,5 @@
 #include "linux/etcd/signed_store.hpp"
 
-#include <httplib.h>
-
 #include "cluster/plan.hpp"
 #include "linux/cluster/local_cluster.hpp"
 #include "support.hpp"
@@ -36,7 +34,7 @@ struct Signed : testing::Test {
     }
   }
   void call_etcd(const std::string& path, const std::string& body) const {
-    ASSERT_EQ(httplib::Client(cluster.etcd_url()).Post(path, body, "application/json")->status, 200);
+    ASSERT_TRUE(EtcdGateway({cluster.etcd_url()}).post(path, body, std::chrono::steady_clock::now() + 1min).body);
   }
 
   ScratchFolder folder;

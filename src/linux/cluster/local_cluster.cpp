@@ -3,9 +3,11 @@
 #include <fmt/format.h>
 #include <netinet/in.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 
 #include <csignal>
 
+#include "linux/etcd/unix_url.hpp"
 #include "linux/network/socket.hpp"
 
 namespace tidelock {
@@ -13,6 +15,9 @@ namespace {
 
 constexpr Duration kEtcdStartTimeout = 60s;
 constexpr Duration kEtcdPollPeriod = 10ms;
+// etcd takes a socket's name only in the form of HOST:PORT, and makes it in its working directory.
+constexpr const char* kClientSocket = "client:0";
+constexpr const char* kPeerSocket = "peer:0";
 
 void save(Folder& folder, const std::string& name, std::string content, mode_t mode) {
   if (folder.replace(name, {Buffer(std::move(content))}, mode) == DiskResult::ok) return;
@@ -28,8 +33,15 @@ ClusterKey lock_and_load_key(Folder& folder) {
   return ClusterKey::load(folder.path() / "key");
 }
 
-// A socket that is bound but does not listen lets etcd have the port, while the kernel offers it to nobody else. So
-// there is no race for it, and an etcd that restarts comes back where the agents expect it.
+// etcd asks its callers for nothing, so this folder's mode is all that keeps other users out.
+std::filesystem::path make_socket_folder(const std::filesystem::path& dir) {
+  const std::filesystem::path folder = dir / "sockets";
+  remove_all(folder);
+  or_fail(mkdir(folder.c_str(), 0700), "make " + folder.string());
+  return folder;
+}
+
+// A socket that is bound but does not listen lets an agent have the port, while the kernel offers it to nobody else.
 Fd reserve_port() {
   Fd fd(or_fail(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0), "reserve a port"));
   const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
@@ -53,8 +65,8 @@ LocalCluster::LocalCluster(EventLoop& loop, Options options)
       options_(std::move(options)),
       folder_(options_.dir),
       key_(lock_and_load_key(folder_)),
-      etcd_port_(reserve_port()),
-      etcd_url_(fmt::format("http://127.0.0.1:{}", local_port(etcd_port_))) {
+      sockets_(make_socket_folder(options_.dir)),
+      etcd_url_(unix_url(sockets_ / kClientSocket)) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // A dead agent's nodes become ours, so that we can wait for them to be gone.
   options_.http = settle_port(options_.http, page_port_);
   save(folder_, "etcd.url", etcd_url_ + "\n", 0666);
@@ -67,19 +79,24 @@ LocalCluster::~LocalCluster() {
   for (const Service& service : services_) {
     if (const Process* process = service.process()) process->signal(SIGKILL);
   }
+  std::error_code ignored;
+  remove_all(sockets_, ignored);  // Some ways to copy a folder fail at a socket.
 }
 
 void LocalCluster::start_etcd() {
-  const std::string no_peers = "http://127.0.0.1:0";
+  const std::string clients = fmt::format("unix://{}", kClientSocket);
+  const std::string peers = fmt::format("unix://{}", kPeerSocket);
+  const std::vector<std::string> argv{
+      "etcd", "--name=local", "--data-dir=../etcd", "--listen-client-urls=" + clients,
+      "--advertise-client-urls=" + clients, "--listen-peer-urls=" + peers, "--initial-advertise-peer-urls=" + peers,
+      "--initial-cluster=local=" + peers, "--logger=zap", "--log-level=warn",
+      // It waits out an election at every start, and alone it cannot lose one to a short timeout.
+      "--heartbeat-interval=10", "--election-timeout=50",
+      // By default it keeps 100,000 writes in memory, and replays them at a start.
+      "--snapshot-count=1000", "--max-wals=2", "--max-snapshots=2"};
   try {
-    start_service("etcd", {"etcd", "--name=local", "--data-dir=" + (options_.dir / "etcd").string(),
-                           "--listen-client-urls=" + etcd_url_, "--advertise-client-urls=" + etcd_url_,
-                           "--listen-peer-urls=" + no_peers, "--initial-advertise-peer-urls=" + no_peers,
-                           "--initial-cluster=local=" + no_peers, "--logger=zap", "--log-level=warn",
-                           // It waits out an election at every start, and alone it cannot lose one to a short timeout.
-                           "--heartbeat-interval=10", "--election-timeout=50",
-                           // By default it keeps 100,000 writes in memory, and replays them at a start.
-                           "--snapshot-count=1000", "--max-wals=2", "--max-snapshots=2"});
+    // An etcd that was killed leaves its socket behind, and the next would take it to be in use.
+    start_service("etcd", {.argv = argv, .folder = sockets_}, [this] { unlink((sockets_ / kClientSocket).c_str()); });
   } catch (const Failure& error) {
     throw Failure(fmt::format("{}; on Debian, install it with `apt-get install etcd-server`", error.what()));
   }
@@ -108,13 +125,15 @@ void LocalCluster::start_agent(const std::string& name) {
   argv.insert(argv.end(), {"--etcd", etcd_url_, "--key", options_.dir / "key", "--name", name, "--dir",
                            options_.dir / name, "--listen", "127.0.0.1:0"});
   if (name == "m0") argv.insert(argv.end(), {"--http", options_.http});
-  start_service(name, std::move(argv));
+  start_service(name, {.argv = std::move(argv)});
 }
 
 // In a group of its own, so that Ctrl-C reaches only us, and an agent's nodes can be killed with it.
-void LocalCluster::start_service(const std::string& name, std::vector<std::string> argv) {
-  const ProcessOptions process{.argv = std::move(argv), .log = options_.dir / (name + ".log"), .own_group = true};
-  services_.emplace_back(loop_, name, process, [this](const std::string& message) { on_trouble(message); });
+void LocalCluster::start_service(const std::string& name, ProcessOptions process, Task prepare) {
+  process.log = options_.dir / (name + ".log");
+  process.own_group = true;
+  const auto report = [this](const std::string& message) { on_trouble(message); };
+  services_.emplace_back(loop_, name, std::move(process), report, std::move(prepare));
 }
 
 }  // namespace tidelock

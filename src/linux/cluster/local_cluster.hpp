@@ -1,7 +1,8 @@
 // A whole cluster on this machine, on loopback: a private etcd, and an agent for each machine.
 //
-//     DIR/key   DIR/etcd.url   DIR/etcd/   DIR/etcd.log   DIR/m0/   DIR/m0.log   ...
+//     DIR/key   DIR/etcd.url   DIR/etcd/   DIR/sockets/   DIR/etcd.log   DIR/m0/   DIR/m0.log   ...
 //
+// etcd listens only on Unix sockets, which only this user can reach, and which a restart leaves where they were.
 // Whatever dies is started again. Nothing is left when this object goes, or its process.
 #pragma once
 
@@ -43,13 +44,13 @@ class LocalCluster {
   void start_etcd();
   void await_etcd(Time deadline);
   void start_agent(const std::string& name);
-  void start_service(const std::string& name, std::vector<std::string> argv);
+  void start_service(const std::string& name, ProcessOptions process, Task prepare = {});
 
   EventLoop& loop_;
   Options options_;
   Folder folder_;
   ClusterKey key_;
-  Fd etcd_port_;
+  std::filesystem::path sockets_;
   Fd page_port_;
   std::string etcd_url_;
   std::optional<EtcdStore> probe_;

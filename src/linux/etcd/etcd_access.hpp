@@ -11,7 +11,7 @@ struct EtcdAccess {
   EtcdAccess(std::vector<std::string> urls) : urls(std::move(urls)) {}
   EtcdAccess(std::initializer_list<std::string> urls) : urls(urls) {}
 
-  std::vector<std::string> urls;  // Each is http://HOST:PORT or https://HOST:PORT.
+  std::vector<std::string> urls;  // Each is http://HOST:PORT, https://HOST:PORT or unix:///PATH.
   std::string ca_file;            // Who vouches for the members. The system's authorities, if empty.
   std::string cert_file;          // This client's certificate,
   std::string cert_key_file;      // and its private key.

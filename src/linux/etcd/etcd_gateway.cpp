@@ -9,6 +9,7 @@
 
 #include "core/store.hpp"
 #include "core/types.hpp"
+#include "linux/etcd/unix_url.hpp"
 #include "linux/network/socket.hpp"
 #include "linux/os/thread.hpp"
 
@@ -19,6 +20,10 @@ constexpr Duration kPatienceWithOneOfMany = 1s;
 constexpr std::size_t kMaxReplyBytes = 2 * Store::kMaxValueBytes;  // Room for base64.
 
 std::string checked_url(std::string url) {
+  if (const auto socket = socket_in(url)) {
+    if (access(socket->c_str(), W_OK) == 0 || errno != EACCES) return url;
+    throw BadInput(fmt::format("cannot use etcd at {}: {}", url, error_text()));
+  }
   if (url.ends_with('/')) url.pop_back();
   const bool known_scheme = url.starts_with("http://") || url.starts_with("https://");
   if (!known_scheme || !HostPort::parse(url.substr(url.find("//") + 2))) {
@@ -44,7 +49,7 @@ void check_files(const EtcdAccess& access) {
     throw BadInput("a certificate for etcd needs both --etcd-cert and --etcd-cert-key");
   }
   for (const std::string& url : access.urls) {
-    if (url.starts_with("http://") && !(access.ca_file + access.cert_file).empty()) {
+    if (!url.starts_with("https://") && !(access.ca_file + access.cert_file).empty()) {
       throw BadInput(fmt::format("certificates were given, but {} would not use them; write it as https://", url));
     }
   }
@@ -53,6 +58,14 @@ void check_files(const EtcdAccess& access) {
     throw BadInput(
         fmt::format("{} and {} are not a PEM certificate and its key", access.cert_file, access.cert_key_file));
   }
+}
+
+// The address of a Unix socket has room for 107 bytes, so the socket is reached through its open `folder`.
+std::string address_of(const std::string& url, Fd& folder) {
+  const auto socket = socket_in(url);
+  if (!socket) return url;
+  folder = Fd(open(socket->parent_path().c_str(), O_PATH | O_CLOEXEC));
+  return fmt::format("/proc/self/fd/{}/{}", folder.get(), socket->filename().string());
 }
 
 // Why a request never left, if it did not.
@@ -79,10 +92,15 @@ std::string printable(std::string text) {
 // One connection, kept alive.
 struct EtcdGateway::Session {
   Session(const EtcdAccess& access, std::size_t member)
-      : client(access.urls[member], access.cert_file, access.cert_key_file), member(member) {
+      : client(address_of(access.urls[member], folder), access.cert_file, access.cert_key_file), member(member) {
+    if (socket_in(access.urls[member])) {
+      client.set_address_family(AF_UNIX);
+      client.set_default_headers({{"Host", "localhost"}});
+    }
     if (!access.ca_file.empty()) client.set_ca_cert_path(access.ca_file);
   }
 
+  Fd folder;  // Of a Unix socket.
   httplib::Client client;
   std::size_t member;
   bool busy = false;

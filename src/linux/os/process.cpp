@@ -25,6 +25,7 @@ struct Launch {
 void become_child(Launch& launch) {
   if (launch.options.own_group && setpgid(0, 0) < 0) return;
   if (prctl(PR_SET_PDEATHSIG, SIGKILL) < 0 || getppid() != launch.parent) return;
+  if (!launch.options.folder.empty() && chdir(launch.options.folder.c_str()) < 0) return;
 
   // First out of the way, since one descriptor's new number may be another's old one.
   const int count = static_cast<int>(launch.fds.size());

@@ -22,6 +22,7 @@ struct ProcessOptions {
   int input = -1;                 // Standard input; /dev/null if not given.
   int output = -1;                // Standard output, if it is not to go where standard error goes.
   std::filesystem::path log;      // Standard output and error are appended to it; ours if not given.
+  std::filesystem::path folder;   // Its working directory; ours if not given.
   bool own_group = false;         // It leads a new process group, which is killed when it ends.
 };
 

@@ -25,12 +25,17 @@ std::string last_line(const std::filesystem::path& path) {
 
 }  // namespace
 
-Service::Service(EventLoop& loop, std::string name, ProcessOptions options, OnTrouble on_trouble)
-    : loop_(loop), name_(std::move(name)), options_(std::move(options)), on_trouble_(std::move(on_trouble)) {
+Service::Service(EventLoop& loop, std::string name, ProcessOptions options, OnTrouble on_trouble, Task prepare)
+    : loop_(loop),
+      name_(std::move(name)),
+      options_(std::move(options)),
+      on_trouble_(std::move(on_trouble)),
+      prepare_(std::move(prepare)) {
   start();
 }
 
 void Service::start() {
+  if (prepare_) prepare_();
   started_ = loop_.now();
   process_ = std::make_unique<Process>(loop_, options_, [this](ExitStatus status) { on_exit(status); });
 }
