@@ -16,6 +16,7 @@ present ones. Begin with the first four.
 - [Whose time it is](whose-time-it-is.md)
 - [An output does not wait for its machines](outputs-catch-up.md), which replaced [Saved output waits for its witness](saved-output-waits.md)
 - [Checkpoints of a 200 MB state](large-states.md)
+- [Checkpoints of a stage that has threads](stages-with-threads.md)
 - [A drain is a failure that still answers](drain-as-a-failure.md)
 - [Partitions that leave the coordinator in touch](rifts-and-minorities.md)
 - [A hung disk is a machine that is down, unless all disks are slow](hung-disks.md)
@@ -53,6 +54,7 @@ present ones. Begin with the first four.
 - [Talking to etcd](talking-to-etcd.md)
 - [What grows with the square of the cluster](six-hundred-machines.md)
 - [Trusting what is in etcd](trusting-etcd.md)
+- [Keeping other users out of a local cluster's etcd](a-private-etcd.md)
 - [Encrypting between machines](encrypting-between-machines.md)
 - [Keeping readers and strangers out of the way](readers-and-strangers.md)
 - [Serving the page and the metrics](serving-the-page.md)

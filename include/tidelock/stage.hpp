@@ -75,7 +75,8 @@ class Stage {
  public:
   virtual ~Stage() = default;
   virtual void step(const Step& step) = 0;
-  // Lists everything that one round leaves for the next.
+  // Lists everything that one round leaves for the next. A stage with threads keeps them off a field while it is
+  // listed.
   virtual void state(State& /*state*/) {}
 };
 

@@ -18,11 +18,10 @@ output = [{ name = "out", from = "sum" }]
 """
 
 
-def build_plugin(path, *flags):
-    """The stages of faulty_stages.cpp."""
+def build_plugin(path, *flags, source="faulty_stages.cpp"):
     path.parent.mkdir(exist_ok=True)
     subprocess.run(["c++", "-std=c++20", "-shared", "-fPIC", f"-I{ROOT}/include", *flags, "-o", path,
-                    Path(__file__).with_name("faulty_stages.cpp")], check=True)
+                    Path(__file__).with_name(source)], check=True)
     return path
 
 

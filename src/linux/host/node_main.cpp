@@ -2,9 +2,11 @@
 
 #include <sys/prctl.h>
 #include <sys/resource.h>
+#include <sys/single_threaded.h>
 #include <sys/wait.h>
 
 #include <csignal>
+#include <filesystem>
 
 #include "core/codec.hpp"
 #include "graph/stage_state.hpp"
@@ -22,6 +24,7 @@ namespace tidelock {
 namespace {
 
 constexpr std::size_t kForkAboveBytes = 2 * kMiB;  // Copying more than this takes longer than a fork.
+constexpr std::size_t kCopyBytes = 256 * kKiB;     // Stays in the cache.
 constexpr Duration kShortSlice = 200us;
 
 Packet expect_packet(Packet::Kind kind) {
@@ -31,32 +34,50 @@ Packet expect_packet(Packet::Kind kind) {
   return std::move(*packet);
 }
 
-void send_snapshot(Round cut, ByteView frames, Stage& stage, std::size_t size) {
+bool has_threads() {
+  std::error_code error;
+  return std::distance(std::filesystem::directory_iterator("/proc/self/task", error), {}) != 1;
+}
+
+// The sum is of the copy. Of the stage's own memory, which a thread may be changing, it might not fit what is sent.
+void send_snapshot(const std::string& node, Round cut, ByteView frames, Stage& stage, std::size_t size) {
   std::uint32_t sum = ~0U;
-  std::vector<std::byte> small;
+  std::vector<std::byte> copy;
   const Fd memory = size > Packet::kInlineBytes ? Mapping::create("tidelock-snapshot", 0) : Fd();
   const ByteSink sink = [&](ByteView bytes) {
-    sum = checksum(bytes, sum);
-    memory ? write_fully(memory.get(), bytes) : void(small.insert(small.end(), bytes.begin(), bytes.end()));
+    const std::uint32_t before = sum;
+    for (std::size_t at = 0; at < bytes.size(); at += kCopyBytes) {
+      const ByteView part = bytes.subspan(at, std::min(kCopyBytes, bytes.size() - at));
+      copy.insert(copy.end(), part.begin(), part.end());
+      sum = checksum(ByteView(copy).last(part.size()), sum);
+      if (!memory) continue;
+      write_fully(memory.get(), copy);
+      copy.clear();
+    }
+    if (__libc_single_threaded != 0 || checksum(bytes, before) == sum) return;
+    throw Nondeterminism(
+        fmt::format("node {} is not deterministic: its state changed while it was being saved; "
+                    "make state() wait for the stage's threads",
+                    node));
   };
   sink(frames);
   save_state(stage, sink);
   const Packet::Header header{Packet::Kind::snapshot, sum, cut};
-  if (!(memory ? send_packet_by_fd(kChannelFd, header, memory.get()) : send_packet(kChannelFd, header, small)))
-    _exit(1);
+  if (!(memory ? send_packet_by_fd(kChannelFd, header, memory.get()) : send_packet(kChannelFd, header, copy))) _exit(1);
 }
 
-// A large state is saved by a copy of this process, while the original goes on with its rounds.
-void checkpoint(Round cut, ByteView frames, Stage& stage) {
+// A large state is saved by a copy of this process, while the original goes on with its rounds. A copy has none of the
+// stage's other threads, only their held locks and half-done work, so a stage with threads waits while it is saved.
+void checkpoint(const std::string& node, Round cut, ByteView frames, Stage& stage) {
   std::size_t state_bytes = 0;
   save_state(stage, [&](ByteView bytes) { state_bytes += bytes.size(); });
-  const pid_t child = state_bytes > kForkAboveBytes ? fork() : -1;
+  const pid_t child = state_bytes > kForkAboveBytes && !has_threads() ? fork() : -1;
   if (child > 0) return;
   if (child == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     unpin(0);
   }
-  send_snapshot(cut, frames, stage, frames.size() + state_bytes);
+  send_snapshot(node, cut, frames, stage, frames.size() + state_bytes);
   if (child == 0) _exit(0);
 }
 
@@ -90,7 +111,8 @@ void run_generation(Node& node, MappedRegion& region) {
   const StageType* type = catalog.find(setup.spec.stage);
   if (type == nullptr) throw Failure("this machine's tidelock has no stage '" + setup.spec.stage + "'");
   MappedControlBlock control{Fd(kControlBlockFd)};
-  Node node(std::move(setup), *type, control, checkpoint);
+  const Node::Checkpointer checkpointer = std::bind_front(checkpoint, setup.spec.name);
+  Node node(std::move(setup), *type, control, checkpointer);
   for (;;) {
     const auto region = std::make_shared<MappedRegion>(expect_packet(Packet::Kind::region).memory,
                                                        MappedRegion::LoopBells{kAgentBellFd, kRelayBellFd});
