@@ -62,6 +62,7 @@ add_library(tidelock_linux STATIC ${linux_sources})
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 target_link_libraries(tidelock_linux PUBLIC tidelock_protocols Threads::Threads PkgConfig::httplib)
+target_compile_definitions(tidelock_linux INTERFACE TIDELOCK_VERSION="${PROJECT_VERSION}")
 
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_executable(tidelock ${cli_sources})

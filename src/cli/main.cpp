@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "cli/help.hpp"
 #include "core/error.hpp"
+#include "linux/network/handshake.hpp"
 #include "linux/os/fd.hpp"
 
 namespace tidelock::cli {
@@ -36,6 +37,7 @@ const char* heading(Group group) {
 int dispatch(int argc, char** argv) {
   CLI::App app("Runs a graph of processes across machines in lockstep logical rounds.", "tidelock");
   app.require_subcommand(1);
+  app.set_version_flag("--version", fmt::format("tidelock {} (wire version {})", TIDELOCK_VERSION, kWireVersion));
   app.failure_message(explain_usage);
   std::map<const CLI::App*, Action> actions;
   std::ranges::sort(Command::all(), {},

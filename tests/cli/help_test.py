@@ -19,6 +19,9 @@ class Help(unittest.TestCase):
             self.assertEqual((done.returncode, done.stdout), (2, ""))
             self.assertIn(remedy, done.stderr)
 
+    def test_it_says_its_version(self):
+        self.assertRegex(subprocess.check_output([PROGRAM, "--version"], text=True), r"^tidelock \d+\.\d+\.\d+ ")
+
     def test_the_examples_use_only_options_that_exist(self):
         commands = re.findall(r"^  (\S+)  ", help_of().split("Observing:")[1], re.M)
         examples = [text.partition("Examples:")[2] for text in [help_of(), *map(help_of, set(commands) - {"ms", "picture"})]]
