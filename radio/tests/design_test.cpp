@@ -71,7 +71,7 @@ TEST(Design, EveryStageSurvivesBeingSavedAndRestored) {
   for (const Graph& graph : {graph_of(design), graph_of(small_design(5))}) {
     std::vector<NodeId> nodes(graph.nodes.size());
     std::iota(nodes.begin(), nodes.end(), 0);
-    EXPECT_FALSE(find_divergence(graph, built_in_stages(), synthetic_feeds(graph, 1), nodes, 3000));
+    EXPECT_FALSE(try_in_graph(graph, built_in_stages(), synthetic_feeds(graph, 1), nodes, 3000).divergence);
   }
 }
 

@@ -1,6 +1,8 @@
 // Recovery runs rounds again and trusts them to give the same bytes. This tests whether a graph's stages deserve that.
 #pragma once
 
+#include <set>
+
 #include "graph/reference_run.hpp"
 
 namespace tidelock {
@@ -18,9 +20,17 @@ struct Divergence {
   std::size_t byte = 0;
 };
 
+struct Verdict {
+  std::optional<Divergence> divergence;
+  std::set<NodeId> constant;  // Nodes that kept writing the same bytes, and so have proved nothing.
+};
+
 // Runs the graph with two shadows of each of `nodes`: one that starts with it, and one that is restored from it now
 // and then. They get its inputs, and ports that hold the opposite of every bit that it wrote.
-std::optional<Divergence> find_divergence(const Graph& graph, const Catalog& catalog, const FeedSource& feeds,
-                                          std::span<const NodeId> nodes, Round rounds);
+Verdict try_in_graph(const Graph& graph, const Catalog& catalog, const FeedSource& feeds, std::span<const NodeId> nodes,
+                     Round rounds);
+
+// The same for one node alone, with noise on every input. What the graph makes of made-up feeds may leave it idle.
+Verdict try_on_noise(const Graph& graph, const Catalog& catalog, NodeId node, std::uint32_t seed, Round rounds);
 
 }  // namespace tidelock

@@ -38,8 +38,8 @@ class Tutorial(unittest.TestCase):
         path.write_text(self.graph.read_text().replace(old, new, 1))
         return path
 
-    def assert_refused(self, command, graph, code, message):
-        done = subprocess.run([self.program, command, graph], capture_output=True, text=True)
+    def assert_refused(self, command, graph, code, message, *options):
+        done = subprocess.run([self.program, command, graph, *options], capture_output=True, text=True)
         self.assertEqual(done.returncode, code, done.stderr)
         self.assertRegex(done.stderr, message)
 
@@ -70,6 +70,10 @@ class Tutorial(unittest.TestCase):
     def test_forgotten_state_is_caught(self):
         graph = self.build("forgetful", "state(average);", "")
         self.assert_refused("verify-stage", graph, 1, r"node 'smooth'.* round \d+: .*after a restore")
+        # Now the graph gives it only zeros, of which it remembers nothing.
+        graph.write_text(graph.read_text().replace('to = "smooth"', 'to = "smooth"\ndelay = 2000\nbound = 2001'))
+        self.assert_refused("verify-stage", graph, 1, r"node 'smooth'.* with noise on its inputs.*after a restore")
+        self.assert_refused("verify-stage", graph, 1, r"node 'smooth'.* was not put to the test", "--no-noise")
 
     def test_a_wrong_shape_is_refused_with_the_stages_own_remedy(self):
         graph = self.edited_graph('to = "smooth"', 'to = "smooth"\nframe = 8')

@@ -40,7 +40,7 @@ std::optional<Divergence> verify() {
   const NodeId mix = builder.row(builder.node("input"), 1)[0];
   builder.link(mix, builder.node("integrator"));
   const Graph graph = builder.graph(catalog);
-  return find_divergence(graph, catalog, synthetic_feeds(graph, 1), std::vector<NodeId>{0, 1, 2}, 100);
+  return try_in_graph(graph, catalog, synthetic_feeds(graph, 1), std::vector<NodeId>{0, 1, 2}, 100).divergence;
 }
 
 TEST(Determinism, SoundStagesPass) { EXPECT_FALSE(verify<Flaw::none>()); }

@@ -13,6 +13,7 @@ struct Options {
   std::string stage;
   Round rounds = 2000;
   std::uint32_t synthetic = 0;
+  bool no_noise = false;
 };
 
 std::vector<NodeId> nodes_to_test(const Graph& graph, const std::string& stage) {
@@ -38,14 +39,35 @@ std::string_view explain(Divergence::Cause cause) {
   return {};
 }
 
+std::string name_of(const NodeSpec& node) { return fmt::format("node '{}' (stage '{}')", node.name, node.stage); }
+
+void report(const Graph& graph, const Verdict& verdict, std::string_view setting) {
+  const auto& found = verdict.divergence;
+  if (!found) return;
+  throw Failure(fmt::format("{}{}, round {}: byte {} of port {} {}", name_of(graph.nodes[found->node]), setting,
+                            found->round, found->byte, found->port, explain(found->cause)));
+}
+
 int verify(const Options& options) {
   const auto [graph, catalog] = load_graph(options.graph);
   const std::vector<NodeId> nodes = nodes_to_test(graph, options.stage);
-  if (const auto found =
-          find_divergence(graph, catalog, synthetic_feeds(graph, options.synthetic), nodes, options.rounds)) {
-    const NodeSpec& node = graph.nodes[found->node];
-    throw Failure(fmt::format("node '{}' (stage '{}'), round {}: byte {} of port {} {}", node.name, node.stage,
-                              found->round, found->byte, found->port, explain(found->cause)));
+  const Verdict in_graph =
+      try_in_graph(graph, catalog, synthetic_feeds(graph, options.synthetic), nodes, options.rounds);
+  report(graph, in_graph, "");
+  for (const NodeId node : nodes) {
+    const NodeSpec& spec = graph.nodes[node];
+    if (!catalog.from_plugin(spec.stage) || spec.inputs.empty()) continue;
+    bool constant = in_graph.constant.contains(node);
+    if (!options.no_noise) {
+      const Verdict on_noise = try_on_noise(graph, catalog, node, options.synthetic, options.rounds);
+      report(graph, on_noise, " with noise on its inputs");
+      constant = constant && on_noise.constant.contains(node);
+    }
+    if (!constant) continue;
+    throw Failure(
+        fmt::format("{} was not put to the test: its output stayed the same; raise --rounds, or try it in a "
+                    "graph that gives it input that it acts on",
+                    name_of(spec)));
   }
   fmt::print("deterministic: {} of {} nodes tested for {} rounds, twice over and across save and restore\n",
              nodes.size(), graph.nodes.size(), options.rounds);
@@ -60,6 +82,7 @@ Action define(CLI::App& app) {
       ->check(CLI::Range(Round{1}, kForever))
       ->capture_default_str();
   app.add_option("--synthetic", options->synthetic, "The seed of the noise that feeds input nodes");
+  app.add_flag("--no-noise", options->no_noise, "For a stage that cannot take noise straight on its inputs");
   return [options] { return verify(*options); };
 }
 
