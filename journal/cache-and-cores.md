@@ -30,7 +30,7 @@ pages made it 2 to 11% *slower*. That pointed at the memory's bandwidth, which n
 
 ## First design: hand the core on
 
-A node that ends its turn pins the next to its own core and wakes it (src/link/rota.hpp). Links were mostly full, so the
+A node that ends its turn pins the next to its own core and wakes it (src/link/scheduler.hpp). Links were mostly full, so the
 order was against the flow: a reader empties a ring, and its writer refills it while it is warm. That saves one fetch of
 the two. It gave 9,700 to 10,200 for the trees alone, and 10,000 to 10,900 with every node on the rota: 1.1 to 1.2 of bare.
 
