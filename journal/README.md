@@ -20,6 +20,7 @@ present ones. Begin with the first four.
 - [A drain is a failure that still answers](drain-as-a-failure.md)
 - [Partitions that leave the coordinator in touch](rifts-and-minorities.md)
 - [A hung disk is a machine that is down, unless all disks are slow](hung-disks.md)
+- [The disk stops the agent after a failed sync; its callers do not](failed-syncs.md)
 - [A shortage is waited out, unless the graph never started](shortages.md)
 
 **Clocks**

@@ -55,8 +55,9 @@ bool Drive::write(File& file, std::uint64_t offset, std::string_view bytes) {
 
 bool Drive::sync_fails() {
   if (syncs_to_fail_ == 0) return false;
-  --syncs_to_fail_;
-  return true;
+  const bool fails = sound_syncs_first_ == 0;
+  --(fails ? syncs_to_fail_ : sound_syncs_first_);
+  return fails;
 }
 
 // Only this range: the interface promises nothing about the file's other writes.

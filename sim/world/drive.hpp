@@ -40,7 +40,10 @@ class Drive {
   void wipe() { restore({}); }
   static constexpr std::uint64_t kAmpleBytes = std::uint64_t{1} << 40;
   void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }
-  void fail_next_syncs(unsigned count) { syncs_to_fail_ = count; }
+  void fail_next_syncs(unsigned count, unsigned after_sound = 0) {
+    syncs_to_fail_ = count;
+    sound_syncs_first_ = after_sound;
+  }
   // Operations stop wherever they have got to, and go on from there when the drive no longer hangs.
   enum class Hang { nothing, writes, everything };
   void hang(Hang what) { hang_ = what; }
@@ -52,9 +55,8 @@ class Drive {
 
   struct File {
     std::string visible;
-    std::string durable;           // Never longer than `visible`.
-    bool named = false;            // A removed file lives on while operations on it are under way.
-    std::uint64_t failed_for = 0;  // The process that was told of a failed sync.
+    std::string durable;  // Never longer than `visible`.
+    bool named = false;   // A removed file lives on while operations on it are under way.
   };
   using FilePtr = std::shared_ptr<File>;
 
@@ -79,6 +81,7 @@ class Drive {
   std::uint64_t bytes_asked_for_ = 0;
   std::uint64_t capacity_bytes_ = kAmpleBytes;
   unsigned syncs_to_fail_ = 0;
+  unsigned sound_syncs_first_ = 0;
   Hang hang_ = Hang::nothing;
   std::optional<std::string> unreadable_;
 };

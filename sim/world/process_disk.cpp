@@ -22,6 +22,13 @@ std::function<void(Result)> ProcessDisk::timed(std::function<void(Result)> done)
   };
 }
 
+Disk::Done ProcessDisk::checked(const std::string& path, Done done) {
+  return timed<DiskResult>([path, done = std::move(done)](DiskResult result) {
+    stop_if_failed(result, path);
+    done(result);
+  });
+}
+
 Duration ProcessDisk::longest_wait() { return under_way_.empty() ? 0s : process_.world().now() - under_way_.front(); }
 
 void ProcessDisk::later(Task step, Drive::Hang stopped_by) {
@@ -63,11 +70,8 @@ void ProcessDisk::write(const std::string& path, std::uint64_t offset, Buffers b
   if (!process_.alive()) return;
   Drive::Name& name = drive_.names_[path];
   if (!name.file) drive_.point(name, std::make_shared<Drive::File>());
-  if (name.file->failed_for == process_.id()) {
-    throw BrokenInvariant(process_.name() + " wrote to " + path + " again after a failed sync");
-  }
-  auto write =
-      std::make_shared<Write>(Write{path, name, name.file, offset, Buffer::join(bytes), timed(std::move(done))});
+  auto write = std::make_shared<Write>(
+      Write{path, name, name.file, offset, Buffer::join(bytes), checked(path, std::move(done))});
   process_.world().note(offset + checksum(write->bytes.view()));
   later([this, write] { copy_some(write); });
 }
@@ -83,7 +87,6 @@ void ProcessDisk::copy_some(const WritePtr& write) {
 
 void ProcessDisk::sync(const Write& write) {
   if (drive_.sync_fails()) {
-    write.file->failed_for = process_.id();
     // The kernel may or may not keep showing the pages that it could not write.
     if (process_.world().random().chance(0.5)) drive_.forget(*write.file, write.offset, write.bytes.size());
     return write.done(DiskResult::failed);
@@ -101,7 +104,7 @@ void ProcessDisk::replace(const std::string& path, Buffers bytes, Done done) {
   Drive::Name& name = drive_.names_[path];
   const Buffer content = Buffer::join(bytes);
   process_.world().note(checksum(content.view()));
-  later([this, &name, removals = name.removals, content, done = timed(std::move(done))] {
+  later([this, &name, removals = name.removals, content, done = checked(path, std::move(done))] {
     if (content.size() > drive_.free_bytes()) return done(DiskResult::full);
     if (drive_.sync_fails()) return done(DiskResult::failed);
     const auto file = std::make_shared<Drive::File>();

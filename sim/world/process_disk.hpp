@@ -39,6 +39,7 @@ class ProcessDisk final : public Disk {
   template <class Result>
   std::function<void(Result)> timed(std::function<void(Result)> done);
   void later(Task step, Drive::Hang stopped_by = Drive::Hang::writes);
+  Done checked(const std::string& path, Done done);
   void copy_some(const WritePtr& write);
   void sync(const Write& write);
 

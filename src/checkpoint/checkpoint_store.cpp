@@ -66,9 +66,6 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
   // A name is never used twice, so a torn file can only be one that nobody had counted on.
   const std::string path = fmt::format("{}/{}-{:016x}.cut", folder_, cut, loop_.random());
   disk_.write(path, 0, make_bundle(run_, snapshots), life_.guard([this, path, keys](DiskResult result) {
-    if (result == DiskResult::failed) {
-      throw Failure(fmt::format("cannot write or sync {}; this machine stops, and others take its work", path));
-    }
     const bool full = result == DiskResult::full;
     full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
     mark(keys, full ? OnDisk::no : OnDisk::yes);

@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "core/buffer.hpp"
+#include "core/error.hpp"
 #include "core/loop.hpp"
 
 namespace tidelock {
@@ -14,8 +15,15 @@ namespace tidelock {
 enum class DiskResult {
   ok,
   full,    // Some of the bytes may be there. The same write may be tried again.
-  failed,  // A write or a sync failed. Another try could report success without being durable, so never make one.
+  failed,  // A write or a sync failed. No callback is given this: see stop_if_failed().
 };
+
+// After a failed sync, another try could report success without being durable. So every Disk throws this out of the
+// loop, whichever file it was and whether or not anyone still waits for it.
+inline void stop_if_failed(DiskResult result, const std::string& path) {
+  if (result != DiskResult::failed) return;
+  throw Failure("cannot write or sync " + path + "; this machine stops, and others take its work");
+}
 
 struct FileInfo {
   std::string name;

@@ -1,6 +1,5 @@
 #include "log/replica.hpp"
 
-#include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
 namespace tidelock {
@@ -139,7 +138,7 @@ void Replica::flag(Rounds file) {
   const FileSpan span = files_.locate(file, file);
   writing_ = file.first;
   disk_.write(span.path, span.size, {Buffer(std::string(1, '\0'))}, life_.guard([this, file](DiskResult result) {
-    if (finish_write(file, result)) files_.note_flagged(file);
+    if (finish_write(result)) files_.note_flagged(file);
     write_next();
     on_change_();
   }));
@@ -159,11 +158,7 @@ Buffers Replica::dequeue(Rounds rounds) {
 }
 
 // Whether it succeeded. After a full disk, writing goes on in a while.
-bool Replica::finish_write(Rounds file, DiskResult result) {
-  if (result == DiskResult::failed) {
-    throw Failure(
-        fmt::format("cannot write or sync {}; this machine stops, and others take its work", files_.path(file)));
-  }
+bool Replica::finish_write(DiskResult result) {
   disk_full_ = result == DiskResult::full;
   if (!disk_full_) {
     writing_.reset();
@@ -179,7 +174,7 @@ bool Replica::finish_write(Rounds file, DiskResult result) {
 }
 
 void Replica::wrote(Rounds file, Rounds rounds, const Buffers& parts, DiskResult result) {
-  if (!finish_write(file, result)) {
+  if (!finish_write(result)) {
     queue_.push_front({rounds.first, format_, Buffer::join(parts)});
     return on_change_();
   }

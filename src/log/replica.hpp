@@ -57,7 +57,7 @@ class Replica {
   void write_next();
   void flag(Rounds file);
   Buffers dequeue(Rounds rounds);
-  bool finish_write(Rounds file, DiskResult result);
+  bool finish_write(DiskResult result);
   void wrote(Rounds file, Rounds rounds, const Buffers& parts, DiskResult result);
 
   Loop& loop_;

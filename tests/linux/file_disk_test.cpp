@@ -46,14 +46,13 @@ TEST_P(RealDisk, ReadsGiveWhatWasWrittenAndFewerBytesAtTheEnd) {
 
 TEST_P(RealDisk, OneWriteThatHangsIsNoticedThoughOthersFinish) {
   ASSERT_EQ(mkfifo((folder.path / "pipe").c_str(), 0600), 0);  // Opening it blocks until it has a reader.
-  bool answered = false;
-  disk->write("pipe", 0, {patterned(10)}, [&](DiskResult) { answered = true; });
+  disk->write("pipe", 0, {patterned(10)}, nullptr);
   EXPECT_TRUE(run_until(loop, [&] { return disk->longest_wait() > 50ms; }));
   EXPECT_EQ(write("other", 0, {patterned(10)}), DiskResult::ok);
   EXPECT_GT(disk->longest_wait(), 50ms);
 
   const Fd reader(open((folder.path / "pipe").c_str(), O_RDONLY | O_NONBLOCK));
-  ASSERT_TRUE(run_until(loop, [&] { return answered; }));
+  ASSERT_THROW(std::ignore = run_until(loop, [] { return false; }), Failure);  // A pipe has no offsets.
   EXPECT_EQ(disk->longest_wait(), 0s);
 }
 
@@ -143,9 +142,15 @@ TEST_P(RealDisk, AWriteWithNoRoomIsFullAndCanBeTriedAgain) {
   EXPECT_TRUE(read("f") == patterned(2 * kMiB));
 }
 
-TEST_P(RealDisk, AFailedSyncIsNeverOk) {
+TEST_P(RealDisk, AFailedSyncEndsTheLoop) {
   std::filesystem::create_symlink("/dev/null", folder.path / "f");  // It takes writes, and refuses to sync.
-  EXPECT_EQ(write("f", 0, {patterned(10)}), DiskResult::failed);
+  EXPECT_THAT(error_of<Failure>([&] { write("f", 0, {patterned(10)}); }), HasSubstr("cannot write or sync f"));
+}
+
+TEST_P(RealDisk, AFailedSyncOfAReplacementEndsTheLoopThoughNobodyWaitsForIt) {
+  std::filesystem::create_symlink("/dev/null", folder.path / ("f" + std::string(Folder::kDraftSuffix)));
+  disk->replace("f", {patterned(10)}, nullptr);
+  EXPECT_THAT(error_of<Failure>([&] { write("f", 0, {patterned(10)}); }), HasSubstr("cannot write or sync f"));
 }
 
 TEST_P(RealDisk, AFolderServesOneAgentAndItsChildrenDoNotKeepTheLock) {

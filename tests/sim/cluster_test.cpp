@@ -47,5 +47,22 @@ TEST_F(SimClusterTest, RestartsOnlyTheNodeThatWasKilled) {
   EXPECT_EQ(status.nodes[1].report.processes, 2);
 }
 
+// Its first syncs are of the label, the plan and the graph, and later ones of logs and checkpoints.
+TEST(FailedSync, StopsTheAgentWhicheverFileItWasOf) {
+  for (unsigned sound = 0; sound < 20; ++sound) {
+    World world(1, Weather{});
+    SimCluster cluster(world);
+    cluster.workload().round_cost = [](NodeId) { return 500us; };
+    cluster.add_machines(3);
+    SimMachine& machine = cluster.machine("m0");
+    std::string failure;
+    machine.on_failure = [&](const std::string& message) { failure = message; };
+    machine.computer().drive().fail_next_syncs(1, sound);
+    cluster.submit(parse_graph(kChain, "chain.toml", cluster.workload().catalog), {.synthetic = 7, .machines = 2});
+    world.run_until([&] { return !machine.running(); }, world.now() + 2s);
+    EXPECT_TRUE(failure.starts_with("cannot write or sync")) << "after " << sound << " sound syncs";
+  }
+}
+
 }  // namespace
 }  // namespace tidelock::sim

@@ -118,11 +118,13 @@ TEST_F(SimDisk, AFullDiskTakesPartOfAWriteAndTheRestOnceThereIsRoom) {
   EXPECT_EQ(process.disk().free_bytes(), 10);
 }
 
-TEST_F(SimDisk, WritingAgainAfterAFailedSyncIsAViolation) {
+TEST_F(SimDisk, AFailedSyncEndsTheProcessAndLeavesNothingDurable) {
   drive.fail_next_syncs(1);
-  EXPECT_EQ(write(0, "ab"), DiskResult::failed);
+  start_write(0, "ab");
+  world.run_for(1s);
+  EXPECT_FALSE(process.alive());
+  EXPECT_EQ(result, std::nullopt);
   EXPECT_EQ(drive.durable("d/f"), std::nullopt);
-  EXPECT_THROW(write(0, "ab"), BrokenInvariant);
 }
 
 TEST_F(SimDisk, ADiskCanRotTurnOldOrTurnEmpty) {

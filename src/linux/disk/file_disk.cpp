@@ -135,6 +135,7 @@ void FileDisk::start_removal(const std::string& path) {
 }
 
 void FileDisk::finish(const std::string& path, DiskResult result) {
+  stop_if_failed(result, path);
   Changes& changes = changes_.at(path);
   const Change change = std::move(changes.front());
   changes.pop_front();

@@ -31,6 +31,7 @@ DiskResult write_error(const std::string& name) {
 }
 
 DiskResult sync_error(const std::string& name) {
+  if (out_of_descriptors()) return DiskResult::full;  // Its folder could not be opened, so no sync was tried.
   spdlog::error("cannot sync {}: {}", name, error_text());
   return DiskResult::failed;
 }
