@@ -36,7 +36,7 @@ BUGS = {
     "trust a torn tail": (
         "log/file_map.cpp", "looks_complete(file) && files_.contains(file.end)", "true"),
     "take a failed fsync for success": (
-        "log/replica.cpp", "result == DiskResult::failed", "false"),
+        "core/disk.hpp", "result != DiskResult::failed", "true"),
     "ignore record checksums": (
         "log/record.cpp", "== checksum_of(first + index, record)", "!= 0"),
     "acknowledge resent frames unseen": (
@@ -50,7 +50,7 @@ BUGS = {
     "credit on arrival, not on reading": (
         "link/trunk.cpp", "read = end.ring.read();", "read = end.ring.written();"),
     "trim too early": (
-        "coordinator/run_steering.cpp", "std::min(unwanted, needed_from)", "std::max(unwanted, needed_from)"),
+        "coordinator/run_steering.cpp", "std::min(unwanted, cuts_.needed_from(", "std::max(unwanted, cuts_.needed_from("),
     "rewind to a cut whose output is unsaved": (
         "coordinator/cut_keeper.cpp", "progress.committed(log) >= round", "true"),
     "call a cut safe with one copy": (
@@ -92,8 +92,14 @@ CROWDED_BUGS = {
     "wake no core after losing one's own": (
         "link/scheduler.cpp", "staff(core);\n  staff_an_idle_core();", "staff(core);"),
     "pin a node after a rewind": (
-        "link/region_view.cpp", "moves && !header().superseded", "moves"),
+        "link/region_view.cpp", "if (header().superseded)\n", "if (header().superseded && !moves)\n"),
 }
+
+
+def misfits(root=ROOT):
+    """The names of the bugs whose text is not in their file exactly once."""
+    return [name for name, (path, right, _) in (BUGS | CROWDED_BUGS).items()
+            if not (file := root / "src" / path).exists() or file.read_text().count(right) != 1]
 
 
 def copy_tree():
@@ -128,6 +134,8 @@ def main():
     parser.add_argument("--seeds", type=int, default=20000)
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     options = parser.parse_args()
+    if stale := misfits():
+        sys.exit("these no longer fit the code: " + "; ".join(stale))
     missed = 0
     tree = copy_tree()
     build(tree, options.jobs)
@@ -139,15 +147,12 @@ def main():
             continue
         file = tree / "src" / path
         sound = file.read_text()
-        caught, excuse = None, "no longer fits the code"
-        if sound.count(right) == 1:
-            file.write_text(sound.replace(right, wrong))
-            build(tree, options.jobs)
-            caught = hunt(tree, options.seeds, options.jobs, name in CROWDED_BUGS)
-            excuse = f"MISSED in {options.seeds} seeds"
-            file.write_text(sound)
+        file.write_text(sound.replace(right, wrong))
+        build(tree, options.jobs)
+        caught = hunt(tree, options.seeds, options.jobs, name in CROWDED_BUGS)
+        file.write_text(sound)
         missed += caught is None
-        print("| {} | {} | {} |".format(name, *(caught or ("", excuse))), flush=True)
+        print("| {} | {} | {} |".format(name, *(caught or ("", f"MISSED in {options.seeds} seeds"))), flush=True)
     sys.exit(1 if missed else 0)
 
 
