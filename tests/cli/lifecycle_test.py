@@ -1,4 +1,6 @@
 """How `run` starts, ends and resumes, and what works once it is over."""
+# Cores: 1
+import fcntl
 import json
 import os
 import signal
@@ -60,6 +62,13 @@ class Lifecycle(Case):
         self.assertEqual(family & processes().keys(), set())
         self.assertTrue(run.status()["stopped"])
         self.assertEqual(run.finish()[0], 0)
+
+    def test_the_last_status_is_there_as_soon_as_the_folder_is_free(self):
+        run, _ = self.busy_run()
+        self.addCleanup(os.close, folder := os.open(run.dir, os.O_RDONLY))
+        run.process.send_signal(signal.SIGINT)
+        fcntl.flock(folder, fcntl.LOCK_SH)
+        self.assertTrue((run.dir / "status").exists())
 
     def test_a_killed_run_leaves_nothing_behind(self):
         run, family = self.busy_run()

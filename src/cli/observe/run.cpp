@@ -30,9 +30,9 @@ int run(const Options& options) {
   for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [] { throw Interrupted{}; });
   Status status;
   bool interrupted = false;
+  // It keeps the folder locked until the last status is saved, since whoever finds the lock free reads that next.
+  LocalCluster cluster(loop, {.dir = options.dir, .machines = run.machines, .http = options.http, .hold_agents = true});
   try {
-    LocalCluster cluster(loop,
-                         {.dir = options.dir, .machines = run.machines, .http = options.http, .hold_agents = true});
     cluster.on_ready = [&] { loop.stop(); };
     loop.run();
     ClientSession session(cluster.access(), &loop);

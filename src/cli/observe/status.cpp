@@ -60,8 +60,6 @@ void watch(const Options& options, Status& status) {
       if (screen) screen->show(view, silence);
       if (!screen) silence.empty() ? print(status, options.json) : fmt::print(stderr, "{}\n", silence);
     }
-    // `run` writes its last status just after it lets go of the folder.
-    session.run_for(500ms);
     status = load_last_status(options.cluster.dir);
   } catch (const Interrupted&) {
   }
