@@ -68,3 +68,4 @@ present ones. Begin with the first four.
 - [Simulating a crowded machine](simulating-a-crowd.md)
 - [Fuzzing the protocols](fuzzing-the-protocols.md)
 - [The build and its checks](build-and-checks.md)
+- [Scheduling the tests so that they do not starve each other](scheduling-the-tests.md)

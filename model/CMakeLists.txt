@@ -5,6 +5,9 @@ endfunction()
 
 check_model(PromisesHoldForTwoRoundsAndOneSeal holds -DROUNDS=2 -DEPOCHS=2)
 check_model(PromisesHoldForOneRoundAndTwoSeals holds -DROUNDS=1 -DEPOCHS=3)
+# They are among the longest tests, so they start first.
+set_tests_properties(LogModel.PromisesHoldForTwoRoundsAndOneSeal LogModel.PromisesHoldForOneRoundAndTwoSeals
+                     PROPERTIES COST 60)
 
 # Each rule is needed, and each check can fail.
 check_model(TrustingARestartedHolderLosesARound kept_by_the_seal -DBUG_TRUST_A_RESTARTED_HOLDER)

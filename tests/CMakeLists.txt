@@ -16,11 +16,21 @@ target_link_libraries(tidelock_tests PRIVATE tidelock_linux tidelock_simulator G
 gtest_discover_tests(tidelock_tests DISCOVERY_MODE PRE_TEST)
 
 # Each *_test.py is a program that tests the command line. It finds the build in $TIDELOCK_BUILD.
+# Most run a whole cluster, so CTest sets two of its jobs aside for each. One that keeps fewer or more cores busy says
+# so, in a line such as "# Cores: 1". See journal/scheduling-the-tests.md.
 function(add_script_tests prefix)
   file(GLOB_RECURSE scripts CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *_test.py)
   foreach(script ${scripts})
     add_test(NAME ${prefix}${script} COMMAND /usr/bin/python3 ${CMAKE_CURRENT_SOURCE_DIR}/${script})
-    set_tests_properties(${prefix}${script} PROPERTIES LABELS script ENVIRONMENT TIDELOCK_BUILD=${CMAKE_BINARY_DIR})
+    file(STRINGS ${script} stated REGEX "^# Cores: ")
+    set(cores 2)
+    if(stated MATCHES "^# Cores: ([1-9][0-9]*)$")
+      set(cores ${CMAKE_MATCH_1})
+    elseif(stated)
+      message(FATAL_ERROR "${script} should have at most one line like \"# Cores: 2\", not: ${stated}")
+    endif()
+    set_tests_properties(${prefix}${script} PROPERTIES
+                         LABELS script PROCESSORS ${cores} ENVIRONMENT TIDELOCK_BUILD=${CMAKE_BINARY_DIR})
   endforeach()
 endfunction()
 add_script_tests("")

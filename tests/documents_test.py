@@ -1,4 +1,5 @@
 """The documents, and the comments in the code, point only at what exists."""
+# Cores: 1
 import re
 import unittest
 from pathlib import Path

@@ -1,4 +1,5 @@
 """tools/check_layers.py refuses what it should."""
+# Cores: 1
 import subprocess
 import sys
 import tempfile

@@ -1,4 +1,5 @@
 """Builds the correlator with clang, tuned for this CPU, and holds it to the digests that gcc's build is held to."""
+# Cores: 1
 import subprocess
 import tempfile
 import unittest

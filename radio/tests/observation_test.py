@@ -1,4 +1,5 @@
 """A night in miniature, on a real cluster: VDIF with holes, a dead antenna, corrections and a killed machine."""
+# Cores: 1
 import struct
 import subprocess
 import tempfile

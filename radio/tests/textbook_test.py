@@ -1,4 +1,5 @@
 """The correlator is right, and not only repeatable: against numpy, against theory, and through WSClean."""
+# Cores: 1
 import json
 import subprocess
 import tempfile

@@ -1,4 +1,5 @@
 """Export, replay and audit, with real clusters."""
+# Cores: 1
 import hashlib
 import json
 import os

@@ -1,4 +1,5 @@
 """Whatever is wrong around a command gets one clear line, and garbage on a port harms nothing."""
+# Cores: 1
 import contextlib
 import os
 import random

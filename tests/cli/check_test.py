@@ -1,4 +1,5 @@
 """`check` and `reference` on the graphs that tools/graphs.py writes."""
+# Cores: 1
 import subprocess
 import sys
 import unittest

@@ -1,4 +1,5 @@
 """A plugin that misbehaves ends the run with its node and round, and never with a wrong byte."""
+# Cores: 1
 import os
 import shutil
 import signal

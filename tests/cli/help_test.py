@@ -1,4 +1,5 @@
 """What the program says to someone who asks for help, or needs it."""
+# Cores: 1
 import re
 import subprocess
 import unittest

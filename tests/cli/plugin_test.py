@@ -1,4 +1,5 @@
 """Follows docs/tutorial-stage.md as a user would: against an installed Tidelock, outside the repository."""
+# Cores: 1
 import array
 import shutil
 import subprocess

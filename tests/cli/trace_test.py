@@ -1,4 +1,5 @@
 """`trace` and `status` show what the clocks are doing, and what holds a graph back."""
+# Cores: 1
 import json
 import subprocess
 import sys

@@ -1,4 +1,5 @@
 """A program that meets another version's bytes says so, and leaves them alone."""
+# Cores: 1
 import socket
 import struct
 import tempfile

@@ -1,4 +1,5 @@
 """Draining, adding and forgetting machines while a graph runs."""
+# Cores: 3
 import shutil
 import unittest
 

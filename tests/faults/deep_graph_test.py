@@ -1,4 +1,5 @@
 """Checkpoints and trimming in a graph whose delays add up to more than is retained."""
+# Cores: 3
 import unittest
 
 from support import Scenario

@@ -1,4 +1,5 @@
 """`read --dir` on a cluster that has stopped, and has been harmed since."""
+# Cores: 1
 import random
 import shutil
 import subprocess

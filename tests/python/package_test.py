@@ -1,4 +1,5 @@
 """The Python package against real clusters."""
+# Cores: 1
 import os
 import shutil
 import signal

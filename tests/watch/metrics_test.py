@@ -1,4 +1,5 @@
 """The metrics and the alert rules, as a real Prometheus sees them."""
+# Cores: 1
 import json
 import os
 import re
