@@ -9,15 +9,17 @@
 namespace tidelock::cli {
 
 std::vector<CLI::Option*> VdifFlags::add_to(CLI::App& app) {
-  return {app.add_option("--thread", options.thread, "The VDIF thread to take")->capture_default_str(),
-          app.add_option("--channel", options.channel, "The channel of that thread to take")->capture_default_str(),
-          app.add_flag("--twos-complement", options.twos_complement, "The samples are not offset binary"),
-          app.add_option("--sample-rate", options.sample_rate, "Of one channel; by default, the correlator's"),
-          app.add_option("--start", start, "When round 0 was sampled, in UTC; by default, the correlator's start"),
-          app.add_option("--until", options.until, "Stop before this round, and flag up to it if the stream ends first")
-              ->check(is_round()),
-          app.add_option("--max-gap", options.max_gap_s, "Refuse a jump in time of more seconds than this")
-              ->capture_default_str()};
+  return {
+      app.add_option("--thread", options.choice.thread, "The VDIF thread to take")->capture_default_str(),
+      app.add_option("--channel", options.choice.channel, "The channel of that thread to take")->capture_default_str(),
+      app.add_flag("--twos-complement", options.choice.twos_complement, "The samples are not offset binary"),
+      app.add_flag("--symmetric", options.choice.symmetric, "With 4 bits, zero lies between codes 7 and 8, not at 8"),
+      app.add_option("--sample-rate", options.sample_rate, "Of one channel; by default, the correlator's"),
+      app.add_option("--start", start, "When round 0 was sampled, in UTC; by default, the correlator's start"),
+      app.add_option("--until", options.until, "Stop before this round, and flag up to it if the stream ends first")
+          ->check(is_round()),
+      app.add_option("--max-gap", options.max_gap_s, "Refuse a jump in time of more seconds than this")
+          ->capture_default_str()};
 }
 
 radio::VdifOptions VdifFlags::resolve(const Graph& graph, Round from, std::size_t round_bytes) const {
@@ -28,7 +30,7 @@ radio::VdifOptions VdifFlags::resolve(const Graph& graph, Round from, std::size_
   if (!radio::Correlator::is_in(graph)) return resolved;
 
   const auto correlator = radio::Correlator::in(graph);
-  resolved.real = correlator.real;
+  resolved.choice.real = correlator.real;
   if (!resolved.start) resolved.start = correlator.observation.start;
   if (resolved.sample_rate == 0)
     resolved.sample_rate = std::llround(correlator.observation.bandwidth_hz * (correlator.real ? 2 : 1));

@@ -17,8 +17,9 @@ void convert_standard_input(const radio::VdifOptions& options, int output) {
   converter.finish();
   const auto& counts = converter.counts();
   fmt::print(stderr, "VDIF thread {}: {} valid frames, {} invalid, {} repeated or too late; {:.1f} rounds flagged\n",
-             options.thread, counts.frames, counts.invalid, counts.dropped,
+             options.choice.thread, counts.frames, counts.invalid, counts.dropped,
              static_cast<double>(counts.flagged_bytes) / static_cast<double>(options.round_bytes));
+  if (!converter.advice().empty()) fmt::print(stderr, "{}\n", converter.advice());
 }
 
 VdifPipe::VdifPipe(const radio::VdifOptions& options) {

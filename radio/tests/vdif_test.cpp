@@ -1,5 +1,7 @@
 #include <gmock/gmock.h>
 
+#include <random>
+
 #include "radio/vdif/vdif_converter.hpp"
 
 namespace tidelock::radio {
@@ -75,23 +77,51 @@ auto refusal(const std::string& text) { return testing::ThrowsMessage<BadInput>(
 TEST(Vdif, SamplesAreOffsetBinaryFromTheLowBitsUp) {
   EXPECT_THAT(decoded({.bits = 1}), ElementsAre(-16, 16, 16, 16));
   EXPECT_THAT(decoded({.bits = 2}), ElementsAre(8, 24, -8, -24));
-  EXPECT_THAT(decoded({.bits = 4}), ElementsAre(39, -39, -21, 21));
+  EXPECT_THAT(decoded({.bits = 4}), ElementsAre(36, -42, -24, 18));
   EXPECT_THAT(decoded({.bits = 8}), ElementsAre(-98, 52, -127, 127));
   EXPECT_THAT(decoded({.legacy = true}), ElementsAre(-98, 52, -127, 127));
-  EXPECT_THAT(decoded({}, {.twos_complement = true}), ElementsAre(30, -76, 0, -1));
+  EXPECT_THAT(decoded({}, {{.twos_complement = true}}), ElementsAre(30, -76, 0, -1));
+}
+
+TEST(Vdif, FourBitsHaveNoOffsetUnderEitherConventionAndTheWrongOneIsPointedOut) {
+  const auto advice = [](char two_codes, VdifChoice choice) {
+    std::int64_t sum = 0;
+    VdifConverter converter({.choice = choice, .sample_rate = 1 << 17}, [&](ByteView out) {
+      for (const std::byte byte : out) sum += static_cast<std::int8_t>(byte);
+    });
+    converter.push(Buffer(Frame{.bits = 4, .payload = std::string(1 << 16, two_codes)}.bytes()).view());
+    EXPECT_EQ(sum == 0, converter.advice().empty());
+    return converter.advice();
+  };
+  EXPECT_EQ(advice('\x97', {}), "");
+  EXPECT_EQ(advice('\x1F', {.twos_complement = true}), "");
+  EXPECT_EQ(advice('\x87', {.symmetric = true}), "");
+  EXPECT_THAT(advice('\x87', {}), testing::HasSubstr("give --symmetric"));
+  EXPECT_THAT(advice('\x97', {.symmetric = true}), testing::HasSubstr("leave out --symmetric"));
+}
+
+TEST(Vdif, OtherFilesAreToldThatTheyAreNotVdif) {
+  std::vector<std::string> files = {std::string(9000, '\0'), "name = \"a graph\"\nrate = 20000\n", "short"};
+  for (std::mt19937 random; files.size() < 300;)
+    std::ranges::generate(files.emplace_back(100'000, 0), std::ref(random));
+  for (const std::string& file : files) {
+    EXPECT_THAT([&] { convert(file, {.sample_rate = 32}, 4096); }, refusal("this is not VDIF"));
+  }
+  EXPECT_THAT([] { convert("\xD4\xC3\xB2\xA1" + std::string(99, 0), {.sample_rate = 32}); }, refusal("--pcap"));
+  EXPECT_THAT([] { rounds({{0}, {.number = 1, .bits = 5}}); }, testing::Not(refusal("not VDIF")));
 }
 
 TEST(Vdif, OneChannelIsTakenWithBothItsParts) {
-  EXPECT_THAT(decoded({.complex = true, .log_channels = 1}, {.channel = 1}), ElementsAre(-127, 127, -127, 1));
-  EXPECT_THAT(decoded({.bits = 2, .complex = true, .log_channels = 1}, {.channel = 1}), ElementsAre(-8, -24, 24, 8));
-  EXPECT_THAT(decoded({.bits = 1, .log_channels = 2}, {.channel = 2}), ElementsAre(16, -16, 16, -16));
-  EXPECT_THAT([] { decoded({}, {.channel = 1}); }, refusal("only channels 0 to 0"));
+  EXPECT_THAT(decoded({.complex = true, .log_channels = 1}, {{.channel = 1}}), ElementsAre(-127, 127, -127, 1));
+  EXPECT_THAT(decoded({.bits = 2, .complex = true, .log_channels = 1}, {{.channel = 1}}), ElementsAre(-8, -24, 24, 8));
+  EXPECT_THAT(decoded({.bits = 1, .log_channels = 2}, {{.channel = 2}}), ElementsAre(16, -16, 16, -16));
+  EXPECT_THAT([] { decoded({}, {{.channel = 1}}); }, refusal("only channels 0 to 0"));
 }
 
 TEST(Vdif, OneThreadIsTaken) {
   const std::vector<Frame> frames = {
       {.thread = 3}, {.thread = 1}, {.number = 1, .thread = 1}, {.number = 1, .thread = 3}};
-  EXPECT_THAT(rounds(frames, {.thread = 1}), ElementsAre(10, 11));
+  EXPECT_THAT(rounds(frames, {{.thread = 1}}), ElementsAre(10, 11));
   EXPECT_THAT([&] { rounds(frames); }, refusal("one of 1, 3"));
 }
 
@@ -145,7 +175,7 @@ TEST(Vdif, DamageIsReportedWithItsByteOffset) {
 }
 
 TEST(Vdif, TheWrongKindOfSampleIsRefused) {
-  EXPECT_THAT([] { rounds({{0}}, {.real = false}); }, refusal("with --real"));
+  EXPECT_THAT([] { rounds({{0}}, {{.real = false}}); }, refusal("with --real"));
 }
 
 }  // namespace

@@ -4,28 +4,31 @@
 
 #include <array>
 #include <cmath>
+#include <cstring>
 
 #include "radio/stages/frames.hpp"
 
 namespace tidelock::radio {
 namespace {
 
-constexpr auto kFlagByte = static_cast<std::byte>(kFlagged.re);
-static_assert(kFlagged.re == kFlagged.im);
-
-constexpr std::int64_t kFar = std::int64_t{1} << 61;
-constexpr std::uint64_t kMaxSampleRate = std::uint64_t{1} << 38;
 constexpr std::uint64_t kPatienceFrames = 16384;  // Many turns of the 1,024 threads that a stream can have.
 
-std::int64_t position_of_round(Round round, std::uint64_t round_bytes) {
-  if (round > kFar / round_bytes) throw BadInput(fmt::format("round {} is too far off", round));
-  return static_cast<std::int64_t>(round * round_bytes);
+// VDIF has no magic number, but what is mistaken for it often has.
+const char* guess(std::uint32_t first_word) {
+  switch (first_word) {
+    case 0xA1B2C3D4:
+    case 0xA1B23C4D:
+    case 0x0A0D0D0A: return "but a packet capture; give it to `tidelock receive` or `tidelock unpack` with --pcap";
+    case 0xABADDEED: return "but Mark 5B";
+    default: return "or it does not begin with a whole frame";
+  }
 }
 
 }  // namespace
 
 VdifConverter::VdifConverter(const VdifOptions& options, Sink sink)
     : options_(options),
+      decoder_(options.choice),
       sink_(std::move(sink)),
       first_(position_of_round(options.from, options.round_bytes)),
       next_(first_),
@@ -39,17 +42,26 @@ void VdifConverter::refuse(const std::string& problem) const {
   throw BadInput(fmt::format("the VDIF frame at byte offset {}: {}", offset_, problem));
 }
 
+void VdifConverter::refuse_damage(const std::string& problem) const {
+  if (recognised_) refuse(problem);
+  throw BadInput(fmt::format("this is not VDIF, {} (read as a frame at byte offset {}: {})", guess(first_word_),
+                             offset_, problem));
+}
+
 void VdifConverter::push(ByteView bytes) {
   unparsed_.insert(unparsed_.end(), bytes.begin(), bytes.end());
   ByteView rest = unparsed_;
   while (!done() && rest.size() >= VdifHeader::kLegacyBytes) {
     const VdifHeader header = VdifHeader::parse(rest);
-    check_format(header);
     const std::size_t frame_bytes = header.format.frame_bytes;
+    if (offset_ == 0) std::memcpy(&first_word_, rest.data(), sizeof first_word_);
+    recognised_ |= offset_ > 0 && frame_bytes == last_length_;
+    check_format(header);
     if (rest.size() < frame_bytes) break;
     take(header, rest.first(frame_bytes).subspan(header.format.header_bytes));
     rest = rest.subspan(frame_bytes);
     offset_ += frame_bytes;
+    last_length_ = frame_bytes;
   }
   unparsed_.erase(unparsed_.begin(), unparsed_.end() - std::ssize(done() ? ByteView() : rest));
 }
@@ -57,7 +69,7 @@ void VdifConverter::push(ByteView bytes) {
 void VdifConverter::finish() {
   if (done()) return;
   while (!held_.empty()) release_first();
-  if (!done() && !unparsed_.empty()) refuse(fmt::format("it is cut short, after {} bytes", unparsed_.size()));
+  if (!done() && !unparsed_.empty()) refuse_damage(fmt::format("it is cut short, after {} bytes", unparsed_.size()));
   if (counts_.frames + counts_.invalid == 0) refuse_absent_thread();
   if (next_ == first_ && !options_.until) refuse(fmt::format("the stream ends before round {}", options_.from));
   flag_up_to(options_.until ? end_ : position_of_round(divide_up(next_, options_.round_bytes), options_.round_bytes));
@@ -67,20 +79,20 @@ void VdifConverter::finish() {
 void VdifConverter::check_format(const VdifHeader& header) {
   const VdifFormat& format = header.format;
   if (format.frame_bytes <= format.header_bytes)
-    refuse(fmt::format("its length, {} bytes, leaves no room for data", format.frame_bytes));
+    refuse_damage(fmt::format("its length, {} bytes, leaves no room for data", format.frame_bytes));
   if (header.invalid) {
     const auto same_length = [&](const auto& thread) { return thread.second.frame_bytes == format.frame_bytes; };
     if (threads_.empty() || std::ranges::any_of(threads_, same_length)) return;
-    refuse(fmt::format("its length, {} bytes, is that of no thread", format.frame_bytes));
+    refuse_damage(fmt::format("its length, {} bytes, is that of no thread", format.frame_bytes));
   }
-  if (const std::string flaw = format.flaw(); !flaw.empty()) refuse(flaw);
+  if (const std::string flaw = format.flaw(); !flaw.empty()) refuse_damage(flaw);
   if (threads_.try_emplace(header.thread, format).first->second != format) {
-    refuse(fmt::format("its length, station or kind of sample is not that of thread {} so far", header.thread));
+    refuse_damage(fmt::format("its length, station or kind of sample is not that of thread {} so far", header.thread));
   }
 }
 
 void VdifConverter::take(const VdifHeader& header, ByteView payload) {
-  if (header.thread != options_.thread) {
+  if (header.thread != options_.choice.thread) {
     if (++frames_of_others_ == kPatienceFrames && counts_.frames + counts_.invalid == 0) refuse_absent_thread();
     return;
   }
@@ -90,28 +102,23 @@ void VdifConverter::take(const VdifHeader& header, ByteView payload) {
     const auto known = threads_.find(header.thread);
     const bool sensible = known != threads_.end() ? known->second == header.format : header.format.flaw().empty();
     if (sensible && options_.start && misfit(header).empty()) {
-      hold(position_of(header), std::vector(header.format.samples() * header.format.parts, kFlagByte));
+      hold(position_of(header), std::vector(header.format.values(), kFlagByte));
     }
     return;
   }
   if (!options_.start) options_.start = header.unix_time();
   if (const std::string problem = misfit(header); !problem.empty()) refuse(problem);
   ++counts_.frames;
-  hold(position_of(header), decode_vdif(header.format, payload, options_.channel, options_.twos_complement));
+  std::vector<std::byte> values(header.format.values());
+  decoder_.decode(header.format, payload, values);
+  hold(position_of(header), std::move(values));
 }
 
 // Why a well-formed frame cannot go into this feed, if it cannot.
 std::string VdifConverter::misfit(const VdifHeader& header) const {
   const VdifFormat& format = header.format;
-  if (options_.channel >= format.channels) return fmt::format("it has only channels 0 to {}", format.channels - 1);
-  if (options_.real && *options_.real != (format.parts == 1)) {
-    return format.parts == 1 ? "its samples are real; write the graph with --real"
-                             : "its samples are complex; write the graph without --real";
-  }
-  if (options_.sample_rate % format.samples() != 0 || header.frame >= options_.sample_rate / format.samples()) {
-    return fmt::format("it is frame {} of its second, with {} samples, which does not fit {} samples a second",
-                       header.frame, format.samples(), options_.sample_rate);
-  }
+  if (std::string problem = decoder_.misfit(format); !problem.empty()) return problem;
+  if (std::string problem = header.misfit(options_.sample_rate); !problem.empty()) return problem;
   const double gap_s =
       static_cast<double>(position_of(header) - next_) / static_cast<double>(options_.sample_rate * format.parts);
   const bool before_the_feed = next_ == first_ && gap_s < 0;
@@ -121,14 +128,6 @@ std::string VdifConverter::misfit(const VdifHeader& header) const {
         header.unix_time(), gap_s, next_ / options_.round_bytes);
   }
   return {};
-}
-
-VdifConverter::Position VdifConverter::position_of(const VdifHeader& header) const {
-  const auto second_bytes = static_cast<std::int64_t>(options_.sample_rate * header.format.parts);
-  const std::int64_t seconds =
-      std::clamp(header.seconds_after(*options_.start), -kFar / second_bytes, kFar / second_bytes);
-  return seconds * second_bytes +
-         static_cast<std::int64_t>(header.frame * header.format.samples() * header.format.parts);
 }
 
 void VdifConverter::hold(Position position, std::vector<std::byte> values) {
@@ -166,7 +165,7 @@ void VdifConverter::refuse_absent_thread() const {
   std::vector<std::uint32_t> seen;
   for (const auto& [thread, format] : threads_) seen.push_back(thread);
   refuse(seen.empty() ? "there is none"
-                      : fmt::format("none so far is of thread {}; give --thread, one of {}", options_.thread,
+                      : fmt::format("none so far is of thread {}; give --thread, one of {}", options_.choice.thread,
                                     fmt::join(seen, ", ")));
 }
 

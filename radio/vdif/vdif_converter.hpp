@@ -9,16 +9,13 @@
 #include <optional>
 
 #include "core/types.hpp"
-#include "radio/vdif/vdif_header.hpp"
+#include "radio/vdif/vdif_decoder.hpp"
 
 namespace tidelock::radio {
 
 struct VdifOptions {
-  std::uint32_t thread = 0;
-  std::uint32_t channel = 0;
-  bool twos_complement = false;       // Against the standard, but some recorders write it, and no header says so.
+  VdifChoice choice;
   std::uint64_t sample_rate = 0;      // Of one channel, each second. Most headers do not say.
-  std::optional<bool> real;           // What the samples must be.
   std::optional<std::int64_t> start;  // Of round 0, in seconds since 1970. By default, the first frame's second.
   std::uint64_t round_bytes = 4096;
   Round from = 0;
@@ -48,24 +45,30 @@ class VdifConverter {
 
   bool done() const { return next_ >= end_; }
   const Counts& counts() const { return counts_; }
+  std::string advice() const { return decoder_.advice(); }
 
  private:
-  using Position = std::int64_t;  // In bytes of the feed, from round 0.
-
   [[noreturn]] void refuse(const std::string& problem) const;
+  [[noreturn]] void refuse_damage(const std::string& problem) const;
   void take(const VdifHeader& header, ByteView payload);
   void check_format(const VdifHeader& header);
   std::string misfit(const VdifHeader& header) const;
-  Position position_of(const VdifHeader& header) const;
+  Position position_of(const VdifHeader& header) const {
+    return header.position(*options_.start, options_.sample_rate);
+  }
   void hold(Position position, std::vector<std::byte> values);
   void release_first();
   void flag_up_to(Position position);
   void refuse_absent_thread() const;
 
   VdifOptions options_;
+  VdifDecoder decoder_;
   Sink sink_;
   std::vector<std::byte> unparsed_;
   std::uint64_t offset_ = 0;  // Of the frame being parsed.
+  std::uint32_t first_word_ = 0;
+  std::uint32_t last_length_ = 0;
+  bool recognised_ = false;  // Two frames in a row have had the same length, which chance would not give.
   std::map<std::uint32_t, VdifFormat> threads_;
   std::map<Position, std::vector<std::byte>> held_;
   Position first_;

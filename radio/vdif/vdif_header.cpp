@@ -21,16 +21,6 @@ std::int64_t leap_seconds_before(std::int64_t unix_time) {
   return std::ranges::count_if(kEpochs, [&](std::uint32_t epoch) { return start_of_epoch(epoch) <= unix_time; });
 }
 
-std::byte level_of(int code, std::uint32_t bits) {
-  const int odd = 2 * code + 1 - (1 << bits);
-  switch (bits) {
-    case 1: return static_cast<std::byte>(16 * odd);
-    case 2: return static_cast<std::byte>(8 * odd);
-    case 4: return static_cast<std::byte>(3 * odd);
-    default: return static_cast<std::byte>(std::max(code - 128, -127));
-  }
-}
-
 }  // namespace
 
 std::string VdifFormat::flaw() const {
@@ -64,6 +54,22 @@ VdifHeader VdifHeader::parse(ByteView bytes) {
           .frame = field(1, 0, 24)};
 }
 
+VdifHeader VdifHeader::at(std::int64_t unix_time) {
+  if (unix_time < start_of_epoch(0)) throw BadInput("VDIF has no times before the year 2000");
+  VdifHeader header;
+  while (header.epoch < 63 && start_of_epoch(header.epoch + 1) <= unix_time) ++header.epoch;
+  header.seconds = unix_time - start_of_epoch(header.epoch);
+  return header;
+}
+
+void VdifHeader::write(std::span<std::byte> bytes) const {
+  const std::array<std::uint32_t, 8> words = {
+      std::uint32_t{invalid} << 31 | std::uint32_t{format.header_bytes == kLegacyBytes} << 30 | seconds,
+      epoch << 24 | frame, format.version << 29 | std::countr_zero(format.channels) << 24 | format.frame_bytes / 8,
+      (format.parts - 1) << 31 | (format.bits - 1) << 26 | thread << 16 | format.station};
+  for (std::size_t i = 0; i < format.header_bytes; ++i) bytes[i] = static_cast<std::byte>(words[i / 4] >> 8 * (i % 4));
+}
+
 std::int64_t VdifHeader::seconds_after(std::int64_t unix_time) const {
   const std::int64_t start = start_of_epoch(epoch);
   return start + leap_seconds_before(start) + seconds - (unix_time + leap_seconds_before(unix_time));
@@ -74,24 +80,16 @@ std::int64_t VdifHeader::unix_time() const {
   return without_leaps + seconds_after(without_leaps);
 }
 
-std::vector<std::byte> decode_vdif(const VdifFormat& format, ByteView payload, std::uint32_t channel,
-                                   bool twos_complement) {
-  const std::uint32_t bits = format.bits;
-  const std::uint32_t mask = (1U << bits) - 1;
-  std::array<std::byte, 256> levels = {};
-  const std::uint32_t sign = twos_complement ? 1U << (bits - 1) : 0;
-  for (std::uint32_t code = 0; code <= mask; ++code) levels[code ^ sign] = level_of(static_cast<int>(code), bits);
+std::string VdifHeader::misfit(std::uint64_t sample_rate) const {
+  if (sample_rate % format.samples() == 0 && frame < sample_rate / format.samples()) return {};
+  return fmt::format("it is frame {} of its second, with {} samples, which does not fit {} samples a second", frame,
+                     format.samples(), sample_rate);
+}
 
-  std::vector<std::byte> values(format.samples() * format.parts);
-  const std::uint64_t step = format.step_bits();
-  const std::size_t parts = format.parts;
-  for (std::size_t part = 0; part < parts; ++part) {
-    std::uint64_t bit = (channel * parts + part) * bits;
-    for (std::size_t i = part; i < values.size(); i += parts, bit += step) {
-      values[i] = levels[std::to_integer<std::uint32_t>(payload[bit / 8]) >> bit % 8 & mask];
-    }
-  }
-  return values;
+Position VdifHeader::position(std::int64_t start, std::uint64_t sample_rate) const {
+  const auto second_bytes = static_cast<Position>(sample_rate * format.parts);
+  const std::int64_t elapsed = std::clamp(seconds_after(start), -kFar / second_bytes, kFar / second_bytes);
+  return elapsed * second_bytes + static_cast<Position>(frame * format.samples() * format.parts);
 }
 
 }  // namespace tidelock::radio

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "core/buffer.hpp"
+#include "radio/vdif/position.hpp"
 
 namespace tidelock::radio {
 
@@ -18,12 +19,15 @@ struct VdifFormat {
   bool operator==(const VdifFormat&) const = default;
   std::uint64_t step_bits() const { return std::uint64_t{channels} * parts * bits; }  // One sample of every channel.
   std::uint64_t samples() const { return std::uint64_t{frame_bytes - header_bytes} * 8 / step_bits(); }
-  std::string flaw() const;  // Empty if the payload can be decoded.
+  std::uint64_t values() const { return samples() * parts; }  // Of one channel.
+  std::string flaw() const;                                   // Empty if the payload can be decoded.
 };
 
 struct VdifHeader {
   static constexpr std::size_t kLegacyBytes = 16;  // All that is read of any header.
   static VdifHeader parse(ByteView bytes);
+  static VdifHeader at(std::int64_t unix_time);  // Of that second's first frame. Throws BadInput.
+  void write(std::span<std::byte> bytes) const;
 
   VdifFormat format;
   bool invalid = false;
@@ -35,12 +39,10 @@ struct VdifHeader {
   // Elapsed seconds, leap seconds included, from a time given as seconds since 1970 without them.
   std::int64_t seconds_after(std::int64_t unix_time) const;
   std::int64_t unix_time() const;
+  // Why it is no frame of a stream with that many samples a second, or nothing.
+  std::string misfit(std::uint64_t sample_rate) const;
+  // Where its first sample belongs in a feed that begins at `start`, and has a byte for each part of a sample.
+  Position position(std::int64_t start, std::uint64_t sample_rate) const;
 };
-
-// One channel of a payload, a byte for each part of each sample. Levels are scaled so that noise, sampled with the
-// usual thresholds, comes out near kNominalRms: -16, 16 for 1 bit; -24, -8, 8, 24 for 2; -45, -39, ... 45 for 4.
-// 8 bits become -127 to 127.
-std::vector<std::byte> decode_vdif(const VdifFormat& format, ByteView payload, std::uint32_t channel,
-                                   bool twos_complement);
 
 }  // namespace tidelock::radio

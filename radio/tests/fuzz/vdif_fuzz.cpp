@@ -33,8 +33,11 @@ Outcome convert(const radio::VdifOptions& options, ByteView bytes, std::size_t p
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   if (size == 0) return 0;
   const std::uint32_t choices = data[0];
-  radio::VdifOptions options = {
-      .channel = choices & 1, .sample_rate = 1024, .round_bytes = 48, .from = choices >> 1 & 3, .max_gap_s = 4};
+  radio::VdifOptions options = {.choice = {.channel = choices & 1},
+                                .sample_rate = 1024,
+                                .round_bytes = 48,
+                                .from = choices >> 1 & 3,
+                                .max_gap_s = 4};
   if ((choices & 8) != 0) options.start = 946684800;
   if ((choices & 16) != 0) options.until = 50;
   const ByteView bytes = std::as_bytes(std::span(data, size)).subspan(1);

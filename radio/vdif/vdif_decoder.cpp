@@ -1,0 +1,81 @@
+#include "radio/vdif/vdif_decoder.hpp"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+namespace tidelock::radio {
+namespace {
+
+constexpr int kHalfStep = 3;                     // With 4 bits.
+constexpr std::int64_t kEnoughToJudge = 10'000;  // The mean of so much noise is within 0.5 of its true value.
+constexpr std::int64_t kMostSummed = 1'000'000;
+
+int level_of(int code, std::uint32_t bits, bool symmetric) {
+  const int odd = 2 * code + 1 - (1 << bits);
+  switch (bits) {
+    case 1: return 16 * odd;
+    case 2: return 8 * odd;
+    case 4: return kHalfStep * (symmetric ? odd : odd - 1);
+    default: return std::max(code - 128, -127);
+  }
+}
+
+}  // namespace
+
+std::string VdifDecoder::misfit(const VdifFormat& format) const {
+  if (choice_.channel >= format.channels) return fmt::format("it has only channels 0 to {}", format.channels - 1);
+  if (!choice_.real || *choice_.real == (format.parts == 1)) return {};
+  return format.parts == 1 ? "its samples are real; write the graph with --real"
+                           : "its samples are complex; write the graph without --real";
+}
+
+void VdifDecoder::tabulate(std::uint32_t bits) {
+  bits_ = bits;
+  const std::uint32_t sign = choice_.twos_complement ? 1U << (bits - 1) : 0;
+  for (std::uint32_t byte = 0; byte < levels_.size(); ++byte) {
+    for (std::uint32_t i = 0; i < 8 / bits; ++i) {
+      const auto code = static_cast<int>((byte >> i * bits & ((1U << bits) - 1)) ^ sign);
+      levels_[byte][i] = static_cast<std::byte>(level_of(code, bits, choice_.symmetric));
+    }
+  }
+}
+
+template <std::size_t kPerByte>
+void VdifDecoder::expand(ByteView payload, std::byte* values) const {
+  for (const std::byte byte : payload) {
+    std::memcpy(values, levels_[std::to_integer<std::size_t>(byte)].data(), kPerByte);
+    values += kPerByte;
+  }
+}
+
+void VdifDecoder::decode(const VdifFormat& format, ByteView payload, std::span<std::byte> values) {
+  TL_ASSERT(values.size() == format.values() && payload.size() * 8 == format.samples() * format.step_bits());
+  if (format.bits != bits_) tabulate(format.bits);
+  switch (format.channels == 1 ? bits_ : 0) {
+    case 1: expand<8>(payload, values.data()); break;
+    case 2: expand<4>(payload, values.data()); break;
+    case 4: expand<2>(payload, values.data()); break;
+    case 8: expand<1>(payload, values.data()); break;
+    default:
+      for (std::size_t part = 0; part < format.parts; ++part) {
+        std::uint64_t bit = (std::uint64_t{choice_.channel} * format.parts + part) * bits_;
+        for (std::size_t i = part; i < values.size(); i += format.parts, bit += format.step_bits()) {
+          values[i] = levels_[std::to_integer<std::size_t>(payload[bit / 8]) >> bit % 8][0];
+        }
+      }
+  }
+  if (bits_ != 4 || summed_ > kMostSummed) return;
+  for (const std::byte value : values) sum_ += static_cast<std::int8_t>(value);
+  summed_ += std::ssize(values);
+}
+
+std::string VdifDecoder::advice() const {
+  if (summed_ < kEnoughToJudge) return {};
+  const double mean = static_cast<double>(sum_) / static_cast<double>(summed_);
+  if (std::abs(mean - (choice_.symmetric ? kHalfStep : -kHalfStep)) > kHalfStep / 2.0) return {};
+  return fmt::format("the samples' mean is {:+.1f}, which is half a step from zero; {} --symmetric", mean,
+                     choice_.symmetric ? "leave out" : "give");
+}
+
+}  // namespace tidelock::radio

@@ -1,0 +1,45 @@
+// From a VDIF payload to one channel's values, a byte for each part of each sample.
+//
+// Levels are scaled so that noise, sampled with the usual thresholds, comes out near kNominalRms: -16, 16 for 1 bit;
+// -24, -8, 8, 24 for 2; steps of 6 for 4. 8 bits become -127 to 127.
+#pragma once
+
+#include <array>
+#include <optional>
+
+#include "radio/vdif/vdif_header.hpp"
+
+namespace tidelock::radio {
+
+// What to take from a stream, and what its headers do not say about it.
+struct VdifChoice {
+  std::uint32_t thread = 0;
+  std::uint32_t channel = 0;
+  bool twos_complement = false;  // Against the standard, but some recorders write it.
+  bool symmetric = false;        // With 4 bits, zero lies between two codes.
+  std::optional<bool> real;      // What the samples must be.
+};
+
+class VdifDecoder {
+ public:
+  explicit VdifDecoder(const VdifChoice& choice) : choice_(choice) {}
+
+  // Why a format that has no flaw is not what was chosen, or nothing.
+  std::string misfit(const VdifFormat& format) const;
+  void decode(const VdifFormat& format, ByteView payload, std::span<std::byte> values);
+  // What to change, if the samples so far say that `symmetric` is wrong.
+  std::string advice() const;
+
+ private:
+  void tabulate(std::uint32_t bits);
+  template <std::size_t kPerByte>
+  void expand(ByteView payload, std::byte* values) const;
+
+  VdifChoice choice_;
+  std::uint32_t bits_ = 0;
+  std::array<std::array<std::byte, 8>, 256> levels_ = {};  // Of the codes in a byte, for `bits_`.
+  std::int64_t sum_ = 0;                                   // Of the first values of 4 bits,
+  std::int64_t summed_ = 0;                                // this many.
+};
+
+}  // namespace tidelock::radio
