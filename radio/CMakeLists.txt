@@ -4,13 +4,13 @@ target_sources(tidelock_stages PRIVATE ${stage_sources})
 target_include_directories(tidelock_stages PUBLIC ${PROJECT_SOURCE_DIR})
 target_compile_definitions(tidelock_protocols PRIVATE TIDELOCK_RADIO)
 
-file(GLOB library_sources CONFIGURE_DEPENDS correlator/*.cpp vdif/*.cpp)
+file(GLOB library_sources CONFIGURE_DEPENDS correlator/*.cpp vdif/*.cpp packets/*.cpp)
 add_library(tidelock_radio STATIC ${library_sources})
 target_link_libraries(tidelock_radio PUBLIC tidelock_protocols)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp)
 target_sources(tidelock PRIVATE ${cli_sources})
-target_link_libraries(tidelock PRIVATE tidelock_radio)
+target_link_libraries(tidelock PRIVATE tidelock_radio pcap)
 
 add_subdirectory(ms)
 add_subdirectory(tests)

@@ -13,7 +13,7 @@ SUBLAYERS = {"linux": "os keys disk network etcd graph host cluster".split(),
              "cli": "common graph cluster archive observe".split()}
 MAY_USE_THE_SYSTEM = {"linux", "cli"}
 # The folders of radio/ keep to an order too. Its stages are like any others, and the rest stand on the runtime.
-RADIO_LAYERS = "stages correlator vdif cli ms".split()
+RADIO_LAYERS = "stages correlator vdif packets cli ms".split()
 RADIO_MAY_USE_THE_SYSTEM = {"cli", "ms"}
 RADIO_ENTRY = ("src/graph/catalog.cpp", "radio/stages/radio.hpp")  # The runtime's one include of radio/.
 # Any header that ends in .h or has a folder is taken for the system's, unless it is one of these.

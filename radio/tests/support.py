@@ -3,4 +3,4 @@ import sys
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests"))
-from program import PROGRAM, ROOT, Run, attempt, tidelock  # noqa: E402, F401
+from program import PATIENCE_S, PROGRAM, ROOT, Run, attempt, named, tidelock  # noqa: E402, F401

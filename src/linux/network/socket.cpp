@@ -14,20 +14,6 @@ namespace {
 constexpr Duration kNameLifetime = 10s;
 constexpr int kSilenceSeconds = 10;  // The protocols suspect a peer far sooner. This only frees what is left of it.
 
-std::optional<SocketAddress> look_up(const HostPort& name, int flags) {
-  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
-  addrinfo* list = nullptr;
-  if (getaddrinfo(name.host.c_str(), std::to_string(name.port).c_str(), &hints, &list) != 0) return {};
-  // Both ends prefer IPv4, so that they agree on what a name such as localhost means.
-  const addrinfo* chosen = list;
-  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
-  if (chosen == nullptr) chosen = list;
-  SocketAddress address{.size = chosen->ai_addrlen};
-  std::memcpy(&address.storage, chosen->ai_addr, address.size);
-  freeaddrinfo(list);
-  return address;
-}
-
 // Accepted sockets inherit these options from the listening one.
 Fd open_socket(const SocketAddress& address) {
   Fd fd(socket(address.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
@@ -57,6 +43,20 @@ std::optional<HostPort> HostPort::parse(const Address& address) {
 
 Address HostPort::text() const {
   return host.find(':') == std::string::npos ? fmt::format("{}:{}", host, port) : fmt::format("[{}]:{}", host, port);
+}
+
+std::optional<SocketAddress> look_up(const HostPort& name, int flags) {
+  const addrinfo hints{.ai_flags = flags | AI_NUMERICSERV, .ai_socktype = SOCK_STREAM};
+  addrinfo* list = nullptr;
+  if (getaddrinfo(name.host.c_str(), std::to_string(name.port).c_str(), &hints, &list) != 0) return {};
+  // Both ends prefer IPv4, so that they agree on what a name such as localhost means.
+  const addrinfo* chosen = list;
+  while (chosen != nullptr && chosen->ai_family != AF_INET) chosen = chosen->ai_next;
+  if (chosen == nullptr) chosen = list;
+  SocketAddress address{.size = chosen->ai_addrlen};
+  std::memcpy(&address.storage, chosen->ai_addr, address.size);
+  freeaddrinfo(list);
+  return address;
 }
 
 void Resolver::resolve(const Address& address, Done done) {

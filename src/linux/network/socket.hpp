@@ -29,6 +29,9 @@ struct SocketAddress {
   const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
 };
 
+// May block. `flags` are getaddrinfo's.
+std::optional<SocketAddress> look_up(const HostPort& name, int flags);
+
 // Looks names up without holding up the loop.
 class Resolver {
  public:

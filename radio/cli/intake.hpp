@@ -1,0 +1,49 @@
+// Hands a receiver the packets of a socket or of a capture, and says what became of them.
+#pragma once
+
+#include <nlohmann/json_fwd.hpp>
+
+#include "linux/os/event_loop.hpp"
+#include "radio/cli/capture.hpp"
+#include "radio/cli/packet_flags.hpp"
+#include "radio/cli/udp.hpp"
+
+namespace tidelock::cli {
+
+class Intake {
+ public:
+  // Packets gather in the kernel from now on.
+  explicit Intake(const PacketFlags& flags);
+
+  // Until the capture ends, the last round that is wanted is settled, or a signal asks it to stop.
+  void start(EventLoop& loop, radio::Receiver& receiver);
+  bool ended() const { return ended_; }
+  bool interrupted() const { return interrupted_; }
+
+  nlohmann::ordered_json counts() const;
+  // A line on standard error, if something went wrong since the last.
+  void report_trouble();
+  // The last line. Throws BadInput if a capture was damaged or of no use.
+  void report_end();
+
+ private:
+  void read_socket();
+  void read_capture();
+  void end();
+  std::string summary() const;
+
+  const PacketFlags& flags_;
+  std::optional<UdpListener> socket_;
+  std::optional<Capture> capture_;
+  EventLoop* loop_ = nullptr;
+  radio::Receiver* receiver_ = nullptr;
+  Watch watch_;
+  std::optional<Ticker> ticker_;
+  bool ended_ = false;
+  bool interrupted_ = false;
+  std::string damage_;
+  std::uint64_t troubles_ = 0;
+  bool advised_ = false;
+};
+
+}  // namespace tidelock::cli

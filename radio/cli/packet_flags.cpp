@@ -1,0 +1,94 @@
+#include "radio/cli/packet_flags.hpp"
+
+#include "radio/cli/udp.hpp"
+#include "radio/cli/utc.hpp"
+#include "radio/packets/vdif_packets.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+constexpr std::uint64_t kMeerkatSampleRate = 1'712'000'000;  // In the L band.
+
+radio::MeerkatOptions resolve_meerkat(const PacketFlags& flags, const radio::VdifOptions& stream) {
+  if (stream.choice.real == false)
+    throw BadInput("a MeerKAT digitiser's samples are real; write the graph with --real");
+  if (stream.choice.real && flags.meerkat.wide)
+    throw BadInput("a correlator takes samples of 8 bits; leave out --wide");
+  radio::MeerkatOptions options = flags.meerkat;
+  if (flags.sync_time.empty()) return options;
+  if (!stream.start) throw BadInput("--sync-time needs the time of round 0; give --start");
+  options.first_sample = static_cast<std::uint64_t>(*stream.start - parse_utc(flags.sync_time)) * stream.sample_rate;
+  return options;
+}
+
+}  // namespace
+
+void PacketFlags::add_to(CLI::App& app) {
+  app.add_option("--format", format, "Of the packets: vdif, or spead from a MeerKAT digitiser")
+      ->check(CLI::IsMember({"vdif", "spead"}).description(""))
+      ->capture_default_str();
+  auto* live =
+      app.add_option("--listen", listen, "Where they come to; a multicast group is joined")->type_name("HOST:PORT");
+  app.add_option("--interface", interface, "On which to join that group")->needs(live);
+  auto* file = app.add_option("--pcap", pcap, "Or a capture of them")->type_name("FILE")->excludes(live);
+  app.add_option("--port", port, "Take only those in it that went to this port")->needs(file);
+  app.add_option("--sender", sender, "Take only those from this host")->type_name("HOST");
+  app.add_option("--patience", patience_s, "Seconds to wait for a late packet")
+      ->check(CLI::Range(0.0, 60.0))
+      ->capture_default_str();
+  app.add_option("--hold", hold_s, "Seconds of samples to keep while the cluster cannot take them")
+      ->check(CLI::Range(0.001, 86400.0))
+      ->capture_default_str();
+  vdif.add_to(app);
+  app.get_option("--max-gap")->description("The most seconds to flag before the first packet");
+  for (const char* name : {"--thread", "--channel", "--twos-complement", "--symmetric"})
+    app.get_option(name)->group("For VDIF");
+
+  auto* first = app.add_option("--first-sample", meerkat.first_sample, "The time stamp of round 0");
+  auto* wide = app.add_flag("--wide", meerkat.wide, "Keep all 10 bits, in 16; not for the correlator");
+  for (CLI::Option* option :
+       {first, wide, app.add_option("--sync-time", sync_time, "Or when the stamps were 0, in UTC")->excludes(first),
+        app.add_option("--polarisation", meerkat.polarisation, "The one to take")
+            ->check(CLI::Range(0, 1))
+            ->capture_default_str(),
+        app.add_option("--shift", meerkat.shift, "How many low bits to round off; what is still too large is flagged")
+            ->check(CLI::Range(0, 4))
+            ->capture_default_str()
+            ->excludes(wide)}) {
+    option->group("For SPEAD");
+  }
+}
+
+std::unique_ptr<radio::Receiver> PacketFlags::make_receiver(const Graph& graph, Round from, std::size_t round_bytes,
+                                                            bool logged) const {
+  radio::VdifOptions stream = vdif.resolve(graph, from, round_bytes);
+  if (stream.sample_rate == 0 && format == "spead") stream.sample_rate = kMeerkatSampleRate;
+  if (stream.sample_rate == 0 || stream.sample_rate > radio::kMaxSampleRate) {
+    throw BadInput("the packets do not say how many samples make a second; give --sample-rate");
+  }
+  const bool needs_origin = logged && pcap.empty();
+  std::unique_ptr<radio::Depacketiser> depacketiser;
+  // With no correlator to say, VDIF is taken for complex: that errs towards holding more.
+  double sample_bytes = stream.choice.real == true ? 1 : 2;
+  if (format == "spead") {
+    const radio::MeerkatOptions options = resolve_meerkat(*this, stream);
+    if (needs_origin && !options.first_sample)
+      throw BadInput("say where round 0 is, with --sync-time or --first-sample");
+    depacketiser = std::make_unique<radio::MeerkatDepacketiser>(options);
+    sample_bytes = options.wide ? 2 : 1;
+  } else {
+    if (needs_origin && !stream.start) throw BadInput("say when round 0 is, with --start");
+    depacketiser = std::make_unique<radio::VdifDepacketiser>(stream);
+  }
+  const radio::SequencerOptions sequence{
+      .bytes_per_s = static_cast<double>(stream.sample_rate) * sample_bytes,
+      .end = stream.until ? radio::position_of_round(*stream.until, round_bytes) : radio::kFar,
+      .patience = from_seconds(patience_s),
+      .hold = from_seconds(hold_s),
+      .max_gap = std::chrono::seconds(stream.max_gap_s)};
+  const auto only = sender.empty() ? std::nullopt : std::optional(ip_address_of(sender));
+  return std::make_unique<radio::Receiver>(
+      radio::ReceiverOptions{round_bytes, from, sequence, pcap.empty(), only, port}, std::move(depacketiser));
+}
+
+}  // namespace tidelock::cli

@@ -1,0 +1,101 @@
+#include <fmt/format.h>
+
+#include <nlohmann/json.hpp>
+
+#include "cli/command.hpp"
+#include "cli/common/cluster_options.hpp"
+#include "linux/cluster/client_session.hpp"
+#include "radio/cli/intake.hpp"
+#include "radio/packets/forwarder.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  ClusterOptions cluster;
+  std::string node;
+  PacketFlags packets;
+  bool json = false;
+};
+
+// Says on standard output how much is durable.
+class Progress {
+ public:
+  Progress(bool json, Intake& intake, const radio::Backlog& backlog, const radio::Forwarder& forwarder)
+      : json_(json), intake_(intake), backlog_(backlog), forwarder_(forwarder) {}
+
+  void print() {
+    if (json_) {
+      const nlohmann::ordered_json line = {{"acked", forwarder_.acked()},
+                                           {"held_bytes", backlog_.bytes()},
+                                           {"conflicts", forwarder_.conflicts()},
+                                           {"packets", intake_.counts()}};
+      fmt::print("{}\n", line.dump());
+    } else if (std::exchange(acked_, forwarder_.acked()) != forwarder_.acked()) {
+      fmt::print("acked {}\n", acked_);
+    }
+    std::fflush(stdout);
+    intake_.report_trouble();
+    if (std::exchange(notice_, forwarder_.notice()) != forwarder_.notice() && !notice_.empty())
+      fmt::print(stderr, "{}\n", notice_);
+  }
+
+ private:
+  bool json_;
+  Intake& intake_;
+  const radio::Backlog& backlog_;
+  const radio::Forwarder& forwarder_;
+  Round acked_ = 0;
+  std::string notice_;
+};
+
+int receive(const Options& options) {
+  ClientSession session(options.cluster.resolve());
+  Intake intake(options.packets);
+  session.await_observation();
+  const LogId log = session.view().plan().find_log(options.node, true);
+  const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;
+  const Graph graph = session.graph();
+
+  // A cluster in a folder is given as long to come back as the samples can be held.
+  Time alive_at = session.loop().now();
+  const auto run_until = [&](const std::function<bool()>& done, const Task& each_second) {
+    while (!session.run_until([&] { return done() || session.view().plan().ended(); }, 1s)) {
+      if (!options.cluster.is_stopped()) alive_at = session.loop().now();
+      if (to_seconds(session.loop().now() - alive_at) > options.packets.hold_s + 1)
+        throw Failure("the cluster has stopped");
+      each_second();
+    }
+  };
+  std::optional<Round> from;
+  radio::EndFinder finder(session.view(), log);
+  finder.find([&](Round end) { from = end; });
+  run_until([&] { return from.has_value(); }, [] {});
+  if (session.view().plan().ended()) throw Failure("the run has ended");
+
+  const auto receiver = options.packets.make_receiver(graph, *from, frame_bytes, true);
+  radio::Forwarder forwarder(session.view(), log, receiver->backlog());
+  Progress progress(options.json, intake, receiver->backlog(), forwarder);
+  intake.start(session.loop(), *receiver);
+  run_until([&] { return intake.ended() && forwarder.acked() >= receiver->backlog().ready(); },
+            [&] { progress.print(); });
+  progress.print();
+  intake.report_end();
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  options->cluster.add_to(app);
+  app.add_option("node", options->node, "The input node")->required();
+  app.add_flag("--json", options->json, "Print the counts of packets each second");
+  options->packets.add_to(app);
+  app.footer("It goes on from the feed's last round. Two receivers of one stream may run at once, and either may die.");
+  return [options] { return receive(*options); };
+}
+
+const Command kCommand(Group::radio, "receive", "Log a digitiser's packets, live or from a capture, to an input node",
+                       define);
+
+}  // namespace
+}  // namespace tidelock::cli

@@ -1,0 +1,126 @@
+#include "radio/cli/udp.hpp"
+
+#include <fmt/format.h>
+#include <linux/sock_diag.h>
+#include <net/if.h>
+#include <netinet/in.h>
+
+#include <cstring>
+
+namespace tidelock::cli {
+namespace {
+
+constexpr int kWantedBufferBytes = 128 * kMiB;  // Half a second at 2 Gbit/s. Only what waits in it takes memory.
+
+SocketAddress find(const Address& address) {
+  const auto name = HostPort::parse(address);
+  if (!name) throw BadInput(fmt::format("'{}' is not an address; write it as HOST:PORT", address));
+  const auto found = look_up(*name, 0);
+  if (!found) throw BadInput(fmt::format("the host {} is unknown", name->host));
+  return *found;
+}
+
+ByteView host_in(const sockaddr_storage& address) {
+  if (address.ss_family == AF_INET6)
+    return std::as_bytes(std::span(&reinterpret_cast<const sockaddr_in6&>(address).sin6_addr, 1));
+  return std::as_bytes(std::span(&reinterpret_cast<const sockaddr_in&>(address).sin_addr, 1));
+}
+
+bool is_ipv4(const SocketAddress& address) { return address.storage.ss_family == AF_INET; }
+
+bool is_group(const SocketAddress& address) {
+  const auto first = std::to_integer<int>(host_in(address.storage)[0]);
+  return is_ipv4(address) ? first >> 4 == 14 : first == 0xFF;
+}
+
+std::uint32_t index_of(const std::string& interface) {
+  const std::uint32_t index = if_nametoindex(interface.c_str());
+  if (index == 0 && !interface.empty()) throw BadInput(fmt::format("this host has no interface '{}'", interface));
+  return index;
+}
+
+int set(const Fd& socket, int level, int name, const auto& value) {
+  return setsockopt(socket.get(), level, name, &value, sizeof value);
+}
+
+Fd open_for(const SocketAddress& address) {
+  return Fd(or_fail(socket(address.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0), "make a socket"));
+}
+
+// The kernel stamps a packet by the clock that can be set, so only its age is used.
+Duration age_of(const msghdr& message, Duration unix_time) {
+  const cmsghdr* stamp = CMSG_FIRSTHDR(&message);
+  if (stamp == nullptr) return 0s;
+  timespec time{};
+  std::memcpy(&time, CMSG_DATA(stamp), sizeof time);
+  return std::max<Duration>(0s, unix_time - std::chrono::seconds(time.tv_sec) - Duration(time.tv_nsec));
+}
+
+}  // namespace
+
+radio::IpAddress ip_address_of(const std::string& host) {
+  return radio::IpAddress::of(host_in(find(HostPort{host}.text()).storage));
+}
+
+UdpListener::UdpListener(const Address& address, const std::string& interface) {
+  const SocketAddress local = find(address);
+  socket_ = open_for(local);
+  if (set(socket_, SOL_SOCKET, SO_RCVBUFFORCE, kWantedBufferBytes) < 0)
+    set(socket_, SOL_SOCKET, SO_RCVBUF, kWantedBufferBytes);
+  set(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  if (is_group(local)) {
+    set(socket_, SOL_SOCKET, SO_REUSEADDR, 1);  // For a second receiver on this host.
+    const group_req group{index_of(interface), local.storage};
+    or_fail(set(socket_, is_ipv4(local) ? IPPROTO_IP : IPPROTO_IPV6, MCAST_JOIN_GROUP, group), "join " + address);
+  }
+  or_fail(bind(fd(), local.get(), local.size), "listen on " + address);
+  address_ = HostPort{HostPort::parse(address)->host, local_port(socket_)}.text();
+}
+
+std::size_t UdpListener::buffer_bytes() const { return memory_figure(SK_MEMINFO_RCVBUF) / 2; }  // Half is overhead.
+std::uint64_t UdpListener::drops() const { return memory_figure(SK_MEMINFO_DROPS); }
+
+std::uint32_t UdpListener::memory_figure(std::size_t index) const {
+  std::array<std::uint32_t, SK_MEMINFO_VARS> figures = {};
+  socklen_t size = sizeof figures;
+  getsockopt(fd(), SOL_SOCKET, SO_MEMINFO, figures.data(), &size);
+  return figures[index];
+}
+
+std::span<const radio::Datagram> UdpListener::read(const Loop& loop) {
+  for (std::size_t i = 0; i < kBatch; ++i) {
+    Slot& slot = slots_[i];
+    slot.vector = {slot.payload.data(), slot.payload.size()};
+    messages_[i].msg_hdr = {&slot.sender,        sizeof slot.sender, &slot.vector, 1,
+                            slot.control.data(), slot.control.size()};
+  }
+  const int count = recvmmsg(fd(), messages_.data(), kBatch, MSG_DONTWAIT, nullptr);
+  if (count < 0 && (errno == EAGAIN || errno == EINTR)) return {};
+  or_fail(count, "receive on " + address_);
+  const Duration unix_time = loop.unix_time();
+  const Time now = loop.now();
+  for (int i = 0; i < count; ++i) {
+    // Never back, even if that clock was just set.
+    latest_ = std::max(latest_, now - age_of(messages_[i].msg_hdr, unix_time));
+    datagrams_[i] = {ByteView(slots_[i].payload).first(messages_[i].msg_len), latest_,
+                     radio::IpAddress::of(host_in(slots_[i].sender))};
+  }
+  return std::span(datagrams_).first(count);
+}
+
+UdpSender::UdpSender(const Address& address, const std::string& interface)
+    : address_(find(address)), socket_(open_for(address_)) {
+  if (!is_group(address_)) return;
+  const auto index = static_cast<int>(index_of(interface));
+  or_fail(is_ipv4(address_) ? set(socket_, IPPROTO_IP, IP_MULTICAST_IF, ip_mreqn{.imr_ifindex = index})
+                            : set(socket_, IPPROTO_IPV6, IPV6_MULTICAST_IF, index),
+          "send to " + address);
+}
+
+// The socket is not connected, so like a digitiser it never hears that nobody listens.
+void UdpSender::send(ByteView packet) const {
+  or_fail(TEMP_FAILURE_RETRY(sendto(socket_.get(), packet.data(), packet.size(), 0, address_.get(), address_.size)),
+          "send a packet");
+}
+
+}  // namespace tidelock::cli

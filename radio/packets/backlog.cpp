@@ -1,0 +1,42 @@
+#include "radio/packets/backlog.hpp"
+
+namespace tidelock::radio {
+
+Backlog::Backlog(std::size_t round_bytes, Round first, std::size_t most_bytes)
+    : round_bytes_(round_bytes), most_bytes_(most_bytes), begin_(position_of_round(first, round_bytes)), end_(begin_) {}
+
+bool Backlog::append(Buffer values) {
+  Stretch stretch{end_, std::move(values)};
+  end_ = stretch.end();
+  if (end_ <= begin_) return true;
+  if (bytes_ >= most_bytes_) return false;
+  bytes_ += footprint(stretch.values);
+  stretches_.push_back(std::move(stretch));
+  return true;
+}
+
+Buffer Backlog::frames(Round first, Round count) const {
+  const Position from = position_of_round(first, round_bytes_);
+  const Position to = position_of_round(first + count, round_bytes_);
+  TL_ASSERT(begin_ <= from && to <= end_);
+  return Buffer::build(to - from, [&](std::span<std::byte> frames) {
+    auto next = frames.begin();
+    auto stretch = std::ranges::upper_bound(stretches_, from, {}, &Stretch::end);
+    for (; stretch != stretches_.end() && stretch->position < to; ++stretch) {
+      const Position start = std::max(from, stretch->position);
+      std::fill(next, frames.begin() + (start - from), kFlagByte);
+      next = std::copy_n(stretch->values.data() + (start - stretch->position), std::min(to, stretch->end()) - start,
+                         frames.begin() + (start - from));
+    }
+    std::fill(next, frames.end(), kFlagByte);
+  });
+}
+
+void Backlog::forget_before(Round round) {
+  begin_ = std::max(begin_, position_of_round(round, round_bytes_));
+  for (; !stretches_.empty() && stretches_.front().end() <= begin_; stretches_.pop_front()) {
+    bytes_ -= footprint(stretches_.front().values);
+  }
+}
+
+}  // namespace tidelock::radio

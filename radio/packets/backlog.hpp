@@ -1,0 +1,44 @@
+// The part of a feed that is settled and not yet logged. It keeps only true samples: whatever it lacks is flagged.
+#pragma once
+
+#include <deque>
+
+#include "radio/packets/datagram.hpp"
+
+namespace tidelock::radio {
+
+class Backlog {
+ public:
+  Backlog(std::size_t round_bytes, Round first, std::size_t most_bytes);
+
+  std::size_t round_bytes() const { return round_bytes_; }
+  std::size_t bytes() const { return bytes_; }
+  Position end() const { return end_; }
+  Round ready() const { return end_ / round_bytes_; }  // Rounds below this are whole.
+  bool has_round() const { return end_ - begin_ >= static_cast<Position>(round_bytes_); }
+
+  void flag_up_to(Position position) { end_ = std::max(end_, position); }
+  // False if it is full, and has flagged them instead.
+  [[nodiscard]] bool append(Buffer values);
+  Buffer frames(Round first, Round count) const;
+  void forget_before(Round round);
+
+ private:
+  struct Stretch {
+    Position position = 0;
+    Buffer values;
+    Position end() const { return position + static_cast<Position>(values.size()); }
+  };
+
+  std::size_t round_bytes_;
+  std::size_t most_bytes_;
+  std::deque<Stretch> stretches_;
+  std::size_t bytes_ = 0;
+  Position begin_;
+  Position end_;
+};
+
+// What it takes to keep a packet's values. The bookkeeping counts, or tiny packets could use up the memory.
+inline std::size_t footprint(const Buffer& values) { return std::max<std::size_t>(values.size(), 256); }
+
+}  // namespace tidelock::radio

@@ -1,0 +1,71 @@
+#include "radio/packets/forwarder.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+constexpr Duration kSendPeriod = 4ms;
+constexpr int kMostBatches = 4;  // At a time, since packets wait in the kernel meanwhile.
+constexpr Duration kRetry = 20ms;
+constexpr Duration kCatchUpPeriod = 250ms;
+
+}  // namespace
+
+void EndFinder::find(std::function<void(Round)> done) {
+  reader_.ask_end([this, done = std::move(done)](std::optional<LogReader::End> end) {
+    if (end) return done(end->committed);
+    view_.hurry();
+    view_.loop().after(kRetry, life_.guard([this, done] { find(done); }));
+  });
+}
+
+Forwarder::Forwarder(ClusterView& view, LogId log, Backlog& backlog)
+    : view_(view),
+      log_(log),
+      backlog_(backlog),
+      acked_(backlog.ready()),
+      finder_(view, log),
+      ticker_(view.loop(), kSendPeriod, [this] { send(); }) {
+  open();
+}
+
+void Forwarder::open() {
+  refused_ = false;
+  client_.emplace(view_, log_, acked_);
+  client_->on_acked = [this](const Acked& acked) {
+    notice_ = acked.notice;
+    note_acked(acked.end);
+  };
+  client_->on_refused = [this](const Refused& refused) {
+    if (refused.reason != Refusal::conflict && refused.reason != Refusal::trimmed) throw BadInput(explain(refused));
+    ++conflicts_;
+    refused_ = true;
+    catch_up();
+  };
+}
+
+void Forwarder::note_acked(Round end) {
+  acked_ = std::max(acked_, end);
+  backlog_.forget_before(acked_);
+}
+
+void Forwarder::send() {
+  if (refused_) return;
+  for (int batch = 0; batch < kMostBatches && client_->end() < backlog_.ready() && client_->room() > 0; ++batch) {
+    client_->push(backlog_.frames(client_->end(), std::min(client_->room(), backlog_.ready() - client_->end())));
+  }
+  if (client_->end() < backlog_.ready() && view_.loop().now() - found_at_ > kCatchUpPeriod) catch_up();
+}
+
+// Skips what others have logged. Sending it too would be harmless, but a receiver that is behind would stay behind.
+void Forwarder::catch_up() {
+  if (std::exchange(finding_, true)) return;
+  finder_.find([this](Round end) {
+    finding_ = false;
+    found_at_ = view_.loop().now();
+    if (!refused_ && end <= client_->end()) return;
+    note_acked(end);
+    open();
+  });
+}
+
+}  // namespace tidelock::radio

@@ -1,0 +1,55 @@
+// Moves a backlog into a feed's log, beside any others who write to it: a second receiver of the same stream, or the
+// controller while it stands in for a silent antenna.
+//
+// They need no leader. The log keeps whatever reaches it first for a round, and tells a writer whose bytes differ. That
+// writer goes on from the log's end. So when one dies the other has nothing to notice, and nothing to take over.
+#pragma once
+
+#include "client/feed_client.hpp"
+#include "log/reader.hpp"
+#include "radio/packets/backlog.hpp"
+
+namespace tidelock::radio {
+
+// Asks how many rounds a feed has, for as long as that takes.
+class EndFinder {
+ public:
+  EndFinder(ClusterView& view, LogId log) : view_(view), reader_(view.access(), log) {}
+  void find(std::function<void(Round)> done);
+
+ private:
+  ClusterView& view_;
+  LogReader reader_;
+  Lifetime life_;
+};
+
+class Forwarder {
+ public:
+  // Throws BadInput, from the loop, if the log can never take what it has.
+  Forwarder(ClusterView& view, LogId log, Backlog& backlog);
+
+  Round acked() const { return acked_; }
+  std::uint64_t conflicts() const { return conflicts_; }
+  const std::string& notice() const { return notice_; }
+
+ private:
+  void open();
+  void send();
+  void catch_up();
+  void note_acked(Round end);
+
+  ClusterView& view_;
+  LogId log_;
+  Backlog& backlog_;
+  Round acked_;
+  EndFinder finder_;
+  std::optional<FeedClient> client_;
+  bool refused_ = false;
+  bool finding_ = false;
+  Time found_at_{};
+  std::uint64_t conflicts_ = 0;
+  std::string notice_;
+  Ticker ticker_;
+};
+
+}  // namespace tidelock::radio

@@ -1,0 +1,100 @@
+#include "radio/packets/meerkat.hpp"
+
+#include <fmt/format.h>
+
+#include <cmath>
+#include <cstring>
+
+namespace tidelock::radio {
+namespace {
+
+enum DigitiserItem : std::uint32_t { kTimeStamp = 0x1600, kDigitiser = 0x3101, kStatus = 0x3102, kSamples = 0x3300 };
+
+// Four samples in five bytes.
+constexpr std::size_t kGroupBytes = 5;
+constexpr std::size_t kGroupSamples = 4;
+
+constexpr int value_of(std::uint32_t code) { return static_cast<int>(code ^ 512) - 512; }
+
+// Calls `each` with the index and the code of every sample.
+void unpack(ByteView packed, auto each) {
+  const auto* bytes = reinterpret_cast<const std::uint8_t*>(packed.data());
+  for (std::size_t i = 0; i < packed.size() / kGroupBytes * kGroupSamples; i += kGroupSamples, bytes += kGroupBytes) {
+    const std::uint32_t high = bytes[0] << 24 | bytes[1] << 16 | bytes[2] << 8 | bytes[3];
+    const std::uint32_t low = (high & 3) << 8 | bytes[4];
+    each(i, high >> 22), each(i + 1, high >> 12 & 1023), each(i + 2, high >> 2 & 1023), each(i + 3, low);
+  }
+}
+
+Buffer widen(ByteView packed) {
+  return Buffer::build(packed.size() / kGroupBytes * kGroupSamples * 2, [&](std::span<std::byte> to) {
+    unpack(packed, [to = to.data()](std::size_t i, std::uint32_t code) {
+      to[2 * i] = static_cast<std::byte>(code);
+      to[2 * i + 1] = static_cast<std::byte>(value_of(code) >> 8);
+    });
+  });
+}
+
+}  // namespace
+
+// Halves go to the even neighbour. Cutting bits off, or rounding halves up, would add a constant.
+MeerkatDepacketiser::MeerkatDepacketiser(const MeerkatOptions& options) : options_(options) {
+  for (std::uint32_t code = 0; code < levels_.size(); ++code) {
+    const auto level = std::lrint(std::ldexp(value_of(code), -static_cast<int>(options.shift)));
+    levels_[code] = std::abs(level) <= 127 ? static_cast<std::byte>(level) : kFlagByte;
+  }
+}
+
+Buffer MeerkatDepacketiser::narrow(ByteView packed, Tally& tally) const {
+  return Buffer::build(packed.size() / kGroupBytes * kGroupSamples, [&](std::span<std::byte> to) {
+    unpack(packed,
+           [to = to.data(), levels = levels_.data()](std::size_t i, std::uint32_t code) { to[i] = levels[code]; });
+    if (std::memchr(to.data(), std::to_integer<int>(kFlagByte), to.size()) == nullptr) return;
+    tally.saturated += std::ranges::count(to, kFlagByte);
+    // A feed flags its voltages two at a time.
+    for (std::size_t i = 0; i < to.size(); i += 2) {
+      if (to[i] == kFlagByte || to[i + 1] == kFlagByte) to[i] = to[i + 1] = kFlagByte;
+    }
+  });
+}
+
+std::optional<Samples> MeerkatDepacketiser::take(const Datagram& datagram, Tally& tally) {
+  const Heap* heap = assembler_.take(datagram, tally);
+  // Descriptors say nothing new, and anybody could send the heap that means "stop".
+  if (heap == nullptr || std::ranges::count(heap->items, kSamples, &SpeadItem::id) == 0) return {};
+  const auto stamp = heap->immediate(kTimeStamp);
+  const auto digitiser = heap->immediate(kDigitiser);
+  const ByteView packed = heap->addressed(kSamples);
+  if (!stamp || !digitiser || packed.empty() || packed.size() % kGroupBytes != 0) {
+    return tally.leave_out(&Tally::malformed, "its heap is not a MeerKAT digitiser's");
+  }
+  if (*digitiser % 2 != options_.polarisation) {
+    return tally.leave_out(&Tally::foreign, fmt::format("it is of --polarisation {}", *digitiser % 2));
+  }
+  if (!options_.first_sample) options_.first_sample = *stamp;
+  // Stamps have 48 bits, and wrap.
+  const Position sample = static_cast<Position>((*stamp - *options_.first_sample) << 16) >> 16;
+  if (sample % 2 != 0) return tally.leave_out(&Tally::malformed, "it is an odd number of samples from round 0");
+  Buffer values = options_.wide ? widen(packed) : narrow(packed, tally);
+  const Signature signature{datagram.sender, *digitiser, static_cast<Position>(values.size())};
+  return Samples{sample * (options_.wide ? 2 : 1), signature, std::move(values)};
+}
+
+Buffer make_meerkat_packet(const MeerkatOptions& options, Position position, ByteView values) {
+  std::vector<std::byte> packed(values.size() / kGroupSamples * kGroupBytes);
+  for (std::size_t group = 0; group < values.size() / kGroupSamples; ++group) {
+    std::uint64_t codes = 0;
+    for (const std::byte value : values.subspan(group * kGroupSamples, kGroupSamples)) {
+      codes = codes << 10 | (static_cast<std::int8_t>(value) << options.shift & 1023);
+    }
+    for (std::size_t i = kGroupBytes; i-- > 0; codes >>= 8)
+      packed[group * kGroupBytes + i] = static_cast<std::byte>(codes);
+  }
+  const std::array<SpeadItem, 4> items = {{{kTimeStamp, true, options.first_sample.value_or(0) + position},
+                                           {kDigitiser, true, options.polarisation},
+                                           {kStatus, true, 0},
+                                           {kSamples, false, 0}}};
+  return make_spead_packet(1 + 2 * (position / values.size()) + options.polarisation, items, packed);
+}
+
+}  // namespace tidelock::radio

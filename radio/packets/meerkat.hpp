@@ -1,0 +1,31 @@
+// The heaps of a MeerKAT digitiser: real samples of 10 bits, stamped with a count of samples since it was synchronised.
+#pragma once
+
+#include "radio/packets/spead.hpp"
+
+namespace tidelock::radio {
+
+struct MeerkatOptions {
+  std::uint32_t polarisation = 0;
+  std::optional<std::uint64_t> first_sample;  // The time stamp of round 0. By default, that of the first heap.
+  std::uint32_t shift = 2;                    // The low bits that are rounded off, to fit a byte.
+  bool wide = false;                          // Keep all the bits instead, in a little-endian 16.
+};
+
+class MeerkatDepacketiser final : public Depacketiser {
+ public:
+  explicit MeerkatDepacketiser(const MeerkatOptions& options);
+  std::optional<Samples> take(const Datagram& datagram, Tally& tally) override;
+
+ private:
+  Buffer narrow(ByteView packed, Tally& tally) const;
+
+  MeerkatOptions options_;
+  HeapAssembler assembler_;
+  std::array<std::byte, 1024> levels_ = {};  // By code. A flag where it is too large for a byte.
+};
+
+// What a digitiser would send for these bytes of a feed, of which there are a multiple of 4.
+Buffer make_meerkat_packet(const MeerkatOptions& options, Position position, ByteView values);
+
+}  // namespace tidelock::radio

@@ -1,0 +1,50 @@
+// From one digitiser's datagrams to a backlog of its feed. It is handed the packets and their times, and reads no
+// clock.
+#pragma once
+
+#include "radio/packets/sequencer.hpp"
+
+namespace tidelock::radio {
+
+struct ReceiverOptions {
+  std::size_t round_bytes = 4096;
+  Round from = 0;
+  SequencerOptions sequence;
+  bool live = true;  // Otherwise the packets can wait, and whoever reads them keeps the backlog short.
+  // The packets to heed, if not all.
+  std::optional<IpAddress> sender;
+  std::optional<std::uint16_t> port;
+};
+
+class Receiver {
+ public:
+  Receiver(const ReceiverOptions& options, std::unique_ptr<Depacketiser> format)
+      : options_(options),
+        format_(std::move(format)),
+        backlog_(options.round_bytes, options.from, options.live ? options.sequence.hold_bytes() : SIZE_MAX),
+        sequencer_(options.sequence, backlog_, tally_) {}
+  Receiver(const Receiver&) = delete;
+
+  void take(const Datagram& datagram) {
+    if (datagram.sender != options_.sender.value_or(datagram.sender) ||
+        datagram.port != options_.port.value_or(datagram.port)) {
+      tally_.leave_out(&Tally::foreign, "it is from another --sender, or to another --port");
+    } else if (auto samples = format_->take(datagram, tally_)) {
+      sequencer_.add(std::move(*samples), datagram.arrival);
+    }
+  }
+
+  Sequencer& sequencer() { return sequencer_; }
+  Backlog& backlog() { return backlog_; }
+  Tally& tally() { return tally_; }
+  std::string advice() const { return format_->advice(); }
+
+ private:
+  ReceiverOptions options_;
+  std::unique_ptr<Depacketiser> format_;
+  Tally tally_;
+  Backlog backlog_;
+  Sequencer sequencer_;
+};
+
+}  // namespace tidelock::radio

@@ -1,0 +1,72 @@
+// Puts packets in order, and decides when one that has not come is lost.
+//
+// Flags cannot be taken out of a log again, so the danger is a packet from the future: believe it, and all the true
+// samples up to it are lost. Hence a gap is given up only when
+//
+//   - nothing from before its end has arrived for a while, which never happens to a stray while the stream is alive;
+//   - the digitiser could have got that far, by the receiver's own clock; and
+//   - if it is long, several packets agree on where it ends.
+#pragma once
+
+#include <map>
+
+#include "radio/packets/backlog.hpp"
+
+namespace tidelock::radio {
+
+struct SequencerOptions {
+  double bytes_per_s = 0;
+  Position end = kFar;
+  Duration patience = 50ms;  // With a late packet.
+  Duration hold = 10s;       // How much of the stream may be kept.
+  Duration max_gap = 60s;    // From the first round to the first packet.
+
+  std::size_t hold_bytes() const { return static_cast<std::size_t>(std::min(bytes_per_s * to_seconds(hold), 1e18)); }
+};
+
+class Sequencer {
+ public:
+  Sequencer(const SequencerOptions& options, Backlog& backlog, Tally& tally);
+
+  void add(Samples samples, Time arrival);
+  // No packet that arrived before `now` is still to be added.
+  void advance(Time now);
+  // Nor will any other be. Waits for no late ones.
+  void finish();
+  bool done() const { return backlog_.end() >= options_.end; }
+
+ private:
+  struct Waiting {
+    Samples samples;
+    Time arrival{};
+  };
+  // Where the stream was known to be, and when.
+  struct Fix {
+    Position position = 0;
+    Time time{};
+  };
+  using Queue = std::map<Position, Waiting>;
+
+  double reach(const Samples& samples) const;
+  double seconds_ahead(const Samples& samples, Time now) const;
+  bool is_far(const Samples& samples) const;
+  bool is_witnessed() const;
+  bool release_or_drop_first(Time now);
+  void release_first();
+  Queue::iterator drop(Queue::iterator stray);
+  void drop_strays();
+
+  SequencerOptions options_;
+  Backlog& backlog_;
+  Tally& tally_;
+  Position first_;
+  Queue waiting_;
+  std::size_t waiting_bytes_ = 0;
+  std::optional<Fix> fix_;
+  std::optional<Signature> signature_;
+  Time now_{};
+  Time latest_ = -kNever;  // Arrival, among the packets that were released.
+  Time swept_at_ = -kNever;
+};
+
+}  // namespace tidelock::radio

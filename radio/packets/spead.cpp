@@ -1,0 +1,118 @@
+#include "radio/packets/spead.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+constexpr std::uint64_t kMagic = 0x530402060000;  // With the version, and the widths of an id and a value.
+constexpr std::size_t kWordBytes = 8;
+enum StandardItem : std::uint32_t { kCounter = 1, kHeapSize, kOffset, kLength };
+
+// What a flood of unfinished heaps can make a receiver keep.
+constexpr std::size_t kMostPartials = 256;
+constexpr std::size_t kMostParts = 256;
+constexpr std::size_t kMostItems = 1024;
+constexpr std::size_t kMostHeapBytes = 256 * kKiB;
+// A digitiser that restarts counts its heaps from 1 again, and the parts of two heaps must never be joined.
+constexpr Duration kPartialLifetime = 1s;
+
+bool parse_packet(ByteView packet, Heap& parsed) {
+  if (packet.size() < kWordBytes || big_endian(packet, 0, 6) != kMagic) return false;
+  const std::size_t header_bytes = kWordBytes * (1 + big_endian(packet, 6, 2));
+  if (packet.size() < header_bytes) return false;
+  parsed.items.clear();
+  for (std::size_t at = kWordBytes; at < header_bytes; at += kWordBytes) {
+    const std::uint64_t word = big_endian(packet, at, kWordBytes);
+    parsed.items.push_back({static_cast<std::uint32_t>(word >> 48 & 0x7FFF), word >> 63 != 0, word & kSpeadValueMask});
+  }
+  const auto length = parsed.immediate(kLength);
+  if (!length || *length > packet.size() - header_bytes) return false;
+  parsed.payload = packet.subspan(header_bytes, *length);
+  return true;
+}
+
+}  // namespace
+
+std::optional<std::uint64_t> Heap::immediate(std::uint32_t id) const {
+  const auto item = std::ranges::find(items, id, &SpeadItem::id);
+  return item != items.end() && item->immediate ? std::optional(item->value) : std::nullopt;
+}
+
+// An item has no length of its own. It reaches to the next.
+ByteView Heap::addressed(std::uint32_t id) const {
+  const auto item = std::ranges::find(items, id, &SpeadItem::id);
+  if (item == items.end() || item->immediate || item->value > payload.size()) return {};
+  std::uint64_t end = payload.size();
+  for (const SpeadItem& other : items) {
+    if (!other.immediate && other.value > item->value) end = std::min(end, other.value);
+  }
+  return payload.subspan(item->value, end - item->value);
+}
+
+const Heap* HeapAssembler::take(const Datagram& datagram, Tally& tally) {
+  if (!parse_packet(datagram.payload, heap_)) {
+    return tally.leave_out(&Tally::malformed, "it is not a packet of SPEAD-64-48"), nullptr;
+  }
+  const auto counter = heap_.immediate(kCounter);
+  const auto size = heap_.immediate(kHeapSize);
+  const auto offset = heap_.immediate(kOffset);
+  if (!counter || !size || !offset || *size > kMostHeapBytes || *offset + heap_.payload.size() > *size) {
+    return tally.leave_out(&Tally::malformed, "it does not fit in its heap, or the heap is too large"), nullptr;
+  }
+  if (heap_.payload.size() == *size) return &heap_;
+  return join({datagram.sender, datagram.port, *counter, *size}, *offset, datagram.arrival, tally);
+}
+
+// A heap that is never finished needs no count here. It leaves a gap, which is counted.
+const Heap* HeapAssembler::join(const Key& key, std::uint64_t offset, Time arrival, Tally& tally) {
+  if (partials_.size() == kMostPartials && !partials_.contains(key)) {
+    partials_.erase(std::ranges::min_element(partials_, {}, [](const auto& entry) { return entry.second.began; }));
+  }
+  Partial& partial = partials_[key];
+  if (partial.parts.empty() || arrival - partial.began > kPartialLifetime) partial = {arrival};
+
+  const auto next = partial.parts.lower_bound(offset);
+  const bool overlaps =
+      (next != partial.parts.end() && next->first < offset + heap_.payload.size()) ||
+      (next != partial.parts.begin() && std::prev(next)->first + std::prev(next)->second.size() > offset);
+  if (overlaps) return ++tally.stale, nullptr;
+  std::erase_if(heap_.items, [](const SpeadItem& item) { return item.id <= kLength; });
+  if (heap_.payload.empty() || partial.parts.size() == kMostParts ||
+      partial.items.size() + heap_.items.size() > kMostItems) {
+    return tally.leave_out(&Tally::malformed, "it is empty, or its heap has too many packets or items"), nullptr;
+  }
+  // A sender may repeat the items in every packet.
+  for (const SpeadItem& item : heap_.items) {
+    if (std::ranges::count(partial.items, item.id, &SpeadItem::id) == 0) partial.items.push_back(item);
+  }
+  partial.parts.emplace(offset, Buffer::copy_of(heap_.payload));
+  partial.bytes += heap_.payload.size();
+  if (partial.bytes < key.size) return nullptr;
+
+  Buffers parts;
+  for (const auto& [at, part] : partial.parts) parts.push_back(part);
+  joined_ = Buffer::join(parts);
+  heap_ = {std::move(partial.items), joined_.view()};
+  partials_.erase(key);
+  return &heap_;
+}
+
+Buffer make_spead_packet(std::uint64_t counter, std::span<const SpeadItem> items, ByteView payload) {
+  std::vector<SpeadItem> all = {{kCounter, true, counter},
+                                {kHeapSize, true, payload.size()},
+                                {kOffset, true, 0},
+                                {kLength, true, payload.size()}};
+  all.insert(all.end(), items.begin(), items.end());
+  return Buffer::build(kWordBytes * (1 + all.size()) + payload.size(), [&](std::span<std::byte> packet) {
+    auto to = packet.begin();
+    const auto put = [&](std::uint64_t word) {
+      for (int shift = 56; shift >= 0; shift -= 8) *to++ = static_cast<std::byte>(word >> shift);
+    };
+    put(kMagic << 16 | all.size());
+    for (const SpeadItem& item : all) {
+      put(std::uint64_t{item.immediate} << 63 | std::uint64_t{item.id} << 48 | (item.value & kSpeadValueMask));
+    }
+    std::ranges::copy(payload, to);
+  });
+}
+
+}  // namespace tidelock::radio

@@ -1,0 +1,65 @@
+#include "radio/packets/vdif_packets.hpp"
+
+#include <fmt/format.h>
+
+#include <cstring>
+
+namespace tidelock::radio {
+namespace {
+
+constexpr std::size_t kSerialBytes = 8;
+
+// Empty unless a header in one of the two places gives the right length.
+ByteView frame_in(ByteView payload) {
+  for (const std::size_t skipped : {std::size_t{0}, kSerialBytes}) {
+    if (payload.size() < skipped + VdifHeader::kLegacyBytes) break;
+    const ByteView frame = payload.subspan(skipped);
+    const VdifFormat format = VdifHeader::parse(frame).format;
+    if (format.frame_bytes == frame.size() && format.header_bytes < frame.size()) return frame;
+  }
+  return {};
+}
+
+}  // namespace
+
+std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& tally) {
+  const ByteView frame = frame_in(datagram.payload);
+  if (frame.empty()) return tally.leave_out(&Tally::malformed, "it is not a VDIF frame");
+  const VdifHeader header = VdifHeader::parse(frame);
+  const VdifFormat& format = header.format;
+  if (std::string flaw = format.flaw(); !flaw.empty()) return tally.leave_out(&Tally::malformed, std::move(flaw));
+  if (header.thread != options_.choice.thread) {
+    return tally.leave_out(&Tally::foreign, fmt::format("it is of --thread {}", header.thread));
+  }
+  for (const std::string& misfit : {decoder_.misfit(format), header.misfit(options_.sample_rate)}) {
+    if (!misfit.empty()) return tally.leave_out(&Tally::malformed, misfit);
+  }
+  if (!options_.start && header.invalid) return tally.leave_out(&Tally::before, "it is marked invalid");
+  if (!options_.start) options_.start = header.unix_time();
+
+  Samples samples{header.position(*options_.start, options_.sample_rate),
+                  {datagram.sender, format.station, static_cast<Position>(format.values())}};
+  if (header.invalid) return samples;
+  samples.values = Buffer::build(format.values(), [&](std::span<std::byte> values) {
+    decoder_.decode(format, frame.subspan(format.header_bytes), values);
+  });
+  return samples;
+}
+
+Buffer make_vdif_packet(VdifHeader first, Position second_bytes, Position position, ByteView values) {
+  VdifHeader header = first;
+  header.format.header_bytes = 32;
+  header.format.frame_bytes = header.format.header_bytes + values.size();
+  header.format.channels = 1;
+  header.format.bits = 8;
+  header.seconds += position / second_bytes;
+  header.frame = position % second_bytes / std::ssize(values);
+  header.invalid = std::memchr(values.data(), std::to_integer<int>(kFlagByte), values.size()) != nullptr;
+  return Buffer::build(header.format.frame_bytes, [&](std::span<std::byte> packet) {
+    header.write(packet);
+    std::ranges::transform(values, &packet[header.format.header_bytes],
+                           [](std::byte value) { return value ^ std::byte{0x80}; });
+  });
+}
+
+}  // namespace tidelock::radio

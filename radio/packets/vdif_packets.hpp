@@ -1,0 +1,23 @@
+// VDIF over UDP: a frame in each packet, perhaps after the eight bytes of serial number that VTP adds.
+#pragma once
+
+#include "radio/packets/datagram.hpp"
+#include "radio/vdif/vdif_converter.hpp"
+
+namespace tidelock::radio {
+
+class VdifDepacketiser final : public Depacketiser {
+ public:
+  explicit VdifDepacketiser(const VdifOptions& options) : options_(options), decoder_(options.choice) {}
+  std::optional<Samples> take(const Datagram& datagram, Tally& tally) override;
+  std::string advice() const override { return decoder_.advice(); }
+
+ private:
+  VdifOptions options_;
+  VdifDecoder decoder_;
+};
+
+// What a digitiser of 8 bits would send for these bytes of a feed. `first` is the header of its first frame.
+Buffer make_vdif_packet(VdifHeader first, Position second_bytes, Position position, ByteView values);
+
+}  // namespace tidelock::radio

@@ -1,0 +1,71 @@
+// No packets, in any order and at any times, crash a receiver, fill its memory, or move its feed faster than time
+// passes.
+#include <fuzzer/FuzzedDataProvider.h>
+
+#include "radio/packets/link_layer.hpp"
+#include "radio/packets/meerkat.hpp"
+#include "radio/packets/receiver.hpp"
+#include "radio/packets/vdif_packets.hpp"
+
+using namespace tidelock;
+using namespace tidelock::radio;
+
+namespace {
+
+constexpr std::int64_t kStart = 946684800;
+constexpr Position kSecondBytes = 1024;
+constexpr std::size_t kRoundBytes = 48;
+
+// Chance would seldom make a packet that gets past the parser, so most begin sound and are then damaged.
+std::vector<std::byte> draw_packet(FuzzedDataProvider& draw, bool spead) {
+  const auto byte = [&] { return draw.ConsumeIntegral<std::uint8_t>(); };
+  if (byte() % 8 == 7) return draw.ConsumeBytes<std::byte>(byte());
+  const std::vector<std::byte> values(8 << byte() % 3, std::byte{byte()});
+  const Position position = draw.ConsumeIntegral<std::uint16_t>() * std::ssize(values);
+  VdifHeader first = VdifHeader::at(kStart);
+  first.format.parts = 1;
+  const Buffer sound =
+      spead ? make_meerkat_packet({}, position, values) : make_vdif_packet(first, kSecondBytes, position, values);
+  std::vector<std::byte> packet(sound.view().begin(), sound.view().end());
+  for (int changes = byte() % 4; changes > 0; --changes) packet[byte() % packet.size()] = std::byte{byte()};
+  return packet;
+}
+
+std::unique_ptr<Depacketiser> draw_format(FuzzedDataProvider& draw, bool spead) {
+  const bool either = draw.ConsumeBool();
+  if (spead) return std::make_unique<MeerkatDepacketiser>(MeerkatOptions{.first_sample = 0, .wide = either});
+  return std::make_unique<VdifDepacketiser>(
+      VdifOptions{.choice = {.twos_complement = either}, .sample_rate = kSecondBytes, .start = kStart});
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  FuzzedDataProvider draw(data, size);
+  const bool spead = draw.ConsumeBool();
+  const SequencerOptions sequence{
+      .bytes_per_s = kSecondBytes, .end = draw.ConsumeBool() ? kFar : 4800, .hold = 4s, .max_gap = 2s};
+  Round next = draw.ConsumeIntegralInRange(0, 3);
+  Receiver receiver({kRoundBytes, next, sequence}, draw_format(draw, spead));
+  Backlog& backlog = receiver.backlog();
+  Time now{};
+  double most_bytes = 3 * kSecondBytes;
+  while (draw.remaining_bytes() > 0) {
+    const Duration pause = draw.ConsumeIntegral<std::uint8_t>() * 10ms;
+    receiver.sequencer().advance(now += pause);
+    const std::vector<std::byte> packet = draw_packet(draw, spead);
+    receiver.take({packet, now});
+    for (const LinkLayer layer : {LinkLayer::ethernet, LinkLayer::cooked, LinkLayer::cooked_2, LinkLayer::none}) {
+      if (const auto inner = datagram_in(layer, packet, receiver.tally())) receiver.take({inner->payload, now});
+    }
+    // A byte of a packet is at most 8 of the feed, and a packet may overtake 64 others.
+    most_bytes += 1.01 * kSecondBytes * to_seconds(pause) + 65 * 8 * packet.size();
+    TL_ASSERT(backlog.end() <= std::min<double>(most_bytes, sequence.end));
+    TL_ASSERT(backlog.bytes() <= sequence.hold_bytes() + 8 * 256);
+    if (pause % 30ms != 0ms) continue;
+    TL_ASSERT(backlog.frames(next, backlog.ready() - next).size() % kRoundBytes == 0);
+    backlog.forget_before(next = backlog.ready());
+  }
+  receiver.sequencer().finish();
+  return 0;
+}

@@ -1,0 +1,256 @@
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "radio/packets/link_layer.hpp"
+#include "radio/packets/meerkat.hpp"
+#include "radio/packets/receiver.hpp"
+#include "radio/packets/vdif_packets.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+using testing::ElementsAre;
+
+constexpr int kFlag = -128;
+constexpr std::int64_t k2020 = 1577836800;
+
+std::vector<int> values_in(const Buffer& bytes, std::size_t step = 1) {
+  std::vector<int> values;
+  for (std::size_t i = 0; i < bytes.size(); i += step) values.push_back(static_cast<std::int8_t>(bytes.data()[i]));
+  return values;
+}
+
+// A packet is a round, and there is one each millisecond. Packet `n` holds the value n % 100.
+struct Packets : testing::Test {
+  static constexpr Position kBytes = 256;
+
+  void start(Round from = 0, Duration hold = 10s) {
+    const VdifOptions vdif{.sample_rate = 1000 * kBytes, .start = k2020};
+    const SequencerOptions sequence{.bytes_per_s = 1000 * kBytes, .hold = hold};
+    receiver.emplace(ReceiverOptions{kBytes, first = from, sequence}, std::make_unique<VdifDepacketiser>(vdif));
+    wait(0ms);
+  }
+  void SetUp() override { start(); }
+
+  void send(Position number, std::optional<int> value = {}, std::uint32_t station = 0) {
+    VdifHeader header = VdifHeader::at(k2020);
+    header.format.parts = 1;
+    header.format.station = station;
+    const std::vector values(kBytes, static_cast<std::byte>(value.value_or(number % 100)));
+    receiver->take({make_vdif_packet(header, 1000 * kBytes, number * kBytes, values).view(), now});
+  }
+  void stream(Position from, Position to) {
+    for (Position number = from; number < to; ++number) wait(1ms), send(number);
+  }
+  void wait(Duration time) { receiver->sequencer().advance(now += time); }
+
+  std::vector<int> rounds() { return values_in(receiver->backlog().frames(first, ready() - first), kBytes); }
+  Round ready() { return receiver->backlog().ready(); }
+  const Tally& tally() { return receiver->tally(); }
+  // The rounds that are flagged. All others must be right.
+  std::vector<Round> flagged() {
+    std::vector<Round> found;
+    for (Round round = first; const int value : rounds()) {
+      if (value == kFlag) found.push_back(round);
+      EXPECT_THAT(value, testing::AnyOf(kFlag, round % 100)) << round;
+      ++round;
+    }
+    return found;
+  }
+
+  Round first = 0;
+  Time now = 1h;
+  std::optional<Receiver> receiver;
+};
+
+TEST_F(Packets, LateOnesFindTheirPlaceAndRepeatsAreDropped) {
+  for (const int number : {1, 3, 3, 0, 1, 2}) wait(10ms), send(number);
+  EXPECT_THAT(rounds(), ElementsAre(0, 1, 2, 3));
+  EXPECT_EQ(tally(), (Tally{.taken = 4, .stale = 2}));
+}
+
+TEST_F(Packets, AMissingOneIsFlaggedAndCountedOnlyAfterAWaitAndThenStaysSo) {
+  send(0), send(2), wait(49ms);
+  EXPECT_EQ(ready(), 1);
+  wait(1ms), send(1);
+  EXPECT_THAT(rounds(), ElementsAre(0, kFlag, 2));
+  EXPECT_EQ(tally(), (Tally{.taken = 2, .missing = 1, .stale = 1}));
+}
+
+TEST_F(Packets, WaitsForManyLossesDoNotAddUp) {
+  for (Position number = 0; number < 5000; number += 2) wait(2ms), send(number);
+  EXPECT_GE(ready(), 4940);
+}
+
+TEST_F(Packets, SilenceAloneFlagsNothingAndAnOutageIsFlaggedWhenTheStreamIsBack) {
+  stream(0, 10), wait(10min);
+  EXPECT_EQ(ready(), 10);
+  stream(600'010, 600'100);
+  EXPECT_EQ(ready(), 600'100);
+  EXPECT_EQ(tally(), (Tally{.taken = 100, .missing = 600'000}));
+  EXPECT_EQ(receiver->backlog().bytes(), 100 * kBytes);
+}
+
+TEST_F(Packets, OnesFromTheFutureCostNothingAndNeverReachTheFeed) {
+  for (Position number = 0; number < 3000; ++number) {
+    stream(number, number + 1);
+    for (const Position ahead : {200, 1000, 9000, 1'000'000'000}) send(number + ahead, 111);
+  }
+  EXPECT_EQ(ready(), 3000);
+  EXPECT_THAT(flagged(), ElementsAre());
+}
+
+TEST_F(Packets, NorDoTheyWhileTheStreamPauses) {
+  stream(0, 100);
+  for (Position number = 5000; number < 5100; ++number) send(number, 111);
+  send(400, 111);
+  wait(1s), stream(100, 6000);
+  EXPECT_EQ(ready(), 6000);
+  EXPECT_THAT(flagged(), ElementsAre());
+  EXPECT_EQ(tally().early, 101);
+}
+
+TEST_F(Packets, ALoneOneInAnOutageDoesNotHoldUpTheStreamThatFollows) {
+  stream(0, 10), wait(1s), send(1010), wait(1s), stream(2010, 2100);
+  EXPECT_EQ(ready(), 2100);
+}
+
+TEST_F(Packets, ALateStartIsFlaggedUpToALimit) {
+  stream(100'000, 100'100);
+  EXPECT_EQ(ready(), 0);
+  EXPECT_THAT(tally().complaint, testing::HasSubstr("--max-gap"));
+  start(90'000), stream(100'000, 100'100);
+  EXPECT_EQ(flagged().size(), 10'000);
+}
+
+TEST_F(Packets, RoundsThatAreLoggedAlreadyArePassedOver) {
+  start(5), stream(0, 7);
+  EXPECT_THAT(rounds(), ElementsAre(5, 6));
+  EXPECT_EQ(tally().before, 5);
+}
+
+TEST_F(Packets, AnotherStationIsNotMixedInUnlessTheFirstHasGone) {
+  send(0), send(1, 111, 7), send(1), wait(1s), send(2, {}, 7);
+  EXPECT_THAT(rounds(), ElementsAre(0, 1, 2));
+  EXPECT_EQ(tally().foreign, 1);
+}
+
+TEST_F(Packets, OnesMarkedInvalidAreFlaggedAtOnce) {
+  send(0), send(1, kFlag);
+  EXPECT_THAT(rounds(), ElementsAre(0, kFlag));
+  EXPECT_EQ(tally().invalid, 1);
+}
+
+TEST_F(Packets, TenSecondsAreHeldAndWhatDoesNotFitIsFlaggedAndCounted) {
+  stream(0, 10'002);
+  EXPECT_THAT(flagged(), ElementsAre(10'000, 10'001));
+  EXPECT_EQ(tally().overflowed, 2);
+  receiver->backlog().forget_before(first = 10'000), stream(10'002, 10'003);
+  EXPECT_THAT(rounds(), ElementsAre(kFlag, kFlag, 2));
+}
+
+TEST_F(Packets, UnderRandomLossDelayAndRepeatsJustTheLostAreFlagged) {
+  std::mt19937 random;
+  std::multimap<Time, Position> arrivals;
+  std::vector<Round> lost;
+  for (Position number = 0; number < 9000; ++number) {
+    const auto copies = number < 8999 ? random() % 8 : 1;
+    if (copies == 0) lost.push_back(number);
+    for (std::size_t i = 0; i < copies; i += 4) arrivals.emplace(now + number * 1ms + random() % 45'000 * 1us, number);
+  }
+  for (const auto& [time, number] : arrivals) now = time, send(number);
+  wait(50ms);
+  EXPECT_EQ(ready(), 9000);
+  EXPECT_EQ(flagged(), lost);
+  EXPECT_EQ(tally().missing, lost.size());
+}
+
+struct Spead : testing::Test {
+  // -512, 511, 2, 6, and then -2, -6, 509, -1.
+  static constexpr std::string_view kSamples = "\x80\x1F\xF0\x08\x06\xFF\xBF\xA7\xF7\xFF";
+
+  static std::string word(std::uint64_t value) {
+    std::string bytes;
+    for (int shift = 56; shift >= 0; shift -= 8) bytes += static_cast<char>(value >> shift);
+    return bytes;
+  }
+  // As spead2 sends them, only the first packet of a heap has its items.
+  static Buffer packet(std::uint64_t offset = 0, std::uint64_t length = 10, std::uint64_t stamp = 16) {
+    std::string bytes = word(0x5304020600000000 | (offset == 0 ? 7 : 4)) + word(0x8001000000000007) +
+                        word(0x800200000000000A) + word(0x8003000000000000 | offset) +
+                        word(0x8004000000000000 | length);
+    if (offset == 0) bytes += word(0x9600000000000000 | stamp) + word(0xB101000000000004) + word(0x3300000000000000);
+    return Buffer(bytes + std::string(kSamples.substr(offset, length)));
+  }
+  std::optional<Samples> take(const Buffer& bytes, Time arrival = {}) {
+    return format.take({bytes.view(), arrival}, tally);
+  }
+
+  MeerkatDepacketiser format{{.first_sample = 0}};
+  Tally tally;
+};
+
+TEST_F(Spead, SamplesAreRoundedToEvenAndWhatSaturatesIsFlaggedAndCounted) {
+  const Samples samples = take(packet()).value();
+  EXPECT_EQ(samples.position, 16);
+  EXPECT_THAT(values_in(samples.values), ElementsAre(kFlag, kFlag, 0, 2, 0, -2, 127, 0));
+  EXPECT_EQ(tally, (Tally{.saturated = 2}));
+}
+
+TEST_F(Spead, WideSamplesKeepEveryBit) {
+  format = MeerkatDepacketiser({.first_sample = 0, .wide = true});
+  const Samples samples = take(packet()).value();
+  EXPECT_EQ(samples.position, 32);
+  EXPECT_THAT(values_in(samples.values), ElementsAre(0, -2, -1, 1, 2, 0, 6, 0, -2, -1, -6, -1, -3, 1, -1, -1));
+}
+
+TEST_F(Spead, AHeapIsJoinedInAnyOrderDespiteRepeatsAndOverlaps) {
+  for (const Buffer& part : {packet(7, 3), packet(7, 3), packet(0, 3), packet(2, 2), packet(5, 3)})
+    EXPECT_FALSE(take(part));
+  EXPECT_EQ(take(packet(3, 4)).value().values, take(packet()).value().values);
+  EXPECT_EQ(tally.stale, 3);
+}
+
+TEST_F(Spead, AnOldPartIsNotJoinedToANewHeapOfTheSameNumber) {
+  EXPECT_FALSE(take(packet(5, 5), 0s));
+  EXPECT_FALSE(take(packet(0, 5), 2s));
+  EXPECT_TRUE(take(packet(5, 5), 2s));
+}
+
+TEST_F(Spead, TimeStampsMayWrap) {
+  format = MeerkatDepacketiser({.first_sample = kSpeadValueMask - 7});
+  EXPECT_EQ(take(packet()).value().position, 24);
+}
+
+TEST_F(Spead, OneCutShortOrOfTheOtherPolarisationIsCounted) {
+  const Buffer whole = packet();
+  for (std::size_t size = 0; size < whole.size(); ++size) EXPECT_FALSE(take(whole.slice(0, size)));
+  EXPECT_EQ(tally.malformed, whole.size());
+  format = MeerkatDepacketiser({.polarisation = 1});
+  EXPECT_FALSE(take(whole));
+  EXPECT_EQ(tally.complaint, "it is of --polarisation 0");
+}
+
+TEST(CapturedPackets, TheDatagramIsFoundUnderEachKindOfHeader) {
+  using namespace std::string_literals;
+  const std::string udp = "\0\1\x1B\xEC\0\x0A\0\0hi and padding"s;
+  const std::string ipv4 = "\x46\0\0\0\0\0\x40\0\0\x11"s + std::string(14, 1) + udp;
+  const std::string ipv6 = "\x60\0\0\0\0\0\x11"s + std::string(33, 1) + udp;
+  Tally tally;
+  for (const auto& [layer, bytes] : {std::pair{LinkLayer::ethernet, std::string(12, 0) + "\x08\0"s + ipv4},
+                                     {LinkLayer::ethernet, std::string(12, 0) + "\x81\0\0\5\x86\xDD"s + ipv6},
+                                     {LinkLayer::cooked, std::string(14, 0) + "\x08\0"s + ipv4},
+                                     {LinkLayer::cooked_2, "\x08\0"s + std::string(18, 0) + ipv4},
+                                     {LinkLayer::none, ipv6}}) {
+    const Buffer packet(bytes);
+    const Datagram datagram = datagram_in(layer, packet.view(), tally).value();
+    EXPECT_EQ(Buffer::copy_of(datagram.payload).text(), "hi");
+    EXPECT_EQ(datagram.port, 7148);
+    EXPECT_FALSE(datagram_in(layer, packet.view().first(bytes.size() - 13), tally));
+  }
+  EXPECT_EQ(tally.malformed, 5);
+}
+
+}  // namespace
+}  // namespace tidelock::radio
