@@ -58,7 +58,7 @@ BUGS = {
     "restore a link's frames one slot late": (
         "node/node.cpp", "std::memcpy(ports_[port].slot(frame), snapshot", "std::memcpy(ports_[port].slot(frame + 1), snapshot"),
     "take frames from an old generation": (
-        "link/relay.cpp", "hello.generation == job_.generation", "true"),
+        "link/relay.cpp", "hello.generation == job.generation", "true"),
 }
 
 # These can show only on crowded machines, so only such runs are tried.

@@ -12,46 +12,6 @@ constexpr Duration kFolderCheckPeriod = 200ms;
 Client::Client(const ClusterAccess& access, Task pause)
     : ClientSession(access), pauses_(loop(), kPausePeriod, std::move(pause)) {}
 
-Reader::Reader(ClusterLocation cluster, std::string name, bool is_feed, Rounds rounds, bool follow, Task pause)
-    : cluster_(std::move(cluster)), name_(std::move(name)), is_feed_(is_feed), rounds_(rounds) {
-  Client& client = client_.emplace(cluster_.resolve().read_only(), std::move(pause));
-  if (cluster_.is_stopped()) {
-    turn_to_folders();
-    return;
-  }
-  client.await_observation();
-  const LogId log = client.view().plan().find_log(name_, is_feed);
-  frame_bytes_ = client.view().plan().logs[log].frame_bytes;
-  live_.emplace(client.view(), log, rounds, follow);
-  ask_for_more();
-}
-
-void Reader::turn_to_folders() {
-  live_.reset();
-  client_.reset();
-  frame_bytes_ = stored_.emplace(cluster_.dir, name_, is_feed_, rounds_).frame_bytes();
-}
-
-void Reader::ask_for_more() {
-  live_->next([this](std::optional<Frames> frames) {
-    answer_.emplace(std::move(frames));
-    client_->loop().stop();
-  });
-}
-
-std::optional<Frames> Reader::next() {
-  while (live_ && !client_->run_until([this] { return answer_.has_value(); }, kFolderCheckPeriod)) {
-    if (cluster_.is_stopped()) turn_to_folders();
-  }
-  if (stored_) return stored_->next();
-  if (rounds_.empty() || !*answer_) return std::nullopt;
-
-  const Frames frames = **std::exchange(answer_, std::nullopt);
-  rounds_.first = frames.end();
-  ask_for_more();
-  return frames;
-}
-
 Feeder::Feeder(ClusterLocation cluster, const std::string& node, Round first, Task pause)
     : cluster_(std::move(cluster)), client_(cluster_.resolve(), std::move(pause)) {
   client_.await_observation();

@@ -5,10 +5,8 @@
 #include <future>
 
 #include "client/feed_client.hpp"
-#include "client/read_client.hpp"
 #include "linux/cluster/client_session.hpp"
 #include "linux/cluster/local_cluster.hpp"
-#include "linux/disk/stored_reader.hpp"
 
 namespace tidelock::python {
 
@@ -19,30 +17,6 @@ class Client : public ClientSession {
 
  private:
   Ticker pauses_;
-};
-
-// Reads from the cluster, or from its folders once a cluster on this machine has stopped.
-class Reader {
- public:
-  Reader(ClusterLocation cluster, std::string name, bool is_feed, Rounds rounds, bool follow, Task pause);
-
-  std::size_t frame_bytes() const { return frame_bytes_; }
-  // Nothing at the end.
-  std::optional<Frames> next();
-
- private:
-  void turn_to_folders();
-  void ask_for_more();
-
-  ClusterLocation cluster_;
-  std::string name_;
-  bool is_feed_;
-  Rounds rounds_;  // Those not yet given out.
-  std::size_t frame_bytes_ = 0;
-  std::optional<Client> client_;
-  std::optional<ReadClient> live_;
-  std::optional<std::optional<Frames>> answer_;
-  std::optional<StoredReader> stored_;
 };
 
 class Feeder {

@@ -7,6 +7,7 @@
 
 #include "client.hpp"
 #include "gil.hpp"
+#include "linux/cluster/cluster_reader.hpp"
 #include "linux/graph/load_graph.hpp"
 
 namespace tidelock::python {
@@ -18,7 +19,7 @@ using Bytes = py::array_t<std::uint8_t, py::array::c_style>;
 
 std::string status(const ClusterLocation& cluster) {
   Client client(cluster.resolve(), Unlocked::heed_signals);
-  return to_json(cluster.is_stopped() ? load_last_status(cluster.dir) : client.ask({}));
+  return to_json(cluster.is_stopped() ? load_last_status(cluster) : client.ask({}));
 }
 
 void stop(const ClusterLocation& cluster) {
@@ -35,11 +36,11 @@ void submit(const ClusterLocation& cluster, const std::string& path, std::option
                            .synthetic = synthetic,
                            .retain = std::min(retain.value_or(kForever), kForever),
                            .machines = machines};
-  Client(cluster.resolve(), Unlocked::heed_signals).submit(graph, options, false, from_seconds(timeout_s));
+  Client(cluster.resolve(), Unlocked::heed_signals).submit(graph, {}, options, from_seconds(timeout_s));
 }
 
 // A row for each round, or None at the end.
-std::optional<Bytes> next_rows(Reader& reader) {
+std::optional<Bytes> next_rows(ClusterReader& reader) {
   const std::optional<Frames> frames = [&] {
     const Unlocked unlocked;
     return reader.next();
@@ -92,7 +93,8 @@ PYBIND11_MODULE(_native, module) {
           [](const ClusterLocation& cluster, std::string name, bool is_feed, Round first, std::optional<Round> end,
              bool follow) {
             const Rounds rounds{first, std::min(end.value_or(kForever), kForever)};
-            return std::make_unique<Reader>(cluster, std::move(name), is_feed, rounds, follow, Unlocked::heed_signals);
+            return std::make_unique<ClusterReader>(cluster, std::move(name), is_feed, rounds, follow,
+                                                   Unlocked::heed_signals);
           },
           WithoutGil())
       .def(
@@ -102,8 +104,8 @@ PYBIND11_MODULE(_native, module) {
           },
           WithoutGil());
 
-  py::class_<Reader>(module, "Reader")
-      .def_property_readonly("frame_bytes", &Reader::frame_bytes)
+  py::class_<ClusterReader>(module, "Reader")
+      .def_property_readonly("frame_bytes", &ClusterReader::frame_bytes)
       .def("next", next_rows);
 
   py::class_<Feeder>(module, "Feeder")

@@ -22,11 +22,26 @@ void SimMachine::start() {
 
 SimCluster::SimCluster(World& world) : world_(world), console_(world.add_computer("console")) {
   world.etcd().on_write = [this](const std::string& key, const Stored& stored) {
-    if (key == kProgressKey && on_new_progress) on_new_progress(decode<Progress>(stored.value));
-    if (key != kPlanKey) return;
-    const Plan before = std::exchange(plan_, decode_plan(stored.value));
-    if (on_new_plan) on_new_plan(before);
+    if (key == progress_key(plan_.run) && on_new_progress) on_new_progress(decode<Progress>(stored.value));
+    if (key == kClusterKey) follow(stored);
   };
+}
+
+void SimCluster::follow(const Stored& record) {
+  ClusterMap map{decode_record(record.value)};
+  if (map.history == map_.history) return;
+  for (const auto& [run, digest] : map.open) {
+    const bool same = map_.open.contains(run) && map_.open.at(run) == digest;
+    map.runs[run] =
+        same ? map_.runs.at(run)
+             : from_records(run, digest, world_.etcd().peek(Scan{records_prefix(run), kAbsent, {}, SIZE_MAX}).values)
+                   .value();
+  }
+  map.share_machines();
+  map_ = std::move(map);
+  const Plan* latest = map_.find(map_.latest);
+  const Plan before = std::exchange(plan_, latest != nullptr ? *latest : Plan{{.machines = map_.machines}});
+  if (on_new_plan) on_new_plan(before);
 }
 
 SimCluster::~SimCluster() {
@@ -50,16 +65,18 @@ Process* SimCluster::node_process(NodeId node) const {
   return nullptr;
 }
 
-std::optional<Status> SimCluster::submit(const Graph& graph, const RunOptions& options, Duration timeout) {
+std::optional<Status> SimCluster::submit(const Graph& graph, const RunOptions& options, Duration timeout,
+                                         const std::string& name) {
   if (options.synthetic) workload_.synthetic = synthetic_feeds(graph, *options.synthetic);
   Process& client = console_.spawn("submit");
-  std::optional<BlobName> name;
+  std::optional<BlobName> blob;
   client.emplace<BlobUpload>(client.loop(), client.store(), encode(graph),
-                             [&](BlobName done) { name = std::move(done); });
-  world_.run_until([&] { return name.has_value(); }, world_.now() + timeout);
+                             [&](BlobName done) { blob = std::move(done); });
+  world_.run_until([&] { return blob.has_value(); }, world_.now() + timeout);
   client.kill();
-  if (!name) return std::nullopt;
-  return ask({Verb::submit, world_.random().next() | 1, *name, options}, timeout);
+  if (!blob) return std::nullopt;
+  return ask({Verb::submit, 0, world_.random().next() | 1, name_of_run(name, graph), *blob, meaning_of(graph), options},
+             timeout);
 }
 
 std::optional<Status> SimCluster::ask(const Request& request, Duration timeout) {
@@ -71,6 +88,7 @@ std::optional<Status> SimCluster::ask(const Request& request, Duration timeout) 
   client.kill();
   if (!answer) return std::nullopt;
   if (!answer->refusal.empty()) throw BadInput(answer->refusal);
+  if (!answer->failure.empty()) throw Failure(answer->failure);
   return std::move(answer->status);
 }
 

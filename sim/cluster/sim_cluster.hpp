@@ -11,6 +11,7 @@
 
 #include "agent/agent.hpp"
 #include "client/cluster_view.hpp"
+#include "cluster/records.hpp"
 #include "cluster/request.hpp"
 #include "cluster/sim_host.hpp"
 
@@ -53,20 +54,25 @@ class SimCluster {
   Process* node_process(NodeId node) const;  // Null unless it has one.
 
   // What etcd has now, which no fault can hide from this.
-  const Plan& plan() const { return plan_; }
+  const ClusterMap& map() const { return map_; }
+  const Plan& plan() const { return plan_; }  // Of the run submitted last; empty but for the machines if there is none.
   std::function<void(const Plan& before)> on_new_plan;
   std::function<void(const Progress&)> on_new_progress;
 
   // These ask the coordinator from a computer of their own, and run the world until it answers or the time is up.
-  std::optional<Status> submit(const Graph& graph, const RunOptions& options, Duration timeout = 60s);
+  std::optional<Status> submit(const Graph& graph, const RunOptions& options, Duration timeout = 60s,
+                               const std::string& name = {});
   std::optional<Status> status(Duration timeout = 10s) { return ask({}, timeout); }
   std::optional<Status> ask(const Request& request, Duration timeout);
 
  private:
+  void follow(const Stored& record);
+
   World& world_;
   Workload workload_;
   std::deque<SimMachine> machines_;
   Computer& console_;
+  ClusterMap map_;
   Plan plan_;
 };
 

@@ -13,10 +13,11 @@ class SimFeeder final : public FeederProcess {
  public:
   SimFeeder(Computer& computer, RunId run, const std::vector<LogId>& logs, const FeedSource& source)
       : process_(computer.spawn("feeder")) {
-    auto& view = process_.emplace<ClusterView>(process_.loop(), process_.network(), process_.store());
+    auto& view =
+        process_.emplace<ClusterView>(process_.loop(), process_.network(), process_.store(), RunChoice{.run = run});
     auto& feeds = process_.emplace<std::list<SyntheticFeed>>();
-    process_.emplace<Ticker>(process_.loop(), 20ms, [&view, &feeds, run, logs, source] {
-      if (!feeds.empty() || view.plan().run != run || view.plan().logs.empty()) return;
+    process_.emplace<Ticker>(process_.loop(), 20ms, [&view, &feeds, logs, source] {
+      if (!feeds.empty() || view.plan().logs.empty()) return;
       for (const LogId log : logs) feeds.emplace_back(view, log, source);
     });
   }

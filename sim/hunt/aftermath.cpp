@@ -50,7 +50,7 @@ std::string Aftermath::still_awaited() const {
   bool catching_up = false;
   for (LogId log = 0; log < plan().logs.size(); ++log) {
     const LogLayout& layout = plan().logs[log];
-    if (layout.tail.state != TailState::open) return layout.title() + " is closed";
+    if (layout.tail.is_being_sealed()) return layout.title() + " is closed";
     catching_up |= layout.catching_up();
     RoundSet expected = in_doubt(layout, no_copy[log]);
     readers_wait |= !expected.empty();

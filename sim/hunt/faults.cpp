@@ -285,7 +285,7 @@ std::string Nemesis::rebalance() {
 
 // Only rounds that etcd knows of. Both copies of a later one can look just like a write that a power cut tore.
 std::string Nemesis::erase_rounds() {
-  const Buffer stored = world_.etcd().peek(kProgressKey).value;
+  const Buffer stored = world_.etcd().peek(progress_key(cluster_.plan().run)).value;
   const Progress progress = stored.empty() ? Progress{} : decode<Progress>(stored);
   if (progress.logs.empty()) return {};
   const auto log = static_cast<LogId>(random_.below(progress.logs.size()));

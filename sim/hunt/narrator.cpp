@@ -10,7 +10,7 @@ std::string names(const Plan& plan, const std::vector<MachineId>& ids) {
 }
 
 std::string describe(const Plan& plan, const LogLayout& log) {
-  static constexpr const char* kStates[] = {"open", "sealing", "copying"};
+  static constexpr const char* kStates[] = {"open", "sealing", "copying", "idle"};
   const Tail& tail = log.tail;
   std::string text = fmt::format("{} trimmed {} lost [{}]", log.title(), log.trimmed, log.lost.to_string());
   for (const auto& [epoch, rounds, holders] : log.sealed) {
@@ -24,15 +24,15 @@ std::string describe(const Plan& plan, const LogLayout& log) {
 
 }  // namespace
 
-void narrate(const Plan& before, const Plan& plan) {
+void narrate(const ClusterRecord& cluster, const Plan& before, const Plan& plan) {
   if (!spdlog::should_log(spdlog::level::info)) return;
   std::vector<MachineId> up;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     if (plan.machines[id].up) up.push_back(id);
   }
-  spdlog::info("PLAN by {}: up [{}], state {}, generation {}{} from {} on [{}]", plan.coordinator.name, names(plan, up),
-               static_cast<int>(plan.state), plan.generation, plan.halted ? " halted" : "", fmt::join(plan.cuts, ","),
-               names(plan, plan.placement));
+  spdlog::info("PLAN by {}: up [{}], state {}, generation {}{} from {} on [{}]", cluster.coordinator.name,
+               names(plan, up), static_cast<int>(plan.state), plan.generation, plan.halted ? " halted" : "",
+               fmt::join(plan.cuts, ","), names(plan, plan.placement));
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     if (log >= before.logs.size() || before.logs[log] != plan.logs[log])
       spdlog::info("  {}", describe(plan, plan.logs[log]));

@@ -4,7 +4,7 @@
 #include <spdlog/sinks/base_sink.h>
 #include <spdlog/spdlog.h>
 
-#include "cluster/plan.hpp"
+#include "cluster/cluster_map.hpp"
 #include "world/world.hpp"
 
 namespace tidelock::sim {
@@ -37,6 +37,6 @@ class Narrator {
 };
 
 // One line for the machines and nodes, and one for each log that has changed.
-void narrate(const Plan& before, const Plan& plan);
+void narrate(const ClusterRecord& cluster, const Plan& before, const Plan& plan);
 
 }  // namespace tidelock::sim

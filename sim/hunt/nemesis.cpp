@@ -140,7 +140,7 @@ void Nemesis::restart_later(SimMachine& machine) {
 // The coordinator gets more than its share.
 SimMachine& Nemesis::victim() {
   for (SimMachine& machine : cluster_.machines()) {
-    if (machine.computer().name() == cluster_.plan().coordinator.name && random_.chance(0.15)) return machine;
+    if (machine.computer().name() == cluster_.map().coordinator.name && random_.chance(0.15)) return machine;
   }
   return random_.pick(cluster_.machines());
 }

@@ -6,7 +6,7 @@ namespace tidelock::sim {
 
 void PlanJudge::judge_plan(const Plan& before) {
   check(plan().state != RunState::failed, "finishes", "the run failed: {}", plan().failure);
-  if (plan().coordinator != before.coordinator) ++tally_["coordinators"];
+  if (std::exchange(coordinator_, cluster_.map().coordinator) != coordinator_) ++tally_["coordinators"];
   for (LogId log = 0; log < before.logs.size(); ++log) {
     const LogLayout& layout = plan().logs[log];
     const Round confirmed = referee_.confirmed(log);

@@ -22,6 +22,7 @@ class PlanJudge {
   const Scenario& scenario_;
   const Referee& referee_;
   Tally& tally_;
+  Machine coordinator_;
   std::vector<Round> marks_;  // By log.
 };
 

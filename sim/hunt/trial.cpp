@@ -63,7 +63,7 @@ class Trial {
   }
 
   void on_new_plan(const Plan& before) {
-    narrate(before, plan());
+    narrate(cluster_.map(), before, plan());
     if (nemesis_) nemesis_->on_new_plan();
     judge_->judge_plan(before);
     const Generation rewinds = nemesis_ ? plan().generation - nemesis_->generation_at_last_fault() : 0;

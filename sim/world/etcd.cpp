@@ -14,15 +14,30 @@ class Etcd::Client final : public Store {
       if (!reachable() || unlucky()) return give_up([done] { done(std::nullopt); });
       Stored stored = etcd_.peek(key);
       if (stored.revision == known) stored.value = {};
+      count(stored.value.size());
       answer([done = std::move(done), stored = std::move(stored)] { done(stored); });
     });
   }
 
-  void put(const std::string& key, Buffer value, Revision expected,
-           std::function<void(PutResult, Revision)> done) override {
-    TL_ASSERT(value.size() <= kMaxValueBytes);
+  void scan(const Scan& scan, std::function<void(std::optional<Page>)> done) override {
+    world_.after(latency(), [this, scan, done = std::move(done)]() mutable {
+      if (!reachable() || unlucky()) return give_up([done] { done(std::nullopt); });
+      Page page = etcd_.peek(scan);
+      std::size_t bytes = 0;
+      for (const auto& [key, value] : page.values) bytes += key.size() + value.size();
+      count(bytes);
+      answer([done = std::move(done), page = std::move(page)] { done(page); });
+    });
+  }
+
+  void commit(const std::string& key, Buffer value, Revision expected, std::vector<Change> also,
+              Written done) override {
+    std::size_t bytes = value.size();
+    for (const Change& change : also) bytes += change.key.size() + change.value.size();
+    TL_ASSERT(bytes <= kMaxValueBytes && also.size() <= kMostChanges);
     if (!process_.alive()) return;
-    const auto apply = [this, key, value, expected] { return etcd_.put(key, value, expected); };
+    count(bytes);
+    const auto apply = [this, key, value, expected, also] { return etcd_.put(key, value, expected, also); };
     world_.after(latency(), [this, apply, done = std::move(done), was_reachable = reachable()] {
       if (reachable() && !unlucky()) return answer([done, result = apply()] { done(result.first, result.second); });
       if (was_reachable) leave_in_doubt(apply);
@@ -32,6 +47,7 @@ class Etcd::Client final : public Store {
 
  private:
   bool reachable() const { return etcd_.up_ && !etcd_.cut_off_.contains(process_.computer().index()); }
+  void count(std::size_t bytes) { etcd_.load_ = {etcd_.load_.calls + 1, etcd_.load_.bytes + bytes}; }
   bool unlucky() { return world_.random().chance(world_.weather().etcd_silence_chance); }
   Duration latency() { return world_.weather().etcd.draw(world_.random()); }
 
@@ -45,7 +61,9 @@ class Etcd::Client final : public Store {
   void leave_in_doubt(const Task& apply) {
     switch (world_.random().below(3)) {
       case 0: return apply();
-      case 1: return world_.after(world_.random().any_scale(1ms, 3 * world_.weather().etcd_timeout), apply);
+      case 1:
+        return world_.after(world_.random().any_scale(1ms, 3 * world_.weather().etcd_timeout),
+                            etcd_.history_.guard(apply));
       default: return;
     }
   }
@@ -75,10 +93,33 @@ Stored Etcd::peek(const std::string& key) const {
   return it == keys_.end() ? Stored{} : it->second;
 }
 
-std::pair<PutResult, Revision> Etcd::put(const std::string& key, const Buffer& value, Revision expected) {
-  Stored& stored = keys_[key];
-  if (expected != kAnyRevision && expected != stored.revision) return {PutResult::conflict, stored.revision};
-  stored = {++revision_, value};
+void Etcd::restore(const Image& image) {
+  keys_ = image.keys;
+  revision_ = image.revision;
+  history_.renew();
+}
+
+Page Etcd::peek(const Scan& scan) const {
+  Page page{revision_};
+  auto entry = scan.after.empty() ? keys_.lower_bound(scan.prefix) : keys_.upper_bound(scan.after);
+  for (; entry != keys_.end() && entry->first.starts_with(scan.prefix) && page.next.empty(); ++entry) {
+    if (entry->second.revision > scan.since) page.values[entry->first] = entry->second.value;
+    if (page.values.size() == scan.most) page.next = entry->first;
+  }
+  return page;
+}
+
+std::pair<PutResult, Revision> Etcd::put(const std::string& key, const Buffer& value, Revision expected,
+                                         const std::vector<Change>& also) {
+  const Revision present = peek(key).revision;
+  if (expected != kAnyRevision && expected != present) return {PutResult::conflict, present};
+  const Stored stored = keys_[key] = {++revision_, value};
+  for (const auto& [kind, name, bytes] : also) {
+    TL_ASSERT(peek(name).revision != revision_);
+    if (kind == Change::Kind::put) keys_[name] = {revision_, bytes};
+    if (kind == Change::Kind::remove) keys_.erase(name);
+    if (kind == Change::Kind::remove_prefix) keys_.erase(keys_.lower_bound(name), keys_.lower_bound(name + '\x7f'));
+  }
   if (on_write) on_write(key, stored);
   return {PutResult::ok, stored.revision};
 }

@@ -117,6 +117,14 @@ void ProcessDisk::replace(const std::string& path, Buffers bytes, Done done) {
   });
 }
 
+void ProcessDisk::remove_folder(const std::string& folder) {
+  const std::string prefix = folder + '/';
+  for (auto name = drive_.names_.lower_bound(prefix); name != drive_.names_.end() && name->first.starts_with(prefix);
+       ++name) {
+    remove(name->first);
+  }
+}
+
 void ProcessDisk::remove(const std::string& path) {
   if (!process_.alive()) return;  // Destructors run in a killed process here, but not on a real machine.
   Drive::Name& name = drive_.names_[path];

@@ -14,22 +14,22 @@ constexpr Duration kRedial = 2s;
 constexpr int kLongestRestPeriods = 12;  // Less than a new coordinator waits for the next machine to call.
 }  // namespace
 
-CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& store, PlanHolder& holder,
+CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower,
                                        const Machine& self)
     : loop_(loop),
       network_(network),
       store_(store),
-      holder_(holder),
+      follower_(follower),
       self_(self),
       ticked_at_(loop.now()),
       heard_at_(loop.now()),
       ticker_(loop, 25ms, [this] { tick(); }) {
-  poll_plan();
+  poll_map();
 }
 
-void CoordinatorSession::on_new_plan() {
-  ticker_.set_period(holder_.plan().report_period());
-  if (std::exchange(followed_, holder_.plan().coordinator.incarnation) != followed_) {
+void CoordinatorSession::on_new_map() {
+  ticker_.set_period(follower_.map().report_period());
+  if (std::exchange(followed_, follower_.map().coordinator.incarnation) != followed_) {
     heard_at_ = loop_.now();
     coordinator_has_store_ = true;
     if (followed_ != self_.incarnation) deposed_ = 0;  // The role may yet be handed to this agent, with nobody dead.
@@ -41,7 +41,7 @@ void CoordinatorSession::on_new_plan() {
 
 void CoordinatorSession::connect() {
   dialled_at_ = loop_.now();
-  connection_ = network_.dial(holder_.plan().coordinator.address, Lane::control);
+  connection_ = network_.dial(follower_.map().coordinator.address, Lane::control);
   connection_->on_message = [this](const Message& message) { receive(message); };
   connection_->on_close = [this](const std::string& reason) {
     const bool is_news = std::exchange(close_reason_, reason) != reason;
@@ -52,7 +52,7 @@ void CoordinatorSession::connect() {
 
 void CoordinatorSession::tick() {
   const Time now = loop_.now();
-  const Duration period = holder_.plan().report_period();
+  const Duration period = follower_.map().report_period();
   // If this process stood still, the silence was its own.
   if (const Duration gap = now - std::exchange(ticked_at_, now); gap > 4 * period)
     heard_at_ = std::min(now, heard_at_ + gap);
@@ -63,7 +63,7 @@ void CoordinatorSession::tick() {
   report(false);
   const bool in_touch = followed_ != 0 && coordinator_has_store_ && now - heard_at_ < 4 * period;
   if (in_touch) pulse_.reset();
-  if (!in_touch && !polling_ && now >= std::max(poll_at_, rest_until_) && followed_ != self_.incarnation) poll_plan();
+  if (!in_touch && !polling_ && now >= std::max(poll_at_, rest_until_) && followed_ != self_.incarnation) poll_map();
 }
 
 void CoordinatorSession::report_now() {
@@ -84,28 +84,33 @@ void CoordinatorSession::report(bool urgent) {
 }
 
 void CoordinatorSession::receive(const Message& message) {
-  if (message.type == PlanUpdate::kType) return update_plan(expect<PlanUpdate>(message), message.body);
+  if (message.type == MapUpdate::kType) return update_map(expect<MapUpdate>(message), message.body);
   const auto directive = expect<Directive>(message);
   heard_at_ = loop_.now();
   coordinator_has_store_ = directive.has_store;
-  if (directive.revision == holder_.revision()) on_directive(directive);
+  if (directive.position == follower_.map().history.now()) on_directive(directive);
 }
 
-void CoordinatorSession::update_plan(const PlanUpdate& update, const Buffer& patch) {
-  if (update.revision <= holder_.revision()) return;
-  // etcd has given it a plan in between, which a new session will tell the coordinator.
-  if (update.base != kAbsent && update.base != holder_.revision()) return connect(), report_now();
-  const Buffer base = update.base == kAbsent ? Buffer() : holder_.encoded_plan();
-  holder_.learn({update.revision, apply_patch(base, patch, Store::kMaxValueBytes)});
+void CoordinatorSession::update_map(const MapUpdate& update, const Buffer& patch) {
+  const Sequence known = follower_.map().sequence();
+  if (update.sequence <= known) return;
+  // etcd has given it a map in between, which a new session will tell the coordinator.
+  if (update.base != 0 && update.base != known) return connect(), report_now();
+  const Buffer base = update.base == 0 ? Buffer() : follower_.encoded();
+  follower_.hear(apply_patch(base, patch, kMaxMessageBytes), update.revision);
+}
+
+void CoordinatorSession::send_offer(const PlanOffer& offer) {
+  if (connection_ && connection_->queued_bytes() <= kMiB) send(*connection_, offer);
 }
 
 // Machines take turns to step in, so that they do not all write to etcd at once.
 Duration CoordinatorSession::turn() const {
-  const Plan& plan = holder_.plan();
+  const ClusterMap& map = follower_.map();
   int rank = 0;
-  for (const Machine& machine : plan.machines) {
+  for (const Machine& machine : map.machines) {
     if (machine.name == self_.name) break;
-    rank += machine.up && machine.name != plan.coordinator.name ? 1 : 0;
+    rank += machine.up && machine.name != map.coordinator.name ? 1 : 0;
   }
   return std::min(rank, kFirstTurns) * kTurnLength + std::max(rank - kFirstTurns, 0) * 5ms;
 }
@@ -113,21 +118,21 @@ Duration CoordinatorSession::turn() const {
 // If hundreds ask a slow etcd without a pause, the few whose turn it is to take over cannot get through.
 Duration CoordinatorSession::rest_after(Duration poll) const {
   if (turn() <= kFirstTurns * kTurnLength) return {};
-  return std::min(4 * poll, kLongestRestPeriods * holder_.plan().report_period());
+  return std::min(4 * poll, kLongestRestPeriods * follower_.map().report_period());
 }
 
-void CoordinatorSession::poll_plan() {
+void CoordinatorSession::poll_map() {
   polling_ = true;
   polled_at_ = loop_.now();
-  store_.get(kPlanKey, holder_.revision(), life_.guard([this](const std::optional<Stored>& stored) {
+  follower_.refresh(life_.guard([this, known = follower_.map().history.now()](bool answered) {
     polling_ = false;
     rest_until_ = loop_.now() + rest_after(loop_.now() - polled_at_);
-    poll_at_ = loop_.now() + (turn() < 3 * kTurnLength ? 25ms : holder_.plan().report_period() * 2);
-    if (std::exchange(store_was_silent_, !stored) != !stored)
-      spdlog::warn(stored ? "etcd answers again" : "etcd does not answer");
-    if (!stored) return pulse_.reset();
-    if (stored->revision != holder_.revision()) return holder_.learn(*stored);
-    if (stored->revision == kAbsent) return take_over();
+    poll_at_ = loop_.now() + (turn() < 3 * kTurnLength ? 25ms : follower_.map().report_period() * 2);
+    if (std::exchange(store_was_silent_, !answered) != !answered)
+      spdlog::warn(answered ? "etcd answers again" : "etcd does not answer");
+    if (!answered) return pulse_.reset();
+    if (follower_.map().history.now() != known) return;
+    if (followed_ == 0) return take_over();
     if (!coordinator_has_store_ || loop_.now() - heard_at_ >= turn()) poll_pulse();
   }));
 }
@@ -143,16 +148,10 @@ void CoordinatorSession::poll_pulse() {
 }
 
 void CoordinatorSession::take_over() {
-  Plan next = holder_.plan();
-  deposed_ = loop_.now() - heard_at_ >= kPulsePatience ? next.coordinator.incarnation : 0;
-  next.coordinator = self_;
-  const Buffer encoded = encode(next);
+  deposed_ = loop_.now() - heard_at_ >= kPulsePatience ? followed_ : 0;
   polling_ = true;
   pulse_.reset();
-  store_.put(kPlanKey, encoded, holder_.revision(), life_.guard([this, encoded](PutResult result, Revision revision) {
-    polling_ = false;
-    if (result == PutResult::ok) holder_.learn({revision, encoded});
-  }));
+  follower_.take_over(life_.guard([this] { polling_ = false; }));
 }
 
 }  // namespace tidelock

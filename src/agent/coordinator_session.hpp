@@ -1,20 +1,21 @@
-// An agent's tie to the coordinator: sends reports, takes plans and directives, and takes over when there is none.
+// An agent's tie to the coordinator: sends reports, takes maps and directives, and takes over when there is none.
 //
 // While it hears the coordinator it leaves etcd alone, so etcd's load does not grow with the cluster. When it does not,
 // it watches the coordinator's pulse in etcd, so that a machine that is merely cut off does not depose a healthy one.
 #pragma once
 
+#include "agent/map_follower.hpp"
 #include "cluster/report.hpp"
-#include "coordinator/coordinator.hpp"
 
 namespace tidelock {
 
 class CoordinatorSession {
  public:
-  CoordinatorSession(Loop& loop, Network& network, Store& store, PlanHolder& holder, const Machine& self);
+  CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower, const Machine& self);
 
   void report_now();
-  void on_new_plan();
+  void send_offer(const PlanOffer& offer);
+  void on_new_map();
   // The coordinator that this agent has tried to replace because of its silence.
   Incarnation deposed() const { return deposed_; }
 
@@ -26,17 +27,17 @@ class CoordinatorSession {
   void connect();
   void report(bool urgent);
   void receive(const Message& message);
-  void update_plan(const PlanUpdate& update, const Buffer& patch);
+  void update_map(const MapUpdate& update, const Buffer& patch);
   Duration turn() const;
   Duration rest_after(Duration poll) const;
-  void poll_plan();
+  void poll_map();
   void poll_pulse();
   void take_over();
 
   Loop& loop_;
   Network& network_;
   Store& store_;
-  PlanHolder& holder_;
+  MapFollower& follower_;
   const Machine& self_;
   ConnectionPtr connection_;
   std::string close_reason_;

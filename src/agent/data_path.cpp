@@ -23,13 +23,11 @@ DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, Wiring wiri
   }
   wiring_.relay.region = region_;
   host.start_relay(wiring_.relay);
-  host.on_agent_bell = [this] { pump(); };
   pump();
 }
 
 DataPath::~DataPath() {
-  host_.on_agent_bell = nullptr;
-  host_.start_relay({});
+  host_.start_relay({wiring_.relay.run});
   region_->supersede(wiring_.scheduler.bells);
 }
 

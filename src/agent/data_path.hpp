@@ -19,13 +19,13 @@ class DataPath {
   Generation generation() const { return wiring_.relay.generation; }
   const RegionPtr& region() const { return region_; }
   const std::map<NodeId, Assignment>& assignments() const { return wiring_.nodes; }
+  // Moves frames between the rings and the logs. Call it when the agent's bell rings.
+  void pump();
   void set_schedule_origin(Time origin);
   std::vector<LinkReport> links() const;
   std::map<LogId, Round> fetched() const;
 
  private:
-  void pump();
-
   Host& host_;
   Wiring wiring_;
   RegionPtr region_;

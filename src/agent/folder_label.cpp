@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include "agent/lasting_file.hpp"
 #include "core/checked_file.hpp"
 
 namespace tidelock {
@@ -24,11 +23,20 @@ void check_is_for(const std::string& machine, const FolderLabel& label) {
     throw Failure(
         fmt::format("this folder has format {}, and this tidelock reads {}", label.format, FolderLabel::kFormat));
   }
-  // An agent deletes the log files that the plan does not give to its name. They may be the other machine's only ones.
-  if (!label.machine.empty() && label.machine != machine) {
+  // The plans say which machine holds which rounds, by name.
+  if (label.machine != machine) {
     throw Failure(fmt::format("this folder belongs to machine {0}, not {1}; use --name {0}, or give {1} its own folder",
                               label.machine, machine));
   }
+}
+
+// Runs `tried` after the first try, and goes on trying for as long as the disk is full.
+void write_label(Loop& loop, Disk& disk, Lifetime& life, const FolderLabel& label, const Task& tried) {
+  const Task again = life.guard([&loop, &disk, &life, label] { write_label(loop, disk, life, label, [] {}); });
+  disk.replace(kPath, encode_file(label), life.guard([&loop, again, tried](DiskResult result) {
+    if (result == DiskResult::full) loop.after(kFullDiskRetry, again);
+    tried();
+  }));
 }
 
 }  // namespace
@@ -37,11 +45,8 @@ void claim_folder(Loop& loop, Disk& disk, const FolderLabel& fresh, Lifetime& li
   disk.read(kPath, 0, kMostBytes, life.guard([&loop, &disk, &life, fresh, done = std::move(done)](const Buffer& file) {
     const std::optional<FolderLabel> found = decode_file<FolderLabel>(file);
     found ? check_is_for(fresh.machine, *found) : check_was_read_whole(disk, file);
-    if (found && !found->machine.empty()) return done(found->disk);
-
-    FolderLabel label = fresh;
-    if (found) label.disk = found->disk;
-    write_once_there_is_room(loop, disk, life, kPath, encode_file(label), [done, id = label.disk] { done(id); });
+    if (found) return done(found->disk);
+    write_label(loop, disk, life, fresh, [done, id = fresh.disk] { done(id); });
   }));
 }
 

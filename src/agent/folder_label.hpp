@@ -8,10 +8,10 @@
 namespace tidelock {
 
 struct FolderLabel {
-  static constexpr std::uint32_t kFormat = 1;  // Of everything in the folder.
+  static constexpr std::uint32_t kFormat = 2;  // Of everything in the folder.
   std::uint32_t format = kFormat;
   DiskId disk = 0;
-  std::string machine;  // Empty in labels from before there was this field.
+  std::string machine;
   TL_FIELDS(format, disk, machine)
 };
 

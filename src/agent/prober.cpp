@@ -11,21 +11,19 @@ constexpr int kPingsPerCheck = 10;  // Then it dials again in any case, since a 
 constexpr int kSentries = 3;
 
 // A coordinator may share nothing with anybody, so the first few machines watch it, and any that would take its place.
-void add_sentry_duty(const Plan& plan, MachineId self, std::set<MachineId>& peers) {
+void add_sentry_duty(const ClusterMap& map, MachineId self, std::set<MachineId>& peers) {
   const auto works = [](const Machine& machine) { return machine.up && machine.cores > 0; };
-  if (std::count_if(plan.machines.begin(), plan.machines.begin() + self, works) >= kSentries) return;
-  for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    const Machine& machine = plan.machines[id];
-    if (id != self && (machine.cores == 0 || machine.name == plan.coordinator.name)) peers.insert(id);
+  if (std::count_if(map.machines.begin(), map.machines.begin() + self, works) >= kSentries) return;
+  for (MachineId id = 0; id < map.machines.size(); ++id) {
+    const Machine& machine = map.machines[id];
+    if (id != self && (machine.cores == 0 || machine.name == map.coordinator.name)) peers.insert(id);
   }
 }
 
-std::set<MachineId> peers_of(const Graph& graph, const Plan& plan, MachineId self) {
-  std::set<MachineId> peers;
+void add_peers(const Graph& graph, const Plan& plan, MachineId self, std::set<MachineId>& peers) {
   const auto join = [&](MachineId one, MachineId other) {
     if (one != other && (one == self || other == self)) peers.insert(one == self ? other : one);
   };
-  add_sentry_duty(plan, self, peers);
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const Tail& tail = plan.logs[log].tail;
     if (tail.state == TailState::open) join(tail.pair[0].machine, tail.pair[1].machine);
@@ -35,20 +33,19 @@ std::set<MachineId> peers_of(const Graph& graph, const Plan& plan, MachineId sel
       for (const Holder& holder : tail.pair) join(next.machine, holder.machine);
     }
   }
-  if (plan.state != RunState::running) return peers;
+  if (plan.state != RunState::running) return;
   for (const LinkSpec& link : graph.links) join(plan.placement[link.from], plan.placement[link.to]);
   if (plan.options.clock.pacing == Pacing::barrier && std::ranges::count(plan.placement, self) > 0) {
     join(self, std::ranges::min(plan.placement));
   }
-  return peers;
 }
 
 }  // namespace
 
 bool Prober::Peer::unreachable() const { return unanswered > kPingsPerConnection; }
 
-Prober::Prober(Loop& loop, Network& network, const Plan& plan)
-    : network_(network), plan_(plan), ticker_(loop, kPingPeriod, [this] { ping_all(); }) {
+Prober::Prober(Loop& loop, Network& network, const ClusterMap& map)
+    : network_(network), map_(map), ticker_(loop, kPingPeriod, [this] { ping_all(); }) {
   network.serve(Lane::echo, [this](ConnectionPtr accepted) {
     Connection& connection = *callers_.add(std::move(accepted)).connection;
     connection.on_message = [&connection](const Message&) {
@@ -60,19 +57,25 @@ Prober::Prober(Loop& loop, Network& network, const Plan& plan)
 Prober::~Prober() { network_.serve(Lane::echo, nullptr); }
 
 // A peer that has been set aside because of this machine stays watched, or it would be taken back at once.
-void Prober::follow_plan(const Graph& graph, MachineId self) {
-  const std::set<MachineId> wanted = peers_of(graph, plan_, self);
+void Prober::follow_map(const RunGraphs& graphs, MachineId self) {
+  if (self == kNoMachine || map_.phase != Phase::normal) return peers_.clear();
+  std::set<MachineId> wanted;
+  add_sentry_duty(map_, self, wanted);
+  for (const auto& [run, plan] : map_.runs) {
+    if (const auto graph = graphs.find(run); graph && plan.has_started()) add_peers(*graph, plan, self, wanted);
+  }
   std::erase_if(peers_, [&](const auto& entry) {
     const auto& [id, peer] = entry;
-    const Machine& machine = plan_.machines[id];
+    if (id >= map_.machines.size()) return true;
+    const Machine& machine = map_.machines[id];
     return peer.incarnation != machine.incarnation || !(peer.unreachable() || (machine.up && wanted.contains(id)));
   });
   for (const MachineId id : wanted) also_watch(id);
 }
 
 void Prober::also_watch(MachineId peer) {
-  if (peer >= plan_.machines.size() || !plan_.machines[peer].up) return;
-  peers_.try_emplace(peer, Peer{plan_.machines[peer].incarnation});
+  if (peer >= map_.machines.size() || !map_.machines[peer].up) return;
+  peers_.try_emplace(peer, Peer{map_.machines[peer].incarnation});
 }
 
 void Prober::ping_all() {
@@ -86,7 +89,7 @@ void Prober::ping_all() {
 }
 
 void Prober::dial(MachineId id, Peer& peer) {
-  peer.previous = std::exchange(peer.connection, network_.dial(plan_.machines[id].address, Lane::echo));
+  peer.previous = std::exchange(peer.connection, network_.dial(map_.machines[id].address, Lane::echo));
   if (peer.previous) peer.previous->on_close = [](const std::string&) {};
   peer.connection->on_message = [&peer](const Message&) { peer.unanswered = 0; };
   peer.connection->on_close = [&peer](const std::string&) { peer.connection.reset(); };

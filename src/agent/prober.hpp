@@ -2,18 +2,18 @@
 // otherwise see two healthy machines and a graph that has stopped. To reach a peer is also to be able to dial it.
 #pragma once
 
-#include "cluster/plan.hpp"
+#include "cluster/run_graphs.hpp"
 #include "core/sessions.hpp"
 
 namespace tidelock {
 
 class Prober {
  public:
-  Prober(Loop& loop, Network& network, const Plan& plan);
+  Prober(Loop& loop, Network& network, const ClusterMap& map);
   ~Prober();
 
   // From now on it watches the machines that this one shares a link or an open log with, and any that are silent.
-  void follow_plan(const Graph& graph, MachineId self);
+  void follow_map(const RunGraphs& graphs, MachineId self);
   void also_watch(MachineId peer);
   std::vector<Incarnation> unreachable() const;
 
@@ -33,7 +33,7 @@ class Prober {
   void dial(MachineId id, Peer& peer);
 
   Network& network_;
-  const Plan& plan_;
+  const ClusterMap& map_;
   std::map<MachineId, Peer> peers_;
   std::uint64_t pings_ = 0;
   Sessions<Caller> callers_;

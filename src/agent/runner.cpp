@@ -103,8 +103,12 @@ void Runner::begin_generation() {
   started_ = plan_.generation;
 }
 
-void Runner::obey(const Directive& directive) {
-  if (directive.schedule_age_ns) keep_schedule(Duration(*directive.schedule_age_ns));
+void Runner::pump() {
+  if (data_path_) data_path_->pump();
+}
+
+void Runner::obey(const RunDirective& directive, Incarnation coordinator) {
+  if (directive.schedule_age_ns) keep_schedule(Duration(*directive.schedule_age_ns), coordinator);
   if (feeder_.crashed()) feeder_.follow(plan_, *graph_, access_.self);
   if (directive.cuts.size() != shape_.parts) return;
   cuts_ = directive.cuts;
@@ -127,9 +131,9 @@ void Runner::want_next_cut(NodeId node) {
 }
 
 // Each directive is late by its own delay, so the one that puts the origin earliest is nearest to the truth.
-void Runner::keep_schedule(Duration age) {
-  if (schedule_.origin_unix_ns != plan_.origin_unix_ns || schedule_.coordinator != plan_.coordinator.incarnation) {
-    schedule_ = {plan_.origin_unix_ns, plan_.coordinator.incarnation};
+void Runner::keep_schedule(Duration age, Incarnation coordinator) {
+  if (schedule_.origin_unix_ns != plan_.origin_unix_ns || schedule_.coordinator != coordinator) {
+    schedule_ = {plan_.origin_unix_ns, coordinator};
   }
   schedule_.origin = std::min(schedule_.origin + kClockDriftPerDirective, access_.loop.now() - age);
   if (data_path_) data_path_->set_schedule_origin(schedule_.origin);
@@ -179,15 +183,14 @@ void Runner::note_links() {
   }
 }
 
-void Runner::report(Report& report) {
+void Runner::report(RunReport& report) {
   report.started = started_;
   report.broken = broken_;
   report.shortage = shortage_;
   report.failure = failure_;
   report.submission = failed_submission_;
   if (schedule_.origin_unix_ns != 0) {
-    report.time.origin_unix_ns = schedule_.origin_unix_ns;
-    report.time.schedule_age_ns = (access_.loop.now() - schedule_.origin).count();
+    report.schedule = {schedule_.origin_unix_ns, (access_.loop.now() - schedule_.origin).count()};
   }
   report.nodes = supervisor_.report();
   if (data_path_) note_links();

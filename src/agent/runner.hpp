@@ -1,4 +1,4 @@
-// Runs this machine's nodes of one observation, generation after generation, and gathers their checkpoints.
+// Runs this machine's nodes of one run, generation after generation, and gathers their checkpoints.
 #pragma once
 
 #include "agent/data_path.hpp"
@@ -15,8 +15,9 @@ class Runner {
 
   // Does whatever the plan and the checkpoint store now allow.
   void follow_plan();
-  void obey(const Directive& directive);
-  void report(Report& report);
+  void obey(const RunDirective& directive, Incarnation coordinator);
+  void pump();
+  void report(RunReport& report);
 
  private:
   // When round 0 was due, on this machine's clock.
@@ -29,7 +30,7 @@ class Runner {
   void end_generation();
   void employ();
   void begin_generation();
-  void keep_schedule(Duration age);
+  void keep_schedule(Duration age, Incarnation coordinator);
   void want_next_cut(NodeId node);
   void keep(const Snapshot& snapshot);
   void output_refused(LogId log, const Refused& refused);

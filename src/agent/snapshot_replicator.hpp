@@ -30,7 +30,6 @@ class SnapshotReplicator {
 
  private:
   using Key = std::pair<Round, MachineId>;
-  static constexpr Duration kFullDiskRetry = 500ms;
 
   void fetch(Key key, const std::vector<NodeId>& nodes) {
     if (key.second >= plan_.machines.size()) return;  // It has only just joined.

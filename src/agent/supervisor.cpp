@@ -8,6 +8,9 @@ namespace {
 
 constexpr Duration kStartingSlice = 5ms;  // Then the loop gets a turn, so that the agent keeps reporting.
 constexpr int kMostCrashes = 3;
+constexpr std::uint32_t kFreeDeaths = 3;  // Each further one doubles the pause before the next process.
+constexpr Duration kFirstPause = 125ms;
+constexpr std::uint32_t kMostDoublings = 6;
 constexpr Duration kFrozenCheckPeriod = 1s;
 constexpr int kMostFrozenChecks = 6;  // A short freeze is cheaper to wait out than a process is to replace.
 
@@ -45,6 +48,8 @@ void Supervisor::dismiss() {
     member.undelivered.reset();
     member.process.reset();
     member.crashes = {};
+    member.deaths = {};
+    member.start_at = {};
   }
 }
 
@@ -67,7 +72,7 @@ void Supervisor::start_soon() {
     starting_ = false;
     const Time began = loop_.now();
     for (auto& [node, member] : members_) {
-      if (!member.wanted || member.process) continue;
+      if (!member.wanted || member.process || loop_.now() < member.start_at) continue;
       if (loop_.now() - began > kStartingSlice) return start_soon();
       try {
         start(node, member);
@@ -99,6 +104,7 @@ void Supervisor::deliver_assignment(Member& member) {
   if (!member.process || !member.undelivered) return;
   member.process->assign(member.undelivered->assignment, member.undelivered->region, member.undelivered->snapshot);
   member.assigned = member.undelivered->assignment.generation;
+  if (const Round cut = member.undelivered->assignment.cut; cut > member.deaths.cut) member.deaths = {cut};
   member.undelivered.reset();
 }
 
@@ -117,8 +123,17 @@ void Supervisor::bury(NodeId node, const NodeExit& exit) {
   member.process.reset();
   member.wanted = failure.empty();
   if (!failure.empty()) return on_failure(failure);
-  start_soon();
+  back_off(member);
   on_broken(member.assigned);
+}
+
+// As when the kernel kills a stage for its memory in the same place every time. Each death rewinds the whole run.
+void Supervisor::back_off(Member& member) {
+  member.deaths.round = std::max(member.deaths.round, member.control().round.load());
+  if (++member.deaths.count <= kFreeDeaths) return start_soon();
+  const Duration pause = kFirstPause * (1 << std::min(member.deaths.count - kFreeDeaths - 1, kMostDoublings));
+  member.start_at = loop_.now() + pause;
+  loop_.after(pause, life_.guard([this] { start_soon(); }));
 }
 
 void Supervisor::replace_frozen() {
@@ -144,6 +159,8 @@ std::vector<NodeReport> Supervisor::report() {
     reports.push_back({node, member.process || !member.wanted ? member.last_pid : 0, member.processes,
                        control.generation, control.round, control.ticks, control.stalled_ticks, member.speed.rate(),
                        control.capacity, control.hold, control.held_by, member.frozen_checks > 0});
+    const bool has_got_on = member.process && control.round > member.deaths.round;
+    if (member.deaths.count > kFreeDeaths && !has_got_on) reports.back().deaths = member.deaths.count;
   }
   return reports;
 }

@@ -37,6 +37,12 @@ class Supervisor {
     Round round = 0;
     int count = 0;
   };
+  // One after another, whatever the cause, with no new checkpoint between them.
+  struct Deaths {
+    Round cut = 0;
+    std::uint32_t count = 0;
+    Round round = 0;  // The furthest in which one happened.
+  };
   struct Member {
     std::shared_ptr<SharedMemory> memory;
     std::unique_ptr<NodeProcess> process;
@@ -46,6 +52,8 @@ class Supervisor {
     std::optional<Undelivered> undelivered;
     Generation assigned = 0;
     Crashes crashes;
+    Deaths deaths;
+    Time start_at{};
     int frozen_checks = 0;
     Speedometer speed;
 
@@ -57,6 +65,7 @@ class Supervisor {
   void start(NodeId node, Member& member);
   static void deliver_assignment(Member& member);
   void bury(NodeId node, const NodeExit& exit);
+  void back_off(Member& member);
   void replace_frozen();
 
   Loop& loop_;

@@ -133,7 +133,7 @@ void add_barrier_peers(const Plan& plan, RelayJob& relay) {
 }  // namespace
 
 Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self)
-    : relay{.run = plan.run, .generation = plan.generation, .self = self} {
+    : relay{.run = plan.run, .era = plan.fenced_at, .generation = plan.generation, .self = self} {
   const Crowding crowding(graph, plan, self);
   for (const NodeId node : depth_first_order(graph)) {  // As the scheduler wants its bells.
     if (plan.placement[node] != self) continue;

@@ -5,7 +5,9 @@
 namespace tidelock {
 namespace {
 constexpr Duration kFullDiskMemory = 1s;
-}
+constexpr Duration kScrubPause = 2s;
+constexpr double kScrubBytesPerS = 2e6;
+}  // namespace
 
 CheckpointStore::CheckpointStore(Loop& loop, Disk& disk, RunId run, Task on_change)
     : loop_(loop), disk_(disk), run_(run), folder_(folder(run)), on_change_(std::move(on_change)) {
@@ -13,7 +15,8 @@ CheckpointStore::CheckpointStore(Loop& loop, Disk& disk, RunId run, Task on_chan
     ++unread_files_;
     const std::string path = folder_ + "/" + file.name;
     disk.read(path, 0, file.size, life_.guard([this, path](const Buffer& bundle) {
-      std::vector<Key>& keys = files_[path];
+      files_[path].bytes = bundle.size();
+      std::vector<Key>& keys = files_[path].keys;
       for (const Snapshot& snapshot : open_bundle(run_, bundle)) {
         add(snapshot);
         keys.emplace_back(snapshot.cut, snapshot.node);
@@ -22,6 +25,26 @@ CheckpointStore::CheckpointStore(Loop& loop, Disk& disk, RunId run, Task on_chan
       if (--unread_files_ == 0) on_change_();
     }));
   }
+  loop.after(kScrubPause, life_.guard([this] { scrub_next(); }));
+}
+
+// What a file has lost counts as not on disk, and so is written again from memory.
+void CheckpointStore::scrub_next() {
+  auto file = files_.upper_bound(scrubbed_last_);
+  if (file == files_.end()) file = files_.begin();
+  if (file == files_.end()) return loop_.after(kScrubPause, life_.guard([this] { scrub_next(); }));
+  const std::string& path = scrubbed_last_ = file->first;
+  disk_.read_afresh(path, 0, file->second.bytes, life_.guard([this, path](const Buffer& bundle) {
+    const Duration pause = kScrubPause + from_seconds(static_cast<double>(bundle.size()) / kScrubBytesPerS);
+    loop_.after(pause, life_.guard([this] { scrub_next(); }));
+    if (!files_.contains(path)) return;
+    std::vector<Key> damaged = std::exchange(files_.at(path).keys, {});
+    for (const Snapshot& snapshot : open_bundle(run_, bundle)) {
+      if (std::erase(damaged, Key{snapshot.cut, snapshot.node}) > 0)
+        files_.at(path).keys.emplace_back(snapshot.cut, snapshot.node);
+    }
+    mark(damaged, OnDisk::no);
+  }));
 }
 
 const Snapshot* CheckpointStore::find(Round cut, NodeId node) const {
@@ -65,12 +88,13 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
   mark(keys, OnDisk::writing);
   // A name is never used twice, so a torn file can only be one that nobody had counted on.
   const std::string path = fmt::format("{}/{}-{:016x}.cut", folder_, cut, loop_.random());
-  disk_.write(path, 0, make_bundle(run_, snapshots), life_.guard([this, path, keys](DiskResult result) {
+  const Buffers bundle = make_bundle(run_, snapshots);
+  disk_.write(path, 0, bundle, life_.guard([this, path, keys, bytes = Buffer::total_size(bundle)](DiskResult result) {
     const bool full = result == DiskResult::full;
     full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
     mark(keys, full ? OnDisk::no : OnDisk::yes);
     if (full) return disk_.remove(path);
-    files_[path] = keys;
+    files_[path] = {keys, bytes};
     on_change_();
   }));
 }
@@ -78,7 +102,7 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
 void CheckpointStore::drop(const std::function<bool(const Snapshot&)>& obsolete) {
   std::erase_if(snapshots_, [&](const auto& entry) { return obsolete(entry.second.snapshot); });
   std::erase_if(files_, [&](const auto& file) {
-    if (std::ranges::any_of(file.second, [&](const Key& key) { return snapshots_.contains(key); })) return false;
+    if (std::ranges::any_of(file.second.keys, [&](const Key& key) { return snapshots_.contains(key); })) return false;
     disk_.remove(file.first);
     return true;
   });

@@ -46,7 +46,12 @@ class CheckpointStore {
     OnDisk on_disk = OnDisk::no;
   };
   using Key = std::pair<Round, NodeId>;
+  struct File {
+    std::vector<Key> keys;
+    std::size_t bytes = 0;
+  };
 
+  void scrub_next();
   void mark(const std::vector<Key>& keys, OnDisk on_disk);
 
   Loop& loop_;
@@ -55,7 +60,8 @@ class CheckpointStore {
   std::string folder_;
   Task on_change_;
   std::map<Key, Kept> snapshots_;
-  std::map<std::string, std::vector<Key>> files_;
+  std::map<std::string, File> files_;
+  std::string scrubbed_last_;
   std::size_t unread_files_ = 0;
   Time full_until_{};
   Lifetime life_;

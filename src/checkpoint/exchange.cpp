@@ -9,17 +9,14 @@ constexpr Duration kPatience = 3s;
 
 }  // namespace
 
-SnapshotServer::SnapshotServer(Loop& loop, Network& network, RunId run, CheckpointStore& checkpoints)
-    : loop_(loop), network_(network), run_(run), checkpoints_(checkpoints) {
-  network.serve(Lane::checkpoint, [this](ConnectionPtr accepted) {
-    Session& session = sessions_.add(std::move(accepted));
-    session.connection->on_message = [this, &session](const Message& message) {
-      message.type == Chunk::kType ? accept_gift(session, message) : serve(session, message);
-    };
-  });
+void SnapshotServer::adopt(ConnectionPtr connection, const Message& first) {
+  Session& session = sessions_.add(std::move(connection));
+  const auto receive = [this, &session](const Message& message) {
+    message.type == Chunk::kType ? accept_gift(session, message) : serve(session, message);
+  };
+  session.connection->on_message = receive;
+  receive(first);
 }
-
-SnapshotServer::~SnapshotServer() { network_.serve(Lane::checkpoint, nullptr); }
 
 void SnapshotServer::accept_gift(Session& session, const Message& chunk) {
   well_formed(session.connection->may_write(), "snapshots under a read-only key");

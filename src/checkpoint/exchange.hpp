@@ -19,8 +19,10 @@ struct WantSnapshots {
 // Answers requests from a checkpoint store.
 class SnapshotServer {
  public:
-  SnapshotServer(Loop& loop, Network& network, RunId run, CheckpointStore& checkpoints);
-  ~SnapshotServer();
+  SnapshotServer(Loop& loop, RunId run, CheckpointStore& checkpoints)
+      : loop_(loop), run_(run), checkpoints_(checkpoints) {}
+
+  void adopt(ConnectionPtr connection, const Message& first);
 
  private:
   struct Session {
@@ -32,7 +34,6 @@ class SnapshotServer {
   void serve(Session& session, const Message& message) const;
 
   Loop& loop_;
-  Network& network_;
   RunId run_;
   CheckpointStore& checkpoints_;
   Sessions<Session> sessions_;

@@ -14,7 +14,7 @@ BundleSender::BundleSender(Loop& loop, Connection& connection, RunId run, const 
     : loop_(loop), connection_(connection) {
   const Buffers bundle = make_bundle(run, snapshots);
   rest_.assign(bundle.begin(), bundle.end());
-  chunk_.bundle_bytes = Buffer::total_size(bundle);
+  chunk_ = {run, Buffer::total_size(bundle)};
   send_some();
 }
 

@@ -16,8 +16,9 @@ namespace tidelock {
 // The body is the next part of a bundle.
 struct Chunk {
   static constexpr std::uint8_t kType = 2;
+  RunId run = 0;
   std::uint64_t bundle_bytes = 0;
-  TL_FIELDS(bundle_bytes)
+  TL_FIELDS(run, bundle_bytes)
 };
 
 // Queueing a chunk costs a checksum or an encryption, so it queues only a few at a time. Destroy it before

@@ -1,19 +1,24 @@
 #include "client/cluster_view.hpp"
+#include "client/control_call.hpp"
+#include "core/codec.hpp"
 
 namespace tidelock {
 namespace {
 constexpr Duration kRestingPeriod = 2s;
 constexpr Duration kHurriedPeriod = 50ms;
+constexpr Duration kOpeningPause = 500ms;
 constexpr Duration kRestingPeriodPerLog = 20ms;
 constexpr Duration kHurriedPeriodPerLog = 500us;
 }  // namespace
 
-ClusterView::ClusterView(Loop& loop, Network& network, Store& store)
-    : loop_(loop), network_(network), store_(store), ticker_(loop, 25ms, [this] {
+ClusterView::ClusterView(Loop& loop, Network& network, Store& store, RunChoice choice)
+    : loop_(loop), network_(network), store_(store), choice_(std::move(choice)), ticker_(loop, 25ms, [this] {
         if (!polling_ && loop_.now() >= next_poll_) poll();
       }) {
   poll();
 }
+
+ClusterView::~ClusterView() = default;
 
 // Each log has a client, so together they ask about 50 times a second. Those that began together drift apart.
 Duration ClusterView::resting_period() const {
@@ -26,19 +31,115 @@ Duration ClusterView::hurried_period() const {
   return std::max<Duration>(kHurriedPeriod, kHurriedPeriodPerLog * plan_.logs.size());
 }
 
+void ClusterView::choose(RunChoice choice) {
+  choice_ = std::move(choice);
+  life_.renew();
+  loader_.reset();
+  digest_.clear();
+  plan_ = {};
+  current_ = deleted_ = false;
+  poll();
+}
+
+void ClusterView::check_run_exists() const {
+  if (deleted_) throw Failure("run " + choice_.name + " has been deleted");
+  if (loader_ && loader_->damaged() && plan_.run == 0) {
+    throw Failure("etcd has lost that run's records; restart an agent, and `tidelock recover` rebuilds them");
+  }
+}
+
+void ClusterView::hurry() {
+  next_poll_ = std::min(next_poll_, polled_at_ + hurried_period());
+  if (current_ && choice_.run != 0 && !deleted_ && !cluster_.open.contains(choice_.run)) ask_to_open(std::nullopt);
+}
+
+void ClusterView::wake_feed(LogId log) {
+  if (plan_.ended()) ask_to_open(log);
+}
+
+void ClusterView::ask_to_open(std::optional<LogId> feed) {
+  if (opening_ || loop_.now() < open_again_at_ || cluster_.phase != Phase::normal) return;
+  open_again_at_ = loop_.now() + kOpeningPause;
+  const Request request{.verb = Verb::open, .run = choice_.run, .log = feed};
+  opening_ = std::make_unique<ControlCall>(*this, request, [this](const Answer& answer) {
+    opening_.reset();
+    if (answer.refusal == kReadOnlyKey) throw BadInput(answer.refusal);
+  });
+}
+
 void ClusterView::poll() {
   polling_ = true;
   polled_at_ = loop_.now();
-  next_poll_ = polled_at_ + (pinned_ ? resting_period() : hurried_period());
-  store_.get(kPlanKey, revision_, life_.guard([this](const std::optional<Stored>& stored) {
-    polling_ = false;
-    store_answered_ |= stored.has_value();
-    if (!stored || stored->revision <= revision_) return;
-    revision_ = stored->revision;
-    Plan next = decode_plan(stored->value);
-    replaced_ = pinned_ && next.run != plan_.run;
-    if (!replaced_) plan_ = std::move(next);
+  next_poll_ = polled_at_ + resting_period();
+  store_.get(kClusterKey, revision_, life_.guard([this](const std::optional<Stored>& stored) {
+    if (!stored) return finish(current_);
+    store_answered_ = true;
+    if (std::exchange(revision_, stored->revision) != revision_) {
+      cluster_ = revision_ == kAbsent ? ClusterRecord{} : decode_record(stored->value);
+      current_ = false;
+    }
+    current_ ? finish(true) : locate();
   }));
+}
+
+void ClusterView::finish(bool current) {
+  polling_ = false;
+  current_ = current;
+  if (!current || !plan_.has_started()) next_poll_ = polled_at_ + hurried_period();
+}
+
+void ClusterView::locate() {
+  if (cluster_.phase != Phase::normal) return finish(true);
+  if (choice_.run == 0 && choice_.name.empty()) choice_.run = cluster_.latest;
+  if (cluster_.open.contains(choice_.run)) return load(cluster_.open.at(choice_.run));
+  if (choice_.run == 0 && choice_.name.empty()) return finish(true);
+  look_up(IndexEntry::key_of(choice_.name), [this](const std::optional<IndexEntry>& entry) {
+    if (entry && (choice_.run == 0 || choice_.run == entry->run)) {
+      choice_.run = entry->run;
+      return load(cluster_.open.contains(entry->run) ? cluster_.open.at(entry->run) : entry->digest);
+    }
+    look_up(IndexEntry::key_of_deleted(choice_.run), [this](const std::optional<IndexEntry>& tombstone) {
+      deleted_ |= tombstone.has_value();
+      finish(true);
+    });
+  });
+}
+
+void ClusterView::look_up(const std::string& key, std::function<void(std::optional<IndexEntry>)> done) {
+  store_.get(key, kAbsent, life_.guard([this, done = std::move(done)](const std::optional<Stored>& stored) {
+    if (!stored) return finish(false);
+    done(stored->revision == kAbsent ? std::nullopt : std::optional(decode<IndexEntry>(stored->value)));
+  }));
+}
+
+void ClusterView::load(const RecordHash& digest) {
+  if (digest == digest_ && plan_.run != 0) return take(plan_);
+  if (!loader_) loader_.emplace(store_, choice_.run);
+  loader_->load(digest, [this, digest](std::optional<Plan> plan) {
+    if (!plan) return finish(false);
+    const Position before = plan_.version;
+    take(std::move(*plan));
+    if (plan_.version != before) digest_ = digest;
+  });
+}
+
+// Readers trust that what they know to be committed is in the plan, so it never goes back, whatever etcd does.
+void ClusterView::take(Plan plan) {
+  choice_.name = plan.name;
+  deleted_ |= plan.state == RunState::deleted;
+  const auto goes_on = [](const LogLayout& before, const LogLayout& now) {
+    return now.tail.epoch >= before.tail.epoch;
+  };
+  const bool follows = plan.version.sequence >= plan_.version.sequence &&
+                       (plan_.logs.empty() || std::ranges::equal(plan_.logs, plan.logs, goes_on));
+  if (deleted_ || !follows) return finish(true);
+  if (plan.version.sequence > cluster_.sequence())
+    return finish(false);  // It may name machines that have joined since.
+  plan.machines = cluster_.machines;
+  plan.machines.resize(std::max(plan.machines.size(), plan_.machines.size()));
+  check_plan(plan);
+  plan_ = std::move(plan);
+  finish(true);
 }
 
 }  // namespace tidelock

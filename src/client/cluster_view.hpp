@@ -1,15 +1,25 @@
-// A client's copy of the plan. It comes from etcd, and is refreshed quickly only while the client is held up, so a
-// thousand clients that are getting on well cost etcd next to nothing.
+// A client's copy of the cluster's record and of one run's plan. They come from etcd, and are refreshed quickly only
+// while the client is held up, so a thousand clients that are getting on well cost etcd next to nothing.
 #pragma once
 
-#include "cluster/plan.hpp"
+#include "cluster/index_entry.hpp"
+#include "cluster/plan_loader.hpp"
 #include "log/fetcher.hpp"
 
 namespace tidelock {
 
+class ControlCall;
+
+// With neither, the run that was submitted last, or else the first that is. It is chosen once.
+struct RunChoice {
+  std::string name;
+  RunId run = 0;
+};
+
 class ClusterView {
  public:
-  ClusterView(Loop& loop, Network& network, Store& store);
+  ClusterView(Loop& loop, Network& network, Store& store, RunChoice choice = {});
+  ~ClusterView();
 
   Loop& loop() const { return loop_; }
   Network& network() const { return network_; }
@@ -17,31 +27,49 @@ class ClusterView {
   LogAccess access() const { return {loop_, network_, plan_}; }
 
   bool store_answered() const { return store_answered_; }
-  const Plan& plan() const { return plan_; }
-  Revision revision() const { return revision_; }
-  // From now on it keeps to the present observation, as those who use access() need.
-  void pin() { pinned_ = true; }
-  bool replaced() const { return replaced_; }  // By another observation, since it was pinned.
+  // All that follows has been looked up, for the cluster's record as it was last read.
+  bool is_current() const { return current_; }
+  const ClusterRecord& cluster() const { return cluster_; }
+  const RunChoice& choice() const { return choice_; }  // Filled in as it becomes known.
+  const Plan& plan() const { return plan_; }           // Empty until it has been read.
+  // Throws Failure if the run has been deleted, or etcd has lost its records.
+  void check_run_exists() const;
 
-  // Call while held up.
-  void hurry() { next_poll_ = std::min(next_poll_, polled_at_ + hurried_period()); }
+  // Before any plan is in use.
+  void choose(RunChoice choice);
+  // Call while held up. If the run has been closed, this has it opened.
+  void hurry();
+  // Call while a feed is idle that is to be written to.
+  void wake_feed(LogId log);
 
  private:
   Duration resting_period() const;
   Duration hurried_period() const;
   void poll();
+  void locate();
+  void look_up(const std::string& key, std::function<void(std::optional<IndexEntry>)> done);
+  void load(const RecordHash& digest);
+  void take(Plan plan);
+  void finish(bool current);
+  void ask_to_open(std::optional<LogId> feed);
 
   Loop& loop_;
   Network& network_;
   Store& store_;
-  Plan plan_;
+  RunChoice choice_;
+  ClusterRecord cluster_;
   Revision revision_ = kAbsent;
+  std::optional<PlanLoader> loader_;
+  RecordHash digest_;  // Of the plan.
+  Plan plan_;
   bool store_answered_ = false;
-  bool pinned_ = false;
-  bool replaced_ = false;
+  bool current_ = false;
+  bool deleted_ = false;
   bool polling_ = false;
   Time polled_at_{};
   Time next_poll_{};
+  std::unique_ptr<ControlCall> opening_;
+  Time open_again_at_ = -kNever;
   Ticker ticker_;
   Lifetime life_;
 };

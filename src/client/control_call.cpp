@@ -16,7 +16,7 @@ ControlCall::ControlCall(ClusterView& view, Request request, std::function<void(
 }
 
 void ControlCall::keep_trying() {
-  const Machine& coordinator = view_.plan().coordinator;
+  const Machine& coordinator = view_.cluster().coordinator;
   const Duration waited = view_.loop().now() - asked_at_;
   if (!done_) return;
   if (asked_ != 0 && (!connection_ || waited > 200ms)) view_.hurry();

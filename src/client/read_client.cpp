@@ -20,7 +20,7 @@ ReadClient::ReadClient(ClusterView& view, LogId log, Rounds rounds, bool follow)
       reader_(view.access(), log),
       prober_(view.access(), log),
       ticker_(view.loop(), kWatchPeriod, [this] { watch(); }) {
-  view.pin();
+  if (!view.cluster().open.contains(view.plan().run)) view.hurry();
   if (!follow) learn_end();
 }
 
@@ -43,7 +43,7 @@ void ReadClient::go_on() {
 }
 
 void ReadClient::watch() {
-  if (view_.replaced()) throw Failure("another observation has taken the place of the one that was being read");
+  view_.check_run_exists();
   const Time now = view_.loop().now();
   if (!done_ || now - asked_at_ < kWatchPeriod) return;
   view_.hurry();
@@ -55,7 +55,7 @@ void ReadClient::watch() {
 }
 
 void ReadClient::ask_coordinator() {
-  call_ = std::make_unique<ControlCall>(view_, Request{}, [this](const Answer& answer) {
+  call_ = std::make_unique<ControlCall>(view_, Request{.run = view_.plan().run}, [this](const Answer& answer) {
     call_.reset();
     ask_status_at_ = view_.loop().now() + 1s;
     if (answer.status.run != view_.plan().run || log_ >= answer.status.logs.size()) return;
@@ -69,7 +69,7 @@ void ReadClient::ask_coordinator() {
 
 // The coordinator may be on the very machine that this client is cut off from. What it leaves in etcd is a second old.
 void ReadClient::read_progress_note() {
-  view_.store().get(kProgressKey, kAbsent, life_.guard([this](const std::optional<Stored>& stored) {
+  view_.store().get(progress_key(view_.plan().run), kAbsent, life_.guard([this](const std::optional<Stored>& stored) {
     if (!stored || stored->value.empty()) return;
     const auto progress = decode<Progress>(stored->value);
     if (progress.run != view_.plan().run || log_ >= progress.logs.size()) return;
@@ -95,6 +95,7 @@ void ReadClient::learn_end() {
     // When a run stops, frames of output may be on their way to the disks, and a follower is owed those too.
     const bool must_be_last = follow_ && !plan.logs[log_].is_feed;
     std::optional<Round> end;
+    if (follow_ && !plan.ended()) return;  // It has been resumed meanwhile.
     if (answer && (answer->last || !must_be_last)) end = answer->committed;
     if (plan.state == RunState::done && !plan.logs[log_].is_feed) end = std::max(end.value_or(0), plan.options.rounds);
     if (!end) return give_up_in_time();

@@ -15,7 +15,6 @@ SyntheticFeed::SyntheticFeed(ClusterView& view, LogId log, FeedSource source, Ro
       reader_(view.access(), log),
       read_(view.plan().logs[log].trimmed),
       ticker_(view.loop(), view.plan().options.clock.rate > 0 ? 2ms : 100ms, [this] { send_more(); }) {
-  view.pin();
   find_end();
 }
 

@@ -12,7 +12,7 @@ namespace {
 constexpr std::size_t kChunkBytes = Store::kMaxValueBytes / 2;
 constexpr Duration kRetry = 200ms;
 
-std::string key_of(const BlobName& name, std::size_t chunk) { return fmt::format("blobs/{}/{}", name.sha256, chunk); }
+std::string key_of(const BlobName& name, std::size_t chunk) { return blob_prefix(name) + std::to_string(chunk); }
 
 }  // namespace
 

@@ -15,6 +15,8 @@ struct BlobName {
   bool operator==(const BlobName&) const = default;
 };
 
+inline std::string blob_prefix(const BlobName& name) { return "blobs/" + name.sha256 + "/"; }
+
 // Keeps trying until it is done or destroyed.
 class BlobUpload {
  public:

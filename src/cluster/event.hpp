@@ -4,6 +4,7 @@
 #include <string>
 
 #include "core/fields.hpp"
+#include "core/machine.hpp"
 
 namespace tidelock {
 
@@ -14,7 +15,8 @@ struct Event {
   std::int64_t unix_ms = 0;  // On the coordinator's clock.
   Kind kind = Kind::note;
   std::string text;
-  TL_FIELDS(unix_ms, kind, text)
+  RunId run = 0;  // 0 if it concerns them all.
+  TL_FIELDS(unix_ms, kind, text, run)
 };
 
 }  // namespace tidelock

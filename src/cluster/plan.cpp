@@ -2,29 +2,39 @@
 
 #include <fmt/format.h>
 
+#include "core/checksum.hpp"
 #include "core/codec.hpp"
 #include "graph/cut.hpp"
 
 namespace tidelock {
 
-bool may_follow(const Plan& plan, const Plan& earlier) {
-  const auto follows = [](const LogLayout& now, const LogLayout& then) {
-    return now.tail.epoch > then.tail.epoch || (now.tail.epoch == then.tail.epoch && now.tail.pair == then.tail.pair);
-  };
-  return earlier.logs.empty() || std::ranges::equal(plan.logs, earlier.logs, follows);
+Plan Plan::tombstone() const {
+  Plan rest{{run, RunState::deleted, machines}, name, version, graph};
+  rest.fenced_at = fenced_at;
+  rest.merged = merged;
+  return rest;
 }
 
-Plan decode_plan(const Buffer& bytes) {
-  struct Format {
-    std::uint32_t version = 0;
-    TL_FIELDS(version)
-  };
-  if (const std::uint32_t version = decode<Format>(bytes).version; version != kPlanFormat) {
-    throw Failure(
-        fmt::format("the cluster's plan has format {}, and this tidelock reads {}; use one version everywhere", version,
-                    kPlanFormat));
+std::string name_of_run(const std::string& name, const Graph& graph) {
+  constexpr std::size_t kLongestName = 200;
+  const auto is_odd = [](unsigned char letter) { return std::isalnum(letter) == 0 && letter != '_' && letter != '-'; };
+  if (name.size() > kLongestName || std::ranges::any_of(name, is_odd)) {
+    throw BadInput(fmt::format("a run's name is at most {} letters, digits, _ and -", kLongestName));
   }
-  auto plan = decode<Plan>(bytes);
+  std::string chosen = name.empty() ? graph.name.substr(0, kLongestName) : name;
+  std::ranges::replace_if(chosen, is_odd, '-');  // A graph with no name has its file's.
+  return chosen.empty() ? "graph" : chosen;
+}
+
+std::string meaning_of(Graph graph) {
+  graph.name.clear();
+  graph.text.clear();
+  for (NodeSpec& node : graph.nodes) node.round_ns = 0, node.state_bytes = 0;  // Estimates, which a release may change.
+  for (Plugin& plugin : graph.plugins) plugin = {.sha256 = plugin.sha256};
+  return sha256(encode(graph).view());
+}
+
+void check_plan(const Plan& plan) {
   const auto known = [&](const std::vector<MachineId>& ids) {
     return std::ranges::all_of(ids, [&](MachineId id) { return id < plan.machines.size(); });
   };
@@ -32,13 +42,13 @@ Plan decode_plan(const Buffer& bytes) {
   well_formed(plan.home.size() == plan.placement.size(), "a plan with a node that has no home");
   for (const LogLayout& log : plan.logs) {
     well_formed(log.frame_bytes > 0 && log.frame_bytes <= kMaxFrameBytes, "a plan with an absurd frame size");
-    well_formed(known(log.tail.holders()) && std::ranges::all_of(log.sealed, known, &Segment::holders),
+    well_formed(known(log.tail.members()) && known(log.tail.holders()) &&
+                    std::ranges::all_of(log.sealed, known, &Segment::holders),
                 "a plan that puts a log on no machine");
     for (const Abandoned& tail : log.abandoned) {
       well_formed(known({tail.pair[0].machine, tail.pair[1].machine}), "a plan that left a log on no machine");
     }
   }
-  return plan;
 }
 
 void check_plan(const Plan& plan, const Graph& graph) {
@@ -48,6 +58,7 @@ void check_plan(const Plan& plan, const Graph& graph) {
   if (plan.generation > 0 || !plan.halted) {
     fits &= plan.processes.size() == nodes && plan.cuts.size() == cut_shape(graph).parts;
   }
+  fits &= plan.retained.empty() || plan.retained.size() == cut_shape(graph).parts;
   fits &= plan.processes.size() <= nodes && std::ranges::all_of(plan.cuts, [](Round cut) { return cut < kForever; });
   for (LogId log = 0; fits && log < plan.logs.size(); ++log) {
     fits = plan.logs[log].frame_bytes == graph.log(log).frame_bytes;

@@ -1,5 +1,5 @@
-// Everything that the cluster has decided, as one value in etcd. It changes only by compare-and-swap, so a deposed
-// coordinator can decide nothing. It changes only when something fails or somebody asks, never with the rounds.
+// Everything that the cluster has decided about one run. It changes only when something fails or somebody asks, never
+// with the rounds.
 #pragma once
 
 #include <map>
@@ -7,15 +7,11 @@
 
 #include "clock/settings.hpp"
 #include "cluster/blob.hpp"
+#include "cluster/history.hpp"
 #include "link/relay_job.hpp"
 #include "log/layout.hpp"
 
 namespace tidelock {
-
-inline constexpr const char* kPlanKey = "plan";
-// The coordinator writes here several times a second, to show that it lives.
-inline constexpr const char* kPulseKey = "pulse";
-inline constexpr std::uint32_t kPlanFormat = 1;
 
 // An observation that is run again from an archive. Its client hands the machines the checkpoint that it starts from.
 struct Replay {
@@ -36,61 +32,53 @@ struct RunOptions {
   bool operator==(const RunOptions&) const = default;
 };
 
-// What the operator has said about a machine.
-enum class Standing : std::uint8_t {
-  in_service,
-  drained,    // It gets work only if fewer than two others are up, and may be switched off once it has none.
-  forgotten,  // It is gone for good, and status leaves it out. Should it come back, it is in service again.
-};
-
+// Its machines are a copy of the cluster's, and are not encoded with it.
 struct Plan : Directory {
-  std::uint32_t format = kPlanFormat;
-  Machine coordinator;
-  std::map<MachineId, Standing> standings;  // Of those that are not in service.
-
-  std::uint64_t submission = 0;  // Lets a client repeat a request whose answer it missed.
+  std::string name;
+  Position version;  // Of its last change.
   BlobName graph;
+  std::string meaning;           // A hash of all in the graph that a resumption must leave as it is.
+  std::uint64_t submission = 0;  // Lets a client repeat a request whose answer it missed.
+  Sequence submitted_at = 0;
   RunOptions options;
   std::string failure;
+  std::uint64_t orders = 0;  // Grows when the state or the options change, so that the later of two plans can be told.
+
   std::int64_t origin_unix_ns = 0;  // When round 0 was due; 0 until the next generation sets it.
-
   Generation generation = 0;
-  bool halted = true;                    // The generation has lost a node, and the next has not been chosen.
-  std::vector<Round> cuts;               // By part of the graph: where the generation starts.
-  std::vector<MachineId> placement;      // By node.
-  std::vector<MachineId> home;           // By node: where it runs when all is well.
-  std::vector<std::uint32_t> processes;  // By node: how many it had had when the generation began.
-  std::uint64_t rebalance = 0;           // The request that chose the homes, so that a repeat of it does nothing.
+  bool halted = true;                        // The generation has lost a node, and the next has not been chosen.
+  std::vector<Round> cuts;                   // By part of the graph: where the generation starts.
+  std::vector<std::vector<Round>> retained;  // By part: older checkpoints, kept since their input has been trimmed.
+  std::vector<MachineId> placement;          // By node.
+  std::vector<MachineId> home;               // By node: where it runs when all is well.
+  std::vector<std::uint32_t> processes;      // By node: how many it had had when the generation began.
+  std::uint64_t rebalance = 0;               // The request that chose the homes, so that a repeat of it does nothing.
 
-  TL_FIELDS(format, run, machines, logs, coordinator, submission, graph, options, state, failure, origin_unix_ns,
-            generation, halted, cuts, placement, home, processes, standings, rebalance, full)
+  Sequence fenced_at = 0;        // The last recovery that it has been through. Until then nobody obeys it.
+  std::vector<Position> merged;  // Versions from the disks that recoveries have taken into it.
+
+  TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, failure, orders,
+            origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, rebalance, fenced_at,
+            merged)
   bool operator==(const Plan&) const = default;
 
-  Standing standing(MachineId id) const { return standings.contains(id) ? standings.at(id) : Standing::in_service; }
-  bool has_admitted(const Machine& agent) const {
-    const MachineId id = find_machine(agent.name);
-    return id != kNoMachine && machines[id].incarnation == agent.incarnation;
+  bool has_started() const { return !placement.empty(); }
+  Duration report_period() const { return tidelock::report_period(machines); }
+  void enter(RunState next) {
+    state = next;
+    orders = std::max(orders, fenced_at) + 1;
   }
-  // Agents report less often in a large cluster, so that the coordinator's load has a bound.
-  Duration report_period() const { return std::max<Duration>(25ms, machines.size() * 250us); }
+  // All that is left of a run that has been deleted.
+  Plan tombstone() const;
 };
 
-// Throws Failure if it is of another format, and Malformed if it contradicts itself.
-Plan decode_plan(const Buffer& bytes);
-// Throws Malformed.
+// Both throw Malformed.
+void check_plan(const Plan& plan);
 void check_plan(const Plan& plan, const Graph& graph);
 
-// Whether the logs of `plan` can have come from those of `earlier`, a plan of the same run.
-bool may_follow(const Plan& plan, const Plan& earlier);
-
-// Each agent keeps the graph and the latest plan beside the logs, so that its folder can be read without a cluster.
-inline std::string graph_path(RunId run) { return run_folder(run) + "/graph"; }
-
-struct PlanFile {
-  Revision revision = kAbsent;
-  Buffer plan;
-  TL_FIELDS(revision, plan)
-  static std::string path(RunId run) { return run_folder(run) + "/plan"; }
-};
+// `name`, or else the graph's. Throws BadInput.
+std::string name_of_run(const std::string& name, const Graph& graph);
+// The same for any two graph files that differ only in their names, comments and layout.
+std::string meaning_of(Graph graph);
 
 }  // namespace tidelock

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "checkpoint/checkpoint_store.hpp"
-#include "cluster/plan.hpp"
+#include "cluster/plan_file.hpp"
 #include "graph/cut.hpp"
 #include "log/holding.hpp"
 #include "node/control_block.hpp"
@@ -23,7 +23,10 @@ struct NodeReport {
   Hold hold = Hold::none;
   std::uint32_t held_by = 0;
   bool frozen = false;
-  TL_FIELDS(node, pid, processes, generation, round, ticks, stalled_ticks, rate, capacity, hold, held_by, frozen)
+  std::uint32_t deaths =
+      0;  // One after another with no progress, once there are so many that its restarts are delayed.
+  TL_FIELDS(node, pid, processes, generation, round, ticks, stalled_ticks, rate, capacity, hold, held_by, frozen,
+            deaths)
 };
 
 // From the writer's machine, which counts a frame until the credit for it has come back.
@@ -38,28 +41,15 @@ inline constexpr Duration kLatestUnixTime{INT64_MAX / 2};  // In 2116. Differenc
 inline bool is_sane_time(std::int64_t ns) { return ns > -kNever.count() / 2 && ns < kNever.count() / 2; }
 
 // What a new coordinator works the schedule out from.
-struct TimeReport {
-  std::int64_t unix_ns = 0;
+struct ScheduleReport {
   std::int64_t origin_unix_ns = 0;  // Of the schedule that the agent has been told, if any.
-  std::int64_t schedule_age_ns = 0;
-  TL_FIELDS(unix_ns, origin_unix_ns, schedule_age_ns)
-
-  void check() const {
-    well_formed(unix_ns >= 0 && unix_ns <= kLatestUnixTime.count() && is_sane_time(schedule_age_ns), "an absurd time");
-  }
+  std::int64_t age_ns = 0;
+  TL_FIELDS(origin_unix_ns, age_ns)
+  void check() const { well_formed(is_sane_time(age_ns), "an absurd time"); }
 };
 
-struct Report {
-  static constexpr std::uint8_t kType = 1;
-  Machine machine;
-  int pid = 0;
-  Revision revision = kAbsent;  // Of the plan that all the rest follows from.
-  bool urgent = false;
-  std::uint64_t free_bytes = 0;
-  bool disk_full = false;
-  std::uint32_t disk_wait_ms = 0;  // See Disk::longest_wait.
-
-  RunId run = 0;                 // Once it has looked at what its disk holds of it.
+// A machine's share of one run, once it has looked at what its disk holds of it.
+struct RunReport {
   Generation started = 0;        // The last for which it had all the snapshots.
   Generation broken = 0;         // The last in which it lost a node.
   std::string shortage;          // What it could not get for its nodes, such as memory or descriptors.
@@ -70,26 +60,60 @@ struct Report {
   std::vector<Holding> holdings;  // By log.
   std::vector<StoredCut> checkpoints;
   std::map<PartId, std::vector<Round>> missed_cuts;  // Asked for when a node was already past them.
-  std::vector<Incarnation> unreachable;              // Peers that it works with, and that do not answer it.
-  std::string page;                                  // The URL at which it can be watched.
   std::map<LogId, Round> fetched;  // By feed: how much has been read for its node, and so was committed.
-  TimeReport time;
-  TL_FIELDS(machine, pid, revision, urgent, free_bytes, disk_full, disk_wait_ms, run, started, broken, shortage,
-            failure, submission, nodes, links, holdings, checkpoints, missed_cuts, unreachable, page, fetched, time)
+  ScheduleReport schedule;
+  bool in_use = false;    // Somebody has read from it lately.
+  bool scrubbed = false;  // All of it, since it was opened.
+  TL_FIELDS(started, broken, shortage, failure, submission, nodes, links, holdings, checkpoints, missed_cuts, fetched,
+            schedule, in_use, scrubbed)
 
-  Duration disk_wait() const { return disk_wait_ms * 1ms; }
   const Holding* holding(LogId log) const {
     const auto found = std::ranges::lower_bound(holdings, log, {}, &Holding::log);
     return found != holdings.end() && found->log == log ? &*found : nullptr;
   }
 };
 
-// The body is a patch that gives the plan. Every machine gets every plan, and a failure changes little of one.
-struct PlanUpdate {
+struct Report {
+  static constexpr std::uint8_t kType = 1;
+  Machine machine;
+  int pid = 0;
+  Position position;  // Of the map that all the rest follows from.
+  bool urgent = false;
+  std::uint64_t free_bytes = 0;
+  bool disk_full = false;
+  std::uint32_t disk_wait_ms = 0;        // See Disk::longest_wait.
+  std::vector<Incarnation> unreachable;  // Peers that it works with, and that do not answer it.
+  std::string page;                      // The URL at which it can be watched.
+  std::int64_t unix_ns = 0;
+
+  std::map<RunId, RunReport> runs;
+  std::map<RunId, Sequence> saved;     // By open run: the version of the plan that its disk has.
+  std::vector<PlanFileName> unmerged;  // The first few plans on its disk that etcd's history does not include.
+  Sequence newest_unmerged = 0;        // Among all of those.
+  RunId also_holds = 0;                // Each run on its disk in turn, in case it was deleted while this was away.
+  TL_FIELDS(machine, pid, position, urgent, free_bytes, disk_full, disk_wait_ms, unreachable, page, unix_ns, runs,
+            saved, unmerged, newest_unmerged, also_holds)
+  void check() const { well_formed(unix_ns >= 0 && unix_ns <= kLatestUnixTime.count(), "an absurd time"); }
+
+  Duration disk_wait() const { return disk_wait_ms * 1ms; }
+  const RunReport* share_of(RunId run) const { return runs.contains(run) ? &runs.at(run) : nullptr; }
+};
+
+// The body is a patch that gives the map. Every machine gets every map, and a failure changes little of one.
+struct MapUpdate {
   static constexpr std::uint8_t kType = 2;
+  Sequence sequence = 0;
+  Sequence base = 0;  // Of the map to patch; with none, the patch has it all.
   Revision revision = kAbsent;
-  Revision base = kAbsent;  // Of the plan to patch; with none, the patch has it all.
-  TL_FIELDS(revision, base)
+  TL_FIELDS(sequence, base, revision)
+};
+
+// A plan from an agent's disk, which the coordinator has asked for.
+struct PlanOffer {
+  static constexpr std::uint8_t kType = 6;
+  Buffer file;
+  Buffer graph;  // Empty if its copy is damaged.
+  TL_FIELDS(file, graph)
 };
 
 // Have these snapshots on disk.
@@ -109,18 +133,31 @@ struct CutDirective {
   bool keeps(Round cut) const { return cut >= keep_from || std::ranges::binary_search(retained, cut); }
 };
 
-// The answer to a report. Nothing in it has to be agreed, or to last.
-struct Directive {
-  static constexpr std::uint8_t kType = 3;
-  Revision revision = kAbsent;
-  bool has_store = true;  // Otherwise it can decide nothing, and another should take over if it can.
-  std::optional<std::int64_t>
-      schedule_age_ns;             // Since round 0 was due, so that machines' own wall clocks do not matter.
+// Delete this copy: the machines that are to hold the segment have just said that they have all of it.
+struct Release {
+  LogId log = 0;
+  Epoch epoch = 0;
+  TL_FIELDS(log, epoch)
+};
+
+struct RunDirective {
+  // Since round 0 was due, so that machines' own wall clocks do not matter.
+  std::optional<std::int64_t> schedule_age_ns;
   std::vector<CutDirective> cuts;  // By part.
   std::vector<SnapshotOrder> orders;
-  TL_FIELDS(revision, has_store, schedule_age_ns, cuts, orders)
-
+  std::vector<Release> releases;
+  TL_FIELDS(schedule_age_ns, cuts, orders, releases)
   void check() const { well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule"); }
+};
+
+// The answer to a report. It holds for one map only, so nothing in it has to be agreed, and none of it can go stale.
+struct Directive {
+  static constexpr std::uint8_t kType = 3;
+  Position position;
+  bool has_store = true;  // Otherwise it can decide nothing, and another should take over if it can.
+  std::map<RunId, RunDirective> runs;
+  std::optional<PlanFileName> wanted;  // Send this, as a PlanOffer.
+  TL_FIELDS(position, has_store, runs, wanted)
 };
 
 }  // namespace tidelock

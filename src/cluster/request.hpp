@@ -12,28 +12,46 @@ enum class Verb : std::uint8_t {
   seal,  // The operator accepts that a log ends at what the machines that are up have of it.
   set_standing,
   rebalance,
+  list,    // The status, with every run and not only the open ones.
+  remove,  // The command `delete`.
+  recover,
+  open,  // Somebody wants to read a run that has ended, or to append to its feed.
 };
 
 struct Request {
   static constexpr std::uint8_t kType = 4;
   Verb verb = Verb::status;
-  std::uint64_t submission = 0;
+  RunId run = 0;  // 0 for the one that was submitted last.
+
+  std::uint64_t submission = 0;  // Random. It becomes the id of a new run.
+  std::string name;
   BlobName graph;
-  RunOptions options;
-  bool same_run_only = false;  // Never replace a finished observation with a new one.
-  LogId log = 0;
+  std::string meaning;
+  RunOptions options;  // A recovery heeds its `machines`.
+
+  std::optional<LogId> log;
   Epoch epoch = 0;
   std::string machine;
   Standing standing = Standing::in_service;
-  TL_FIELDS(verb, submission, graph, options, same_run_only, log, epoch, machine, standing)
+  TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing)
+
+  bool is_about_a_run() const {
+    return verb == Verb::status || verb == Verb::stop || verb == Verb::seal || verb == Verb::remove;
+  }
+  bool only_reads() const { return verb == Verb::status || verb == Verb::list || (verb == Verb::open && !log); }
 };
 
-// Comes once the plan in etcd shows what was asked for.
+inline constexpr const char* kNeedsRecovery =
+    "etcd is empty, or older than the disks; nothing is served until `tidelock recover` has rebuilt it";
+inline constexpr const char* kReadOnlyKey = "this key is read-only";
+
+// Comes once etcd shows what was asked for, and the disks too if it ended or deleted a run.
 struct Answer {
   static constexpr std::uint8_t kType = 5;
   std::string refusal;
   Status status;
-  TL_FIELDS(refusal, status)
+  std::string failure;  // It was a fair request, but could not be seen through.
+  TL_FIELDS(refusal, status, failure)
 };
 
 }  // namespace tidelock

@@ -9,14 +9,31 @@ namespace {
 
 using Json = nlohmann::ordered_json;
 
-const char* state_name(const Status& status) {
-  switch (status.state) {
-    case RunState::running: return status.started || status.generation > 1 ? "running" : "starting";
+const char* state_name(RunState state) {
+  switch (state) {
+    case RunState::running: return "running";
     case RunState::done:
     case RunState::stopped: return "done";
     case RunState::failed: return "failed";
     default: return "starting";
   }
+}
+
+const char* state_name(const Status& status) {
+  const bool starting = status.state == RunState::running && !status.started && status.generation <= 1;
+  return starting ? "starting" : state_name(status.state);
+}
+
+Json list_of(const std::vector<RunSummary>& runs) {
+  Json list = Json::array();
+  for (const RunSummary& run : runs) {
+    list.push_back({{"name", run.name},
+                    {"state", state_name(run.state)},
+                    {"bytes", run.bytes},
+                    {"stopped", run.state == RunState::stopped},
+                    {"run", fmt::format("{:016x}", run.run)}});
+  }
+  return list;
 }
 
 std::vector<std::string> names_of(const Status& status, const std::vector<MachineId>& ids) {
@@ -97,6 +114,20 @@ std::size_t Status::machines_down() const {
       machines, [](const MachineStatus& each) { return !each.machine.up && each.standing == Standing::in_service; });
 }
 
+std::string to_json(const std::vector<RunSummary>& runs) {
+  return list_of(runs).dump(-1, ' ', false, Json::error_handler_t::replace);
+}
+
+std::string to_text(const std::vector<RunSummary>& runs) {
+  std::string text;
+  for (const RunSummary& run : runs) {
+    text += fmt::format("{:24} {:8} {:12.1f} MB\n", run.name,
+                        run.state == RunState::stopped ? "stopped" : state_name(run.state),
+                        static_cast<double>(run.bytes) / 1e6);
+  }
+  return text;
+}
+
 std::string to_json(const Status& status) {
   Json json{{"state", state_name(status)},
             {"name", status.name},
@@ -113,6 +144,8 @@ std::string to_json(const Status& status) {
             {"lag_s", status.lag_s()},
             {"held_back_by", to_json(status.held_back_by)},
             {"unix_ms", status.unix_ms},
+            {"needs_recovery", status.phase != Phase::normal},
+            {"open_runs", list_of(status.runs)},
             {"history_bytes", 0}};  // A frame that has been read is never kept: a replay computes it again.
   for (const char* list : {"machines", "nodes", "links", "inputs", "outputs", "events"}) json[list] = Json::array();
   for (const auto& [machine, pid, free_bytes, standing, needed_for, page] : status.machines) {
@@ -136,7 +169,7 @@ std::string to_json(const Status& status) {
                              {"peak", peak}});
   }
   for (const LogStatus& log : status.logs) json[log.is_feed ? "inputs" : "outputs"].push_back(to_json(status, log));
-  for (const auto& [unix_ms, kind, text] : status.events) {
+  for (const auto& [unix_ms, kind, text, run] : status.events) {
     constexpr std::array kKinds{"note", "failure", "recovery"};
     json["events"].push_back({{"unix_ms", unix_ms}, {"kind", kKinds.at(static_cast<int>(kind))}, {"text", text}});
   }
@@ -144,6 +177,7 @@ std::string to_json(const Status& status) {
 }
 
 std::string headline(const Status& status) {
+  if (status.phase != Phase::normal) return "the cluster waits to be recovered from its disks";
   if (status.run == 0) return "no graph has been submitted";
   return fmt::format("{}: {}, round {}", status.name,
                      status.state == RunState::stopped ? "stopped" : state_name(status), status.progress());

@@ -53,6 +53,16 @@ struct Holdback {
   TL_FIELDS(kind, name, reason)
 };
 
+struct RunSummary {
+  std::string name;
+  RunId run = 0;
+  RunState state = RunState::idle;
+  std::uint64_t bytes = 0;  // That its logs take, on all disks together.
+  Sequence submitted_at = 0;
+  TL_FIELDS(name, run, state, bytes, submitted_at)
+};
+
+// Of the machines, and of one run.
 struct Status {
   std::string name;
   RunId run = 0;
@@ -73,8 +83,11 @@ struct Status {
   std::vector<Event> events;          // The latest, oldest first.
   std::int64_t unix_ms = 0;           // When this was so, on the coordinator's clock.
   std::optional<Holdback> held_back_by;
+  Phase phase = Phase::normal;
+  std::vector<RunSummary> runs;  // Oldest first: those that are open, or for Verb::list all.
+  bool on_disks = false;         // The run has ended, its outputs are sealed, and the disks say so.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
-            nodes, links, logs, problems, cuts, events, unix_ms, held_back_by)
+            nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks)
 
   void check() const;
 
@@ -85,6 +98,10 @@ struct Status {
   std::size_t machines_up() const;
   std::size_t machines_down() const;  // Of those in service.
 };
+
+// For `tidelock runs`.
+std::string to_json(const std::vector<RunSummary>& runs);
+std::string to_text(const std::vector<RunSummary>& runs);
 
 std::string to_json(const Status& status);
 std::string to_text(const Status& status);

@@ -12,6 +12,6 @@ namespace tidelock {
 
 // Lowers the ceilings of abandoned tails, and forgets those that have been passed. They must be in etcd's plan already:
 // only then is a current report sure to have been made after they were abandoned.
-void follow_catch_up(Plan& plan, const Graph& graph, const FailureDetector& detector, const Progress& progress);
+void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress);
 
 }  // namespace tidelock

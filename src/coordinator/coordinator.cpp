@@ -1,49 +1,30 @@
 #include "coordinator/coordinator.hpp"
 
 #include <spdlog/spdlog.h>
-
 #include "coordinator/describe.hpp"
-#include "coordinator/maintenance.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
 namespace {
 constexpr Duration kPulsePeriod = 100ms;
-constexpr Duration kProgressPeriod = 1s;
 constexpr Duration kStorePatience = 2s;
 constexpr Duration kProposalRetry = 50ms;
-
-// Steering indexes by the numbers in a report. Until there is a graph to check them by, it counts as not yet made.
-void keep_to_graph(Report& report, const Graph* graph) {
-  if (graph == nullptr) return void(report.run = 0);
-  for (const NodeReport& node : report.nodes) well_formed(node.node < graph->nodes.size(), "an unknown node");
-  for (const LinkReport& link : report.links) well_formed(link.link < graph->links.size(), "an unknown link");
-  for (const Holding& holding : report.holdings) well_formed(holding.log < graph->log_count(), "an unknown log");
-  for (const auto& [feed, end] : report.fetched) well_formed(graph->is_feed(feed) && end < kForever, "an unknown feed");
-  // A stray snapshot is not the agent's doing, and it will drop it when it gets the answer to this.
-  std::erase_if(report.checkpoints, [](const StoredCut& stored) { return stored.cut >= kForever; });
-  for (StoredCut& cut : report.checkpoints)
-    std::erase_if(cut.nodes, [&](NodeId id) { return id >= graph->nodes.size(); });
-}
-
+constexpr Duration kWarmUp = 3s;
 }  // namespace
 
-Coordinator::Coordinator(Loop& loop, Network& network, Store& store, PlanHolder& holder, GraphCache& graphs,
-                         Incarnation presumed_dead, std::size_t most_plan_bytes)
+Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
+                         Incarnation presumed_dead)
     : loop_(loop),
       network_(network),
       store_(store),
       holder_(holder),
       graphs_(graphs),
-      room_(most_plan_bytes),
-      self_(holder.plan().coordinator.incarnation),
-      detector_(loop, holder.plan(), presumed_dead),
-      history_(loop, store),
-      note_(loop, store),
-      patches_({holder.revision(), holder.encoded_plan()}),
-      schedule_(loop, holder.plan()),
-      began_at_(loop.now()),
+      self_(map().coordinator.incarnation),
+      state_(loop, store, map(), presumed_dead),
+      patches_({map().sequence(), holder.encoded()}),
+      expected_(map().history.now()),
       store_heard_at_(loop.now()),
+      began_at_(loop.now()),
       steps_(loop, 25ms, [this] { step(); }),
       pulses_(loop, kPulsePeriod, [this] { pulse(); }) {
   spdlog::info("this machine now coordinates the cluster");
@@ -52,37 +33,40 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, PlanHolder&
     session.connection->on_message = [this, &session](const Message& message) { receive(session, message); };
   });
   sessions_.on_close = [this](const Session& session) {
-    if (session.machine) detector_.hung_up(session.machine->name, session.machine->incarnation);
+    if (session.machine) state_.detector.hung_up(session.machine->name, session.machine->incarnation);
   };
+  follow_runs();
   pulse();
 }
 
 Coordinator::~Coordinator() { network_.serve(Lane::control, nullptr); }
 
 void Coordinator::receive(Session& session, const Message& message) {
-  if (message.type == Report::kType) {
+  if (message.type != Request::kType) {
     well_formed(session.connection->may_write(), "a report under a read-only key");
-    return hear(session, expect<Report>(message));
+    if (message.type == Report::kType) return hear(session, expect<Report>(message));
+    state_.recovery.hear(expect<PlanOffer>(message));
+    return step_soon();
   }
   well_formed(session.connection->queued_bytes() == 0, "a client that does not read");
-  session.request = expect<Request>(message);
-  session.asked_at = loop_.now();
-  if (session.request->verb == Verb::status) return;  // The next step is soon enough, and serves all who ask.
-  if (session.connection->may_write()) return step_soon();
-  session.request.reset();
-  send(*session.connection, Answer{"this key is read-only"});
+  const auto request = expect<Request>(message);
+  if (!request.only_reads() && !session.connection->may_write()) return send(*session.connection, Answer{kReadOnlyKey});
+  session.request.emplace(loop_, state_, request);
+  if (request.verb != Verb::status) step_soon();  // For that, the next step is soon enough, and serves all who ask.
 }
 
 void Coordinator::hear(Session& session, Report report) {
-  if (report.run == holder_.plan().run) keep_to_graph(report, graphs_.get(holder_.plan().graph).get());
+  // It follows a map that etcd does not have. With no answer, it will look there, and find that out.
+  if (!map().history.includes(report.position)) return;
+  std::erase_if(report.runs, [&](const auto& run) { return !state_.runs.contains(run.first); });
+  for (auto& [id, run] : state_.runs) run.hear(report, graphs_.find(id).get());
   const Machine machine = report.machine;
   if (report.urgent) step_soon();
-  session.plan_sent = std::max(session.plan_sent, report.revision);
-  // A stranger counts only once it has seen the present plan. It may be a late message from an agent that has since
+  session.map_sent = std::max(session.map_sent, report.position.sequence);
+  // A stranger counts only once it has seen the present map. It may be a late message from an agent that has since
   // been restarted, and admitting that would throw out its successor.
-  if (report.revision < holder_.revision() && holder_.plan().has_other(machine)) return send_plan(session);
-  schedule_.hear(report);
-  if (!detector_.hear(std::move(report))) return;
+  if (report.position.sequence < map().sequence() && map().has_other(machine)) return send_map(session);
+  if (!state_.detector.hear(std::move(report))) return;
   if (!session.machine) {
     // An agent has one connection, so any other of its is dead, and its closing would say nothing.
     for (auto& [id, other] : sessions_) {
@@ -91,149 +75,162 @@ void Coordinator::hear(Session& session, Report report) {
   }
   session.machine = machine;
   session.owed_directive = true;
-  send_plan(session);
+  send_map(session);
 }
 
-void Coordinator::send_plan(Session& session) {
-  if (session.plan_sent >= holder_.revision() || session.connection->queued_bytes() > kMiB) return;
-  patches_.follow({holder_.revision(), holder_.encoded_plan()});
-  const auto [base, patch] = patches_.from(std::exchange(session.plan_sent, holder_.revision()));
-  send(*session.connection, PlanUpdate{session.plan_sent, base}, {patch});
+void Coordinator::send_map(Session& session) {
+  if (session.map_sent >= map().sequence() || session.connection->queued_bytes() > kMiB) return;
+  patches_.follow({map().sequence(), holder_.encoded()});
+  const auto [base, patch] = patches_.from(std::exchange(session.map_sent, map().sequence()));
+  send(*session.connection, MapUpdate{session.map_sent, base, map().revision}, {patch});
 }
 
-void Coordinator::on_new_plan() {
+void Coordinator::on_new_map() {
+  // It came from etcd, after a write whose answer was lost or overtaken.
+  if (std::exchange(expected_, map().history.now()) != expected_) state_.index.reload();
+  follow_runs();
   for (auto& [id, session] : sessions_) {
-    if (session.machine) send_plan(session);
+    if (session.machine) send_map(session);
   }
   step_soon();
+}
+
+void Coordinator::follow_runs() {
+  const auto is_steered = [&](RunId run) {
+    const Plan* plan = map().find(run);
+    return plan != nullptr && map().is_in_force(*plan) && plan->state != RunState::deleted;
+  };
+  std::erase_if(state_.runs, [&](const auto& run) { return !is_steered(run.first); });
+  for (const auto& [run, plan] : map().runs) {
+    if (is_steered(run)) state_.runs.try_emplace(run, loop_, store_, plan);
+  }
 }
 
 // Reports come in bursts, and one step can serve them all.
 void Coordinator::step_soon() {
   if (std::exchange(step_due_, true)) return;
-  loop_.after(holder_.plan().report_period() / 25, life_.guard([this] {
+  loop_.after(map().report_period() / 25, life_.guard([this] {
     step_due_ = false;
     step();
   }));
 }
 
-bool Coordinator::follow_graph(const Plan& plan) {
-  if (plan.run != steered_run_) run_.reset();
-  const auto graph = graphs_.get(plan.graph);
-  if (!run_ && graph && note_.inherited()) run_ = std::make_unique<RunSteering>(loop_, graph, *note_.inherited());
-  steered_run_ = plan.run;
-  return run_ != nullptr;
-}
-
 void Coordinator::step() {
-  const Plan& plan = holder_.plan();
-  if (plan.coordinator.incarnation != self_) return;
-  steps_.set_period(plan.report_period());
-  Plan next = plan;
-  for (const MachineId lost : detector_.update(next, holder_.revision())) {
-    next.halted |= std::ranges::count(next.placement, lost) > 0;
-  }
-  if (follow_graph(plan)) run_->steer(next, detector_);
-  room_.keep(next, plan, holder_.encoded_plan().size());
-  if (run_) history_.note_progress(plan, run_->graph(), run_->progress());
-  schedule_.update(plan, detector_.calling_roll(), run_ ? run_->progress().front() : 0);
+  if (map().coordinator.incarnation != self_) return;
+  steps_.set_period(map().report_period());
+  Proposal next{map()};
+  steer_runs(next, state_.detector.update(next));
+  if (state_.index.ready()) state_.recovery.steer(map(), next);
   direct_agents(next);
-  if (!warming_up(next)) answer_clients();
-  hand_over_if_better(next, detector_);
-
-  for (auto& [id, session] : sessions_) {
-    if (!session.request) continue;
-    const std::string refusal = is_maintenance(*session.request)
-                                    ? apply_maintenance(*session.request, next, detector_, run_.get())
-                                    : apply_request(*session.request, next);
-    if (refusal.empty()) continue;
-    session.request.reset();
-    send(*session.connection, Answer{refusal});
+  serve_clients(next);
+  if (state_.index.ready() && map().phase != Phase::suspended && next.phase == map().phase) {
+    state_.working_set.update(map(), next, [&](const Plan& plan) {
+      return examine(plan, RunReports(state_.detector, map(), plan.run), state_.find(plan.run));
+    });
   }
-  if (next != plan && !proposing_) propose(next);
+  if (map().phase == Phase::normal) hand_over_if_better(next, state_.detector);
+  if (static_cast<const ClusterMap&>(next) != map() && !proposing_) propose(std::move(next));
 }
 
-// `seen` is the plan with this step's changes, which etcd does not have yet.
-void Coordinator::direct_agents(const Plan& seen) {
-  const bool steering = run_ && !holder_.plan().placement.empty();
-  Directive directive{holder_.revision(), has_store()};
-  if (const auto age = schedule_.age()) directive.schedule_age_ns = age->count();
-  if (steering) directive.cuts = run_->cuts().directives();
+void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost) {
+  for (auto& [id, plan] : next.runs) {
+    const auto runs_nodes = [&plan = plan](MachineId machine) {
+      return std::ranges::count(plan.placement, machine) > 0;
+    };
+    plan.halted |= !plan.ended() && std::ranges::any_of(lost, runs_nodes);
+  }
+  for (auto& [id, run] : state_.runs) {
+    const Plan& plan = map().runs.at(id);
+    run.steer(plan, next.runs.at(id), graphs_.find(id), RunReports(state_.detector, next, id),
+              state_.detector.calling_roll());
+    if (const RunSteering* steering = run.steering())
+      state_.history.note_progress(plan, steering->graph(), steering->progress());
+  }
+}
+
+// `seen` is the map with this step's changes, which etcd does not have yet.
+void Coordinator::direct_agents(const ClusterMap& seen) {
   for (auto& [id, session] : sessions_) {
     if (!std::exchange(session.owed_directive, false) || !session.machine) continue;
-    if (steering) directive.orders = run_->cuts().orders(seen.find_machine(session.machine->name));
+    const MachineId machine = seen.find_machine(session.machine->name);
+    Directive directive{map().history.now(), has_store(), {}, state_.recovery.wanted_from(machine)};
+    for (const auto& [run, open] : state_.runs) {
+      directive.runs[run] = open.directive_for(machine, map().runs.at(run), RunReports(state_.detector, map(), run));
+    }
     send(*session.connection, directive);
   }
 }
 
 bool Coordinator::has_store() const { return loop_.now() - store_heard_at_ < kStorePatience; }
 
-// The note that a new coordinator inherits can be old, if etcd was away. Logs that reopen soon will give better counts.
-bool Coordinator::warming_up(const Plan& seen) const {
-  const auto closed = [](const LogLayout& log) { return log.tail.state != TailState::open; };
+// The counts that are inherited can be old, if etcd was away. The machines, and logs that reopen soon, give better
+// ones.
+bool Coordinator::can_describe(RunId run, const ClusterMap& seen) const {
+  const OpenRun* open = state_.find(run);
+  if (state_.detector.calling_roll() || (open != nullptr && open->steering() == nullptr)) return false;
+  if (open == nullptr || open->age() >= kWarmUp) return true;
+  const Plan& plan = map().runs.at(run);
+  const auto closed = [](const LogLayout& log) { return log.tail.is_being_sealed(); };
   // One that is reopening in this step has its count only once etcd has the new plan.
-  const bool any_closed = std::ranges::any_of(seen.logs, closed) || std::ranges::any_of(holder_.plan().logs, closed);
-  return detector_.calling_roll() || (loop_.now() - began_at_ < 3s && any_closed);
+  if (std::ranges::any_of(seen.runs.at(run).logs, closed) || std::ranges::any_of(plan.logs, closed)) return false;
+  return !plan.has_started() || (state_.index.ready() && has_read_disks(plan, RunReports(state_.detector, map(), run)));
 }
 
 // A status is never behind an acknowledgement that came before the question, since it waits for the next reports. Nor
 // is it ever behind an earlier status, even another coordinator's, since its counts go to etcd before it goes out.
-void Coordinator::answer_clients() {
-  const Plan& plan = holder_.plan();
-  if (plan.run != 0 && !run_) return;
-  std::vector<Task> answers;
-  std::optional<Buffer> answer;
+void Coordinator::serve_clients(Proposal& next) {
+  using Kind = RequestHandler::Outcome::Kind;
+  std::map<std::pair<RunId, bool>, std::vector<Session*>> served;
   for (auto& [id, session] : sessions_) {
-    if (!session.request || loop_.now() - session.asked_at < plan.report_period() * 5 / 4) continue;
-    const Request& request = *session.request;
-    if (request.verb == Verb::submit && request.submission != plan.submission) continue;
-    if (request.verb == Verb::stop && plan.run != 0 && !plan.ended()) continue;
-    if (is_maintenance(request) && !is_carried_out(request, plan)) continue;
-    if (request.verb == Verb::seal && run_) run_->force_seal(request.log, request.epoch);
-    if (!answer) answer = encode(Answer{{}, status()});
-    answers.emplace_back(
-        session.life.guard([to = session.connection.get(), bytes = *answer] { to->send(Answer::kType, bytes, {}); }));
-    session.request.reset();
+    if (!session.request) continue;
+    const auto [kind, reason] = session.request->apply(map(), next);
+    const Verb verb = session.request->request().verb;
+    if (kind == Kind::pending) continue;
+    if (kind != Kind::done || verb == Verb::open || verb == Verb::recover) {
+      send(*session.connection, kind == Kind::refused ? Answer{reason} : Answer{.failure = reason});
+      session.request.reset();
+    } else if (session.request->age() >= map().report_period() * 5 / 4 && can_describe(session.request->run(), next)) {
+      served[{session.request->run(), verb == Verb::list}].push_back(&session);
+    }
   }
-  if (answers.empty()) return;
-  const Task send_all = [answers] { std::ranges::for_each(answers, &Task::operator()); };
-  if (!run_ || !has_store()) return send_all();
-  note_.save(run_->progress(), send_all);
+  for (const auto& [question, sessions] : served) {
+    Status status = state_.status(map(), question.first, question.second);
+    status.unix_ms = loop_.unix_time() / 1ms;
+    std::vector<Task> answers;
+    for (const Buffer bytes = encode(Answer{{}, std::move(status)}); Session * session : sessions) {
+      answers.emplace_back(
+          session->life.guard([to = session->connection.get(), bytes] { to->send(Answer::kType, bytes, {}); }));
+      session->request.reset();
+    }
+    const Task send_all = [answers] { std::ranges::for_each(answers, &Task::operator()); };
+    OpenRun* run = state_.find(question.first);
+    run != nullptr&& has_store() ? run->save_progress(send_all) : send_all();
+  }
 }
 
-Status Coordinator::status() {
-  Status status = describe(holder_.plan(), detector_, run_.get(), schedule_.age().value_or(0ns));
-  if (auto problem = room_.problem()) status.problems.push_back(std::move(*problem));
-  status.events = history_.events();
-  status.unix_ms = loop_.unix_time() / 1ms;
-  return status;
-}
-
-void Coordinator::propose(const Plan& next) {
+void Coordinator::propose(Proposal next) {
   proposing_ = true;
-  const Buffer encoded = encode(next);
-  store_.put(kPlanKey, encoded, holder_.revision(), life_.guard([this, encoded](PutResult result, Revision revision) {
+  holder_.commit(std::move(next), life_.guard([this](const StoredMap* written, const std::vector<IndexEntry>& entries) {
     // Otherwise the next pulse finds out what etcd has.
-    if (result != PutResult::ok) return loop_.after(kProposalRetry, life_.guard([this] { proposing_ = false; }));
+    if (written == nullptr) return loop_.after(kProposalRetry, life_.guard([this] { proposing_ = false; }));
     proposing_ = false;
-    history_.note_decision(holder_.plan(), decode_plan(encoded));
-    holder_.learn({revision, encoded});
+    if (written->sequence() <= map().sequence()) return;
+    state_.history.note_decision(map(), *written);
+    state_.index.note_written(entries);
+    expected_ = written->history.now();
   }));
 }
 
 void Coordinator::pulse() {
   if (store_calls_ > 0) return;
-  if (!detector_.gives_way() || holder_.plan().machines.size() < 2 || loop_.now() - began_at_ < 1s) {
+  if (!state_.detector.gives_way() || map().machines.size() < 2 || loop_.now() - began_at_ < 1s) {
     ++store_calls_;
     store_.put(kPulseKey, {}, kAnyRevision, life_.guard([this](PutResult, Revision) { --store_calls_; }));
   }
-  if (run_ && loop_.now() - note_.saved_at() >= kProgressPeriod) note_.save(run_->progress());
   ++store_calls_;
-  store_.get(kPlanKey, holder_.revision(), life_.guard([this](const std::optional<Stored>& stored) {
+  holder_.refresh(life_.guard([this](bool answered) {
     --store_calls_;
-    if (!stored) return;
-    store_heard_at_ = loop_.now();
-    holder_.learn(*stored);
+    if (answered) store_heard_at_ = loop_.now();
   }));
 }
 

@@ -1,83 +1,63 @@
-// The agent that, for now, decides for the cluster. It compares the plan with what the agents report, writes the next
-// plan to etcd, and hands it round. It is on the path of no round, and any agent can take its place.
+// The agent that, for now, decides for the cluster. It compares the map with what the agents report, writes the next
+// map to etcd, and hands it round. It is on the path of no round, and any agent can take its place.
 #pragma once
 
-#include "coordinator/event_history.hpp"
-#include "coordinator/plan_patches.hpp"
-#include "coordinator/plan_room.hpp"
-#include "coordinator/progress_note.hpp"
-#include "coordinator/run_steering.hpp"
-#include "coordinator/schedule.hpp"
+#include "cluster/run_graphs.hpp"
+#include "coordinator/map_holder.hpp"
+#include "coordinator/map_patches.hpp"
+#include "coordinator/request_handler.hpp"
 #include "core/sessions.hpp"
 
 namespace tidelock {
 
-// The plan as this process knows it. It only ever moves forward.
-class PlanHolder {
- public:
-  virtual const Plan& plan() const = 0;
-  virtual Revision revision() const = 0;
-  virtual const Buffer& encoded_plan() const = 0;
-  // May destroy the coordinator, so it must be the last thing that one does.
-  virtual void learn(const Stored& stored) = 0;
-
- protected:
-  ~PlanHolder() = default;
-};
-
 class Coordinator {
  public:
-  Coordinator(Loop& loop, Network& network, Store& store, PlanHolder& holder, GraphCache& graphs,
-              Incarnation presumed_dead, std::size_t most_plan_bytes);
+  Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
+              Incarnation presumed_dead);
   ~Coordinator();
 
-  void on_new_plan();
+  void on_new_map();
 
  private:
   struct Session {
     ConnectionPtr connection;
     std::optional<Machine> machine;  // An agent's.
     bool owed_directive = false;
-    Revision plan_sent = kAbsent;
-    std::optional<Request> request;  // A client's.
-    Time asked_at{};
+    Sequence map_sent = 0;
+    std::optional<RequestHandler> request;  // A client's.
     Lifetime life;
   };
 
+  const StoredMap& map() const { return holder_.map(); }
   void receive(Session& session, const Message& message);
   void hear(Session& session, Report report);
-  void send_plan(Session& session);
+  void send_map(Session& session);
+  void follow_runs();
   void step_soon();
   void step();
-  bool follow_graph(const Plan& plan);
-  void propose(const Plan& next);
-  void direct_agents(const Plan& seen);
-  void answer_clients();
+  void steer_runs(Proposal& next, const std::vector<MachineId>& lost);
+  void direct_agents(const ClusterMap& seen);
+  void serve_clients(Proposal& next);
+  bool can_describe(RunId run, const ClusterMap& seen) const;
+  void propose(Proposal next);
   bool has_store() const;
-  bool warming_up(const Plan& seen) const;
-  Status status();
   void pulse();
 
   Loop& loop_;
   Network& network_;
   Store& store_;
-  PlanHolder& holder_;
-  GraphCache& graphs_;
-  PlanRoom room_;
+  MapHolder& holder_;
+  const RunGraphs& graphs_;
   Incarnation self_;
-  FailureDetector detector_;
-  EventHistory history_;
+  ClusterState state_;
   Sessions<Session> sessions_;
-  ProgressNote note_;
-  PlanPatches patches_;
-  Schedule schedule_;
-  std::unique_ptr<RunSteering> run_;
-  RunId steered_run_ = 0;
+  MapPatches patches_;
+  Position expected_;  // The map that the index is known to go with.
   bool proposing_ = false;
   bool step_due_ = false;
   int store_calls_ = 0;
-  Time began_at_;
   Time store_heard_at_;
+  Time began_at_;
   Ticker steps_;
   Ticker pulses_;
   Lifetime life_;

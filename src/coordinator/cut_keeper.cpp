@@ -10,13 +10,13 @@ constexpr Round kRetainedPerWindow = 3;
 constexpr std::size_t kMostRetained = 5;  // Trimming may lag far behind a short retention.
 
 // For each machine, the next one that can keep a second copy.
-std::vector<MachineId> buddies_of(const Plan& plan, const FailureDetector& detector) {
+std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports) {
   const auto count = static_cast<MachineId>(plan.machines.size());
   std::vector<MachineId> buddies(count, kNoMachine);
   for (MachineId id = 0; id < count; ++id) {
     for (MachineId step = 1; step < count && buddies[id] == kNoMachine; ++step) {
       const MachineId other = (id + step) % count;
-      if (detector.latest(other) != nullptr && detector.takes_work(other) && !detector.short_of_disk(other))
+      if (reports.latest(other) != nullptr && reports.takes_work(other) && !reports.short_of_disk(other))
         buddies[id] = other;
     }
   }
@@ -41,20 +41,25 @@ CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
   for (LogId log = 0; log < graph_->log_count(); ++log) parts_[shape_.part[graph_->log(log).node]].logs.push_back(log);
 }
 
-void CutKeeper::update(const Plan& plan, const FailureDetector& detector, const Progress& progress) {
-  gather(plan, detector);
-  const std::vector<MachineId> buddies = buddies_of(plan, detector);
+void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progress& progress) {
+  gather(plan, reports);
+  const std::vector<MachineId> buddies = buddies_of(plan, reports);
   orders_.clear();
   wants_rewind_ = false;
   for (PartId id = 0; id < parts_.size(); ++id) {
     Part& part = parts_[id];
     assess(part, plan, progress);
-    choose_retained(part, plan);
+    choose_retained(part, plan, plan.retained.empty() ? std::vector<Round>{} : plan.retained[id]);
     const bool measured = measure(part, plan, progress);
-    const Start start = start_of(id, plan, detector);
+    const Start start = start_of(id, plan, reports);
     wants_rewind_ |= start.lacks_snapshots;
-    part.directive.keep_from = start.restoring ? std::min(part.safe, start.cut) : part.safe;
-    if (plan.state != RunState::running) continue;
+    part.directive.keep_from = start.restoring && !plan.ended() ? std::min(part.safe, start.cut) : part.safe;
+    if (plan.state != RunState::running) {
+      part.directive.take.clear();
+      for (const Round cut : kept_cuts(part)) order(part, cut, plan, reports, buddies);
+      order(part, part.usable.value_or(0), plan, reports, buddies);
+      continue;
+    }
     CutSchedule& schedule = part.schedule;
     if (measured && !start.restoring && !plan.halted) {
       // No node will reach a cut before its start. The start's own snapshots may still need their second copies.
@@ -67,19 +72,19 @@ void CutKeeper::update(const Plan& plan, const FailureDetector& detector, const 
     // is known, the last generation's last cut would pass for one, and each rewind would lead to the next.
     const Round worth_a_rewind = std::max(start.cut, schedule.front() + schedule.rounds_in(4 * schedule.period()));
     wants_rewind_ |= schedule.on_track() && !start.restoring && part.usable > worth_a_rewind;
-    std::set wanted{start.restoring ? start.cut : 0, part.usable.value_or(0)};
+    std::set wanted{start.restoring ? start.cut : 0, part.usable.value_or(0), part.safe};
     wanted.insert(part.directive.take.begin(), part.directive.take.end());
     wanted.insert(part.directive.retained.begin(), part.directive.retained.end());
-    for (const Round cut : wanted) order(part, cut, plan, detector, buddies);
+    for (const Round cut : wanted) order(part, cut, plan, reports, buddies);
   }
 }
 
-CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const FailureDetector& detector) const {
+CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const RunReports& reports) const {
   const Part& part = parts_[id];
   Start start{.cut = plan.halted ? kForever : plan.cuts[id]};
   const auto snapshots = part.cuts.find(start.cut);
   for (const NodeId node : part.nodes) {
-    const Report* report = detector.latest(plan.placement[node]);
+    const RunReport* report = reports.latest(plan.placement[node]);
     if (report == nullptr || report->started != plan.generation) {
       start.restoring = true;
       const bool has_snapshot = start.cut == 0 || (snapshots != part.cuts.end() && snapshots->second.contains(node));
@@ -91,15 +96,15 @@ CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const FailureD
   return start;
 }
 
-void CutKeeper::gather(const Plan& plan, const FailureDetector& detector) {
+void CutKeeper::gather(const Plan& plan, const RunReports& reports) {
   for (Part& part : parts_) part.cuts.clear();
   for (MachineId machine = 0; machine < plan.machines.size(); ++machine) {
-    const Report* report = detector.latest(machine);
+    const RunReport* report = reports.latest(machine);
     if (report == nullptr) continue;
     for (const StoredCut& stored : report->checkpoints) {
       for (const NodeId node : stored.nodes) {
         parts_[shape_.part.at(node)].cuts[stored.cut][node].push_back(
-            {machine, stored.durable, detector.is_leaving(machine)});
+            {machine, stored.durable, reports.is_leaving(machine)});
       }
     }
   }
@@ -118,22 +123,25 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
   for (const auto& [cut, copies] : part.cuts) {
     if (copies.size() < part.nodes.size() || !logs_allow(cut)) continue;
     part.usable = cut;
-    const auto twice = [](const auto& node) { return std::ranges::count(node.second, true, &Copy::durable) >= 2; };
-    if (std::ranges::all_of(copies, twice)) part.safe = cut;
+    if (is_on_two_disks(part, copies)) part.safe = cut;
   }
 }
 
 // A log that has been trimmed can be run again only from a checkpoint, and the latest leaves nothing to run. So a few
-// older ones stay, spread over what is retained. They follow from what the machines have, and need no record.
-void CutKeeper::choose_retained(Part& part, const Plan& plan) {
+// older ones stay, spread over what is retained. Those in the plan stay even while some of their snapshots are away.
+void CutKeeper::choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded) {
   std::vector<Round>& retained = part.directive.retained;
   retained.clear();
-  if (plan.options.retain == kForever) return;
-  const Round spacing = plan.options.retain / kRetainedPerWindow + 1;
   Round next = 0;
   for (const LogId log : part.logs) next = std::max(next, plan.logs[log].trimmed);
+  if (plan.options.retain == kForever && next == 0) return;
+  const Round spacing = plan.options.retain / kRetainedPerWindow + 1;
+  std::set<Round> candidates(recorded.begin(), recorded.end());
   for (const auto& [cut, copies] : part.cuts) {
-    if (cut < next || cut > part.safe || copies.size() < part.nodes.size()) continue;
+    if (cut <= part.safe && copies.size() == part.nodes.size()) candidates.insert(cut);
+  }
+  for (const Round cut : candidates) {
+    if (cut < next) continue;
     retained.push_back(cut);
     next = cut + spacing;
   }
@@ -153,9 +161,9 @@ bool CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) 
   return true;
 }
 
-// A node's snapshot belongs on its machine and on that machine's buddy. If its own disk is full, the next one stands
-// in.
-void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const FailureDetector& detector,
+// A snapshot belongs on its node's machine, while there is one, and on that machine's buddy. If its own disk is full,
+// the next one stands in.
+void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const RunReports& reports,
                       const std::vector<MachineId>& buddies) {
   const auto found = part.cuts.find(cut);
   if (found == part.cuts.end()) return;
@@ -163,25 +171,73 @@ void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const Failu
   for (const auto& [node, copies] : found->second) {
     const auto durable = std::ranges::count(copies, true, &Copy::durable);
     if (durable == 0 && !complete) continue;  // Its machine is still gathering the bundle.
-    const MachineId machine = plan.placement[node];
-    const MachineId buddy = std::ranges::count_if(copies, &Copy::lasts) < 2 ? buddies[machine] : kNoMachine;
-    const MachineId stand_in = buddy != kNoMachine && detector.short_of_disk(machine) ? buddies[buddy] : kNoMachine;
+    const bool has_two = std::ranges::count_if(copies, &Copy::lasts) >= 2;
+    MachineId machine = plan.placement[node];
+    if (plan.ended() && !reports.takes_work(machine)) machine = buddies[machine];
+    if (machine == kNoMachine || (plan.ended() && has_two)) continue;
+    const MachineId buddy = has_two ? kNoMachine : buddies[machine];
+    const MachineId stand_in = buddy != kNoMachine && reports.short_of_disk(machine) ? buddies[buddy] : kNoMachine;
     for (const MachineId keeper : {machine, buddy, stand_in}) {
       const auto own = std::ranges::find(copies, keeper, &Copy::machine);
       if (keeper == kNoMachine || (own != copies.end() && own->durable)) continue;
-      orders_[{keeper, cut, copies[0].machine}].push_back(node);
+      std::vector<NodeId>& nodes = orders_[{keeper, cut, copies[0].machine}];
+      if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
     }
   }
 }
 
+std::vector<Round> CutKeeper::kept_cuts(const Part& part) {
+  std::vector<Round> cuts = part.directive.retained;
+  if (std::ranges::count(cuts, part.safe) == 0) cuts.push_back(part.safe);
+  std::erase_if(cuts, [&](Round cut) { return !part.cuts.contains(cut); });
+  return cuts;
+}
+
 bool CutKeeper::needs_leavers() const {
-  const auto at_risk = [](const auto& node) { return std::ranges::count_if(node.second, &Copy::lasts) < 2; };
+  const auto at_risk = [](const auto& node) {
+    return std::ranges::count_if(node.second, &Copy::lasts) < 2 && std::ranges::any_of(node.second, &Copy::leaving);
+  };
   return std::ranges::any_of(parts_, [&](const Part& part) {
-    const auto exposed = [&](Round cut) {
-      return part.cuts.contains(cut) && std::ranges::any_of(part.cuts.at(cut), at_risk);
-    };
-    return exposed(part.safe) || std::ranges::any_of(part.directive.retained, exposed);
+    std::vector<Round> cuts = kept_cuts(part);
+    if (part.safe == 0 && part.usable > 0) cuts.push_back(*part.usable);
+    return std::ranges::any_of(cuts, [&](Round cut) { return std::ranges::any_of(part.cuts.at(cut), at_risk); });
   });
+}
+
+bool CutKeeper::lacks_redundancy(const Plan& plan) const {
+  return std::ranges::any_of(parts_, [&](const Part& part) {
+    const bool trimmed = std::ranges::any_of(part.logs, [&](LogId log) { return plan.logs[log].trimmed > 0; });
+    const auto exposed = [&](Round cut) {
+      return !part.cuts.contains(cut) || !is_on_two_disks(part, part.cuts.at(cut));
+    };
+    return trimmed && (part.safe == 0 || std::ranges::any_of(part.directive.retained, exposed));
+  });
+}
+
+bool CutKeeper::is_on_two_disks(const Part& part, const Copies& copies) {
+  const auto twice = [](const auto& node) { return std::ranges::count(node.second, true, &Copy::durable) >= 2; };
+  return copies.size() == part.nodes.size() && std::ranges::all_of(copies, twice);
+}
+
+std::set<MachineId> CutKeeper::holders() const {
+  const bool leavers_count = needs_leavers();
+  std::set<MachineId> machines;
+  for (const Part& part : parts_) {
+    for (const auto& [cut, copies] : part.cuts) {
+      for (const auto& [node, of_node] : copies) {
+        for (const Copy& copy : of_node) {
+          if (leavers_count || !copy.leaving) machines.insert(copy.machine);
+        }
+      }
+    }
+  }
+  return machines;
+}
+
+std::vector<std::vector<Round>> CutKeeper::retained() const {
+  std::vector<std::vector<Round>> cuts;
+  for (const Part& part : parts_) cuts.push_back(part.directive.retained);
+  return cuts;
 }
 
 std::vector<CutDirective> CutKeeper::directives() const {

@@ -1,8 +1,9 @@
 // Asks for checkpoints, gets each snapshot onto two machines, and knows which cut a rewind can start from.
 //
-// None of this is in etcd: what the machines report having is the truth.
+// What the machines report having is the truth. The plan only lists the old checkpoints that are to be kept.
 #pragma once
 
+#include <set>
 #include "coordinator/cut_schedule.hpp"
 #include "coordinator/progress.hpp"
 
@@ -13,7 +14,7 @@ class CutKeeper {
   CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph);
   const CutShape& shape() const { return shape_; }
 
-  void update(const Plan& plan, const FailureDetector& detector, const Progress& progress);
+  void update(const Plan& plan, const RunReports& reports, const Progress& progress);
 
   // The latest cut that the part could start from now. Nothing if even its start has been trimmed away.
   std::optional<Round> usable(PartId part) const { return parts_[part].usable; }
@@ -25,6 +26,11 @@ class CutKeeper {
   bool wants_rewind() const { return wants_rewind_; }
   // Whether some cut that is kept would not be on two disks without the machines that are leaving.
   bool needs_leavers() const;
+  // Whether a part whose input has been trimmed has no checkpoint on two disks, or an old one that is kept has not.
+  bool lacks_redundancy(const Plan& plan) const;
+  // The machines that have what is kept. Those that are leaving count only while they are needed.
+  std::set<MachineId> holders() const;
+  std::vector<std::vector<Round>> retained() const;  // By part.
 
   std::vector<CutDirective> directives() const;
   std::vector<SnapshotOrder> orders(MachineId machine) const;
@@ -55,12 +61,14 @@ class CutKeeper {
     std::vector<Round> missed;     // Later cuts, of which some node heard too late.
   };
 
-  Start start_of(PartId id, const Plan& plan, const FailureDetector& detector) const;
-  void gather(const Plan& plan, const FailureDetector& detector);
+  Start start_of(PartId id, const Plan& plan, const RunReports& reports) const;
+  void gather(const Plan& plan, const RunReports& reports);
   void assess(Part& part, const Plan& plan, const Progress& progress) const;
-  static void choose_retained(Part& part, const Plan& plan);
+  static void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded);
+  static bool is_on_two_disks(const Part& part, const Copies& copies);
+  static std::vector<Round> kept_cuts(const Part& part);
   bool measure(Part& part, const Plan& plan, const Progress& progress) const;
-  void order(const Part& part, Round cut, const Plan& plan, const FailureDetector& detector,
+  void order(const Part& part, Round cut, const Plan& plan, const RunReports& reports,
              const std::vector<MachineId>& buddies);
 
   Loop& loop_;

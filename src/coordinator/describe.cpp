@@ -1,25 +1,26 @@
 #include "coordinator/describe.hpp"
 
 #include <fmt/format.h>
-
+#include <fmt/ranges.h>
 #include "coordinator/holdback.hpp"
-#include "coordinator/maintenance.hpp"
+#include "coordinator/log_steering.hpp"
+#include "log/record.hpp"
 
 namespace tidelock {
 namespace {
 
-void count_copies(const FailureDetector& detector, LogId log, const Segment& segment, LogStatus& status) {
+void count_copies(const RunReports& reports, LogId log, const Segment& segment, bool is_open, LogStatus& status) {
   const Rounds kept = segment.rounds.within({status.trimmed, status.committed});
   RoundSet once;
   RoundSet twice;
   for (const MachineId machine : segment.holders) {
-    const Report* report = detector.latest(machine);
+    const RunReport* report = reports.latest(machine);
     const Holding* holding = report == nullptr ? nullptr : report->holding(log);
     const RoundSet* copy = holding == nullptr ? nullptr : holding->copy_of(segment.epoch);
     if (copy == nullptr) continue;
     RoundSet has = *copy;
     // Both of an open pair have all that is committed, even if one's report is a moment older.
-    if (status.open && segment.rounds.end == kForever) has.add({holding->synced_end, kForever});
+    if (is_open) has.add({holding->synced_end, kForever});
     for (const Rounds run : has.runs()) {
       for (const Rounds other : once.runs()) twice.add(run.within(other));
     }
@@ -33,24 +34,49 @@ void count_copies(const FailureDetector& detector, LogId log, const Segment& seg
   if (!one.empty()) ++status.one_copy_segments;
 }
 
-void describe_log(const Plan& plan, const FailureDetector& detector, const RunSteering& run, LogId log,
-                  Status& status) {
+std::string names_of(const Plan& plan, const std::vector<MachineId>& ids) {
+  std::vector<std::string> names;
+  for (const MachineId id : ids) names.push_back(plan.machines[id].name);
+  return fmt::format("{}", fmt::join(names, " and "));
+}
+
+// Why the log's end is not known, if it is not.
+std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, const LogStatus& entry) {
+  const Tail& tail = plan.logs[log].tail;
+  if (const std::vector<MachineId> absent = reports.may_hide_end_of(tail); !absent.empty()) {
+    return fmt::format(
+        "is closed, since the disks of {} may have later rounds, and the recovery has not heard them; bring "
+        "them back, or see `tidelock recover --help`",
+        names_of(plan, absent));
+  }
+  if (tail.state != TailState::sealing) return {};
+  const auto is_up = [&](const Holder& holder) { return reports.copy_on(holder.machine, log, tail.epoch) != nullptr; };
+  const bool old = std::ranges::all_of(tail.pair, is_up) && !plan.can_vouch(tail.pair) &&
+                   entry.no_copy.end() == entry.committed && entry.committed > 0;
+  return fmt::format("is closed until {} can show where it ends{}; if they never will, see `tidelock seal --help`",
+                     names_of(plan, tail.members()), old ? ", as both have come back with old or empty disks" : "");
+}
+
+LogStatus describe_log(const Plan& plan, const RunReports& reports, const RunSteering& run, LogId log,
+                       std::vector<std::string>& problems) {
   const LogLayout& layout = plan.logs[log];
   const Tail& tail = layout.tail;
   // What an output has lost is made again, and what a feed has lost must be sent again.
   const Round shown = layout.is_feed ? run.progress().committed(log) : run.progress().logs[log].most();
-  LogStatus& entry = status.logs.emplace_back(LogStatus{.name = layout.name,
-                                                        .is_feed = layout.is_feed,
-                                                        .node = run.graph().log(log).node,
-                                                        .committed = shown,
-                                                        .trimmed = layout.trimmed,
-                                                        .open = tail.state == TailState::open,
-                                                        .machines = {tail.pair[0].machine, tail.pair[1].machine}});
+  LogStatus entry{.name = layout.name,
+                  .is_feed = layout.is_feed,
+                  .node = run.graph().log(log).node,
+                  .committed = shown,
+                  .trimmed = layout.trimmed,
+                  .open = tail.state == TailState::open || tail.is_final(),
+                  .machines = tail.members()};
+  if (tail.state == TailState::idle && !layout.sealed.empty()) entry.machines = layout.sealed.back().holders;
   entry.epoch = run.progress().logs[log].epoch;
-  for (const Segment& segment : layout.sealed) count_copies(detector, log, segment, entry);
-  count_copies(detector, log, {tail.epoch, {tail.first, kForever}, tail.holders()}, entry);
+  for (const Segment& segment : layout.sealed) count_copies(reports, log, segment, false, entry);
+  count_copies(reports, log, {tail.epoch, {tail.first, kForever}, tail.holders()}, tail.state == TailState::open,
+               entry);
 
-  const auto problem = [&](const std::string& text) { status.problems.push_back(layout.title() + " " + text); };
+  const auto problem = [&](const std::string& text) { problems.push_back(layout.title() + " " + text); };
   if (!layout.lost.empty()) {
     problem("has lost both copies of rounds " + layout.lost.to_string());
   } else if (!entry.no_copy.empty()) {
@@ -59,93 +85,144 @@ void describe_log(const Plan& plan, const FailureDetector& detector, const RunSt
     problem("has only one copy of rounds " + entry.one_copy.to_string());
   }
   for (const Abandoned& old : layout.abandoned) {
-    problem(fmt::format("is catching up with what {} and {} may have saved, {}",
-                        plan.machines[old.pair[0].machine].name, plan.machines[old.pair[1].machine].name,
+    problem(fmt::format("is catching up with what {} may have saved, {}",
+                        names_of(plan, {old.pair[0].machine, old.pair[1].machine}),
                         old.ceiling == kForever ? "which only they can tell; see `tidelock seal --help`"
                                                 : fmt::format("at most {} rounds", old.ceiling)));
   }
-  if (tail.state != TailState::sealing) return;
-  const auto is_up = [&](const Holder& holder) { return detector.copy_on(holder.machine, log, tail.epoch) != nullptr; };
-  const bool old = std::ranges::all_of(tail.pair, is_up) && !plan.can_vouch(tail.pair) && entry.no_copy.end() == shown;
-  problem(
-      fmt::format("is closed until {} and {} can show where it ends{}; if they never will, see `tidelock seal --help`",
-                  plan.machines[tail.pair[0].machine].name, plan.machines[tail.pair[1].machine].name,
-                  old && shown > 0 ? ", as both have come back with old or empty disks" : ""));
+  // The seal that ends every run is no news.
+  const bool routine = plan.ended() && plan.is_present(tail.pair[0]) && plan.is_present(tail.pair[1]);
+  if (const std::string why = why_closed(plan, reports, log, entry); !why.empty() && !routine) problem(why);
+  return entry;
 }
 
-void describe_disk(const FailureDetector& detector, MachineId id, const std::string& name, Status& status) {
-  if (detector.short_of_disk(id)) status.problems.push_back(fmt::format("the disk of machine {} is full", name));
-  if (!detector.is_alive(id) && !detector.hung_disks().set_aside().contains(id)) return;
-  if (const Duration wait = detector.last_words(name)->disk_wait(); wait >= HungDisks::kLeastPatience) {
-    status.problems.push_back(fmt::format("the disk of machine {} has not answered for {} s", name, wait / 1s));
+// Of all that it takes to resume the run, beyond its logs.
+void describe_the_rest(const Plan& plan, const RunReports& reports, const CutKeeper& cuts,
+                       std::vector<std::string>& problems) {
+  bool usable = true;
+  for (PartId part = 0; part < cuts.shape().parts; ++part) usable &= cuts.usable(part).has_value();
+  if (!usable && (plan.halted || plan.ended())) {
+    problems.emplace_back("no machine that is up has a checkpoint, and the input before it has been trimmed");
+  } else if (cuts.lacks_redundancy(plan)) {
+    problems.emplace_back("a checkpoint that stands in for trimmed input is not on two disks");
   }
+  if (reports.saves(1).done < 2) problems.emplace_back("the run's graph and plan are not on two disks");
 }
 
-void describe_run(const Plan& plan, const FailureDetector& detector, const RunSteering& run, Status& status) {
+void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteering& run, Status& status) {
   const Graph& graph = run.graph();
   const Progress& progress = run.progress();
   status.started = !plan.halted;
   for (NodeId node = 0; node < graph.nodes.size(); ++node) {
+    const std::string& name = graph.nodes[node].name;
     NodeReport report = progress.nodes[node];
     status.started &= report.generation == plan.generation;
     report.round = progress.furthest[node];
     report.processes = progress.processes[node];
-    if (detector.latest(plan.placement[node]) == nullptr) report.pid = 0;
-    if (report.frozen) status.problems.push_back(fmt::format("node {} is frozen", graph.nodes[node].name));
-    status.nodes.push_back({graph.nodes[node].name, plan.placement[node], report});
+    if (reports.latest(plan.placement[node]) == nullptr) report.pid = 0;
+    if (report.frozen && !plan.ended()) status.problems.push_back(fmt::format("node {} is frozen", name));
+    if (report.deaths > 0 && !plan.ended()) {
+      status.problems.push_back(
+          fmt::format("node {} has died {} times without getting further, and its restarts are backing "
+                      "off; its machine may be short of memory",
+                      name, report.deaths));
+    }
+    status.nodes.push_back({name, plan.placement[node], report});
   }
   for (LinkId link = 0; link < graph.links.size(); ++link) {
     status.links.push_back({graph.links[link], progress.occupancies[link], progress.peaks[link]});
-  }
-  for (LogId log = 0; log < plan.logs.size(); ++log) describe_log(plan, detector, run, log, status);
-  status.held_back_by = find_holdback(graph, run.cuts().shape(), status, plan.report_period());
-  status.cuts = run.cuts().directives();
-  status.checkpoint = kForever;
-  for (PartId part = 0; part < run.cuts().shape().parts; ++part) {
-    status.checkpoint = std::min(status.checkpoint, run.cuts().safe(part));
-    if (plan.halted && !plan.ended() && !run.cuts().usable(part)) {
-      status.problems.emplace_back("no machine that is up has a checkpoint, and the input before it has been trimmed");
-    }
   }
 }
 
 }  // namespace
 
-Status describe(const Plan& plan, const FailureDetector& detector, const RunSteering* run, Duration schedule_age) {
-  Status status{.run = plan.run,
-                .state = plan.state,
-                .failure = plan.failure,
-                .options = plan.options,
-                .coordinator = plan.coordinator.name,
-                .generation = plan.generation};
-  const double due = std::max(0.0, to_seconds(schedule_age) * plan.options.clock.rate);
+void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& run, Status& status) {
+  const double due = std::max(0.0, to_seconds(run.schedule_age()) * plan.options.clock.rate);
   status.scheduled = static_cast<Round>(std::min(due, static_cast<double>(plan.options.rounds)));
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    MachineStatus& entry = status.machines.emplace_back(MachineStatus{plan.machines[id]});
-    const std::string& name = entry.machine.name;
-    entry.machine.up = detector.is_alive(id);
-    if (const Report* report = detector.last_words(name))
-      std::tie(entry.pid, entry.free_bytes, entry.page) = std::tie(report->pid, report->free_bytes, report->page);
-    entry.standing = plan.standing(id);
-    if (entry.standing == Standing::drained) entry.needed_for = needed_for(id, plan, detector, run);
-    if (!entry.machine.up && entry.standing == Standing::in_service)
-      status.problems.push_back(fmt::format("machine {} is down", name));
-    if (const auto& aside = detector.partitions().set_aside();
-        aside.contains(id) && aside.at(id) < plan.machines.size()) {
-      status.problems.push_back(
-          fmt::format("machine {} is set aside while it is cut off from {}", name, plan.machines[aside.at(id)].name));
+    const RunReport* report = reports.latest(id);
+    if (report == nullptr || report->shortage.empty()) continue;
+    status.problems.push_back(
+        fmt::format("machine {} keeps trying to run its nodes: {}", plan.machines[id].name, report->shortage));
+  }
+  const std::size_t wanted = plan.state == RunState::starting ? std::max(plan.options.machines, 2U) : 2;
+  if (reports.alive() < wanted)
+    status.problems.push_back(fmt::format("waiting for {} machines; {} up", wanted, reports.alive()));
+  if (run.steering() == nullptr || !plan.has_started()) return;
+
+  const RunSteering& steering = *run.steering();
+  const CutKeeper& cuts = steering.cuts();
+  describe_nodes(plan, reports, steering, status);
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    status.logs.push_back(describe_log(plan, reports, steering, log, status.problems));
+    status.logs.back().trimmed = run.trimmed(plan, log);
+  }
+  describe_the_rest(plan, reports, cuts, status.problems);
+  status.held_back_by = find_holdback(steering.graph(), cuts.shape(), status, plan.report_period());
+  status.cuts = cuts.directives();
+  status.checkpoint = kForever;
+  for (PartId part = 0; part < cuts.shape().parts; ++part)
+    status.checkpoint = std::min(status.checkpoint, cuts.safe(part));
+}
+
+std::uint64_t bytes_of(const Plan& plan, const OpenRun* run) {
+  const Progress* progress = run != nullptr && run->steering() != nullptr ? &run->steering()->progress() : nullptr;
+  std::uint64_t bytes = 0;
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const LogLayout& layout = plan.logs[log];
+    const Round end = progress != nullptr && log < progress->logs.size() ? progress->committed(log) : layout.tail.first;
+    bytes +=
+        2 * Rounds{layout.trimmed, end}.count() * RecordFormat(plan.run, log, 0, layout.frame_bytes).record_bytes();
+  }
+  return bytes;
+}
+
+bool has_read_disks(const Plan& plan, const RunReports& reports) {
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    for (const Segment& segment : plan.logs[log].sealed) {
+      const auto is_reading = [&](MachineId id) {
+        return plan.machines[id].up && reports.copy_on(id, log, segment.epoch) == nullptr;
+      };
+      if (std::ranges::any_of(segment.holders, is_reading)) return false;
     }
-    describe_disk(detector, id, name, status);
-    if (const Report* report = detector.latest(id); report != nullptr && !report->shortage.empty())
-      status.problems.push_back(fmt::format("machine {} keeps trying to run its nodes: {}", name, report->shortage));
   }
-  if (const std::size_t wanted = plan.state == RunState::starting ? std::max(plan.options.machines, 2U) : 2;
-      detector.alive() < wanted && plan.run != 0) {
-    status.problems.push_back(fmt::format("waiting for {} machines; {} up", wanted, detector.alive()));
+  return reports.all_in() && reports.saves(1).awaited == 0;
+}
+
+bool is_redundant(const Plan& plan, const RunReports& reports, const OpenRun* run) {
+  if (run == nullptr || run->steering() == nullptr) return false;
+  std::vector<std::string> problems;
+  for (LogId log = 0; log < plan.logs.size(); ++log) describe_log(plan, reports, *run->steering(), log, problems);
+  describe_the_rest(plan, reports, run->steering()->cuts(), problems);
+  return problems.empty();
+}
+
+Checkup examine(const Plan& plan, const RunReports& reports, const OpenRun* run) {
+  Checkup checkup{
+      .sound = reports.saves(plan.version.sequence).enough(), .scrubbed = true, .bytes = bytes_of(plan, run)};
+  if (!plan.has_started()) return checkup;
+  for (const LogLayout& log : plan.logs) {
+    for (const MachineId id : log.tail.holders()) checkup.holders.insert(id);
+    for (const Segment& segment : log.sealed) checkup.holders.insert(segment.holders.begin(), segment.holders.end());
+    checkup.sound &= log.tail.is_final() &&
+                     std::ranges::all_of(log.sealed, [](const Segment& each) { return each.holders.size() == 2; });
   }
-  if (run != nullptr) status.name = run->graph().name;
-  if (run != nullptr && !plan.placement.empty()) describe_run(plan, detector, *run, status);
-  return status;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const RunReport* report = reports.latest(id);
+    checkup.scrubbed &= !plan.machines[id].up || (report != nullptr && report->scrubbed);
+    if (report == nullptr) continue;
+    checkup.in_use |= report->in_use;
+    checkup.sound &= releases_for(id, plan, reports).empty();
+    checkup.progress += report->checkpoints.size();
+    for (const Holding& holding : report->holdings) {
+      for (const EpochCopy& copy : holding.copies) checkup.progress += copy.rounds.count();
+    }
+  }
+  if (run != nullptr && run->steering() != nullptr) checkup.holders.merge(run->steering()->cuts().holders());
+  const auto stays = [&](MachineId id) { return reports.takes_work(id); };
+  checkup.sound &=
+      is_redundant(plan, reports, run) && reports.all_current() && std::ranges::all_of(checkup.holders, stays);
+  return checkup;
 }
 
 }  // namespace tidelock

@@ -26,25 +26,38 @@ EventHistory::EventHistory(Loop& loop, Store& store)
   keep_stored();
 }
 
-void EventHistory::note_decision(const Plan& before, const Plan& after) {
+void EventHistory::note_decision(const ClusterMap& before, const ClusterMap& after) {
   note_machines(before, after);
-  if (after.run != before.run) {
-    reopened_.clear();
-    processes_.clear();
-    rewound_at_.reset();
+  if (before.phase == Phase::recovering && after.phase == Phase::normal) {
+    add(Event::Kind::recovery, "the records have been rebuilt from the disks");
   }
-  note_logs(before, after);
-  if (after.generation == 1 && before.generation != 1) add(Event::Kind::note, "the graph starts");
-  if (after.generation > 1 && after.generation != before.generation) {
-    add(Event::Kind::note, fmt::format("the graph rewinds to round {}", std::ranges::min(after.cuts)));
-    rewound_at_ = rewound_at_.value_or(loop_.now());
+  std::erase_if(runs_, [&](const auto& run) { return !after.runs.contains(run.first); });
+  for (const auto& [run, plan] : after.runs) {
+    if (before.runs.contains(run) && after.phase == Phase::normal) note_run(before.runs.at(run), plan);
   }
-  if (!after.ended() || before.ended()) return;
-  if (after.failure.empty()) return add(Event::Kind::note, "the observation has ended");
-  add(Event::Kind::failure, "the observation has ended: " + after.failure);
 }
 
-void EventHistory::note_machines(const Plan& before, const Plan& after) {
+void EventHistory::note_run(const Plan& before, const Plan& after) {
+  note_logs(before, after);
+  if (after.generation == 1 && before.generation != 1) add(Event::Kind::note, "the graph starts", &after);
+  if (after.generation > 1 && after.generation != before.generation) {
+    add(Event::Kind::note, fmt::format("the graph rewinds to round {}", std::ranges::min(after.cuts)), &after);
+    runs_[after.run].rewound_at = runs_[after.run].rewound_at.value_or(loop_.now());
+  }
+  if (after.state == RunState::deleted && before.state != after.state)
+    add(Event::Kind::note, "run " + after.name + " was deleted");
+  if (!after.ended() || before.ended()) return;
+  if (after.failure.empty()) return add(Event::Kind::note, "the observation has ended", &after);
+  add(Event::Kind::failure, "the observation has ended: " + after.failure, &after);
+}
+
+std::vector<Event> EventHistory::events(RunId run) const {
+  std::vector<Event> events = events_;
+  std::erase_if(events, [&](const Event& event) { return event.run != 0 && event.run != run; });
+  return events;
+}
+
+void EventHistory::note_machines(const ClusterRecord& before, const ClusterRecord& after) {
   std::vector<std::string> joined, lost, back;
   for (MachineId id = 0; id < after.machines.size(); ++id) {
     const Machine& now = after.machines[id];
@@ -66,48 +79,53 @@ void EventHistory::note_logs(const Plan& before, const Plan& after) {
   bool all_open = true;
   for (LogId log = 0; log < std::min(before.logs.size(), after.logs.size()); ++log) {
     const Tail& tail = after.logs[log].tail;
-    all_open &= tail.state == TailState::open;
-    if (tail.epoch == before.logs[log].tail.epoch) continue;
-    reopened_.insert(after.logs[log].name);
+    all_open &= !tail.is_being_sealed();
+    if (tail.epoch == before.logs[log].tail.epoch || tail.state != TailState::open) continue;
+    runs_[after.run].reopened.insert(after.logs[log].name);
     spdlog::info("{} goes on from round {} on {} and {}", after.logs[log].title(), tail.first,
                  after.machines[tail.pair[0].machine].name, after.machines[tail.pair[1].machine].name);
   }
-  if (!all_open || reopened_.empty()) return;
-  add(Event::Kind::recovery, list_of("log", {reopened_.begin(), reopened_.end()}) + " reopened on two machines");
-  reopened_.clear();
+  if (!all_open || runs_[after.run].reopened.empty()) return;
+  add(Event::Kind::recovery,
+      list_of("log", {runs_[after.run].reopened.begin(), runs_[after.run].reopened.end()}) +
+          " reopened on two machines",
+      &after);
+  runs_[after.run].reopened.clear();
 }
 
 void EventHistory::note_progress(const Plan& plan, const Graph& graph, const Progress& progress) {
   if (plan.state != RunState::running || progress.nodes.empty()) return;
   note_deaths(plan, graph, progress);
-  if (!rewound_at_ || plan.halted) return;
+  Watched& watched = runs_[plan.run];
+  if (!watched.rewound_at || plan.halted) return;
   for (NodeId node = 0; node < progress.nodes.size(); ++node) {
     const NodeReport& report = progress.nodes[node];
     if (report.generation != plan.generation || report.round < progress.furthest[node]) return;
   }
-  const double took_s = to_seconds(loop_.now() - *std::exchange(rewound_at_, std::nullopt));
-  add(Event::Kind::recovery, fmt::format("every node is back where it was, {:.2f} s after the rewind", took_s));
+  const double took_s = to_seconds(loop_.now() - *std::exchange(watched.rewound_at, std::nullopt));
+  add(Event::Kind::recovery, fmt::format("every node is back where it was, {:.2f} s after the rewind", took_s), &plan);
 }
 
 // A process that dies is replaced at once, so its death shows as a missing pid or as one process more.
 void EventHistory::note_deaths(const Plan& plan, const Graph& graph, const Progress& progress) {
-  processes_.resize(progress.nodes.size());
+  Watched& watched = runs_[plan.run];
+  watched.processes.resize(progress.nodes.size());
   std::vector<std::string> dead;
   for (NodeId node = 0; node < progress.nodes.size(); ++node) {
     const NodeReport& report = progress.nodes[node];
     const std::uint32_t needed = report.processes + (report.pid == 0 && report.processes > 0 ? 1 : 0);
     // Those that start during a rewind have merely moved, or have lost their machine, which has been told.
-    const bool was_running = processes_[node] > 0 && report.generation == plan.generation;
-    if (was_running && (!rewound_at_ || report.pid == 0) && needed > processes_[node])
+    const bool was_running = watched.processes[node] > 0 && report.generation == plan.generation;
+    if (was_running && (!watched.rewound_at || report.pid == 0) && needed > watched.processes[node])
       dead.push_back(graph.nodes[node].name);
-    processes_[node] = std::max(processes_[node], needed);
+    watched.processes[node] = std::max(watched.processes[node], needed);
   }
-  if (!dead.empty()) add(Event::Kind::failure, list_of("node", dead) + " died");
+  if (!dead.empty()) add(Event::Kind::failure, list_of("node", dead) + " died", &plan);
 }
 
-void EventHistory::add(Event::Kind kind, std::string text) {
-  spdlog::info("{}", text);
-  events_.push_back({loop_.unix_time() / 1ms, kind, std::move(text)});
+void EventHistory::add(Event::Kind kind, std::string text, const Plan* plan) {
+  spdlog::info("{}{}", plan == nullptr ? "" : plan->name + ": ", text);
+  events_.push_back({loop_.unix_time() / 1ms, kind, std::move(text), plan == nullptr ? 0 : plan->run});
   drop_oldest(events_);
   unsaved_ = true;
 }

@@ -17,24 +17,29 @@ class EventHistory {
 
   EventHistory(Loop& loop, Store& store);
 
-  void note_decision(const Plan& before, const Plan& after);
+  void note_decision(const ClusterMap& before, const ClusterMap& after);
   void note_progress(const Plan& plan, const Graph& graph, const Progress& progress);
-  // Oldest first.
-  const std::vector<Event>& events() const { return events_; }
+  // Of the machines and of that run, oldest first.
+  std::vector<Event> events(RunId run) const;
 
  private:
-  void note_machines(const Plan& before, const Plan& after);
+  struct Watched {
+    std::vector<std::uint32_t> processes;  // By node: how many it is known to have needed.
+    std::optional<Time> rewound_at;        // Until every node is back where it was.
+    std::set<std::string> reopened;        // Logs, to be told of together once none is closed.
+  };
+
+  void note_machines(const ClusterRecord& before, const ClusterRecord& after);
+  void note_run(const Plan& before, const Plan& after);
   void note_logs(const Plan& before, const Plan& after);
   void note_deaths(const Plan& plan, const Graph& graph, const Progress& progress);
-  void add(Event::Kind kind, std::string text);
+  void add(Event::Kind kind, std::string text, const Plan* plan = nullptr);
   void keep_stored();
 
   Loop& loop_;
   Store& store_;
   std::vector<Event> events_;
-  std::vector<std::uint32_t> processes_;  // By node: how many it is known to have needed.
-  std::optional<Time> rewound_at_;        // Until every node is back where it was.
-  std::set<std::string> reopened_;        // Logs, to be told of together once none is closed.
+  std::map<RunId, Watched> runs_;
   bool loaded_ = false;
   bool unsaved_ = false;
   bool calling_ = false;

@@ -6,15 +6,15 @@ namespace tidelock {
 namespace {
 
 // By node: how many rounds it has surely run, or for an input node been given.
-std::vector<Round> rounds_seen(const Plan& plan, const Graph& graph, const CutShape& shape,
-                               const FailureDetector& detector, const Progress& progress) {
+std::vector<Round> rounds_seen(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports,
+                               const Progress& progress) {
   std::vector<Round> seen = progress.furthest;
   const auto note = [&](NodeId node, Round rounds) { seen[node] = std::max(seen[node], rounds); };
   for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
     note(graph.log(log).node, progress.logs[log].most());
   }
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    const Report* report = detector.latest(id);
+    const RunReport* report = reports.latest(id);
     if (report == nullptr) continue;
     for (const auto& [feed, end] : report->fetched) note(graph.log(feed).node, end);
     for (const StoredCut& stored : report->checkpoints) {
@@ -47,26 +47,25 @@ void spread_upstream(const Graph& graph, std::vector<Round>& rounds) {
 
 }  // namespace
 
-void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape, const FailureDetector& detector,
+void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports,
                     Progress& progress) {
   std::vector<Round> rounds;
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
-    if (plan.can_vouch(plan.logs[feed].tail.pair)) continue;
-    if (rounds.empty()) spread_upstream(graph, rounds = rounds_seen(plan, graph, shape, detector, progress));
+    if (plan.logs[feed].tail.is_final() || plan.can_vouch(plan.logs[feed].tail.pair)) continue;
+    if (rounds.empty()) spread_upstream(graph, rounds = rounds_seen(plan, graph, shape, reports, progress));
     progress.logs[feed].committed = std::max(progress.committed(feed), rounds[graph.log(feed).node]);
   }
 }
 
-bool all_evidence_is_in(const Plan& plan, const FailureDetector& detector) {
-  for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    if (plan.machines[id].up && detector.current(id) == nullptr) return false;
-  }
+bool all_evidence_is_in(const Plan& plan, const RunReports& reports) {
+  if (!reports.all_current()) return false;
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const Tail& tail = plan.logs[log].tail;
     const auto still_reading = [&](const Holder& holder) {
-      return plan.machines[holder.machine].up && detector.copy_on(holder.machine, log, tail.epoch) == nullptr;
+      return plan.machines[holder.machine].up && reports.copy_on(holder.machine, log, tail.epoch) == nullptr;
     };
-    if (!plan.logs[log].is_feed && std::ranges::any_of(tail.pair, still_reading)) return false;
+    if (plan.logs[log].is_feed || tail.state == TailState::idle) continue;
+    if (std::ranges::any_of(tail.pair, still_reading)) return false;
   }
   return true;
 }

@@ -10,10 +10,10 @@
 namespace tidelock {
 
 // Raises the marks of the feeds that have lost both of their holders' processes.
-void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape, const FailureDetector& detector,
+void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports,
                     Progress& progress);
 
 // Whether every machine that is up has seen the present plan, and has read what its disk holds of the outputs.
-bool all_evidence_is_in(const Plan& plan, const FailureDetector& detector);
+bool all_evidence_is_in(const Plan& plan, const RunReports& reports);
 
 }  // namespace tidelock

@@ -10,15 +10,17 @@ constexpr Duration kSettlingTime = 3s;
 constexpr Duration kFullDiskMemory = 3s;
 
 // A report may be equally late in a cluster of any size.
-Duration least_patience(const Plan& plan) { return std::max(plan.report_period() + 475ms, 4 * plan.report_period()); }
+Duration least_patience(const ClusterRecord& cluster) {
+  return std::max(cluster.report_period() + 475ms, 4 * cluster.report_period());
+}
 
 }  // namespace
 
-FailureDetector::FailureDetector(Loop& loop, const Plan& plan, Incarnation presumed_dead)
+FailureDetector::FailureDetector(Loop& loop, const ClusterRecord& cluster, Incarnation presumed_dead)
     : loop_(loop),
       presumed_dead_(presumed_dead),
-      report_period_(plan.report_period()),
-      least_patience_(least_patience(plan)),
+      report_period_(cluster.report_period()),
+      least_patience_(least_patience(cluster)),
       patience_(least_patience_),
       patience_changed_at_(loop.now()),
       roll_call_ends_(loop.now() + 2 * least_patience_),
@@ -73,47 +75,46 @@ void FailureDetector::allow_for_own_pause() {
   }
 }
 
-std::vector<MachineId> FailureDetector::update(Plan& plan, Revision revision) {
+std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   allow_for_own_pause();
   const Time now = loop_.now();
-  report_period_ = plan.report_period();
-  least_patience_ = least_patience(plan);
+  report_period_ = cluster.report_period();
+  least_patience_ = least_patience(cluster);
   if (now - patience_changed_at_ > kPatienceHalfLife)
     std::tie(patience_, patience_changed_at_) = std::pair(patience_ / 2, now);
   patience_ = std::max(patience_, least_patience_);
-  run_ = plan.run;
-  revision_ = revision;
+  sequence_ = cluster.sequence();
 
   std::map<std::string_view, MachineId> ids;
-  plan.machines.reserve(plan.machines.size() + members_.size());  // The names must not move.
-  for (MachineId id = 0; id < plan.machines.size(); ++id) ids[plan.machines[id].name] = id;
-  by_id_.assign(plan.machines.size(), nullptr);
+  cluster.machines.reserve(cluster.machines.size() + members_.size());  // The names must not move.
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) ids[cluster.machines[id].name] = id;
+  by_id_.assign(cluster.machines.size(), nullptr);
   alive_ = 0;
   for (auto& [name, member] : members_) {
     // A late report may have slipped in while its sender's successor was being written to etcd.
     const Machine& sender = member.report.machine;
-    const bool ghost =
-        member.report.revision < revision && replaced_.contains(sender.incarnation) && plan.has_other(sender);
+    const bool ghost = member.report.position.sequence < sequence_ && replaced_.contains(sender.incarnation) &&
+                       cluster.has_other(sender);
     member.written_off = ghost || !lives(member);
     if (member.written_off) continue;
     ++alive_;
     if (const auto known = ids.find(name); known != ids.end()) {
       by_id_[known->second] = &member;
     } else {
-      plan.machines.push_back(member.report.machine);
+      cluster.machines.push_back(member.report.machine);
       by_id_.push_back(&member);
     }
   }
-  count_heads(plan);
-  hung_disks_.update(plan, reports(), now);
-  for (const MachineId id : hung_disks_.set_aside()) set_aside(id, plan);
-  partitions_.update(plan, reports(), now);
-  for (const auto& [id, peer] : partitions_.set_aside()) set_aside(id, plan);
+  count_heads(cluster);
+  hung_disks_.update(cluster, reports(), now);
+  for (const MachineId id : hung_disks_.set_aside()) set_aside(id, cluster);
+  partitions_.update(cluster, reports(), now);
+  for (const auto& [id, peer] : partitions_.set_aside()) set_aside(id, cluster);
 
   std::vector<MachineId> lost;
   calling_roll_ = false;
-  for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    Machine& machine = plan.machines[id];
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    Machine& machine = cluster.machines[id];
     if (by_id_[id] != nullptr) {
       if (machine.incarnation != by_id_[id]->report.machine.incarnation) {
         lost.push_back(id);
@@ -130,18 +131,19 @@ std::vector<MachineId> FailureDetector::update(Plan& plan, Revision revision) {
       lost.push_back(id);
     }
   }
-  heed_standings(plan);
+  heed_standings(cluster);
+  cluster.share_machines();
   return lost;
 }
 
 // Those that are merely late count as silent, or a partition could be written off a few machines at a time.
-void FailureDetector::count_heads(const Plan& plan) {
+void FailureDetector::count_heads(const ClusterRecord& cluster) {
   const Time now = loop_.now();
   int majority = 0;
   bool any_missing = false;
-  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
     const Member* member = by_id_[id];
-    if (member == nullptr && !plan.machines[id].up) continue;
+    if (member == nullptr && !cluster.machines[id].up) continue;
     majority += member != nullptr && now - member->heard_at < patience_ / 2 ? 1 : -1;
     any_missing |= member == nullptr;
   }
@@ -165,45 +167,32 @@ std::vector<const Report*> FailureDetector::reports() const {
   return reports;
 }
 
-void FailureDetector::set_aside(MachineId id, const Plan& plan) {
-  members_.at(plan.machines[id].name).up_since = loop_.now();
+void FailureDetector::set_aside(MachineId id, const ClusterRecord& cluster) {
+  members_.at(cluster.machines[id].name).up_since = loop_.now();
   by_id_[id] = nullptr;
   --alive_;
 }
 
-void FailureDetector::heed_standings(Plan& plan) {
-  std::erase_if(plan.standings,
+void FailureDetector::heed_standings(ClusterRecord& cluster) {
+  std::erase_if(cluster.standings,
                 [&](const auto& entry) { return entry.second == Standing::forgotten && is_alive(entry.first); });
   // By the plan, not by who has called: a new coordinator that has heard few machines must not undo a drain.
   std::size_t in_service = 0;
-  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
     in_service +=
-        plan.machines[id].up && plan.machines[id].cores > 0 && plan.standing(id) == Standing::in_service ? 1 : 0;
+        cluster.machines[id].up && cluster.machines[id].cores > 0 && cluster.standing(id) == Standing::in_service ? 1
+                                                                                                                  : 0;
   }
-  takes_work_.resize(plan.machines.size());
-  for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    takes_work_[id] =
-        is_alive(id) && plan.machines[id].cores > 0 && (plan.standing(id) == Standing::in_service || in_service < 2);
+  takes_work_.resize(cluster.machines.size());
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    takes_work_[id] = is_alive(id) && cluster.machines[id].cores > 0 &&
+                      (cluster.standing(id) == Standing::in_service || in_service < 2);
   }
-}
-
-const Report* FailureDetector::latest(MachineId id) const {
-  return by_id_[id] != nullptr && run_ != 0 && by_id_[id]->report.run == run_ ? &by_id_[id]->report : nullptr;
 }
 
 const Report* FailureDetector::current(MachineId id) const {
   const Report* report = latest(id);
-  return report != nullptr && report->revision == revision_ ? report : nullptr;
-}
-
-const Holding* FailureDetector::holding(MachineId id, LogId log) const {
-  const Report* report = current(id);
-  return report == nullptr ? nullptr : report->holding(log);
-}
-
-const RoundSet* FailureDetector::copy_on(MachineId id, LogId log, Epoch epoch) const {
-  const Holding* held = holding(id, log);
-  return held == nullptr ? nullptr : held->copy_of(epoch);
+  return report != nullptr && report->position.sequence == sequence_ ? report : nullptr;
 }
 
 const Report* FailureDetector::last_words(const std::string& name) const {

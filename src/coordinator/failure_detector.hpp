@@ -17,14 +17,14 @@ namespace tidelock {
 class FailureDetector {
  public:
   // `presumed_dead` is the last coordinator, if this one has taken over because of its silence.
-  FailureDetector(Loop& loop, const Plan& plan, Incarnation presumed_dead);
+  FailureDetector(Loop& loop, const ClusterRecord& cluster, Incarnation presumed_dead);
 
   // False if another live agent has that name.
   bool hear(Report report);
   void hung_up(const std::string& name, Incarnation incarnation);
 
-  // Brings the plan's machines up to date, and says which of them have lost their processes.
-  std::vector<MachineId> update(Plan& plan, Revision revision);
+  // Brings the map's machines up to date, and says which of them have lost their processes.
+  std::vector<MachineId> update(ClusterMap& cluster);
 
   // These tell how things stood at the last update.
   std::size_t alive() const { return alive_; }
@@ -34,13 +34,13 @@ class FailureDetector {
   bool takes_work(MachineId id) const { return takes_work_[id]; }
   std::size_t workers() const { return std::ranges::count(takes_work_, true); }
   bool is_leaving(MachineId id) const { return is_alive(id) && !takes_work(id); }
-  // Null unless the machine is up and has looked at its share of the present run.
-  const Report* latest(MachineId id) const;
-  // Also null if it has not yet seen the present plan, and so may be about to act on it.
+  // Null unless the machine is alive.
+  const Report* latest(MachineId id) const {
+    return id < by_id_.size() && is_alive(id) ? &by_id_[id]->report : nullptr;
+  }
+  // Also null if it has not yet seen the present map, and so may be about to act on it.
   const Report* current(MachineId id) const;
-  // Both from its current report, and null if that has none.
-  const Holding* holding(MachineId id, LogId log) const;
-  const RoundSet* copy_on(MachineId id, LogId log, Epoch epoch) const;
+
   // A coordinator that has lost most of the cluster at once is probably the one that is cut off. For a while it
   // declares nobody dead and lets its pulse stop, so that the others take over. If none does, they are dead after all.
   bool gives_way() const;
@@ -63,11 +63,11 @@ class FailureDetector {
   Duration moment() const;
   bool lives(const Member& member) const;
   void allow_for_own_pause();
-  void count_heads(const Plan& plan);
+  void count_heads(const ClusterRecord& cluster);
   bool may_judge() const;
   std::vector<const Report*> reports() const;
-  void set_aside(MachineId id, const Plan& plan);
-  void heed_standings(Plan& plan);
+  void set_aside(MachineId id, const ClusterRecord& cluster);
+  void heed_standings(ClusterRecord& cluster);
 
   Loop& loop_;
   Incarnation presumed_dead_;
@@ -86,8 +86,7 @@ class FailureDetector {
   std::vector<bool> takes_work_;
   std::size_t alive_ = 0;
   bool calling_roll_ = true;
-  RunId run_ = 0;
-  Revision revision_ = kAbsent;
+  Sequence sequence_ = 0;
 };
 
 }  // namespace tidelock

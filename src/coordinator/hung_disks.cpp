@@ -10,7 +10,7 @@ constexpr std::size_t kMachinesPerStraggler = 20;  // Among many disks, a few ar
 
 }  // namespace
 
-void HungDisks::update(const Plan& plan, const std::vector<const Report*>& reports, Time now) {
+void HungDisks::update(const ClusterRecord& cluster, const std::vector<const Report*>& reports, Time now) {
   records_.resize(reports.size());
   std::size_t workers = 0;
   std::size_t slow = 0;
@@ -19,7 +19,7 @@ void HungDisks::update(const Plan& plan, const std::vector<const Report*>& repor
     if (reports[id] == nullptr || reports[id]->machine.cores == 0) continue;
     ++workers;
     if (reports[id]->disk_wait() >= kSlow) records_[id].slow_until = now + kLeastPatience;
-    if (plan.machines[id].up) ++(now < records_[id].slow_until ? slow : quick);
+    if (cluster.machines[id].up) ++(now < records_[id].slow_until ? slow : quick);
   }
   const bool somewhere_better = quick >= std::max<std::size_t>(2, slow);
   const bool in_company = slow > 1 + workers / kMachinesPerStraggler;
@@ -31,7 +31,7 @@ void HungDisks::update(const Plan& plan, const std::vector<const Report*>& repor
     const Duration wait = reports[id]->disk_wait();
     if (now - record.taken_back_at > kPatienceMemory) record.patience = kLeastPatience;
     // One that is down already costs nothing to keep down, and a new coordinator knows no more of it than that.
-    const bool hung = plan.machines[id].up && !before.contains(id)
+    const bool hung = cluster.machines[id].up && !before.contains(id)
                           ? somewhere_better && wait >= (in_company ? kMostPatience : record.patience)
                           : wait >= kLeastPatience;
     if (hung && workers - set_aside_.size() > 2) {

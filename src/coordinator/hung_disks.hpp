@@ -16,7 +16,7 @@ class HungDisks {
   static constexpr Duration kLeastPatience = 5s;
 
   // `reports` are by machine, and null for those that are silent. It leaves at least two machines that take work.
-  void update(const Plan& plan, const std::vector<const Report*>& reports, Time now);
+  void update(const ClusterRecord& cluster, const std::vector<const Report*>& reports, Time now);
   const std::set<MachineId>& set_aside() const { return set_aside_; }
 
  private:

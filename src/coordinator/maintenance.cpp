@@ -1,99 +1,94 @@
 #include "coordinator/maintenance.hpp"
 
 #include <fmt/format.h>
-
 #include "core/suggest.hpp"
 
 namespace tidelock {
 namespace {
 
-std::string set_standing(const std::string& name, Standing standing, Plan& plan) {
+std::string needed_by(const Plan& plan, MachineId machine, const RunReports& reports, const RunSteering* run) {
+  const auto among = [&](const std::vector<MachineId>& ids) { return std::ranges::count(ids, machine) > 0; };
+  for (const LogLayout& log : plan.logs) {
+    if (among(log.tail.holders())) return log.title();
+    if (std::ranges::any_of(log.sealed, among, &Segment::holders)) return "old rounds of " + log.title();
+  }
+  if (!plan.has_started()) return {};
+  if (run == nullptr || !reports.all_in()) return "work that is still being counted";
+  if (run->cuts().needs_leavers() && run->cuts().holders().contains(machine)) return "checkpoints";
+  if (plan.ended()) return {};
+  for (NodeId node = 0; node < plan.placement.size(); ++node) {
+    if (plan.placement[node] == machine) return "node " + run->graph().nodes[node].name;
+  }
+  const auto restoring = [&](MachineId id) {
+    return reports.latest(id) == nullptr || reports.latest(id)->started != plan.generation;
+  };
+  return reports.latest(machine) != nullptr && std::ranges::any_of(plan.placement, restoring) ? "checkpoints" : "";
+}
+
+}  // namespace
+
+std::string set_standing(const std::string& name, Standing standing, ClusterRecord& cluster) {
   std::vector<std::string> names;
   std::size_t others = 0;
-  for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    const Machine& machine = plan.machines[id];
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    const Machine& machine = cluster.machines[id];
     names.push_back(machine.name);
-    others += machine.name != name && machine.up && plan.standing(id) == Standing::in_service ? 1 : 0;
+    others += machine.name != name && machine.up && cluster.standing(id) == Standing::in_service ? 1 : 0;
   }
-  const MachineId id = plan.find_machine(name);
+  const MachineId id = cluster.find_machine(name);
   if (id == kNoMachine) return fmt::format("the cluster has no machine '{}'; {}", name, suggest(name, names));
   if (standing > Standing::forgotten) return "this tidelock does not know that standing";
   if (standing == Standing::drained && others < 2) {
     return fmt::format("everything is saved on two machines, and without {} there would be {}; add one first", name,
                        others);
   }
-  if (standing == Standing::forgotten && plan.machines[id].up) {
+  if (standing == Standing::forgotten && cluster.machines[id].up) {
     return fmt::format("machine {} is up; drain it and stop its agent first", name);
   }
-  plan.standings[id] = standing;
-  if (standing == Standing::in_service) plan.standings.erase(id);
+  cluster.standings[id] = standing;
+  if (standing == Standing::in_service) cluster.standings.erase(id);
   return {};
-}
-
-bool all_have_reported(const Plan& plan, const FailureDetector& detector) {
-  for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    if (plan.machines[id].up && detector.latest(id) == nullptr) return false;
-  }
-  return true;
 }
 
 // Nodes go home only to a settled machine, so moving sooner would cost a second rewind.
-bool all_have_settled(const Plan& plan, const FailureDetector& detector) {
+void rebalance(std::uint64_t request, Plan& plan, const RunReports& reports, const OpenRun& run) {
+  if (plan.rebalance == request || run.steering() == nullptr || reports.workers() < 2 || !reports.all_in()) return;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    if (detector.takes_work(id) && !detector.settled(id)) return false;
+    if (reports.takes_work(id) && !reports.settled(id)) return;
   }
-  return all_have_reported(plan, detector);
+  plan.rebalance = request;
+  run.steering()->rebalance(plan, reports);
 }
 
-}  // namespace
-
-std::string apply_maintenance(const Request& request, Plan& plan, const FailureDetector& detector,
-                              const RunSteering* run) {
-  if (request.verb == Verb::set_standing) return set_standing(request.machine, request.standing, plan);
-  if (plan.rebalance == request.submission) return {};
-  if (plan.state != RunState::running) return "no observation is running; the next one will use every machine";
-  if (run == nullptr || detector.workers() < 2 || !all_have_settled(plan, detector)) return {};  // Not yet.
-  plan.rebalance = request.submission;
-  run->rebalance(plan, detector);
-  return {};
-}
-
-bool is_carried_out(const Request& request, const Plan& plan) {
-  if (request.verb == Verb::rebalance) return plan.rebalance == request.submission;
-  const MachineId id = plan.find_machine(request.machine);
-  return id != kNoMachine && plan.standing(id) == request.standing;
-}
-
-void hand_over_if_better(Plan& plan, const FailureDetector& detector) {
-  const MachineId self = plan.find_machine(plan.coordinator.name);
+void hand_over_if_better(ClusterRecord& cluster, const FailureDetector& detector) {
+  const MachineId self = cluster.find_machine(cluster.coordinator.name);
   if (self == kNoMachine || !(detector.is_alive(self) || detector.partitions().set_aside().contains(self))) return;
   const auto fitness = [&](MachineId id) {
-    const bool dedicated = plan.machines[id].cores == 0 && plan.standing(id) == Standing::in_service;
+    const bool dedicated = cluster.machines[id].cores == 0 && cluster.standing(id) == Standing::in_service;
     if (!detector.is_alive(id) || detector.partitions().seems_deaf(id)) return 0;
     return dedicated && (id == self || detector.settled(id)) ? 2 : static_cast<int>(detector.takes_work(id));
   };
   MachineId best = self;
-  for (MachineId id = 0; id < plan.machines.size(); ++id) best = fitness(id) > fitness(best) ? id : best;
-  if (best != self) plan.coordinator = plan.machines[best];
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) best = fitness(id) > fitness(best) ? id : best;
+  if (best != self) cluster.coordinator = cluster.machines[best];
 }
 
-std::string needed_for(MachineId machine, const Plan& plan, const FailureDetector& detector, const RunSteering* run) {
-  const auto among = [&](const std::vector<MachineId>& ids) { return std::ranges::count(ids, machine) > 0; };
-  if (plan.coordinator.name == plan.machines[machine].name) return "coordinating";
-  for (const LogLayout& log : plan.logs) {
-    if (among(log.tail.holders())) return log.title();
-    if (std::ranges::any_of(log.sealed, among, &Segment::holders)) return "old rounds of " + log.title();
+std::string needed_for(MachineId machine, const ClusterMap& map, const FailureDetector& detector, const OpenRuns& runs,
+                       const RunIndex& index) {
+  if (map.coordinator.name == map.machines[machine].name) return "coordinating";
+  if (map.phase != Phase::normal) return "the recovery";
+  for (const auto& [id, plan] : map.runs) {
+    const RunSteering* steering = runs.contains(id) ? runs.at(id).steering() : nullptr;
+    const std::string what = needed_by(plan, machine, RunReports(detector, map, id), steering);
+    if (!what.empty()) return fmt::format("{} in run {}", what, plan.name);
   }
-  if (plan.state != RunState::running) return {};
-  if (run == nullptr || !all_have_reported(plan, detector)) return "work that is still being counted";
-  for (NodeId node = 0; node < plan.placement.size(); ++node) {
-    if (plan.placement[node] == machine) return "node " + run->graph().nodes[node].name;
+  if (!index.ready()) return "runs that are still being counted";
+  for (const auto& [id, entry] : index.entries()) {
+    if (map.runs.contains(id) || entry.state == RunState::deleted) continue;
+    const bool unchecked = entry.checked_at < map.history.recovered_at;  // Who has its checkpoints is not known.
+    if (unchecked || entry.is_held_by(machine)) return "run " + entry.name;
   }
-  const auto restoring = [&](MachineId id) {
-    return detector.latest(id) == nullptr || detector.latest(id)->started != plan.generation;
-  };
-  const bool has_snapshots = run->cuts().needs_leavers() || std::ranges::any_of(plan.placement, restoring);
-  return detector.is_alive(machine) && has_snapshots ? "checkpoints" : "";
+  return {};
 }
 
 }  // namespace tidelock

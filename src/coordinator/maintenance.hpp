@@ -4,23 +4,24 @@
 // moves by the paths that every failure takes, without the wait to notice a failure.
 #pragma once
 
-#include "coordinator/run_steering.hpp"
+#include "coordinator/open_run.hpp"
+#include "coordinator/run_index.hpp"
 
 namespace tidelock {
 
-inline bool is_maintenance(const Request& request) {
-  return request.verb == Verb::set_standing || request.verb == Verb::rebalance;
-}
+using OpenRuns = std::map<RunId, OpenRun>;
 
-// Changes `plan` as asked. Returns why not, or nothing. `run` is null until the graph has been loaded.
-std::string apply_maintenance(const Request& request, Plan& plan, const FailureDetector& detector,
-                              const RunSteering* run);
-bool is_carried_out(const Request& request, const Plan& plan);
+// Changes `cluster` as asked. Returns why not, or nothing.
+std::string set_standing(const std::string& name, Standing standing, ClusterRecord& cluster);
 
-// Names another coordinator in `plan`, if the present one is being drained, or a machine that only coordinates is up.
-void hand_over_if_better(Plan& plan, const FailureDetector& detector);
+// Spreads the run afresh, once that would take only one rewind.
+void rebalance(std::uint64_t request, Plan& plan, const RunReports& reports, const OpenRun& run);
 
-// What would suffer if the machine were switched off now, such as "node sum". Empty if nothing would.
-std::string needed_for(MachineId machine, const Plan& plan, const FailureDetector& detector, const RunSteering* run);
+// Names another coordinator, if the present one is being drained, or a machine that only coordinates is up.
+void hand_over_if_better(ClusterRecord& cluster, const FailureDetector& detector);
+
+// What would suffer if the machine were switched off now, such as "node sum in run dusk". Empty if nothing would.
+std::string needed_for(MachineId machine, const ClusterMap& map, const FailureDetector& detector, const OpenRuns& runs,
+                       const RunIndex& index);
 
 }  // namespace tidelock

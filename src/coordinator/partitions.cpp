@@ -8,15 +8,16 @@ constexpr Duration kStaleComplaint = 1s;
 
 bool is_awaited_by_a_seal(const Plan& plan, MachineId machine) {
   return std::ranges::any_of(plan.logs, [&](const LogLayout& log) {
-    return log.tail.state != TailState::open && std::ranges::count(log.tail.pair, machine, &Holder::machine) > 0;
+    return log.tail.is_being_sealed() && std::ranges::count(log.tail.pair, machine, &Holder::machine) > 0;
   });
 }
 
 // Whether it has yet to fetch rounds that the plan gives it, perhaps from the far side of the partition.
 bool is_mending(const Plan& plan, MachineId machine, const Report& report) {
+  const RunReport* share = report.share_of(plan.run);
   for (LogId id = 0; id < plan.logs.size(); ++id) {
     const LogLayout& log = plan.logs[id];
-    const Holding* holding = report.holding(id);
+    const Holding* holding = share == nullptr ? nullptr : share->holding(id);
     const auto lacks = [&](Epoch epoch, Rounds rounds) {
       const RoundSet* copy = holding == nullptr ? nullptr : holding->copy_of(epoch);
       return !rounds.empty() && (copy == nullptr || !copy->covers(rounds));
@@ -49,7 +50,7 @@ void Partitions::gather(const std::vector<const Report*>& reports, Time now) {
   }
 }
 
-void Partitions::update(const Plan& plan, const std::vector<const Report*>& reports, Time now) {
+void Partitions::update(const ClusterMap& map, const std::vector<const Report*>& reports, Time now) {
   gather(reports, now);
   std::map<MachineId, int> partitions_of;
   for (const auto& [partition, since] : since_) {
@@ -58,10 +59,17 @@ void Partitions::update(const Plan& plan, const std::vector<const Report*>& repo
   // One that is in several partitions is their likely cause. One that is down already costs nothing to keep down, and
   // one that a seal waits for costs the most. The peer of one that is mending may have the only copy.
   const auto worth = [&](MachineId id) {
-    const Machine& machine = plan.machines[id];
+    const Machine& machine = map.machines[id];
+    bool awaited = false;
+    bool mending = false;
+    std::size_t nodes = 0;
+    for (const auto& [run, plan] : map.runs) {
+      awaited |= is_awaited_by_a_seal(plan, id);
+      mending |= is_mending(plan, id, *reports[id]);
+      if (!plan.ended()) nodes += std::ranges::count(plan.placement, id);
+    }
     return std::tuple(-std::max(partitions_of[id], 1), machine.up, !seems_deaf(id),
-                      machine.name == plan.coordinator.name, is_awaited_by_a_seal(plan, id),
-                      !is_mending(plan, id, *reports[id]), std::ranges::count(plan.placement, id));
+                      machine.name == map.coordinator.name, awaited, !mending, nodes);
   };
 
   set_aside_.clear();
@@ -70,11 +78,11 @@ void Partitions::update(const Plan& plan, const std::vector<const Report*>& repo
     auto [aside, kept] = partition;
     if (set_aside_.contains(aside) || set_aside_.contains(kept) || heard - set_aside_.size() <= 2) continue;
     if (worth(kept) < worth(aside)) std::swap(aside, kept);
-    if (!plan.machines[aside].up || now - since >= kStaleComplaint) set_aside_[aside] = kept;
+    if (!map.machines[aside].up || now - since >= kStaleComplaint) set_aside_[aside] = kept;
   }
   // So many complaints are more likely to mean overload, which fewer machines would only make worse.
   if (set_aside_.size() > std::max<std::size_t>(2, heard / 3)) {
-    std::erase_if(set_aside_, [&](const auto& entry) { return plan.machines[entry.first].up; });
+    std::erase_if(set_aside_, [&](const auto& entry) { return map.machines[entry.first].up; });
   }
 }
 

@@ -11,7 +11,7 @@ namespace tidelock {
 class Partitions {
  public:
   // `reports` are by machine, and null for those that are silent. It leaves at least two machines.
-  void update(const Plan& plan, const std::vector<const Report*>& reports, Time now);
+  void update(const ClusterMap& map, const std::vector<const Report*>& reports, Time now);
   // Each machine that is set aside, with one that it is cut off from.
   const std::map<MachineId, MachineId>& set_aside() const { return set_aside_; }
   // It reaches all its peers, and one cannot reach it. It may have had to stay in service.

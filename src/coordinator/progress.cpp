@@ -2,7 +2,7 @@
 
 namespace tidelock {
 
-void Progress::update(const Plan& plan, const Graph& graph, const FailureDetector& detector) {
+void Progress::update(const Plan& plan, const Graph& graph, const RunReports& reports) {
   if (run != plan.run) *this = {.run = plan.run};
   logs.resize(graph.log_count());
   peaks.resize(graph.links.size());
@@ -20,7 +20,7 @@ void Progress::update(const Plan& plan, const Graph& graph, const FailureDetecto
     processes[node] = std::max(processes[node], plan.processes[node]);
   }
   for (MachineId machine = 0; machine < plan.machines.size(); ++machine) {
-    const Report* report = detector.latest(machine);
+    const RunReport* report = reports.latest(machine);
     if (report == nullptr) continue;
     for (const NodeReport& node : report->nodes) {
       processes.at(node.node) = std::max(processes.at(node.node), node.processes);
@@ -31,7 +31,7 @@ void Progress::update(const Plan& plan, const Graph& graph, const FailureDetecto
       peaks.at(link.link) = std::max(peaks.at(link.link), link.peak);
       if (plan.placement.at(graph.links[link.link].from) == machine) occupancies[link.link] = link.occupancy;
     }
-    if (detector.current(machine) == nullptr) continue;  // Its marks may be of an earlier epoch.
+    if (reports.current(machine) == nullptr) continue;  // Its marks may be of an earlier epoch.
     for (const Holding& holding : report->holdings) {
       logs.at(holding.log).committed = std::max(logs.at(holding.log).committed, holding.committed);
     }

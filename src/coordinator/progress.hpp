@@ -3,11 +3,9 @@
 // that says how much was on them.
 #pragma once
 
-#include "coordinator/failure_detector.hpp"
+#include "coordinator/run_reports.hpp"
 
 namespace tidelock {
-
-inline constexpr const char* kProgressKey = "progress";
 
 struct Progress {
   struct Mark {
@@ -30,7 +28,7 @@ struct Progress {
   std::vector<NodeReport> nodes;
   std::vector<std::uint32_t> occupancies;
 
-  void update(const Plan& plan, const Graph& graph, const FailureDetector& detector);
+  void update(const Plan& plan, const Graph& graph, const RunReports& reports);
   void raise_to(const Progress& other);  // Wherever that is of the same run, and further on.
   Round front() const { return furthest.empty() ? 0 : std::ranges::max(furthest); }
   Round committed(LogId log) const { return logs[log].committed; }

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "cluster/records.hpp"
 #include "coordinator/progress.hpp"
 #include "core/codec.hpp"
 
@@ -10,7 +11,7 @@ namespace tidelock {
 
 class ProgressNote {
  public:
-  ProgressNote(Loop& loop, Store& store) : loop_(loop), store_(store) { load(); }
+  ProgressNote(Loop& loop, Store& store, RunId run) : loop_(loop), store_(store), key_(progress_key(run)) { load(); }
 
   const std::optional<Progress>& inherited() const { return inherited_; }  // Nothing until etcd has answered.
   Time saved_at() const { return saved_at_; }
@@ -26,7 +27,7 @@ class ProgressNote {
 
  private:
   void load() {
-    store_.get(kProgressKey, kAbsent, life_.guard([this](const std::optional<Stored>& stored) {
+    store_.get(key_, kAbsent, life_.guard([this](const std::optional<Stored>& stored) {
       if (!stored) return loop_.after(100ms, life_.guard([this] { load(); }));
       take(*stored);
       inherited_ = stored_;
@@ -41,10 +42,10 @@ class ProgressNote {
   // By compare-and-swap, and never below what is there, or a deposed coordinator could put the marks back.
   void write() {
     if (waiting_.empty() || std::exchange(writing_, true)) return;
-    if (next_.run != stored_.run && next_.run == inherited_->run) next_ = stored_;  // Another has begun a later run.
     next_.raise_to(stored_);
     const Buffer value = encode(next_);
-    store_.put(kProgressKey, value, revision_,
+    if (value == encode(stored_)) return finish(waiting_.size());
+    store_.put(key_, value, revision_,
                life_.guard([this, value, served = waiting_.size()](PutResult result, Revision revision) {
                  if (result == PutResult::conflict) return reload(served);
                  if (result == PutResult::ok) take({revision, value});
@@ -53,7 +54,7 @@ class ProgressNote {
   }
 
   void reload(std::size_t served) {
-    store_.get(kProgressKey, kAbsent, life_.guard([this, served](const std::optional<Stored>& stored) {
+    store_.get(key_, kAbsent, life_.guard([this, served](const std::optional<Stored>& stored) {
       if (stored) take(*stored);
       if (stored && revision_ == kAbsent)
         revision_ = kAnyRevision;  // What is there is not ours, and is hidden from us.
@@ -73,6 +74,7 @@ class ProgressNote {
 
   Loop& loop_;
   Store& store_;
+  std::string key_;
   std::optional<Progress> inherited_;
   Progress stored_;
   Revision revision_ = kAbsent;

@@ -1,11 +1,10 @@
-// Takes an observation from its submission to its end. Every failure that touches a node has the same remedy: a new
+// Takes a run from its submission to its end. Every failure that touches a node has the same remedy: a new
 // generation, in which every node starts again from the latest cut. In lockstep the others would have to wait for the
 // failed node's replay anyway, so they may as well join it, and no link needs to keep a history.
 #pragma once
 
 #include <set>
 
-#include "cluster/request.hpp"
 #include "coordinator/cut_keeper.hpp"
 #include "coordinator/log_steering.hpp"
 
@@ -16,9 +15,11 @@ class RunSteering {
   RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress);
 
   // Changes `plan`, which the failure detector has just updated.
-  void steer(Plan& plan, const FailureDetector& detector);
+  void steer(Plan& plan, const RunReports& reports);
   // Spreads the graph afresh over the machines that take work, of which there must be one.
-  void rebalance(Plan& plan, const FailureDetector& detector) const;
+  void rebalance(Plan& plan, const RunReports& reports) const;
+  // Somebody wants to append to it, which they may even if the run has ended.
+  void open_feed(LogId log) { asked_at_[log] = loop_.now(); }
   void force_seal(LogId log, Epoch epoch) { forced_.emplace(log, epoch); }
 
   const Graph& graph() const { return *graph_; }
@@ -26,12 +27,13 @@ class RunSteering {
   const CutKeeper& cuts() const { return cuts_; }
 
  private:
-  void start(Plan& plan, const FailureDetector& detector) const;
-  void heed_reports(Plan& plan, const FailureDetector& detector) const;
-  std::vector<MachineId> placement_now(Plan& plan, const FailureDetector& detector) const;
-  void rewind_if_needed(Plan& plan, const FailureDetector& detector) const;
+  void start(Plan& plan, const RunReports& reports) const;
+  void heed_reports(Plan& plan, const RunReports& reports) const;
+  std::vector<MachineId> placement_now(Plan& plan, const RunReports& reports) const;
+  void rewind_if_needed(Plan& plan, const RunReports& reports) const;
   Round round_now(const Plan& plan, NodeId node) const;
-  void trim(Plan& plan, const FailureDetector& detector);
+  bool trim(Plan& plan, const RunReports& reports);
+  bool is_wanted(const Plan& plan, const RunReports& reports, LogId log) const;
   Remedy remedy_for(const Plan& plan, LogId log);
   bool finished(const Plan& plan);
 
@@ -40,13 +42,11 @@ class RunSteering {
   Progress progress_;
   CutKeeper cuts_;
   std::set<std::pair<LogId, Epoch>> forced_;
-  std::map<LogId, Time> closed_since_;  // Of outputs.
+  std::map<LogId, Time> closed_since_;
+  std::map<LogId, Time> asked_at_;
   Time trim_turn_ends_ = -kNever;
   std::vector<Round> trimmed_before_turn_;  // By log.
   std::optional<Time> saved_at_;
 };
-
-// Changes `plan` as a submit or a stop asks. Returns why not, or nothing.
-std::string apply_request(const Request& request, Plan& plan);
 
 }  // namespace tidelock

@@ -7,12 +7,12 @@ constexpr Duration kAgreement = 1s;
 }  // namespace
 
 // Each report is late by its own delay, so the one that puts the origin earliest is nearest to the truth.
-void Schedule::hear(const Report& report) {
+void Schedule::hear(const Report& report, const ScheduleReport& told) {
   if (settled_ || date_ns_ == 0) return;
   const Time now = loop_.now();
-  by_wall_clock_[report.machine.name] = now - Duration(report.time.unix_ns - date_ns_);
-  if (report.time.origin_unix_ns != date_ns_) return;
-  origin_ = std::min(origin_.value_or(now), now - Duration(report.time.schedule_age_ns));
+  by_wall_clock_[report.machine.name] = now - Duration(report.unix_ns - date_ns_);
+  if (told.origin_unix_ns != date_ns_) return;
+  origin_ = std::min(origin_.value_or(now), now - Duration(told.age_ns));
 }
 
 // For when every agent has restarted. Nothing unless three quarters of the machines agree.

@@ -12,7 +12,7 @@ class Schedule {
  public:
   Schedule(Loop& loop, const Plan& inherited) : loop_(loop), date_ns_(inherited.origin_unix_ns) {}
 
-  void hear(const Report& report);
+  void hear(const Report& report, const ScheduleReport& told);
   // `furthest` is the latest round that any node is known to have reached.
   void update(const Plan& plan, bool calling_roll, Round furthest);
   // Since round 0 was due. Nothing until that is known.

@@ -21,8 +21,8 @@ struct TailHolder {
 };
 
 // The rounds that must be copied to the next pair before it opens; the segment ends where they do. Nothing if the
-// holders_now are not enough, unless `forced`. `committed` is a lower bound known from elsewhere.
-std::optional<Rounds> choose_end(const LogLayout& log, const std::array<TailHolder, 2>& holders_now, Round committed,
+// pair are not enough, unless `forced`. `committed` is a lower bound known from elsewhere.
+std::optional<Rounds> choose_end(const LogLayout& log, const std::array<TailHolder, 2>& pair, Round committed,
                                  bool forced);
 
 }  // namespace tidelock

@@ -25,6 +25,8 @@ inline void stop_if_failed(DiskResult result, const std::string& path) {
   throw Failure("cannot write or sync " + path + "; this machine stops, and others take its work");
 }
 
+inline constexpr Duration kFullDiskRetry = 500ms;
+
 struct FileInfo {
   std::string name;
   std::uint64_t size = 0;
@@ -56,6 +58,8 @@ class Disk {
   virtual void replace(const std::string& path, Buffers bytes, Done done) = 0;
   // A power cut may bring the file back. Later calls on the same path see it gone.
   virtual void remove(const std::string& path) = 0;
+  // The same for all below it, once what is under way there has ended. Nothing may be written there again.
+  virtual void remove_folder(const std::string& folder) = 0;
 
   virtual std::uint64_t free_bytes() = 0;  // A recent figure.
   // The age of the oldest operation that the medium has been given and has not finished. Time in a queue is left out.

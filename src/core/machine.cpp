@@ -4,6 +4,11 @@
 
 namespace tidelock {
 
+MachineId find_machine(const std::vector<Machine>& machines, const std::string& name) {
+  const auto found = std::ranges::find(machines, name, &Machine::name);
+  return found == machines.end() ? kNoMachine : static_cast<MachineId>(found - machines.begin());
+}
+
 std::string run_folder(RunId run) { return fmt::format("runs/{:016x}", run); }
 
 }  // namespace tidelock

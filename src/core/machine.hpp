@@ -7,7 +7,7 @@
 
 namespace tidelock {
 
-using RunId = std::uint64_t;        // Random, for each observation; 0 for none.
+using RunId = std::uint64_t;        // Random, for each run, and never used again; 0 for none.
 using Incarnation = std::uint64_t;  // Random, for each start of an agent.
 using DiskId = std::uint64_t;       // Random, for each folder. An emptied folder gets a new one; an old copy does not.
 
@@ -23,7 +23,14 @@ struct Machine {
   bool operator==(const Machine&) const = default;
 };
 
-// Where a machine keeps one observation's files.
+MachineId find_machine(const std::vector<Machine>& machines, const std::string& name);  // kNoMachine if there is none.
+
+// Agents report less often in a large cluster, so that the coordinator's load has a bound.
+inline Duration report_period(const std::vector<Machine>& machines) {
+  return std::max<Duration>(25ms, machines.size() * 250us);
+}
+
+// Where a machine keeps one run's files.
 std::string run_folder(RunId run);
 
 }  // namespace tidelock

@@ -34,9 +34,15 @@ class RoundSet {
   // The first round from `round` on that is in the set, or kForever.
   Round next(Round round) const;
   bool covers(Rounds rounds) const { return reach(rounds.first) >= rounds.end || rounds.empty(); }
+  bool overlaps(Rounds rounds) const { return next(rounds.first) < rounds.end; }
   RoundSet missing(Rounds wanted) const;
 
   bool empty() const { return runs_.empty(); }
+  Round count() const {
+    Round total = 0;
+    for (const Rounds run : runs_) total += run.count();
+    return total;
+  }
   Round end() const { return empty() ? 0 : runs_.back().end; }  // Of the last run.
   const std::vector<Rounds>& runs() const { return runs_; }
   std::string to_string() const;  // "3 to 9, 12", with both ends included.

@@ -22,14 +22,16 @@ Relay::Relay(Loop& loop, Network& network)
 Relay::~Relay() { network_.serve(Lane::frames, nullptr); }
 
 void Relay::start(RelayJob job) {
-  trunks_.clear();
-  job_ = std::move(job);
-  for (const auto& [peer, address] : job_.peers) {
-    trunks_.try_emplace(peer, loop_, job_.region).first->second.on_announcement = [this] { on_bell(); };
+  runs_.erase(job.run);
+  if (!job.region) return;
+  Work& work = runs_[job.run];
+  work.job = std::move(job);
+  for (const auto& [peer, address] : work.job.peers) {
+    work.trunks.try_emplace(peer, loop_, work.job.region).first->second.on_announcement = [&work] { flush(work); };
   }
-  for (const Crossing& crossing : job_.crossings) trunks_.at(crossing.peer).add(crossing);
+  for (const Crossing& crossing : work.job.crossings) work.trunks.at(crossing.peer).add(crossing);
   keep_connected();
-  on_bell();
+  flush(work);
 }
 
 // Of two machines, the one with the lower number dials.
@@ -38,14 +40,17 @@ void Relay::keep_connected() {
   const bool keep_alive = now >= keep_alive_at_;
   if (keep_alive) keep_alive_at_ = now + kKeepAlivePeriod;
   bool settled = true;
-  for (auto& [peer, trunk] : trunks_) {
-    if (job_.self < peer && (!trunk.connected() || now - trunk.heard_at() > kPatience)) {
-      ConnectionPtr connection = network_.dial(job_.peers.at(peer), Lane::frames);
-      send(*connection, TrunkHello{job_.run, job_.generation, job_.self, peer});
-      trunk.attach(std::move(connection));
+  for (auto& [run, work] : runs_) {
+    const RelayJob& job = work.job;
+    for (auto& [peer, trunk] : work.trunks) {
+      if (job.self < peer && (!trunk.connected() || now - trunk.heard_at() > kPatience)) {
+        ConnectionPtr connection = network_.dial(job.peers.at(peer), Lane::frames);
+        send(*connection, TrunkHello{run, job.generation, job.self, peer, job.era});
+        trunk.attach(std::move(connection));
+      }
+      settled &= trunk.answered();
+      if (keep_alive) trunk.flush(true);
     }
-    settled &= trunk.answered();
-    if (keep_alive) trunk.flush(true);
   }
   ticker_.set_period(settled ? kKeepAlivePeriod : kDialPeriod);
 }
@@ -54,36 +59,42 @@ void Relay::greet(Caller& caller, const Message& message) {
   const auto hello = expect<TrunkHello>(message);
   ConnectionPtr connection = std::move(caller.connection);
   callers_.close(caller);
-  const bool current = hello.run == job_.run && hello.generation == job_.generation && hello.to == job_.self;
-  if (current && connection->may_write() && trunks_.contains(hello.from)) {
-    trunks_.at(hello.from).attach(std::move(connection));
+  if (!runs_.contains(hello.run)) return;
+  auto& [job, trunks] = runs_.at(hello.run);
+  const bool current = hello.era == job.era && hello.generation == job.generation && hello.to == job.self;
+  if (current && connection->may_write() && trunks.contains(hello.from)) {
+    trunks.at(hello.from).attach(std::move(connection));
   }
 }
 
 void Relay::on_bell() {
-  if (!job_.region) return;
-  job_.region->bell(kRelayBell).waiting_for = kAnything;
-  if (job_.barrier_root != kNoMachine) pass_barrier();
-  for (auto& [peer, trunk] : trunks_) trunk.flush();
+  for (auto& [run, work] : runs_) flush(work);
+}
+
+void Relay::flush(Work& work) {
+  work.job.region->bell(kRelayBell).waiting_for = kAnything;
+  if (work.job.barrier_root != kNoMachine) pass_barrier(work);
+  for (auto& [peer, trunk] : work.trunks) trunk.flush();
 }
 
 // Each machine tells the root the least round among its nodes, and the root tells each the least of all.
-void Relay::pass_barrier() {
-  Region& region = *job_.region;
+void Relay::pass_barrier(Work& work) {
+  auto& [job, trunks] = work;
+  Region& region = *job.region;
   Round least = kForever;
-  for (BellId node = 0; node < job_.node_count; ++node) {
+  for (BellId node = 0; node < job.node_count; ++node) {
     least = std::min(least, region.bell(kFirstNodeBell + node).round.load());
   }
-  if (job_.self == job_.barrier_root) {
-    for (const auto& [peer, trunk] : trunks_) least = std::min(least, trunk.peer_announced());
-    for (auto& [peer, trunk] : trunks_) trunk.announce(least);
+  if (job.self == job.barrier_root) {
+    for (const auto& [peer, trunk] : trunks) least = std::min(least, trunk.peer_announced());
+    for (auto& [peer, trunk] : trunks) trunk.announce(least);
   } else {
-    Trunk& root = trunks_.at(job_.barrier_root);
+    Trunk& root = trunks.at(job.barrier_root);
     root.announce(least);
     least = root.peer_announced();
   }
   if (region.header().gate.exchange(least + 1) == least + 1) return;
-  for (BellId node = 0; node < job_.node_count; ++node) region.notify(kFirstNodeBell + node, kGate);
+  for (BellId node = 0; node < job.node_count; ++node) region.notify(kFirstNodeBell + node, kGate);
 }
 
 }  // namespace tidelock

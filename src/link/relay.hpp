@@ -14,7 +14,8 @@ struct TrunkHello {
   Generation generation = 0;
   MachineId from = 0;
   MachineId to = 0;
-  TL_FIELDS(run, generation, from, to)
+  std::uint64_t era = 0;
+  TL_FIELDS(run, generation, from, to, era)
 };
 
 class Relay {
@@ -22,6 +23,7 @@ class Relay {
   Relay(Loop& loop, Network& network);
   ~Relay();
 
+  // In place of any job of the same run.
   void start(RelayJob job);
   void on_bell();
 
@@ -30,14 +32,19 @@ class Relay {
     ConnectionPtr connection;
   };
 
+  struct Work {
+    RelayJob job;
+    std::map<MachineId, Trunk> trunks;
+  };
+
   void keep_connected();
   void greet(Caller& caller, const Message& message);
-  void pass_barrier();
+  static void flush(Work& work);
+  static void pass_barrier(Work& work);
 
   Loop& loop_;
   Network& network_;
-  RelayJob job_;
-  std::map<MachineId, Trunk> trunks_;
+  std::map<RunId, Work> runs_;
   Sessions<Caller> callers_;
   Time keep_alive_at_{};
   Ticker ticker_;

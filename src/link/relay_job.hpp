@@ -18,9 +18,10 @@ struct Crossing {
   bool outbound() const { return ring.reader == kRelayBell; }
 };
 
-// What a machine's relay does for one generation. Without a region, nothing.
+// What a machine's relay does for one generation of one run. Without a region, nothing.
 struct RelayJob {
   RunId run = 0;
+  std::uint64_t era = 0;  // Changes with each recovery, after which generations may be numbered again.
   Generation generation = 0;
   MachineId self = 0;
   RegionPtr region;

@@ -24,10 +24,7 @@ Head::Head(LogAccess access, LogId log, Replica& replica, Task on_change)
   if (replica.synced_end() != 0) throw Failure("the plan opens an epoch of a log that this machine has written before");
 }
 
-bool Head::has_room() const {
-  if (shut() || access_.directory.full) return false;
-  return (end_ - committed()) * replica_.format().frame_bytes() < kLogWindowBytes;
-}
+bool Head::has_room() const { return (end_ - committed()) * replica_.format().frame_bytes() < kLogWindowBytes; }
 
 void Head::append(ByteView frames) {
   const Frames batch{end_, replica_.format(), replica_.format().make(end_, frames, committed())};
@@ -83,7 +80,6 @@ void Head::receive(const Message& message) {
 }
 
 std::string Head::notice() const {
-  if (access_.directory.full) return std::string(kWhenFull);
   if (!replica_.disk_full() && !backup_.disk_full) return {};
   const Holder& full = tail_.pair[replica_.disk_full() ? 0 : 1];
   return fmt::format("the disk of machine {} is full; nothing more is acknowledged until there is room",

@@ -20,7 +20,6 @@ class Head {
   Round end() const { return end_; }
   Round committed() const { return std::min(std::max(tail_.first, replica_.synced_end()), backup_.end); }
   bool has_room() const;
-  bool is_complete() const { return shut() && committed() == end_; }
   std::string notice() const;  // Why nothing is being committed, if the reason is known.
 
   Round heard() const { return heard_; }
@@ -39,8 +38,6 @@ class Head {
     Time time{};
   };
 
-  // Frames that arrive after the end of the run would be saved behind the backs of those who had followed it.
-  bool shut() const { return access_.directory.ended() && !access_.directory.logs[log_].is_feed; }
   void tick();
   void connect();
   void replicate(const Frames& batch);

@@ -1,6 +1,9 @@
 #include "log/held_log.hpp"
 
 namespace tidelock {
+namespace {
+Epoch epoch_of(const Duty& duty) { return duty.segment.epoch; }
+}  // namespace
 
 HeldLog::HeldLog(const LogHost& host, LogId log, const std::map<Epoch, FileSizes>& found) : host_(host), log_(log) {
   for (const auto& [epoch, files] : found) {
@@ -31,7 +34,7 @@ bool HeldLog::has_role(std::size_t position) const {
 void HeldLog::follow_layout() {
   for (const Duty& duty : duties()) open(duty.segment.epoch);
   take_roles();
-  drop_what_is_not_mine();
+  trim();
   for (AppendSession& writer : writers_) writer.advance();
 }
 
@@ -46,31 +49,33 @@ void HeldLog::take_roles() {
   };
   fence(head_, has_role(0));
   fence(backup_, has_role(1));
+  if (saved().tail.epoch != tail.epoch || saved().tail.state != TailState::open) return;
   if (has_role(0) && !head_) {
     head_ = std::make_unique<Head>(host_.access, log_, open(tail.epoch), [this] { on_change(); });
   }
   if (has_role(1) && !backup_) backup_ = std::make_unique<Backup>(tail, open(tail.epoch));
 }
 
-// A machine that was replaced while it was away may come back with the last sound copy of some round.
-bool HeldLog::in_want(Epoch epoch) const {
-  const auto segment = std::ranges::find(layout().sealed, epoch, &Segment::epoch);
-  if (segment == layout().sealed.end()) return false;
-  const auto touches = [&](const RoundSet& set) { return set.next(segment->rounds.first) < segment->rounds.end; };
-  const auto down = [&](MachineId id) { return !host_.access.directory.machines[id].up; };
-  return touches(layout().lost) || touches(layout().suspect) || std::ranges::any_of(segment->holders, down);
+void HeldLog::release(Epoch epoch) {
+  const Segment* segment = layout().find_segment(epoch);
+  Replica* copy = replica(epoch);
+  if (segment == nullptr || copy == nullptr || !copy->idle()) return;
+  TL_ASSERT(segment->holders.size() >= 2 && epoch < layout().tail.epoch);
+  if (std::ranges::count(duties(), epoch, epoch_of) > 0) return;
+  copy->trim(kForever);
+  replicas_.erase(epoch);
 }
 
-void HeldLog::drop_what_is_not_mine() {
+// Files that no segment accounts for stay. They hold what was never acknowledged, or what a recovery has not heard of.
+void HeldLog::trim() {
   const std::vector<Duty> mine = duties();
   for (auto entry = replicas_.begin(); entry != replicas_.end();) {
     auto& [epoch, replica] = *entry;
-    const bool needed = std::ranges::count(mine, epoch, [](const Duty& duty) { return duty.segment.epoch; }) > 0;
+    const bool needed = std::ranges::count(mine, epoch, epoch_of) > 0;
     if (!needed) replica.drop_unwritten();
-    // The tail is spared: what an abandoned attempt to seal it left here may be of use to the next.
-    const bool doomed = !needed && epoch < layout().tail.epoch && replica.idle() && !in_want(epoch);
-    replica.trim(doomed ? kForever : layout().trimmed);
-    entry = doomed ? replicas_.erase(entry) : std::next(entry);
+    TL_ASSERT(saved().trimmed <= layout().trimmed);
+    replica.trim(saved().trimmed);
+    entry = !needed && replica.idle() && !replica.has_files() ? replicas_.erase(entry) : std::next(entry);
   }
 }
 
@@ -84,13 +89,15 @@ std::vector<Duty> HeldLog::duties() const {
   }
   // Of an abandoned tail it need fetch nothing, but must be able to say how far its copy goes.
   for (const Abandoned& old : layout().abandoned) {
-    const bool listed = std::ranges::count(duties, old.epoch, [](const Duty& duty) { return duty.segment.epoch; }) > 0;
+    const bool listed = std::ranges::count(duties, old.epoch, epoch_of) > 0;
     if (old.held_by(self) && !listed) duties.push_back({{old.epoch, {}, {}}});
   }
   const Tail& tail = layout().tail;
   if (tail.state == TailState::copying && std::ranges::count(tail.next, self, &Holder::machine) > 0) {
     duties.push_back({{tail.epoch, tail.copy, tail.holders()}, true});
-  } else if (std::ranges::count(tail.pair, self, &Holder::machine) > 0) {
+  } else if (std::ranges::count(tail.spares, self) > 0) {
+    duties.push_back({{tail.epoch, Rounds{tail.first, tail.spared_end}.within(kept), tail.holders()}});
+  } else if (tail.state != TailState::idle && std::ranges::count(tail.pair, self, &Holder::machine) > 0) {
     const auto replica = replicas_.find(tail.epoch);
     const Round end = replica == replicas_.end() ? 0 : replica->second.synced_end();
     duties.push_back({{tail.epoch, Rounds{tail.first, end}.within(kept), tail.holders()}});
@@ -101,11 +108,11 @@ std::vector<Duty> HeldLog::duties() const {
 void HeldLog::on_change() {
   if (backup_) backup_->answer();
   if (head_ || backup_) evict_the_past(replicas_.at(head_ ? head_->epoch() : backup_->epoch()));
-  if (layout().tail.state != TailState::open) host_.on_news();
+  if (layout().tail.is_being_sealed()) host_.on_news();
   if (!head_) return;
   head_->time_commits(layout().is_feed ? host_.latencies->feeds : host_.latencies->outputs);
   for (AppendSession& writer : writers_) writer.advance();
-  if (std::exchange(committed_, head_->committed()) != committed_) wake_followers();
+  if (std::exchange(committed_, {head_->epoch(), head_->committed()}) != committed_) wake_followers();
 }
 
 // A log would otherwise fill all memory with what nobody reads again, and each write would have to find new pages.
@@ -122,7 +129,7 @@ void HeldLog::tick() {
   for (AppendSession& writer : writers_) writer.keep_alive();
   if (backup_) backup_->answer();
   wake_followers();
-  drop_what_is_not_mine();
+  trim();
 }
 
 void HeldLog::adopt_writer(ConnectionPtr connection, const Message& first) {
@@ -137,8 +144,10 @@ void HeldLog::adopt_head(ConnectionPtr connection, const Message& first) {
 }
 
 Holding HeldLog::holding() const {
-  Holding holding{.log = log_, .committed = head_ ? head_->committed() : 0};
   const Tail& tail = layout().tail;
+  Holding holding{.log = log_, .committed = committed_.first == tail.epoch ? committed_.second : 0};
+  holding.fence_saved = saved().tail.epoch == tail.epoch && saved().tail.is_being_sealed();
+  holding.has_writers = !std::ranges::all_of(writers_, &AppendSession::closed);
   for (const auto& [epoch, replica] : replicas_) {
     if (!replica.loaded()) continue;
     holding.copies.push_back({epoch, replica.durable()});

@@ -9,7 +9,14 @@
 
 namespace tidelock {
 
-// What the logs on one machine share.
+// What the plan on a machine's own disk says of a log. The machine acknowledges nothing in a later epoch, and deletes
+// nothing beyond `trimmed`, so that its folder always accounts for itself.
+struct SavedLog {
+  Tail tail{.state = TailState::idle};
+  Round trimmed = 0;
+};
+
+// What the logs of one run on one machine share.
 struct LogHost {
   LogAccess access;
   Disk& disk;
@@ -17,6 +24,7 @@ struct LogHost {
   LogTuning tuning;
   Task on_news;  // The coordinator is waiting for something that has just happened.
   std::shared_ptr<CommitLatencies> latencies = std::make_shared<CommitLatencies>();
+  std::vector<SavedLog> saved;  // By log.
 };
 
 // Rounds that this machine should have, and who else may have them.
@@ -31,6 +39,8 @@ class HeldLog {
 
   void follow_layout();
   void tick();
+  // Deletes its copy of a segment that other machines hold now.
+  void release(Epoch epoch);
 
   // Both drop the connection if this machine does not have the role.
   void adopt_writer(ConnectionPtr connection, const Message& first);
@@ -50,11 +60,11 @@ class HeldLog {
 
  private:
   const LogLayout& layout() const { return host_.access.directory.logs[log_]; }
+  const SavedLog& saved() const { return host_.saved.at(log_); }
   bool has_role(std::size_t position) const;
   Replica& open(Epoch epoch, const FileSizes& found = {});
   void take_roles();
-  bool in_want(Epoch epoch) const;
-  void drop_what_is_not_mine();
+  void trim();
   void on_change();
   void evict_the_past(Replica& tail);
   void wake_followers();
@@ -66,7 +76,7 @@ class HeldLog {
   std::unique_ptr<Backup> backup_;
   std::list<AppendSession> writers_;
   std::vector<Task> followers_;
-  Round committed_ = 0;
+  std::pair<Epoch, Round> committed_;  // By the last head that was here, also once it has been fenced.
   Round furthest_read_ = 0;
 };
 

@@ -20,7 +20,9 @@ struct Holding {
   RoundSet decayed;                 // In the tail: written whole and damaged since, or unreadable.
   Round heard = 0;                  // From the head: a writer has had the acknowledgement for all rounds below this.
   Round in_memory_from = kForever;  // From the head: it can mend these rounds, whatever happens to the disks.
-  TL_FIELDS(log, copies, committed, fenced, synced_end, decayed, heard, in_memory_from)
+  bool fence_saved = false;         // Its disk has a plan in which the tail is closed.
+  bool has_writers = false;         // From the head.
+  TL_FIELDS(log, copies, committed, fenced, synced_end, decayed, heard, in_memory_from, fence_saved, has_writers)
 
   const RoundSet* copy_of(Epoch epoch) const {
     const auto found = std::ranges::find(copies, epoch, &EpochCopy::epoch);

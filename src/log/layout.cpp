@@ -7,12 +7,19 @@
 namespace tidelock {
 
 std::vector<MachineId> Tail::holders() const {
-  std::vector<MachineId> machines{pair[0].machine, pair[1].machine};
+  if (state == TailState::idle) return {};
+  std::vector<MachineId> machines = members();
+  machines.insert(machines.end(), spares.begin(), spares.end());
   if (state != TailState::copying) return machines;
   for (const Holder& holder : next) {
     if (std::ranges::count(machines, holder.machine) == 0) machines.push_back(holder.machine);
   }
   return machines;
+}
+
+const Segment* LogLayout::find_segment(Epoch epoch) const {
+  const auto found = std::ranges::lower_bound(sealed, epoch, {}, &Segment::epoch);
+  return found != sealed.end() && found->epoch == epoch ? &*found : nullptr;
 }
 
 Segment LogLayout::segment_of(Round round) const {
@@ -29,9 +36,11 @@ Round LogLayout::least_sure_end() const {
 
 std::string LogLayout::title() const { return (is_feed ? "feed " : "output ") + name; }
 
-MachineId Directory::find_machine(const std::string& name) const {
-  const auto found = std::ranges::find(machines, name, &Machine::name);
-  return found == machines.end() ? kNoMachine : static_cast<MachineId>(found - machines.begin());
+bool Directory::is_at_rest() const {
+  return ended() && std::ranges::all_of(logs, [&](const LogLayout& log) {
+           const auto may_be_alive = [&](const Holder& then) { return holder(then.machine) == then; };
+           return log.tail.state == TailState::idle || std::ranges::none_of(log.tail.pair, may_be_alive);
+         });
 }
 
 LogId Directory::find_log(const std::string& name, bool is_feed) const {
@@ -43,11 +52,6 @@ LogId Directory::find_log(const std::string& name, bool is_feed) const {
   }
   throw BadInput(
       fmt::format("the graph has no {} '{}'; {}", is_feed ? "input node" : "output", name, suggest(name, names)));
-}
-
-bool Directory::has_other(const Machine& machine) const {
-  const MachineId id = find_machine(machine.name);
-  return id != kNoMachine && machines[id].incarnation != machine.incarnation;
 }
 
 bool Directory::any_up(const std::vector<MachineId>& ids) const {

@@ -13,7 +13,7 @@
 
 namespace tidelock {
 
-using Epoch = std::uint32_t;
+using Epoch = std::uint64_t;
 
 struct Segment {
   Epoch epoch = 0;
@@ -37,6 +37,14 @@ enum class TailState : std::uint8_t {
   open,     // The pair appends.
   sealing,  // The pair stops, and reports how far it got.
   copying,  // The end is chosen. The next pair fetches the last rounds, which may have only one copy so far.
+  idle,     // Nobody writes, so the epoch has not been opened, and the log ends at `first`. The pair is only a wish.
+};
+
+// How a tail stood in the plans from which a recovery has rebuilt it. Later ones may be on machines that are absent.
+enum class Recovered : std::uint8_t {
+  no,
+  open,    // No later epoch can have begun unless one of its pair has it on disk that this one was fenced.
+  fenced,  // Any two machines may have begun one.
 };
 
 // The last segment, whose end is not yet agreed.
@@ -47,9 +55,16 @@ struct Tail {
   TailState state = TailState::open;
   Rounds copy;  // While copying.
   Pair next;
-  TL_FIELDS(epoch, first, pair, state, copy, next)
+  std::vector<MachineId> spares;  // While it cannot be sealed, they keep a further copy of its rounds,
+  Round spared_end = 0;           // up to here.
+  Recovered recovered = Recovered::no;
+  TL_FIELDS(epoch, first, pair, state, copy, next, spares, spared_end, recovered)
   bool operator==(const Tail&) const = default;
 
+  bool is_being_sealed() const { return state == TailState::sealing || state == TailState::copying; }
+  // It is idle, and no absent machine can know better.
+  bool is_final() const { return state == TailState::idle && recovered == Recovered::no; }
+  std::vector<MachineId> members() const { return {pair[0].machine, pair[1].machine}; }
   // Everyone who may have some of it.
   std::vector<MachineId> holders() const;
 };
@@ -83,14 +98,11 @@ struct LogLayout {
   Round least_sure_end() const;
   // The tail is given as a segment that never ends. `round` must not have been trimmed.
   Segment segment_of(Round round) const;
-  std::string title() const;  // "feed dish3"
+  const Segment* find_segment(Epoch epoch) const;  // Among the sealed ones.
+  std::string title() const;                       // "feed dish3"
 };
 
-enum class RunState : std::uint8_t { idle, starting, running, done, stopped, failed };
-
-inline constexpr std::string_view kWhenFull =
-    "so many failures have split the logs that the plan is full, and nothing more is acknowledged; export the run and "
-    "start another, or submit it again with --retain";
+enum class RunState : std::uint8_t { idle, starting, running, done, stopped, failed, deleted };
 
 // All that it takes to find a log. Its owner updates it in place, and those who refer to it look again now and then.
 struct Directory {
@@ -98,14 +110,14 @@ struct Directory {
   RunState state = RunState::idle;
   std::vector<Machine> machines;
   std::vector<LogLayout> logs;
-  bool full = false;  // There is no room to list more segments, so no log takes frames.
   bool operator==(const Directory&) const = default;
 
-  bool ended() const { return state == RunState::done || state == RunState::stopped || state == RunState::failed; }
+  bool ended() const { return state >= RunState::done; }
+  // It has ended, and no process has a role in its logs, so nothing is lost if the agents put it out of their minds.
+  bool is_at_rest() const;
   Holder holder(MachineId id) const { return {id, machines[id].incarnation, machines[id].disk}; }
-  MachineId find_machine(const std::string& name) const;        // kNoMachine if there is none.
+  MachineId find_machine(const std::string& name) const { return tidelock::find_machine(machines, name); }
   LogId find_log(const std::string& name, bool is_feed) const;  // Throws BadInput.
-  bool has_other(const Machine& machine) const;                 // Of that name.
   bool any_up(const std::vector<MachineId>& ids) const;
   // Whether it is up, and still the process that was chosen.
   bool is_present(const Holder& then) const { return machines[then.machine].up && holder(then.machine) == then; }

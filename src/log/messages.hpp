@@ -80,7 +80,7 @@ struct Fetched {
   bool from_head = false;
   Round committed = 0;         // Only the head knows.
   Round next_held = kForever;  // The first round after the one asked for that this holder has.
-  bool last = false;           // The head of an output will commit no more, since the run has ended.
+  bool last = false;           // The log is idle, so any machine can answer for its head.
   TL_FIELDS(from_head, committed, next_held, last)
 };
 

@@ -5,7 +5,8 @@
 namespace tidelock {
 namespace {
 constexpr Duration kRetry = 15ms;
-}
+constexpr std::size_t kMostAsked = 4;
+}  // namespace
 
 std::optional<std::string> LogReader::obstacle(Round round) const {
   if (round < layout().trimmed) {
@@ -32,6 +33,7 @@ void LogReader::attempt() {
   note_committed(layout().tail.first);
   const Segment segment = layout().segment_of(wanted_.first);
   const bool follow = wanted_.first >= committed_;
+  if (segment.holders.empty()) return access_.loop.after(kRetry, life_.guard([this] { attempt(); }));  // It is idle.
   const Round end = follow ? kForever : std::min(committed_, segment.rounds.end);
   // A head may still have lost rounds in memory. Whether a reader stops at them must not depend on that.
   const Rounds rounds = wanted_.within({segment.rounds.first, std::min(end, layout().lost.next(wanted_.first))});
@@ -45,8 +47,14 @@ void LogReader::attempt() {
 
 void LogReader::ask_end(std::function<void(std::optional<End>)> done) {
   const Tail& tail = layout().tail;
+  // The plan has an idle log's end, but a machine must confirm it, or a restored etcd could pass part off as the whole.
+  std::vector sources{tail.pair[0].machine};
+  const std::vector<Machine>& machines = access_.directory.machines;
+  for (MachineId id = 0; tail.state == TailState::idle && id < machines.size() && sources.size() < kMostAsked; ++id) {
+    if (machines[id].up) sources.push_back(id);
+  }
   fetcher_.fetch(
-      {access_.directory.run, log_, tail.epoch, {}, true}, {tail.pair[0].machine},
+      {access_.directory.run, log_, tail.epoch, {}, true}, sources,
       [this, sure = layout().least_sure_end(), done = std::move(done)](const Fetched& answer, const Frames&) {
         note_committed(answer.committed);
         const bool known = answer.from_head && answer.committed >= sure;

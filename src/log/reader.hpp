@@ -15,7 +15,7 @@ class LogReader {
   void read(Rounds wanted, std::function<void(Frames)> done);
   struct End {
     Round committed = 0;
-    bool last = false;  // It is an output of a run that has ended, and will grow no more.
+    bool last = false;  // The log is idle, and will not grow unless it is opened again.
   };
   // Asks the head how much is committed. Gives nothing if there is no head just now, or the log is catching up.
   void ask_end(std::function<void(std::optional<End>)> done);

@@ -4,7 +4,7 @@
 
 namespace tidelock {
 namespace {
-constexpr Duration kFullDiskRetry = 200ms;
+constexpr Duration kFullDiskPause = 200ms;
 constexpr std::size_t kCachedBytes = 32 * kMiB;  // Enough for a replay from the latest checkpoint.
 constexpr std::size_t kEvictionBytes = 8 * kMiB;
 }  // namespace
@@ -164,7 +164,7 @@ bool Replica::finish_write(DiskResult result) {
     writing_.reset();
     return true;
   }
-  loop_.after(kFullDiskRetry, life_.guard([this] {
+  loop_.after(kFullDiskPause, life_.guard([this] {
     writing_.reset();
     disk_full_ = !queue_.empty();
     write_next();

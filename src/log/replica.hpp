@@ -19,6 +19,7 @@ class Replica {
   const RecordFormat& format() const { return format_; }
   bool loaded() const { return doubts_ == 0; }
   bool idle() const { return loaded() && !writing_ && queue_.empty(); }
+  bool has_files() const { return !files_.files_with({0, kForever}).empty(); }
   bool disk_full() const { return disk_full_; }
   const RoundSet& durable() const { return durable_; }
   // Records that were written whole, and have been damaged since; or that cannot be read.

@@ -1,4 +1,5 @@
-// Reads everything that a machine holds, slowly and for ever, so that damage is found while the other copy is sound.
+// Reads everything that a machine holds of a run, slowly and for ever, so that damage is found while the other copy is
+// sound.
 #pragma once
 
 #include "log/repairer.hpp"
@@ -7,36 +8,11 @@ namespace tidelock {
 
 class Scrubber {
  public:
-  Scrubber(const LogHost& host, HeldLogs& logs)
-      : logs_(logs), ticker_(host.access.loop, host.tuning.scrub_pause, [this] { read_next(); }) {}
+  explicit Scrubber(HeldLogs& logs) : logs_(logs) {}
 
- private:
-  using Key = std::pair<LogId, Epoch>;
-  static constexpr int kMostTurnsGiven = 9;
+  bool has_read_all() const { return passes_begun_ > 1; }
 
-  // A segment that has been read waits until all the others have, or a long one would get no more reads than each of
-  // many short ones. Its end is fixed when its pass begins, so one that is growing holds nobody up for ever.
-  void update_passes() {
-    const bool all_read = std::ranges::all_of(passes_, [](const auto& pass) { return pass.second.empty(); });
-    std::map<Key, Rounds> passes;
-    for (const auto& [log, held] : logs_) {
-      for (const Duty& duty : held.duties()) {
-        const Key key{log, duty.segment.epoch};
-        passes[key] =
-            all_read || !passes_.contains(key) ? duty.segment.rounds : passes_[key].within(duty.segment.rounds);
-      }
-    }
-    passes_ = std::move(passes);
-  }
-
-  // While the disk is what holds the observation back, only one turn in several is taken.
-  bool gives_way() {
-    const bool behind = std::ranges::any_of(logs_, [](const auto& entry) { return entry.second.behind(); });
-    turns_given_ = behind && turns_given_ < kMostTurnsGiven ? turns_given_ + 1 : 0;
-    return turns_given_ > 0;
-  }
-
-  // Reading is all it takes: a replica forgets what is damaged, and the repairer fetches it again.
+  // One turn. Reading is all it takes: a replica forgets what is damaged, and the repairer fetches it again.
   void read_next() {
     if (turns_owed_ > 0) return void(--turns_owed_);
     if (!reading_.expired() || gives_way()) return;
@@ -61,13 +37,40 @@ class Scrubber {
     replica.scrub(batch, [read] {});
   }
 
+ private:
+  using Key = std::pair<LogId, Epoch>;
+  static constexpr int kMostTurnsGiven = 9;
+
+  // A segment that has been read waits until all the others have, or a long one would get no more reads than each of
+  // many short ones. Its end is fixed when its pass begins, so one that is growing holds nobody up for ever.
+  void update_passes() {
+    const bool all_read = std::ranges::all_of(passes_, [](const auto& pass) { return pass.second.empty(); });
+    passes_begun_ += all_read ? 1 : 0;
+    std::map<Key, Rounds> passes;
+    for (const auto& [log, held] : logs_) {
+      for (const Duty& duty : held.duties()) {
+        const Key key{log, duty.segment.epoch};
+        passes[key] =
+            all_read || !passes_.contains(key) ? duty.segment.rounds : passes_[key].within(duty.segment.rounds);
+      }
+    }
+    passes_ = std::move(passes);
+  }
+
+  // While the disk is what holds the observation back, only one turn in several is taken.
+  bool gives_way() {
+    const bool behind = std::ranges::any_of(logs_, [](const auto& entry) { return entry.second.behind(); });
+    turns_given_ = behind && turns_given_ < kMostTurnsGiven ? turns_given_ + 1 : 0;
+    return turns_given_ > 0;
+  }
+
   HeldLogs& logs_;
   std::map<Key, Rounds> passes_;  // What is left of each segment's present pass.
   Key last_;
   int turns_given_ = 0;
   std::size_t turns_owed_ = 0;
   std::weak_ptr<Rounds> reading_;  // Until the read ends, even if its replica has gone and no callback runs.
-  Ticker ticker_;
+  std::uint64_t passes_begun_ = 0;
 };
 
 }  // namespace tidelock

@@ -3,16 +3,18 @@
 namespace tidelock {
 namespace {
 constexpr Duration kTickPeriod = 500ms;
-}
+constexpr Duration kUseMemory = 5s;
+}  // namespace
 
 LogService::LogService(LogHost host)
     : host_(std::move(host)),
       repairer_(host_, logs_),
-      scrubber_(host_, logs_),
+      scrubber_(logs_),
       ticker_(host_.access.loop, kTickPeriod, [this] {
         for (auto& [log, held] : logs_) held.tick();
       }) {
   const Directory& directory = host_.access.directory;
+  host_.saved.resize(directory.logs.size());
   std::map<LogId, std::map<Epoch, FileSizes>> found;
   for (const FileInfo& file : host_.disk.list(LogFileName::folder(directory.run))) {
     const auto name = LogFileName::parse(file.name);
@@ -20,14 +22,25 @@ LogService::LogService(LogHost host)
   }
   for (const auto& [log, epochs] : found) logs_.try_emplace(log, host_, log, epochs);
   follow_directory();
-
-  host_.access.network.serve(Lane::log, [this](ConnectionPtr connection) {
-    Session& session = sessions_.add(std::move(connection));
-    session.connection->on_message = [this, &session](const Message& message) { receive(session, message); };
-  });
 }
 
-LogService::~LogService() { host_.access.network.serve(Lane::log, nullptr); }
+void LogService::adopt(ConnectionPtr connection, const Message& first) {
+  Session& session = sessions_.add(std::move(connection));
+  session.connection->on_message = [this, &session](const Message& message) { receive(session, message); };
+  receive(session, first);
+}
+
+void LogService::note_saved(const Directory& version, bool durable) {
+  for (LogId log = 0; log < std::min(version.logs.size(), host_.saved.size()); ++log) {
+    host_.saved[log].trimmed = version.logs[log].trimmed;
+    if (durable) host_.saved[log].tail = version.logs[log].tail;
+  }
+  follow_directory();
+}
+
+void LogService::release(LogId log, Epoch epoch) {
+  if (logs_.contains(log)) logs_.at(log).release(epoch);
+}
 
 void LogService::follow_directory() {
   const auto& layouts = host_.access.directory.logs;
@@ -89,6 +102,14 @@ void LogService::Session::reply(const Fetched& answer, Buffers records) {
 }
 
 void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
+  in_use_until_ = host_.access.loop.now() + kUseMemory;
+  if (const Directory& directory = host_.access.directory;
+      request.run == directory.run && request.log < directory.logs.size()) {
+    const Tail& tail = directory.logs[request.log].tail;
+    if (tail.is_final() && tail.epoch == request.epoch && request.rounds.empty()) {
+      return session.reply({.from_head = true, .committed = tail.first, .last = true});
+    }
+  }
   HeldLog* held = find(request.run, request.log);
   Replica* replica = held != nullptr ? held->replica(request.epoch) : nullptr;
   if (replica == nullptr) return session.reply({});
@@ -103,7 +124,6 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
     }
     answer.from_head = true;
     answer.committed = head->committed();
-    answer.last = head->is_complete();
     rounds.end = std::min(rounds.end, answer.committed);
   }
   const bool spectator = !session.connection->may_write();

@@ -1,4 +1,4 @@
-// All of one machine's logs, and the log lane of its port.
+// All that one machine has of one run's logs.
 #pragma once
 
 #include "core/sessions.hpp"
@@ -10,11 +10,19 @@ namespace tidelock {
 class LogService {
  public:
   explicit LogService(LogHost host);
-  ~LogService();
 
   void follow_directory();
+  // This version of the directory is on the machine's disk. If it only would be, but for lack of room, then trimming
+  // may still go ahead, since that is what makes room.
+  void note_saved(const Directory& version, bool durable);
+  void release(LogId log, Epoch epoch);
+  void adopt(ConnectionPtr connection, const Message& first);
+  void scrub_some() { scrubber_.read_next(); }
+
   std::vector<Holding> holdings() const;
   bool disk_full() const;
+  bool scrubbed() const { return scrubber_.has_read_all(); }
+  bool in_use() const { return host_.access.loop.now() < in_use_until_; }
 
  private:
   struct Session {
@@ -33,9 +41,10 @@ class LogService {
 
   LogHost host_;
   HeldLogs logs_;
-  Sessions<Session> sessions_;  // Readers, and connections that have not yet said what they are for.
+  Sessions<Session> sessions_;  // Readers, and writers on a detour.
   Repairer repairer_;
   Scrubber scrubber_;
+  Time in_use_until_ = -kNever;
   Ticker ticker_;
 };
 

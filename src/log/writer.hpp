@@ -19,6 +19,7 @@ class LogWriter {
   Round acked() const { return acked_; }
   // Whether the head has acknowledged everything, and that there is no gap before it.
   bool settled() const { return accepted_ && acked_ == end_; }
+  bool finds_log_idle() const { return layout().tail.state == TailState::idle; }
   bool connected() const { return connection_ != nullptr && answered_; }
   // How long it has waited for an acknowledgement.
   Duration waited() const { return settled() ? 0ms : access_.loop.now() - progress_at_; }

@@ -36,8 +36,8 @@ int export_to_folder(const Options& options) {
     throw BadInput(options.folder + " is not empty; choose a new folder");
   }
   ClientSession session(options.cluster.resolve());
-  const auto observation =
-      options.cluster.is_stopped() ? stored_observation(options.cluster.dir) : served_observation(session);
+  const auto observation = options.cluster.is_stopped() ? stored_observation(options.cluster.dir, options.cluster.run)
+                                                        : served_observation(session);
   ArchiveFolder folder(options.folder);
   archive::Archive archive = export_observation(*observation, folder, options.rounds);
   if (!options.quick) trace(archive, observation->graph(), options.checkpoints);

@@ -39,9 +39,9 @@ Status replay(const OpenArchive& open, ClientSession& session, std::uint32_t mac
                            .clock = {.pacing = Pacing::greedy},
                            .machines = machines,
                            .replay = Replay{session.loop().random(), open.start.cuts}};
-  Status status = session.submit(graph, options, false, 300s);
+  const std::string name = fmt::format("{}-replay-{:08x}", name_of_run({}, graph), options.replay->id >> 32);
+  Status status = session.submit(graph, name, options, 300s);
   ClusterView& view = session.view();
-  session.run_until([&] { return view.hurry(), view.plan().run == status.run; });
   session.await_observation();
 
   std::list<SyntheticFeed> feeds;

@@ -51,8 +51,8 @@ std::string page_url(HostPort http, const Fd& socket, const Address& advertised)
 }
 
 Monitor::Glance glance_at(const Agent& agent, const std::string& name, Disk& disk) {
-  Monitor::Glance glance{{name, disk.free_bytes(), agent.latencies()}, agent.plan().coordinator.address};
-  for (const Machine& machine : agent.plan().machines) glance.machines.push_back(machine.address);
+  Monitor::Glance glance{{name, disk.free_bytes(), agent.latencies()}, agent.map().coordinator.address};
+  for (const Machine& machine : agent.map().machines) glance.machines.push_back(machine.address);
   return glance;
 }
 
@@ -96,7 +96,7 @@ int serve(const Options& options) {
   const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host),
                         [&] { return glance_at(agent, options.name, disk); });
   loop.after(3s, [&] {
-    if (agent.revision() == kAbsent) spdlog::error("cannot reach {}; still trying", store.last_error());
+    if (agent.map().sequence() == 0) spdlog::error("cannot reach {}; still trying", store.last_error());
   });
   const LoopThread door("listener", door_loop);
   loop.run();

@@ -20,7 +20,7 @@ int seal(const Options& options) {
   const LogId log = session.view().plan().find_log(options.name, !options.is_output);
   const std::string title = session.view().plan().logs[log].title();
   const LogLayout layout = session.view().plan().logs[log];
-  const bool closed = layout.tail.state != TailState::open;
+  const bool closed = layout.tail.state != TailState::open && !layout.tail.is_final();
   if (!closed && !layout.catching_up()) throw BadInput(title + " is open, and needs no sealing");
   if (!options.accept_loss) throw BadInput("this may give up acknowledged rounds; add --accept-loss if you mean it");
 

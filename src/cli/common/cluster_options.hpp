@@ -1,4 +1,4 @@
-// The CLUSTER options: `--dir DIR`, or `--etcd URL[,URL] --key FILE`.
+// The CLUSTER options: `--dir DIR`, or `--etcd URL[,URL] --key FILE`; and `--run RUN`.
 #pragma once
 
 #include <CLI/CLI.hpp>
@@ -14,6 +14,7 @@ struct ClusterOptions : ClusterLocation {
     auto* local = app.add_option("--dir", dir, "The folder of a cluster that `run` started here")->type_name("DIR");
     auto* key = app.add_option("--key", key_file, "The cluster's key")->type_name("FILE");
     add_etcd_options(app, etcd)->excludes(local)->needs(key);
+    app.add_option("--run", run.name, "Which run (default: the one submitted last)")->type_name("RUN");
   }
 };
 

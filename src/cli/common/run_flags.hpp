@@ -11,17 +11,20 @@ namespace tidelock::cli {
 // Must stay where it is from add_to() until the options are parsed.
 struct RunFlags {
   RunOptions options;
+  std::string name;
   std::string rate;
 
   void add_to(CLI::App& app) {
+    app.add_option("--name", name, "The run's name; one that exists is resumed (default: the graph's)")
+        ->type_name("RUN");
     app.add_option("--rounds", options.rounds, "End once every output has saved this many rounds")->check(is_round());
     app.add_option("--rate", rate, "Rounds per second, or max (default: the graph's)")->type_name("R|max");
     app.add_option_function<std::string>(
-           "--pacing", [this](const std::string& name) { options.clock.pacing = kPacings.at(name); },
+           "--pacing", [this](const std::string& word) { options.clock.pacing = kPacings.at(word); },
            "How nodes keep time (default: elastic)")
         ->check(CLI::IsMember(kPacings));
     app.add_option_function<std::string>(
-           "--law", [this](const std::string& name) { options.clock.law = kLaws.at(name); },
+           "--law", [this](const std::string& word) { options.clock.law = kLaws.at(word); },
            "What steers elastic clocks (default: floor; the others are for comparison)")
         ->check(CLI::IsMember(kLaws));
     app.add_option("--synthetic", options.synthetic, "Feed every input node with noise from this seed")

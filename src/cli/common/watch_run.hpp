@@ -17,6 +17,14 @@ inline void require_room(const Graph& graph, std::size_t machines) {
   require_descriptors(256 + 2 * machines + 4 * (graph.nodes.size() + graph.log_count()) / machines);
 }
 
+// For a cluster that is about to be ended. Its folders can be read without this, but then have to be searched for the
+// outputs' ends.
+inline void await_seals(ClientSession& session, Status& status) {
+  for (const Time deadline = session.loop().now() + 5s; !status.on_disks && session.loop().now() < deadline;) {
+    status = session.ask({});
+  }
+}
+
 // Keeps `status` up to date until the observation ends.
 inline void watch_run(ClientSession& session, Status& status) {
   ProgressLine progress;
@@ -25,6 +33,7 @@ inline void watch_run(ClientSession& session, Status& status) {
     status = session.ask({}, kNever);
     progress.show(status, session.loop().now());
   }
+  await_seals(session, status);
 }
 
 }  // namespace tidelock::cli

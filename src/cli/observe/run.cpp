@@ -19,7 +19,19 @@ struct Options {
   bool json = false;
 };
 
-struct Interrupted {};
+struct Interrupted {
+  int signal = 0;
+};
+
+// Ctrl-C is how a run with no last round is ended, and those who follow it should know. A second one does not wait.
+void stop_if_possible(ClientSession& session, Status& status) {
+  try {
+    status = session.ask({Verb::stop}, 3s);
+    await_seals(session, status);
+  } catch (const Failure&) {
+  } catch (const Interrupted&) {
+  }
+}
 
 int run(const Options& options) {
   const Graph graph = load_graph(options.graph).graph;
@@ -27,22 +39,25 @@ int run(const Options& options) {
   require_room(graph, run.machines);
 
   EventLoop loop;
-  for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [] { throw Interrupted{}; });
+  for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [signal] { throw Interrupted{signal}; });
   Status status;
   bool interrupted = false;
   // It keeps the folder locked until the last status is saved, since whoever finds the lock free reads that next.
   LocalCluster cluster(loop, {.dir = options.dir, .machines = run.machines, .http = options.http, .hold_agents = true});
+  std::optional<ClientSession> session;
   try {
     cluster.on_ready = [&] { loop.stop(); };
     loop.run();
-    ClientSession session(cluster.access(), &loop);
-    const Request request = session.prepare(graph, run, true, 300s);
-    session.apply_before_agents(request);
+    const Request request = session.emplace(cluster.access(), &loop).prepare(graph, options.run.name, run, 300s);
+    session->apply_before_agents(request);
     cluster.start_agents();
-    status = session.ask(request, 300s);
+    if (session->recover(run.machines, 300s))
+      fmt::print(stderr, "etcd's records have been rebuilt from the machines' folders\n");
+    status = session->submit(graph, request, 300s);
     fmt::print(stderr, "watch it at {}\n", cluster.page_url());
-    watch_run(session, status);
-  } catch (const Interrupted&) {
+    watch_run(*session, status);
+  } catch (const Interrupted& by) {
+    if (by.signal == SIGINT && run.rounds == kForever && status.run != 0) stop_if_possible(*session, status);
     interrupted = true;
     fmt::print(stderr, "interrupted; the same command resumes it\n");
   }

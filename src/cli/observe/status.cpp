@@ -24,7 +24,7 @@ void print(const Status& status, bool json) {
 
 Status fetch(const ClusterOptions& cluster) {
   const ClusterAccess access = cluster.resolve();
-  return cluster.is_stopped() ? load_last_status(cluster.dir) : ClientSession(access).ask({});
+  return cluster.is_stopped() ? load_last_status(cluster) : ClientSession(access).ask({});
 }
 
 // The terminal's spare screen, for as long as this exists.
@@ -60,7 +60,7 @@ void watch(const Options& options, Status& status) {
       if (screen) screen->show(view, silence);
       if (!screen) silence.empty() ? print(status, options.json) : fmt::print(stderr, "{}\n", silence);
     }
-    status = load_last_status(options.cluster.dir);
+    status = load_last_status({.dir = options.cluster.dir, .run = {.run = status.run}});
   } catch (const Interrupted&) {
   }
 }

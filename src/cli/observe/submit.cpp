@@ -22,7 +22,8 @@ int submit(const Options& options) {
   ClientSession session(options.cluster.resolve());
   const Time deadline = session.loop().now() + from_seconds(options.wait_s);
   Time complain_at = session.loop().now() + 5s;
-  Status status = session.submit(graph, run, false, from_seconds(options.wait_s));
+  Status status = session.submit(graph, options.run.name.empty() ? options.cluster.run.name : options.run.name, run,
+                                 from_seconds(options.wait_s));
   while (status.state == RunState::starting || (status.state == RunState::running && !status.started)) {
     const std::string reason = status.problems.empty() ? "the nodes are starting" : status.problems.back();
     if (session.loop().now() > deadline) throw Failure("the graph is submitted, but does not run yet: " + reason);

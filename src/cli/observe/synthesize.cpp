@@ -12,7 +12,6 @@ namespace {
 
 struct Options {
   ClusterOptions cluster;
-  RunId run = 0;
   std::vector<LogId> feeds;
 };
 
@@ -22,7 +21,7 @@ int synthesize(const Options& options) {
   ClientSession session(options.cluster.resolve());
   session.await_observation();
   const Plan& plan = session.view().plan();
-  if (plan.run != options.run || !plan.options.synthetic) return 0;
+  if (!plan.options.synthetic) return 0;
 
   const FeedSource source = synthetic_feeds(session.graph(kNever), *plan.options.synthetic);
   std::list<SyntheticFeed> feeds;
@@ -34,7 +33,7 @@ int synthesize(const Options& options) {
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->cluster.add_to(app);
-  app.add_option("--run", options->run)->required();
+  app.add_option("--run-id", options->cluster.run.run)->required();
   app.add_option("feeds", options->feeds)->required();
   return [options] { return synthesize(*options); };
 }

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "coordinator/run_steering.hpp"
+#include "coordinator/run_requests.hpp"
 #include "core/codec.hpp"
 #include "linux/network/handshake.hpp"
 #include "linux/os/limits.hpp"
@@ -14,7 +14,7 @@ ClientSession::ClientSession(const ClusterAccess& access, EventLoop* shared_loop
       may_write_(access.key.may_write()),
       network_(loop_, access.key),
       store_(loop_, access.etcd, access.key),
-      view_(loop_, network_, store_) {
+      view_(loop_, network_, store_, access.run) {
   keep_freed_memory();
 }
 
@@ -41,13 +41,25 @@ void ClientSession::await_store(Duration timeout) {
 
 void ClientSession::await_observation() {
   await_store(10s);
-  const auto has_logs = [&] { return !view_.plan().logs.empty(); };
+  const auto has_logs = [&] { return view_.check_run_exists(), view_.is_current() && view_.plan().has_started(); };
   while (!run_until(has_logs, 5s)) {
-    if (view_.plan().state != RunState::starting)
-      throw Failure("this cluster has no observation; submit a graph first");
+    if (view_.cluster().phase == Phase::suspended) throw Failure(kNeedsRecovery);
+    if (view_.plan().state == RunState::starting || !view_.is_current() || view_.cluster().phase != Phase::normal)
+      continue;
+    await_choice(kPatience);
+    throw Failure(view_.plan().run == 0 ? "this cluster has no observation; submit a graph first"
+                                        : "run " + view_.plan().name + " ended before it had started");
   }
-  view_.pin();
   check_version();
+}
+
+// 0 if the cluster has no run, or cannot tell just now.
+RunId ClientSession::await_choice(Duration timeout) {
+  const RunChoice& choice = view_.choice();
+  if (!run_until([&] { return choice.run != 0 || view_.is_current(); }, timeout))
+    throw Failure("cannot reach " + store_.last_error());
+  if (choice.run != 0 || choice.name.empty() || view_.cluster().phase != Phase::normal) return choice.run;
+  throw BadInput(fmt::format("the cluster has no run named {}; `tidelock runs` lists them", choice.name));
 }
 
 Graph ClientSession::graph(Duration timeout) {
@@ -68,8 +80,9 @@ void ClientSession::check_version() {
   }
 }
 
-Status ClientSession::ask(const Request& request, Duration timeout) {
+Status ClientSession::ask(Request request, Duration timeout) {
   await_store(std::min<Duration>(timeout, 10s));
+  if (request.run == 0 && request.is_about_a_run()) request.run = await_choice(timeout);
   std::optional<Answer> answer;
   const ControlCall call(view_, request, [&](Answer given) {
     answer = std::move(given);
@@ -79,33 +92,75 @@ Status ClientSession::ask(const Request& request, Duration timeout) {
   if (!answer && call.last_error().empty()) throw Failure("no agent of this cluster answers");
   if (!answer) throw Failure("no agent of this cluster answers: " + call.last_error());
   if (!answer->refusal.empty()) throw BadInput(answer->refusal);
+  if (!answer->failure.empty()) throw Failure(answer->failure);
   return std::move(answer->status);
 }
 
-Status ClientSession::submit(const Graph& graph, const RunOptions& options, bool same_run_only, Duration timeout) {
-  return ask(prepare(graph, options, same_run_only, timeout), timeout);
+Status ClientSession::submit(const Graph& graph, const std::string& name, const RunOptions& options, Duration timeout) {
+  return submit(graph, prepare(graph, name, options, timeout), timeout);
 }
 
-Request ClientSession::prepare(const Graph& graph, const RunOptions& options, bool same_run_only, Duration timeout) {
-  await_store(std::min(timeout, kPatience));
-  if (!may_write_) throw BadInput("this key is read-only");
+BlobName ClientSession::upload(const Graph& graph, Duration timeout) {
   std::optional<BlobName> name;
   const BlobUpload upload(loop_, store_, encode(graph), [&](BlobName done) { name = std::move(done); });
   if (!run_until([&] { return name.has_value(); }, timeout)) throw Failure("cannot write to " + store_.last_error());
-  return {Verb::submit, loop_.random() | 1, *name, options, same_run_only};
+  return *name;
+}
+
+Request ClientSession::prepare(const Graph& graph, const std::string& name, const RunOptions& options,
+                               Duration timeout) {
+  const std::string run_name = name_of_run(name, graph);
+  await_store(std::min(timeout, kPatience));
+  if (!may_write_) throw BadInput(kReadOnlyKey);
+  return {Verb::submit, 0, loop_.random() | 1, run_name, upload(graph, timeout), meaning_of(graph), options};
+}
+
+Status ClientSession::submit(const Graph& graph, const Request& request, Duration timeout) {
+  // If the last run of that graph was deleted just now, the graph has gone with it, and the answer waits for that.
+  std::optional<BlobUpload> upload;
+  const Ticker uploads(loop_, 5s, [&] { upload.emplace(loop_, store_, encode(graph), [](const BlobName&) {}); });
+  Status status = ask(request, timeout);
+  view_.choose({request.name, status.run});
+  return status;
+}
+
+StoredMap ClientSession::load_map(Duration timeout) {
+  const Time deadline = loop_.now() + timeout;
+  const StoredMap none;
+  MapStore etcd(store_);
+  for (std::optional<std::optional<StoredMap>> answer;; answer.reset()) {
+    etcd.load(none, [&](std::optional<StoredMap> map) { answer.emplace(std::move(map)); });
+    run_until([&] { return answer.has_value(); });
+    if (*answer) return **answer;
+    if (loop_.now() > deadline) throw Failure("cannot reach " + store_.last_error());
+    run_for(50ms);
+  }
 }
 
 void ClientSession::apply_before_agents(const Request& request) {
-  Plan next = view_.plan();
-  if (next.run == 0) return;
-  if (const std::string refusal = apply_request(request, next); !refusal.empty()) throw BadInput(refusal);
-  next.coordinator = {};  // It is gone, and its port may be another cluster's by now.
-  const Time deadline = loop_.now() + kPatience;
-  const Revision before = view_.revision();
-  do {
-    if (loop_.now() > deadline) throw Failure("cannot write to " + store_.last_error());
-    store_.put(kPlanKey, encode(next), before, [](PutResult, Revision) {});
-  } while (!run_until([&] { return view_.revision() > before; }, 2s));
+  MapStore etcd(store_);
+  for (const Time deadline = loop_.now() + kPatience; loop_.now() < deadline;) {
+    const StoredMap map = load_map();
+    if (map.revision == kAbsent || map.damaged) return;
+    Proposal next{map};
+    next.coordinator = {};  // It is gone, and its port may be another cluster's by now.
+    next.history.begin_term(loop_.random());
+    for (const auto& [run, plan] : map.runs) {
+      if (plan.name != request.name || plan.state == RunState::deleted || !map.is_in_force(plan)) continue;
+      if (const std::string refusal = tidelock::submit(request, run, next); !refusal.empty()) throw BadInput(refusal);
+    }
+    std::optional<bool> written;
+    etcd.commit(map, next, [&](const std::optional<StoredMap>& result, const auto&) { written = result.has_value(); });
+    run_until([&] { return written.has_value(); });
+    if (*written) return;
+  }
+  throw Failure("cannot write to " + store_.last_error());
+}
+
+bool ClientSession::recover(std::uint32_t machines, Duration timeout) {
+  const StoredMap before = load_map();
+  ask({.verb = Verb::recover, .options = {.machines = machines}}, timeout);
+  return before.phase == Phase::recovering || load_map().history.recovered_at != before.history.recovered_at;
 }
 
 }  // namespace tidelock

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/control_call.hpp"
+#include "cluster/map_store.hpp"
 #include "linux/cluster/cluster_location.hpp"
 #include "linux/etcd/signed_store.hpp"
 #include "linux/network/tcp_network.hpp"
@@ -25,21 +26,30 @@ class ClientSession {
 
   // All of these throw Failure, with one line that says what they waited for.
   void await_store(Duration timeout);
-  // Until an observation has its logs. Then the view is pinned to it.
+  // Until the chosen run has its logs.
   void await_observation();
-  Graph graph(Duration timeout = kPatience);  // Of that observation.
-  // A refusal is BadInput.
-  Status ask(const Request& request, Duration timeout = kPatience);
-  // Delivers the graph to the cluster, and returns once the plan has it.
-  Status submit(const Graph& graph, const RunOptions& options, bool same_run_only, Duration timeout);
-  // The first half of that: delivers the graph, and gives the request to ask.
-  Request prepare(const Graph& graph, const RunOptions& options, bool same_run_only, Duration timeout);
-  // For a cluster none of whose agents is running. If it has an observation, the request goes straight into the plan,
-  // or the agents would go on under the old options until they heard it. A refusal is BadInput.
+  Graph graph(Duration timeout = kPatience);  // Of that run.
+
+  // About the chosen run, unless the request names one. A refusal is BadInput.
+  Status ask(Request request, Duration timeout = kPatience);
+  // Delivers the graph to the cluster, and returns once the plan has it. The run is then the chosen one. Without a
+  // name, it has the graph's.
+  Status submit(const Graph& graph, const std::string& name, const RunOptions& options, Duration timeout);
+  // The two halves of that.
+  Request prepare(const Graph& graph, const std::string& name, const RunOptions& options, Duration timeout);
+  Status submit(const Graph& graph, const Request& request, Duration timeout);
+  // For a cluster none of whose agents is running. If the request resumes a run, it goes straight into the plan, or the
+  // agents would go on under the old options until they heard it. A refusal is BadInput.
   void apply_before_agents(const Request& request);
+  // Waits for so many agents, and rebuilds etcd from their disks if it needs that. Says whether it did.
+  bool recover(std::uint32_t machines, Duration timeout);
+  // The cluster's map, as etcd has it now.
+  StoredMap load_map(Duration timeout = kPatience);
 
  private:
   void check_version();
+  BlobName upload(const Graph& graph, Duration timeout);
+  RunId await_choice(Duration timeout);
 
   std::optional<EventLoop> own_loop_;
   EventLoop& loop_;

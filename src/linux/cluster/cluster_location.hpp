@@ -1,6 +1,7 @@
 // How a user names a cluster: by the folder that `run` keeps it in, or by its etcd and its key.
 #pragma once
 
+#include "client/cluster_view.hpp"
 #include "cluster/status.hpp"
 #include "linux/etcd/etcd_access.hpp"
 #include "linux/keys/cluster_key.hpp"
@@ -11,15 +12,17 @@ namespace tidelock {
 struct ClusterAccess {
   EtcdAccess etcd;
   ClusterKey key;
+  RunChoice run;
 
   // Agents serve those who only read from a thread of their own, away from the loop that saves the output.
-  ClusterAccess read_only() const { return {etcd, key.read_only()}; }
+  ClusterAccess read_only() const { return {etcd, key.read_only(), run}; }
 };
 
 struct ClusterLocation {
   std::string dir;
   EtcdAccess etcd;
   std::string key_file;
+  RunChoice run;
 
   // Whether it names the folder of a cluster that is not running now.
   bool is_stopped() const;
@@ -27,8 +30,8 @@ struct ClusterLocation {
   ClusterAccess resolve() const;
 };
 
-// How a cluster in a folder stood at its end, so that `status` can still answer. Loading throws Failure.
+// How a run in a folder stood when `run` ended, so that `status` can still answer. Loading throws Failure.
 void save_last_status(const std::string& dir, const Status& status);
-Status load_last_status(const std::string& dir);
+Status load_last_status(const ClusterLocation& cluster);
 
 }  // namespace tidelock

@@ -10,7 +10,7 @@
 namespace tidelock {
 
 // From the machines' folders inside `dir`, when no cluster is running on them.
-std::unique_ptr<archive::SavedObservation> stored_observation(const std::filesystem::path& dir);
+std::unique_ptr<archive::SavedObservation> stored_observation(const std::filesystem::path& dir, const RunChoice& run);
 
 // From the agents. The session must outlive it.
 std::unique_ptr<archive::SavedObservation> served_observation(ClientSession& session);

@@ -18,7 +18,6 @@ class ServedObservation final : public archive::SavedObservation {
     session.await_observation();
     graph_ = session.graph();
     status_ = session.ask({});
-    if (status_.run != plan().run) throw Failure("another observation has just been submitted");
   }
 
   const Plan& plan() const override { return session_.view().plan(); }

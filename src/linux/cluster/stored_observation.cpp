@@ -4,6 +4,7 @@
 
 #include "checkpoint/bundle.hpp"
 #include "checkpoint/checkpoint_store.hpp"
+#include "cluster/plan_file.hpp"
 #include "core/checked_file.hpp"
 #include "linux/disk/file_io.hpp"
 #include "linux/disk/stored_log.hpp"
@@ -15,7 +16,8 @@ namespace fs = std::filesystem;
 
 class StoredObservation final : public archive::SavedObservation {
  public:
-  explicit StoredObservation(fs::path dir) : dir_(std::move(dir)), plan_(stored_plan(dir_)), graph_(load_graph()) {}
+  StoredObservation(fs::path dir, const RunChoice& run)
+      : dir_(std::move(dir)), plan_(stored_plan(dir_, run)), graph_(load_graph()) {}
 
   const Plan& plan() const override { return plan_; }
   const Graph& graph() const override { return graph_; }
@@ -52,7 +54,8 @@ class StoredObservation final : public archive::SavedObservation {
  private:
   Graph load_graph() const {
     for (const Machine& machine : plan_.machines) {
-      if (auto graph = decode_file<Graph>(read_if_possible(dir_ / machine.name / graph_path(plan_.run)))) return *graph;
+      const Buffer blob = read_if_possible(dir_ / machine.name / graph_path(plan_.run));
+      if (sha256(blob.view()) == plan_.graph.sha256) return decode<Graph>(blob);
     }
     throw Failure("no machine's folder in " + dir_.string() + " has the observation's graph");
   }
@@ -77,8 +80,8 @@ class StoredObservation final : public archive::SavedObservation {
 
 }  // namespace
 
-std::unique_ptr<archive::SavedObservation> stored_observation(const fs::path& dir) {
-  return std::make_unique<StoredObservation>(dir);
+std::unique_ptr<archive::SavedObservation> stored_observation(const fs::path& dir, const RunChoice& run) {
+  return std::make_unique<StoredObservation>(dir, run);
 }
 
 }  // namespace tidelock

@@ -16,6 +16,7 @@ constexpr std::size_t kMaxInlineReadBytes = kMiB;
 // Syncing the whole file system takes one call, but waits for other programs' data too. A few files go one by one.
 constexpr std::size_t kMaxSingleSyncs = 64;
 constexpr Duration kFreeBytesLifetime = 100ms;
+constexpr Duration kFolderRetry = 20ms;
 
 }  // namespace
 
@@ -93,6 +94,23 @@ void FileDisk::replace(const std::string& path, Buffers bytes, Done done) {
 }
 
 void FileDisk::remove(const std::string& path) { enqueue(path, Kind::remove, {}, nullptr); }
+
+void FileDisk::remove_folder(const std::string& folder) {
+  if (std::ranges::any_of(changes_, [&](const auto& change) { return change.first.starts_with(folder + '/'); })) {
+    return loop_.after(kFolderRetry, life_.guard([this, folder] { remove_folder(folder); }));
+  }
+  const auto remove_all = [this, folder, ticket = removal_pace_.ask()] {
+    std::error_code error;
+    const std::vector<fs::path> paths(fs::recursive_directory_iterator(folder_.path() / folder, error), {});
+    for (const fs::path& path : paths) {
+      if (!fs::is_regular_file(path, error)) continue;
+      folder_.remove_in_steps(path.lexically_relative(folder_.path()), RemovalPace::kStepBytes,
+                              [&](std::uint64_t bytes) { removal_pace_.await_turn(bytes, ticket); });
+    }
+    return fs::remove_all(folder_.path() / folder, error);
+  };
+  remover_.submit(remove_all, [](std::uintmax_t) {});
+}
 
 std::uint64_t FileDisk::free_bytes() {
   if (loop_.now() >= free_bytes_expiry_) {

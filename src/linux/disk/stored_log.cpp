@@ -11,11 +11,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::vector<fs::path> entries_of(const fs::path& folder) {
-  std::error_code ignored;
-  return {fs::directory_iterator(folder, ignored), fs::directory_iterator()};
-}
-
 std::uint64_t size_of(const fs::path& file) {
   std::error_code error;
   const std::uint64_t size = fs::file_size(file, error);
@@ -23,18 +18,6 @@ std::uint64_t size_of(const fs::path& file) {
 }
 
 }  // namespace
-
-Plan stored_plan(const fs::path& dir) {
-  PlanFile latest;
-  for (const fs::path& machine : entries_of(dir)) {
-    for (const fs::path& run : entries_of(machine / "runs")) {
-      const auto file = decode_file<PlanFile>(read_if_possible(run / "plan"));
-      if (file && file->revision > latest.revision) latest = *file;
-    }
-  }
-  if (latest.revision == kAbsent) throw BadInput(dir.string() + " holds no observation");
-  return decode_plan(latest.plan);
-}
 
 StoredLog::StoredLog(const fs::path& dir, const Plan& plan, LogId log)
     : run_(plan.run), log_(log), layout_(plan.logs[log]) {
@@ -47,6 +30,11 @@ StoredLog::StoredLog(const fs::path& dir, const Plan& plan, LogId log)
   // The tail is saved as far as any record says so, and from there on for as long as both copies go.
   const Tail& tail = layout_.tail;
   const Round first = std::max(tail.first, layout_.trimmed);
+  if (tail.state == TailState::idle) {
+    end_ = first;
+    has_whole_copy_ = true;
+    return;
+  }
   const bool complete = plan.state == RunState::done && !layout_.is_feed;
   end_ = std::max({first, complete ? plan.options.rounds : 0, commit_mark_on(tail.pair[0].machine),
                    commit_mark_on(tail.pair[1].machine)});
@@ -69,7 +57,7 @@ StoredLog::StoredLog(const fs::path& dir, const Plan& plan, LogId log)
 }
 
 void StoredLog::check_end_is_known() const {
-  if (first_of_later_epochs() != kForever) {
+  if (first_of_later_epochs() != kForever || layout_.tail.recovered != Recovered::no) {
     throw Failure(fmt::format("{} may have more from round {} on, since a failover that no folder's plan shows; {}",
                               layout_.title(), end_, "start the cluster to read it"));
   }
@@ -83,7 +71,9 @@ void StoredLog::check_end_is_known() const {
 Round StoredLog::first_of_later_epochs() const {
   Round first = kForever;
   for (const auto& [place, files] : files_) {
-    if (place.second > layout_.tail.epoch) first = std::min(first, files.begin()->first);
+    const Tail& tail = layout_.tail;
+    if (place.second >= tail.epoch + (tail.state == TailState::idle ? 0 : 1))
+      first = std::min(first, files.begin()->first);
   }
   return first;
 }

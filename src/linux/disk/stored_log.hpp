@@ -5,12 +5,10 @@
 #include <map>
 
 #include "cluster/plan.hpp"
+#include "linux/disk/stored_plans.hpp"
 #include "log/record.hpp"
 
 namespace tidelock {
-
-// The latest plan in any of the machine folders inside `dir`. Throws BadInput if there is none.
-Plan stored_plan(const std::filesystem::path& dir);
 
 class StoredLog {
  public:

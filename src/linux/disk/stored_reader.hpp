@@ -8,9 +8,12 @@ namespace tidelock {
 class StoredReader {
  public:
   // Throws BadInput.
-  StoredReader(const std::filesystem::path& dir, const std::string& name, bool is_feed, Rounds rounds)
-      : plan_(stored_plan(dir)), id_(plan_.find_log(name, is_feed)), log_(dir, plan_, id_), rounds_(rounds) {}
+  StoredReader(const std::filesystem::path& dir, const std::string& name, bool is_feed, Rounds rounds,
+               const RunChoice& run = {})
+      : plan_(stored_plan(dir, run)), id_(plan_.find_log(name, is_feed)), log_(dir, plan_, id_), rounds_(rounds) {}
 
+  const Plan& plan() const { return plan_; }
+  bool has_more() const { return !rounds_.within({0, log_.end()}).empty(); }
   std::size_t frame_bytes() const { return plan_.logs[id_].frame_bytes; }
 
   // Nothing at the end. Throws Failure at a round that is lost, and at an end that may not be the true one.

@@ -17,7 +17,7 @@ namespace tidelock {
 namespace {
 
 constexpr Duration kPatienceWithOneOfMany = 1s;
-constexpr std::size_t kMaxReplyBytes = 2 * Store::kMaxValueBytes;  // Room for base64.
+constexpr std::size_t kMaxReplyBytes = 64 * Store::kMaxValueBytes;  // A page of a scan, in base64.
 
 std::string checked_url(std::string url) {
   if (const auto socket = socket_in(url)) {

@@ -15,6 +15,9 @@ constexpr std::string_view kKeyPrefix = "/tidelock/";
 constexpr std::size_t kWorkers = 4;
 constexpr Duration kCallTimeout = 3s;  // Time in the queue included.
 constexpr Revision kRevisionsKept = 256;
+// etcd allows 128 operations at each level of a transaction, less those of the level above.
+constexpr std::size_t kChangesPerGroup = 64;
+static_assert(Store::kMostChanges <= (kChangesPerGroup - 1) * kChangesPerGroup);
 
 Deadline new_deadline() { return std::chrono::steady_clock::now() + kCallTimeout; }
 
@@ -44,15 +47,43 @@ Revision to_revision(const json& field) {
   return revision;
 }
 
+std::string full_key(const std::string& key) { return to_base64(std::string(kKeyPrefix) + key); }
+
+// The first key beyond all that start so.
+std::string end_of(std::string prefix) {
+  ++prefix.back();
+  return full_key(prefix);
+}
+
+json operation(const Change& change) {
+  json target{{"key", full_key(change.key)}};
+  if (change.kind == Change::Kind::put) target["value"] = to_base64(change.value.text());
+  if (change.kind == Change::Kind::remove_prefix) target["range_end"] = end_of(change.key);
+  return {{change.kind == Change::Kind::put ? "request_put" : "request_delete_range", target}};
+}
+
 // If the key is at `expected`, writes `value` if there is one. Otherwise reads the key. All in one step.
-std::string transaction(const std::string& key, Revision expected, const std::optional<Buffer>& value) {
-  const std::string name = to_base64(std::string(kKeyPrefix) + key);
+std::string transaction(const std::string& key, Revision expected, const std::optional<Buffer>& value,
+                        const std::vector<Change>& also = {}) {
+  const std::string name = full_key(key);
   json request;
   if (expected != kAnyRevision || !value) {
     request["compare"][0] = {{"key", name}, {"target", "MOD"}, {"result", "EQUAL"}, {"mod_revision", expected}};
     request["failure"][0]["request_range"] = {{"key", name}, {"keys_only", value.has_value()}};
   }
-  if (value) request["success"][0]["request_put"] = {{"key", name}, {"value", to_base64(value->text())}};
+  if (value) request["success"][0] = operation({Change::Kind::put, key, *value});
+  for (std::size_t i = 0; i < also.size(); ++i) {
+    request["success"][1 + i / kChangesPerGroup]["request_txn"]["success"].push_back(operation(also[i]));
+  }
+  return request.dump();
+}
+
+std::string range_read(const Scan& scan) {
+  json request;
+  request["success"][0]["request_range"] = {{"key", full_key(scan.after.empty() ? scan.prefix : scan.after + '\0')},
+                                            {"range_end", end_of(scan.prefix)},
+                                            {"min_mod_revision", scan.since == kAbsent ? 0 : scan.since + 1},
+                                            {"limit", scan.most}};
   return request.dump();
 }
 
@@ -68,12 +99,27 @@ struct Outcome {
   Revision store_revision = 0;
   EtcdStore::Entry found;       // If it did not match.
   bool maybe_repeated = false;  // An earlier try got no answer.
+  Page page;                    // If it was a scan.
 };
+
+Page parse_page(const json& range, Revision revision) {
+  Page page{revision};
+  if (!range.contains("kvs")) return page;
+  for (const json& entry : range.at("kvs")) {
+    const std::string key = from_base64(entry.at("key").get<std::string>());
+    well_formed(key.starts_with(kKeyPrefix), "a key is not ours");
+    page.values[key.substr(kKeyPrefix.size())] = Buffer(from_base64(entry.value("value", "")));
+  }
+  if (range.value("more", false) && !page.values.empty()) page.next = page.values.rbegin()->first;
+  return page;
+}
 
 // The gateway leaves out every field that is false, zero or empty.
 Outcome parse_outcome(const std::string& body) {
   const json reply = json::parse(body);
   Outcome outcome{reply.value("succeeded", false), to_revision(reply.at("header").at("revision"))};
+  const json::json_pointer scanned("/responses/0/response_range");
+  if (outcome.matched && reply.contains(scanned)) outcome.page = parse_page(reply.at(scanned), outcome.store_revision);
   if (outcome.matched) return outcome;
   const json& range = reply.at("responses").at(0).at("response_range");
   if (!range.contains("kvs")) return outcome;
@@ -131,14 +177,23 @@ void EtcdStore::read(std::string request, Revision known, std::function<void(std
       std::move(done));
 }
 
+void EtcdStore::scan(const Scan& scan, std::function<void(std::optional<Page>)> done) {
+  workers_.submit(
+      [this, request = range_read(scan), deadline = new_deadline()]() -> std::optional<Page> {
+        const auto outcome = transact(gateway_, request, true, deadline);
+        return outcome ? std::optional(outcome->page) : std::nullopt;
+      },
+      std::move(done));
+}
+
 // A conditional write may be sent twice, since at most one of the two can match. If the second does not, though, the
 // cause may be the first. An unconditional one may not: a late first copy could undo a newer write.
-void EtcdStore::put(const std::string& key, Buffer value, Revision expected,
-                    std::function<void(PutResult, Revision)> done) {
-  TL_ASSERT(value.size() <= kMaxValueBytes + kSpareBytes);
+void EtcdStore::commit(const std::string& key, Buffer value, Revision expected, std::vector<Change> also,
+                       Written done) {
+  TL_ASSERT(value.size() <= kMaxValueBytes + kSpareBytes && also.size() <= kMostChanges);
   workers_.submit(
       [=, this, deadline = new_deadline()] {
-        return transact(gateway_, transaction(key, expected, value), expected != kAnyRevision, deadline);
+        return transact(gateway_, transaction(key, expected, value, also), expected != kAnyRevision, deadline);
       },
       [this, done = std::move(done)](const std::optional<Outcome>& outcome) {
         if (!outcome || (!outcome->matched && outcome->maybe_repeated)) return done(PutResult::unknown, kAbsent);

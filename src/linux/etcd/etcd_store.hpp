@@ -26,9 +26,9 @@ class EtcdStore final : public Store {
   ~EtcdStore() override { gateway_.cancel(); }
 
   void get(const std::string& key, Revision known, std::function<void(std::optional<Stored>)> done) override;
+  void scan(const Scan& scan, std::function<void(std::optional<Page>)> done) override;
   // On a conflict, the revision is the key's present one.
-  void put(const std::string& key, Buffer value, Revision expected,
-           std::function<void(PutResult, Revision)> done) override;
+  void commit(const std::string& key, Buffer value, Revision expected, std::vector<Change> also, Written done) override;
 
   // As get(), with the slot whenever there is a value.
   void look_up(const std::string& key, Revision known, std::function<void(std::optional<Entry>)> done);

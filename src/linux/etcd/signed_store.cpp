@@ -5,12 +5,12 @@
 
 #include <cstring>
 
-#include "cluster/plan.hpp"
+#include "cluster/records.hpp"
 
 namespace tidelock {
 namespace {
 
-constexpr std::int64_t kDeepest = 32;  // How many bad writes over the plan are looked under.
+constexpr std::int64_t kDeepest = 32;  // How many bad writes over the cluster's record are looked under.
 
 // Stands before each value.
 struct Envelope {
@@ -34,9 +34,9 @@ std::string purpose_of(const std::string& key, EtcdStore::Slot slot) {
 
 std::string why_unsound(const Buffer& stored) {
   const auto envelope = envelope_of(stored);
-  if (!envelope) return "the plan in etcd has been overwritten by something that is not tidelock";
+  if (!envelope) return "the cluster's record in etcd has been overwritten by something that is not tidelock";
   if (envelope->format == Envelope{}.format) {
-    return "wrong key: the plan in etcd is not signed with it; use the cluster's key file";
+    return "wrong key: the cluster's record in etcd is not signed with it; use the cluster's key file";
   }
   return fmt::format("the values in etcd have format {}, and this tidelock reads {}; use one version everywhere",
                      envelope->format, Envelope{}.format);
@@ -61,41 +61,36 @@ std::optional<Buffer> SignedStore::unwrap(const std::string& key, Slot slot, con
 }
 
 void SignedStore::get(const std::string& key, Revision known, Found done) {
-  etcd_.look_up(key, known, [=, this, had_plan = revision_ != kAbsent](const std::optional<Entry>& entry) {
+  etcd_.look_up(key, known, [=, this](const std::optional<Entry>& entry) {
     if (!entry) return done(std::nullopt);
-    if (key == kPlanKey && had_plan && entry->revision == kAbsent)
-      return give_up("the plan has been deleted from etcd", done);
     if (entry->revision == known || entry->revision == kAbsent) return done(Stored{entry->revision});
-    if (key == kPlanKey) return dig(*entry, *entry, done);
+    if (key == kClusterKey) return dig(*entry, *entry, done);
     const auto value = unwrap(key, {}, entry->value);
     done(value ? Stored{entry->revision, *value} : Stored{});
   });
 }
 
-// Looks for the plan at `entry`, and then further under `top`, which is what etcd has now.
+// Looks for the record at `entry`, and then further under `top`, which is what etcd has now.
 void SignedStore::dig(const Entry& top, const Entry& entry, const Found& done) {
-  if (revision_ != kAbsent && top.slot.created != slot_.created) {
-    return give_up("the plan in etcd has been deleted, and another put in its place", done);
-  }
-  if (const auto plan = unwrap(kPlanKey, entry.slot, entry.value))
-    return trust(top, *plan, entry.slot != top.slot, done);
+  if (const auto root = unwrap(kClusterKey, entry.slot, entry.value))
+    return trust(top, *root, entry.slot != top.slot, done);
   if (entry.slot.writes <= std::max<std::int64_t>(1, top.slot.writes - kDeepest))
     return give_up(why_unsound(top.value), done);
   etcd_.look_back(
-      kPlanKey, entry.revision - 1, [=, this, writes = entry.slot.writes](const std::optional<Entry>& older) {
+      kClusterKey, entry.revision - 1, [=, this, writes = entry.slot.writes](const std::optional<Entry>& older) {
         older && older->slot.writes == writes - 1 ? dig(top, *older, done) : give_up(why_unsound(top.value), done);
       });
 }
 
-// A plan that was buried is given the present revision, since that is what the next write has to expect.
-void SignedStore::trust(const Entry& top, const Buffer& plan, bool was_buried, const Found& done) {
+// One that was buried is given the present revision, since that is what the next write has to expect.
+void SignedStore::trust(const Entry& top, const Buffer& root, bool was_buried, const Found& done) {
   distrust_.clear();
-  if (top.revision > revision_) std::tie(revision_, slot_) = std::pair(top.revision, top.slot);
+  std::tie(revision_, slot_) = std::pair(top.revision, top.slot);
   if (was_buried && key_.may_write()) {
-    spdlog::warn("somebody without the cluster's key wrote over the plan in etcd; putting it back");
-    put_plan(plan, top.revision, top.slot, [](PutResult, Revision) {});
+    spdlog::warn("somebody without the cluster's key wrote over the cluster's record in etcd; putting it back");
+    put_root(root, top.revision, top.slot, {}, [](PutResult, Revision) {});
   }
-  done(Stored{top.revision, plan});
+  done(Stored{top.revision, root});
 }
 
 void SignedStore::give_up(std::string reason, const Found& done) {
@@ -105,28 +100,46 @@ void SignedStore::give_up(std::string reason, const Found& done) {
   done(std::nullopt);
 }
 
-void SignedStore::put(const std::string& key, Buffer value, Revision expected, Written done) {
-  if (key != kPlanKey) return etcd_.put(key, wrap(key, {}, value), expected, std::move(done));
+void SignedStore::scan(const Scan& scan, std::function<void(std::optional<Page>)> done) {
+  etcd_.scan(scan, [this, done = std::move(done)](std::optional<Page> page) {
+    if (!page) return done(std::nullopt);
+    for (const auto& [key, stored] : std::exchange(page->values, {})) {
+      if (const auto value = is_named_by_hash(key) ? stored : unwrap(key, {}, stored)) page->values[key] = *value;
+    }
+    done(std::move(page));
+  });
+}
+
+void SignedStore::commit(const std::string& key, Buffer value, Revision expected, std::vector<Change> also,
+                         Written done) {
+  for (Change& change : also) {
+    if (change.kind != Change::Kind::put || is_named_by_hash(change.key)) continue;
+    change.value = wrap(change.key, {}, change.value);
+  }
+  if (key != kClusterKey) return etcd_.commit(key, wrap(key, {}, value), expected, std::move(also), std::move(done));
   TL_ASSERT(expected != kAnyRevision);
-  if (expected == kAbsent || expected == revision_)
-    return put_plan(value, expected, expected == kAbsent ? Slot{} : slot_, done);
-  // The caller had this plan from the coordinator, and not from here.
+  if (expected == kAbsent || expected == revision_) {
+    return put_root(value, expected, expected == kAbsent ? Slot{} : slot_, std::move(also), done);
+  }
+  // The caller had this revision from the coordinator, and not from here.
   etcd_.look_up(key, kAbsent, [=, this](const std::optional<Entry>& entry) {
     if (!entry) return done(PutResult::unknown, kAbsent);
-    entry->revision == expected ? put_plan(value, expected, entry->slot, done)
+    entry->revision == expected ? put_root(value, expected, entry->slot, also, done)
                                 : done(PutResult::conflict, entry->revision);
   });
 }
 
-void SignedStore::put_plan(const Buffer& plan, Revision expected, Slot present, const Written& done) {
+void SignedStore::put_root(const Buffer& root, Revision expected, Slot present, std::vector<Change> also,
+                           const Written& done) {
   const Slot next{present.created, present.writes + 1};
-  etcd_.put(kPlanKey, wrap(kPlanKey, next, plan), expected, [=, this](PutResult result, Revision revision) {
-    if (result == PutResult::ok && revision > revision_) {
+  const auto note = [=, this](PutResult result, Revision revision) {
+    if (result == PutResult::ok) {
       revision_ = revision;
       slot_ = {expected == kAbsent ? revision : next.created, next.writes};
     }
     done(result, revision);
-  });
+  };
+  etcd_.commit(kClusterKey, wrap(kClusterKey, next, root), expected, std::move(also), note);
 }
 
 }  // namespace tidelock

@@ -86,7 +86,7 @@ std::unique_ptr<NodeProcess> LinuxHost::start_node(const NodeSetup& setup,
 }
 
 std::unique_ptr<FeederProcess> LinuxHost::start_feeder(RunId run, const std::vector<LogId>& feeds) {
-  std::vector<std::string> argv{self_exe(), "synthesize", "--run", std::to_string(run)};
+  std::vector<std::string> argv{self_exe(), "synthesize", "--run-id", std::to_string(run)};
   argv.insert(argv.end(), cluster_arguments_.begin(), cluster_arguments_.end());
   for (const LogId log : feeds) argv.push_back(std::to_string(log));
   return std::make_unique<ChildFeeder>(loop_, std::move(argv));

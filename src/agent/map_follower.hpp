@@ -1,0 +1,45 @@
+// An agent's copy of the cluster's map. It only ever moves forward, whoever offers it, since a holder that has fenced
+// an epoch must not see it open again.
+//
+// So when etcd has gone back, the agent cannot follow, and nobody else should. It suspends the cluster, and follows
+// that.
+#pragma once
+
+#include "coordinator/map_holder.hpp"
+
+namespace tidelock {
+
+class MapFollower final : public MapHolder {
+ public:
+  MapFollower(Loop& loop, Store& store, const Machine& self) : loop_(loop), etcd_(store), self_(self) {}
+
+  const StoredMap& map() const override { return map_; }
+  const Buffer& encoded() const override { return encoded_; }
+  void commit(Proposal next, Committed done) override;
+  void refresh(std::function<void(bool answered)> done) override;
+
+  // From the coordinator.
+  void hear(const Buffer& encoded, Revision revision);
+  // Makes this agent the coordinator, unless somebody else writes first.
+  void take_over(Task done);
+
+  std::function<bool(const History&)> disk_knows_more;
+  // With `afresh`, the map does not follow from the last, and nothing that was built on that may stay.
+  std::function<void(bool afresh)> on_change;
+
+ private:
+  void weigh(StoredMap found, Position asked_at);
+  void suspend(const StoredMap& found);
+  void write_as_coordinator(const StoredMap& base, Proposal next, Task done);
+  void adopt(StoredMap map, Buffer encoded);
+
+  Loop& loop_;
+  MapStore etcd_;
+  const Machine& self_;
+  StoredMap map_;
+  Buffer encoded_;
+  std::vector<std::function<void(bool)>> waiting_;  // For the refresh that is under way.
+  bool suspending_ = false;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,54 @@
+// What one machine holds and runs of one open run.
+#pragma once
+
+#include "agent/runner.hpp"
+#include "agent/snapshot_replicator.hpp"
+#include "checkpoint/exchange.hpp"
+#include "log/service.hpp"
+
+namespace tidelock {
+
+class RunShare {
+ public:
+  // What the machine lends to each of its shares. All of it outlives them.
+  struct Context {
+    Loop& loop;
+    Network& network;
+    Disk& disk;
+    Host& host;
+    Incarnation incarnation = 0;
+    LogTuning log_tuning;
+    std::shared_ptr<CommitLatencies> latencies;
+    Task on_news;  // The coordinator should hear at once.
+  };
+
+  RunShare(const Context& context, Plan plan, MachineId self);
+
+  const Plan& plan() const { return plan_; }
+  LogService& logs() { return logs_; }
+  SnapshotServer& snapshots() { return snapshots_; }
+
+  // `graph` is null until it has been loaded. Throws Malformed if the plan does not follow from the last.
+  void follow(const Plan& plan, std::shared_ptr<const Graph> graph);
+  void obey(const RunDirective& directive, Incarnation coordinator);
+  void pump();
+
+  // Nothing until it has looked at what its disk holds.
+  std::optional<RunReport> report();
+  bool disk_full() const { return logs_.disk_full() || checkpoints_.disk_full(); }
+
+ private:
+  void run_nodes();
+
+  const Context& context_;
+  Plan plan_;  // All below refer to it, so it is updated in place.
+  std::shared_ptr<const Graph> graph_;
+  LogAccess access_;
+  LogService logs_;
+  CheckpointStore checkpoints_;
+  SnapshotServer snapshots_;
+  SnapshotReplicator replicator_;
+  std::unique_ptr<Runner> runner_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,36 @@
+// For commands that need agents, and must also work on a folder whose cluster is not running.
+#pragma once
+
+#include "cli/common/cluster_options.hpp"
+#include "linux/cluster/client_session.hpp"
+#include "linux/cluster/local_cluster.hpp"
+
+namespace tidelock::cli {
+
+// If it has to start the cluster, that lasts as long as this does.
+class AnyCluster {
+ public:
+  explicit AnyCluster(const ClusterLocation& location) {
+    const ClusterAccess access = location.resolve();
+    if (location.is_stopped()) {
+      std::uint32_t machines = 0;
+      while (std::filesystem::exists(std::filesystem::path(location.dir) / ("m" + std::to_string(machines))))
+        ++machines;
+      machines_ = std::max(machines, 2U);
+      local_.emplace(loop_, LocalCluster::Options{location.dir, machines_}).on_ready = [this] { loop_.stop(); };
+      loop_.run();
+    }
+    session_.emplace(access, &loop_);
+  }
+
+  ClientSession& session() { return *session_; }
+  std::uint32_t machines_started() const { return machines_; }
+
+ private:
+  EventLoop loop_;
+  std::uint32_t machines_ = 0;
+  std::optional<LocalCluster> local_;
+  std::optional<ClientSession> session_;
+};
+
+}  // namespace tidelock::cli

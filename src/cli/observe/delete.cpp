@@ -1,0 +1,38 @@
+#include <fmt/format.h>
+
+#include "cli/command.hpp"
+#include "cli/common/any_cluster.hpp"
+#include "linux/disk/stored_plans.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+int remove(const ClusterOptions& location) {
+  AnyCluster cluster(location);
+  ClientSession& session = cluster.session();
+  if (cluster.machines_started() > 0) {
+    session.recover(cluster.machines_started(), 300s);
+    session.view().choose(location.run);
+  }
+  session.ask({Verb::remove}, 300s);
+  // These agents end with this command, so it sees them finish.
+  const auto has_files = [&](const std::filesystem::path& machine) {
+    return exists(machine / run_folder(session.view().choice().run));
+  };
+  if (cluster.machines_started() > 0)
+    session.run_until([&] { return std::ranges::none_of(entries_of(location.dir), has_files); }, 300s);
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  const auto cluster = std::make_shared<ClusterOptions>();
+  cluster->add_to(app);
+  app.get_option("--run")->required()->description("Which run");
+  app.footer("It returns once the disks have the order. A machine that is away deletes its share when it is back.");
+  return [cluster] { return remove(*cluster); };
+}
+
+const Command kCommand(Group::observe, "delete", "Give up a run that has ended, and free its room", define);
+
+}  // namespace
+}  // namespace tidelock::cli

@@ -1,0 +1,57 @@
+#include "cluster/cluster_map.hpp"
+
+#include <fmt/format.h>
+#include "core/codec.hpp"
+
+namespace tidelock {
+namespace {
+
+struct WholeMap {
+  Buffer record;
+  std::map<RunId, Plan> runs;
+  TL_FIELDS(record, runs)
+};
+
+}  // namespace
+
+bool ClusterRecord::has_admitted(const Machine& agent) const {
+  const MachineId id = find_machine(agent.name);
+  return id != kNoMachine && machines[id].incarnation == agent.incarnation;
+}
+
+void ClusterMap::share_machines() {
+  for (auto& [run, plan] : runs) plan.machines = machines;
+}
+
+ClusterRecord decode_record(const Buffer& bytes) {
+  struct Format {
+    std::uint32_t version = 0;
+    TL_FIELDS(version)
+  };
+  if (const std::uint32_t version = decode<Format>(bytes).version; version != kRecordFormat) {
+    throw Failure(
+        fmt::format("the cluster's record has format {}, and this tidelock reads {}; use one version everywhere",
+                    version, kRecordFormat));
+  }
+  auto record = decode<ClusterRecord>(bytes);
+  const auto known = [&](const auto& entry) { return entry.first < record.machines.size(); };
+  well_formed(std::ranges::all_of(record.standings, known) && std::ranges::all_of(record.unheard, known),
+              "a record of no machine");
+  well_formed(std::ranges::is_sorted(record.history.terms, {}, &Position::sequence), "terms out of order");
+  return record;
+}
+
+ClusterMap decode_map(const Buffer& bytes) {
+  auto whole = decode<WholeMap>(bytes);
+  ClusterMap map{decode_record(whole.record), std::move(whole.runs)};
+  map.share_machines();
+  for (const auto& [run, plan] : map.runs) {
+    well_formed(plan.run == run && map.open.contains(run), "a plan under another run's id");
+    check_plan(plan);
+  }
+  return map;
+}
+
+Buffer encode_map(const ClusterMap& map) { return encode(WholeMap{encode<ClusterRecord>(map), map.runs}); }
+
+}  // namespace tidelock

@@ -1,0 +1,69 @@
+// What every agent is told: the machines, and the plans of the runs that are open.
+//
+// A run is open while it is under way, and after that only while somebody reads, checks or mends it. The others are
+// listed in the index (cluster/index_entry.hpp), so that a thousand ended runs cost a failover nothing.
+#pragma once
+
+#include <map>
+#include "cluster/plan.hpp"
+
+namespace tidelock {
+
+inline constexpr std::uint32_t kRecordFormat = 2;
+
+using RecordHash = std::string;  // Of a run's records; see cluster/records.hpp.
+
+// What the operator has said about a machine.
+enum class Standing : std::uint8_t {
+  in_service,
+  drained,    // It gets work only if fewer than two others are up, and may be switched off once it has none.
+  forgotten,  // It is gone for good, and status leaves it out. Should it come back, it is in service again.
+};
+
+enum class Phase : std::uint8_t {
+  normal,
+  suspended,   // A machine has seen more than etcd has. Nothing is served, acknowledged or deleted until `recover`.
+  recovering,  // The plans on the disks are being merged into the records. Nothing is served yet.
+};
+
+// The cluster's own record. Every change to any record swaps this one too, so a deposed coordinator can decide nothing.
+struct ClusterRecord {
+  std::uint32_t format = kRecordFormat;
+  History history;
+  Phase phase = Phase::normal;
+  Machine coordinator;
+  std::vector<Machine> machines;
+  std::map<MachineId, Standing> standings;     // Of those that are not in service.
+  std::map<MachineId, Sequence> disturbed_at;  // When each last came, went or was drained. Its runs are then checked.
+  std::map<MachineId, DiskId> unheard;         // Disks that the last recovery had to do without.
+  RunId latest = 0;                            // The run that was submitted last.
+  std::map<RunId, RecordHash> open;
+  TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open)
+  bool operator==(const ClusterRecord&) const = default;
+
+  Sequence sequence() const { return history.sequence; }
+  Standing standing(MachineId id) const { return standings.contains(id) ? standings.at(id) : Standing::in_service; }
+  MachineId find_machine(const std::string& name) const { return tidelock::find_machine(machines, name); }
+  bool has_admitted(const Machine& agent) const;
+  bool has_other(const Machine& agent) const { return find_machine(agent.name) != kNoMachine && !has_admitted(agent); }
+  Duration report_period() const { return tidelock::report_period(machines); }
+};
+
+struct ClusterMap : ClusterRecord {
+  std::map<RunId, Plan> runs;
+  bool operator==(const ClusterMap&) const = default;
+
+  const Plan* find(RunId run) const { return runs.contains(run) ? &runs.at(run) : nullptr; }
+  Plan* find(RunId run) { return runs.contains(run) ? &runs.at(run) : nullptr; }
+  // Whether agents may act on it.
+  bool is_in_force(const Plan& plan) const { return phase == Phase::normal && plan.fenced_at == history.recovered_at; }
+  // Gives each plan the machines as they are now.
+  void share_machines();
+};
+
+// These throw Failure if the bytes are of another format, and Malformed if they contradict themselves.
+ClusterRecord decode_record(const Buffer& bytes);
+ClusterMap decode_map(const Buffer& bytes);
+Buffer encode_map(const ClusterMap& map);
+
+}  // namespace tidelock

@@ -1,0 +1,23 @@
+#include "cluster/history.hpp"
+
+#include <algorithm>
+
+namespace tidelock {
+namespace {
+constexpr std::size_t kMostTerms = 256;
+}
+
+void History::begin_term(std::uint64_t term) {
+  terms.push_back({sequence + 1, term});
+  if (terms.size() > kMostTerms) terms.erase(terms.begin());
+}
+
+bool History::includes(Position position) const {
+  if (position.sequence == 0 || position.sequence > sequence) return position.sequence == 0;
+  const auto later = std::ranges::upper_bound(terms, position.sequence, {}, &Position::sequence);
+  // No snapshot is put back after so many terms without a machine that has seen one of them.
+  if (later == terms.begin()) return position.sequence >= recovered_at;
+  return std::prev(later)->term == position.term;
+}
+
+}  // namespace tidelock

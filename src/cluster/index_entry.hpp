@@ -1,0 +1,40 @@
+// What the index says of one run: enough to find it by name, to list it, and to know when it must be opened again.
+#pragma once
+
+#include "cluster/cluster_map.hpp"
+
+namespace tidelock {
+
+inline constexpr const char* kIndexPrefix = "index/";
+
+struct IndexEntry {
+  RunId run = 0;
+  std::string name;
+  RunState state = RunState::idle;
+  Sequence submitted_at = 0;
+  BlobName graph;
+
+  // As they were when it was last closed.
+  RecordHash digest;
+  std::uint64_t bytes = 0;
+  std::vector<std::uint8_t> holders;  // A bit for each machine that it needs.
+  bool sound = false;                 // It had its full redundancy.
+  Sequence checked_at = 0;
+  Sequence scrubbed_at = 0;
+  TL_FIELDS(run, name, state, submitted_at, graph, digest, bytes, holders, sound, checked_at, scrubbed_at)
+  bool operator==(const IndexEntry&) const = default;
+
+  static IndexEntry of(const Plan& plan) { return {plan.run, plan.name, plan.state, plan.submitted_at, plan.graph}; }
+  static std::string key_of(const std::string& name) { return kIndexPrefix + name; }
+  // A deleted run gives up its name, but stays listed for ever. No name has a dot.
+  static std::string key_of_deleted(RunId run) { return key_of("." + std::to_string(run)); }
+  std::string key() const { return state == RunState::deleted ? key_of_deleted(run) : key_of(name); }
+
+  bool is_held_by(MachineId id) const { return id / 8 < holders.size() && (holders[id / 8] >> id % 8 & 1) != 0; }
+  void add_holder(MachineId id) {
+    holders.resize(std::max<std::size_t>(holders.size(), id / 8 + 1));
+    holders[id / 8] |= 1 << id % 8;
+  }
+};
+
+}  // namespace tidelock

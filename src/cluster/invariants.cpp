@@ -1,0 +1,67 @@
+#include "cluster/invariants.hpp"
+
+#include <set>
+
+namespace tidelock {
+namespace {
+
+// The segments run from the trimmed rounds to the tail, with no gap, in rising epochs.
+void check_chain(const LogLayout& log) {
+  for (std::size_t i = 0; i < log.sealed.size(); ++i) {
+    const Segment& segment = log.sealed[i];
+    const bool last = i + 1 == log.sealed.size();
+    TL_ASSERT(!segment.rounds.empty() && segment.holders.size() >= 2);
+    TL_ASSERT(segment.rounds.end == (last ? log.tail.first : log.sealed[i + 1].rounds.first));
+    TL_ASSERT(segment.epoch < (last ? log.tail.epoch : log.sealed[i + 1].epoch));
+  }
+  TL_ASSERT((log.sealed.empty() ? log.tail.first : log.sealed.front().rounds.first) <= log.trimmed);
+  TL_ASSERT(log.tail.pair[0].machine != log.tail.pair[1].machine);
+  TL_ASSERT(!log.is_feed || log.abandoned.empty());
+}
+
+void check_sequel(const LogLayout& before, const LogLayout& after) {
+  TL_ASSERT(after.trimmed >= before.trimmed && after.tail.epoch >= before.tail.epoch);
+  TL_ASSERT(after.tail.first >= before.tail.first);
+  // An epoch is opened once, for one pair.
+  if (after.tail.epoch == before.tail.epoch && before.tail.state != TailState::idle) {
+    TL_ASSERT(after.tail.first == before.tail.first && after.tail.members() == before.tail.members());
+    TL_ASSERT(after.tail.state != TailState::idle);
+    TL_ASSERT(after.tail.state != TailState::open || after.tail == before.tail);
+  }
+  // A sealed segment stays as it is until it has been trimmed.
+  for (const Segment& segment : before.sealed) {
+    if (segment.rounds.end <= after.trimmed) continue;
+    const Segment* now = after.find_segment(segment.epoch);
+    TL_ASSERT(now != nullptr && now->rounds == segment.rounds);
+  }
+}
+
+void check_sequel(const Plan& before, const Plan& after) {
+  if (after.state == RunState::deleted) return;
+  TL_ASSERT(before.state != RunState::deleted && after.graph == before.graph);
+  TL_ASSERT(after.generation >= before.generation && after.orders >= before.orders);
+  TL_ASSERT(before.logs.empty() || after.logs.size() == before.logs.size());
+  if (after.merged != before.merged) return;  // What the disks knew overrules what etcd had.
+  for (LogId log = 0; log < before.logs.size(); ++log) {
+    if (before.logs[log] != after.logs[log]) check_sequel(before.logs[log], after.logs[log]);
+  }
+}
+
+}  // namespace
+
+void check_sequel(const ClusterMap& before, const ClusterMap& after) {
+  TL_ASSERT(after.machines.size() >= before.machines.size());
+  for (MachineId id = 0; id < before.machines.size(); ++id)
+    TL_ASSERT(after.machines[id].name == before.machines[id].name);
+  std::set<std::string> names;
+  for (const auto& [run, plan] : after.runs) {
+    TL_ASSERT(run != 0 && plan.run == run);
+    TL_ASSERT(plan.state == RunState::deleted || names.insert(plan.name).second);
+    std::ranges::for_each(plan.logs, check_chain);
+    if (const Plan* earlier = before.find(run)) check_sequel(*earlier, plan);
+  }
+  // A role belongs to a process, and is lost with its share of the run.
+  for (const auto& [run, plan] : before.runs) TL_ASSERT(after.runs.contains(run) || plan.is_at_rest());
+}
+
+}  // namespace tidelock

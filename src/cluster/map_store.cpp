@@ -1,0 +1,148 @@
+#include "cluster/map_store.hpp"
+
+#include "cluster/invariants.hpp"
+#include "core/codec.hpp"
+
+namespace tidelock {
+namespace {
+constexpr std::size_t kBatchBytes = Store::kMaxValueBytes / 4;
+constexpr std::size_t kBatchChanges = Store::kMostChanges / 2;
+
+// What a recovery needs to know of the machines. It goes to the disks with each open run.
+bool same_members(const ClusterRecord& one, const ClusterRecord& other) {
+  return one.standings == other.standings &&
+         std::ranges::equal(one.machines, other.machines, {}, &Machine::disk, &Machine::disk);
+}
+
+void note_disturbances(const ClusterRecord& base, ClusterRecord& next) {
+  for (MachineId id = 0; id < next.machines.size(); ++id) {
+    const bool same =
+        id < base.machines.size() && base.machines[id] == next.machines[id] && base.standing(id) == next.standing(id);
+    if (!same) next.disturbed_at[id] = next.sequence();
+  }
+}
+
+// The difference between two maps, as etcd's keys.
+struct Difference {
+  Records added;                           // They mean nothing until the cluster's record names them.
+  std::map<std::string, Change> together;  // With that record.
+  std::vector<std::string> unused;
+
+  void remove(const std::string& key, Change::Kind kind) { together.try_emplace(key, Change{kind, key}); }
+
+  RecordHash replace(const Plan* before, const Plan& after) {
+    Records old;
+    Records fresh;
+    if (before != nullptr) to_records(*before, old);
+    RecordHash digest = to_records(after, fresh);
+    for (const auto& [key, value] : old) {
+      if (fresh.erase(key) == 0) unused.push_back(key);
+    }
+    added.merge(fresh);
+    return digest;
+  }
+};
+
+Difference stamp(const ClusterMap& base, Proposal& next) {
+  next.history.sequence = std::max(base.sequence() + 1, next.leap_to);
+  note_disturbances(base, next);
+  next.share_machines();
+  std::erase_if(next.open, [&](const auto& entry) { return !next.runs.contains(entry.first); });
+  Difference difference;
+  const bool members_changed = !same_members(base, next);
+  for (auto& [run, plan] : next.runs) {
+    const Plan* before = base.find(run);
+    const bool unchanged =
+        before != nullptr ? before->fields() == plan.fields() && !members_changed : next.open.contains(run);
+    if (unchanged) continue;
+    plan.version = next.history.now();
+    next.open[run] = difference.replace(before, plan);
+    if (before != nullptr && IndexEntry::of(*before) == IndexEntry::of(plan)) continue;
+    if (before != nullptr) difference.remove(IndexEntry::of(*before).key(), Change::Kind::remove);
+    next.entries.push_back(IndexEntry::of(plan));
+  }
+  for (const IndexEntry& entry : next.entries) {
+    difference.together[entry.key()] = {Change::Kind::put, entry.key(), encode(entry)};
+    if (entry.state != RunState::deleted || next.runs.contains(entry.run)) continue;
+    difference.remove(records_prefix(entry.run), Change::Kind::remove_prefix);
+    difference.remove(progress_key(entry.run), Change::Kind::remove);
+  }
+  for (const BlobName& graph : next.unused_graphs) difference.remove(blob_prefix(graph), Change::Kind::remove_prefix);
+  return difference;
+}
+
+}  // namespace
+
+void MapStore::load(const StoredMap& known, Loaded done) {
+  store_.get(kClusterKey, known.revision,
+             life_.guard([this, &known, asked = known.revision, done](const std::optional<Stored>& stored) {
+               if (!stored) return done(std::nullopt);
+               if (stored->revision == asked)
+                 return done(known.revision == asked ? std::optional(known) : std::nullopt);
+               if (stored->revision == kAbsent) return done(StoredMap{});
+               StoredMap map{{decode_record(stored->value)}, stored->revision};
+               for (const auto& [run, digest] : map.open) {
+                 if (known.open.contains(run) && known.open.at(run) == digest) map.runs[run] = known.runs.at(run);
+               }
+               std::erase_if(loaders_, [&](const auto& loader) { return !map.open.contains(loader.first); });
+               load_runs(std::move(map), done);
+             }));
+}
+
+void MapStore::load_runs(StoredMap map, const Loaded& done) {
+  const auto missing = std::ranges::find_if(map.open, [&](const auto& open) { return !map.runs.contains(open.first); });
+  if (missing == map.open.end()) {
+    map.share_machines();
+    for (const auto& [run, plan] : map.runs) check_plan(plan);
+    return done(std::move(map));
+  }
+  const auto [run, digest] = *missing;
+  PlanLoader& loader = loaders_.try_emplace(run, store_, run).first->second;
+  loader.load(digest, [this, &loader, run = run, map = std::move(map), done](std::optional<Plan> plan) mutable {
+    if (!plan && !loader.damaged()) return done(std::nullopt);
+    map.damaged |= !plan;
+    plan ? void(map.runs[run] = std::move(*plan)) : void(map.open.erase(run));
+    load_runs(std::move(map), done);
+  });
+}
+
+void MapStore::commit(const StoredMap& base, Proposal next, Committed done) {
+  check_sequel(base, next);
+  const Difference difference = stamp(base, next);
+  // All but the last write the record as it is, so that none can land once another has taken over.
+  std::deque<Transaction> transactions(1);
+  std::size_t bytes = 0;
+  for (const auto& [key, value] : difference.added) {
+    if (bytes > 0 && (bytes + value.size() > kBatchBytes || transactions.back().changes.size() == kBatchChanges)) {
+      transactions.back().record = encode<ClusterRecord>(base);
+      transactions.emplace_back();
+      bytes = 0;
+    }
+    transactions.back().changes.push_back({Change::Kind::put, key, value});
+    bytes += key.size() + value.size();
+  }
+  Transaction& last = transactions.back();
+  last.record = encode<ClusterRecord>(next);
+  for (const auto& [key, change] : difference.together) last.changes.push_back(change);
+  // Any that do not fit go when their run does.
+  for (const std::string& key : difference.unused) {
+    if (last.changes.size() < Store::kMostChanges) last.changes.push_back({Change::Kind::remove, key});
+  }
+  write(std::move(transactions), base.revision, [next = std::move(next), done = std::move(done)](Revision revision) {
+    done(revision == kAbsent ? std::nullopt : std::optional(StoredMap{next, revision}), next.entries);
+  });
+}
+
+// Gives kAbsent if it failed.
+void MapStore::write(std::deque<Transaction> rest, Revision expected, std::function<void(Revision)> done) {
+  Transaction first = std::move(rest.front());
+  rest.pop_front();
+  store_.commit(
+      kClusterKey, first.record, expected, std::move(first.changes),
+      life_.guard([this, rest = std::move(rest), done = std::move(done)](PutResult result, Revision revision) {
+        if (result != PutResult::ok) return done(kAbsent);
+        rest.empty() ? done(revision) : write(rest, revision, done);
+      }));
+}
+
+}  // namespace tidelock

@@ -1,0 +1,50 @@
+// Reads the cluster's map from etcd, and changes it by compare-and-swap.
+#pragma once
+
+#include <deque>
+#include "cluster/index_entry.hpp"
+#include "cluster/plan_loader.hpp"
+
+namespace tidelock {
+
+struct StoredMap : ClusterMap {
+  Revision revision = kAbsent;  // Of the cluster's record, which the next change must expect.
+  bool damaged = false;         // etcd lacks records of some open run, which is left out.
+};
+
+// The next map, and what goes with it.
+struct Proposal : ClusterMap {
+  std::vector<IndexEntry> entries;  // Of the runs that it closes. Committing adds those whose name or state changes.
+  std::vector<BlobName> unused_graphs;
+  Sequence leap_to = 0;  // Instead of the next sequence.
+};
+
+// Its calls may overlap, but only one load at a time. `done` may destroy it.
+class MapStore {
+ public:
+  explicit MapStore(Store& store) : store_(store) {}
+
+  // Gives nothing if etcd did not answer, or changed meanwhile. `known` saves reading what is the same, and must last.
+  void load(const StoredMap& known, std::function<void(std::optional<StoredMap>)> done);
+
+  // Gives nothing unless it is known to have been written. A run that the proposal opens must be in its `open` with the
+  // digest that etcd has, or else is written anew.
+  using Committed = std::function<void(std::optional<StoredMap>, const std::vector<IndexEntry>&)>;
+  void commit(const StoredMap& base, Proposal next, Committed done);
+
+ private:
+  struct Transaction {
+    Buffer record;
+    std::vector<Change> changes;
+  };
+  using Loaded = std::function<void(std::optional<StoredMap>)>;
+
+  void load_runs(StoredMap map, const Loaded& done);
+  void write(std::deque<Transaction> rest, Revision expected, std::function<void(Revision)> done);
+
+  Store& store_;
+  std::map<RunId, PlanLoader> loaders_;
+  Lifetime life_;
+};
+
+}  // namespace tidelock

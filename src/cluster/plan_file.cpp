@@ -1,0 +1,47 @@
+#include "cluster/plan_file.hpp"
+
+#include <fmt/format.h>
+#include <cinttypes>
+#include <cstdio>
+#include "core/checked_file.hpp"
+
+namespace tidelock {
+namespace {
+
+struct Content {
+  Buffer cluster;
+  Buffer plan;
+  TL_FIELDS(cluster, plan)
+};
+
+}  // namespace
+
+std::string PlanFileName::path() const {
+  return fmt::format("{}/{:016x}-{}-{:016x}.{}", kFolder, run, version.sequence, version.term,
+                     deleted ? "deleted" : "plan");
+}
+
+std::optional<PlanFileName> PlanFileName::parse(const std::string& name) {
+  PlanFileName file{.deleted = name.ends_with(".deleted")};
+  std::sscanf(name.c_str(), "%" SCNx64 "-%" SCNu64 "-%" SCNx64, &file.run, &file.version.sequence, &file.version.term);
+  return file.run != 0 && file.path() == fmt::format("{}/{}", kFolder, name) ? std::optional(file) : std::nullopt;
+}
+
+Buffers encode_plan_file(const ClusterRecord& cluster, const Plan& plan) {
+  return encode_file(Content{encode(cluster), encode(plan)});
+}
+
+std::optional<PlanFile> decode_plan_file(const Buffer& bytes) {
+  const auto content = decode_file<Content>(bytes);
+  if (!content) return std::nullopt;
+  try {
+    PlanFile file{decode_record(content->cluster), decode<Plan>(content->plan)};
+    file.plan.machines = file.cluster.machines;
+    check_plan(file.plan);
+    return file;
+  } catch (const Malformed&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace tidelock

@@ -1,0 +1,35 @@
+// A run's plan as each machine keeps it beside the logs. With the graph, it is all that it takes to read the folders
+// without a cluster, or to rebuild etcd.
+#pragma once
+
+#include "cluster/cluster_map.hpp"
+
+namespace tidelock {
+
+inline std::string graph_path(RunId run) { return run_folder(run) + "/graph"; }
+
+// One listing tells an agent what it has seen of every run.
+struct PlanFileName {
+  static constexpr const char* kFolder = "plans";
+
+  RunId run = 0;
+  Position version;
+  bool deleted = false;  // It is a tombstone, and is kept for ever.
+  TL_FIELDS(run, version, deleted)
+  auto operator<=>(const PlanFileName&) const = default;
+
+  static PlanFileName of(const Plan& plan) { return {plan.run, plan.version, plan.state == RunState::deleted}; }
+  static std::optional<PlanFileName> parse(const std::string& name);
+  std::string path() const;
+};
+
+struct PlanFile {
+  ClusterRecord cluster;  // When the file was written.
+  Plan plan;
+};
+
+Buffers encode_plan_file(const ClusterRecord& cluster, const Plan& plan);
+// Nothing if it is damaged. Throws Failure if it is of another format.
+std::optional<PlanFile> decode_plan_file(const Buffer& bytes);
+
+}  // namespace tidelock

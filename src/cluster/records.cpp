@@ -1,0 +1,90 @@
+#include "cluster/records.hpp"
+
+#include <fmt/format.h>
+#include "core/checksum.hpp"
+#include "core/codec.hpp"
+
+namespace tidelock {
+namespace {
+constexpr std::size_t kDigestDigits = 32;
+constexpr Epoch kEpochsPerPage = 512;  // By epoch and not by count, so that trimming changes only the first page.
+
+struct LogRecord {
+  LogLayout layout;  // With only the last page of its segments.
+  std::vector<RecordHash> pages;
+  TL_FIELDS(layout, pages)
+};
+
+struct RunRecord {
+  Plan plan;  // Without its logs.
+  std::vector<RecordHash> logs;
+  TL_FIELDS(plan, logs)
+};
+
+RecordHash digest_of(const Buffer& bytes) { return sha256(bytes.view()).substr(0, kDigestDigits); }
+
+template <class Record>
+RecordHash add(Records& records, const std::string& kind, const Record& record) {
+  const Buffer bytes = encode(record);
+  const RecordHash digest = digest_of(bytes);
+  records[kind + digest] = bytes;
+  return digest;
+}
+
+template <class Record>
+Record find(const Records& records, const std::string& kind, const RecordHash& digest) {
+  const auto found = records.find(kind + digest);
+  well_formed(found != records.end() && digest_of(found->second) == digest, "a record is missing");
+  return decode<Record>(found->second);
+}
+
+LogRecord split(LogLayout layout, const std::string& prefix, Records& records) {
+  LogRecord record{std::move(layout)};
+  std::vector<Segment>& page = record.layout.sealed;
+  for (Segment& segment : std::exchange(page, {})) {
+    if (!page.empty() && page.back().epoch / kEpochsPerPage != segment.epoch / kEpochsPerPage) {
+      record.pages.push_back(add(records, prefix + "segments-", std::exchange(page, {})));
+    }
+    page.push_back(std::move(segment));
+  }
+  return record;
+}
+
+LogLayout join(LogRecord record, const std::string& prefix, const Records& records) {
+  std::vector<Segment> older;
+  for (const RecordHash& page : record.pages) {
+    std::ranges::move(find<std::vector<Segment>>(records, prefix + "segments-", page), std::back_inserter(older));
+  }
+  record.layout.sealed.insert(record.layout.sealed.begin(), older.begin(), older.end());
+  return std::move(record.layout);
+}
+
+}  // namespace
+
+std::string records_prefix(RunId run) { return fmt::format("runs/{:016x}/", run); }
+std::string progress_key(RunId run) { return fmt::format("progress/{:016x}", run); }
+
+RecordHash to_records(const Plan& plan, Records& records) {
+  const std::string prefix = records_prefix(plan.run);
+  RunRecord record{plan};
+  for (LogLayout& log : std::exchange(record.plan.logs, {})) {
+    record.logs.push_back(add(records, prefix + "log-", split(std::move(log), prefix, records)));
+  }
+  return add(records, prefix + "plan-", record);
+}
+
+std::optional<Plan> from_records(RunId run, const RecordHash& digest, const Records& records) {
+  const std::string prefix = records_prefix(run);
+  try {
+    auto record = find<RunRecord>(records, prefix + "plan-", digest);
+    well_formed(record.plan.run == run, "another run's record");
+    for (const RecordHash& log : record.logs) {
+      record.plan.logs.push_back(join(find<LogRecord>(records, prefix + "log-", log), prefix, records));
+    }
+    return std::move(record.plan);
+  } catch (const Malformed&) {
+    return std::nullopt;
+  }
+}
+
+}  // namespace tidelock

@@ -1,0 +1,66 @@
+#include "cluster/run_graphs.hpp"
+
+#include <fmt/format.h>
+#include "core/checksum.hpp"
+#include "core/codec.hpp"
+
+namespace tidelock {
+
+void RunGraphs::follow(const ClusterMap& map) {
+  const auto needs_graph = [&](RunId run) {
+    return map.phase == Phase::normal && map.runs.contains(run) && map.runs.at(run).state != RunState::deleted;
+  };
+  std::erase_if(entries_, [&](const auto& entry) { return !needs_graph(entry.first); });
+  for (const auto& [run, plan] : map.runs) {
+    if (!needs_graph(run)) continue;
+    if (!entries_.contains(run)) load(run, plan.graph, entries_[run]);
+    entries_.at(run).under_way = !plan.ended();
+  }
+}
+
+void RunGraphs::read(Disk& disk, RunId run, const BlobName& name, std::function<void(Buffer)> done) {
+  disk.read(graph_path(run), 0, name.size, [name, done = std::move(done)](const Buffer& file) {
+    done(sha256(file.view()) == name.sha256 ? file : Buffer());
+  });
+}
+
+void RunGraphs::load(RunId run, const BlobName& name, Entry& entry) {
+  read(disk_, run, name, entry.life.guard([this, run, name, &entry](const Buffer& blob) {
+    if (!blob.empty()) {
+      entry.graph = std::make_shared<const Graph>(decode<Graph>(blob));
+      entry.on_disk = true;
+      return on_change_();
+    }
+    const auto on_loaded = [this, run, name, &entry] {
+      entry.graph = entry.download->get(name);
+      write(run, entry);
+      on_change_();
+    };
+    entry.download.emplace(loop_, store_, on_loaded).get(name);
+  }));
+}
+
+void RunGraphs::write(RunId run, Entry& entry) {
+  disk_.replace(graph_path(run), {encode(*entry.graph)}, entry.life.guard([this, run, &entry](DiskResult result) {
+    entry.disk_full = result == DiskResult::full;
+    entry.on_disk = result == DiskResult::ok;
+    if (entry.disk_full) loop_.after(kFullDiskRetry, entry.life.guard([this, run, &entry] { write(run, entry); }));
+    on_change_();
+  }));
+}
+
+std::shared_ptr<const Graph> RunGraphs::find(RunId run) const {
+  return entries_.contains(run) ? entries_.at(run).graph : nullptr;
+}
+
+bool RunGraphs::disk_full() const {
+  return std::ranges::any_of(entries_, [](const auto& entry) { return entry.second.disk_full; });
+}
+
+bool RunGraphs::stuck() const {
+  return std::ranges::any_of(entries_, [](const auto& entry) {
+    return entry.second.under_way && entry.second.download && entry.second.download->stuck();
+  });
+}
+
+}  // namespace tidelock

@@ -1,0 +1,89 @@
+#include "coordinator/cluster_state.hpp"
+
+#include <fmt/format.h>
+#include "coordinator/describe.hpp"
+
+namespace tidelock {
+namespace {
+
+void describe_machine(const ClusterMap& map, const FailureDetector& detector, MachineId id, Status& status) {
+  MachineStatus& entry = status.machines.emplace_back(MachineStatus{map.machines[id]});
+  const std::string& name = entry.machine.name;
+  const auto problem = [&](std::string text) { status.problems.push_back(std::move(text)); };
+  entry.machine.up = detector.is_alive(id);
+  entry.standing = map.standing(id);
+  const Report* report = detector.last_words(name);
+  if (report != nullptr)
+    std::tie(entry.pid, entry.free_bytes, entry.page) = std::tie(report->pid, report->free_bytes, report->page);
+  if (!entry.machine.up && entry.standing == Standing::in_service) problem(fmt::format("machine {} is down", name));
+  if (const auto& aside = detector.partitions().set_aside(); aside.contains(id) && aside.at(id) < map.machines.size()) {
+    problem(fmt::format("machine {} is set aside while it is cut off from {}", name, map.machines[aside.at(id)].name));
+  }
+  if (detector.short_of_disk(id)) problem(fmt::format("the disk of machine {} is full", name));
+  if (!entry.machine.up && !detector.hung_disks().set_aside().contains(id)) return;
+  if (report->disk_wait() >= HungDisks::kLeastPatience) {
+    problem(fmt::format("the disk of machine {} has not answered for {} s", name, report->disk_wait() / 1s));
+  }
+}
+
+// An operator who waits for an empty list before replacing the next disk must be waiting for these too.
+void describe_other_runs(const ClusterState& state, const ClusterMap& map, Status& status) {
+  std::vector<std::string> names;
+  for (const IndexEntry* entry : state.working_set.in_doubt(map)) names.push_back(entry->name);
+  for (const auto& [run, plan] : map.runs) {
+    if (run == status.run || !plan.has_started()) continue;
+    if (!is_redundant(plan, RunReports(state.detector, map, run), state.find(run))) names.push_back(plan.name);
+  }
+  if (!state.index.ready()) status.problems.emplace_back("the runs that have ended are still being counted");
+  if (names.empty()) return;
+  status.problems.push_back(fmt::format("run {}{} may lack redundancy; see `tidelock status --run {}`", names[0],
+                                        names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "",
+                                        names[0]));
+}
+
+std::vector<RunSummary> list_runs(const ClusterState& state, const ClusterMap& map, bool all) {
+  std::vector<RunSummary> runs;
+  for (const IndexEntry& entry : state.index.undeleted(map)) {
+    const Plan* plan = map.find(entry.run);
+    if (plan == nullptr && !all) continue;
+    const std::uint64_t bytes = plan == nullptr ? entry.bytes : bytes_of(*plan, state.find(entry.run));
+    runs.push_back({entry.name, entry.run, entry.state, bytes, entry.submitted_at});
+  }
+  std::ranges::sort(runs, {}, &RunSummary::submitted_at);
+  return runs;
+}
+
+}  // namespace
+
+Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) const {
+  const Plan* plan = map.find(run);
+  Status status{.run = plan == nullptr ? 0 : run,
+                .coordinator = map.coordinator.name,
+                .events = history.events(run),
+                .phase = map.phase};
+  for (MachineId id = 0; id < map.machines.size(); ++id) {
+    describe_machine(map, detector, id, status);
+    if (map.standing(id) == Standing::drained)
+      status.machines[id].needed_for = needed_for(id, map, detector, runs, index);
+  }
+  status.runs = list_runs(*this, map, all_runs);
+  if (map.phase != Phase::normal) {
+    status.problems.emplace_back(kNeedsRecovery);
+  } else if (!working_set.damaged().empty() || !recovery.unlisted().empty()) {
+    status.problems.emplace_back(
+        "etcd has lost the records of a run that is on the disks; `tidelock recover` rebuilds them");
+  } else {
+    describe_other_runs(*this, map, status);
+  }
+  if (plan == nullptr) return status;
+  std::tie(status.name, status.state, status.failure) = std::tie(plan->name, plan->state, plan->failure);
+  std::tie(status.options, status.generation) = std::tie(plan->options, plan->generation);
+  const RunReports reports(detector, map, run);
+  if (find(run) != nullptr) describe_run(*plan, reports, *find(run), status);
+  const auto is_sealed = [](const LogLayout& log) { return log.is_feed || log.tail.state == TailState::idle; };
+  status.on_disks =
+      plan->ended() && std::ranges::all_of(plan->logs, is_sealed) && reports.saves(plan->version.sequence).enough();
+  return status;
+}
+
+}  // namespace tidelock

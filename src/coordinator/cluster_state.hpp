@@ -1,0 +1,31 @@
+// All that the coordinator knows beyond the map. Any of it can be learnt again from etcd and the next reports.
+#pragma once
+
+#include "coordinator/event_history.hpp"
+#include "coordinator/maintenance.hpp"
+#include "coordinator/recovery.hpp"
+
+namespace tidelock {
+
+struct ClusterState {
+  ClusterState(Loop& loop, Store& store, const ClusterMap& map, Incarnation presumed_dead)
+      : detector(loop, map, presumed_dead),
+        history(loop, store),
+        index(loop, store),
+        working_set(loop, store, index),
+        recovery(loop, store, index, working_set, detector) {}
+
+  FailureDetector detector;
+  EventHistory history;
+  RunIndex index;
+  WorkingSet working_set;
+  Recovery recovery;
+  OpenRuns runs;
+
+  OpenRun* find(RunId run) { return runs.contains(run) ? &runs.at(run) : nullptr; }
+  const OpenRun* find(RunId run) const { return runs.contains(run) ? &runs.at(run) : nullptr; }
+  // Of the machines, and of that run if it is open. With `all_runs` it lists the closed ones too.
+  Status status(const ClusterMap& map, RunId run, bool all_runs) const;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,102 @@
+#include "coordinator/merge.hpp"
+#include <set>
+
+namespace tidelock {
+namespace {
+constexpr Incarnation kRestarted = 0;  // No process has it.
+
+void fence(Tail& tail) {
+  if (tail.recovered == Recovered::no)
+    tail.recovered = tail.state == TailState::open ? Recovered::open : Recovered::fenced;
+  if (tail.state != TailState::idle) tail.state = TailState::sealing;
+  for (Holder& holder : tail.pair) holder.incarnation = kRestarted;
+  tail.copy = {};
+  tail.next = {};
+}
+
+void unite(std::vector<MachineId>& holders, const std::vector<MachineId>& more) {
+  for (const MachineId id : more) {
+    if (std::ranges::count(holders, id) == 0) holders.push_back(id);
+  }
+}
+
+void merge(LogLayout& log, LogLayout other) {
+  if (log.tail.recovered == Recovered::no) return;  // It has gone on since the recovery.
+  // An idle tail has the number of the epoch that will follow it.
+  const auto age = [](const Tail& tail) { return std::pair(tail.epoch, tail.state != TailState::idle); };
+  if (age(other.tail) > age(log.tail)) std::swap(log, other);
+  if (age(other.tail) == age(log.tail)) {
+    log.tail.recovered = std::max(log.tail.recovered, other.tail.recovered);
+    unite(log.tail.spares, other.tail.spares);
+    log.tail.spared_end = std::max(log.tail.spared_end, other.tail.spared_end);
+  }
+  log.trimmed = std::max(log.trimmed, other.trimmed);
+  // Which of the two lists is the later cannot be told. Repair soon finds who really has the rounds.
+  for (Segment& segment : log.sealed) {
+    if (const Segment* same = other.find_segment(segment.epoch)) unite(segment.holders, same->holders);
+  }
+}
+
+}  // namespace
+
+void fence(Plan& plan, Sequence recovered_at) {
+  plan.fenced_at = recovered_at;
+  plan.merged.clear();
+  plan.halted = true;
+  for (LogLayout& log : plan.logs) fence(log.tail);
+}
+
+Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
+  std::vector<MachineId> ids;
+  for (Machine machine : file.cluster.machines) {
+    machine.up = false;
+    if (cluster.find_machine(machine.name) == kNoMachine) cluster.machines.push_back(machine);
+    ids.push_back(cluster.find_machine(machine.name));
+  }
+  const auto renumber = [&](std::vector<MachineId>& list) {
+    for (MachineId& id : list) id = ids[id];
+  };
+  const auto renumber_pair = [&](Pair& pair) {
+    for (Holder& holder : pair) holder.machine = ids[holder.machine];
+  };
+  Plan plan = file.plan;
+  plan.machines = cluster.machines;
+  renumber(plan.placement);
+  renumber(plan.home);
+  for (LogLayout& log : plan.logs) {
+    for (Segment& segment : log.sealed) renumber(segment.holders);
+    for (Abandoned& old : log.abandoned) renumber_pair(old.pair);
+    renumber_pair(log.tail.pair);
+    renumber(log.tail.spares);
+  }
+  return plan;
+}
+
+void merge(Plan& plan, const Plan& other) {
+  TL_ASSERT(plan.run == other.run && plan.fenced_at == other.fenced_at);
+  if (plan.state == RunState::deleted || other.state == RunState::deleted) return void(plan = plan.tombstone());
+  if (other.orders > plan.orders) {
+    std::tie(plan.state, plan.orders, plan.failure, plan.options) =
+        std::tie(other.state, other.orders, other.failure, other.options);
+    std::tie(plan.submission, plan.submitted_at, plan.origin_unix_ns) =
+        std::tie(other.submission, other.submitted_at, other.origin_unix_ns);
+    plan.halted = true;
+  }
+  if (other.has_started() && (!plan.has_started() || other.generation > plan.generation)) {
+    std::tie(plan.generation, plan.placement, plan.home) = std::tie(other.generation, other.placement, other.home);
+    std::tie(plan.cuts, plan.processes) = std::tie(other.cuts, other.processes);
+    plan.halted = true;
+  }
+  if (plan.has_started() && plan.state == RunState::starting) plan.state = RunState::running;
+  plan.retained.resize(std::max(plan.retained.size(), other.retained.size()));
+  for (std::size_t part = 0; part < other.retained.size(); ++part) {
+    std::set<Round> cuts(plan.retained[part].begin(), plan.retained[part].end());
+    cuts.insert(other.retained[part].begin(), other.retained[part].end());
+    plan.retained[part].assign(cuts.begin(), cuts.end());
+  }
+  if (plan.logs.empty()) plan.logs = other.logs;
+  for (LogId log = 0; log < std::min(plan.logs.size(), other.logs.size()); ++log)
+    merge(plan.logs[log], other.logs[log]);
+}
+
+}  // namespace tidelock

@@ -1,0 +1,42 @@
+// All that the coordinator keeps in mind about one run that is open and in force. None of it has to last.
+#pragma once
+
+#include "coordinator/progress_note.hpp"
+#include "coordinator/run_steering.hpp"
+#include "coordinator/schedule.hpp"
+
+namespace tidelock {
+
+class OpenRun {
+ public:
+  OpenRun(Loop& loop, Store& store, const Plan& plan);
+
+  // Throws Malformed. Steering indexes by the numbers in a report, so one that cannot be checked yet is dropped.
+  void hear(Report& report, const Graph* graph);
+  // Changes `next`, in which the failure detector has just updated `plan`. `graph` is null until it has been loaded.
+  void steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> graph, const RunReports& reports,
+             bool calling_roll);
+  RunDirective directive_for(MachineId machine, const Plan& plan, const RunReports& reports) const;
+  // `done` runs once etcd has the counts that status gives.
+  void save_progress(Task done);
+
+  // Null until the graph and the last coordinator's counts have been loaded.
+  RunSteering* steering() const { return steering_.get(); }
+  Duration age() const { return loop_.now() - opened_at_; }
+  Duration schedule_age() const { return schedule_.age().value_or(0ns); }
+  // How far the disks know the log to be trimmed.
+  Round trimmed(const Plan& plan, LogId log) const {
+    return log < trimmed_.size() ? trimmed_[log] : plan.logs[log].trimmed;
+  }
+
+ private:
+  Loop& loop_;
+  RunId run_;
+  Time opened_at_;
+  ProgressNote note_;
+  Schedule schedule_;
+  std::unique_ptr<RunSteering> steering_;
+  std::vector<Round> trimmed_;  // By log.
+};
+
+}  // namespace tidelock

@@ -1,0 +1,57 @@
+// Rebuilds etcd's records from the plans on the disks; journal/the-disks-are-the-truth.md has the reasons.
+//
+// An agent names the plans of its own that etcd's history does not include. They are fetched and merged one at a time.
+// `recover` lets that begin, and the cluster is back in service when no machine that is up has any left. It never
+// stops, so a machine that was absent is heard in the same way when it returns.
+#pragma once
+
+#include "cluster/request.hpp"
+#include "coordinator/failure_detector.hpp"
+#include "coordinator/working_set.hpp"
+
+namespace tidelock {
+
+class Recovery {
+ public:
+  Recovery(Loop& loop, Store& store, const RunIndex& index, WorkingSet& working_set, const FailureDetector& detector)
+      : loop_(loop), store_(store), index_(index), working_set_(working_set), detector_(detector) {}
+
+  // Changes `next` as `recover` asks. True once there is nothing left to do.
+  bool apply(const Request& request, const ClusterMap& map, Proposal& next);
+  // Changes `next`, which follows from `map`. The index must be ready.
+  void steer(const ClusterMap& map, Proposal& next);
+
+  std::optional<PlanFileName> wanted_from(MachineId machine) const;
+  void hear(const PlanOffer& offer);
+
+  // Runs that are on some disk, and that the index lacks although its history is in order.
+  const std::set<RunId>& unlisted() const { return unlisted_; }
+
+ private:
+  struct Inquiry {
+    PlanFileName name;
+    MachineId machine = kNoMachine;
+    Time asked_at{};
+    std::optional<PlanFile> file;
+    std::optional<BlobUpload> upload;  // Of its graph, until that is done.
+    bool uploaded = false;
+  };
+
+  bool all_heard(const ClusterMap& map) const;
+  void note_holdings(const ClusterMap& map, Proposal& next);
+  void choose(const ClusterMap& map);
+  void take_in(const ClusterMap& map, Proposal& next);
+  void take_members(const ClusterRecord& then, Proposal& next);
+
+  Loop& loop_;
+  Store& store_;
+  const RunIndex& index_;
+  WorkingSet& working_set_;
+  const FailureDetector& detector_;
+  std::optional<Inquiry> inquiry_;
+  std::set<std::pair<RunId, MachineId>> passed_over_;  // They did not answer, or had no graph to give.
+  Sequence members_from_ = 0;                          // The latest file that the machines' disks are known from.
+  std::set<RunId> unlisted_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,109 @@
+#include "coordinator/request_handler.hpp"
+
+#include "coordinator/run_requests.hpp"
+
+namespace tidelock {
+namespace {
+using Outcome = RequestHandler::Outcome;
+using Result = Outcome::Kind;
+
+constexpr Duration kLinger = 5s;  // A run stays open for so long after a question about it, since more tend to follow.
+constexpr Duration kRoomPatience = 10s;
+
+Outcome done_if(bool done) { return {done ? Result::done : Result::pending}; }
+Outcome refused_if(std::string refusal) {
+  return {refusal.empty() ? Result::pending : Result::refused, std::move(refusal)};
+}
+
+const Outcome kDamaged{Result::failed, "etcd has lost that run's records; `tidelock recover` rebuilds them"};
+
+}  // namespace
+
+Outcome RequestHandler::apply(const ClusterMap& map, Proposal& next) {
+  const Verb verb = request_.verb;
+  if (verb == Verb::recover) {
+    has_recovered_ |= map.phase == Phase::recovering;
+    return done_if((has_recovered_ && map.phase == Phase::normal) || state_.recovery.apply(request_, map, next));
+  }
+  if (map.phase != Phase::normal) {
+    if (verb == Verb::status || verb == Verb::open) return {Result::done};
+    return map.phase == Phase::suspended ? Outcome{Result::failed, kNeedsRecovery} : Outcome{};
+  }
+  if (verb == Verb::submit) return apply_submit(map, next);
+  if (request_.run == 0) request_.run = map.latest;
+  if (verb == Verb::list) return done_if(state_.index.ready());
+  if (verb == Verb::rebalance) return apply_rebalance(map, next);
+  if (verb == Verb::set_standing) {
+    const MachineId id = map.find_machine(request_.machine);
+    if (id != kNoMachine && map.standing(id) == request_.standing) return {Result::done};
+    return refused_if(set_standing(request_.machine, request_.standing, next));
+  }
+  if (request_.run == 0) return verb == Verb::remove ? refused_if("the cluster has no run") : Outcome{Result::done};
+  if (verb == Verb::remove && !state_.index.ready()) return {};
+  state_.working_set.want(request_.run, kLinger);
+  const Plan* plan = map.find(request_.run);
+  if (plan != nullptr) return map.is_in_force(*plan) ? apply_to_run(*plan, map, next) : Outcome{};
+  if (state_.working_set.damaged().contains(request_.run)) return kDamaged;
+  return refused_if(state_.index.ready() && state_.index.find(request_.run) == nullptr ? "the cluster has no such run"
+                                                                                       : "");
+}
+
+Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Proposal& next) {
+  if (request_.verb == Verb::remove) {
+    if (plan.state == RunState::deleted) return await_disks(plan, map);
+    Outcome outcome = refused_if(remove(next.runs.at(plan.run)));
+    if (outcome.kind == Result::pending && next.latest == plan.run) next.latest = state_.index.submitted_last(next);
+    return outcome;
+  }
+  if (plan.state == RunState::deleted) return refused_if("run " + plan.name + " has been deleted");
+  if (request_.verb == Verb::stop) {
+    if (plan.ended() || carried_out_) return await_disks(plan, map);
+    stop(next.runs.at(plan.run));
+    return {};
+  }
+  const OpenRun* run = state_.find(plan.run);
+  if (run == nullptr || run->steering() == nullptr) return {};
+  if (request_.log >= plan.logs.size()) return refused_if("the run has no such log");
+  if (request_.verb == Verb::seal && request_.log) run->steering()->force_seal(*request_.log, request_.epoch);
+  if (request_.verb == Verb::open && request_.log) run->steering()->open_feed(*request_.log);
+  return {Result::done};
+}
+
+Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
+  if (!state_.index.ready()) return {};
+  const RunId named = state_.index.find(request_.name, next);
+  if (named == 0) {
+    const bool was_used = state_.index.find(request_.submission) != nullptr;
+    return refused_if(was_used ? "that run has been deleted since it was submitted" : submit(request_, 0, next));
+  }
+  state_.working_set.want(request_.run = named, kLinger);
+  if (state_.working_set.damaged().contains(named)) return kDamaged;
+  const Plan* plan = map.find(named);
+  if (plan == nullptr || !map.is_in_force(*plan)) return {};
+  return plan->submission == request_.submission ? Outcome{Result::done} : refused_if(submit(request_, named, next));
+}
+
+Outcome RequestHandler::apply_rebalance(const ClusterMap& map, Proposal& next) {
+  bool any = false;
+  bool all = true;
+  for (const auto& [run, plan] : map.runs) {
+    any |= plan.state == RunState::running || plan.rebalance == request_.submission;
+    if (plan.state != RunState::running || plan.rebalance == request_.submission) continue;
+    all = false;
+    const OpenRun* open = state_.find(run);
+    if (open == nullptr || next.runs.at(run).state != RunState::running) continue;
+    rebalance(request_.submission, next.runs.at(run), RunReports(state_.detector, next, run), *open);
+  }
+  return any ? done_if(all) : refused_if("no observation is running; the next one will use every machine");
+}
+
+// Or the loss of etcd would undo what the operator has been told is done.
+Outcome RequestHandler::await_disks(const Plan& plan, const ClusterMap& map) {
+  if (!carried_out_) carried_out_ = {plan.version.sequence, loop_.now()};
+  const RunReports::Saves saves = RunReports(state_.detector, map, plan.run).saves(carried_out_->first);
+  if (saves.done > 0 || saves.awaited > 0 || loop_.now() - carried_out_->second < kRoomPatience)
+    return done_if(saves.enough());
+  return {Result::failed, "it has been done, but no disk has room to record that"};
+}
+
+}  // namespace tidelock

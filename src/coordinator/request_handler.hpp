@@ -1,0 +1,40 @@
+// Sees one client's request through. It is applied to every proposal until etcd's map shows it, so that it needs no
+// memory of what became of the last.
+#pragma once
+
+#include "coordinator/cluster_state.hpp"
+
+namespace tidelock {
+
+class RequestHandler {
+ public:
+  RequestHandler(Loop& loop, ClusterState& state, Request request)
+      : loop_(loop), state_(state), request_(std::move(request)), asked_at_(loop.now()) {}
+
+  struct Outcome {
+    enum class Kind { pending, done, refused, failed };
+    Kind kind = Kind::pending;
+    std::string reason;
+  };
+  // Changes `next`, which follows from `map`.
+  Outcome apply(const ClusterMap& map, Proposal& next);
+
+  const Request& request() const { return request_; }
+  RunId run() const { return request_.run; }  // That the answer's status is to be of.
+  Duration age() const { return loop_.now() - asked_at_; }
+
+ private:
+  Outcome apply_to_run(const Plan& plan, const ClusterMap& map, Proposal& next);
+  Outcome apply_submit(const ClusterMap& map, Proposal& next);
+  Outcome apply_rebalance(const ClusterMap& map, Proposal& next);
+  Outcome await_disks(const Plan& plan, const ClusterMap& map);
+
+  Loop& loop_;
+  ClusterState& state_;
+  Request request_;
+  Time asked_at_;
+  bool has_recovered_ = false;
+  std::optional<std::pair<Sequence, Time>> carried_out_;  // In which version of the plan, and when.
+};
+
+}  // namespace tidelock

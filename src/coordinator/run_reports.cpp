@@ -1,0 +1,44 @@
+#include "coordinator/run_reports.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kDiskPatience = 1s;
+}
+
+bool RunReports::all(const RunReport* (RunReports::*report)(MachineId) const) const {
+  for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
+    if (cluster_.machines[id].up && (this->*report)(id) == nullptr) return false;
+  }
+  return true;
+}
+
+RunReports::Saves RunReports::saves(Sequence version) const {
+  Saves saves;
+  std::size_t stuck = 0;
+  for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
+    if (!cluster_.machines[id].up) continue;
+    const Report* report = detector_.latest(id);
+    if (report != nullptr && report->saved.contains(run_) && report->saved.at(run_) >= version) {
+      ++saves.done;
+    } else if (report == nullptr || !report->disk_full) {
+      ++(report != nullptr && report->disk_wait() > kDiskPatience ? stuck : saves.awaited);
+    }
+  }
+  if (saves.done < 2) saves.awaited += stuck;
+  return saves;
+}
+
+// Nothing is acknowledged in an epoch until both of its pair have it on disk, so it takes two to hide one.
+std::vector<MachineId> RunReports::may_hide_end_of(const Tail& tail) const {
+  if (tail.recovered == Recovered::no) return {};
+  std::vector<MachineId> unheard;
+  for (const auto& [id, disk] : cluster_.unheard) {
+    if (cluster_.standing(id) != Standing::forgotten) unheard.push_back(id);
+  }
+  const auto is_unheard = [&](MachineId id) { return std::ranges::count(unheard, id) > 0; };
+  const bool may_have_been_fenced =
+      tail.recovered == Recovered::fenced || std::ranges::any_of(tail.members(), is_unheard);
+  return unheard.size() >= 2 && may_have_been_fenced ? unheard : std::vector<MachineId>{};
+}
+
+}  // namespace tidelock

@@ -1,0 +1,13 @@
+// What an operator does to runs: submit, stop and delete. Each changes the map, and returns why not, or nothing.
+#pragma once
+
+#include "cluster/request.hpp"
+
+namespace tidelock {
+
+// `named` is the run that has the name already, which must be open, or 0.
+std::string submit(const Request& request, RunId named, ClusterMap& map);
+void stop(Plan& plan);
+std::string remove(Plan& plan);
+
+}  // namespace tidelock

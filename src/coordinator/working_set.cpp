@@ -1,0 +1,146 @@
+#include "coordinator/working_set.hpp"
+
+namespace tidelock {
+namespace {
+constexpr std::size_t kMostOpen = 32;  // Beyond this, a run that has ended waits for its turn.
+constexpr std::size_t kMostChecks = 4;
+constexpr Duration kCheckPause = 250ms;   // Between one and the next, which bounds their load on etcd.
+constexpr Duration kFailoverGrace = 1s;   // Live runs come first.
+constexpr Duration kCheckPatience = 10s;  // With no progress. It is tried again when any machine comes or goes.
+constexpr Duration kScrubTurn = 20s;      // At least.
+
+Sequence last_disturbance(const ClusterRecord& cluster) {
+  Sequence last = cluster.history.recovered_at;
+  for (const auto& [id, sequence] : cluster.disturbed_at) last = std::max(last, sequence);
+  return last;
+}
+
+bool is_due(const IndexEntry& entry, const ClusterRecord& cluster, Sequence last_disturbance) {
+  if (entry.state == RunState::deleted || entry.checked_at >= last_disturbance) return false;
+  if (!entry.sound || entry.checked_at < cluster.history.recovered_at) return true;
+  return std::ranges::any_of(cluster.disturbed_at, [&](const auto& machine) {
+    return machine.second > entry.checked_at && entry.is_held_by(machine.first);
+  });
+}
+
+}  // namespace
+
+void WorkingSet::want(RunId run, Duration duration) {
+  wanted_until_[run] = std::max(wanted_until_[run], loop_.now() + duration);
+}
+
+bool WorkingSet::is_wanted(const ClusterMap& map, RunId run) const {
+  return run == map.latest || run == scrubbing_ || wanted_until_.contains(run);
+}
+
+void WorkingSet::update(const ClusterMap& map, Proposal& next, const std::function<Checkup(const Plan&)>& examine) {
+  std::erase_if(wanted_until_, [&](const auto& wish) { return wish.second < loop_.now(); });
+  std::erase_if(closing_, [&](const auto& run) { return !map.runs.contains(run.first) || is_wanted(next, run.first); });
+  std::erase_if(opening_, [&](const auto& run) { return map.runs.contains(run.first); });
+  std::erase_if(damaged_, [&](RunId run) { return map.runs.contains(run); });
+  if (map.phase == Phase::normal) {
+    begin_check(map);
+    pass_scrub_on(map, examine);
+  }
+
+  std::set<RunId> wanted{next.latest, scrubbing_};
+  for (const auto& [run, until] : wanted_until_) wanted.insert(run);
+  for (const auto& [run, opening] : opening_) wanted.insert(run);
+  for (const RunId run : wanted) {
+    const IndexEntry* entry = index_.find(run);
+    const bool has_room = next.runs.size() < kMostOpen || run == next.latest;
+    if (entry != nullptr && !next.runs.contains(run) && !damaged_.contains(run) && has_room) open(*entry, next);
+  }
+
+  for (const auto& [run, plan] : map.runs) {
+    const bool settled = plan.is_at_rest() && plan.fenced_at == map.history.recovered_at && next.runs.at(run) == plan;
+    if (!settled || is_wanted(next, run)) continue;
+    const Checkup checkup = examine(plan);
+    const bool stalled = has_stalled(plan, checkup);
+    if (!checkup.in_use && (checkup.sound || stalled || map.phase != Phase::normal)) close(plan, checkup, next);
+  }
+}
+
+void WorkingSet::begin_check(const ClusterMap& map) {
+  const Sequence disturbed_at = last_disturbance(map);
+  if (std::exchange(disturbed_at_, disturbed_at) != disturbed_at) next_check_at_ = loop_.now() + kFailoverGrace;
+  if (loop_.now() < next_check_at_ || closing_.size() + opening_.size() >= kMostChecks) return;
+  next_check_at_ = loop_.now() + kCheckPause;
+  for (const auto& [run, entry] : index_.entries()) {
+    if (map.runs.contains(run) || opening_.contains(run) || damaged_.contains(run)) continue;
+    if (is_due(entry, map, disturbed_at)) return void(opening_.try_emplace(run, store_, run));
+  }
+}
+
+void WorkingSet::pass_scrub_on(const ClusterMap& map, const std::function<Checkup(const Plan&)>& examine) {
+  if (loop_.now() < next_scrub_at_) return;
+  next_scrub_at_ = loop_.now() + kScrubTurn;
+  const Plan* present = map.find(scrubbing_);
+  if (present != nullptr && present->ended() && present->state != RunState::deleted && present->run != map.latest &&
+      !examine(*present).scrubbed) {
+    return;
+  }
+  const IndexEntry* oldest = nullptr;
+  for (const auto& [run, entry] : index_.entries()) {
+    if (map.runs.contains(run) || damaged_.contains(run) || entry.state == RunState::deleted) continue;
+    if (oldest == nullptr || entry.scrubbed_at < oldest->scrubbed_at) oldest = &entry;
+  }
+  if (oldest != nullptr) scrubbing_ = oldest->run;
+  if (oldest == nullptr && present != nullptr && present->state == RunState::deleted) scrubbing_ = 0;
+}
+
+void WorkingSet::open(const IndexEntry& entry, Proposal& next) {
+  if (entry.state == RunState::deleted) {
+    next.runs[entry.run] = {{entry.run, RunState::deleted, next.machines}, entry.name, {}, entry.graph};
+    return;
+  }
+  Opening& opening = opening_.try_emplace(entry.run, store_, entry.run).first->second;
+  if (opening.loader.damaged()) {
+    damaged_.insert(entry.run);
+    opening_.erase(entry.run);
+  } else if (opening.plan) {
+    Plan& plan = next.runs[entry.run] = *opening.plan;
+    plan.machines = next.machines;
+    next.open[entry.run] = entry.digest;
+  } else if (!std::exchange(opening.loading, true)) {
+    opening.loader.load(entry.digest, [&opening](std::optional<Plan> plan) {
+      opening.loading = false;
+      opening.plan = std::move(plan);
+    });
+  }
+}
+
+bool WorkingSet::has_stalled(const Plan& plan, const Checkup& checkup) {
+  const std::pair progress{plan.version, checkup.progress};
+  Watch& watch = closing_.try_emplace(plan.run, Watch{progress, loop_.now()}).first->second;
+  if (watch.progress != progress) watch = {progress, loop_.now()};
+  return loop_.now() - watch.progress_at > kCheckPatience;
+}
+
+void WorkingSet::close(const Plan& plan, const Checkup& checkup, Proposal& next) const {
+  IndexEntry entry = IndexEntry::of(plan);
+  entry.digest = next.open.at(plan.run);
+  entry.bytes = checkup.bytes;
+  for (const MachineId id : checkup.holders) entry.add_holder(id);
+  entry.sound = checkup.sound;
+  entry.checked_at = next.phase == Phase::normal ? next.sequence() : 0;
+  const IndexEntry* before = index_.find(plan.run);
+  entry.scrubbed_at = checkup.scrubbed || before == nullptr ? next.sequence() : before->scrubbed_at;
+  next.entries.push_back(entry);
+  next.runs.erase(entry.run);
+  if (entry.state != RunState::deleted) return;
+  if (std::ranges::count(index_.undeleted(next), entry.graph, &IndexEntry::graph) == 0)
+    next.unused_graphs.push_back(entry.graph);
+}
+
+std::vector<const IndexEntry*> WorkingSet::in_doubt(const ClusterMap& map) const {
+  std::vector<const IndexEntry*> entries;
+  const Sequence disturbed_at = last_disturbance(map);
+  for (const auto& [run, entry] : index_.entries()) {
+    if (map.runs.contains(run) || entry.state == RunState::deleted) continue;
+    if (!entry.sound || is_due(entry, map, disturbed_at)) entries.push_back(&entry);
+  }
+  return entries;
+}
+
+}  // namespace tidelock

@@ -1,0 +1,45 @@
+// Serves one lane for all of a machine's runs. A connection's first message begins with the run that it is about.
+#pragma once
+
+#include "core/machine.hpp"
+#include "core/sessions.hpp"
+#include "core/wire.hpp"
+
+namespace tidelock {
+
+class RunRouter {
+ public:
+  // It is given the first message too. Dropping the connection says that the run is not open here.
+  using Adopt = std::function<void(RunId, ConnectionPtr, const Message&)>;
+
+  RunRouter(Network& network, Lane lane, Adopt adopt) : network_(network), lane_(lane), adopt_(std::move(adopt)) {
+    network.serve(lane, [this](ConnectionPtr connection) {
+      Caller& caller = callers_.add(std::move(connection));
+      caller.connection->on_message = [this, &caller](const Message& message) { route(caller, message); };
+    });
+  }
+  ~RunRouter() { network_.serve(lane_, nullptr); }
+
+ private:
+  struct Caller {
+    ConnectionPtr connection;
+  };
+  struct Opening {
+    RunId run = 0;
+    TL_FIELDS(run)
+  };
+
+  void route(Caller& caller, const Message& message) {
+    const RunId run = decode<Opening>(message.head).run;
+    ConnectionPtr connection = std::move(caller.connection);
+    callers_.close(caller);
+    adopt_(run, std::move(connection), message);
+  }
+
+  Network& network_;
+  Lane lane_;
+  Adopt adopt_;
+  Sessions<Caller> callers_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,39 @@
+// Reads a feed or an output in order: from the agents, or from the folders while a cluster in --dir is not running.
+#pragma once
+
+#include "client/read_client.hpp"
+#include "linux/cluster/client_session.hpp"
+#include "linux/disk/stored_reader.hpp"
+
+namespace tidelock {
+
+class ClusterReader {
+ public:
+  // `pause` runs now and then during any wait, and may throw.
+  ClusterReader(
+      ClusterLocation cluster, std::string name, bool is_feed, Rounds rounds, bool follow, Task pause = [] {});
+
+  std::size_t frame_bytes() const { return frame_bytes_; }
+  // Blocks. Gives nothing at the end.
+  std::optional<Frames> next();
+
+ private:
+  void open();
+  void ask_for_more();
+  void await_restart();
+
+  ClusterLocation cluster_;
+  std::string name_;
+  bool is_feed_;
+  Rounds rounds_;  // Those not yet given out.
+  bool follow_;
+  Task pause_;
+  std::size_t frame_bytes_ = 0;
+  std::optional<ClientSession> session_;
+  std::optional<Ticker> pauses_;
+  std::optional<ReadClient> live_;
+  std::optional<std::optional<Frames>> answer_;
+  std::optional<StoredReader> stored_;
+};
+
+}  // namespace tidelock

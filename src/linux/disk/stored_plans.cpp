@@ -1,0 +1,40 @@
+#include "linux/disk/stored_plans.hpp"
+
+#include "cluster/plan_file.hpp"
+#include "linux/disk/file_io.hpp"
+
+namespace tidelock {
+
+namespace fs = std::filesystem;
+
+std::vector<fs::path> entries_of(const fs::path& folder) {
+  std::error_code ignored;
+  return {fs::directory_iterator(folder, ignored), fs::directory_iterator()};
+}
+
+std::vector<Plan> stored_plans(const fs::path& dir) {
+  std::multimap<PlanFileName, fs::path, std::greater<>> files;
+  for (const fs::path& machine : entries_of(dir)) {
+    for (const fs::path& path : entries_of(machine / PlanFileName::kFolder)) {
+      if (const auto name = PlanFileName::parse(path.filename())) files.emplace(*name, path);
+    }
+  }
+  std::vector<Plan> plans;
+  for (const auto& [name, path] : files) {
+    if (!plans.empty() && plans.back().run == name.run) continue;
+    if (auto file = decode_plan_file(read_if_possible(path))) plans.push_back(std::move(file->plan));
+  }
+  std::erase_if(plans, [](const Plan& plan) { return plan.state == RunState::deleted; });
+  std::ranges::sort(plans, {}, &Plan::submitted_at);
+  return plans;
+}
+
+Plan stored_plan(const fs::path& dir, const RunChoice& choice) {
+  std::vector<Plan> plans = stored_plans(dir);
+  if (choice.run != 0) std::erase_if(plans, [&](const Plan& plan) { return plan.run != choice.run; });
+  if (!choice.name.empty()) std::erase_if(plans, [&](const Plan& plan) { return plan.name != choice.name; });
+  if (!plans.empty()) return plans.back();
+  throw BadInput(dir.string() + (choice.name.empty() ? " holds no observation" : " holds no run named " + choice.name));
+}
+
+}  // namespace tidelock

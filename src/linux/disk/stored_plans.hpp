@@ -1,0 +1,19 @@
+// Finds the runs in machines' folders, when no cluster is running on them.
+#pragma once
+
+#include <filesystem>
+#include "client/cluster_view.hpp"
+
+namespace tidelock {
+
+// The latest plan of each run that any of the machine folders inside `dir` has, oldest run first. Deleted ones are left
+// out.
+std::vector<Plan> stored_plans(const std::filesystem::path& dir);
+
+// Throws BadInput if there is no such run.
+Plan stored_plan(const std::filesystem::path& dir, const RunChoice& choice = {});
+
+// Nothing if the folder cannot be read.
+std::vector<std::filesystem::path> entries_of(const std::filesystem::path& folder);
+
+}  // namespace tidelock
