@@ -9,7 +9,8 @@ present ones. Begin with the first four.
 - [Everyone rewinds; no link keeps a history](rewind-instead-of-history.md)
 - [Cut the graph where its links are empty](where-to-cut.md)
 - [One plan in etcd, and a coordinator with no lease](one-plan-and-a-coordinator.md)
-- [When the plan fills up](when-the-plan-fills.md)
+- [A run's records are a Merkle tree, and an ended run is closed](runs-and-their-records.md), which replaced [When the plan fills up](when-the-plan-fills.md)
+- [The disks are the truth: noticing an old etcd, and rebuilding it](the-disks-are-the-truth.md)
 - [Model-checking the log's seal](log-seal-model.md)
 - [Two old disks: prove that they are old, not how much they had](two-old-disks.md)
 - [Whose disk it is](whose-disk-it-is.md)

@@ -1,5 +1,7 @@
 # When the plan fills up
 
+Replaced by [records of their own](runs-and-their-records.md), which have no such ceiling.
+
 ## The problem
 
 The plan is one value in etcd, of at most 1 MiB, and every failure adds a segment to each log that it touches. We had listed
@@ -27,7 +29,7 @@ Only the last was built. The others fail by argument.
 
 A seal adds a segment only if its epoch has frames. So once the heads take no more, each log can add one segment, however many
 failures follow. The coordinator marks the plan `full` while there is room for that
-([plan_room.hpp](../src/coordinator/plan_room.hpp)). It is the same stall as a full disk's: `feed` and status say why, status has warned
+(`PlanRoom`, since deleted). It is the same stall as a full disk's: `feed` and status say why, status has warned
 from 75%, and everything can be read. Trimming makes room, and then the logs go on by themselves.
 
 The list of lost rounds can still grow while the plan is full. It would take some ten thousand separate losses of both copies to use up the slack.

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <utility>
 #include "cluster/history.hpp"
 #include "cluster/patch.hpp"
 

@@ -19,7 +19,14 @@ const Outcome kDamaged{Result::failed, "etcd has lost that run's records; `tidel
 
 }  // namespace
 
+// Once done it stays done, or two that contradict each other would take turns until their answers had gone out.
 Outcome RequestHandler::apply(const ClusterMap& map, Proposal& next) {
+  if (outcome_.kind == Result::pending) outcome_ = try_once(map, next);
+  if (request_.run != 0 && map.phase == Phase::normal) state_.working_set.want(request_.run, kLinger);
+  return outcome_;
+}
+
+Outcome RequestHandler::try_once(const ClusterMap& map, Proposal& next) {
   const Verb verb = request_.verb;
   if (verb == Verb::recover) {
     has_recovered_ |= map.phase == Phase::recovering;
@@ -40,7 +47,6 @@ Outcome RequestHandler::apply(const ClusterMap& map, Proposal& next) {
   }
   if (request_.run == 0) return verb == Verb::remove ? refused_if("the cluster has no run") : Outcome{Result::done};
   if (verb == Verb::remove && !state_.index.ready()) return {};
-  state_.working_set.want(request_.run, kLinger);
   const Plan* plan = map.find(request_.run);
   if (plan != nullptr) return map.is_in_force(*plan) ? apply_to_run(*plan, map, next) : Outcome{};
   if (state_.working_set.damaged().contains(request_.run)) return kDamaged;
@@ -76,7 +82,7 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
     const bool was_used = state_.index.find(request_.submission) != nullptr;
     return refused_if(was_used ? "that run has been deleted since it was submitted" : submit(request_, 0, next));
   }
-  state_.working_set.want(request_.run = named, kLinger);
+  request_.run = named;
   if (state_.working_set.damaged().contains(named)) return kDamaged;
   const Plan* plan = map.find(named);
   if (plan == nullptr || !map.is_in_force(*plan)) return {};

@@ -24,6 +24,7 @@ class RequestHandler {
   Duration age() const { return loop_.now() - asked_at_; }
 
  private:
+  Outcome try_once(const ClusterMap& map, Proposal& next);
   Outcome apply_to_run(const Plan& plan, const ClusterMap& map, Proposal& next);
   Outcome apply_submit(const ClusterMap& map, Proposal& next);
   Outcome apply_rebalance(const ClusterMap& map, Proposal& next);
@@ -33,6 +34,7 @@ class RequestHandler {
   ClusterState& state_;
   Request request_;
   Time asked_at_;
+  Outcome outcome_;
   bool has_recovered_ = false;
   std::optional<std::pair<Sequence, Time>> carried_out_;  // In which version of the plan, and when.
 };

@@ -34,6 +34,10 @@ bool HeldLog::has_role(std::size_t position) const {
 void HeldLog::follow_layout() {
   for (const Duty& duty : duties()) open(duty.segment.epoch);
   take_roles();
+  const Tail& tail = layout().tail;
+  const bool unsaved =
+      tail.state == TailState::open && (saved().tail.epoch != tail.epoch || saved().tail.state == TailState::idle);
+  for (auto& [epoch, replica] : replicas_) replica.hold(unsaved && epoch == tail.epoch, saved().disk_full);
   trim();
   for (AppendSession& writer : writers_) writer.advance();
 }
@@ -49,7 +53,6 @@ void HeldLog::take_roles() {
   };
   fence(head_, has_role(0));
   fence(backup_, has_role(1));
-  if (saved().tail.epoch != tail.epoch || saved().tail.state != TailState::open) return;
   if (has_role(0) && !head_) {
     head_ = std::make_unique<Head>(host_.access, log_, open(tail.epoch), [this] { on_change(); });
   }

@@ -14,6 +14,7 @@ namespace tidelock {
 struct SavedLog {
   Tail tail{.state = TailState::idle};
   Round trimmed = 0;
+  bool disk_full = false;  // A later plan did not fit.
 };
 
 // What the logs of one run on one machine share.

@@ -114,6 +114,12 @@ void Replica::store(Round first, Buffer records) {
   if (queue_.size() == 1 && !writing_) loop_.post(life_.guard([this] { write_next(); }));
 }
 
+void Replica::hold(bool held, bool for_room) {
+  held_ = held;
+  held_for_room_ = for_room;
+  write_next();
+}
+
 std::size_t Replica::queued_bytes() const {
   std::size_t bytes = 0;
   for (const Frames& batch : queue_) bytes += batch.records.size();
@@ -121,7 +127,7 @@ std::size_t Replica::queued_bytes() const {
 }
 
 void Replica::write_next() {
-  if (writing_ || queue_.empty() || !loaded()) return;
+  if (writing_ || queue_.empty() || !loaded() || held_) return;
   const Round first = queue_.front().first;
   if (const auto torn = files_.tear_hidden_by(first, durable_)) return flag(*torn);
 

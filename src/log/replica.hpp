@@ -20,7 +20,7 @@ class Replica {
   bool loaded() const { return doubts_ == 0; }
   bool idle() const { return loaded() && !writing_ && queue_.empty(); }
   bool has_files() const { return !files_.files_with({0, kForever}).empty(); }
-  bool disk_full() const { return disk_full_; }
+  bool disk_full() const { return disk_full_ || (held_ && held_for_room_ && !queue_.empty()); }
   const RoundSet& durable() const { return durable_; }
   // Records that were written whole, and have been damaged since; or that cannot be read.
   const RoundSet& decayed() const { return decayed_; }
@@ -30,6 +30,8 @@ class Replica {
 
   // Throws Failure, later, if the disk fails.
   void store(Round first, Buffer records);
+  // While it is held, records wait in memory. `for_room` if that is because the disk is full.
+  void hold(bool held, bool for_room);
   void drop_unwritten() { queue_.clear(); }
   std::size_t queued_bytes() const;
   // Whether records come faster than the disk takes them.
@@ -77,6 +79,8 @@ class Replica {
   bool looking_again_ = false;
   std::optional<Round> writing_;  // To the file that starts there, or waiting to try it again.
   bool disk_full_ = false;
+  bool held_ = false;
+  bool held_for_room_ = false;
   Lifetime life_;
 };
 

@@ -141,13 +141,12 @@ class Archives(Case):
         self.assert_one_line(attempt("export", "--dir", self.cluster, "--to", self.archive), 2, "not empty")
         self.assert_one_line(attempt("replay", self.archive, "--dir", self.cluster), 2, "not empty")
 
-    def test_a_replay_where_the_observation_ran_starts_afresh(self):
+    def test_a_replay_beside_the_observation_is_a_run_of_its_own(self):
         run = self.start(self.shared / "graph.toml")
         first = run.wait_until(lambda status: True)["run"]
-        self.assert_one_line(attempt("replay", self.archive, *run.access()), 2, "tidelock stop")
-        access = run.leave_cluster_idle()
-        self.assert_verdict(attempt("replay", self.archive, "--from", 750, *access), 0, "identical")
+        self.assert_verdict(attempt("replay", self.archive, "--from", 750, *run.access()), 0, "identical")
         self.assertNotEqual(run.status()["run"], first)
+        self.assertEqual([each["state"] for each in run.status()["open_runs"]], ["running", "done"])
 
     def test_a_replay_from_the_middle_survives_a_machine_that_freezes_as_it_starts(self):
         run = self.start(self.shared / "graph.toml")
@@ -159,19 +158,28 @@ class Archives(Case):
     def test_an_output_that_has_no_head_is_archived_only_as_far_as_was_asked(self):
         run = self.start(self.graph(LONE), "--machines", 2)
         status = run.wait_for_round(4000)
-        access = run.leave_cluster_idle()
+        run.process.send_signal(signal.SIGSTOP)  # So that it restarts no agent.
+        access = run.access()
         # The head is beside the node, and one machine is too few to open the log again.
         os.kill(named(status["machines"], status["nodes"][0]["machine"])["pid"], signal.SIGKILL)
         self.assert_one_line(attempt("export", *access, "--to", self.scratch / "all"), 1, "output out may have more")
         tidelock("export", *access, "--to", self.scratch / "some", "--rounds", 100)
 
-    def test_a_stopped_cluster_that_cannot_show_an_outputs_end_is_not_archived_short(self):
+    def export_without_the_holders_folders(self, end):
         run = self.start(self.graph(LONE), "--machines", 3)
         run.wait_for_round(100)
-        tidelock("stop", "--dir", run.dir)
+        end(run)
+        run.process.wait()
         for machine in {log.parents[3] for log in run.dir.glob("*/runs/*/logs/*.log")}:
             shutil.rmtree(machine)
-        self.assert_one_line(attempt("export", "--dir", run.dir, "--to", self.scratch / "all"), 1, "output out may have")
+        return attempt("export", "--dir", run.dir, "--to", self.scratch / "all")
+
+    def test_a_killed_cluster_that_cannot_show_an_outputs_end_is_not_archived_short(self):
+        self.assert_one_line(self.export_without_the_holders_folders(lambda run: run.process.terminate()), 1, "output out may have")
+
+    def test_a_stopped_cluster_that_has_lost_an_output_is_not_archived_short(self):
+        exported = self.export_without_the_holders_folders(lambda run: tidelock("stop", "--dir", run.dir))
+        self.assert_one_line(exported, 1, "output out has lost")
 
     def test_a_trimmed_observation_is_archived_from_a_checkpoint(self):
         run = self.start(self.shared / "graph.toml", "--synthetic", 1, "--retain", 4000)

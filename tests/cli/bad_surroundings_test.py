@@ -88,7 +88,7 @@ class BadSurroundings(Case):
         run.wait_until(lambda status: True)
         access = run.leave_cluster_idle()
         huge = self.graph(HUGE, "huge.toml")
-        self.assert_one_line(attempt("submit", huge, *access), 1, r"machine m\d: .*MiB of memory")
+        self.assert_one_line(attempt("submit", huge, *access, "--name", "huge"), 1, r"machine m\d: .*MiB of memory")
 
     def test_output_that_cannot_be_written_is_a_failure(self):
         for command in (("key", "new"), ("check", self.chain)):

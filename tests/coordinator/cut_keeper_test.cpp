@@ -28,21 +28,23 @@ struct LaterCut : testing::Test {
     plan.halted = false;
     plan.generation = 2;
     plan.machines = {{.name = "m0", .incarnation = 1, .up = true}};
+    plan.logs.resize(1);
     plan.placement = {0};
     plan.cuts = {kStart};
   }
 
   // Over the next 300 ms, in which the node runs a round each millisecond.
   bool leads_to_a_rewind(Round cut) {
-    FailureDetector detector(loop, plan, 0);
-    Report report{.machine = plan.machines[0], .revision = 1, .run = plan.run, .started = plan.generation};
-    report.checkpoints = {{kStart, true, {0}}, {cut, true, {0}}};
+    ClusterMap map{{.machines = plan.machines}};
+    FailureDetector detector(loop, map, 0);
+    Report report{.machine = plan.machines[0], .runs = {{plan.run, {.started = plan.generation}}}};
+    report.runs[plan.run].checkpoints = {{kStart, true, {0}}, {cut, true, {0}}};
     Progress progress{.logs = {{.committed = cut}}};
     for (; world.now() < 300ms && !keeper.wants_rewind(); world.run_for(25ms)) {
       detector.hear(report);
-      detector.update(plan, report.revision);
+      detector.update(map);
       progress.nodes = {{.generation = plan.generation, .round = kStart + world.now() / 1ms}};
-      keeper.update(plan, detector, progress);
+      keeper.update(plan, {detector, map, plan.run}, progress);
     }
     return keeper.wants_rewind();
   }
@@ -61,15 +63,16 @@ std::vector<Round> retained_when_trimmed_to(Round trimmed) {
   plan.logs = {{.trimmed = trimmed}};
   plan.placement = {0};
   plan.options.retain = 250;
-  FailureDetector detector(loop, plan, 0);
+  ClusterMap map{{.machines = plan.machines}};
+  FailureDetector detector(loop, map, 0);
   for (const Machine& machine : plan.machines) {
-    Report report{.machine = machine, .revision = 1, .run = plan.run};
-    for (Round cut = 100; cut <= 1000; cut += 100) report.checkpoints.push_back({cut, true, {0}});
+    Report report{.machine = machine};
+    for (Round cut = 100; cut <= 1000; cut += 100) report.runs[plan.run].checkpoints.push_back({cut, true, {0}});
     detector.hear(report);
   }
-  detector.update(plan, 1);
+  detector.update(map);
   CutKeeper keeper{loop, std::make_shared<Graph>(parse_graph(kGraph, "one.toml", built_in_stages()))};
-  keeper.update(plan, detector, {.logs = {{.committed = 1000}}, .nodes = {{}}});
+  keeper.update(plan, {detector, map, plan.run}, {.logs = {{.committed = 1000}}, .nodes = {{}}});
   return keeper.directives()[0].retained;
 }
 

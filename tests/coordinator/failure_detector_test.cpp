@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "coordinator/run_reports.hpp"
 #include "world/world.hpp"
 
 namespace tidelock::sim {
@@ -13,34 +14,34 @@ using testing::ElementsAre;
 using testing::IsEmpty;
 using Ids = std::vector<MachineId>;
 
-constexpr Revision kRevision = 7;
+constexpr Sequence kSequence = 7;
 
 // A new coordinator, whose plan has five machines up.
 struct Roll : testing::Test {
   World world{1, Weather{}};
-  Plan plan = five_machines();
+  ClusterMap map = five_machines();
   std::optional<FailureDetector> detector;
 
   Roll() { take_over_from(0); }
-  void take_over_from(Incarnation dead) { detector.emplace(world.add_computer("a").spawn("agent").loop(), plan, dead); }
+  void take_over_from(Incarnation dead) { detector.emplace(world.add_computer("a").spawn("agent").loop(), map, dead); }
 
   static Machine machine(MachineId id, Incarnation incarnation = 0) {
     return {.name = "m" + std::to_string(id), .incarnation = incarnation != 0 ? incarnation : 100 + id, .up = true};
   }
-  static Plan five_machines() {
-    Plan plan;
-    plan.run = 1;
-    for (MachineId id = 0; id < 5; ++id) plan.machines.push_back(machine(id));
-    return plan;
+  static ClusterMap five_machines() {
+    ClusterMap map;
+    map.history.sequence = kSequence;
+    for (MachineId id = 0; id < 5; ++id) map.machines.push_back(machine(id));
+    return map;
   }
-  static Report report(const Machine& from) { return {.machine = from, .revision = kRevision, .run = 1}; }
+  static Report report(const Machine& from) { return {.machine = from, .position = {kSequence}, .runs = {{1, {}}}}; }
 
   // Only `talking` report. Gives the machines that were found to have lost their processes.
   Ids pass(Duration duration, const Ids& talking = {0, 1, 2, 3, 4}) {
     Ids lost;
-    for (const Time end = world.now() + duration; world.now() < end; world.run_for(plan.report_period())) {
+    for (const Time end = world.now() + duration; world.now() < end; world.run_for(map.report_period())) {
       for (const MachineId id : talking) detector->hear(report(machine(id)));
-      std::ranges::copy(detector->update(plan, kRevision), std::back_inserter(lost));
+      std::ranges::copy(detector->update(map), std::back_inserter(lost));
     }
     return lost;
   }
@@ -50,14 +51,14 @@ TEST_F(Roll, AMachineIsDownAfterHalfASecondOfSilence) {
   pass(2s);
   EXPECT_THAT(pass(400ms, {0, 1, 2, 3}), IsEmpty());
   EXPECT_THAT(pass(200ms, {0, 1, 2, 3}), ElementsAre(4));
-  EXPECT_FALSE(plan.machines[4].up);
+  EXPECT_FALSE(map.machines[4].up);
   EXPECT_EQ(detector->latest(4), nullptr);
 }
 
 TEST_F(Roll, AmongSixHundredASilentMachineIsNoticedNearlyAsSoon) {
   Ids all(600);
   std::iota(all.begin(), all.end(), 0);
-  for (MachineId id = 5; id < all.size(); ++id) plan.machines.push_back(machine(id));
+  for (MachineId id = 5; id < all.size(); ++id) map.machines.push_back(machine(id));
   pass(3s, all);
   all.pop_back();
   EXPECT_THAT(pass(450ms, all), IsEmpty());
@@ -80,7 +81,7 @@ TEST_F(Roll, ANewCoordinatorGivesMachinesTimeToFindIt) {
 }
 
 TEST_F(Roll, TheRollIsCalledForAsLongAsMachinesKeepArriving) {
-  for (MachineId id = 5; id < 7; ++id) plan.machines.push_back(machine(id));
+  for (MachineId id = 5; id < 7; ++id) map.machines.push_back(machine(id));
   EXPECT_THAT(pass(900ms, {0, 1, 2, 3}), IsEmpty());
   EXPECT_THAT(pass(400ms, {0, 1, 2, 3, 4}), IsEmpty());
   EXPECT_THAT(pass(400ms, {0, 1, 2, 3, 4, 5}), IsEmpty());
@@ -103,7 +104,7 @@ TEST_F(Roll, ATwinIsRefusedWhileTheAgentOfThatNameLives) {
   pass(2s);
   EXPECT_FALSE(detector->hear(report(machine(4, 999))));
   EXPECT_THAT(pass(25ms), IsEmpty());
-  EXPECT_EQ(plan.machines[4].incarnation, 104U);
+  EXPECT_EQ(map.machines[4].incarnation, 104U);
 }
 
 TEST_F(Roll, ARestartedAgentStaysUpButHasLostItsProcesses) {
@@ -112,14 +113,14 @@ TEST_F(Roll, ARestartedAgentStaysUpButHasLostItsProcesses) {
   EXPECT_TRUE(detector->hear(report(machine(4, 999))));
   detector->hung_up("m4", 104);
   EXPECT_THAT(pass(200ms, {0, 1, 2, 3}), ElementsAre(4));
-  EXPECT_EQ(plan.machines[4], machine(4, 999));
+  EXPECT_EQ(map.machines[4], machine(4, 999));
 }
 
 TEST_F(Roll, AStrangerJoinsThePlanWithoutMovingAnyoneElse) {
   pass(25ms);
   detector->hear(report({.name = "a-first-name", .incarnation = 9, .up = true}));
   EXPECT_THAT(pass(25ms), IsEmpty());
-  EXPECT_EQ(plan.find_machine("a-first-name"), 5U);
+  EXPECT_EQ(map.find_machine("a-first-name"), 5U);
   EXPECT_TRUE(detector->takes_work(5));
 }
 
@@ -144,19 +145,19 @@ TEST_F(Roll, GrowsMorePatientWhenTheDeadComeBack) {
   EXPECT_THAT(pass(700ms, {0, 1, 2, 3}), ElementsAre(4));
 }
 
-TEST_F(Roll, AReportIsCurrentOnlyForThePresentPlanAndCountsOnlyForThePresentRun) {
+TEST_F(Roll, AReportIsCurrentOnlyForThePresentMapAndCountsOnlyForItsOwnRuns) {
   pass(25ms);
   EXPECT_NE(detector->current(1), nullptr);
-  detector->update(plan, kRevision + 1);
+  ++map.history.sequence;
+  detector->update(map);
   EXPECT_EQ(detector->current(1), nullptr);
   EXPECT_NE(detector->latest(1), nullptr);
-  plan.run = 2;
-  detector->update(plan, kRevision);
-  EXPECT_EQ(detector->latest(1), nullptr);
+  EXPECT_NE(RunReports(*detector, map, 1).latest(1), nullptr);
+  EXPECT_EQ(RunReports(*detector, map, 2).latest(1), nullptr);
 }
 
 TEST_F(Roll, ADrainGivesWayWhenFewerThanTwoMachinesWouldBeLeft) {
-  for (const MachineId id : {2, 3, 4}) plan.standings[id] = Standing::drained;
+  for (const MachineId id : {2, 3, 4}) map.standings[id] = Standing::drained;
   pass(2s);
   EXPECT_TRUE(detector->is_leaving(4));
   pass(1s, {0, 2, 3, 4});

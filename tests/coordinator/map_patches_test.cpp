@@ -1,10 +1,10 @@
-#include "coordinator/plan_patches.hpp"
+#include "coordinator/map_patches.hpp"
 
 #include <gtest/gtest.h>
 
 #include <random>
 
-#include "cluster/plan.hpp"
+#include "cluster/cluster_map.hpp"
 #include "core/codec.hpp"
 
 namespace tidelock {
@@ -19,35 +19,37 @@ Plan large_plan() {
   return plan;
 }
 
-TEST(PlanPatches, AFailureAmongHundredsOfMachinesCostsEachOfThemAFewBytes) {
+Buffer encode_with_machines(const Plan& plan) { return encode_map({{.machines = plan.machines}, {{1, plan}}}); }
+
+TEST(MapPatches, AFailureAmongHundredsOfMachinesCostsEachOfThemAFewBytes) {
   Plan plan = large_plan();
-  const Buffer before = encode(plan);
-  PlanPatches patches({1, before});
+  const Buffer before = encode_with_machines(plan);
+  MapPatches patches({1, before});
   plan.machines[7].up = !plan.machines[7].up;
   plan.logs[300].sealed.push_back({0, {0, 123'456}, {7, 8}});
-  patches.follow({5, encode(plan)});
+  patches.follow({5, encode_with_machines(plan)});
 
   const auto [base, patch] = patches.from(1);
   EXPECT_EQ(base, 1);
   EXPECT_LT(patch.size(), before.size() / 100);
-  EXPECT_EQ(apply_patch(before, patch, kMiB).text(), encode(plan).text());
+  EXPECT_EQ(apply_patch(before, patch, kMiB).text(), encode_with_machines(plan).text());
 }
 
-TEST(PlanPatches, AnAgentThatHasMissedAPlanGetsAllOfTheNext) {
-  PlanPatches patches({1, Buffer("one")});
+TEST(MapPatches, AnAgentThatHasMissedAMapGetsAllOfTheNext) {
+  MapPatches patches({1, Buffer("one")});
   patches.follow({2, Buffer("two")});
   patches.follow({3, Buffer("three")});
   const auto [base, patch] = patches.from(1);
-  EXPECT_EQ(base, kAbsent);
+  EXPECT_EQ(base, 0);
   EXPECT_EQ(apply_patch({}, patch, kMiB).text(), "three");
 }
 
-TEST(PlanPatches, APatchIsRefusedIfItIsForOtherBytesOrGivesTooMuch) {
+TEST(MapPatches, APatchIsRefusedIfItIsForOtherBytesOrGivesTooMuch) {
   Plan plan = large_plan();
-  const Buffer before = encode(plan);
-  const Buffer patch = make_patch(before, encode(plan));
+  const Buffer before = encode_with_machines(plan);
+  const Buffer patch = make_patch(before, encode_with_machines(plan));
   plan.machines[7].up = !plan.machines[7].up;
-  EXPECT_THROW(apply_patch(encode(plan), patch, kMiB), Malformed);
+  EXPECT_THROW(apply_patch(encode_with_machines(plan), patch, kMiB), Malformed);
   EXPECT_THROW(apply_patch(before, patch, before.size() - 1), Malformed);
   EXPECT_THROW(apply_patch(before, Buffer("noise"), kMiB), Malformed);
 }

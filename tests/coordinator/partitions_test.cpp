@@ -18,11 +18,12 @@ MachineId set_aside_when_only(MachineId has_it) {
   plan.logs.push_back({.sealed = {{0, {0, 100}, {1, 2}}}});
   reports[1].unreachable = {reports[2].machine.incarnation};
   reports[2].unreachable = {reports[1].machine.incarnation};
-  reports[has_it].holdings.push_back({.copies = {{}}});
-  reports[has_it].holdings[0].copies[0].rounds.add({0, 100});
+  reports[has_it].runs[plan.run].holdings.push_back({.copies = {{}}});
+  reports[has_it].runs[plan.run].holdings[0].copies[0].rounds.add({0, 100});
 
+  const ClusterMap map{{.machines = plan.machines}, {{plan.run, plan}}};
   Partitions partitions;
-  for (const Time now : {0s, 2s}) partitions.update(plan, {&reports[0], &reports[1], &reports[2], &reports[3]}, now);
+  for (const Time now : {0s, 2s}) partitions.update(map, {&reports[0], &reports[1], &reports[2], &reports[3]}, now);
   return partitions.set_aside().size() == 1 ? partitions.set_aside().begin()->first : kNoMachine;
 }
 

@@ -37,8 +37,8 @@ class AnotherVersion(unittest.TestCase):
     def test_read_refuses_its_plan(self):
         folder = Path(self.enterContext(tempfile.TemporaryDirectory())) / "cluster"
         self.assertEqual(attempt("run", small_graph().path, "--dir", folder, "--rounds", 10, "--synthetic", 1).returncode, 0)
-        for plan in folder.glob("*/runs/*/plan"):
-            plan.write_bytes(checked_file([1, pack([99])]))
+        for plan in folder.glob("*/plans/*"):
+            plan.write_bytes(checked_file([pack([99]), pack([])]))
         result = attempt("read", "--dir", folder, "science")
         self.assertEqual((result.returncode, result.stdout), (1, b""))
         self.assertIn("format 99", result.stderr)

@@ -18,6 +18,7 @@ def call_etcd(url, verb, **fields):
     request = {name: base64.b64encode(value).decode() for name, value in fields.items()}
     with urllib.request.urlopen(f"{url}/v3/kv/{verb}", json.dumps(request).encode()) as reply:
         return json.load(reply)
+LIST = 6
 
 
 class OnARunningGraph(unittest.TestCase):
@@ -66,12 +67,12 @@ class OnARunningGraph(unittest.TestCase):
         self.assertEqual([peer(head, lane).admitted for lane in LANES], [True, True, True, False, False])
         self.assertFalse(any(peer(head, lane, claims_to_write=True).admitted for lane in LANES))
         self.assertIsNone(peer(coordinator, CONTROL).ask(REPORT, [["m9", "127.0.0.1:1", 9, 9, 1, True]]))
-        for verb in range(1, 12):
-            self.assertIn(b"read-only", peer(coordinator, CONTROL).ask(REQUEST, [verb])[1])
+        for verb in set(range(1, 12)) - {LIST}:  # With a log named, which makes OPEN a request to write.
+            self.assertIn(b"read-only", peer(coordinator, CONTROL).ask(REQUEST, [verb, run, 1, "", [], "", [], 0])[1])
         self.assertEqual(peer(head, LOG).ask(APPEND, [run, 0, 0], bytes(4096))[0], REFUSED)
         for epoch in range(status["rewinds"] + 2):
             self.assertIsNone(peer(backup, LOG).ask(REPLICATE, [run, 0, epoch, 0]))
-        self.assertIsNone(peer(head, CHECKPOINT).ask(CHUNK, [4], b"junk"))
+        self.assertIsNone(peer(head, CHECKPOINT).ask(CHUNK, [run, 4], b"junk"))
         self.assertEqual(peer(head, CHECKPOINT).ask(WANT_PIECES, [run, 2**64 - 1, [0, 2**32 - 1]])[0], CHUNK)
         edges = (0, 7, 2**62, 2**64 - 1)
         for fields in ([run, log, 0, [a, b], follow] for log in (0, 2**32 - 1) for a in edges for b in edges for follow in (False, True)):
@@ -87,27 +88,29 @@ class OnARunningGraph(unittest.TestCase):
             self.assertIn("wrong key", lines[0])
 
     def test_garbage_and_old_values_in_etcd_do_not_even_stop_a_failover(self):
-        old_plan = base64.b64decode(call_etcd(self.etcd, "range", key=b"/tidelock/plan")["kvs"][0]["value"])
+        old_plan = base64.b64decode(call_etcd(self.etcd, "range", key=b"/tidelock/cluster")["kvs"][0]["value"])
         self.cluster.call("drain", "m1")
         for value in (b"", os.urandom(300), old_plan[:-1], old_plan):
-            for name in (b"plan", b"pulse", b"progress"):
+            for name in (b"cluster", b"pulse", b"events"):
                 call_etcd(self.etcd, "put", key=b"/tidelock/" + name, value=value)
         status = self.cluster.status()
         self.assertEqual([machine["name"] for machine in status["machines"] if machine["drained"]], ["m1"])
         self.cluster.call("drain", "m1", "--undo")
         self.cluster.kill(status["coordinator"])
-        call_etcd(self.etcd, "put", key=b"/tidelock/plan", value=old_plan)
+        call_etcd(self.etcd, "put", key=b"/tidelock/cluster", value=old_plan)
         self.cluster.start(status["coordinator"])
         eventually(lambda: not self.cluster.status()["problems"])
 
 
-class WithoutThePlan(unittest.TestCase):
-    def test_a_healthy_graph_goes_on_when_everything_in_etcd_is_deleted(self):
+class WithoutTheRecords(unittest.TestCase):
+    def test_a_graph_goes_on_once_recovered_after_everything_in_etcd_is_deleted(self):
         with Cluster(3) as cluster:
             run = Observation(cluster, small_graph(), 4 * RATE, rate=RATE)
             for reader in run.readers:
                 reader.wait_for(RATE)
             call_etcd(cluster.etcd, "deleterange", key=b"/tidelock/", range_end=b"/tidelock0")
+            eventually(lambda: cluster.status()["needs_recovery"])
+            cluster.call("recover", "--machines", 3)
             for reader in run.readers:
                 reader.check()
             self.assertEqual([cluster.groups[name].poll() for name in cluster.machines], [None] * 3)

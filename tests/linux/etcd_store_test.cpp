@@ -73,6 +73,32 @@ TEST_F(EtcdClient, ValuesOfAnySizeComeBackUnlessKnown) {
   }
 }
 
+TEST_F(EtcdClient, ThousandsOfChangesGoWithOneSwapOrNotAtAllAndAreScannedInPages) {
+  EtcdStore store(loop, {start_real_member()});
+  const auto commit = [&](Revision expected, const std::vector<Change>& also) {
+    return await<Put>(loop, [&](auto done) { store.commit("k", {}, expected, also, done); });
+  };
+  const auto scan = [&](const Scan& what) {
+    return await<std::optional<Page>>(loop, [&](auto done) { store.scan(what, done); }).value();
+  };
+  std::vector<Change> puts;
+  for (std::size_t i = 0; i < Store::kMostChanges; ++i)
+    puts.push_back({Change::Kind::put, "a/" + std::to_string(1000 + i), patterned(9)});
+  EXPECT_EQ(commit(99, puts).first, PutResult::conflict);
+  EXPECT_TRUE(scan({"a/"}).values.empty());
+
+  const Revision first = commit(kAbsent, puts).second;
+  const Page page = scan({"a/", kAbsent, {}, 3000});
+  EXPECT_EQ(page.values.size(), 3000U);
+  EXPECT_EQ(scan({"a/", kAbsent, page.next, 3000}).values.size(), 1000U);
+
+  commit(first, {{Change::Kind::remove_prefix, "a/1"},
+                 {Change::Kind::remove, "a/2000"},
+                 {Change::Kind::put, "a/4999", patterned(1)}});
+  EXPECT_EQ(scan({"a/"}).values.begin()->first, "a/2001");
+  EXPECT_THAT(scan({"a/", first}).values, testing::ElementsAre(testing::Pair("a/4999", patterned(1))));
+}
+
 TEST_F(EtcdClient, OldRevisionsAreCompacted) {
   const std::string url = start_real_member();
   EtcdStore store(loop, {url});

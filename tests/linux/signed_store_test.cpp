@@ -1,6 +1,6 @@
 #include "linux/etcd/signed_store.hpp"
 
-#include "cluster/plan.hpp"
+#include "cluster/records.hpp"
 #include "linux/cluster/local_cluster.hpp"
 #include "support.hpp"
 
@@ -13,9 +13,9 @@ using testing::HasSubstr;
 struct Signed : testing::Test {
   Signed() {
     await<std::tuple<>>(loop, [&](auto done) { cluster.on_ready = done; });
-    revision = put(member, kPlanKey, Buffer("first"), kAbsent);
-    old_plan = get(intruder, kPlanKey)->value;
-    revision = put(member, kPlanKey, Buffer("second"), revision);
+    revision = put(member, kClusterKey, Buffer("first"), kAbsent);
+    old_plan = get(intruder, kClusterKey)->value;
+    revision = put(member, kClusterKey, Buffer("second"), revision);
   }
   std::optional<Stored> get(Store& store, const std::string& name) {
     return await<std::optional<Stored>>(loop, [&](auto done) { store.get(name, kAbsent, done); });
@@ -28,7 +28,7 @@ struct Signed : testing::Test {
   std::string plan_as_read() {
     SignedStore reader(loop, {cluster.etcd_url()}, cluster.access().key.read_only());
     try {
-      return std::string(get(reader, kPlanKey).value().value.text());
+      return std::string(get(reader, kClusterKey).value().value.text());
     } catch (const Failure& failure) {
       return failure.what();
     }
@@ -47,14 +47,14 @@ struct Signed : testing::Test {
 };
 
 TEST_F(Signed, AnOldPlanCannotBeBroughtBack) {
-  put(intruder, kPlanKey, old_plan);
+  put(intruder, kClusterKey, old_plan);
   EXPECT_EQ(plan_as_read(), "second");
 }
 
 TEST_F(Signed, APlanSignedWithAnotherKeyIsNotBelieved) {
   SignedStore forger(loop, {cluster.etcd_url()}, ClusterKey::parse(new_key_file()));
-  EXPECT_THAT(error_of<Failure>([&] { get(forger, kPlanKey); }), HasSubstr("wrong key"));
-  ASSERT_GT(put(forger, kPlanKey, Buffer("forged"), revision), revision);
+  EXPECT_THAT(error_of<Failure>([&] { get(forger, kClusterKey); }), HasSubstr("wrong key"));
+  ASSERT_GT(put(forger, kClusterKey, Buffer("forged"), revision), revision);
   EXPECT_EQ(plan_as_read(), "second");
 }
 
@@ -66,30 +66,38 @@ TEST_F(Signed, AValueIsWorthlessUnderAnotherName) {
 }
 
 TEST_F(Signed, ABuriedPlanIsPutBackAndCanBeChanged) {
-  for (const std::size_t size : {0, 5, 500}) put(intruder, kPlanKey, patterned(size));
-  EXPECT_EQ(get(member, kPlanKey)->value.text(), "second");
-  ASSERT_TRUE(run_until(loop, [&] { return get(intruder, kPlanKey)->value.text().ends_with("second"); }));
-  put(member, kPlanKey, Buffer("third"), get(member, kPlanKey)->revision);
+  for (const std::size_t size : {0, 5, 500}) put(intruder, kClusterKey, patterned(size));
+  EXPECT_EQ(get(member, kClusterKey)->value.text(), "second");
+  ASSERT_TRUE(run_until(loop, [&] { return get(intruder, kClusterKey)->value.text().ends_with("second"); }));
+  put(member, kClusterKey, Buffer("third"), get(member, kClusterKey)->revision);
   EXPECT_EQ(plan_as_read(), "third");
 }
 
 TEST_F(Signed, WithoutHistoryAnOldPlanIsStillRefused) {
-  const Revision replayed = put(intruder, kPlanKey, old_plan);
+  const Revision replayed = put(intruder, kClusterKey, old_plan);
   call_etcd("/v3/kv/compaction", R"({"revision": )" + std::to_string(replayed) + "}");
   EXPECT_THAT(plan_as_read(), HasSubstr("not signed"));
 }
 
-TEST_F(Signed, AMemberDoesNotFollowAPlanThatWasDeletedAndBegunAgain) {
-  call_etcd("/v3/kv/deleterange", R"({"key": "L3RpZGVsb2NrL3BsYW4="})");  // /tidelock/plan
-  EXPECT_FALSE(get(member, kPlanKey));
-  put(intruder, kPlanKey, old_plan);
-  EXPECT_FALSE(get(member, kPlanKey));
+// It then looks like an etcd that was lost, or put back to a snapshot. The agents find that out; see MapFollower.
+TEST_F(Signed, ARecordThatWasDeletedIsAbsentAndOnlyItsFirstValueCanBeBroughtBack) {
+  const Buffer latest = get(intruder, kClusterKey)->value;
+  const auto delete_it = [&] {
+    call_etcd("/v3/kv/deleterange", R"({"key": "L3RpZGVsb2NrL2NsdXN0ZXI="})");
+  };  // /tidelock/cluster
+  delete_it();
+  EXPECT_EQ(get(member, kClusterKey).value().revision, kAbsent);
+  put(intruder, kClusterKey, latest);
+  EXPECT_FALSE(get(member, kClusterKey));
+  delete_it();
+  put(intruder, kClusterKey, old_plan);
+  EXPECT_EQ(get(member, kClusterKey).value().value.text(), "first");
 }
 
 TEST_F(Signed, AnotherFormatIsNamed) {
   std::string newer(old_plan.text());
   newer[8] = 9;
-  call_etcd("/v3/kv/compaction", R"({"revision": )" + std::to_string(put(intruder, kPlanKey, Buffer(newer))) + "}");
+  call_etcd("/v3/kv/compaction", R"({"revision": )" + std::to_string(put(intruder, kClusterKey, Buffer(newer))) + "}");
   EXPECT_THAT(plan_as_read(), HasSubstr("format 9"));
 }
 

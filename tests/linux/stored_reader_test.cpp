@@ -1,6 +1,7 @@
 #include "linux/disk/stored_reader.hpp"
 
 #include "../log/records.hpp"
+#include "cluster/plan_file.hpp"
 #include "core/checked_file.hpp"
 #include "log/file_name.hpp"
 #include "support.hpp"
@@ -34,7 +35,8 @@ class StoredReading : public testing::Test {
   }
   // Says where it ended.
   Round read(Rounds rounds = {0, kForever}) {
-    folder.put("m2/" + PlanFile::path(plan.run), Buffer::join(encode_file(PlanFile{1, encode(plan)})).text());
+    folder.put("m2/" + PlanFileName::of(plan).path(),
+               Buffer::join(encode_plan_file({.machines = plan.machines}, plan)).text());
     StoredReader reader(folder.path, "out", false, rounds);
     while (const auto frames = reader.next()) rounds.first = frames->end();
     return rounds.first;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "core/run_router.hpp"
 #include "core/wire.hpp"
 #include "log/service.hpp"
 #include "world/world.hpp"
@@ -20,6 +21,11 @@ struct Resending : testing::Test {
                                                               directory.machines[id].incarnation,
                                                               {},
                                                               [] {}}));
+      services[id]->note_saved(directory, true);
+      holder->emplace<RunRouter>(holder->network(), Lane::log,
+                                 [this, id](RunId, ConnectionPtr connection, const Message& first) {
+                                   services[id]->adopt(std::move(connection), first);
+                                 });
     }
     feed('x');
   }
@@ -41,7 +47,7 @@ struct Resending : testing::Test {
   World world{1, Weather{}};
   Process& head = world.add_computer("m0").spawn("agent");
   Process& backup = world.add_computer("m1").spawn("agent");
-  Process& client = world.add_computer("desk").spawn("client");
+  Process& client = world.add_computer("console").spawn("client");
   std::vector<LogService*> services;
   std::vector<Refusal> refusals;
 };
@@ -57,7 +63,7 @@ TEST_F(Resending, RoundsThatAreTrimmedWhileTheyAreBeingReadAreNotComparedAfterAl
   ASSERT_TRUE(refusals.empty());
 
   directory.logs[0].trimmed = kFed / 2;
-  for (LogService* service : services) service->follow_directory();
+  for (LogService* service : services) service->note_saved(directory, true);
   head.computer().drive().hang(Drive::Hang::nothing);
   world.run_for(1s);
   EXPECT_EQ(refusals, std::vector{Refusal::trimmed});

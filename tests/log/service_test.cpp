@@ -3,6 +3,7 @@
 
 #include <gtest/gtest.h>
 
+#include "core/run_router.hpp"
 #include "log/writer.hpp"
 #include "world/world.hpp"
 
@@ -26,6 +27,11 @@ struct LogServices : testing::Test {
       known[id] = latest;
       services[id] = &agent.emplace<LogService>(
           LogHost{{agent.loop(), agent.network(), known[id], id}, agent.disk(), id + 1, {}, [] {}});
+      services[id]->note_saved(known[id], true);
+      agent.emplace<RunRouter>(agent.network(), Lane::log,
+                               [this, id](RunId, ConnectionPtr connection, const Message& first) {
+                                 services[id]->adopt(std::move(connection), first);
+                               });
     }
     writers_view = latest;
     writer = &client.emplace<LogWriter>(LogAccess{client.loop(), client.network(), writers_view}, 0, 0, kMiB);
@@ -45,7 +51,7 @@ struct LogServices : testing::Test {
   void tell(std::initializer_list<MachineId> machines) {
     for (const MachineId id : machines) {
       known[id] = latest;
-      services[id]->follow_directory();
+      services[id]->note_saved(known[id], true);
     }
   }
 
@@ -53,7 +59,7 @@ struct LogServices : testing::Test {
   std::array<Directory, kMachines> known;
   Directory writers_view;
   World world{1, Weather{}};
-  Process& client = world.add_computer("desk").spawn("client");
+  Process& client = world.add_computer("console").spawn("client");
   std::array<Process*, kMachines> agents{};
   std::array<LogService*, kMachines> services{};
   LogWriter* writer = nullptr;

@@ -163,7 +163,7 @@ TEST_F(CatchUp, AFeedWhoseTwoDisksComeBackEmptyStaysClosedAndSaysWhatIsMissing) 
   EXPECT_FALSE(log.open);
   EXPECT_TRUE(log.no_copy.covers({0, 2000}));
 
-  cluster.ask({.verb = Verb::seal}, 1s);
+  cluster.ask({.verb = Verb::seal, .log = 0}, 1s);
   world.run_for(5s);
   EXPECT_EQ(cluster.plan().logs[0].tail.state, TailState::open);
   EXPECT_TRUE(cluster.plan().logs[0].lost.covers({0, 2000}));

@@ -103,13 +103,13 @@ TEST_F(Failover, ADedicatedCoordinatorGetsItsRoleBackOnlyOnceItCanBeDialled) {
   start(6);
   cluster.add_machines(1, {.cores = 0});
   world.run_for(5s);
-  ASSERT_EQ(cluster.plan().coordinator.name, "m6");
+  ASSERT_EQ(cluster.map().coordinator.name, "m6");
   world.fabric().deafen(computer(6));
   world.run_for(10s);
   expect_only_down(computer(6));
   world.fabric().heal_all();
   world.run_for(6s);
-  EXPECT_EQ(cluster.plan().coordinator.name, "m6");
+  EXPECT_EQ(cluster.map().coordinator.name, "m6");
 }
 
 TEST_F(Failover, ACoordinatorInTheMinorityGivesWay) {
@@ -162,8 +162,8 @@ TEST_F(Failover, APlanThatDidNotFitOnADiskIsWrittenOnceThereIsRoom) {
   world.run_for(2s);
   for (Computer& each : world.computers()) each.drive().set_capacity(Drive::kAmpleBytes);
   world.run_for(1s);
-  const Buffer file(std::string(computer(1).drive().durable(PlanFile::path(cluster.plan().run)).value()));
-  EXPECT_TRUE(decode_plan(decode_file<PlanFile>(file).value().plan) == cluster.plan());
+  const Buffer file(std::string(computer(1).drive().durable(PlanFileName::of(cluster.plan()).path()).value()));
+  EXPECT_TRUE(decode_plan_file(file).value().plan == cluster.plan());
 }
 
 // Without its label the disk would count as new at the next start, and without the graph a folder cannot be exported.
@@ -198,7 +198,8 @@ TEST_F(Failover, ANodeThatFailsJustAsItsGraphIsSubmittedAgainDoesNotLeaveTheRunH
     if (cluster.plan().submission == before.submission) return;
     cluster.workload().on_turn = [](NodeId, const Assignment&, Round) { throw Nondeterminism("it differs"); };
   };
-  cluster.ask({Verb::submit, cluster.plan().submission + 1, cluster.plan().graph, cluster.plan().options}, 5s);
+  const Plan& plan = cluster.plan();
+  cluster.ask({Verb::submit, 0, plan.submission + 1, plan.name, plan.graph, plan.meaning, plan.options}, 5s);
   world.run_for(5s);
   EXPECT_EQ(cluster.plan().state, RunState::failed);
 }

@@ -22,7 +22,6 @@ node = [{ name = "dish", stage = "input", machine = "m1" }]
 output = [{ name = "out", from = "dish" }]
 )";
 constexpr LogId kFeed = 0;
-constexpr std::size_t kSmallPlanBytes = 1200;
 
 struct Housekeeping : testing::Test {
   World world{1, Weather{}};
@@ -61,45 +60,10 @@ struct Housekeeping : testing::Test {
   }
 };
 
-TEST_F(Housekeeping, APlanThatFillsUpStopsTheLogsUntilTrimmingMakesRoom) {
-  cluster.on_new_plan = [&](const Plan&) { EXPECT_LE(encode(cluster.plan()).size(), kSmallPlanBytes); };
-  start({.cores = 4, .most_plan_bytes = kSmallPlanBytes});
-  int failures = 0;
-  bool warned = false;
-  for (; feed(100) && failures < 100; ++failures) {
-    warned = testing::Value(cluster.status().value().problems, Contains(HasSubstr("% full")));
-    restart(holder(0));
-    world.run_for(2s);
-  }
-  EXPECT_GT(failures, 3);
-  EXPECT_TRUE(warned);
-  EXPECT_THAT(acked.notice, HasSubstr("the plan is full"));
-  EXPECT_THAT(cluster.status().value().problems, Contains(HasSubstr("the plan is full")));
-
-  for (int more = 0; more < 50; ++more) {
-    restart(holder(0));
-    world.run_for(2s);
-  }
-  EXPECT_FALSE(feeder->settled());
-  EXPECT_EQ(cluster.status().value().logs[kFeed].committed, 100 * failures);
-
-  ASSERT_TRUE(cluster.submit(graph, {.retain = 100, .machines = 4}));
-  EXPECT_TRUE(feed(100));
-  EXPECT_FALSE(cluster.plan().full);
-}
-
-TEST_F(Housekeeping, AGraphWithNoRoomInThePlanFailsAndSaysSo) {
-  cluster.add_machines(3, {.cores = 4, .most_plan_bytes = 600});
-  cluster.submit(graph, {.machines = 3});
-  world.run_for(1s);
-  EXPECT_EQ(cluster.plan().state, RunState::failed);
-  EXPECT_THAT(cluster.status().value().failure, HasSubstr("2 feeds and outputs are more than"));
-}
-
 TEST_F(Housekeeping, TrimmingGoesOnThoughNoCoordinatorLastsForTwoSeconds) {
   start({.cores = 4}, 100);
   for (int failure = 0; failure < 10; ++failure) {
-    restart(cluster.machine(cluster.plan().coordinator.name));
+    restart(cluster.machine(cluster.map().coordinator.name));
     for (const Time until = world.now() + 1900ms; world.now() < until; world.run_for(50ms)) {
       feeder->push(Buffer(std::string(std::size_t{16} * 10, 'x')));
     }

@@ -34,7 +34,7 @@ struct OldDisks : testing::Test {
   std::string complaint;
 
   OldDisks() {
-    cluster.add_machines(1);  // It starts first, and so coordinates.
+    cluster.add_machines(1, {.cores = 0});  // It coordinates, and so must not be one of the two.
     world.run_for(100ms);
     cluster.add_machines(6);
     cluster.submit(parse_graph(kGraph, "dishes.toml", cluster.workload().catalog), {.machines = 7});
@@ -166,7 +166,7 @@ TEST_F(OldDisks, TheAgentOfTheInputNodeShowsItBeforeTheNodeHasRunThoseRounds) {
   world.etcd().set_up(false);
   feed(kEast);
   world.run_for(100ms);
-  machine(cluster.plan().find_machine(cluster.plan().coordinator.name)).computer().cut_power();
+  machine(cluster.plan().find_machine(cluster.map().coordinator.name)).computer().cut_power();
   swap_disks();
   expect_to_wait_for({1000, 2000});
 }

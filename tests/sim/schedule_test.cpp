@@ -48,7 +48,7 @@ struct WallClocks : testing::Test {
 TEST_F(WallClocks, ANewCoordinatorKeepsTheScheduleWhateverTheyAllSay) {
   for (const Duration by : {1h, -2h}) {
     set_off({by, by, by, by});
-    SimMachine& coordinator = cluster.machine(cluster.plan().coordinator.name);
+    SimMachine& coordinator = cluster.machine(cluster.map().coordinator.name);
     coordinator.computer().cut_power();
     EXPECT_NEAR(seconds_behind(), 0.15, 0.15);
     coordinator.start();

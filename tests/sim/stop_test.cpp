@@ -1,5 +1,5 @@
 // Following an output to the end of a run that is stopped.
-#include <gtest/gtest.h>
+#include <gmock/gmock.h>
 
 #include "client/read_client.hpp"
 #include "cluster/sim_cluster.hpp"
@@ -65,14 +65,16 @@ struct Stop : testing::Test {
 };
 
 TEST_F(Stop, AFollowerGetsWhatIsSavedOnceAFrozenBackupHasWoken) {
+  const MachineId backup = cluster.plan().logs[0].tail.pair[1].machine;
+  cluster.on_new_plan = [&](const Plan&) { EXPECT_TRUE(cluster.plan().machines[backup].up); };
   stop_while_frozen(holder(1), 400ms);
-  EXPECT_EQ(cluster.plan().logs[0].tail.epoch, 0U);
   expect_followed_to_the_end();
 }
 
 TEST_F(Stop, AFollowerGetsWhatIsSavedOnceAFrozenBackupHasBeenReplaced) {
+  const MachineId backup = cluster.plan().logs[0].tail.pair[1].machine;
   stop_while_frozen(holder(1), 3s);
-  EXPECT_EQ(cluster.plan().logs[0].tail.epoch, 1U);
+  EXPECT_THAT(cluster.plan().logs[0].tail.members(), testing::Not(testing::Contains(backup)));
   expect_followed_to_the_end();
 }
 

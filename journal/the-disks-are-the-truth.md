@@ -1,0 +1,54 @@
+# The disks are the truth: noticing an old etcd, and rebuilding it
+
+## The problem
+
+After an etcd snapshot was restored, agents deleted both copies of 100,000 acknowledged rounds, because the old plan gave those rounds to other machines.
+The one check, that no tail's epoch had gone back, did not see it, since only sealed segments had moved. Where the check did fire, the agents
+refused to start, and nothing could bring the run back. With etcd empty, a new run began in silence beside the old one's files.
+
+These designs were weighed by looking for a history that breaks them. Only the last of each was built.
+
+## Noticing
+
+- *Compare the plans.* That was the old check. It needs a rule for every field, and missed one.
+- *Number the changes.* Machines that were down since before the snapshot can start first, and count the restored etcd up past the others.
+- **Number them, and name the term,** as Raft does. Whoever takes over draws a random term, and the record keeps the latest 256.
+  A plan's file name has its position, so one listing tells an agent whether etcd includes all that its disk has seen.
+
+An agent that knows better does not merely stand aside, or the others would go on without it. It writes `suspended` into etcd's own record, and everybody follows that.
+No check can help if every machine that knows better is absent.
+
+## Deleting
+
+Files used to go when the plan failed to mention them. Now there are three orders, and none can go stale.
+
+- A **trim** and a **tombstone** are true for ever once they are true, so an old copy of either is harmless.
+- A **release** of a copy is not: the better copies may have gone since. So it is never stored. It is in the answer to a report,
+  for one version of the map, and is given only while two holders' current reports show the whole segment.
+
+Files that no segment accounts for are left until their rounds are trimmed or the run is deleted. That is at most a window for each failure.
+
+## What an absent machine could hide
+
+A recovery may know a feed up to epoch 5, while epoch 6 went on, on two machines that are now absent. To reopen the feed would accept other bytes for acknowledged rounds.
+
+- *Require every machine.* Among 600, one is always away.
+- *Require a majority.* The cluster itself does not: a minority goes on if it has etcd. So a majority proves nothing.
+- **Write ahead.** A holder syncs nothing in an epoch until the plan that opens it is on its own disk, and a seal waits until one of the old pair has the fence on disk.
+  Then one missing disk can hide nothing. With two or more missing, a tail is still safe if it was open and both of its pair are present.
+  All other feeds stay closed, and are named, until all but one of those machines are back or forgotten. Outputs are computed again.
+
+This puts a sync on the path of a failover. We first made a holder wait before *taking its role*. With every disk full, no plan could be saved, the logs had no heads,
+and readers could not learn their ends; the `full_disks` scenario caught it. Now only the writes wait. A trim goes ahead on a full disk, since it is what makes room.
+
+It is cautious for ended runs: with two machines absent, any of them might have been resumed on those two.
+
+## Merging
+
+An agent names its plans that etcd's history lacks, and neither replaces nor overrules one until the run's record says that it has been merged.
+The merge is a join ([merge.hpp](../src/coordinator/merge.hpp)), so order and repetition do not matter, a coordinator can die halfway, and a machine that returns a week later
+is heard by the same code. We had first planned for the coordinator to pull every machine's files, which is 60 GB for 1,000 runs on 600 machines.
+Naming a version by its position means that each is sent once.
+
+Epochs and sequence numbers then leap to the time in microseconds, or 2^32 past the highest seen if that is more. "One more than the highest seen" would
+not fence a machine that took part in an earlier recovery which these missed.
