@@ -52,7 +52,7 @@ lint: lint-packages test-packages build/build.ninja
 	@clang-format --dry-run --Werror $(SOURCES)
 	tools/check_layers.py
 	cmake build >/dev/null
-	@printf '%s\n' $(filter-out radio/tests/% radio/bench/%,$(filter src/% stages/% sim/% radio/%,$(filter %.cpp,$(SOURCES)))) | \
+	@printf '%s\n' $(filter-out radio/tests/% radio/bench/% radio/examples/%,$(filter src/% stages/% sim/% radio/%,$(filter %.cpp,$(SOURCES)))) | \
 	  xargs -P $(JOBS) -n 1 clang-tidy -p build --quiet --extra-arg=-w --extra-arg=-fno-caret-diagnostics
 
 install: python

@@ -14,6 +14,9 @@ target_link_libraries(_native PRIVATE tidelock_linux)
 set_target_properties(_native PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${package} CXX_VISIBILITY_PRESET default)
 
 file(GLOB modules CONFIGURE_DEPENDS tidelock/*.py)
+if(TIDELOCK_RADIO)
+  list(APPEND modules ${PROJECT_SOURCE_DIR}/radio/python/radio.py)
+endif()
 add_custom_target(python COMMAND ${CMAKE_COMMAND} -E copy_if_different ${modules} ${package} DEPENDS _native tidelock)
 
 # Debian's Python looks here under both /usr and /usr/local.

@@ -6,7 +6,10 @@ target_compile_definitions(tidelock_protocols PRIVATE TIDELOCK_RADIO)
 
 file(GLOB library_sources CONFIGURE_DEPENDS correlator/*.cpp vdif/*.cpp packets/*.cpp)
 add_library(tidelock_radio STATIC ${library_sources})
-target_link_libraries(tidelock_radio PUBLIC tidelock_protocols)
+target_link_libraries(tidelock_radio PUBLIC tidelock_protocols erfa)
+
+configure_file(stages/frames.hpp ${PROJECT_BINARY_DIR}/include/tidelock/radio/frames.hpp COPYONLY)
+install(FILES stages/frames.hpp DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/tidelock/radio)
 
 file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp)
 target_sources(tidelock PRIVATE ${cli_sources})

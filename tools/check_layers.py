@@ -18,7 +18,7 @@ RADIO_MAY_USE_THE_SYSTEM = {"cli", "ms"}
 RADIO_ENTRY = ("src/graph/catalog.cpp", "radio/stages/radio.hpp")  # The runtime's one include of radio/.
 # Any header that ends in .h or has a folder is taken for the system's, unless it is one of these.
 STAGE_LIBRARIES = ("tidelock/", "immintrin.h")
-PURE_LIBRARIES = (*STAGE_LIBRARIES, "boost/graph/", "fmt/", "isa-l/", "msgpack", "nlohmann/", "openssl/", "spdlog/", "toml++/",
+PURE_LIBRARIES = (*STAGE_LIBRARIES, "boost/graph/", "erfa", "fmt/", "isa-l/", "msgpack", "nlohmann/", "openssl/", "spdlog/", "toml++/",
                   "zstd.h")
 STANDARD_BUT_SYSTEM = {"csignal", "filesystem", "fstream", "future", "iostream", "thread"}
 
@@ -80,7 +80,7 @@ def main():
     problems, homes = [], {}
     for file in sorted(file for top in ("include", "stages", "src", "radio") for file in (root / top).rglob("*.[ch]pp")):
         path = file.relative_to(root)
-        if path.parts[:2] in (("radio", "tests"), ("radio", "bench")):
+        if path.parts[:2] in (("radio", "tests"), ("radio", "bench"), ("radio", "examples")):
             continue
         for name in types_in(file) if file.suffix == ".hpp" else ():
             if homes.setdefault(name, path) != path:

@@ -89,7 +89,12 @@ struct Parameter {
   std::optional<Value> fallback = std::nullopt;  // Without one, the graph must give a value.
   std::int64_t min = INT64_MIN;                  // For integers.
   std::int64_t max = INT64_MAX;
+  bool is_lag = false;
 };
+
+// For a stage that must know which round of the sources it has: in round r, it is their round r - lag. A graph is
+// refused unless the links' delays add up to this on every path from a source.
+inline Parameter lag_parameter() { return {.name = "lag", .min = 0, .is_lag = true}; }
 
 // One node's place in the graph. Every declared parameter is present, with its declared kind.
 struct Setup {
@@ -136,7 +141,7 @@ std::unique_ptr<Stage> make(const Setup& setup) {
 
 // A plugin is refused unless it agrees on this. Raise the version with any change to the types above. The sizes catch
 // a plugin that was built with another C++ library, or with its debug containers.
-inline constexpr std::uint64_t kPluginVersion = 1;
+inline constexpr std::uint64_t kPluginVersion = 2;
 inline constexpr std::uint64_t kPluginAbi = kPluginVersion << 32 | sizeof(StageType) << 16 | sizeof(Setup);
 
 }  // namespace tidelock

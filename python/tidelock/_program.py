@@ -14,6 +14,6 @@ def program():
     return Path(found)
 
 
-def include_folder():
-    """Holds tidelock/stage.hpp, both in the source tree and under a prefix."""
-    return program().resolve().parents[1] / "include"
+def include_folders():
+    """Between them they hold the headers, under a prefix or in the source tree and its build."""
+    return [folder / "include" for folder in program().resolve().parents[:2]]

@@ -5,12 +5,13 @@ import os
 import re
 import subprocess
 import tempfile
+import tomllib
 from pathlib import Path
 
 import numpy as np
 
 from . import _native
-from ._program import include_folder, program
+from ._program import include_folders, program
 
 
 class Graph:
@@ -20,6 +21,15 @@ class Graph:
         self._top = dict(name=name, rate=rate, plugins=[str(Path(path).resolve()) for path in plugins] or None)
         self._defaults = dict(delay=delay, bound=bound, frame=frame)
         self._tables = {"node": [], "link": [], "output": []}
+
+    @classmethod
+    def from_toml(cls, text):
+        """The graph in a file's text, to add to. Paths of plugins are taken to be relative to the current folder."""
+        file = tomllib.loads(text)
+        graph = cls(file.get("name"), rate=file.get("rate"), plugins=file.get("plugins", ()))
+        graph._defaults = file.get("defaults", {})
+        graph._tables = {kind: file.get(kind, []) for kind in graph._tables}
+        return graph
 
     def node(self, name, stage, inputs=(), /, *, machine=None, **params):
         """Adds a node, and a link to it from each of `inputs`. Other keywords go to the stage. Returns the name."""
@@ -60,7 +70,7 @@ def build_plugin(source, *flags):
     """Compiles a C++ file of stages as tidelock_add_plugin() would, and returns the path of the plugin beside it."""
     plugin = Path(source).with_suffix(".so")
     _succeed(os.environ.get("CXX", "c++"), "-std=c++20", "-O3", "-ffp-contract=off", "-shared", "-fPIC",
-             "-fvisibility=hidden", "-Wl,--no-undefined", f"-I{include_folder()}", source, "-o", plugin, *flags)
+             "-fvisibility=hidden", "-Wl,--no-undefined", *(f"-I{folder}" for folder in include_folders()), source, "-o", plugin, *flags)
     return plugin
 
 

@@ -18,7 +18,7 @@ void time_rounds(benchmark::State& state, Rig& rig, std::size_t inputs) {
 }
 
 void sky(benchmark::State& state) {
-  const std::vector<double> sources = {100, -45, 0.2, 100.1, -45, 0.1, 100, -45.1, 0.1};
+  const std::vector<double> sources = {100, -45, 0.2, 0, 0, 0, 100.1, -45, 0.1, 0, 0, 0, 100, -45.1, 0.1, 0, 0, 0};
   Rig rig(sky_type(), {antenna_params({{"sources", sources}}), {}, {kFrameBytes}});
   time_rounds(state, rig, 0);
 }
@@ -41,7 +41,7 @@ void correlate(benchmark::State& state) {
   const std::size_t sums = state.range(1) * baseline_count(inputs);
   Rig rig(correlate_type(), {{{"channels", state.range(1)}, {"integration", kIntegration}, {"lag", 0}},
                              {state.range(1) * inputs * sizeof(Cell)},
-                             {divide_up(sums, kIntegration) * sizeof(Visibility)}});
+                             {slice_bytes(state.range(1), inputs, kIntegration)}});
   time_rounds(state, rig, 1);
   state.counters["multiply_adds"] = {static_cast<double>(sums * kSpectraPerRound),
                                      benchmark::Counter::kIsIterationInvariantRate};

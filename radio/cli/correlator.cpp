@@ -1,15 +1,21 @@
-#include <fmt/format.h>
+#include <filesystem>
 
 #include "cli/command.hpp"
+#include "core/checksum.hpp"
+#include "core/suggest.hpp"
 #include "graph/graph_file.hpp"
 #include "linux/graph/load_graph.hpp"
+#include "linux/graph/plugin.hpp"
 #include "linux/os/fd.hpp"
-#include "radio/cli/utc.hpp"
 #include "radio/correlator/correlator.hpp"
 #include "radio/correlator/design.hpp"
+#include "radio/correlator/gains.hpp"
+#include "radio/correlator/utc.hpp"
 
 namespace tidelock::cli {
 namespace {
+
+using Texts = std::vector<std::string>;
 
 struct Options {
   radio::Design design;
@@ -17,35 +23,97 @@ struct Options {
   double radius_m = 500;
   std::string layout;
   std::vector<double> site;
-  std::vector<double> centre;
   std::string start;
+  std::size_t days = radio::kDefaultDays;
+  Texts centre;
+  std::string schedule;
+  std::string gains;
   bool simulate = false;
   std::string sky;
+  std::string mount;
+  Texts plugins;
+  Texts voltage_stages;
+  Texts spectrum_stages;
+  Texts array_stages;
 };
 
-radio::Design design_of(const Options& options) {
-  radio::Design design = options.design;
-  if (options.layout.empty() && options.inputs == 0) throw BadInput("give --inputs N, or --layout FILE");
+void plan_array(const Options& options, radio::Design& design) {
+  radio::insist(!options.layout.empty() || options.inputs != 0, "give --inputs N, or --layout FILE");
   design.layout = options.layout.empty() ? radio::spiral_layout(options.inputs, options.radius_m)
                                          : radio::parse_layout(read_file(options.layout), options.layout);
   radio::Observation& observation = design.observation;
-  if (!options.start.empty()) observation.start = parse_utc(options.start);
+  if (!options.start.empty()) observation.start = radio::parse_utc(options.start);
   if (!options.site.empty()) {
     observation.latitude_deg = options.site[0];
     observation.longitude_deg = options.site[1];
+    if (options.site.size() > 2) observation.height_m = options.site[2];
   }
-  observation.centre =
-      options.centre.empty() ? observation.zenith() : radio::Direction{options.centre[0], options.centre[1]};
-  if (options.simulate) {
-    design.simulated = options.sky.empty() ? radio::default_sky(observation.centre)
-                                           : radio::parse_sky(read_file(options.sky), options.sky);
+  // The simulated feeds do not turn against the sky.
+  design.mount = !options.mount.empty() ? options.mount : options.simulate ? "equatorial" : "alt-az";
+  radio::complete(design, options.days);
+  if (options.gains.empty()) return;
+  design.gains = radio::parse_gains(read_file(options.gains), options.gains, design.input_names(), design.channels);
+}
+
+void plan_sky(const Options& options, radio::Design& design) {
+  if (!options.centre.empty()) {
+    design.scans = {radio::make_scan(0, "centre", radio::parse_direction(options.centre[0], options.centre[1]),
+                                     radio::Intent::target, design.observation)};
   }
-  return design;
+  if (!options.schedule.empty()) {
+    design.scans = radio::parse_schedule(read_file(options.schedule), options.schedule, design.clock());
+  }
+  for (auto scan = design.scans.begin(); scan != design.scans.end(); ++scan) {
+    std::string doubt = doubt_about(*scan, scan->from, design.clock());
+    if (doubt.empty() && scan + 1 != design.scans.end()) doubt = doubt_about(*scan, scan[1].from, design.clock());
+    if (!doubt.empty()) fmt::print(stderr, "warning: {}\n", doubt);
+  }
+  if (!options.simulate) return;
+  design.simulated = options.sky.empty() ? radio::default_sky(radio::first_centre(design.scans))
+                                         : radio::parse_sky(read_file(options.sky), options.sky);
+}
+
+// Each is NAME[:PARAMS], or for an array stage NAME:BYTES[:PARAMS].
+std::vector<radio::UserStage> find_stages(const Texts& texts, bool of_array, const Catalog& catalog) {
+  std::vector<radio::UserStage> stages;
+  for (std::string rest : texts) {
+    const auto next_part = [&] {
+      const std::string part = rest.substr(0, rest.find(':'));
+      rest.erase(0, part.size() + 1);
+      return part;
+    };
+    const std::string name = next_part();
+    if (!catalog.find(name))
+      throw BadInput(fmt::format("there is no stage '{}'; {}", name, suggest(name, catalog.names())));
+    radio::insist(!of_array || !rest.empty(),
+                  fmt::format("write {}:BYTES, with the bytes that it gives for each channel", name));
+    const std::size_t bytes = of_array ? radio::number_in<std::uint32_t>(next_part()) : 0;
+    stages.push_back({*catalog.find(name), rest, bytes});
+  }
+  return stages;
+}
+
+// The graph may be saved anywhere, so it has the plugins' whole paths.
+Catalog plan_stages(const Options& options, radio::Design& design) {
+  Catalog catalog = built_in_stages();
+  for (const std::string& path : options.plugins) {
+    const Buffer code(read_file(path));
+    load_plugin({path, sha256(code.view()), code}, catalog);
+    design.plugins.push_back(std::filesystem::absolute(path));
+  }
+  design.voltage_stages = find_stages(options.voltage_stages, false, catalog);
+  design.spectrum_stages = find_stages(options.spectrum_stages, false, catalog);
+  design.array_stages = find_stages(options.array_stages, true, catalog);
+  return catalog;
 }
 
 int print_graph(const Options& options) {
-  const std::string text = radio::write_graph(design_of(options));
-  const Graph graph = parse_graph(text, "the graph", built_in_stages());
+  radio::Design design = options.design;
+  plan_array(options, design);
+  plan_sky(options, design);
+  const Catalog catalog = plan_stages(options, design);
+  const std::string text = radio::write_graph(design);
+  const Graph graph = parse_graph(text, "the graph", catalog);
   const auto correlator = radio::Correlator::in(graph);
   write_fully(STDOUT_FILENO, std::as_bytes(std::span(text)));
   fmt::print(stderr, "{} nodes, {} links, {:g} rounds/s; K integrations take {} + {} K rounds\n", graph.nodes.size(),
@@ -54,31 +122,56 @@ int print_graph(const Options& options) {
 }
 
 void define_array(CLI::App& app, Options& options) {
-  radio::Observation& observation = options.design.observation;
-  auto* inputs = app.add_option("--inputs", options.inputs, "How many antennas, on a spiral")
+  radio::Design& design = options.design;
+  auto* inputs = app.add_option("--inputs,--antennas", options.inputs, "How many antennas, on a spiral")
                      ->check(CLI::Range(std::size_t{2}, radio::kMaxInputs));
   app.add_option("--radius", options.radius_m, "Of the spiral, in metres")->capture_default_str()->needs(inputs);
   app.add_option("--layout", options.layout, "Or a file with a line for each: name, metres east, north, up")
       ->excludes(inputs);
-  app.add_option("--site", options.site, "In degrees; by default, in the Murchison")
+  app.add_option("--site", options.site, "In degrees and metres; by default, in the Murchison")
       ->delimiter(',')
-      ->expected(2)
-      ->type_name("LAT,LON");
-  app.add_option("--centre", options.centre, "Of the field, in degrees; by default, overhead")
-      ->delimiter(',')
-      ->expected(2)
-      ->type_name("RA,DEC");
-  app.add_option("--start", options.start, "When round 0 is sampled, in UTC; by default, 2027-01-01T00:00:00");
-  app.add_option("--frequency", observation.frequency_hz, "In Hz: the band's middle, or with --real its foot")
+      ->expected(2, 3)
+      ->type_name("LAT,LON[,HEIGHT]");
+  app.add_option("--polarisations", design.polarisations, "With 2, an antenna has the feeds NAME_x and NAME_y")
       ->capture_default_str();
-  app.add_option("--bandwidth", observation.bandwidth_hz, "In Hz")->capture_default_str();
-  app.add_flag("--real", options.design.real, "The antennas sample real voltages, at twice the bandwidth");
+  app.add_option("--mount", options.mount, "For the Measurement Set; by default, alt-az")
+      ->check(CLI::IsMember({"alt-az", "equatorial", "x-y"}));
+  app.add_option("--frequency", design.observation.frequency_hz, "In Hz: the band's middle, or with --real its foot")
+      ->capture_default_str();
+  app.add_option("--bandwidth", design.observation.bandwidth_hz, "In Hz")->capture_default_str();
+  app.add_flag("--real", design.real, "The antennas sample real voltages, at twice the bandwidth");
+  app.add_option("--gains", options.gains, "A file with lines of ANTENNA CHANNEL[-LAST] GAIN [PHASE]");
 }
 
-Action define(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
-  radio::Design& design = options->design;
-  define_array(app, *options);
+void define_night(CLI::App& app, Options& options) {
+  radio::Design& design = options.design;
+  app.add_option("--start", options.start, "When round 0 is sampled, in UTC; by default, 2027-01-01T00:00:00");
+  auto* centre = app.add_option("--centre", options.centre, "Of the one field, J2000, in degrees; by default, overhead")
+                     ->delimiter(',')
+                     ->expected(2)
+                     ->type_name("RA,DEC");
+  app.add_option("--schedule", options.schedule, fmt::format("Or a file with lines of {}", radio::kScanForms))
+      ->excludes(centre);
+  app.add_option("--dut1", design.observation.dut1_s, "UT1 - UTC, in seconds, from IERS Bulletin A")
+      ->capture_default_str();
+  app.add_option("--polar-motion", design.observation.polar_motion_arcsec, "In arcseconds, from the same")
+      ->delimiter(',')
+      ->type_name("X,Y");
+  app.add_option("--days", options.days, "How long the delay model lasts. Anything later is flagged")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 400));
+  app.add_flag("--control", design.control, "Add a control feed, so that `operate` can change scans and gains");
+  app.add_option("--lead", design.lead_s, "Seconds by which that is ahead of the antennas")->capture_default_str();
+  app.add_option("--flag-silent", design.flag_silent_s, "Flag an antenna that is silent for so long, until it returns")
+      ->type_name("SECONDS")
+      ->check(CLI::Range(1.0, 1e6));
+  auto* simulate = app.add_flag("--simulate", options.simulate, "Make the antennas sky stages, not logged feeds");
+  app.add_option("--sky", options.sky, "The sources, as JSON; by default, three near the centre")->needs(simulate);
+  app.add_option("--seed", design.seed, "Of the simulated noise")->needs(simulate);
+}
+
+void define_graph(CLI::App& app, Options& options) {
+  radio::Design& design = options.design;
   app.add_option("--channels", design.channels, "A power of two. An antenna's frame is 32 bytes for each")
       ->capture_default_str();
   app.add_option("--taps", design.taps, "Of the polyphase filter")->capture_default_str();
@@ -86,12 +179,23 @@ Action define(CLI::App& app) {
   app.add_option("--engines", design.engines, "How many nodes cross-multiply; by default, enough for real time");
   app.add_option("--spare-delay", design.spare_delay, "The most that corrections may delay by, in samples")
       ->capture_default_str();
-  app.add_flag("--control", design.control, "Add a control feed for corrections, which `operate` must keep going");
-  auto* simulate = app.add_flag("--simulate", options->simulate, "Make the antennas sky stages, not logged feeds");
-  app.add_option("--sky", options->sky, "The sources, as JSON; by default, three near the centre")->needs(simulate);
-  app.add_option("--seed", design.seed, "Of the simulated noise")->needs(simulate);
   app.add_option("--delay", design.delay, "Of every link")->capture_default_str();
   app.add_option("--bound", design.bound, "Of every link")->capture_default_str();
+  const auto add_list = [&](const char* name, Texts& texts, const char* form, const char* help) {
+    app.add_option(name, texts, help)->type_name(form)->allow_extra_args(false);
+  };
+  add_list("--plugin", options.plugins, "FILE", "That has stages of your own");
+  add_list("--voltage-stage", options.voltage_stages, "NAME[:PARAMS]", "Run it before each filter bank");
+  add_list("--spectrum-stage", options.spectrum_stages, "NAME[:PARAMS]", "Run it after each filter bank");
+  add_list("--array-stage", options.array_stages, "NAME:BYTES[:PARAMS]",
+           "Run it on all inputs' spectra, and save its BYTES for each channel as output NAME");
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  define_array(app, *options);
+  define_night(app, *options);
+  define_graph(app, *options);
   return [options] { return print_graph(*options); };
 }
 

@@ -22,11 +22,11 @@ constexpr const char* kRate = "500";  // Rounds a second: slow motion, so that a
 
 // Five sources in the shape of the Southern Cross, at a third of its size.
 radio::SkyModel southern_cross(radio::Direction centre) {
-  return {{radio::beside(centre, -0.04, -1.03), 0.30},
-          {radio::beside(centre, 0.85, 0.10), 0.20},
-          {radio::beside(centre, 0.17, 0.96), 0.15},
-          {radio::beside(centre, -0.52, 0.42), 0.09},
-          {radio::beside(centre, -0.27, -0.13), 0.06}};
+  return {{{radio::beside(centre, -0.04, -1.03), 0.30},
+           {radio::beside(centre, 0.85, 0.10), 0.20},
+           {radio::beside(centre, 0.17, 0.96), 0.15},
+           {radio::beside(centre, -0.52, 0.42), 0.09},
+           {radio::beside(centre, -0.27, -0.13), 0.06}}};
 }
 
 class Demo {
@@ -44,10 +44,11 @@ class Demo {
   std::string path(const char* name) const { return dir_ / name; }
 
   void plan() {
-    const radio::Design design = {
+    radio::Design design = {
         .layout = radio::spiral_layout(kAntennas, 500), .channels = 64, .integration = 512, .engines = 2};
+    radio::complete(design);
     std::ofstream(path("graph.toml")) << radio::write_graph(design);
-    std::ofstream(path("sky.json")) << radio::to_json(southern_cross(design.observation.centre));
+    std::ofstream(path("sky.json")) << radio::to_json(southern_cross(design.scans[0].centre));
     correlator_ = radio::Correlator::in(load_graph(path("graph.toml")).graph);
     rounds_ = correlator_.first_slice(kIntegrations);
   }

@@ -1,7 +1,7 @@
 #include "radio/cli/packet_flags.hpp"
 
 #include "radio/cli/udp.hpp"
-#include "radio/cli/utc.hpp"
+#include "radio/correlator/utc.hpp"
 #include "radio/packets/vdif_packets.hpp"
 
 namespace tidelock::cli {
@@ -17,7 +17,8 @@ radio::MeerkatOptions resolve_meerkat(const PacketFlags& flags, const radio::Vdi
   radio::MeerkatOptions options = flags.meerkat;
   if (flags.sync_time.empty()) return options;
   if (!stream.start) throw BadInput("--sync-time needs the time of round 0; give --start");
-  options.first_sample = static_cast<std::uint64_t>(*stream.start - parse_utc(flags.sync_time)) * stream.sample_rate;
+  options.first_sample =
+      static_cast<std::uint64_t>(*stream.start - radio::parse_utc(flags.sync_time)) * stream.sample_rate;
   return options;
 }
 

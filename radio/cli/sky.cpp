@@ -29,9 +29,11 @@ Setup sky_setup(const Options& options) {
   const Setup filter = setup_of(graph, correlator.inputs[correlator.input_named(options.antenna)].filter_bank);
   Setup setup = {filter.params, {}, {filter.input_bytes[0]}};
   setup.params["seed"] = options.seed;
-  setup.params["sources"] =
-      radio::to_parameter(options.sky.empty() ? radio::default_sky(correlator.observation.centre)
-                                              : radio::parse_sky(read_file(options.sky), options.sky));
+  const radio::SkyModel sky = options.sky.empty() ? radio::default_sky(radio::first_centre(correlator.scans))
+                                                  : radio::parse_sky(read_file(options.sky), options.sky);
+  setup.params["sources"] = radio::to_parameter(sky);
+  setup.params["beam"] = sky.beam_deg;
+  setup.params["polarisation"] = setup.get("input") % static_cast<std::int64_t>(correlator.polarisations);
   try {
     radio::sky_type().check(setup);
   } catch (const std::invalid_argument& error) {

@@ -3,8 +3,8 @@
 #include <cmath>
 
 #include "cli/command.hpp"
-#include "radio/cli/utc.hpp"
 #include "radio/correlator/correlator.hpp"
+#include "radio/correlator/utc.hpp"
 
 namespace tidelock::cli {
 
@@ -26,7 +26,7 @@ radio::VdifOptions VdifFlags::resolve(const Graph& graph, Round from, std::size_
   radio::VdifOptions resolved = options;
   resolved.from = from;
   resolved.round_bytes = round_bytes;
-  if (!start.empty()) resolved.start = parse_utc(start);
+  if (!start.empty()) resolved.start = radio::parse_utc(start);
   if (!radio::Correlator::is_in(graph)) return resolved;
 
   const auto correlator = radio::Correlator::in(graph);

@@ -1,58 +1,45 @@
 #include "radio/correlator/controller.hpp"
 
-#include <fmt/format.h>
-
 namespace tidelock::radio {
-namespace {
 
-// Pushes `frames`, which are all alike, over and over.
-void fill_up_to(FeedWriter& writer, Round end, const Buffer& frames, std::size_t frame_bytes) {
-  while (writer.end() < end && writer.room() > 0) {
-    writer.push(frames.slice(0, std::min(end - writer.end(), writer.room()) * frame_bytes));
-  }
-}
-
-}  // namespace
-
-Controller::Controller(const Correlator& correlator, Round lead, Open open, Say say)
-    : correlator_(correlator),
-      lead_(lead),
-      open_(std::move(open)),
-      say_(std::move(say)),
-      flags_(std::string(kMiB, kFlagged.re)) {}
+Controller::Controller(const Correlator& correlator, OpenFeed open, Say say)
+    : correlator_(correlator), open_(std::move(open)), say_(std::move(say)) {}
 
 void Controller::obey(const Order& order) {
-  if (order.verb == Order::Verb::correct) {
-    corrections_.push_back({order});
-  } else if (order.verb == Order::Verb::missing) {
-    if (!progress_.acked.contains(order.antenna)) {
-      throw BadInput(fmt::format("'{0}' is not a logged feed; to flag it, write `correct {0} gain=0`", order.antenna));
+  for (const ControlFrame& frame : order.frames) unconfirmed_.push_back({frame});
+  if (!order.frames.empty()) unconfirmed_.back().completes = order;
+  for (const std::string& input : order.inputs) {
+    if (order.verb == Order::Verb::back) {
+      insist(missing_.contains(input), fmt::format("'{}' is not missing", input));
+      missing_.at(input).back = order.from;
+      continue;
     }
-    missing_[order.antenna].back.reset();
-    say_(fmt::format("{} is missing from round {}", order.antenna, progress_.acked.at(order.antenna)));
-  } else {
-    if (!missing_.contains(order.antenna)) throw BadInput(fmt::format("'{}' is not missing", order.antenna));
-    missing_.at(order.antenna).back = order.correction.from;
+    insist(progress_.acked.contains(input),
+           fmt::format("'{0}' is not a logged feed; to flag it, write `correct {0} gain=0`", input));
+    missing_[input].back.reset();
+    say_(fmt::format("{} is missing from round {}", input, progress_.acked.at(input)));
   }
 }
 
+// A refused writer starts again only now, from where the other client is known to have got.
 void Controller::observe(Progress progress) {
   progress_ = std::move(progress);
-  // A refused writer starts again only now, from where the other client is known to have got.
-  if (control_ && control_->refused()) {
-    say_("another client is writing the control feed");
+  confirm_orders();
+  if (control_ && control_->refused_at()) {
+    ++refusals_;
     control_.reset();
-    for (Unconfirmed& correction : corrections_) correction.carrier.reset();
+    for (Unconfirmed& order : unconfirmed_) order.carrier.reset();
   }
   for (auto& [antenna, stand_in] : missing_) {
-    if (!stand_in.writer || !stand_in.writer->refused()) continue;
+    if (!stand_in.writer || !stand_in.writer->refused_at()) continue;
     say_(fmt::format("{0} has sent data since; if it is working, write `back {0}`", antenna));
     stand_in.writer.reset();
   }
 }
 
 void Controller::advance() {
-  if (!correlator_.control.empty()) advance_control();
+  confirm_orders();
+  send_orders();
   for (auto entry = missing_.begin(); entry != missing_.end();) {
     entry = advance_stand_in(entry->first, entry->second) ? std::next(entry) : missing_.erase(entry);
   }
@@ -68,35 +55,48 @@ Round Controller::pace() const {
   return slowest.value_or(progress_.filtered);
 }
 
-bool Controller::keep_open(std::unique_ptr<FeedWriter>& writer, const std::string& feed) {
-  if (!writer) writer = open_(feed, progress_.acked.at(feed));
-  return !writer->refused();
+// How far beyond the control feed's last known end to put an order. It costs the order time, so it is a last resort.
+Round Controller::leap() const {
+  constexpr unsigned kPlainTries = 4;
+  constexpr double kFirstLeapSeconds = 0.1;
+  if (refusals_ < kPlainTries) return 0;
+  const Round first = 1 + static_cast<Round>(kFirstLeapSeconds / correlator_.round_seconds());
+  return first << std::min(refusals_ - kPlainTries, 8U);
 }
 
-void Controller::advance_control() {
-  static const Buffer kIdle(std::string(4096 * sizeof(Correction), '\0'));
-  if (!keep_open(control_, correlator_.control)) return;
-  while (!corrections_.empty() && corrections_.front().carrier.value_or(kForever) < control_->acked()) {
-    const auto& [order, carrier] = corrections_.front();
-    const Round wanted = order.correction.from;
-    say_(fmt::format(
-        "{} is corrected from round {}{}", order.antenna, std::max(wanted, *carrier),
-        wanted != 0 && wanted < *carrier ? fmt::format(", since round {} was logged already", wanted) : ""));
-    corrections_.pop_front();
+void Controller::confirm_orders() {
+  while (control_ && unconfirmed_.front().carrier.value_or(kForever) < control_->acked()) {
+    const Unconfirmed& sent = unconfirmed_.front();
+    if (sent.completes) say_(sent.completes->confirmation(*sent.carrier, correlator_));
+    unconfirmed_.pop_front();
+    if (!unconfirmed_.empty()) continue;
+    control_.reset();
+    refusals_ = 0;
   }
-  for (auto& [order, carrier] : corrections_) {
-    if (carrier || control_->room() == 0) continue;
-    carrier = control_->end();
-    control_->push(Buffer::copy_of(std::as_bytes(std::span(&order.correction, 1))));
+}
+
+// The attendant writes idle frames to the same feed. Ours are the same bytes, so only an order itself can lose a round.
+void Controller::send_orders() {
+  if (unconfirmed_.empty()) return;
+  if (!control_) {
+    control_ = open_(correlator_.control, progress_.acked.at(correlator_.control));
+    first_carrier_ = control_->end() + leap();
   }
-  fill_up_to(*control_, pace() + lead_, kIdle, sizeof(Correction));
+  if (control_->refused_at()) return;
+  push_idle(*control_, first_carrier_);
+  for (Unconfirmed& order : unconfirmed_) {
+    if (order.carrier || control_->room() == 0) continue;
+    order.carrier = control_->end();
+    control_->push(Buffer::copy_of(order.frame));
+  }
 }
 
 // Returns whether the antenna is still missing.
 bool Controller::advance_stand_in(const std::string& antenna, StandIn& stand_in) {
-  if (!keep_open(stand_in.writer, antenna)) return true;
+  if (!stand_in.writer) stand_in.writer = open_(antenna, progress_.acked.at(antenna));
   FeedWriter& writer = *stand_in.writer;
-  fill_up_to(writer, stand_in.back.value_or(pace()), flags_, correlator_.channels * sizeof(Cell));
+  if (writer.refused_at()) return true;
+  push_flags(writer, stand_in.back.value_or(pace()), correlator_);
   if (!stand_in.back || writer.acked() < std::max(writer.end(), *stand_in.back)) return true;
   say_(fmt::format("{0} is back from round {1}: feed it with --from {1}", antenna, writer.acked()));
   return false;

@@ -4,32 +4,18 @@
 
 #include <algorithm>
 
+#include "radio/correlator/layout.hpp"
 #include "radio/stages/cells.hpp"
 
 namespace tidelock::radio {
 namespace {
 
-struct Origin {
-  NodeId node = 0;
-  Round lag = 0;
-};
-
 // Follows first inputs upstream, through any stages of the user's own, to a source.
-Origin origin_of(const Graph& graph, NodeId node) {
-  Origin origin = {node};
-  for (std::size_t hops = 0; hops < graph.nodes.size() && !graph.nodes[origin.node].inputs.empty(); ++hops) {
-    const LinkSpec& link = graph.links[graph.nodes[origin.node].inputs[0]];
-    origin = {link.from, origin.lag + link.delay};
+NodeId origin_of(const Graph& graph, NodeId node) {
+  for (std::size_t hops = 0; hops < graph.nodes.size() && !graph.nodes[node].inputs.empty(); ++hops) {
+    node = graph.links[graph.nodes[node].inputs[0]].from;
   }
-  return origin;
-}
-
-void check_lag(const Graph& graph, NodeId node) {
-  const Round lag = origin_of(graph, node).lag;
-  if (static_cast<Round>(setup_of(graph, node).get("lag")) != lag) {
-    throw BadInput(fmt::format("the links from the antennas to '{}' delay by {} rounds; set its lag to that",
-                               graph.nodes[node].name, lag));
-  }
+  return node;
 }
 
 bool is_filter_bank(const NodeSpec& node) { return node.stage == "filter_bank"; }
@@ -39,15 +25,13 @@ void read_inputs(const Graph& graph, Correlator& correlator) {
   for (NodeId id = 0; id < graph.nodes.size(); ++id) {
     const NodeSpec& node = graph.nodes[id];
     if (!is_filter_bank(node)) continue;
-    check_lag(graph, id);
     const Setup setup = setup_of(graph, id);
     const std::size_t input = setup.get("input");
     if (input >= correlator.inputs.size() || !correlator.inputs[input].name.empty()) {
       throw BadInput(fmt::format("'{}' has input {}; number the filter banks 0, 1, 2, ...", node.name, input));
     }
-    const Antenna antenna = Antenna::from(setup);
-    correlator.inputs[input] = {graph.nodes[origin_of(graph, id).node].name, id, antenna.position};
-    correlator.observation = antenna.observation;
+    correlator.inputs[input] = {graph.nodes[origin_of(graph, id)].name, id, position_of(setup)};
+    correlator.observation = Observation::from(setup);
     correlator.real = setup.get<bool>("real");
     correlator.channels = setup.input_bytes[0] / sizeof(Cell);
     correlator.held_back = setup.get("max_delay") + (setup.get("taps") - 1) * correlator.channels / 2;
@@ -55,40 +39,43 @@ void read_inputs(const Graph& graph, Correlator& correlator) {
   }
 }
 
-bool gathers_engines(const Graph& graph, const NodeSpec& node) {
-  return node.stage == "gather" && std::ranges::all_of(node.inputs, [&](LinkId link) {
-           return graph.nodes[graph.links[link].from].stage == "correlate";
-         });
-}
-
 auto find_visibilities(const Graph& graph) {
   return std::ranges::find_if(graph.outputs,
-                              [&](const LogSpec& log) { return gathers_engines(graph, graph.nodes[log.node]); });
+                              [&](const LogSpec& log) { return graph.nodes[log.node].stage == "label"; });
 }
 
-void read_engines(const Graph& graph, Correlator& correlator) {
+void read_engines(const Graph& graph, std::span<const LinkId> links, Correlator& correlator) {
+  std::size_t channels = 0;
+  for (const LinkId id : links) {
+    const LinkSpec& link = graph.links[id];
+    const Setup setup = setup_of(graph, link.from);
+    insist(graph.nodes[link.from].stage == "correlate" &&
+               static_cast<Round>(setup.get("integration")) == correlator.integration_rounds &&
+               count_inputs(setup) == correlator.inputs.size(),
+           fmt::format("make '{}' an engine with all the inputs, and the label's integration",
+                       graph.nodes[link.from].name));
+    correlator.engines.push_back({static_cast<std::size_t>(setup.get("channels")), link.frame_bytes});
+    channels += correlator.engines.back().channels;
+  }
+  insist(channels == correlator.channels, fmt::format("give the engines all {} channels", correlator.channels));
+}
+
+void read_label(const Graph& graph, Correlator& correlator) {
   const LogSpec& output = *find_visibilities(graph);
+  const Setup setup = setup_of(graph, output.node);
   correlator.output = output.name;
   correlator.frame_bytes = output.frame_bytes;
-  correlator.lag = origin_of(graph, output.node).lag;
-  std::size_t channels = 0;
-  for (const LinkId id : graph.nodes[output.node].inputs) {
-    const LinkSpec& link = graph.links[id];
-    check_lag(graph, link.from);
-    const Setup setup = setup_of(graph, link.from);
-    const Round integration = setup.get("integration");
-    if (correlator.engines.empty()) correlator.integration_rounds = integration;
-    if (integration != correlator.integration_rounds || setup.get("lag") + Round{link.delay} != correlator.lag ||
-        count_inputs(setup) != correlator.inputs.size()) {
-      throw BadInput(fmt::format("give '{}' all the inputs, and the integration and the delays of the other engines",
-                                 graph.nodes[link.from].name));
-    }
-    channels +=
-        correlator.engines.emplace_back(Engine{static_cast<std::size_t>(setup.get("channels")), link.frame_bytes})
-            .channels;
-  }
-  if (channels != correlator.channels)
-    throw BadInput(fmt::format("give the engines all {} channels", correlator.channels));
+  correlator.design = static_cast<std::uint32_t>(setup.get("design"));
+  correlator.lag = setup.get("lag");
+  correlator.integration_rounds = setup.get("integration");
+  correlator.polarisations = setup.get("polarisations");
+  correlator.mount = setup.get<std::string>("mount");
+  correlator.scans = scans_of(setup);
+  correlator.lead_s = setup.get<double>("lead");
+  correlator.flag_silent_s = setup.get<double>("flag_silent");
+  insist(correlator.inputs.size() % correlator.polarisations == 0, "give every antenna both polarisations");
+  const std::span<const LinkId> links = graph.nodes[output.node].inputs;
+  read_engines(graph, links.first(links.size() - (setup.get<bool>("control") ? 1 : 0)), correlator);
 }
 
 }  // namespace
@@ -102,17 +89,25 @@ Correlator Correlator::in(const Graph& graph) {
     throw BadInput(fmt::format("graph '{}' is no correlator; `tidelock correlator` writes one", graph.name));
   Correlator correlator;
   read_inputs(graph, correlator);
-  read_engines(graph, correlator);
+  read_label(graph, correlator);
   return correlator;
 }
 
 std::size_t Correlator::input_named(const std::string& name) const {
-  const auto input = std::ranges::find(inputs, name, &Input::name);
-  if (input == inputs.end()) {
-    throw BadInput(
-        fmt::format("there is no antenna '{}'; they are '{}' to '{}'", name, inputs.front().name, inputs.back().name));
-  }
-  return input - inputs.begin();
+  const std::size_t input = inputs_named(input_names(), name).front();
+  insist(inputs[input].name == name, fmt::format("name one input, such as '{}'", inputs[input].name));
+  return input;
+}
+
+std::vector<std::string> Correlator::input_names() const {
+  std::vector<std::string> names;
+  for (const Input& input : inputs) names.push_back(input.name);
+  return names;
+}
+
+std::string Correlator::antenna_name(std::size_t antenna) const {
+  const std::string& name = inputs[antenna * polarisations].name;
+  return polarisations == 2 && name.ends_with("_x") ? name.substr(0, name.size() - 2) : name;
 }
 
 double Correlator::channel_hz(std::size_t channel) const {

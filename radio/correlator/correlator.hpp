@@ -2,9 +2,10 @@
 // observation's settings, so an archive that holds the graph holds those too.
 #pragma once
 
+#include "core/round_set.hpp"
 #include "graph/graph.hpp"
-#include "radio/stages/frames.hpp"
-#include "radio/stages/geometry.hpp"
+#include "radio/correlator/scans.hpp"
+#include "radio/stages/schedule.hpp"
 
 namespace tidelock::radio {
 
@@ -20,11 +21,15 @@ struct Engine {
 };
 
 struct Correlator {
-  // Throws BadInput if the graph has none, or if a stage's `lag` is not what its links add up to.
+  // Throws BadInput if the graph has none.
   static Correlator in(const Graph& graph);
   static bool is_in(const Graph& graph);
 
   std::size_t input_named(const std::string& name) const;  // Throws BadInput.
+  std::vector<std::string> input_names() const;
+  std::size_t antennas() const { return inputs.size() / polarisations; }
+  std::string antenna_name(std::size_t antenna) const;
+  ScanClock clock() const { return {observation, round_seconds(), integration_rounds}; }
   double round_seconds() const { return static_cast<double>(channels * kSpectraPerRound) / observation.bandwidth_hz; }
   double channel_width_hz() const { return observation.bandwidth_hz / static_cast<double>(channels); }
   double channel_hz(std::size_t channel) const;
@@ -37,10 +42,17 @@ struct Correlator {
   bool real = false;
   std::size_t channels = 0;
   std::size_t held_back = 0;  // Samples, by the filter banks.
-  std::vector<Input> inputs;
+  std::vector<Input> inputs;  // Each antenna's polarisations in a row.
+  std::size_t polarisations = 1;
+  std::string mount;
+  std::vector<Scan> scans;  // As planned. The output says which came to pass.
+
   std::string control;  // The control feed's name, if there is one.
+  double lead_s = 0;
+  double flag_silent_s = 0;
 
   std::string output;
+  std::uint32_t design = 0;  // As its labels have it.
   std::size_t frame_bytes = 0;
   Round integration_rounds = 0;
   Round lag = 0;  // From the antennas to the output.

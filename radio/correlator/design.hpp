@@ -4,31 +4,63 @@
 #include <optional>
 
 #include "radio/correlator/layout.hpp"
+#include "radio/correlator/scans.hpp"
 #include "radio/correlator/sky_model.hpp"
+#include "radio/stages/correction.hpp"
 
 namespace tidelock::radio {
+
+// A stage of the user's own. Besides `params`, it is given those of `channels`, `first_channel`, `input`,
+// `polarisations` and `lag` that it takes and that make sense in its place.
+struct UserStage {
+  StageType type;
+  std::string params;             // As in a graph file: gain = 2, name = "x"
+  std::size_t channel_bytes = 0;  // That an array stage writes for each channel in a round.
+};
 
 struct Design {
   Layout layout;
   Observation observation = {.latitude_deg = -26.7,
                              .longitude_deg = 116.7,
-                             .centre = {200, -40},
                              .start = 1798761600,  // 2027 begins.
                              .frequency_hz = 150e6,
                              .bandwidth_hz = 40.96e6};
+  std::vector<Scan> scans;  // With none, it follows the field that is overhead at the start.
+  std::size_t polarisations = 1;
+  std::string mount = "alt-az";
   bool real = false;
   std::size_t channels = 128;
   std::size_t taps = 4;
   Round integration = 20000;
-  std::size_t engines = 0;            // How many nodes share the channels; 0 for as many as real time needs.
-  std::size_t spare_delay = 1024;     // Samples that corrections may add to the geometric delays.
+  std::size_t engines = 0;         // How many nodes share the channels; 0 for as many as real time needs.
+  std::size_t spare_delay = 1024;  // Samples that corrections may add to the geometric delays.
+  std::vector<Correction> gains;   // By channel.
+
   std::optional<SkyModel> simulated;  // With a sky, the antennas are stages. Without, they are logged feeds.
   std::uint32_t seed = 0;
+
   bool control = false;
+  double lead_s = 0.5;       // By which the control feed is kept ahead of the antennas.
+  double flag_silent_s = 0;  // After which a silent antenna is flagged; 0 for never. It needs the control feed.
+
+  std::vector<std::string> plugins;
+  std::vector<UserStage> voltage_stages;   // For each input, before its filter bank.
+  std::vector<UserStage> spectrum_stages;  // For each input, after it.
+  std::vector<UserStage> array_stages;     // Beside each engine, with all inputs. Each has an output of its name.
+
   std::uint32_t delay = 32;
   std::uint32_t bound = 64;
+
+  std::vector<std::string> input_names() const;
+  double round_seconds() const { return static_cast<double>(channels * kSpectraPerRound) / observation.bandwidth_hz; }
+  ScanClock clock() const { return {observation, round_seconds(), integration}; }
 };
 
-std::string write_graph(const Design& design);  // Throws BadInput.
+inline constexpr std::size_t kDefaultDays = 7;
+
+// Refuses, with BadInput, a design that makes no sense. Gives it an ephemeris and a scan if it has none.
+void complete(Design& design, std::size_t days = kDefaultDays);
+
+std::string write_graph(Design design);  // Completes it first.
 
 }  // namespace tidelock::radio

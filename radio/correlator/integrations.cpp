@@ -1,34 +1,74 @@
 #include "radio/correlator/integrations.hpp"
 
-#include <utility>
+#include <cstring>
 
 namespace tidelock::radio {
 
-Integrations::Integrations(const Correlator& correlator, Round from)
-    : correlator_(correlator), baselines_(baseline_count(correlator.inputs.size())), round_(from) {
-  current_.index = divide_up(from - std::min(from, correlator.first_slice(0)), correlator.integration_rounds);
-  current_.visibilities.resize(correlator.channels * baselines_);
+Integrations::Integrations(const Correlator& correlator)
+    : correlator_(correlator), results_(correlator.channels * channel_result_bytes(correlator.inputs.size())) {
+  current_.visibilities.resize(correlator.channels * baseline_count(correlator.inputs.size()));
+  current_.saturated.resize(correlator.channels * correlator.inputs.size());
+}
+
+Label Integrations::read_label(ByteView frame) {
+  TL_ASSERT(frame.size() == correlator_.frame_bytes);
+  Label label;
+  std::memcpy(static_cast<void*>(&label), frame.data(), sizeof label);
+  if (label.tag != Label::kTag || label.round >= kForever || !in_range(label.scan)) {
+    throw BadInput(fmt::format("byte {} of the input begins no frame of visibilities; give it output '{}'",
+                               (rounds_.end - rounds_.first) * frame.size(), correlator_.output));
+  }
+  if (label.design != correlator_.design) {
+    throw BadInput(
+        fmt::format("these visibilities are from another graph; give the one that has design = {}", label.design));
+  }
+  if (rounds_.empty()) rounds_ = {label.round, label.round};
+  if (label.round != rounds_.end) {
+    throw BadInput(fmt::format("the input goes from round {} to round {}; give it the rounds in order, with no gap",
+                               rounds_.end - 1, label.round));
+  }
+  ++rounds_.end;
+  return label;
 }
 
 const Integration* Integrations::add(ByteView frame) {
-  TL_ASSERT(frame.size() == correlator_.frame_bytes);
-  if (std::exchange(returned_, false)) ++current_.index;
-  const Round round = round_++;
-  if (round < correlator_.first_slice(current_.index)) return nullptr;
+  const Label label = read_label(frame);
+  if (label.round < correlator_.first_slice(0)) return nullptr;
+  const Round since = label.round - correlator_.first_slice(0);
+  const std::size_t slice = since % correlator_.integration_rounds;
+  if (slice == 0) {
+    filling_ = true;
+    current_.index = since / correlator_.integration_rounds;
+    current_.scan = label.scan;
+  }
+  if (!filling_) return nullptr;
 
-  const std::size_t slice = round - correlator_.first_slice(current_.index);
-  std::span<std::byte> rest = std::as_writable_bytes(std::span(current_.visibilities));
-  returned_ = true;
+  frame = frame.subspan(sizeof label);
+  std::span<std::byte> rest = results_;
+  filling_ = false;
   for (const Engine& engine : correlator_.engines) {
-    const std::size_t bytes = engine.channels * baselines_ * sizeof(Visibility);
+    const std::size_t bytes = engine.channels * channel_result_bytes(correlator_.inputs.size());
     const std::size_t begin = std::min(slice * engine.slice_bytes, bytes);
     const std::size_t end = std::min(begin + engine.slice_bytes, bytes);
     std::ranges::copy(frame.first(end - begin), rest.subspan(begin).begin());
-    returned_ &= end == bytes;
+    filling_ |= end < bytes;
     frame = frame.subspan(engine.slice_bytes);
     rest = rest.subspan(bytes);
   }
-  return returned_ ? &current_ : nullptr;
+  if (filling_) return nullptr;
+  unpack();
+  return &current_;
+}
+
+void Integrations::unpack() {
+  const std::size_t inputs = correlator_.inputs.size();
+  const std::size_t baselines = baseline_count(inputs);
+  for (std::size_t channel = 0; channel < correlator_.channels; ++channel) {
+    const std::byte* result = &results_[channel * channel_result_bytes(inputs)];
+    const std::size_t sums_bytes = baselines * sizeof(Visibility);
+    std::memcpy(static_cast<void*>(&current_.visibilities[channel * baselines]), result, sums_bytes);
+    std::memcpy(&current_.saturated[channel * inputs], result + sums_bytes, inputs * sizeof(std::uint32_t));
+  }
 }
 
 }  // namespace tidelock::radio

@@ -3,9 +3,8 @@
 #include <fmt/format.h>
 
 #include <cmath>
-#include <sstream>
 
-#include "core/error.hpp"
+#include "radio/correlator/lines.hpp"
 #include "radio/stages/phasor.hpp"
 
 namespace tidelock::radio {
@@ -26,19 +25,27 @@ Layout spiral_layout(std::size_t count, double radius_m) {
 
 Layout parse_layout(const std::string& text, const std::string& path) {
   Layout layout;
-  std::istringstream lines(text);
-  std::size_t number = 1;
-  for (std::string line; std::getline(lines, line); ++number) {
-    std::istringstream words(line.substr(0, line.find('#')));
-    Station station = {};
-    if (!(words >> station.name)) continue;
-    if (std::string more;
-        !(words >> station.position[0] >> station.position[1] >> station.position[2]) || words >> more) {
-      throw BadInput(fmt::format("{}:{}: write a name, then metres east, north and up", path, number));
-    }
-    layout.push_back(station);
-  }
+  for_each_line(text, path, [&](Words words) {
+    insist(words.size() == 4, "write a name, then metres east, north and up");
+    layout.push_back(
+        {words[0], {number_in<double>(words[1]), number_in<double>(words[2]), number_in<double>(words[3])}});
+  });
   return layout;
+}
+
+std::string input_name(const std::string& antenna, std::size_t polarisation, std::size_t polarisations) {
+  return polarisations == 1 ? antenna : antenna + (polarisation == 0 ? "_x" : "_y");
+}
+
+std::vector<std::size_t> inputs_named(const std::vector<std::string>& inputs, const std::string& name) {
+  std::vector<std::size_t> found;
+  for (std::size_t input = 0; input < inputs.size(); ++input) {
+    const std::string& own = inputs[input];
+    if (name == "all" || own == name || own == input_name(name, input % 2, 2)) found.push_back(input);
+  }
+  insist(!found.empty(),
+         fmt::format("there is no antenna '{}'; they are '{}' to '{}'", name, inputs.front(), inputs.back()));
+  return found;
 }
 
 }  // namespace tidelock::radio

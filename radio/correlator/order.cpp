@@ -1,77 +1,124 @@
 #include "radio/correlator/order.hpp"
 
-#include <fmt/format.h>
+#include <bit>
 
-#include <charconv>
-#include <set>
-#include <sstream>
+#include "radio/correlator/gains.hpp"
+#include "radio/correlator/layout.hpp"
 
 namespace tidelock::radio {
 namespace {
 
-[[noreturn]] void refuse(const std::string& problem) {
-  throw BadInput(fmt::format("{}; write one of\n{}", problem, kOrders));
+using Settings = std::map<std::string, std::string>;
+
+void expect(bool holds, const std::string& problem) {
+  insist(holds, fmt::format("{}; write one of\n{}", problem, kOrders));
 }
 
-template <class Number>
-void read_number(std::string_view text, Number& number) {
-  const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), number);
-  if (error != std::errc() || end != text.data() + text.size())
-    refuse(fmt::format("'{}' is not a number of the right kind", text));
-}
-
-// Returns the keys that were given.
-std::set<std::string> read_settings(std::istream& words, Correction& correction) {
-  const std::map<std::string, double*> values = {{"gain", &correction.gain},
-                                                 {"phase", &correction.phase_deg},
-                                                 {"delay", &correction.delay_s},
-                                                 {"rate", &correction.delay_rate}};
-  std::set<std::string> keys;
-  for (std::string word; words >> word;) {
+Settings read_settings(Words words, const std::vector<std::string>& keys) {
+  Settings settings;
+  for (const std::string& word : words) {
     const std::string key = word.substr(0, word.find('='));
-    if (key == word || (key != "from" && !values.contains(key)) || !keys.insert(key).second)
-      refuse(fmt::format("'{}' does not belong here", word));
-    const std::string_view value = std::string_view(word).substr(key.size() + 1);
-    key == "from" ? read_number(value, correction.from) : read_number(value, *values.at(key));
+    expect(key != word && std::ranges::count(keys, key) > 0 && !settings.contains(key),
+           fmt::format("'{}' does not belong here", word));
+    settings[key] = word.substr(key.size() + 1);
   }
-  return keys;
+  return settings;
 }
 
-void complete_correction(Order& order, const std::set<std::string>& keys, const Correlator& correlator) {
-  if (correlator.control.empty()) throw BadInput("the graph has no control feed; write it with `correlator --control`");
-  Correction& correction = order.correction;
-  correction.tag = Correction::kTag;
-  correction.input = order.antenna == "all" ? Correction::kAllInputs
-                                            : static_cast<std::uint16_t>(correlator.input_named(order.antenna));
-  if (keys.contains("gain")) correction.fields |= Correction::kGain;
-  if (keys.contains("phase")) correction.fields |= Correction::kPhase;
-  if (keys.contains("delay")) correction.fields |= Correction::kDelay;
-  if (keys.contains("rate") && !keys.contains("delay")) refuse("a rate needs the delay that it starts from");
-  if (keys.contains("rate") && !keys.contains("from")) refuse("a rate needs the round that it starts from");
-  if (correction.fields == 0) refuse("that corrects nothing");
-  if (!correction.in_range())
-    throw BadInput("keep gain within 0 to 1e6, phase within 360, delay within 1 and rate within 0.001");
+Round first_round(const Settings& settings) {
+  return settings.contains("from") ? number_in<Round>(settings.at("from")) : 0;
+}
+
+Order parse_absence(Words words, const Correlator& correlator) {
+  const bool back = words[0] == "back";
+  expect(words[1] != "all" && (back || words.size() == 2), fmt::format("'{}' takes one antenna", words[0]));
+  Order order = {.verb = back ? Order::Verb::back : Order::Verb::missing,
+                 .from = first_round(read_settings(words.subspan(2), {"from"}))};
+  for (const std::size_t input : inputs_named(correlator.input_names(), words[1])) {
+    order.inputs.push_back(correlator.inputs[input].name);
+  }
+  return order;
+}
+
+Order parse_correction(Words words, const Correlator& correlator) {
+  const Settings settings = read_settings(words.subspan(2), {"from", "gain", "phase", "delay", "rate", "channels"});
+  Correction correction = {.tag = Correction::kTag, .input = Correction::kAllInputs, .from = first_round(settings)};
+  const auto take = [&](const char* key, double& value, std::uint16_t field) {
+    if (!settings.contains(key)) return;
+    value = number_in<double>(settings.at(key));
+    correction.fields |= field;
+  };
+  take("gain", correction.gain, Correction::kGain);
+  take("phase", correction.phase_deg, Correction::kPhase);
+  take("delay", correction.delay_s, Correction::kDelay);
+  take("rate", correction.delay_rate, 0);
+  expect(!settings.contains("rate") || settings.contains("delay"), "a rate needs the delay that it starts from");
+  expect(!settings.contains("rate") || settings.contains("from"), "a rate needs the round that it starts from");
+  expect(!settings.contains("channels") || !settings.contains("delay"), "a delay is for all channels");
+  expect(correction.fields != 0, "that corrects nothing");
+  insist(correction.in_range(), "keep gain within 0 to 1e6, phase within 360, delay within 1 and rate within 0.001");
+  if (settings.contains("channels")) set_channels(correction, settings.at("channels"), correlator.channels);
+
+  Order order = {.from = correction.from, .effect = words[1] + " is corrected"};
+  if (words[1] == "all") {
+    order.frames = {std::bit_cast<ControlFrame>(correction)};
+    return order;
+  }
+  for (const std::size_t input : inputs_named(correlator.input_names(), words[1])) {
+    correction.input = static_cast<std::uint16_t>(input);
+    order.frames.push_back(std::bit_cast<ControlFrame>(correction));
+  }
+  return order;
+}
+
+Order parse_gains_order(Words words, const Correlator& correlator, const Order::ReadFile& read_file) {
+  const std::string& path = words[1];
+  Order order = {.from = first_round(read_settings(words.subspan(2), {"from"})), .effect = path + " holds"};
+  for (Correction& correction : parse_gains(read_file(path), path, correlator.input_names(), correlator.channels)) {
+    correction.from = order.from;
+    order.frames.push_back(std::bit_cast<ControlFrame>(correction));
+  }
+  insist(!order.frames.empty(), path + " has no gains");
+  return order;
+}
+
+Order parse_schedule_change(Words words, const Correlator& correlator) {
+  const bool now = words[1] == "now";
+  Order order = {.from = now ? 0 : correlator.clock().round_at(words[1]), .step = correlator.integration_rounds};
+  ScheduleChange change = {ScheduleChange::kTag, ScheduleChange::kCancel, {.from = order.from}};
+  if (words[0] == "cancel") {
+    expect(words.size() == 2, "'cancel' takes a time");
+    order.effect = "the schedule is cancelled";
+  } else {
+    change.kind = ScheduleChange::kAdd;
+    change.scan = parse_scan(order.from, words.subspan(2), correlator.observation);
+    order.effect = fmt::format("the scan is {}", field_name(change.scan));
+    order.scan = change.scan;
+  }
+  order.frames = {std::bit_cast<ControlFrame>(change)};
+  return order;
 }
 
 }  // namespace
 
-std::optional<Order> Order::parse(const std::string& line, const Correlator& correlator) {
-  std::istringstream words(line.substr(0, line.find('#')));
-  std::string verb;
-  if (!(words >> verb)) return std::nullopt;
-  Order order;
-  if (verb != "correct" && verb != "missing" && verb != "back") refuse(fmt::format("'{}' is no order", verb));
-  if (!(words >> order.antenna)) refuse("name an antenna");
-  const std::set<std::string> keys = read_settings(words, order.correction);
-  if (verb == "correct") {
-    complete_correction(order, keys, correlator);
-    return order;
-  }
-  order.verb = verb == "back" ? Verb::back : Verb::missing;
-  if (keys.size() != (order.verb == Verb::back ? keys.count("from") : 0))
-    refuse(fmt::format("'{}' takes no such settings", verb));
-  correlator.input_named(order.antenna);
-  return order;
+Order Order::parse(Words words, const Correlator& correlator, const ReadFile& read_file) {
+  const std::string& verb = words[0];
+  const bool is_absence = verb == "missing" || verb == "back";
+  expect(is_absence || verb == "correct" || verb == "gains" || verb == "scan" || verb == "cancel",
+         fmt::format("'{}' is no order", verb));
+  expect(words.size() >= 2, fmt::format("'{}' needs more", verb));
+  if (is_absence) return parse_absence(words, correlator);
+  insist(!correlator.control.empty(), "the graph has no control feed; write it with `correlator --control`");
+  if (verb == "correct") return parse_correction(words, correlator);
+  return verb == "gains" ? parse_gains_order(words, correlator, read_file) : parse_schedule_change(words, correlator);
+}
+
+std::string Order::confirmation(Round carrier, const Correlator& correlator) const {
+  const Round round = divide_up(std::max(from, carrier), step) * step;
+  std::string text = fmt::format("{} from round {}", effect, round);
+  if (from != 0 && from < carrier) text += fmt::format(", since round {} was logged already", from);
+  const std::string doubt = scan ? doubt_about(*scan, round, correlator.clock()) : "";
+  return doubt.empty() ? text : fmt::format("{}, but {}", text, doubt);
 }
 
 }  // namespace tidelock::radio

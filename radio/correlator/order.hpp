@@ -1,27 +1,38 @@
 // What an operator can type during an observation.
 #pragma once
 
-#include <optional>
+#include <functional>
 
 #include "radio/correlator/correlator.hpp"
-#include "radio/stages/correction.hpp"
+#include "radio/stages/control.hpp"
 
 namespace tidelock::radio {
 
 inline constexpr const char* kOrders =
     "  missing ANTENNA\n"
     "  back ANTENNA [from=ROUND]\n"
-    "  correct ANTENNA|all [from=ROUND] [gain=FACTOR] [phase=DEGREES] [delay=SECONDS [rate=SECONDS_A_SECOND]]";
+    "  correct ANTENNA|all [from=ROUND] [gain=FACTOR] [phase=DEGREES] [delay=SECONDS [rate=SECONDS_A_SECOND]]\n"
+    "  correct ANTENNA|all [from=ROUND] channels=FIRST[-LAST] [gain=FACTOR] [phase=DEGREES]\n"
+    "  gains FILE [from=ROUND]\n"
+    "  scan TIME|now FIELD RA DEC [calibrator]\n"
+    "  scan TIME|now idle\n"
+    "  cancel TIME|now";
 
 struct Order {
-  enum class Verb { missing, back, correct };
+  enum class Verb { missing, back, control };
+  using ReadFile = std::function<std::string(const std::string& path)>;
 
-  // Gives nothing for an empty line or a `#` comment. Throws BadInput.
-  static std::optional<Order> parse(const std::string& line, const Correlator& correlator);
+  static Order parse(Words words, const Correlator& correlator, const ReadFile& read_file);  // Throws BadInput.
+  // Once that round of the control feed has logged its last frame.
+  std::string confirmation(Round carrier, const Correlator& correlator) const;
 
-  Verb verb = Verb::correct;
-  std::string antenna;
-  Correction correction;  // Its `from` serves `back` too.
+  Verb verb = Verb::control;
+  Round from = 0;
+  std::vector<std::string> inputs;  // That are missing, or back.
+  std::vector<ControlFrame> frames;
+  std::string effect;  // Of those, in words.
+  Round step = 1;      // They take effect only in a round that is a multiple of this.
+  std::optional<Scan> scan;
 };
 
 }  // namespace tidelock::radio

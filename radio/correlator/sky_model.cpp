@@ -16,15 +16,19 @@ Direction beside(Direction centre, double east_deg, double north_deg) {
 }
 
 SkyModel default_sky(Direction centre) {
-  return {{beside(centre, 0.3, 0.2), 0.2}, {beside(centre, -0.9, 0.6), 0.1}, {beside(centre, 0.5, -1.1), 0.05}};
+  return {{{beside(centre, 0.3, 0.2), 0.2}, {beside(centre, -0.9, 0.6), 0.1}, {beside(centre, 0.5, -1.1), 0.05}}};
 }
 
 SkyModel parse_sky(const std::string& json, const std::string& path) {
   try {
     const nlohmann::json file = nlohmann::json::parse(json);
-    SkyModel sky;
+    SkyModel sky = {.beam_deg = file.value("beam_deg", 180.0)};
     for (const nlohmann::json& source : file.at("sources")) {
-      sky.push_back({{source.at("ra_deg"), source.at("dec_deg")}, source.at("flux")});
+      sky.sources.push_back({{source.at("ra_deg"), source.at("dec_deg")},
+                             source.at("flux"),
+                             source.value("q", 0.0),
+                             source.value("u", 0.0),
+                             source.value("v", 0.0)});
     }
     return sky;
   } catch (const nlohmann::json::exception& error) {
@@ -35,16 +39,21 @@ SkyModel parse_sky(const std::string& json, const std::string& path) {
 
 std::string to_json(const SkyModel& sky) {
   nlohmann::ordered_json sources = nlohmann::ordered_json::array();
-  for (const Source& source : sky) {
-    sources.push_back({{"ra_deg", source.place.ra_deg}, {"dec_deg", source.place.dec_deg}, {"flux", source.flux}});
+  for (const Source& source : sky.sources) {
+    sources.push_back({{"ra_deg", source.place.ra_deg},
+                       {"dec_deg", source.place.dec_deg},
+                       {"flux", source.flux},
+                       {"q", source.q},
+                       {"u", source.u},
+                       {"v", source.v}});
   }
-  return nlohmann::ordered_json{{"sources", sources}}.dump(2) + "\n";
+  return nlohmann::ordered_json{{"beam_deg", sky.beam_deg}, {"sources", sources}}.dump(2) + "\n";
 }
 
 std::vector<double> to_parameter(const SkyModel& sky) {
   std::vector<double> values;
-  for (const Source& source : sky)
-    values.insert(values.end(), {source.place.ra_deg, source.place.dec_deg, source.flux});
+  for (const Source& source : sky.sources)
+    values.insert(values.end(), {source.place.ra_deg, source.place.dec_deg, source.flux, source.q, source.u, source.v});
   return values;
 }
 

@@ -1,4 +1,5 @@
 // Point sources, and their file: {"sources": [{"ra_deg": 200.0, "dec_deg": -40.0, "flux": 0.2}]}.
+// A source may also have Stokes "q", "u" and "v", and the file a "beam_deg".
 #pragma once
 
 #include <string>
@@ -10,9 +11,16 @@ namespace tidelock::radio {
 
 struct Source {
   Direction place;
-  double flux = 0;  // 1 is as strong as a receiver's noise.
+  double flux = 0;  // Stokes I. 1 is as strong as a receiver's noise.
+  double q = 0;
+  double u = 0;
+  double v = 0;
 };
-using SkyModel = std::vector<Source>;
+
+struct SkyModel {
+  std::vector<Source> sources;
+  double beam_deg = 180;  // The antennas hear only what is this near to the centre of the scan.
+};
 
 // Degrees east and north of `centre`, as they appear on the sky.
 Direction beside(Direction centre, double east_deg, double north_deg);

@@ -2,11 +2,10 @@
 #include <fmt/format.h>
 
 #include <cstdio>
-#include <filesystem>
 
 #include "cli/command.hpp"
 #include "linux/graph/load_graph.hpp"
-#include "radio/ms/conversion.hpp"
+#include "radio/ms/exporter.hpp"
 #include "radio/ms/picture.hpp"
 
 namespace tidelock::cli {
@@ -15,34 +14,28 @@ namespace {
 struct SetOptions {
   std::string graph;
   std::string to;
-  Round from = 0;
-  std::size_t edge = 0;
+  std::string run;
+  std::optional<Round> from;
+  radio::Flagging flagging;
 };
 
 int write_set(const SetOptions& options) {
-  const auto correlator = radio::Correlator::in(load_graph(options.graph).graph);
-  if (std::filesystem::exists(options.to)) throw BadInput(options.to + " exists; remove it, or name another");
-  radio::Integrations integrations(correlator, options.from);
-  std::optional<radio::MeasurementSet> writer;
-  std::uint64_t written = 0;
-  std::vector<std::byte> frame(correlator.frame_bytes);
+  const Graph graph = load_graph(options.graph).graph;
+  radio::Exporter exporter(graph, options.run.empty() ? graph.name : options.run, options.to, options.flagging);
+  std::vector<std::byte> frame(exporter.correlator().frame_bytes);
   std::size_t got = 0;
-  while ((got = std::fread(frame.data(), 1, frame.size(), stdin)) == frame.size()) {
-    const radio::Integration* integration = integrations.add(frame);
-    if (integration == nullptr) continue;
-    if (!writer) writer.emplace(options.to, radio::describe(correlator));
-    writer->add(radio::rows_of(correlator, *integration, options.edge));
-    ++written;
+  for (bool first = true; (got = std::fread(frame.data(), 1, frame.size(), stdin)) == frame.size(); first = false) {
+    exporter.add(frame);
+    if (first && options.from && *options.from != exporter.first_round()) {
+      throw BadInput(fmt::format("the input begins with round {}; leave out --from", exporter.first_round()));
+    }
   }
   if (std::ferror(stdin) != 0) throw Failure("cannot read standard input");
-  if (got != 0)
-    throw BadInput(fmt::format("the input ends inside a frame; is it output '{}' of this graph?", correlator.output));
-  if (written == 0) {
-    throw BadInput(fmt::format("the input holds no whole integration; the first is complete by round {}",
-                               correlator.first_slice(1)));
+  if (got != 0) {
+    throw BadInput(
+        fmt::format("the input ends inside a frame; is it output '{}' of this graph?", exporter.correlator().output));
   }
-  fmt::print(stderr, "{}: {} integrations of {} inputs in {} channels\n", options.to, written, correlator.inputs.size(),
-             correlator.channels);
+  for (const std::string& line : exporter.finish()) fmt::print(stderr, "{}\n", line);
   return 0;
 }
 
@@ -50,8 +43,13 @@ Action define_ms(CLI::App& app) {
   const auto options = std::make_shared<SetOptions>();
   app.add_option("graph", options->graph, "The correlator's graph file")->required();
   app.add_option("--to", options->to, "The Measurement Set to make")->required();
-  app.add_option("--from", options->from, "The round that standard input begins with")->check(is_round());
-  app.add_option("--flag-edges", options->edge, "Flag this many channels at each end of the band");
+  app.add_option("--run", options->run, "The run's name, to record; by default, the graph's");
+  app.add_option("--from", options->from, "Refuse an input that begins with any other round")->check(is_round());
+  app.add_option("--flag-edges", options->flagging.edge_channels, "Flag this many channels at each end of the band");
+  app.add_option("--max-saturated", options->flagging.max_saturated,
+                 "Flag an input's channel in an integration if more than this share of it was saturated")
+      ->capture_default_str()
+      ->check(CLI::Range(0.0, 1.0));
   return [options] { return write_set(*options); };
 }
 

@@ -1,5 +1,6 @@
 #include "radio/ms/conversion.hpp"
 
+#include <algorithm>
 #include <cmath>
 
 #include "radio/stages/phasor.hpp"
@@ -11,42 +12,63 @@ double mjd_seconds(const Observation& observation, double seconds) {
   return 40587.0 * 86400 + static_cast<double>(observation.start) + seconds;
 }
 
-// The site, on the WGS 84 ellipsoid.
-Vector site_position(const Observation& observation) {
-  constexpr double kEquatorialRadius = 6378137;
-  constexpr double kEccentricitySquared = 6.69437999014e-3;
-  const double sine = phasor_of_degrees(observation.latitude_deg).im;
-  Vector position =
-      observation.earth_fixed({0, 0, kEquatorialRadius / std::sqrt(1 - kEccentricitySquared * sine * sine)});
-  position[2] *= 1 - kEccentricitySquared;
-  return position;
+Vector offset_of(const Correlator& correlator, std::size_t antenna) {
+  return correlator.observation.earth_fixed(correlator.inputs[antenna * correlator.polarisations].position);
 }
 
-void add_channels(const Correlator& correlator, const Integration& integration, std::size_t edge,
+// [channels][inputs]
+std::vector<bool> find_flags(const Correlator& correlator, const Integration& integration, const Flagging& flagging) {
+  const std::size_t inputs = correlator.inputs.size();
+  std::vector<bool> flags;
+  for (std::size_t channel = 0; channel < correlator.channels; ++channel) {
+    const bool at_edge = std::min(channel, correlator.channels - 1 - channel) < flagging.edge_channels;
+    for (std::size_t input = 0; input < inputs; ++input) {
+      flags.push_back(at_edge || flagging.is_too_saturated(integration, channel, input, inputs));
+    }
+  }
+  return flags;
+}
+
+// Product PQ is conj(P of the first antenna) times Q of the second. journal/the-sign-of-stokes-v.md says why.
+void add_products(const Correlator& correlator, const Integration& integration, const std::vector<bool>& flags,
                   MeasurementSet::Row& row) {
   constexpr double kNominalPower = 2 * kNominalRms * kNominalRms;
   const auto spectra = static_cast<double>(correlator.integration_rounds * kSpectraPerRound);
-  const std::size_t baselines = baseline_count(correlator.inputs.size());
+  const std::size_t inputs = correlator.inputs.size();
+  const std::size_t feeds = correlator.polarisations;
   for (std::size_t channel = 0; channel < correlator.channels; ++channel) {
-    const Visibility& sum = integration.visibilities[channel * baselines + baseline_index(row.first, row.second)];
-    row.data.push_back(std::complex(sum.re, sum.im) / static_cast<float>(kNominalPower * std::max(sum.weight, 1U)));
-    const bool at_edge = std::min(channel, correlator.channels - 1 - channel) < edge;
-    row.weights.push_back(at_edge ? 0 : static_cast<float>(sum.weight / spectra));
+    for (std::size_t product = 0; product < feeds * feeds; ++product) {
+      const std::size_t p = row.first * feeds + product / feeds;
+      const std::size_t q = row.second * feeds + product % feeds;
+      const Visibility& sum =
+          integration.visibilities[channel * baseline_count(inputs) + baseline_index(std::min(p, q), std::max(p, q))];
+      row.data.push_back(std::complex(sum.re, p <= q ? sum.im : -sum.im) /
+                         static_cast<float>(kNominalPower * std::max(sum.weight, 1U)));
+      const bool flagged = flags[channel * inputs + p] || flags[channel * inputs + q];
+      row.weights.push_back(flagged ? 0 : static_cast<float>(sum.weight / spectra));
+    }
   }
 }
 
 }  // namespace
 
+bool Flagging::is_too_saturated(const Integration& integration, std::size_t channel, std::size_t input,
+                                std::size_t inputs) const {
+  const double good = integration.visibilities[channel * baseline_count(inputs) + baseline_index(input, input)].weight;
+  const double saturated = integration.saturated[channel * inputs + input];
+  return saturated > max_saturated * (good + saturated);
+}
+
 MeasurementSet::Description describe(const Correlator& correlator) {
-  const Observation& observation = correlator.observation;
-  MeasurementSet::Description description = {.channel_width_hz = correlator.channel_width_hz(),
-                                             .ra_rad = observation.centre.ra_deg * kPi / 180,
-                                             .dec_rad = observation.centre.dec_deg * kPi / 180,
-                                             .start = mjd_seconds(observation, 0)};
-  const Vector site = site_position(observation);
-  for (const Input& input : correlator.inputs) {
-    const Vector offset = observation.earth_fixed(input.position);
-    description.antennas.push_back(input.name);
+  MeasurementSet::Description description = {.mount = correlator.mount,
+                                             .polarisations = static_cast<int>(correlator.polarisations),
+                                             .channel_width_hz = correlator.channel_width_hz(),
+                                             .start = mjd_seconds(correlator.observation, 0)};
+  for (char& letter : description.mount) letter = static_cast<char>(std::toupper(letter));
+  const Vector site = correlator.observation.site();
+  for (std::size_t antenna = 0; antenna < correlator.antennas(); ++antenna) {
+    const Vector offset = offset_of(correlator, antenna);
+    description.antennas.push_back(correlator.antenna_name(antenna));
     description.positions.push_back({site[0] + offset[0], site[1] + offset[1], site[2] + offset[2]});
   }
   for (std::size_t channel = 0; channel < correlator.channels; ++channel) {
@@ -55,29 +77,34 @@ MeasurementSet::Description describe(const Correlator& correlator) {
   return description;
 }
 
-std::vector<MeasurementSet::Row> rows_of(const Correlator& correlator, const Integration& integration,
-                                         std::size_t edge) {
+MeasurementSet::Moment to_moment(const Correlator& correlator, const Integration& integration,
+                                 const Flagging& flagging) {
   const Observation& observation = correlator.observation;
+  const Scan& scan = integration.scan;
   const double seconds = correlator.middle_seconds(integration.index);
+  MeasurementSet::Moment moment = {
+      .time = mjd_seconds(observation, seconds),
+      .interval = static_cast<double>(correlator.integration_rounds) * correlator.round_seconds(),
+      .scan = static_cast<int>(scan.number),
+      .is_calibrator = scan.intent == Intent::calibrator,
+      .field = std::string(field_name(scan)),
+      .ra_rad = scan.centre.ra_deg * kPi / 180,
+      .dec_rad = scan.centre.dec_deg * kPi / 180};
+  const Earth earth(observation, observation.site(), seconds);
   std::vector<Vector> uvw;
-  for (const Input& input : correlator.inputs) {
-    uvw.push_back(observation.uvw(observation.earth_fixed(input.position), observation.centre, seconds));
+  for (std::size_t antenna = 0; antenna < correlator.antennas(); ++antenna) {
+    uvw.push_back(earth.uvw(offset_of(correlator, antenna), scan.centre));
   }
-
-  std::vector<MeasurementSet::Row> rows;
+  const std::vector<bool> flags = find_flags(correlator, integration, flagging);
   for (int first = 0; first < std::ssize(uvw); ++first) {
     for (int second = first; second < std::ssize(uvw); ++second) {
       const Vector& from = uvw[first];
       const Vector& to = uvw[second];
-      rows.push_back({.first = first,
-                      .second = second,
-                      .time = mjd_seconds(observation, seconds),
-                      .interval = static_cast<double>(correlator.integration_rounds) * correlator.round_seconds(),
-                      .uvw = {to[0] - from[0], to[1] - from[1], to[2] - from[2]}});
-      add_channels(correlator, integration, edge, rows.back());
+      moment.rows.push_back({first, second, {to[0] - from[0], to[1] - from[1], to[2] - from[2]}});
+      add_products(correlator, integration, flags, moment.rows.back());
     }
   }
-  return rows;
+  return moment;
 }
 
 }  // namespace tidelock::radio

@@ -6,12 +6,21 @@
 
 namespace tidelock::radio {
 
+struct Flagging {
+  std::size_t edge_channels = 0;  // At each end of the band.
+  // Saturated spectra are in no sum, but leaving out the largest values makes the rest too small. An input's channel
+  // is flagged for a whole integration if more than this share of it was saturated.
+  double max_saturated = 0.001;
+
+  bool is_too_saturated(const Integration& integration, std::size_t channel, std::size_t input,
+                        std::size_t inputs) const;
+};
+
 MeasurementSet::Description describe(const Correlator& correlator);
 
-// A row for each baseline. The data is the mean product, where 1 is the power of a receiver at its
-// nominal level. A weight is the share of the integration that was not flagged, or 0 in `edge` channels at each end of
-// the band.
-std::vector<MeasurementSet::Row> rows_of(const Correlator& correlator, const Integration& integration,
-                                         std::size_t edge);
+// A row for each pair of antennas. The data is the mean product, where 1 is the power of a receiver at its nominal
+// level. A weight is the share of the integration that was good, or 0 where it is flagged.
+MeasurementSet::Moment to_moment(const Correlator& correlator, const Integration& integration,
+                                 const Flagging& flagging);
 
 }  // namespace tidelock::radio

@@ -7,8 +7,8 @@
 #include <casacore/tables/DataMan/TiledColumnStMan.h>
 #include <casacore/tables/Tables/SetupNewTab.h>
 
+#include <algorithm>
 #include <cmath>
-#include <numeric>
 
 namespace tidelock::radio {
 namespace {
@@ -21,19 +21,21 @@ using Description = MeasurementSet::Description;
 
 Vector<double> to_vector(const std::array<double, 3>& values) { return {values[0], values[1], values[2]}; }
 
-std::unique_ptr<MS> create(const std::string& path, ssize_t channels) {
+std::unique_ptr<MS> create(const std::string& path, ssize_t products, ssize_t channels) {
   casacore::TableDesc columns = MS::requiredTableDesc();
-  const IPosition shape{1, channels};
+  const IPosition shape{products, channels};
   MS::addColumnToDesc(columns, MS::DATA, shape, casacore::ColumnDesc::FixedShape);
   MS::addColumnToDesc(columns, MS::WEIGHT_SPECTRUM, shape, casacore::ColumnDesc::FixedShape);
   columns.rwColumnDesc("FLAG").setShape(shape);
 
   casacore::SetupNewTable setup(path, columns, casacore::Table::NewNoReplace);
   for (const std::string column : {"DATA", "WEIGHT_SPECTRUM", "FLAG"}) {
-    setup.bindColumn(column, casacore::TiledColumnStMan("Tiled" + column, IPosition{1, channels, 32768 / channels}));
+    setup.bindColumn(column,
+                     casacore::TiledColumnStMan("Tiled" + column, IPosition{products, channels, 32768 / channels}));
   }
   auto set = std::make_unique<MS>(setup);
   set->createDefaultSubtables(casacore::Table::New);
+  casacore::MSMainColumns(*set).setUVWRef(casacore::Muvw::J2000);
   return set;
 }
 
@@ -44,13 +46,18 @@ void describe_antennas(MS& set, const Description& description) {
     antennas.name().put(row, description.antennas[row]);
     antennas.station().put(row, description.antennas[row]);
     antennas.type().put(row, "GROUND-BASED");
-    antennas.mount().put(row, "ALT-AZ");
+    antennas.mount().put(row, description.mount);
     antennas.position().put(row, to_vector(description.positions[row]));
     antennas.dishDiameter().put(row, 1);
   }
 }
 
 void describe_feeds(MS& set, const Description& description) {
+  const int count = description.polarisations;
+  Vector<casacore::String> names{"X", "Y"};
+  Vector<double> angles{0.0, M_PI / 2};
+  names.resize(count, true);
+  angles.resize(count, true);
   set.feed().addRow(description.antennas.size(), true);
   casacore::MSFeedColumns feeds(set.feed());
   for (std::size_t row = 0; row < description.antennas.size(); ++row) {
@@ -58,11 +65,11 @@ void describe_feeds(MS& set, const Description& description) {
     feeds.spectralWindowId().put(row, -1);
     feeds.beamId().put(row, -1);
     feeds.time().put(row, description.start);
-    feeds.numReceptors().put(row, 1);
-    feeds.polarizationType().put(row, Vector<casacore::String>(1, "X"));
-    feeds.polResponse().put(row, Matrix<casacore::Complex>(1, 1, 1.0F));
-    feeds.beamOffset().put(row, Matrix<double>(2, 1, 0.0));
-    feeds.receptorAngle().put(row, Vector<double>(1, 0.0));
+    feeds.numReceptors().put(row, count);
+    feeds.polarizationType().put(row, names);
+    feeds.polResponse().put(row, Matrix<casacore::Complex>::identity(count));
+    feeds.beamOffset().put(row, Matrix<double>(2, count, 0.0));
+    feeds.receptorAngle().put(row, angles);
   }
 }
 
@@ -83,81 +90,133 @@ void describe_band(MS& set, const Description& description) {
   set.dataDescription().addRow(1, true);
 }
 
-// An input has one polarisation, and the graph does not say which. For an unpolarised sky, any is Stokes I.
-void describe_polarisation(MS& set) {
+// With one polarisation the graph does not say which it is. For an unpolarised sky, any is Stokes I.
+void describe_polarisations(MS& set, int count) {
+  const int products = count * count;
+  Vector<int> types(products);
+  Matrix<int> feeds(2, products);
+  for (int product = 0; product < products; ++product) {
+    types(product) = count == 1 ? casacore::Stokes::I : casacore::Stokes::XX + product;
+    feeds(0, product) = product / count;
+    feeds(1, product) = product % count;
+  }
   set.polarization().addRow(1, true);
   casacore::MSPolarizationColumns polarisation(set.polarization());
-  polarisation.numCorr().put(0, 1);
-  polarisation.corrType().put(0, Vector<int>(1, casacore::Stokes::I));
-  polarisation.corrProduct().put(0, Matrix<int>(2, 1, 0));
+  polarisation.numCorr().put(0, products);
+  polarisation.corrType().put(0, types);
+  polarisation.corrProduct().put(0, feeds);
 }
 
-void describe_field(MS& set, const Description& description) {
-  Matrix<double> centre(2, 1);
-  centre(0, 0) = description.ra_rad;
-  centre(1, 0) = description.dec_rad;
-  set.field().addRow(1, true);
-  casacore::MSFieldColumns field(set.field());
-  field.name().put(0, "centre");
-  field.time().put(0, description.start);
-  field.sourceId().put(0, -1);
-  field.phaseDir().put(0, centre);
-  field.delayDir().put(0, centre);
-  field.referenceDir().put(0, centre);
+// State 0 is a target's, and 1 a calibrator's.
+void describe_states(MS& set) {
+  set.state().addRow(2, true);
+  casacore::MSStateColumns states(set.state());
+  states.obsMode().put(0, "OBSERVE_TARGET#ON_SOURCE");
+  states.obsMode().put(1, "CALIBRATE_PHASE#ON_SOURCE,CALIBRATE_AMPLI#ON_SOURCE,CALIBRATE_BANDPASS#ON_SOURCE");
+  states.sig().fillColumn(true);
 }
 
-void put_coordinates(casacore::MSMainColumns& columns, casacore::rownr_t at, const MeasurementSet::Row& row) {
+void put_coordinates(casacore::MSMainColumns& columns, casacore::rownr_t at, const MeasurementSet::Moment& moment,
+                     const MeasurementSet::Row& row) {
   columns.antenna1().put(at, row.first);
   columns.antenna2().put(at, row.second);
   columns.uvw().put(at, to_vector(row.uvw));
-  columns.time().put(at, row.time);
-  columns.timeCentroid().put(at, row.time);
-  columns.interval().put(at, row.interval);
-  columns.scanNumber().put(at, 1);
-  columns.stateId().put(at, -1);
+  columns.time().put(at, moment.time);
+  columns.timeCentroid().put(at, moment.time);
+  columns.interval().put(at, moment.interval);
+  columns.scanNumber().put(at, moment.scan);
+  columns.stateId().put(at, moment.is_calibrator ? 1 : 0);
   columns.processorId().put(at, -1);
 }
 
-void put_data(casacore::MSMainColumns& columns, casacore::rownr_t at, const MeasurementSet::Row& row) {
-  const IPosition shape{1, static_cast<ssize_t>(row.data.size())};
+// Returns the largest mean weight of any product.
+float put_data(casacore::MSMainColumns& columns, casacore::rownr_t at, const MeasurementSet::Row& row,
+               ssize_t products) {
+  const IPosition shape{products, static_cast<ssize_t>(row.data.size()) / products};
   const casacore::Array<float> weights(shape, row.weights.data());
-  const float weight = std::reduce(row.weights.begin(), row.weights.end()) / static_cast<float>(row.weights.size());
+  Vector<float> means(products, 0.0F);
+  Vector<float> sigmas(products, 1.0F);
+  for (ssize_t product = 0; product < products; ++product) {
+    for (std::size_t i = product; i < row.weights.size(); i += products) means(product) += row.weights[i];
+    means(product) /= static_cast<float>(shape[1]);
+    if (means(product) > 0) sigmas(product) = 1 / std::sqrt(means(product));
+  }
+  const float best = *std::max_element(means.begin(), means.end());
   columns.data().put(at, casacore::Array<casacore::Complex>(shape, row.data.data()));
   columns.weightSpectrum().put(at, weights);
   columns.flag().put(at, weights == 0.0F);
-  columns.flagRow().put(at, weight == 0);
-  columns.exposure().put(at, row.interval * weight);
-  columns.weight().put(at, Vector<float>(1, weight));
-  columns.sigma().put(at, Vector<float>(1, weight == 0 ? 1 : 1 / std::sqrt(weight)));
+  columns.flagRow().put(at, best == 0);
+  columns.weight().put(at, means);
+  columns.sigma().put(at, sigmas);
+  return best;
 }
 
 }  // namespace
 
 MeasurementSet::MeasurementSet(const std::string& path, const Description& description)
-    : set_(create(path, static_cast<ssize_t>(description.channels_hz.size()))) {
+    : products_(description.polarisations * description.polarisations) {
+  set_ = create(path, products_, static_cast<ssize_t>(description.channels_hz.size()));
   describe_antennas(*set_, description);
   describe_feeds(*set_, description);
   describe_band(*set_, description);
-  describe_polarisation(*set_);
-  describe_field(*set_, description);
+  describe_polarisations(*set_, description.polarisations);
+  describe_states(*set_);
   set_->observation().addRow(1, true);
   casacore::MSObservationColumns(set_->observation()).telescopeName().put(0, "Tidelock");
 }
 
 MeasurementSet::~MeasurementSet() = default;
 
-void MeasurementSet::add(const std::vector<Row>& rows) {
+int MeasurementSet::field_of(const Moment& moment) {
+  const auto [entry, is_new] = fields_.try_emplace({moment.field, moment.ra_rad, moment.dec_rad}, fields_.size());
+  const int row = entry->second;
+  if (!is_new) return row;
+  Matrix<double> centre(2, 1);
+  centre(0, 0) = moment.ra_rad;
+  centre(1, 0) = moment.dec_rad;
+  set_->field().addRow(1, true);
+  casacore::MSFieldColumns field(set_->field());
+  field.name().put(row, moment.field);
+  field.code().put(row, moment.is_calibrator ? "C" : "T");
+  field.time().put(row, moment.time);
+  field.sourceId().put(row, -1);
+  field.phaseDir().put(row, centre);
+  field.delayDir().put(row, centre);
+  field.referenceDir().put(row, centre);
+  return row;
+}
+
+void MeasurementSet::add(const Moment& moment) {
+  const int field = field_of(moment);
   casacore::rownr_t at = set_->nrow();
-  set_->addRow(rows.size(), true);
+  set_->addRow(moment.rows.size(), true);
   casacore::MSMainColumns columns(*set_);
-  for (const Row& row : rows) {
-    put_coordinates(columns, at, row);
-    put_data(columns, at++, row);
+  for (const Row& row : moment.rows) {
+    put_coordinates(columns, at, moment, row);
+    columns.fieldId().put(at, field);
+    columns.exposure().put(at, moment.interval * put_data(columns, at, row, products_));
+    ++at;
   }
-  const Row& last = rows.back();
-  const Vector<double> range{columns.time()(0) - last.interval / 2, last.time + last.interval / 2};
+  const Vector<double> range{columns.time()(0) - moment.interval / 2, moment.time + moment.interval / 2};
   casacore::MSObservationColumns(set_->observation()).timeRange().put(0, range);
+}
+
+void MeasurementSet::note(const std::map<std::string, std::string>& keywords) {
+  for (const auto& [name, value] : keywords)
+    set_->rwKeywordSet().define(casacore::String(name), casacore::String(value));
   set_->flush();
+}
+
+void MeasurementSet::add_history(const std::string& message) {
+  const casacore::rownr_t row = set_->history().nrow();
+  set_->history().addRow(1, true);
+  casacore::MSHistoryColumns history(set_->history());
+  history.time().put(row, casacore::MSObservationColumns(set_->observation()).timeRange()(0)(IPosition{1}));
+  history.message().put(row, message);
+  history.priority().put(row, "INFO");
+  history.application().put(row, "tidelock ms");
+  history.appParams().put(row, Vector<casacore::String>(1));
+  history.cliCommand().put(row, Vector<casacore::String>(1));
 }
 
 }  // namespace tidelock::radio

@@ -5,8 +5,10 @@
 
 #include <array>
 #include <complex>
+#include <map>
 #include <memory>
 #include <string>
+#include <tuple>
 #include <vector>
 
 namespace casacore {
@@ -15,37 +17,53 @@ class MeasurementSet;
 
 namespace tidelock::radio {
 
-// One field, one band and one polarisation. Times are seconds from the start of the modified Julian date 0.
+// One band. Times are seconds from the start of the modified Julian date 0, in UTC.
 class MeasurementSet {
  public:
   struct Description {
     std::vector<std::string> antennas;
-    std::vector<std::array<double, 3>> positions;  // Metres from the Earth's centre.
+    std::vector<std::array<double, 3>> positions;  // In the ITRF, in metres.
+    std::string mount;
+    int polarisations = 1;  // One is written as Stokes I, and two as XX, XY, YX and YY.
     std::vector<double> channels_hz;
     double channel_width_hz = 0;
-    double ra_rad = 0;
-    double dec_rad = 0;
     double start = 0;
   };
 
   struct Row {
     int first = 0;
     int second = 0;
+    std::array<double, 3> uvw = {};         // J2000.
+    std::vector<std::complex<float>> data;  // [channels][products]
+    std::vector<float> weights;             // Likewise; 0 flags it.
+  };
+
+  // The rows of one integration.
+  struct Moment {
     double time = 0;
     double interval = 0;
-    std::array<double, 3> uvw = {};
-    std::vector<std::complex<float>> data;  // By channel.
-    std::vector<float> weights;             // By channel; 0 flags it.
+    int scan = 0;
+    bool is_calibrator = false;
+    std::string field;
+    double ra_rad = 0;  // J2000.
+    double dec_rad = 0;
+    std::vector<Row> rows;
   };
 
   MeasurementSet(const std::string& path, const Description& description);  // The path must not exist.
   ~MeasurementSet();
 
-  // In order of time. They are written out before this returns.
-  void add(const std::vector<Row>& rows);
+  void add(const Moment& moment);  // In order of time.
+  // As keywords of the main table, in place of any of the same names. All is written out before this returns.
+  void note(const std::map<std::string, std::string>& keywords);
+  void add_history(const std::string& message);
 
  private:
+  int field_of(const Moment& moment);
+
   std::unique_ptr<casacore::MeasurementSet> set_;
+  ssize_t products_;
+  std::map<std::tuple<std::string, double, double>, int> fields_;
 };
 
 }  // namespace tidelock::radio

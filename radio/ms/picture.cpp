@@ -45,7 +45,7 @@ Image read_fits(const std::string& path, const SkyModel& expected) {
   std::array<char, FLEN_VALUE> projection = {};
   fits_read_img_coord(file, &centre.ra_deg, &centre.dec_deg, &origin.x, &origin.y, &step.x, &step.y, &rotation,
                       projection.data(), &status);
-  for (const Source& source : expected) {
+  for (const Source& source : expected.sources) {
     Point at;
     fits_world_to_pix(source.place.ra_deg, source.place.dec_deg, centre.ra_deg, centre.dec_deg, origin.x, origin.y,
                       step.x, step.y, rotation, projection.data(), &at.x, &at.y, &status);

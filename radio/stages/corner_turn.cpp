@@ -1,7 +1,8 @@
 // corner_turn: from all channels of a few inputs on each link, to a few channels of all inputs.
 //
 //   inputs  Cell[channels][some inputs]
-//   ports   Cell[some channels][all inputs]: each takes the next channels, as many as its frame holds
+//   ports   Cell[some channels][all inputs]: each takes the next channels, as many as its frame holds.
+//           After the last channel comes the first again, so that several nodes can have the same.
 //   params  `channels`
 #include <algorithm>
 #include <numeric>
@@ -14,13 +15,14 @@ namespace {
 
 class CornerTurn : public Stage {
  public:
-  explicit CornerTurn(const Setup& setup) : inputs_(count_inputs(setup)) {
+  explicit CornerTurn(const Setup& setup) : channels_(setup.get("channels")), inputs_(count_inputs(setup)) {
     for (const std::size_t bytes : setup.input_bytes) widths_.push_back(bytes / sizeof(Cell) / setup.get("channels"));
   }
 
   void step(const Step& step) override {
     std::size_t channel = 0;
     for (const PortFrame& port : step.ports) {
+      channel %= channels_;
       Cell* to = port.as<Cell>().data();
       for (const std::size_t end = channel + port.size / sizeof(Cell) / inputs_; channel < end; ++channel) {
         for (std::size_t link = 0; link < widths_.size(); ++link) {
@@ -37,6 +39,7 @@ class CornerTurn : public Stage {
   }
 
  private:
+  std::size_t channels_;
   std::size_t inputs_;
   std::vector<std::size_t> widths_;
 };
@@ -45,15 +48,18 @@ std::size_t total(const std::vector<std::size_t>& bytes) { return std::reduce(by
 
 void check(const Setup& setup) {
   const std::size_t channel_bytes = count_inputs(setup) * sizeof(Cell);
+  std::size_t taken = 0;
   for (const std::size_t bytes : setup.port_bytes) {
     require(bytes % channel_bytes == 0,
             "give each port whole channels, of " + std::to_string(channel_bytes) + " bytes each");
+    taken = taken % total(setup.input_bytes) + bytes;
+    if (taken > total(setup.input_bytes)) break;
   }
-  require(total(setup.port_bytes) == total(setup.input_bytes),
+  require(taken == total(setup.input_bytes),
           "make its ports' frames add up to its inputs', " + std::to_string(total(setup.input_bytes)) + " bytes");
 }
 
-Cost cost(const Setup& setup) { return {.round_ns = 0.1 * static_cast<double>(total(setup.input_bytes))}; }
+Cost cost(const Setup& setup) { return {.round_ns = 0.1 * static_cast<double>(total(setup.port_bytes))}; }
 
 }  // namespace
 

@@ -11,7 +11,23 @@ bool Correction::in_range() const {
          std::abs(delay_rate) <= 1e-3;
 }
 
-Calibration::Calibration(std::uint16_t input, const Correction& initial) : input_(input), current_(initial) {}
+void Calibration::apply(const Correction& correction) {
+  if ((correction.fields & Correction::kChannels) != 0) {
+    bandpass_.resize(channels_);
+    const Phasor gain = Phasor{correction.gain, 0} * phasor_of_degrees(correction.phase_deg);
+    for (std::size_t channel = correction.first_channel; channel < channels_ && channel <= correction.last_channel;) {
+      bandpass_[channel++] = gain;
+    }
+    return;
+  }
+  if ((correction.fields & Correction::kGain) != 0) current_.gain = correction.gain;
+  if ((correction.fields & Correction::kPhase) != 0) current_.phase_deg = correction.phase_deg;
+  if ((correction.fields & Correction::kDelay) != 0) {
+    current_.from = correction.from;
+    current_.delay_s = correction.delay_s;
+    current_.delay_rate = correction.delay_rate;
+  }
+}
 
 void Calibration::receive(const Correction& correction) {
   if (correction.tag != Correction::kTag || !correction.in_range()) return;
@@ -22,15 +38,7 @@ void Calibration::receive(const Correction& correction) {
 
 const Correction& Calibration::at(Round round) {
   auto next = pending_.begin();
-  for (; next != pending_.end() && next->from <= round; ++next) {
-    if ((next->fields & Correction::kGain) != 0) current_.gain = next->gain;
-    if ((next->fields & Correction::kPhase) != 0) current_.phase_deg = next->phase_deg;
-    if ((next->fields & Correction::kDelay) != 0) {
-      current_.from = next->from;
-      current_.delay_s = next->delay_s;
-      current_.delay_rate = next->delay_rate;
-    }
-  }
+  for (; next != pending_.end() && next->from <= round; ++next) apply(*next);
   pending_.erase(pending_.begin(), next);
   return current_;
 }

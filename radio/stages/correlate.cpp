@@ -1,10 +1,10 @@
 // correlate: multiplies every input with every other, in some channels, and integrates.
 //
 //   inputs  Cell[channels][some inputs]
-//   ports   Visibility[], the same on each
-//   params  `channels`; `integration`, in rounds; `lag`, the sum of the links' delays since the antennas
+//   ports   a slice of the last integration, the same on each
+//   params  `channels`; `integration`, in rounds; `lag`
 //
-// A link carries one frame of one size in every round, so an integration, Visibility[channels][baselines], leaves in
+// A link carries one frame of one size in every round, so an integration, a result for each channel, leaves in
 // slices while the next one is being summed. Integration n starts to leave in round lag + (n + 1) * integration.
 // Whatever room is left over is zeros.
 #include <algorithm>
@@ -21,12 +21,12 @@ class Correlate : public Stage {
   explicit Correlate(const Setup& setup)
       : lag_(setup.get("lag")),
         integration_(setup.get("integration")),
-        baselines_(baseline_count(count_inputs(setup))),
-        channels_(setup.get("channels"), Integrator(count_inputs(setup))) {}
+        inputs_(count_inputs(setup)),
+        channels_(setup.get("channels"), Integrator(inputs_)) {}
 
   void step(const Step& step) override {
     const Round round = step.round - std::min(step.round, lag_);
-    for (const PortFrame& port : step.ports) write_slice(round % integration_, port.as<Visibility>());
+    for (const PortFrame& port : step.ports) write_slice(round % integration_, port.as<std::byte>());
     if (step.round < lag_) return;
 
     collect(step.inputs, round % kBatchRounds);
@@ -57,34 +57,35 @@ class Correlate : public Stage {
   }
 
   void finish() {
-    leaving_.resize(channels_.size() * baselines_);
-    for (std::size_t channel = 0; channel < channels_.size(); ++channel) {
-      channels_[channel].finish(std::span(leaving_).subspan(channel * baselines_, baselines_));
+    leaving_.resize(channels_.size() * channel_result_bytes(inputs_));
+    std::byte* result = leaving_.data();
+    for (Integrator& channel : channels_) {
+      const std::span baselines(reinterpret_cast<Visibility*>(result), baseline_count(inputs_));
+      channel.finish(baselines, {reinterpret_cast<std::uint32_t*>(result + baselines.size_bytes()), inputs_});
+      result += channel_result_bytes(inputs_);
     }
   }
 
-  void write_slice(std::size_t index, std::span<Visibility> slice) const {
+  void write_slice(std::size_t index, std::span<std::byte> slice) const {
     const std::size_t begin = std::min(index * slice.size(), leaving_.size());
     const std::size_t count = std::min(slice.size(), leaving_.size() - begin);
-    std::fill(std::copy_n(leaving_.data() + begin, count, slice.begin()), slice.end(), Visibility{});
+    std::fill(std::copy_n(leaving_.data() + begin, count, slice.begin()), slice.end(), std::byte{});
   }
 
   const Round lag_;
   const Round integration_;
-  const std::size_t baselines_;
+  const std::size_t inputs_;
   std::vector<Integrator> channels_;
-  std::vector<Visibility> leaving_;
+  std::vector<std::byte> leaving_;
 };
 
 void check(const Setup& setup) {
   const std::size_t inputs = count_inputs(setup);
   require(inputs <= kMaxInputs, "give it at most " + std::to_string(kMaxInputs) + " antennas");
   require(setup.get("integration") % kBatchRounds == 0, "make integration a multiple of 8 rounds");
-  const std::size_t least =
-      divide_up(setup.get("channels") * baseline_count(inputs), setup.get("integration")) * sizeof(Visibility);
+  const std::size_t least = slice_bytes(setup.get("channels"), inputs, setup.get("integration"));
   for (const std::size_t bytes : setup.port_bytes) {
-    require(bytes >= least && bytes % sizeof(Visibility) == 0,
-            "give each port a frame of " + std::to_string(least) + " bytes, or a larger multiple of 12");
+    require(bytes >= least, "give each port a frame of " + std::to_string(least) + " bytes or more");
   }
 }
 
@@ -102,9 +103,7 @@ StageType correlate_type() {
   return {.name = "correlate",
           .inputs = {1},
           .ports = {1},
-          .params = {channels_parameter(),
-                     {"integration", Kind::integer, std::nullopt, kBatchRounds, kMaxIntegrationRounds},
-                     {"lag", Kind::integer, std::nullopt, 0}},
+          .params = {channels_parameter(), integration_parameter(), lag_parameter()},
           .check = check,
           .cost = cost,
           .make = make<Correlate>};

@@ -1,19 +1,21 @@
 // filter_bank: splits one antenna's voltages into channels, and points it at the centre of the field.
 //
-//   inputs  Sample[16 * channels]; then, if wanted, the control feed: Correction[]. Both links have the same delay.
+//   inputs  Sample[16 * channels]; then, if wanted, the control feed: a ControlFrame
 //   ports   Cell[channels], the same on each
-//   params  those of an Antenna; `input`, the number that corrections know it by; `lag`, the delay of its links;
-//           `taps`; `real`, if the voltages are; `max_delay`, in samples, the same for all antennas; and the `gain`,
-//           `phase` and `delay` that hold until a correction changes them
+//   params  those of an Observation and a Schedule; `position`; `input`, the number that corrections know it by; `lag`;
+//           `taps`; `real`, if the voltages are; `max_delay`, in samples, the same for all antennas; and what holds
+//           until a correction changes it: `gain`, `phase`, `delay`, and `bandpass`, which has a first channel, a last
+//           channel, a gain and a phase for each of any number of ranges
 //
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
-// from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input.
+// from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input, and
+// so does an idle scan, or a time beyond the ephemeris.
 #include <algorithm>
 #include <bit>
 #include <cmath>
 #include <cstring>
 
-#include "radio/stages/correction.hpp"
+#include "radio/stages/control.hpp"
 #include "radio/stages/geometry.hpp"
 #include "radio/stages/phasor.hpp"
 #include "radio/stages/polyphase.hpp"
@@ -22,10 +24,26 @@
 namespace tidelock::radio {
 namespace {
 
-Correction initial_correction(const Setup& setup) {
-  return {.gain = setup.get<double>("gain"),
-          .phase_deg = setup.get<double>("phase"),
-          .delay_s = setup.get<double>("delay")};
+std::vector<Correction> initial_corrections(const Setup& setup) {
+  std::vector<Correction> corrections = {{.fields = Correction::kGain | Correction::kPhase | Correction::kDelay,
+                                          .gain = setup.get<double>("gain"),
+                                          .phase_deg = setup.get<double>("phase"),
+                                          .delay_s = setup.get<double>("delay")}};
+  const auto& ranges = setup.get<std::vector<double>>("bandpass");
+  const std::size_t channels = setup.input_bytes[0] / sizeof(Cell);
+  for (std::size_t i = 0; i < ranges.size(); i += 4) {
+    require(i + 4 <= ranges.size() && ranges[i] >= 0 && ranges[i] <= ranges[i + 1] &&
+                ranges[i + 1] < static_cast<double>(channels),
+            "give each range of the bandpass a first channel, a last channel, a gain and a phase");
+    corrections.push_back({.fields = Correction::kChannels,
+                           .gain = ranges[i + 2],
+                           .phase_deg = ranges[i + 3],
+                           .first_channel = static_cast<std::uint64_t>(ranges[i]),
+                           .last_channel = static_cast<std::uint64_t>(ranges[i + 1])});
+  }
+  require(std::ranges::all_of(corrections, &Correction::in_range),
+          "keep gain within 0 to 1e6, phase within 360 degrees and delay within 1 s");
+  return corrections;
 }
 
 // A whole number of frames, so that a frame is never split.
@@ -37,15 +55,19 @@ std::size_t ring_samples(const Setup& setup) {
 class FilterBank : public Stage {
  public:
   explicit FilterBank(const Setup& setup)
-      : observation_(Antenna::from(setup).observation),
-        position_(observation_.earth_fixed(Antenna::from(setup).position)),
+      : observation_(Observation::from(setup)),
+        site_(observation_.site()),
+        position_(observation_.earth_fixed(position_of(setup))),
         lag_(setup.get("lag")),
         max_delay_(setup.get("max_delay")),
         gains_(setup.input_bytes[0] / sizeof(Cell)),
         polyphase_(gains_.size(), setup.get("taps"), setup.get<bool>("real")),
         delayed_(polyphase_.span()),
-        calibration_(static_cast<std::uint16_t>(setup.get("input")), initial_correction(setup)),
-        ring_(ring_samples(setup), kFlagged) {}
+        calibration_(static_cast<std::uint16_t>(setup.get("input")), gains_.size()),
+        schedule_(setup),
+        ring_(ring_samples(setup), kFlagged) {
+    for (const Correction& correction : initial_corrections(setup)) calibration_.apply(correction);
+  }
 
   void step(const Step& step) override {
     const PortFrame& first = step.ports[0];
@@ -58,6 +80,7 @@ class FilterBank : public Stage {
   void state(State& state) override {
     state(ring_);
     calibration_.state(state);
+    schedule_.state(state);
   }
 
  private:
@@ -77,12 +100,18 @@ class FilterBank : public Stage {
     const std::size_t head = round % (ring_.size() / frame_samples()) * frame_samples();
     std::memcpy(&ring_[head], inputs[0].data, inputs[0].size);
     for (const InputFrame& control : inputs.subspan(1)) {
-      for (const Correction& correction : control.as<Correction>()) calibration_.receive(correction);
+      calibration_.receive(control.as<Correction>()[0]);
+      schedule_.receive(control.as<ScheduleChange>()[0], round);
     }
 
     const Correction& correction = calibration_.at(round);
+    const Scan& scan = schedule_.at(round);
+    const double seconds = sampled_at(round);
+    if (scan.intent == Intent::idle || seconds > observation_.lasts_seconds()) return false;
+
+    const Vector centre = Earth(observation_, site_, seconds).apparent(unit_vector(scan.centre));
     const double late = correction.delay_s + correction.delay_rate * seconds_at(round - correction.from);
-    const double early = observation_.advance(position_, observation_.centre, sampled_at(round)) - late;
+    const double early = dot(position_, centre) / kLightSpeed - late;
     const double samples = early * observation_.bandwidth_hz;
     const double whole = std::floor(samples + 0.5);
     if (correction.gain == 0 || std::abs(whole) > static_cast<double>(max_delay_)) return false;
@@ -90,6 +119,7 @@ class FilterBank : public Stage {
     read_ring(head + frame_samples(), max_delay_ + static_cast<std::int64_t>(whole));
     set_gains(correction.gain, correction.phase_deg / 360 - early * observation_.frequency_hz, samples - whole);
     polyphase_.channelise(delayed_, gains_, cells);
+    flag_masked_channels(cells);
     return true;
   }
 
@@ -103,13 +133,22 @@ class FilterBank : public Stage {
   void set_gains(double amplitude, double turns, double samples_early) {
     const Phasor slope = phasor(-samples_early / static_cast<double>(gains_.size()));
     Phasor gain = Phasor{amplitude, 0} * phasor(turns - samples_early * polyphase_.first_channel());
-    for (Complex& channel : gains_) {
-      channel = {static_cast<float>(gain.re), static_cast<float>(gain.im)};
-      gain = gain * slope;
+    const std::span<const Phasor> bandpass = calibration_.bandpass();
+    for (std::size_t channel = 0; channel < gains_.size(); ++channel, gain = gain * slope) {
+      const Phasor total = bandpass.empty() ? gain : gain * bandpass[channel];
+      gains_[channel] = {static_cast<float>(total.re), static_cast<float>(total.im)};
+    }
+  }
+
+  void flag_masked_channels(std::span<Cell> cells) const {
+    const std::span<const Phasor> bandpass = calibration_.bandpass();
+    for (std::size_t channel = 0; channel < bandpass.size(); ++channel) {
+      if (bandpass[channel].re == 0 && bandpass[channel].im == 0) cells[channel].fill(kFlagged);
     }
   }
 
   const Observation observation_;
+  const Vector site_;
   const Vector position_;
   const Round lag_;
   const std::int64_t max_delay_;
@@ -118,21 +157,22 @@ class FilterBank : public Stage {
   std::vector<Sample> delayed_;
 
   Calibration calibration_;
+  Schedule schedule_;
   std::vector<Sample> ring_;
 };
 
 void check(const Setup& setup) {
-  Antenna::from(setup);
+  Observation::from(setup);
+  position_of(setup);
+  scans_of(setup);
   const std::size_t bytes = setup.input_bytes[0];
   require(std::has_single_bit(bytes) && bytes >= 4 * sizeof(Cell) && bytes <= kMaxChannels * sizeof(Cell),
           "give its first input a frame of 32 bytes for each channel, with 4, 8, 16, ... or 4096 channels");
-  require(setup.input_bytes.size() == 1 || setup.input_bytes[1] % sizeof(Correction) == 0,
-          "give its second input, the control feed, a frame of 48 bytes");
+  if (setup.input_bytes.size() > 1) check_control_input(setup.input_bytes[1]);
   for (const std::size_t port : setup.port_bytes) {
     require(port == bytes, "give its ports the frame of its first input, " + std::to_string(bytes) + " bytes");
   }
-  require(initial_correction(setup).in_range(),
-          "keep gain within 0 to 1e6, phase within 360 degrees and delay within 1 s");
+  initial_corrections(setup);
 }
 
 Cost cost(const Setup& setup) {
@@ -143,17 +183,20 @@ Cost cost(const Setup& setup) {
 }  // namespace
 
 StageType filter_bank_type() {
+  const std::vector<Parameter> own = {{"position", Kind::reals},
+                                      {"input", Kind::integer, std::nullopt, 0, kMaxInputs - 1},
+                                      lag_parameter(),
+                                      {"taps", Kind::integer, 4, 1, kMaxTaps},
+                                      {"real", Kind::boolean, false},
+                                      {"max_delay", Kind::integer, 1024, 0, 1 << 26},
+                                      {"gain", Kind::real, 1.0},
+                                      {"phase", Kind::real, 0.0},
+                                      {"delay", Kind::real, 0.0},
+                                      {"bandpass", Kind::reals, std::vector<double>{}}};
   return {.name = "filter_bank",
           .inputs = {1, 2},
           .ports = {1},
-          .params = Antenna::parameters({{"input", Kind::integer, std::nullopt, 0, kMaxInputs - 1},
-                                         {"lag", Kind::integer, std::nullopt, 0},
-                                         {"taps", Kind::integer, 4, 1, kMaxTaps},
-                                         {"real", Kind::boolean, false},
-                                         {"max_delay", Kind::integer, 1024, 0, 1 << 26},
-                                         {"gain", Kind::real, 1.0},
-                                         {"phase", Kind::real, 0.0},
-                                         {"delay", Kind::real, 0.0}}),
+          .params = Observation::parameters(Schedule::parameters(own)),
           .check = check,
           .cost = cost,
           .make = make<FilterBank>};

@@ -1,10 +1,14 @@
 // Where an antenna is, what it looks at, and so when a wavefront reaches it.
 //
-// The Earth turns uniformly about a fixed pole. Precession, aberration and the atmosphere are left to corrections.
+// What takes a library to compute, the drift of the Earth's pole and the Earth's velocity, comes as a table in the
+// graph. The rest is plain arithmetic, so a re-run years later gives the same bits. The atmosphere is left to
+// calibration, and so is the bending of light, which is under 0.02 arcseconds beyond 25 degrees from the Sun.
 #pragma once
 
 #include <array>
 #include <tidelock/stage.hpp>
+
+#include "radio/stages/frames.hpp"
 
 namespace tidelock::radio {
 
@@ -12,38 +16,55 @@ inline constexpr double kLightSpeed = 299792458;
 
 using Vector = std::array<double, 3>;
 
-struct Direction {
-  double ra_deg = 0;
-  double dec_deg = 0;
-};
+constexpr double dot(const Vector& a, const Vector& b) { return a[0] * b[0] + a[1] * b[1] + a[2] * b[2]; }
+
+// A row for each half day from the start: the celestial pole's X and Y and the locator s of IERS Conventions 2010, in
+// radians, then the Earth's barycentric velocity over that of light.
+using Ephemeris = std::vector<double>;
+inline constexpr std::size_t kEphemerisColumns = 6;
+inline constexpr double kEphemerisStepSeconds = 43200;
 
 // What all the antennas of an observation share.
 struct Observation {
-  double latitude_deg = 0;
+  double latitude_deg = 0;  // Of the array's origin, on the WGS 84 ellipsoid.
   double longitude_deg = 0;
-  Direction centre;
+  double height_m = 0;
   std::int64_t start = 0;   // When round 0 was sampled, in seconds since 1970.
   double frequency_hz = 0;  // What the receiver mixes down to 0: the band's middle, or its foot if samples are real.
   double bandwidth_hz = 0;  // Also the number of Samples a second.
-
-  Direction zenith() const;  // At the start.
-  // From metres east, north and up to the Earth's axes: towards longitude 0, longitude 90 east, and the north pole.
-  Vector earth_fixed(const Vector& local) const;
-  // In metres: eastwards and northwards on the sky at `towards`, and along the line of sight.
-  Vector uvw(const Vector& earth_fixed, Direction towards, double seconds) const;
-  // How many seconds before the array's origin a place hears a source.
-  double advance(const Vector& earth_fixed, Direction source, double seconds) const {
-    return uvw(earth_fixed, source, seconds)[2] / kLightSpeed;
-  }
-};
-
-// The parameters of every stage that belongs to one antenna.
-struct Antenna {
-  Observation observation;
-  Vector position = {};  // Metres east, north and up.
+  double dut1_s = 0;        // UT1 - UTC.
+  std::array<double, 2> polar_motion_arcsec = {};
+  Ephemeris ephemeris;
 
   static std::vector<Parameter> parameters(std::vector<Parameter> others);
-  static Antenna from(const Setup& setup);  // Refuses, as StageType::check does, what makes no sense.
+  static Observation from(const Setup& setup);  // Refuses, as StageType::check does, what makes no sense.
+
+  double lasts_seconds() const;  // The ephemeris does.
+  // From metres east, north and up to the ITRF's axes: towards longitude 0, longitude 90 east, and the north pole.
+  Vector earth_fixed(const Vector& local) const;
+  Vector site() const;  // From the Earth's centre, on those axes.
 };
+
+// The Earth at one moment, so many seconds from the start.
+class Earth {
+ public:
+  Earth(const Observation& observation, const Vector& site, double seconds);
+
+  Vector earth_fixed(const Vector& celestial) const;
+  // Where a source appears to be from the site, on the ITRF's axes. A place hears it dot(place, that) / kLightSpeed
+  // before the site does.
+  Vector apparent(const Vector& source) const;
+  // On the J2000 axes: eastwards and northwards on the sky at `towards`, and along the line of sight.
+  Vector uvw(const Vector& earth_fixed, Direction towards) const;
+
+ private:
+  std::array<Vector, 3> rotation_;
+  Vector velocity_;  // Of the site, over that of light.
+};
+
+Vector unit_vector(Direction direction);
+
+// The `position` parameter of a stage that belongs to one antenna: metres east, north and up.
+Vector position_of(const Setup& setup);
 
 }  // namespace tidelock::radio

@@ -1,6 +1,7 @@
 #include "radio/stages/integrator.hpp"
 
 #include <algorithm>
+#include <cstring>
 
 namespace tidelock::radio {
 namespace {
@@ -15,41 +16,54 @@ bool reaches_minimum(const Series& series) {
   return found != 0;
 }
 
+// Eight samples at a time, which every CPU can do.
+BadSpectra take_out(std::size_t input, Series& series, std::uint32_t& saturated) {
+  using Lanes = std::int16_t __attribute__((vector_size(16)));
+  using Parts = std::int8_t __attribute__((vector_size(16)));
+  Lanes bits = {};
+  Lanes counts = {};
+  for (std::size_t first = 0; first < kBatchSpectra; first += 8) {
+    Lanes samples;
+    std::memcpy(&samples, &series[first], sizeof samples);
+    const auto at_minimum = reinterpret_cast<Lanes>(reinterpret_cast<Parts>(samples) == -128);
+    const Lanes good = at_minimum == 0;
+    bits = bits << 1 | (~good & 1);
+    counts -= ~good & (at_minimum != -1);
+    samples &= good;
+    std::memcpy(static_cast<void*>(&series[first]), &samples, sizeof samples);
+  }
+  for (std::size_t lane = 0; lane < 8; ++lane) saturated += counts[lane];
+  BadSpectra bad = {input};
+  std::memcpy(bad.bits, &bits, sizeof bad.bits);
+  return bad;
+}
+
 }  // namespace
 
 Integrator::Integrator(std::size_t inputs)
-    : inputs_(inputs), batch_(divide_up(inputs, kInputMultiple) * kInputMultiple) {
+    : inputs_(inputs), batch_(divide_up(inputs, kInputMultiple) * kInputMultiple), saturated_(inputs) {
   std::size_t tiles = 0;
   for (std::size_t strip = 0; strip < batch_.size(); strip += kTileInputs) tiles += batch_.size() - strip;
   tiles_.resize(tiles);
-  flags_.reserve(inputs);
+  bad_.reserve(inputs);
 }
 
 void Integrator::add_batch() {
   if (spectra_ != 0 && spectra_ % kCarrySpectra == 0) carry();
-  take_out_flags();
+  take_out_bad_spectra();
   kernels_.cross_multiply(batch_, tiles_.data());
   spectra_ += kBatchSpectra;
 }
 
-// Zeroes flagged samples and counts them. Only pairs of inputs that both have flags cost any time.
-void Integrator::take_out_flags() {
-  flags_.clear();
+// Zeroes them and counts them. Only pairs of inputs that both have some cost any time.
+void Integrator::take_out_bad_spectra() {
+  bad_.clear();
   for (std::size_t input = 0; input < inputs_; ++input) {
-    if (!reaches_minimum(batch_[input])) continue;
-    Flags& flags = flags_.emplace_back(Flags{input, {}});
-    for (std::size_t t = 0; t < kBatchSpectra; ++t) {
-      Sample& sample = batch_[input][t];
-      flags.spectra[t] = sample == kFlagged;
-      sample = flags.spectra[t]
-                   ? Sample{}
-                   : Sample{std::max<std::int8_t>(sample.re, -127), std::max<std::int8_t>(sample.im, -127)};
-    }
-    both_flagged_.resize(baseline_count(inputs_));
-    for (const Flags& first : flags_) {
-      both_flagged_[baseline_index(first.input, input)] += (first.spectra & flags.spectra).count();
-    }
+    if (reaches_minimum(batch_[input])) bad_.push_back(take_out(input, batch_[input], saturated_[input]));
   }
+  if (bad_.empty()) return;
+  both_bad_.resize(baseline_count(inputs_));
+  kernels_.count_both_bad(bad_, both_bad_.data());
 }
 
 template <class Visit>
@@ -73,18 +87,20 @@ void Integrator::carry() {
   });
 }
 
-void Integrator::finish(std::span<Visibility> baselines) {
-  const auto flagged = [&](std::size_t first, std::size_t second) {
-    return both_flagged_.empty() ? 0 : both_flagged_[baseline_index(first, second)];
+void Integrator::finish(std::span<Visibility> baselines, std::span<std::uint32_t> saturated) {
+  const auto bad = [&](std::size_t first, std::size_t second) {
+    return both_bad_.empty() ? 0 : both_bad_[baseline_index(first, second)];
   };
   drain_tiles([&](std::size_t first, std::size_t second, Sum sum) {
     const std::size_t baseline = baseline_index(first, second);
     const Sum earlier = carried_.empty() ? Sum{} : carried_[baseline];
     baselines[baseline] = {static_cast<float>(earlier.re + sum.re), static_cast<float>(earlier.im + sum.im),
-                           spectra_ - flagged(first, first) - flagged(second, second) + flagged(first, second)};
+                           spectra_ - bad(first, first) - bad(second, second) + bad(first, second)};
   });
   carried_.clear();
-  both_flagged_.clear();
+  both_bad_.clear();
+  std::ranges::copy(saturated_, saturated.begin());
+  std::ranges::fill(saturated_, 0);
   spectra_ = 0;
 }
 

@@ -1,5 +1,6 @@
 #include "radio/stages/polyphase.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <cmath>
 
@@ -27,6 +28,24 @@ bool any_flagged(std::span<const Sample> samples) {
   return found != 0;
 }
 
+// Clipping spreads a strong signal across the band, and lowers every other by the share of the values that it clips.
+bool overloaded(std::span<const Sample> samples) {
+  constexpr std::size_t kOneIn = 64;
+  constexpr std::size_t kBlock = 64;  // Few enough to count in bytes, so that the loop is vectorised well.
+  const auto at_limit = [](std::uint8_t part) { return static_cast<std::uint8_t>(part - 127) < 3; };
+  std::size_t clipped = 0;
+  for (std::size_t first = 0; first < samples.size(); first += kBlock) {
+    std::uint8_t count = 0;
+    for (const std::byte part : std::as_bytes(samples.subspan(first, std::min(kBlock, samples.size() - first)))) {
+      count += at_limit(std::to_integer<std::uint8_t>(part));
+    }
+    clipped += count;
+  }
+  if (clipped * kOneIn <= 2 * samples.size()) return false;
+  const std::size_t flagged = std::ranges::count(samples, kFlagged);
+  return (clipped - 2 * flagged) * kOneIn > 2 * (samples.size() - flagged);
+}
+
 }  // namespace
 
 Polyphase::Polyphase(std::size_t channels, std::size_t taps, bool real)
@@ -48,6 +67,9 @@ Polyphase::Polyphase(std::size_t channels, std::size_t taps, bool real)
 void Polyphase::channelise(std::span<const Sample> samples, std::span<const Complex> gains, std::span<Cell> cells) {
   kernels_.channelise({channels_, taps_, real_, samples.data(), window_.data(), twiddles_.data(), reversed_.data(),
                        gains.data(), scratch_.data(), cells.data()});
+  if (overloaded(samples)) {
+    for (Cell& cell : cells) cell.fill(kSaturated);
+  }
   if (any_flagged(samples)) spread_flags(samples, cells);
 }
 

@@ -15,7 +15,7 @@ class Polyphase {
   // In bandwidths from the frequency that the receiver mixes down to 0.
   double first_channel() const { return real_ ? 0 : -0.5; }
 
-  // A spectrum is flagged if any sample under its window is.
+  // A spectrum is flagged if any sample under its window is. All are saturated if the digitiser was.
   void channelise(std::span<const Sample> samples, std::span<const Complex> gains, std::span<Cell> cells);
 
  private:

@@ -2,11 +2,14 @@
 //
 //   inputs  none
 //   ports   Sample[any multiple of 64], the same on each
-//   params  those of an Antenna; `sources`, as right ascension, declination and flux for each, where a flux of 1 is as
-//           strong as the receiver's noise; `seed`, the same for all antennas; `input`, different for each
+//   params  those of an Observation and a Schedule; `position`; `polarisation`, 0 for X and 1 for Y; `sources`, as
+//           right ascension, declination and Stokes I, Q, U and V for each, where a flux of 1 is as strong as the
+//           receiver's noise; `beam`, how many degrees from the centre of the scan it hears; `seed`, the same for all
+//           antennas; `input`, different for each
 //
 // A source is white noise that is a function of time alone, so every antenna can compute the same wave by itself, and
 // the stage has no state. The wave is then shifted, in time and in phase, by the antenna's geometric advance.
+// A polarised source is two such waves: X hears the first, and Y a mixture of both.
 #include <algorithm>
 #include <cmath>
 #include <cstring>
@@ -15,6 +18,7 @@
 #include "radio/stages/kernels/kernels.hpp"
 #include "radio/stages/phasor.hpp"
 #include "radio/stages/radio.hpp"
+#include "radio/stages/schedule.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -40,12 +44,40 @@ std::array<float, kDelayTaps> interpolator(double fraction) {
   return taps;
 }
 
+struct PointSource {
+  Vector direction;
+  std::array<Phasor, 2> gains;  // Of its two waves.
+};
+
+// The mean of conj(X) Y is U + iV, as a Measurement Set has it.
+std::vector<PointSource> sources_of(const Setup& setup) {
+  const auto& values = setup.get<std::vector<double>>("sources");
+  require(values.size() % 6 == 0, "give six numbers for each source: right ascension, declination, I, Q, U and V");
+  std::vector<PointSource> sources;
+  for (std::size_t at = 0; at < values.size(); at += 6) {
+    const double i = values[at + 2], q = values[at + 3], u = values[at + 4], v = values[at + 5];
+    require(std::abs(values[at]) <= 360 && std::abs(values[at + 1]) <= 90 && i >= 0 && i <= 360,
+            "give each source's place in degrees, and a flux from 0 to 360");
+    require(std::abs(q) <= i && q * q + u * u + v * v <= i * i * (1 + 1e-9), "no source is more than wholly polarised");
+    const double x = std::sqrt(i + q);
+    const Phasor shared = x > 0 ? Phasor{u / x, v / x} : Phasor{0, 0};
+    const double own = std::sqrt(std::max(i - q - shared.re * shared.re - shared.im * shared.im, 0.0));
+    using Gains = std::array<Phasor, 2>;
+    sources.push_back({unit_vector({values[at], values[at + 1]}),
+                       setup.get("polarisation") == 0 ? Gains{{{x, 0}, {0, 0}}} : Gains{{shared, {own, 0}}}});
+  }
+  return sources;
+}
+
 class Sky : public Stage {
  public:
   explicit Sky(const Setup& setup)
-      : observation_(Antenna::from(setup).observation),
-        position_(observation_.earth_fixed(Antenna::from(setup).position)),
-        sources_(setup.get<std::vector<double>>("sources")),
+      : observation_(Observation::from(setup)),
+        site_(observation_.site()),
+        position_(observation_.earth_fixed(position_of(setup))),
+        scans_(scans_of(setup)),
+        beam_deg_(setup.get<double>("beam")),
+        sources_(sources_of(setup)),
         seed_(setup.get("seed")),
         input_(setup.get("input")),
         count_(setup.port_bytes[0] / sizeof(Sample)),
@@ -54,7 +86,16 @@ class Sky : public Stage {
 
   void step(const Step& step) override {
     make_noise(input_, step.round * count_, count_, planes(sum_));
-    for (std::size_t source = 0; source < sources_.size() / 3; ++source) add_source(source, step.round * count_);
+    const std::uint64_t middle = step.round * count_ + count_ / 2;
+    const Earth earth(observation_, site_, static_cast<double>(middle) / observation_.bandwidth_hz);
+    std::uint64_t stream = kMaxInputs;
+    for (const PointSource& source : sources_) {
+      const double advance = dot(position_, earth.apparent(source.direction)) / kLightSpeed;
+      for (const Phasor gain : source.gains) {
+        if ((gain.re != 0 || gain.im != 0) && hears(source, step.round)) add_wave(stream, step.round, advance, gain);
+        ++stream;
+      }
+    }
     kernels_.digitise(planes(sum_), count_, step.ports[0].as<Sample>().data());
     for (const PortFrame& port : step.ports.subspan(1)) std::memcpy(port.data, step.ports[0].data, port.size);
   }
@@ -78,27 +119,34 @@ class Sky : public Stage {
     }
   }
 
-  void add_source(std::size_t source, std::uint64_t first) {
-    const Direction direction = {sources_[3 * source], sources_[3 * source + 1]};
-    const std::uint64_t middle = first + count_ / 2;
-    const double advance =
-        observation_.advance(position_, direction, static_cast<double>(middle) / observation_.bandwidth_hz);
+  bool hears(const PointSource& source, Round round) const {
+    if (beam_deg_ >= 180) return true;
+    const auto next = std::ranges::upper_bound(scans_, round, {}, &Scan::from);
+    return next != scans_.begin() && next[-1].intent != Intent::idle &&
+           dot(unit_vector(next[-1].centre), source.direction) >= phasor_of_degrees(beam_deg_).re;
+  }
+
+  void add_wave(std::uint64_t stream, Round round, double advance, Phasor amplitude) {
+    const std::uint64_t first = round * count_;
     const double samples = advance * observation_.bandwidth_hz;
     const double whole = std::floor(samples);
     const std::uint64_t from = first + static_cast<std::int64_t>(whole) - (kDelayTaps / 2 - 1);  // May wrap.
     const std::size_t skip = from % kBlock;
 
     const Planes wave = planes(wave_);
-    make_noise(kMaxInputs + source, from - skip, count_ + 2 * kBlock, wave);
-    const Phasor gain = Phasor{std::sqrt(sources_[3 * source + 2]), 0} * phasor(advance * observation_.frequency_hz);
+    make_noise(stream, from - skip, count_ + 2 * kBlock, wave);
+    const Phasor gain = amplitude * phasor(advance * observation_.frequency_hz);
     kernels_.add_filtered({wave.re + skip, wave.im + skip}, interpolator(samples - whole).data(),
                           {static_cast<float>(gain.re), static_cast<float>(gain.im)}, count_, planes(sum_));
   }
 
   const Kernels& kernels_ = chosen_kernels();
   const Observation observation_;
+  const Vector site_;
   const Vector position_;
-  const std::vector<double> sources_;
+  const std::vector<Scan> scans_;
+  const double beam_deg_;
+  const std::vector<PointSource> sources_;
   const std::uint64_t seed_;
   const std::uint64_t input_;
   const std::size_t count_;
@@ -107,13 +155,11 @@ class Sky : public Stage {
 };
 
 void check(const Setup& setup) {
-  Antenna::from(setup);
-  const auto& sources = setup.get<std::vector<double>>("sources");
-  require(sources.size() % 3 == 0, "give three numbers for each source: right ascension, declination and flux");
-  for (std::size_t i = 0; i < sources.size(); ++i) {
-    require(std::abs(sources[i]) <= 360 && (i % 3 != 2 || sources[i] >= 0),
-            "give each source's place in degrees, and a flux from 0 to 360");
-  }
+  Observation::from(setup);
+  position_of(setup);
+  scans_of(setup);
+  sources_of(setup);
+  require(setup.get<double>("beam") > 0, "give the beam's radius in degrees");
   for (const std::size_t bytes : setup.port_bytes) {
     require(bytes == setup.port_bytes[0] && bytes % (kBlock * sizeof(Sample)) == 0,
             "give all its ports one frame size, a multiple of 128 bytes");
@@ -121,19 +167,23 @@ void check(const Setup& setup) {
 }
 
 Cost cost(const Setup& setup) {
-  const std::size_t sources = setup.get<std::vector<double>>("sources").size() / 3;
+  const std::size_t sources = setup.get<std::vector<double>>("sources").size() / 6;
   return {.round_ns = static_cast<double>(setup.port_bytes[0]) * (0.5 + 1.2 * static_cast<double>(sources))};
 }
 
 }  // namespace
 
 StageType sky_type() {
+  const std::vector<Parameter> own = {{"position", Kind::reals},
+                                      {"polarisation", Kind::integer, 0, 0, 1},
+                                      {"sources", Kind::reals},
+                                      {"beam", Kind::real, 180.0},
+                                      {"seed", Kind::integer, 0, 0, UINT32_MAX},
+                                      {"input", Kind::integer, std::nullopt, 0, kMaxInputs - 1}};
   return {.name = "sky",
           .inputs = {0, 0},
           .ports = {1},
-          .params = Antenna::parameters({{"sources", Kind::reals},
-                                         {"seed", Kind::integer, 0, 0, UINT32_MAX},
-                                         {"input", Kind::integer, std::nullopt, 0, kMaxInputs - 1}}),
+          .params = Observation::parameters(Schedule::parameters(own)),
           .check = check,
           .cost = cost,
           .make = make<Sky>};

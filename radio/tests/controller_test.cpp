@@ -4,136 +4,181 @@
 
 #include <cstring>
 
+#include "fake_feeds.hpp"
+#include "radio/correlator/astrometry.hpp"
+
 namespace tidelock::radio {
 namespace {
 
 using testing::ElementsAre;
+using testing::FieldsAre;
 using testing::HasSubstr;
-
-struct Log {
-  std::size_t frame_bytes = 128;
-  std::string bytes;
-  Round acked = 0;
-  bool refusing = false;
-};
-
-class Writer : public FeedWriter {
- public:
-  Writer(Log& log, Round from) : log_(log) {
-    log.bytes.resize(from * log.frame_bytes, '?');
-    log.refusing = false;
-  }
-  Round end() const override { return log_.bytes.size() / log_.frame_bytes; }
-  Round acked() const override { return log_.acked; }
-  Round room() const override { return acked() + 1000 - end(); }
-  bool refused() const override { return log_.refusing; }
-  void push(Buffer frames) override { log_.bytes += frames.text(); }
-
- private:
-  Log& log_;
-};
 
 class ControllerTest : public testing::Test {
  protected:
-  ControllerTest() { report(); }
+  ControllerTest() { settle(); }
 
-  void report() {
-    Controller::Progress progress;
-    for (const auto& [name, log] : logs_) progress.acked[name] = log.acked;
-    controller_.observe(progress);
-    controller_.advance();
+  void settle() {
+    for (int turn = 0; turn < 8; ++turn) {
+      feeds_.deliver();
+      controller_.observe(feeds_.progress());
+      controller_.advance();
+    }
   }
-  void ack(const std::string& feed, Round round) {
-    logs_[feed].acked = round;
-    report();
+  // As another client would.
+  void fill(const std::string& feed, Round end, char byte = '?') {
+    log(feed).bytes.resize(end * log(feed).frame_bytes, byte);
   }
   void type(const std::string& line) {
-    controller_.obey(Order::parse(line, correlator_).value());
+    controller_.obey(
+        Order::parse(words_of(line), correlator_, [](const std::string&) { return "b 1-2 0.5 90\nall 3 0"; }));
     controller_.advance();
   }
-  Round sent(const std::string& feed) { return logs_[feed].bytes.size() / logs_[feed].frame_bytes; }
-  Correction control_frame(Round round) {
-    Correction correction;
-    std::memcpy(static_cast<void*>(&correction), &logs_["control"].bytes.at(round * sizeof correction),
-                sizeof correction);
-    return correction;
+  FakeLog& log(const std::string& feed) { return feeds_.logs.at(feed); }
+  template <class Frame = Correction>
+  Frame control_frame(Round round) {
+    Frame frame;
+    std::memcpy(static_cast<void*>(&frame), &log("control").bytes.at(round * sizeof frame), sizeof frame);
+    return frame;
   }
 
-  Correlator correlator_ = {.channels = 4, .inputs = {{"a"}, {"b"}, {"c"}}, .control = "control"};
-  std::map<std::string, Log> logs_ = {{"a", {}}, {"b", {}}, {"c", {}}, {"control", {sizeof(Correction)}}};
+  // A round lasts a millisecond.
+  Correlator correlator_ = {
+      .observation = {.latitude_deg = -30, .bandwidth_hz = 64000, .ephemeris = make_ephemeris(0, 1)},
+      .channels = 4,
+      .inputs = {{"a"}, {"b"}, {"c"}},
+      .control = "control",
+      .integration_rounds = 400};
+  FakeFeeds feeds_{correlator_};
   std::vector<std::string> said_;
-  Controller controller_{
-      correlator_, 10, [&](const std::string& feed, Round from) { return std::make_unique<Writer>(logs_[feed], from); },
-      [&](const std::string& line) { said_.push_back(line); }};
+  Controller controller_{correlator_, feeds_.opener(), [&](const std::string& line) { said_.push_back(line); }};
 };
 
 TEST_F(ControllerTest, AnAntennaThatFallsSilentIsNeverFlaggedWithoutAnOrder) {
-  ack("a", 500);
-  ack("b", 500);
-  EXPECT_EQ(sent("c"), 0U);
-  EXPECT_EQ(sent("control"), 10U);
+  fill("a", 500);
+  fill("b", 500);
+  settle();
+  EXPECT_EQ(log("c").bytes, "");
 }
 
 TEST_F(ControllerTest, AMissingAntennaIsFlaggedAsFarAsTheSlowestOther) {
-  ack("a", 500);
-  ack("b", 300);
-  ack("c", 100);
+  fill("a", 500);
+  fill("b", 300);
+  fill("c", 100);
+  settle();
   type("missing c");
-  EXPECT_EQ(logs_["c"].bytes.substr(100 * 128), std::string(200 * 128, '\x80'));
-  EXPECT_EQ(sent("control"), 310U);
-  ack("b", 900);
-  EXPECT_EQ(sent("c"), 500U);
+  settle();
+  EXPECT_EQ(log("c").bytes.substr(100 * 128), std::string(200 * 128, '\x80'));
+  fill("b", 900);
+  settle();
+  EXPECT_EQ(log("c").acked, 500U);
 }
 
 TEST_F(ControllerTest, AnAntennaIsHandedBackOnlyOnceItsFlagsAreLogged) {
-  ack("a", 50);
-  ack("b", 50);
+  fill("a", 50);
+  fill("b", 50);
+  settle();
+  log("c").syncing = false;
   type("missing c");
   type("back c");
-  ack("a", 80);
-  ack("b", 80);
-  ack("c", 49);
+  fill("a", 80);
+  fill("b", 80);
+  settle();
   EXPECT_THAT(said_, ElementsAre("c is missing from round 0"));
-  ack("c", 50);
+  log("c").syncing = true;
+  settle();
   EXPECT_EQ(said_.back(), "c is back from round 50: feed it with --from 50");
-  EXPECT_EQ(sent("c"), 50U);
+  EXPECT_TRUE(controller_.idle());
 }
 
 TEST_F(ControllerTest, AnAntennaCanComeBackAtALaterRound) {
   type("missing c");
   type("back c from=1500");
-  ack("c", 1000);
-  ack("c", 1500);
+  settle();
   EXPECT_THAT(said_.back(), HasSubstr("--from 1500"));
 }
 
 TEST_F(ControllerTest, ACorrectionIsConfirmedOnlyOnceLoggedAndSaysIfItIsLate) {
+  fill("control", 10, 0);
+  settle();
+  log("control").syncing = false;
   type("correct b from=5 gain=1.5");
   type("correct all from=99 delay=-2e-9 rate=1e-12");
-  EXPECT_THAT(control_frame(10), testing::FieldsAre(Correction::kTag, 1, Correction::kGain, 5, 1.5, 0, 0, 0));
+  settle();
+  EXPECT_THAT(control_frame(10), FieldsAre(Correction::kTag, 1, Correction::kGain, 5, 1.5, 0, 0, 0, 0, 0));
   EXPECT_THAT(control_frame(11),
-              testing::FieldsAre(Correction::kTag, UINT16_MAX, Correction::kDelay, 99, 1, 0, -2e-9, 1e-12));
-  ack("control", 10);
+              FieldsAre(Correction::kTag, UINT16_MAX, Correction::kDelay, 99, 1, 0, -2e-9, 1e-12, 0, 0));
   EXPECT_THAT(said_, ElementsAre());
-  ack("control", 12);
+  log("control").syncing = true;
+  settle();
   EXPECT_THAT(said_, ElementsAre("b is corrected from round 10, since round 5 was logged already",
                                  "all is corrected from round 99"));
 }
 
-TEST_F(ControllerTest, ACorrectionThatLosesItsRoundToAnotherClientIsSentAgain) {
+TEST_F(ControllerTest, AnOrderGetsInFrontOfAnAttendantThatIsAlwaysAheadOfTheLastStatus) {
   type("correct a phase=10");
-  logs_["control"].refusing = true;
-  ack("control", 40);
-  EXPECT_EQ(control_frame(40).phase_deg, 10);
-  EXPECT_THAT(said_, ElementsAre(HasSubstr("another client")));
+  for (int turn = 0; turn < 10 && said_.empty(); ++turn) {
+    fill("control", log("control").acked + 300, 0);
+    feeds_.deliver();
+    controller_.observe(feeds_.progress());
+    controller_.advance();
+  }
+  ASSERT_THAT(said_, ElementsAre(HasSubstr("a is corrected")));
+  EXPECT_EQ(control_frame(log("control").acked - 1).phase_deg, 10);
+}
+
+TEST_F(ControllerTest, AFileOfGainsIsConfirmedOnceAllOfItIsLogged) {
+  type("gains night.txt from=50");
+  settle();
+  EXPECT_THAT(control_frame(0), FieldsAre(Correction::kTag, 1, Correction::kChannels, 50, 0.5, 90, 0, 0, 1, 2));
+  EXPECT_THAT(control_frame(3), FieldsAre(Correction::kTag, 2, Correction::kChannels, 50, 0, 0, 0, 0, 3, 3));
+  EXPECT_THAT(said_, ElementsAre("night.txt holds from round 50"));
+}
+
+TEST_F(ControllerTest, AScanBeginsWithAnIntegration) {
+  fill("control", 10, 0);
+  settle();
+  type("scan now pole 01:30:00 -89:30:00 calibrator");
+  type("scan 1970-01-01T00:00:01 north 280 55");
+  type("cancel +2");
+  settle();
+  EXPECT_EQ(control_frame<ScheduleChange>(10).scan.centre, (Direction{22.5, -89.5}));
+  EXPECT_THAT(said_, ElementsAre("the scan is pole from round 400",
+                                 testing::MatchesRegex("the scan is north from round 1200, but .* below the horizon.*"),
+                                 "the schedule is cancelled from round 2000"));
 }
 
 TEST_F(ControllerTest, MistakesAreRefused) {
-  EXPECT_FALSE(Order::parse("  # a note", correlator_));
-  for (const char* line :
-       {"flag a", "missing", "missing d", "missing a from=3", "back a", "back a gain=1", "correct a", "correct a gain",
-        "correct a gain=x", "correct a gain=-1", "correct a gain=nan", "correct a gain=1 gain=2",
-        "correct a from=-1 gain=1", "correct a from=1 rate=1e-9", "correct a delay=0 rate=1e-9", "correct a gian=1"}) {
+  for (const char* line : {"flag a",
+                           "missing",
+                           "missing d",
+                           "missing all",
+                           "missing a from=3",
+                           "back a",
+                           "back a gain=1",
+                           "correct a",
+                           "correct a gain",
+                           "correct a gain=x",
+                           "correct a gain=-1",
+                           "correct a gain=nan",
+                           "correct a gain=1 gain=2",
+                           "correct a from=-1 gain=1",
+                           "correct a from=1 rate=1e-9",
+                           "correct a delay=0 rate=1e-9",
+                           "correct a gian=1",
+                           "correct a channels=4 gain=1",
+                           "correct a channels=2-1 gain=1",
+                           "correct a channels=1 delay=0",
+                           "scan now",
+                           "scan now x 10 61",
+                           "scan now x 10 -91",
+                           "scan now x nan 0",
+                           "scan now x 1:61 0",
+                           "scan soon x 0 0",
+                           "scan +1e9 x 0 0",
+                           "scan now x 0 0 flux",
+                           "scan now a/b 0 0",
+                           "cancel now x"}) {
     EXPECT_THROW(type(line), BadInput) << line;
   }
 }

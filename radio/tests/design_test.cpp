@@ -14,7 +14,8 @@ namespace {
 Design small_design(std::size_t inputs) {
   Design design = {
       .layout = spiral_layout(inputs, 300), .channels = 8, .integration = 16, .spare_delay = 0, .delay = 2, .bound = 4};
-  design.simulated = default_sky(design.observation.centre);
+  complete(design);
+  design.simulated = default_sky(design.scans[0].centre);
   return design;
 }
 
@@ -26,7 +27,7 @@ std::string second_integration(const Design& design) {
   const Correlator correlator = Correlator::in(graph);
   ReferenceRun run(graph, built_in_stages());
   while (run.round() <= correlator.first_slice(0)) run.step();
-  Integrations integrations(correlator, run.round());
+  Integrations integrations(correlator);
   const Integration* integration = nullptr;
   while (integration == nullptr) {
     run.step();
@@ -73,23 +74,6 @@ TEST(Design, EveryStageSurvivesBeingSavedAndRestored) {
     std::iota(nodes.begin(), nodes.end(), 0);
     EXPECT_FALSE(try_in_graph(graph, built_in_stages(), synthetic_feeds(graph, 1), nodes, 3000).divergence);
   }
-}
-
-TEST(Design, ALagThatTheLinksDoNotAddUpToIsRefused) {
-  Graph graph = graph_of(small_design(2));
-  ++graph.links[0].delay;
-  EXPECT_THAT([&] { Correlator::in(graph); },
-              testing::ThrowsMessage<BadInput>(testing::HasSubstr("'filter_ant0' delay by 3")));
-}
-
-TEST(Design, RefusesAPlaceBeyondAPole) {
-  Design swapped_site = small_design(2);
-  std::swap(swapped_site.observation.latitude_deg, swapped_site.observation.longitude_deg);
-  EXPECT_THROW(write_graph(swapped_site), BadInput);
-
-  Design swapped_centre = small_design(2);
-  std::swap(swapped_centre.observation.centre.ra_deg, swapped_centre.observation.centre.dec_deg);
-  EXPECT_THROW(write_graph(swapped_centre), BadInput);
 }
 
 TEST(Layout, AFaultyLineIsNamed) {

@@ -42,14 +42,14 @@ class Observation(unittest.TestCase):
         self.dir, graph, orders = folder / "cluster", folder / "graph.toml", folder / "orders"
         graph.write_bytes(tidelock("correlator", "--inputs", 3, "--real", "--bandwidth", RATE // 2, "--channels", 32,
                                    "--centre", "170,-50", "--radius", 3000, "--integration", 400, "--spare-delay", 50,
-                                   "--control"))
+                                   "--control", "--lead", 0.2))
         orders.write_text("correct ant1 from=250 gain=1.5 phase=40\n")
         self.array = Array(graph)
         self.rounds = self.array.rounds_for(INTEGRATIONS)
         self.cluster = Run(graph, self.dir, "--rounds", self.rounds, "--rate", "max")
         self.addCleanup(self.cluster.close)
         self.cluster.wait_until(lambda status: status["state"] == "running")
-        self.operator = self.enterContext(subprocess.Popen([PROGRAM, "operate", "--dir", self.dir, "--orders", orders, "--lead", "0.2"],
+        self.operator = self.enterContext(subprocess.Popen([PROGRAM, "operate", "--dir", self.dir, "--orders", orders],
                                                            stdin=subprocess.PIPE, stdout=subprocess.PIPE, text=True))
         self.addCleanup(self.operator.kill)
         self.assertEqual(self.operator.stdout.readline(), "ant1 is corrected from round 250\n")

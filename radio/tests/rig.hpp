@@ -50,9 +50,15 @@ class Rig {
 
 // An antenna 300 m from the middle of a site in the Karoo, with 40.96 MHz around 1.4 GHz.
 inline Params antenna_params(Params params) {
+  const std::vector<double> ephemeris = {2.65e-3, 3.1e-5, -4e-8, -9.9e-5, -1.6e-5, -7e-6,
+                                         2.66e-3, 3.2e-5, -5e-8, -9.8e-5, -1.7e-5, -8e-6};
   params.insert({{"position", std::vector{250.0, -170.0, 3.0}},
-                 {"site", std::vector{-30.7, 21.4}},
-                 {"centre", std::vector{100.0, -45.0}},
+                 {"site", std::vector{-30.7, 21.4, 1050.0}},
+                 {"schedule", "0 target field 100 -45"},
+                 {"integration", 8},
+                 {"dut1", 0.1},
+                 {"polar_motion", std::vector{0.1, 0.3}},
+                 {"ephemeris", ephemeris},
                  {"start", 1798761600},
                  {"frequency", 1.4e9},
                  {"bandwidth", 40.96e6},

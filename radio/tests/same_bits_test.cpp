@@ -40,12 +40,12 @@ class SameBits : public testing::TestWithParam<const char*> {
 };
 
 TEST_P(SameBits, FromTheSky) {
-  const std::vector<double> sources = {100, -45, 0.3, 101, -44, 40, 280, 45, 0.1};
-  Rig rig(sky_type(), {antenna_params({{"sources", sources}, {"seed", 7}}), {}, {4096}});
+  const std::vector<double> sources = {100, -45, 0.3, 0.1, 0.2, -0.1, 101, -44, 40, 0, 0, 0, 280, 45, 0.1, -0.1, 0, 0};
+  Rig rig(sky_type(), {antenna_params({{"sources", sources}, {"seed", 7}, {"polarisation", 1}}), {}, {4096}});
   for (const Round first : {Round{0}, (Round{1} << 21) - 4, Round{1} << 33}) {
     for (rig.round = first; rig.round < first + 8;) digest_.step(rig);
   }
-  EXPECT_EQ(digest_.value, 0xF577DEA4F7E79FD6U);
+  EXPECT_EQ(digest_.value, 0x598F0F956028C1E7U);
 }
 
 TEST_P(SameBits, FromTheFilterBank) {
@@ -56,19 +56,20 @@ TEST_P(SameBits, FromTheFilterBank) {
                                  {bytes, sizeof(Correction)},
                                  {bytes}});
     while (rig.round < 24) {
-      randomise(rig.input<Sample>(), random_, rig.round % 2 == 0 ? 127 : 20);
+      randomise(rig.input<Sample>(), random_, rig.round % 2 == 0 ? 120 : 20);
       if (rig.round == 9) rig.input<Sample>()[5] = kFlagged;
       if (rig.round == 5) rig.input<Correction>(1)[0] = {Correction::kTag, 0, 7, 12, 2.5, 33, 3.1e-7, 1e-5};
+      if (rig.round == 6) rig.input<Correction>(1)[0] = {Correction::kTag, 0, 8, 14, 0.3, -70, 0, 0, 1, 2};
       digest_.step(rig);
     }
     rig.stage().state(digest_);
   }
-  EXPECT_EQ(digest_.value, 0x298714218AD72015U);
+  EXPECT_EQ(digest_.value, 0x834ADC898918F0E6U);
 }
 
 TEST_P(SameBits, FromCrossMultiplication) {
   for (const std::size_t inputs : {2, 8, 17, 41, 512}) {
-    const std::size_t slice = divide_up(baseline_count(inputs), 16) * sizeof(Visibility);
+    const std::size_t slice = slice_bytes(1, inputs, 16);
     Rig rig(correlate_type(), {{{"channels", 1}, {"integration", 16}, {"lag", 3}}, {inputs * sizeof(Cell)}, {slice}});
     while (rig.round < 45) {
       const std::span<Sample> samples = rig.input<Sample>();
@@ -79,7 +80,7 @@ TEST_P(SameBits, FromCrossMultiplication) {
     }
     rig.stage().state(digest_);
   }
-  EXPECT_EQ(digest_.value, 0x54F24A02A9FF2753U);
+  EXPECT_EQ(digest_.value, 0x73B21EBC808A1409U);
 }
 
 INSTANTIATE_TEST_SUITE_P(Kernels, SameBits, testing::Values("scalar", "avx2", "avx512"),

@@ -3,7 +3,8 @@
 #include <cmath>
 #include <complex>
 
-#include "radio/stages/correction.hpp"
+#include "radio/stages/control.hpp"
+#include "radio/stages/geometry.hpp"
 #include "radio/stages/integrator.hpp"
 #include "radio/stages/phasor.hpp"
 #include "rig.hpp"
@@ -31,9 +32,10 @@ TEST(Integrator, SumsFullScaleSamplesFarBeyondThirtyTwoBits) {
   integrator.series(1).fill({-127, -127});
   integrator.series(2).fill({-127, 127});
   std::array<Visibility, 6> sums;
+  std::array<std::uint32_t, 3> saturated;
   for (int integration = 0; integration < 2; ++integration) {
     for (std::uint32_t batch = 0; batch < kBatches; ++batch) integrator.add_batch();
-    integrator.finish(sums);
+    integrator.finish(sums, saturated);
     const float power = 2.0F * 127 * 127 * kSpectra;
     EXPECT_THAT(sums[baseline_index(0, 0)], FieldsAre(power, 0, kSpectra));
     EXPECT_THAT(sums[baseline_index(0, 1)], FieldsAre(-power, 0, kSpectra));
@@ -45,10 +47,12 @@ TEST(Integrator, CountsOnlySpectraInWhichBothInputsAreGood) {
   Integrator integrator(3);
   for (std::size_t input = 0; input < 3; ++input) integrator.series(input).fill({1, 0});
   std::fill_n(&integrator.series(0)[0], 10, kFlagged);
-  std::fill_n(&integrator.series(2)[6], 20, kFlagged);
+  std::fill_n(&integrator.series(2)[6], 20, kSaturated);
   integrator.add_batch();
   std::array<Visibility, 6> sums;
-  integrator.finish(sums);
+  std::array<std::uint32_t, 3> saturated;
+  integrator.finish(sums, saturated);
+  EXPECT_THAT(saturated, testing::ElementsAre(0, 0, 20));
   EXPECT_THAT(sums, testing::ElementsAre(FieldsAre(118, 0, 118), FieldsAre(118, 0, 118), FieldsAre(128, 0, 128),
                                          FieldsAre(102, 0, 102), FieldsAre(108, 0, 108), FieldsAre(108, 0, 108)));
 }
@@ -118,6 +122,59 @@ TEST_F(SteadyFilterBank, FlagsAnInputThatItCannotDelayEnough) {
   middle_channel_in(1);
   send({.fields = Correction::kDelay, .delay_s = 33 / 40.96e6});
   EXPECT_THAT(middle_channel_in(2), Each(kFlagged));
+}
+
+TEST_F(SteadyFilterBank, MarksAValueThatDoesNotFitInsteadOfClippingIt) {
+  const Sample plain = middle_channel_in(1)[0];
+  send({.fields = Correction::kGain, .gain = 120.0 / plain.re});
+  EXPECT_THAT(middle_channel_in(2), Each(testing::Truly(is_good)));
+  send({.fields = Correction::kGain, .gain = 135.0 / plain.re});
+  EXPECT_THAT(middle_channel_in(3), Each(kSaturated));
+}
+
+TEST_F(SteadyFilterBank, MarksARoundInWhichTheDigitiserClippedMoreThanNowAndThen) {
+  middle_channel_in(1);
+  rig_.input<Sample>()[100] = {127, -127};
+  EXPECT_THAT(middle_channel_in(2), Each(testing::Truly(is_good)));
+  std::fill_n(&rig_.input<Sample>()[100], 6, Sample{127, -128});
+  EXPECT_THAT(middle_channel_in(3), Each(kSaturated));
+}
+
+TEST_F(SteadyFilterBank, MultipliesAChannelsGainWithTheInputsAndFlagsAChannelWhoseGainIsZero) {
+  const Sample plain = middle_channel_in(1)[0];
+  send({.fields = Correction::kPhase, .phase_deg = 90});
+  middle_channel_in(2);
+  send({.fields = Correction::kChannels, .phase_deg = 90, .first_channel = 8, .last_channel = 8});
+  middle_channel_in(3);
+  send({.fields = Correction::kChannels, .gain = 0, .first_channel = 9, .last_channel = UINT64_MAX});
+  EXPECT_THAT(middle_channel_in(4), Each(Sample{static_cast<std::int8_t>(-plain.re), 0}));
+  EXPECT_THAT(rig_.port<Cell>()[15], Each(kFlagged));
+}
+
+TEST_F(SteadyFilterBank, FlagsWhatComesAfterTheEphemeris) {
+  middle_channel_in(1);
+  rig_.round = static_cast<Round>(kEphemerisStepSeconds * 40.96e6 / 256) - 10;
+  EXPECT_THAT(middle_channel_in(rig_.round + 2), Each(testing::Truly(is_good)));
+  EXPECT_THAT(middle_channel_in(rig_.round + 10), Each(kFlagged));
+}
+
+TEST(Schedule, AnOperatorsScansJoinThePlannedOnesOrCancelThem) {
+  Schedule schedule(
+      {{{"schedule", "8 target a 1 0\n24 target b 2 0\n40 target c 3 0\n48 target d 4 0"}, {"integration", 8}}});
+  const auto add = [](Round from, double ra) {
+    return ScheduleChange{ScheduleChange::kTag, ScheduleChange::kAdd, {from, {ra, 0}, 0, Intent::target}};
+  };
+  const std::map<Round, ScheduleChange> changes = {{3, add(24, 20)},
+                                                   {9, add(0, 10)},
+                                                   {10, add(32, std::nan(""))},
+                                                   {30, {ScheduleChange::kTag, ScheduleChange::kCancel, {.from = 41}}}};
+  std::vector<std::pair<std::uint32_t, double>> seen;
+  for (Round round = 0; round < 56; ++round) {
+    if (changes.contains(round)) schedule.receive(changes.at(round), round);
+    const Scan& scan = schedule.at(round);
+    if (round % 8 == 7) seen.emplace_back(scan.number, scan.centre.ra_deg);
+  }
+  EXPECT_EQ(seen, (decltype(seen){{0, 0}, {1, 1}, {2, 10}, {3, 20}, {3, 20}, {4, 3}, {4, 3}}));
 }
 
 TEST(Stages, RefuseFramesOfTheWrongShape) {

@@ -1,6 +1,70 @@
-"""Lets these tests use tests/program.py."""
+"""Lets these tests use tests/program.py, and has the steps that many of them take."""
+import json
+import os
+import subprocess
 import sys
+import tempfile
+import unittest
+import warnings
 from pathlib import Path
 
+from astropy.io import fits
+from astropy.wcs import WCS, FITSFixedWarning
+
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests"))
-from program import PATIENCE_S, PROGRAM, ROOT, Run, attempt, named, tidelock  # noqa: E402, F401
+from program import BUILD, PATIENCE_S, PROGRAM, ROOT, Run, attempt, named, tidelock  # noqa: E402, F401
+from textbook import Array  # noqa: E402
+
+
+class Scratch(unittest.TestCase):
+    """A folder, and a correlator's graph in it."""
+
+    def setUp(self):
+        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        self.graph = self.folder / "graph.toml"
+
+    def write_sky(self, sources, **more):
+        (self.folder / "sky.json").write_text(json.dumps({"sources": sources, **more}))
+        return self.folder / "sky.json"
+
+    def design(self, *options):
+        self.graph.write_bytes(tidelock("correlator", *options))
+
+    def simulate(self, integrations, output="visibilities"):
+        return tidelock("reference", self.graph, "--output", output, "--rounds", Array(self.graph).rounds_for(integrations))
+
+    def start(self, *options):
+        cluster = Run(self.graph, self.folder / "cluster", *options)
+        self.addCleanup(cluster.close)
+        cluster.wait_until(lambda status: status["state"] == "running")
+        return cluster
+
+    def correlate(self, signals, rounds):
+        """Each input's frames go through a cluster, with flags after them."""
+        cluster, array = self.start("--rounds", rounds, "--rate", "max"), Array(self.graph)
+        for name, frames in zip(array.names, signals):
+            tidelock("feed", "--dir", cluster.dir, name, input=frames.ljust(rounds * 32 * array.channels, b"\x80"))
+        self.assertEqual(cluster.finish()[0], 0)
+        return tidelock("read", "--dir", cluster.dir, "visibilities")
+
+    def new_set(self):
+        return str(self.folder / f"{len(list(self.folder.glob('*.ms')))}.ms")
+
+    def export(self, output, *options):
+        """The path of a Measurement Set."""
+        path = self.new_set()
+        done = attempt("ms", self.graph, "--to", path, *options, input=output)
+        self.assertEqual(done.returncode, 0, done.stderr)
+        self.said = done.stderr
+        return path
+
+    def wsclean(self, path, *options):
+        subprocess.run(["wsclean", "-quiet", "-j", "1", "-size", "512", "512", "-niter", "2000", "-mgain", "0.8",
+                        "-auto-threshold", "3", "-name", self.folder / "sky", *options, path],
+                       check=True, env=os.environ | {"OPENBLAS_NUM_THREADS": "1"})
+
+    def image(self, name):
+        """Its pixels, and a function from right ascension and declination to x and y."""
+        warnings.simplefilter("ignore", FITSFixedWarning)
+        pixels, header = fits.getdata(self.folder / name, header=True)
+        return pixels[0, 0].copy(), WCS(header).celestial.world_to_pixel_values

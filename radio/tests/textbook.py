@@ -1,14 +1,22 @@
 """An FX correlator in float64, from the formulas in Thompson, Moran and Swenson, chapters 4 and 8.
 
-It shares no code with the stages, and takes its geometry by another road: through azimuth and elevation.
+It shares no code with the stages, and takes its geometry by another road: from astropy, through azimuth and elevation.
 """
 import tomllib
+import warnings
 from pathlib import Path
 
+import astropy.units as u
 import numpy as np
+from astropy.coordinates import AltAz, EarthLocation, SkyCoord
+from astropy.time import Time
+from astropy.utils import iers
+
+iers.conf.auto_download = False
 
 LIGHT_SPEED = 299792458
 SPECTRA_PER_ROUND = 16
+LABEL_BYTES = 72
 RECORD = np.dtype([("sum", "<c8"), ("weight", "<u4")])
 
 
@@ -24,9 +32,13 @@ class Array:
         graph = tomllib.loads(Path(graph_path).read_text())
         self.antennas = [node["params"] for node in graph["node"] if node["stage"] == "filter_bank"]
         self.engines = [node["params"] for node in graph["node"] if node["stage"] == "correlate"]
-        self.shared = self.antennas[0]
+        self.names = [node["name"].removeprefix("filter_") for node in graph["node"] if node["stage"] == "filter_bank"]
+        self.shared = graph["defaults"]["params"] | self.antennas[0]
+        self.centre = [float(word) for word in self.shared["schedule"].split()[3:5]]
+        latitude, longitude, height = self.shared["site"]
+        self.site = EarthLocation(lat=latitude * u.deg, lon=longitude * u.deg, height=height * u.m)
         self.channels = sum(engine["channels"] for engine in self.engines)
-        self.integration = self.engines[0]["integration"]
+        self.integration = self.shared["integration"]
         self.lag = self.engines[0]["lag"] + graph["defaults"]["delay"]
         self.frame_bytes = graph["output"][0]["frame"]
         self.round_seconds = self.channels * SPECTRA_PER_ROUND / self.shared["bandwidth"]
@@ -39,39 +51,44 @@ class Array:
 
     def read(self, output, integrations):
         """The program's output as records by [integration, channel, baseline]."""
-        frames = output[self.rounds_for(0) * self.frame_bytes:self.rounds_for(integrations) * self.frame_bytes]
-        slices = np.frombuffer(frames, RECORD).reshape(integrations, self.integration, len(self.engines), -1)
+        frames = np.frombuffer(output, np.uint8).reshape(-1, self.frame_bytes)[self.rounds_for(0):self.rounds_for(integrations)]
+        slices = frames[:, LABEL_BYTES:].reshape(integrations, self.integration, len(self.engines), -1)
         by_engine = slices.transpose(0, 2, 1, 3).reshape(integrations, len(self.engines), -1)
-        return by_engine[:, :, :self.engines[0]["channels"] * len(self.first)].reshape(integrations, self.channels, -1)
+        result = np.dtype([("baselines", RECORD, len(self.first)), ("saturated", "<u4", len(self.antennas))])
+        results = by_engine[:, :, :self.engines[0]["channels"] * result.itemsize].copy().view(result)
+        return results.reshape(integrations, self.channels)["baselines"]
 
     def advances(self, ra_deg, dec_deg, seconds):
-        """How long before the site each antenna hears a source."""
-        latitude, longitude = np.radians(self.shared["site"])
-        days = (self.shared["start"] - 946728000 + seconds) / 86400
-        hour_angle = 2 * np.pi * (0.7790572732640 + 1.00273781191135448 * days) + longitude - np.radians(ra_deg)
-        dec = np.radians(dec_deg)
-        elevation = np.arcsin(np.sin(latitude) * np.sin(dec) + np.cos(latitude) * np.cos(dec) * np.cos(hour_angle))
-        azimuth = np.arctan2(-np.cos(dec) * np.sin(hour_angle),
-                             np.cos(latitude) * np.sin(dec) - np.sin(latitude) * np.cos(dec) * np.cos(hour_angle))
+        """How long before the site each antenna hears a source, by antenna and then as `seconds` is."""
+        x, y = self.shared["polar_motion"]
+        orientation = iers.IERS({"MJD": [0, 1e6] * u.d, "UT1_UTC": [self.shared["dut1"]] * 2 * u.s,
+                                 "PM_x": [x, x] * u.arcsec, "PM_y": [y, y] * u.arcsec})
+        with warnings.catch_warnings(), iers.earth_orientation_table.set(orientation):
+            warnings.simplefilter("ignore")  # Of leap seconds that are yet to be announced.
+            times = Time(self.shared["start"], format="unix") + seconds * u.s
+            seen = SkyCoord(ra_deg * u.deg, dec_deg * u.deg).transform_to(AltAz(obstime=times, location=self.site))
+        azimuth, elevation = seen.az.rad, seen.alt.rad
         towards = [np.cos(elevation) * np.sin(azimuth), np.cos(elevation) * np.cos(azimuth), np.sin(elevation)]
         return np.array([antenna["position"] for antenna in self.antennas]) @ towards / LIGHT_SPEED
 
-    def spectra(self, signal, index, rounds, correction):
+    def window(self):
+        per_sample, taps = 2 if self.shared["real"] else 1, self.shared["taps"]
+        x = (np.arange(taps * per_sample * self.channels) + 0.5) / (taps * per_sample * self.channels)
+        window = np.sin(np.pi * x) ** 2 * np.sinc(taps * (x - 0.5))
+        return window * np.sqrt(per_sample / np.sum(window ** 2))
+
+    def spectra(self, signal, advances, correction):
         """By [spectrum, channel]. `correction(round)` gives the complex gain, and how late the signal is."""
         real, taps, bandwidth = self.shared["real"], self.shared["taps"], self.shared["bandwidth"]
         per_sample = 2 if real else 1
         points = per_sample * self.channels
-        x = (np.arange(taps * points) + 0.5) / (taps * points)
-        window = np.sin(np.pi * x) ** 2 * np.sinc(taps * (x - 0.5))
-        window *= np.sqrt(per_sample / np.sum(window ** 2))
+        window = self.window()
         margin = per_sample * 2 * self.shared["max_delay"] + len(window)
         padded = np.concatenate([np.full(margin, np.nan), signal])
         rows = []
-        for r in range(rounds):
+        for r, advance in enumerate(advances):
             gain, late = correction(r)
-            held_back = self.shared["max_delay"] + (taps - 1) * self.channels / 2
-            sampled = (r + 0.5) * self.round_seconds - held_back / bandwidth
-            early = self.advances(*self.shared["centre"], sampled)[index] - late
+            early = advance - late
             whole = round(early * bandwidth)
             ends = margin + (r * SPECTRA_PER_ROUND + 1 + np.arange(SPECTRA_PER_ROUND)) * points
             ends -= per_sample * (self.shared["max_delay"] + whole)
@@ -79,12 +96,15 @@ class Array:
             spectrum = np.fft.rfft(folded)[:, :-1] if real else np.fft.fftshift(np.fft.fft(folded), axes=1)
             turns = self.shared["frequency"] * early + self.baseband * (early - whole / bandwidth)
             rows.append(spectrum * (gain or np.nan) * np.exp(-2j * np.pi * turns))
-        return np.concatenate(rows)
+        spectra = np.concatenate(rows)
+        return np.where(np.maximum(abs(spectra.real), abs(spectra.imag)) < 127.5, spectra, np.nan)
 
     def correlate(self, signals, integrations, correction=lambda index, r: (1, 0)):
         """Sums and weights, by [integration, channel, baseline]."""
-        rounds = integrations * self.integration
-        spectra = np.array([self.spectra(signal, index, rounds, lambda r: correction(index, r))
+        held_back = self.shared["max_delay"] + (self.shared["taps"] - 1) * self.channels / 2
+        sampled = (np.arange(integrations * self.integration) + 0.5) * self.round_seconds - held_back / self.shared["bandwidth"]
+        advances = self.advances(*self.centre, sampled)
+        spectra = np.array([self.spectra(signal, advances[index], lambda r: correction(index, r))
                             for index, signal in enumerate(signals)])
         spectra = spectra.reshape(len(signals), integrations, -1, self.channels)
         good = ~np.isnan(spectra)

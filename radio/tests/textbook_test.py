@@ -1,34 +1,22 @@
 """The correlator is right, and not only repeatable: against numpy, against theory, and through WSClean."""
 # Cores: 1
-import json
-import subprocess
-import tempfile
 import unittest
-import warnings
-from pathlib import Path
 
 import numpy as np
-from astropy.io import fits
-from astropy.wcs import WCS, FITSFixedWarning
 from casacore.tables import table
 
-from support import tidelock
+from support import Scratch, tidelock
 from textbook import LIGHT_SPEED, Array, voltages
 
 CENTRE = (170, -50)
 SOURCES = [(170.5, -49.8, 0.3), (168.7, -50.7, 0.15), (171.1, -51.2, 0.06), (169.2, -48.9, 0.1)]
 
 
-class Simulated(unittest.TestCase):
+class Simulated(Scratch):
     def observe(self, sources, options, integrations):
-        self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
-        self.sky, self.graph = self.folder / "sky.json", self.folder / "graph.toml"
-        self.sky.write_text(json.dumps({"sources": [dict(zip(("ra_deg", "dec_deg", "flux"), s)) for s in sources]}))
-        self.graph.write_bytes(tidelock("correlator", "--simulate", "--sky", self.sky, "--centre",
-                                        "{},{}".format(*CENTRE), *options.split()))
-        self.array = Array(self.graph)
-        self.output = tidelock("reference", self.graph, "--output", "visibilities", "--rounds",
-                               self.array.rounds_for(integrations))
+        self.sky = self.write_sky([dict(zip(("ra_deg", "dec_deg", "flux"), source)) for source in sources])
+        self.design("--simulate", "--sky", self.sky, "--centre", "{},{}".format(*CENTRE), *options.split())
+        self.array, self.output = Array(self.graph), self.simulate(integrations)
         return self.array.read(self.output, integrations)
 
     def test_visibilities_are_those_of_a_float64_correlator(self):
@@ -63,22 +51,13 @@ class Simulated(unittest.TestCase):
             radiometer = (1 + sum(flux for _, _, flux in sources)) / np.sqrt(integration["weight"].mean())
             self.assertLess(np.sqrt(np.mean(np.abs(measured - expected) ** 2)), 1.5 * radiometer)
 
-    def export(self, *options):
-        tidelock("ms", self.graph, "--to", self.folder / "sky.ms", *options, input=self.output)
-        return str(self.folder / "sky.ms")
-
     def test_wsclean_finds_each_source_within_a_pixel_and_five_percent(self):
         self.observe(SOURCES, "--inputs 24 --channels 64 --integration 256", 3)
-        subprocess.run(["env", "OPENBLAS_NUM_THREADS=1",
-                        "wsclean", "-quiet", "-j", "1", "-size", "512", "512", "-scale", "0.5amin", "-niter", "2000",
-                        "-mgain", "0.8", "-auto-threshold", "3", "-name", self.folder / "sky",
-                        self.export("--flag-edges", 8)], check=True)
-        warnings.simplefilter("ignore", FITSFixedWarning)
-        image, header = fits.getdata(self.folder / "sky-image.fits", header=True)
-        image, peaks = image[0, 0].copy(), []
+        self.wsclean(self.export(self.output, "--flag-edges", 8), "-scale", "0.5amin")
+        (image, pixel_of), peaks = self.image("sky-image.fits"), []
         for ra, dec, flux in sorted(SOURCES, key=lambda source: -source[2]):
             y, x = np.unravel_index(image.argmax(), image.shape)
-            true_x, true_y = WCS(header).celestial.world_to_pixel_values(ra, dec)
+            true_x, true_y = pixel_of(ra, dec)
             print(f"flux {flux}: {image[y, x]:.4f}, {np.hypot(x - true_x, y - true_y):.2f} pixels off")
             self.assertLess(np.hypot(x - true_x, y - true_y), 1)
             peaks.append(image[y, x] / flux)
@@ -89,7 +68,8 @@ class Simulated(unittest.TestCase):
 
     def test_a_measurement_set_has_the_weights_times_and_places_of_the_observation(self):
         records = self.observe(SOURCES, "--inputs 3 --integration 8 --spare-delay 20000", 3)
-        rows, antennas = table(self.export(), ack=False), table(str(self.folder / "sky.ms/ANTENNA"), ack=False)
+        rows = table(self.export(self.output), ack=False)
+        antennas = table(rows.name() + "/ANTENNA", ack=False)
         first, second = rows.getcol("ANTENNA1"), rows.getcol("ANTENNA2")
         weights = records["weight"][np.arange(18) // 6, :, second * (second + 1) // 2 + first] / 128
         self.assertTrue(weights[0, 0] == 0 < weights[6, 0] < weights[12, 0] == 1)
@@ -98,7 +78,7 @@ class Simulated(unittest.TestCase):
         np.testing.assert_allclose(rows.getcol("TIME"), 61406 * 86400, rtol=0, atol=0.002)
         places, advances = antennas.getcol("POSITION"), self.array.advances(*CENTRE, 0)
         np.testing.assert_allclose(rows.getcol("UVW")[:, 2], LIGHT_SPEED * (advances[second] - advances[first]),
-                                   atol=1e-3)
+                                   atol=0.1)  # Aberration is in the delays, and not in UVW.
         np.testing.assert_allclose(np.linalg.norm(rows.getcol("UVW"), axis=1),
                                    np.linalg.norm(places[second] - places[first], axis=1), atol=1e-6)
         np.testing.assert_allclose(places[0], [-2562000, 5094000, -2848600], atol=1000)

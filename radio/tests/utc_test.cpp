@@ -1,8 +1,8 @@
-#include "radio/cli/utc.hpp"
+#include "radio/correlator/utc.hpp"
 
 #include <gtest/gtest.h>
 
-namespace tidelock::cli {
+namespace tidelock::radio {
 namespace {
 
 TEST(Utc, CountsSecondsFrom1970) {
@@ -17,4 +17,4 @@ TEST(Utc, RefusesATimeThatIsNotOnTheCalendar) {
 }
 
 }  // namespace
-}  // namespace tidelock::cli
+}  // namespace tidelock::radio

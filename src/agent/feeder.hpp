@@ -1,4 +1,4 @@
-// Under --synthetic, keeps one process running that feeds this machine's input nodes.
+// Keeps one process running that feeds this machine's input nodes: all under --synthetic, or else the attended ones.
 #pragma once
 
 #include "cluster/plan.hpp"
@@ -13,8 +13,10 @@ class Feeder {
   // Starts the process again if it has crashed, or has the wrong feeds.
   void follow(const Plan& plan, const Graph& graph, MachineId self) {
     std::vector<LogId> feeds;
-    for (LogId log = 0; plan.options.synthetic && graph.is_feed(log); ++log) {
-      if (plan.placement[graph.log(log).node] == self) feeds.push_back(log);
+    for (LogId log = 0; graph.is_feed(log); ++log) {
+      const NodeId node = graph.log(log).node;
+      const bool fed_here = plan.options.synthetic || (graph.nodes[node].is_attended() && !plan.options.replay);
+      if (fed_here && plan.placement[node] == self) feeds.push_back(log);
     }
     const bool same_job = process_ && plan.submission == submission_ && feeds == feeds_;
     if (same_job && (!crashed() || loop_.now() < restart_at_)) return;

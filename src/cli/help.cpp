@@ -54,15 +54,6 @@ constexpr Example kExamples[] = {
     {"verify-stage", "tidelock verify-stage graph.toml --stage moving_average"},
 };
 
-void add_examples_of(CLI::App& app, std::string_view command) {
-  std::string lines;
-  for (const Example& example : kExamples) {
-    if (example.command == command) lines += fmt::format("\n  {}", example.line);
-  }
-  const std::string footer = app.get_footer();
-  if (!lines.empty()) app.footer(footer + (footer.empty() ? "" : "\n\n") + "Examples:" + lines);
-}
-
 std::vector<std::string> names_in(const CLI::App& app, bool of_options) {
   std::vector<std::string> names;
   if (of_options) {
@@ -76,6 +67,18 @@ std::vector<std::string> names_in(const CLI::App& app, bool of_options) {
   }
   std::ranges::sort(names);
   return names;
+}
+
+void add_examples_of(CLI::App& app, std::string_view command) {
+  std::string lines;
+  for (const Example& example : kExamples) {
+    // A build may lack some commands.
+    const std::string_view used = example.line.substr(example.line.find(' ') + 1);
+    if (command.empty() && std::ranges::count(names_in(app, false), used.substr(0, used.find(' '))) == 0) continue;
+    if (example.command == command) lines += fmt::format("\n  {}", example.line);
+  }
+  const std::string footer = app.get_footer();
+  if (!lines.empty()) app.footer(footer + (footer.empty() ? "" : "\n\n") + "Examples:" + lines);
 }
 
 // A word that nothing took is the likeliest cause of any error: a mistyped option also leaves a required one missing.

@@ -2,10 +2,12 @@
 
 #include <fmt/format.h>
 #include <isa-l/crc.h>
+#include <openssl/evp.h>
 #include <openssl/sha.h>
 
 #include <array>
 
+#include "core/error.hpp"
 #include "core/types.hpp"
 
 namespace tidelock {
@@ -23,6 +25,20 @@ std::uint32_t checksum(ByteView bytes, std::uint32_t seed) {
 std::string sha256(ByteView bytes) {
   std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
   SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
+  return fmt::format("{:02x}", fmt::join(digest, ""));
+}
+
+Sha256::Sha256() : context_(EVP_MD_CTX_new(), EVP_MD_CTX_free) {
+  TL_ASSERT(context_ && EVP_DigestInit(context_.get(), EVP_sha256()) == 1);
+}
+
+void Sha256::add(ByteView bytes) { TL_ASSERT(EVP_DigestUpdate(context_.get(), bytes.data(), bytes.size()) == 1); }
+
+std::string Sha256::so_far() const {
+  const Sha256 copy;
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> digest{};
+  TL_ASSERT(EVP_MD_CTX_copy(copy.context_.get(), context_.get()) == 1);
+  TL_ASSERT(EVP_DigestFinal(copy.context_.get(), digest.data(), nullptr) == 1);
   return fmt::format("{:02x}", fmt::join(digest, ""));
 }
 

@@ -14,6 +14,18 @@ Setup setup_of(const Graph& graph, NodeId node) {
   return setup;
 }
 
+std::vector<bool> upstream_of(const Graph& graph, std::vector<NodeId> nodes) {
+  std::vector<bool> reaches(graph.nodes.size());
+  while (!nodes.empty()) {
+    const NodeId node = nodes.back();
+    nodes.pop_back();
+    if (reaches[node]) continue;
+    reaches[node] = true;
+    for (const LinkId link : graph.nodes[node].inputs) nodes.push_back(graph.links[link].from);
+  }
+  return reaches;
+}
+
 std::vector<NodeId> depth_first_order(const Graph& graph) {
   std::vector<NodeId> order;
   std::vector<bool> seen(graph.nodes.size());

@@ -26,6 +26,9 @@ struct NodeSpec {
   double round_ns = 0;  // The stage's own estimates.
   std::uint64_t state_bytes = 0;
   TL_FIELDS(name, stage, params, machine, inputs, links, outputs, from_plugin, round_ns, state_bytes)
+
+  // Of an `input` node: the cluster itself keeps it fed.
+  bool is_attended() const { return params.contains("attended") && params.at("attended") == Value(true); }
 };
 
 struct LinkSpec {
@@ -71,6 +74,9 @@ struct Graph {
 
 // What the node's stage is made from. An `input` node has one input: its feed.
 Setup setup_of(const Graph& graph, NodeId node);
+
+// By node: whether it is one of `nodes`, or its frames reach one.
+std::vector<bool> upstream_of(const Graph& graph, std::vector<NodeId> nodes);
 
 // Upstream from the outputs, each node after its writers.
 std::vector<NodeId> depth_first_order(const Graph& graph);

@@ -8,6 +8,7 @@
 
 #include "core/suggest.hpp"
 #include "graph/section.hpp"
+#include "graph/skew.hpp"
 
 namespace tidelock {
 namespace {
@@ -44,12 +45,15 @@ double read_rate(const Section& file) {
   return rate;
 }
 
-std::map<std::string, Value> read_params(const Section& section, const StageType& type) {
+std::map<std::string, Value> read_params(const Section& section, const Section& shared, const StageType& type) {
   std::vector<std::string> names(type.params.size());
   std::ranges::transform(type.params, names.begin(), &Parameter::name);
   section.allow_only(names);
   std::map<std::string, Value> params;
-  for (const Parameter& parameter : type.params) params[parameter.name] = section.value(parameter);
+  for (const Parameter& parameter : type.params) {
+    const bool is_shared = !section.has(parameter.name) && shared.has(parameter.name);
+    params[parameter.name] = (is_shared ? shared : section).value(parameter);
+  }
   return params;
 }
 
@@ -66,12 +70,14 @@ class GraphReader {
   Graph read(const Section& file) && {
     if (file.has("name")) graph_.name = file.name("name");
     graph_.rate = read_rate(file);
-    file.table("defaults").allow_only({"delay", "bound", "frame"});
+    file.table("defaults").allow_only({"delay", "bound", "frame", "params"});
     defaults_ = read_sizes(file.table("defaults"), {});
 
     const std::vector<Section> nodes = file.tables("node");
     if (nodes.empty()) file.fail("node", "the graph has no nodes", "add a [[node]]");
-    for (const Section& node : nodes) add_node(node);
+    const Section shared = file.table("defaults").table("params");
+    for (const Section& node : nodes) add_node(node, shared);
+    shared.allow_only({parameter_names_.begin(), parameter_names_.end()});
     for (const Section& link : file.tables("link")) add_link(link);
     for (const Section& output : file.tables("output")) add_output(output);
     if (graph_.outputs.empty()) file.fail("output", "the graph saves nothing", "add an [[output]]");
@@ -80,11 +86,12 @@ class GraphReader {
       if (graph_.nodes[node].stage == kFeedStage) add_feed(node);
       consult_stage(node, nodes[node]);
     }
+    check_lags(nodes);
     return std::move(graph_);
   }
 
  private:
-  void add_node(const Section& section) {
+  void add_node(const Section& section, const Section& shared) {
     section.allow_only({"name", "stage", "params", "machine"});
     NodeSpec node{.name = section.name("name"), .stage = section.text("stage")};
     if (!node_ids_.emplace(node.name, graph_.nodes.size()).second) {
@@ -93,7 +100,12 @@ class GraphReader {
     const StageType* type = catalog_.find(node.stage);
     if (!type)
       section.fail("stage", fmt::format("unknown stage '{}'", node.stage), suggest(node.stage, catalog_.names()));
-    node.params = read_params(section.table("params"), *type);
+    node.params = read_params(section.table("params"), shared, *type);
+    for (const Parameter& parameter : type->params) {
+      parameter_names_.insert(parameter.name);
+      if (parameter.is_lag && parameter.kind == Kind::integer)
+        lagged_.emplace_back(graph_.nodes.size(), parameter.name);
+    }
     node.from_plugin = catalog_.from_plugin(node.stage);
     if (section.has("machine")) node.machine = section.name("machine");
     graph_.nodes.push_back(std::move(node));
@@ -183,11 +195,33 @@ class GraphReader {
     }
   }
 
+  void check_lags(const std::vector<Section>& nodes) const {
+    if (lagged_.empty()) return;
+    // A skew anywhere upstream would give a node two lags.
+    std::vector<NodeId> roots;
+    for (const auto& [node, key] : lagged_) roots.push_back(node);
+    const std::vector<bool> upstream = upstream_of(graph_, roots);
+    for (const Skew& skew : find_skews(graph_)) {
+      if (upstream[skew.node]) nodes[skew.node].fail("name", describe(graph_, skew), remedy_for(graph_, skew));
+    }
+    const std::vector<Round> lags = find_lags(graph_);
+    for (const auto& [node, key] : lagged_) {
+      const std::int64_t given = std::get<std::int64_t>(graph_.nodes[node].params.at(key));
+      if (lags[node] == kForever || static_cast<Round>(given) == lags[node]) continue;
+      nodes[node].fail("params",
+                       fmt::format("'{}' has {} = {}, but the links to it delay by {} rounds", graph_.nodes[node].name,
+                                   key, given, lags[node]),
+                       fmt::format("set {} = {}", key, lags[node]));
+    }
+  }
+
   const Catalog& catalog_;
   Graph graph_;
   Sizes defaults_;
   std::map<std::string, NodeId> node_ids_;
   std::set<std::string> output_names_;
+  std::set<std::string> parameter_names_;
+  std::vector<std::pair<NodeId, std::string>> lagged_;  // A node, and its parameter.
   std::map<NodeId, std::uint32_t> feed_bytes_;
 };
 

@@ -14,7 +14,14 @@ struct Skew {
   Round late_delay = 0;
 };
 
+// By node: the total delay of the shortest path from a source, or kForever if there is none.
+std::vector<Round> find_lags(const Graph& graph);
+
 // In the order of the nodes. Feedback is late by nature, and is left out.
 std::vector<Skew> find_skews(const Graph& graph);
+
+// What is wrong, and what would fix it.
+std::string describe(const Graph& graph, const Skew& skew);
+std::string remedy_for(const Graph& graph, const Skew& skew);
 
 }  // namespace tidelock

@@ -81,7 +81,11 @@ std::vector<StageType> stages() {
   const Parameter work{.name = "work", .fallback = std::int64_t{0}, .min = 0, .max = UINT32_MAX};
   return {
       {.name = "noise", .inputs = {0, 0}, .params = {seed}, .cost = cost_of_frames, .make = make<Noise>},
-      {.name = "input", .inputs = {1, 1}, .cost = cost_of_frames, .make = make<Input>},
+      {.name = "input",
+       .inputs = {1, 1},
+       .params = {{"attended", Kind::boolean, false}},
+       .cost = cost_of_frames,
+       .make = make<Input>},
       {.name = "mix", .params = {seed, pages, work}, .cost = cost_of_mix, .make = make<Mix>},
   };
 }

@@ -115,5 +115,34 @@ TEST(GraphFile, AStageDeclaresItsParametersAndItsPorts) {
               ThrowsMessage<BadInput>(HasSubstr("g.toml:1: 'f' has 2 ports, but stage 'filter' takes exactly 1")));
 }
 
+// Two paths from a source to a stage that must know its lag, with the first link's delay and the tail of the file
+// given.
+Graph parse_lagged(int first_delay, const std::string& tail) {
+  Catalog catalog = built_in_stages();
+  catalog.add({{.name = "timed", .params = {lag_parameter()}, .make = catalog.find("input")->make}}, true);
+  return parse_graph(R"(node = [{name = "a", stage = "noise"}, {name = "b", stage = "mix", params = {seed = 2}},
+                                {name = "c", stage = "timed"}]
+                        output = [{name = "out", from = "c"}]
+                        link = [{from = "a", to = "b"}, {from = "b", to = "c"}, {from = "a", to = "b", delay = )" +
+                         std::to_string(first_delay) + "}]\n[defaults.params]\nseed = 1\n" + tail,
+                     "g.toml", catalog);
+}
+
+TEST(GraphFile, SharedParametersGoToTheNodesThatTakeThemAndSetNone) {
+  const Graph graph = parse_lagged(32, "lag = 64");
+  EXPECT_EQ(setup_of(graph, 0).get("seed"), 1);
+  EXPECT_EQ(setup_of(graph, 1).get("seed"), 2);
+  EXPECT_FALSE(graph.nodes[2].params.contains("seed"));
+  EXPECT_THAT([] { parse_lagged(32, "lag = 64\nsede = 1"); },
+              testing::ThrowsMessage<BadInput>(testing::StartsWith("g.toml:8: unknown key 'sede'")));
+}
+
+TEST(GraphFile, ALagMustBeWhatEveryPathAddsUpTo) {
+  EXPECT_THAT([] { parse_lagged(32, "lag = 32"); },
+              testing::ThrowsMessage<BadInput>(testing::EndsWith("set lag = 64")));
+  EXPECT_THAT([] { parse_lagged(33, "lag = 64"); },
+              testing::ThrowsMessage<BadInput>(testing::StartsWith("g.toml:1: paths to 'b'")));
+}
+
 }  // namespace
 }  // namespace tidelock

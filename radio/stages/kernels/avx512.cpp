@@ -88,7 +88,8 @@ void cross_multiply(std::span<const Series> inputs, Tile* tiles) {
 
 }  // namespace
 
-const Kernels kAvx512Kernels = {"avx512", channelise, cross_multiply, make_noise, add_filtered, digitise};
+const Kernels kAvx512Kernels = {"avx512",   channelise,   cross_multiply, count_both_bad,
+                                make_noise, add_filtered, digitise};
 
 }  // namespace tidelock::radio
 

@@ -34,7 +34,7 @@ struct Channelise {
   const std::uint16_t* reversed = nullptr;  // [channels]: each index with its bits in reverse order.
   const Complex* gains = nullptr;           // [channels]
   ChannelScratch* scratch = nullptr;        // [channels]
-  Cell* cells = nullptr;                    // [channels], in order of frequency: the result.
+  Cell* cells = nullptr;                    // [channels], in order of frequency: the result, or kSaturated.
 };
 
 // A large array's sums fill a core's second-level cache, so each visit to them adds several rounds.
@@ -49,6 +49,12 @@ inline constexpr std::size_t kInputMultiple = 8;
 struct alignas(64) Tile {
   std::int32_t re[kTileInputs];
   std::int32_t im[kTileInputs];
+};
+
+// A bit for each spectrum of a batch in which an input was not good. The order of the bits is the same for all inputs.
+struct BadSpectra {
+  std::size_t input = 0;
+  std::uint64_t bits[kBatchSpectra / 64] = {};
 };
 
 struct NoiseKey {
@@ -69,6 +75,8 @@ struct Kernels {
   void (*channelise)(const Channelise& job);
   // Adds to a triangle of tiles. There is a multiple of kInputMultiple inputs, and no part of a sample is -128.
   void (*cross_multiply)(std::span<const Series> inputs, Tile* tiles);
+  // Adds to each baseline's count the spectra that are bad in both its inputs. `inputs` is in order.
+  void (*count_both_bad)(std::span<const BadSpectra> inputs, std::uint32_t* counts);
   // Values `first` and on of the stream that `key` names, times `scale`.
   void (*make_noise)(NoiseKey key, std::uint32_t first, float scale, std::size_t count, float* values);
   // sum[n] += gain * (taps[0] * signal[n] + taps[1] * signal[n + 1] + ...), over kDelayTaps taps.

@@ -44,6 +44,16 @@ inline void store_samples(Sample* to, Complexes value) {
   store(to, __builtin_convertvector(round_to_byte(value.re) | round_to_byte(value.im) << 8, Samples));
 }
 
+inline void store_spectra(Sample* to, Complexes value) {
+  const Floats limit = Floats{} + 127.5F;
+  const Ints fits = (value.re < limit) & (value.re > -limit) & (value.im < limit) & (value.im > -limit);
+  // Adding 1.5 * 2^23 rounds, as above.
+  const Ints re = reinterpret_cast<Ints>(value.re + 12582912.0F);
+  const Ints im = reinterpret_cast<Ints>(value.im + 12582912.0F);
+  const Ints both = (re & 0xFF) | (im & 0xFF) << 8;
+  store(to, __builtin_convertvector(fits ? both : Ints{} + __builtin_bit_cast(std::uint16_t, kSaturated), Samples));
+}
+
 // The filter bank. Each lane works on a spectrum of its own, so the FFT needs no shuffles.
 
 inline Complexes get(const ChannelScratch& from) {
@@ -104,7 +114,20 @@ inline void channelise(const Channelise& shared_job) {
     transform(job);
     for (std::size_t channel = 0; channel < job.channels; ++channel) {
       const Complexes value = job.real ? real_channel(job, channel) : get(job.scratch[channel ^ (job.channels / 2)]);
-      store_samples(&job.cells[channel][spectrum], times(value, job.gains[channel]));
+      store_spectra(&job.cells[channel][spectrum], times(value, job.gains[channel]));
+    }
+  }
+}
+
+// The engines.
+
+inline void count_both_bad(std::span<const BadSpectra> inputs, std::uint32_t* counts) {
+  for (std::size_t second = 0; second < inputs.size(); ++second) {
+    const BadSpectra b = inputs[second];
+    std::uint32_t* row = counts + baseline_count(b.input);
+    for (std::size_t first = 0; first <= second; ++first) {
+      const BadSpectra& a = inputs[first];
+      row[a.input] += __builtin_popcountll(a.bits[0] & b.bits[0]) + __builtin_popcountll(a.bits[1] & b.bits[1]);
     }
   }
 }

@@ -30,6 +30,7 @@ void cross_multiply(std::span<const Series> inputs, Tile* tile) {
 
 }  // namespace
 
-const Kernels kScalarKernels = {"scalar", channelise, cross_multiply, make_noise, add_filtered, digitise};
+const Kernels kScalarKernels = {"scalar",   channelise,   cross_multiply, count_both_bad,
+                                make_noise, add_filtered, digitise};
 
 }  // namespace tidelock::radio

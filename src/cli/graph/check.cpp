@@ -101,13 +101,8 @@ void warn_of_slow_stage(const Graph& graph) {
 void warn_of_skews(const Graph& graph) {
   constexpr std::size_t kShown = 3;
   const std::vector<Skew> skews = find_skews(graph);
-  const auto writer = [&](LinkId link) { return graph.nodes[graph.links[link].from].name; };
   for (const Skew& skew : std::span(skews).first(std::min(kShown, skews.size()))) {
-    fmt::print(stderr,
-               "warning: paths to '{}' have total delays of {} via '{}' and {} via '{}'; to align them, add {} to the "
-               "delay from '{}'\n",
-               graph.nodes[skew.node].name, skew.early_delay, writer(skew.early), skew.late_delay, writer(skew.late),
-               skew.late_delay - skew.early_delay, writer(skew.early));
+    fmt::print(stderr, "warning: {}; {}\n", describe(graph, skew), remedy_for(graph, skew));
   }
   if (skews.size() > kShown) fmt::print(stderr, "warning: likewise at {} more nodes\n", skews.size() - kShown);
 }

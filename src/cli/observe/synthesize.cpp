@@ -1,9 +1,11 @@
+#include <spdlog/spdlog.h>
 #include <sys/prctl.h>
 
 #include <list>
 
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
+#include "cli/common/feed_attendant.hpp"
 #include "client/synthetic_feed.hpp"
 #include "linux/cluster/client_session.hpp"
 
@@ -16,13 +18,22 @@ struct Options {
   std::vector<LogId> feeds;
 };
 
-// The client process that an agent starts for --synthetic.
+int attend(ClientSession& session) {
+  const Graph graph = session.graph(kNever);
+  if (std::ranges::none_of(FeedAttendant::all(), [&](const auto attend) { return attend(session, graph); })) {
+    spdlog::error("this program has no attendant for graph '{}', so its attended feeds need a client", graph.name);
+  }
+  return 0;
+}
+
+// The client process that an agent starts for --synthetic, or for an attended feed.
 int synthesize(const Options& options) {
   prctl(PR_SET_NAME, "tidelock");
   ClientSession session(options.cluster.resolve());
   session.await_observation();
   const Plan& plan = session.view().plan();
-  if (plan.run != options.run || !plan.options.synthetic) return 0;
+  if (plan.run != options.run) return 0;
+  if (!plan.options.synthetic) return attend(session);
 
   const FeedSource source = synthetic_feeds(session.graph(kNever), *plan.options.synthetic);
   std::list<SyntheticFeed> feeds;

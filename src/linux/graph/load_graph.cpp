@@ -7,11 +7,25 @@
 #include <filesystem>
 #include <fstream>
 
+#include "archive/manifest.hpp"
 #include "core/checksum.hpp"
 #include "graph/graph_file.hpp"
 #include "linux/graph/plugin.hpp"
 
 namespace tidelock {
+namespace {
+
+// An archive keeps its graph as it was written, and its plugins under other names.
+std::filesystem::path find_plugin(const std::filesystem::path& graph, const std::string& name) {
+  const std::filesystem::path folder = graph.parent_path();
+  if (graph.filename() == archive::kGraphPath && exists(folder / archive::hashes_path(archive::kManifestPath))) {
+    const archive::Manifest manifest = archive::parse_manifest(read_file(folder / archive::kManifestPath));
+    if (manifest.plugins.contains(name)) return folder / manifest.plugins.at(name);
+  }
+  return folder / name;
+}
+
+}  // namespace
 
 std::string read_file(const std::string& path) {
   constexpr std::size_t kMaxBytes = 64 * kMiB;  // A graph travels to agents in one message.
@@ -28,10 +42,12 @@ std::string read_file(const std::string& path) {
   return bytes;
 }
 
-LoadedGraph load_graph(const std::string& path) {
+LoadedGraph load_graph(const std::string& path) { return load_graph(read_file(path), path); }
+
+LoadedGraph load_graph(std::string_view text, const std::string& path) {
   LoadedGraph loaded{.catalog = built_in_stages()};
-  loaded.graph = parse_graph(read_file(path), path, loaded.catalog, [&](const std::string& name) {
-    const Buffer code(read_file(std::filesystem::path(path).parent_path() / name));
+  loaded.graph = parse_graph(text, path, loaded.catalog, [&](const std::string& name) {
+    const Buffer code(read_file(find_plugin(path, name)));
     Plugin plugin{name, sha256(code.view()), code};
     load_plugin(plugin, loaded.catalog);
     return plugin;

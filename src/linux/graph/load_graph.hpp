@@ -18,5 +18,6 @@ std::string read_file(const std::string& path);
 
 // Reads and checks a graph file, and loads the plugins that it names. Throws BadInput.
 LoadedGraph load_graph(const std::string& path);
+LoadedGraph load_graph(std::string_view text, const std::string& path);  // As if that file held `text`.
 
 }  // namespace tidelock

@@ -6,7 +6,7 @@
 
 #include "core/error.hpp"
 
-namespace tidelock::cli {
+namespace tidelock::radio {
 
 // To seconds since 1970. Throws BadInput.
 inline std::int64_t parse_utc(const std::string& text) {
@@ -19,4 +19,4 @@ inline std::int64_t parse_utc(const std::string& text) {
   throw BadInput("'" + text + "' is not a time; write it in UTC, as 2027-01-31T23:59:00");
 }
 
-}  // namespace tidelock::cli
+}  // namespace tidelock::radio

@@ -1,0 +1,22 @@
+# Telling a silent antenna from a slow cluster
+
+A graph with a control feed stalled whenever `operate` was not running, and a dead antenna stalled any graph until somebody woke.
+
+**Who writes when nobody is awake.** Rounds of a feed have to come from someone. We considered teaching the log's head to fill a quiet feed, which puts a timeout
+into the most delicate protocol that we have; and having the receivers do it, which fails when a receiver is what died. Instead the agent of the `control` node keeps a client running,
+as it does for `--synthetic`. It moves when the node does, has no state, and has no rights that `feed` lacks.
+
+An operator shares the control feed with it. Both write zeros, which agree, so only an order can lose its round, and it then tries again.
+At first every retry leapt 0.1 s ahead, which made an order miss a round that it could have had; now only the fifth does.
+
+**When is it the antenna's fault?** "Its feed has stood still while the others moved" is also true of a feed whose disk hangs or whose head is cut off, and flags would then race
+with data that the receiver still holds. The evidence has to come from the head. The protocol had it already: an append that begins one round beyond the feed's end is refused as a gap,
+unless the head holds frames that it has not yet synced. So silence is an unbroken series of such refusals, while half the array is heard.
+Anything else, such as no answer for a second or a pause in the attendant itself, starts the wait again.
+
+**Taking it back needs no message.** A returning sender flags what it missed, which is the bytes that the attendant wrote. The attendant writes in bursts, up to where the array was
+a quarter of a second before, so the sender can get in front; then the attendant is refused, and stops. A margin in rounds, our first thought, would have left the last rounds of a run unwritten for ever.
+
+It follows the median of the other antennas. With the slowest, two that die together would wait for each other.
+
+What nothing inside the cluster can tell apart is a silent antenna and a receiver that alone has lost its network.

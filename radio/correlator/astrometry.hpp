@@ -1,0 +1,15 @@
+// What is worked out once, when a graph is written. This is all that knows ERFA.
+#pragma once
+
+#include "radio/stages/geometry.hpp"
+
+namespace tidelock::radio {
+
+// By the IAU 2006/2000A precession and nutation. Throws BadInput.
+Ephemeris make_ephemeris(std::int64_t start, std::size_t days);
+
+// These two need the observation's ephemeris.
+Direction zenith(const Observation& observation);  // At the start.
+double elevation_deg(const Observation& observation, Direction source, double seconds);
+
+}  // namespace tidelock::radio

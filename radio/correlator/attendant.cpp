@@ -1,0 +1,116 @@
+#include "radio/correlator/attendant.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tidelock::radio {
+
+Attendant::Attendant(const Correlator& correlator, OpenFeed open, Say say)
+    : correlator_(correlator),
+      limit_(from_seconds(correlator.flag_silent_s)),
+      open_(std::move(open)),
+      say_(std::move(say)) {}
+
+void Attendant::observe(Progress progress) {
+  progress_ = std::move(progress);
+  // An operator's order has taken a round. It starts again from where the feed is now known to have got.
+  if (!control_ || control_->refused_at())
+    control_ = open_(correlator_.control, progress_.acked.at(correlator_.control));
+
+  for (const Input& input : correlator_.inputs) {
+    const auto acked = progress_.acked.find(input.name);
+    if (acked == progress_.acked.end()) continue;
+    Antenna& antenna = antennas_.try_emplace(input.name, Antenna{.acked = acked->second}).first->second;
+    if (acked->second <= antenna.acked) continue;
+    antenna.acked = acked->second;
+    antenna.silent_since.reset();
+    (antenna.stand_in ? antenna.answered_at : antenna.heard_at) = progress_.now;
+  }
+  if (limit_ == 0s || antennas_.empty()) return;
+  const Round round = array_round();
+  const bool heard = array_is_heard();
+  for (auto& [name, antenna] : antennas_) {
+    if (!antenna.stand_in) {
+      watch(name, antenna, heard && antenna.acked < round && progress_.now > antenna.heard_at + kPeriod);
+    }
+    if (antenna.stand_in) stand_in_for(name, antenna, round);
+  }
+}
+
+void Attendant::advance() {
+  Round slowest = antennas_.empty() ? progress_.filtered : kForever;
+  for (auto& [name, antenna] : antennas_) {
+    slowest = std::min(slowest, antenna.acked);
+    if (antenna.stand_in && !antenna.stand_in->refused_at())
+      push_flags(*antenna.stand_in, antenna.flag_up_to, correlator_);
+  }
+  const Round lead = 1 + static_cast<Round>(correlator_.lead_s / correlator_.round_seconds());
+  if (control_ && !control_->refused_at()) push_idle(*control_, std::min(slowest + lead, progress_.rounds));
+}
+
+// Within half the limit, so that if all fall silent together, the wait for each of them ends before it is over.
+bool Attendant::array_is_heard() const {
+  std::size_t watched = 0;
+  std::size_t heard = 0;
+  for (const auto& [name, antenna] : antennas_) {
+    if (antenna.stand_in) continue;
+    ++watched;
+    if (progress_.now < antenna.heard_at + limit_ / 2 || antenna.acked >= progress_.rounds) ++heard;
+  }
+  return 2 * heard >= watched;
+}
+
+// The median, which neither one more dead antenna nor one with a wrong clock can move.
+Round Attendant::array_round() const {
+  std::vector<Round> rounds;
+  for (const auto& [name, antenna] : antennas_) {
+    if (!antenna.stand_in) rounds.push_back(antenna.acked);
+  }
+  std::ranges::sort(rounds);
+  return rounds.empty() ? 0 : std::min(rounds[rounds.size() / 2], progress_.rounds);
+}
+
+// The probe begins one round beyond the feed's end. The head refuses it for that, unless it holds frames that it has
+// not yet been able to acknowledge.
+void Attendant::watch(const std::string& name, Antenna& antenna, bool suspect) {
+  const Time now = progress_.now;
+  if (!suspect || now > antenna.answered_at + kPatience) antenna.silent_since.reset();
+  if (!suspect) return antenna.probe.reset();
+  if (now < antenna.due_at) return;
+  const bool was_asked_just_now = antenna.probe && now < antenna.due_at + kPatience;
+  if (was_asked_just_now && !antenna.probe->refused_at()) return;
+  if (was_asked_just_now && antenna.probe->refused_at() == antenna.acked) {
+    antenna.answered_at = now;
+    if (!antenna.silent_since) antenna.silent_since = now;
+    if (now >= *antenna.silent_since + limit_) {
+      say_(fmt::format("{} has been silent for {:g} s, and is flagged from round {}", name, to_seconds(limit_),
+                       antenna.acked));
+      antenna.probe.reset();
+      antenna.stand_in = open_(name, antenna.acked);
+      antenna.flag_up_to = antenna.flag_next_up_to = antenna.acked;
+      return;
+    }
+  } else {
+    antenna.silent_since.reset();
+  }
+  antenna.probe = open_(name, antenna.acked + 1);
+  antenna.due_at = now + kPeriod;
+}
+
+void Attendant::stand_in_for(const std::string& name, Antenna& antenna, Round array_round) {
+  const Time now = progress_.now;
+  const FeedWriter& writer = *antenna.stand_in;
+  const bool back = writer.refused_at() || antenna.acked > writer.end();
+  if (back || now > antenna.answered_at + kPatience) {
+    say_(back ? name + " is back" : name + " may be back, since its log is slow to answer");
+    antenna.stand_in.reset();
+    antenna.silent_since.reset();
+    return;
+  }
+  if (antenna.acked == writer.end()) antenna.answered_at = now;
+  if (now < antenna.due_at) return;
+  antenna.flag_up_to = std::exchange(antenna.flag_next_up_to, array_round);
+  antenna.due_at = now + kPeriod;
+}
+
+}  // namespace tidelock::radio

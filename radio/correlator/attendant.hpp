@@ -1,0 +1,55 @@
+// What the cluster itself does for a correlator with a control feed, so that nobody need be awake: it keeps that feed
+// ahead of the antennas, and, if the graph asks for it, logs flagged frames for an antenna that has fallen silent.
+//
+// It remembers nothing that matters, so it can be started again anywhere. All that it does goes through the input
+// log, so a re-run repeats it.
+//
+// A feed that stands still proves nothing, since the cluster may be the cause. So an antenna counts as silent only
+// while the head of its own log keeps answering that nothing more has arrived, and half the array is being heard.
+#pragma once
+
+#include "radio/correlator/feeds.hpp"
+
+namespace tidelock::radio {
+
+class Attendant {
+ public:
+  // A head is asked this often, and flags are logged this often, up to where the array was the time before. That leaves
+  // an antenna that returns both the time and the room to get in front.
+  static constexpr Duration kPeriod = 250ms;
+  // With no answer from a log for this long, the cluster is in doubt, and the wait for its antenna begins again.
+  static constexpr Duration kPatience = 1s;
+
+  Attendant(const Correlator& correlator, OpenFeed open, Say say);
+
+  void observe(Progress progress);
+  void advance();  // Call it after that, and when a writer has news.
+
+ private:
+  struct Antenna {
+    Round acked = 0;
+    Time heard_at = -kNever;  // When its own sender last added to its log.
+    Time answered_at{};       // When its log last answered the probe, or acknowledged flags.
+    Time due_at{};            // The next probe, or the next flags.
+    std::optional<Time> silent_since;
+    std::unique_ptr<FeedWriter> probe;
+    std::unique_ptr<FeedWriter> stand_in;
+    Round flag_up_to = 0;
+    Round flag_next_up_to = 0;
+  };
+
+  bool array_is_heard() const;
+  Round array_round() const;
+  void watch(const std::string& name, Antenna& antenna, bool suspect);
+  void stand_in_for(const std::string& name, Antenna& antenna, Round array_round);
+
+  const Correlator& correlator_;
+  const Duration limit_;
+  OpenFeed open_;
+  Say say_;
+  Progress progress_;
+  std::unique_ptr<FeedWriter> control_;
+  std::map<std::string, Antenna> antennas_;  // Those that are feeds.
+};
+
+}  // namespace tidelock::radio

@@ -1,0 +1,34 @@
+#include "radio/correlator/gains.hpp"
+
+#include "radio/correlator/layout.hpp"
+
+namespace tidelock::radio {
+
+void set_channels(Correction& correction, std::string_view range, std::size_t channels) {
+  const std::size_t dash = range.find('-');
+  correction.fields |= Correction::kChannels;
+  correction.first_channel = number_in<std::uint64_t>(range.substr(0, dash));
+  correction.last_channel = number_in<std::uint64_t>(dash == std::string_view::npos ? range : range.substr(dash + 1));
+  insist(correction.first_channel <= correction.last_channel && correction.last_channel < channels,
+         fmt::format("'{}' is not among the channels, which are 0-{}", range, channels - 1));
+}
+
+std::vector<Correction> parse_gains(const std::string& text, const std::string& path,
+                                    const std::vector<std::string>& inputs, std::size_t channels) {
+  std::vector<Correction> corrections;
+  for_each_line(text, path, [&](Words words) {
+    insist(words.size() == 3 || words.size() == 4, "write ANTENNA CHANNEL[-LAST] GAIN [PHASE]");
+    Correction correction = {.tag = Correction::kTag,
+                             .gain = number_in<double>(words[2]),
+                             .phase_deg = words.size() == 4 ? number_in<double>(words[3]) : 0};
+    set_channels(correction, words[1], channels);
+    insist(correction.in_range(), "keep the gain within 0 to 1e6, and the phase within 360 degrees");
+    for (const std::size_t input : inputs_named(inputs, words[0])) {
+      correction.input = static_cast<std::uint16_t>(input);
+      corrections.push_back(correction);
+    }
+  });
+  return corrections;
+}
+
+}  // namespace tidelock::radio

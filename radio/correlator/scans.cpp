@@ -1,0 +1,99 @@
+#include "radio/correlator/scans.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <cstring>
+
+#include "radio/correlator/astrometry.hpp"
+#include "radio/correlator/utc.hpp"
+#include "radio/stages/schedule.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+double sexagesimal(const std::string& word) {
+  std::istringstream parts(word);
+  double value = 0;
+  double unit = 1;
+  for (std::string part; std::getline(parts, part, ':'); unit /= 60) {
+    const auto count = number_in<double>(part);
+    insist(unit == 1 || (count >= 0 && count < 60), fmt::format("'{}' has minutes or seconds beyond 0 to 60", word));
+    value += unit * std::abs(count);
+  }
+  return word.starts_with('-') ? -value : value;
+}
+
+bool fits_a_field(char c) { return std::isalnum(static_cast<unsigned char>(c)) != 0 || std::strchr("+-_.", c); }
+
+}  // namespace
+
+Round ScanClock::round_at(const std::string& time) const {
+  const double seconds =
+      time.starts_with('+') ? number_in<double>(time) : static_cast<double>(parse_utc(time) - observation.start);
+  insist(seconds >= 0, fmt::format("{} is before the observation starts", time));
+  insist(seconds < observation.lasts_seconds(),
+         fmt::format("{} is after the delay model ends; `correlator --days` makes it longer", time));
+  constexpr double kRoundingError = 1e-6;
+  const double integrations = seconds / (round_seconds * static_cast<double>(integration));
+  return static_cast<Round>(std::ceil(integrations - kRoundingError)) * integration;
+}
+
+Direction parse_direction(const std::string& ra, const std::string& dec) {
+  return {sexagesimal(ra) * (ra.find(':') == std::string::npos ? 1 : 15), sexagesimal(dec)};
+}
+
+Scan make_scan(Round from, const std::string& field, Direction centre, Intent intent, const Observation& observation) {
+  Scan scan = {.from = from, .centre = centre, .intent = intent};
+  insist(!field.empty() && field.size() <= scan.field.size() && std::ranges::all_of(field, fits_a_field),
+         fmt::format("'{}' is no name for a field; use up to 24 letters, digits, '+', '-', '_' and '.'", field));
+  std::ranges::copy(field, scan.field.begin());
+  insist(in_range(scan), "give the field as right ascension, then declination, within 90 degrees");
+  insist(intent == Intent::idle || std::abs(centre.dec_deg - observation.latitude_deg) < 90,
+         fmt::format("a field at declination {:g} never rises at latitude {:g}; check the signs of both",
+                     centre.dec_deg, observation.latitude_deg));
+  return scan;
+}
+
+Scan parse_scan(Round from, Words words, const Observation& observation) {
+  if (words.size() == 1 && words[0] == "idle") return make_scan(from, "idle", {}, Intent::idle, observation);
+  const std::string intent = words.size() == 4 ? words[3] : "target";
+  insist((words.size() == 3 || words.size() == 4) && (intent == "target" || intent == "calibrator"),
+         fmt::format("write a scan as {}", kScanForms));
+  return make_scan(from, words[0], parse_direction(words[1], words[2]),
+                   intent == "target" ? Intent::target : Intent::calibrator, observation);
+}
+
+std::vector<Scan> parse_schedule(const std::string& text, const std::string& path, const ScanClock& clock) {
+  std::vector<Scan> scans;
+  for_each_line(text, path, [&](Words words) {
+    const Scan scan = parse_scan(clock.round_at(words[0]), words.subspan(1), clock.observation);
+    insist(scans.empty() || scans.back().from < scan.from, "begin each scan at least an integration after the last");
+    scans.push_back(scan);
+  });
+  insist(!scans.empty(), fmt::format("{} has no scans; write a line for each: {}", path, kScanForms));
+  return scans;
+}
+
+std::string doubt_about(const Scan& scan, Round round, const ScanClock& clock) {
+  if (scan.intent == Intent::idle) return "";
+  const double seconds = static_cast<double>(round) * clock.round_seconds;
+  const double elevation = elevation_deg(clock.observation, scan.centre, seconds);
+  if (elevation >= 0) return "";
+  return fmt::format("'{}' is {:.0f} degrees below the horizon at +{:g} s", field_name(scan), -elevation, seconds);
+}
+
+std::string to_parameter(const std::vector<Scan>& scans) {
+  std::string text;
+  for (const Scan& scan : scans) {
+    text += fmt::format("{} {} {} {} {}\n", scan.from, kIntents.at(static_cast<std::size_t>(scan.intent)),
+                        field_name(scan), scan.centre.ra_deg, scan.centre.dec_deg);
+  }
+  return text;
+}
+
+Direction first_centre(const std::vector<Scan>& scans) {
+  const auto first = std::ranges::find_if(scans, [](const Scan& scan) { return scan.intent != Intent::idle; });
+  return first == scans.end() ? Direction{} : first->centre;
+}
+
+}  // namespace tidelock::radio

@@ -1,0 +1,39 @@
+// Scans as an astronomer writes them, in a schedule file or in an order.
+#pragma once
+
+#include "radio/correlator/lines.hpp"
+#include "radio/stages/geometry.hpp"
+
+namespace tidelock::radio {
+
+inline constexpr const char* kScanForms = "TIME FIELD RA DEC [calibrator], or TIME idle";
+
+// Turns times into rounds. It keeps a reference to the observation, which needs its ephemeris.
+struct ScanClock {
+  const Observation& observation;
+  double round_seconds = 0;
+  Round integration = 0;
+
+  // TIME is in UTC, as 2027-01-31T23:59:00, or +SECONDS from the start. Gives the first round of the first
+  // integration that begins then or later. Throws BadInput.
+  Round round_at(const std::string& time) const;
+};
+
+// In degrees, or as hours:minutes:seconds and degrees:minutes:seconds. Throws BadInput.
+Direction parse_direction(const std::string& ra, const std::string& dec);
+
+// These throw BadInput, also for a field that never rises.
+Scan make_scan(Round from, const std::string& field, Direction centre, Intent intent, const Observation& observation);
+Scan parse_scan(Round from, Words after_time, const Observation& observation);
+std::vector<Scan> parse_schedule(const std::string& text, const std::string& path, const ScanClock& clock);
+
+// A warning if the field is below the horizon at a round, or else nothing.
+std::string doubt_about(const Scan& scan, Round round, const ScanClock& clock);
+
+// The `schedule` parameter of the stages.
+std::string to_parameter(const std::vector<Scan>& scans);
+
+// Where the array first looks.
+Direction first_centre(const std::vector<Scan>& scans);
+
+}  // namespace tidelock::radio

@@ -1,0 +1,25 @@
+"""The correlator, from Python. See docs/correlator.md."""
+from ._program import program
+from .graph import Graph, _assignments, _succeed
+
+
+def stage(name, channel_bytes=None, /, **params):
+    """A stage of your own, for correlator(). An array stage must say how many bytes it gives for each channel."""
+    return ":".join([name, *([] if channel_bytes is None else [str(channel_bytes)]), ", ".join(_assignments(params))])
+
+
+def correlator(*, plugins=(), voltage_stages=(), spectrum_stages=(), array_stages=(), **options):
+    """The Graph that `tidelock correlator` writes. `flag_silent=10` is --flag-silent 10, and a tuple is LAT,LON."""
+    words = []
+    for name, value in options.items():
+        flag = "--" + name.replace("_", "-")
+        if value is True:
+            words.append(flag)
+        elif isinstance(value, (tuple, list)):
+            words.append(f"{flag}={','.join(map(str, value))}")
+        elif value is not None and value is not False:
+            words.append(f"{flag}={value}")
+    for flag, values in (("plugin", plugins), ("voltage-stage", voltage_stages), ("spectrum-stage", spectrum_stages),
+                         ("array-stage", array_stages)):
+        words += [f"--{flag}={value}" for value in values]
+    return Graph.from_toml(_succeed(program(), "correlator", *words).decode())

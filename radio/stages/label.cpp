@@ -1,0 +1,93 @@
+// label: joins the engines' slices behind a Label, which says what they are.
+//
+//   inputs  each engine's slice, in order of frequency; then, with `control`, the control feed: a ControlFrame
+//   ports   a Label and all the slices, the same on each
+//   params  those of a Schedule; `lag`; `design`, for the Label; `control`; and, only for those who read the graph,
+//           `polarisations`, `mount`, and the attendant's `lead` and `flag_silent`, in seconds
+#include <algorithm>
+#include <cstring>
+#include <numeric>
+
+#include "radio/stages/control.hpp"
+#include "radio/stages/radio.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+std::size_t count_engines(const Setup& setup) {
+  return setup.input_bytes.size() - (setup.get<bool>("control") ? 1 : 0);
+}
+
+class Labeller : public Stage {
+ public:
+  explicit Labeller(const Setup& setup)
+      : lag_(setup.get("lag")),
+        integration_(setup.get("integration")),
+        engines_(count_engines(setup)),
+        label_{.design = static_cast<std::uint32_t>(setup.get("design"))},
+        schedule_(setup) {}
+
+  void step(const Step& step) override {
+    if (step.round >= lag_) follow_schedule(step.round - lag_, step.inputs.subspan(engines_));
+    label_.round = step.round;
+    for (const PortFrame& port : step.ports) {
+      std::memcpy(port.data, &label_, sizeof label_);
+      std::byte* to = port.data + sizeof label_;
+      for (const InputFrame& slice : step.inputs.first(engines_)) to = std::copy_n(slice.data, slice.size, to);
+    }
+  }
+
+  void state(State& state) override {
+    state(label_, summing_);
+    schedule_.state(state);
+  }
+
+ private:
+  // The slices that leave are those of the integration before the one that is being summed.
+  void follow_schedule(Round round, std::span<const InputFrame> control) {
+    for (const InputFrame& frame : control) schedule_.receive(frame.as<ScheduleChange>()[0], round);
+    if (round % integration_ == 0) label_.scan = summing_;
+    summing_ = schedule_.at(round);
+  }
+
+  const Round lag_;
+  const Round integration_;
+  const std::size_t engines_;
+  Label label_;
+  Scan summing_;
+  Schedule schedule_;
+};
+
+void check(const Setup& setup) {
+  scans_of(setup);
+  const double lead = setup.get<double>("lead");
+  const double silent = setup.get<double>("flag_silent");
+  require(lead > 0 && lead <= 3600 && (silent == 0 || (silent >= 1 && silent <= 1e6)),
+          "give lead in seconds, up to 3600, and flag_silent as 0 or from 1 s on");
+  if (setup.get<bool>("control")) check_control_input(setup.input_bytes.back());
+  const auto slices = std::span(setup.input_bytes).first(count_engines(setup));
+  const std::size_t total = std::reduce(slices.begin(), slices.end(), sizeof(Label));
+  for (const std::size_t bytes : setup.port_bytes) {
+    require(bytes == total,
+            "give each port a frame for a label and all the slices, " + std::to_string(total) + " bytes");
+  }
+}
+
+}  // namespace
+
+StageType label_type() {
+  return {.name = "label",
+          .inputs = {1},
+          .ports = {1},
+          .params = Schedule::parameters({lag_parameter(),
+                                          {"design", Kind::integer, std::nullopt, 0, UINT32_MAX},
+                                          {"control", Kind::boolean, false},
+                                          {"polarisations", Kind::integer, 1, 1, 2},
+                                          {"mount", Kind::text, std::string("alt-az")},
+                                          {"lead", Kind::real, 0.5},
+                                          {"flag_silent", Kind::real, 0.0}}),
+          .check = check,
+          .make = make<Labeller>};
+}
+
+}  // namespace tidelock::radio

@@ -1,0 +1,50 @@
+// Which scan is under way: those that the graph lists, as changed by the control feed.
+//
+// Every stage that needs to know keeps a schedule of its own. All get the same changes in the same round of the
+// antennas, so all agree. A scan begins only when an integration does, so no integration mixes two fields.
+#pragma once
+
+#include <tidelock/stage.hpp>
+
+#include "radio/stages/frames.hpp"
+
+namespace tidelock::radio {
+
+inline constexpr std::array<std::string_view, 3> kIntents = {"target", "calibrator", "idle"};  // As in Intent.
+
+// A frame of the control feed.
+struct ScheduleChange {
+  static constexpr std::uint32_t kTag = 0x314E4353;  // "SCN1"
+  enum Kind : std::uint32_t { kAdd = 1, kCancel = 2 };
+
+  std::uint32_t tag = 0;
+  std::uint32_t kind = 0;
+  Scan scan;  // To add, in place of any that begins with it; or its `from` is that of the first to cancel.
+};
+
+std::string_view field_name(const Scan& scan);
+bool in_range(const Scan& scan);
+
+// The `schedule` parameter has a line for each scan, in order: its round, intent, field, right ascension, declination.
+// Refuses, as StageType::check does, any other text.
+std::vector<Scan> scans_of(const Setup& setup);
+
+class Schedule {
+ public:
+  // Beyond this, the scan that is furthest off is dropped.
+  static constexpr std::size_t kMaxPending = 4096;
+
+  static std::vector<Parameter> parameters(std::vector<Parameter> others);  // `schedule` and `integration`.
+  explicit Schedule(const Setup& setup);
+
+  void receive(ScheduleChange change, Round round);  // One for a round that has passed is for the next integration.
+  const Scan& at(Round round);                       // Call it for every round, in order.
+  void state(State& state) { state(current_, pending_); }
+
+ private:
+  Round integration_;
+  Scan current_;
+  std::vector<Scan> pending_;  // By round.
+};
+
+}  // namespace tidelock::radio
