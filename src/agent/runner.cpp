@@ -69,7 +69,7 @@ void Runner::follow_plan() {
 }
 
 void Runner::end_generation() {
-  note_links();
+  note_counters();
   data_path_.reset();
 }
 
@@ -177,7 +177,8 @@ void Runner::fall_short(std::string reason) {
   }));
 }
 
-void Runner::note_links() {
+void Runner::note_counters() {
+  for (const auto& [feed, end] : data_path_->fetched()) fetched_[feed] = std::max(fetched_[feed], end);
   for (const LinkReport& link : data_path_->links()) {
     links_[link.link] = {link.link, link.occupancy, std::max(link.peak, links_[link.link].peak)};
   }
@@ -193,9 +194,9 @@ void Runner::report(RunReport& report) {
     report.schedule = {schedule_.origin_unix_ns, (access_.loop.now() - schedule_.origin).count()};
   }
   report.nodes = supervisor_.report();
-  if (data_path_) note_links();
+  if (data_path_) note_counters();
   for (const auto& [id, link] : links_) report.links.push_back(link);
-  if (data_path_) report.fetched = data_path_->fetched();
+  report.fetched = fetched_;
   if (!data_path_ || cuts_.empty()) return;
   for (const auto& [part, nodes] : nodes_) {
     for (const Round cut : cuts_[part].take) {

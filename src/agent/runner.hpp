@@ -34,7 +34,7 @@ class Runner {
   void want_next_cut(NodeId node);
   void keep(const Snapshot& snapshot);
   void output_refused(LogId log, const Refused& refused);
-  void note_links();
+  void note_counters();
   void fail(std::string reason);
   void fall_short(std::string reason);
 
@@ -56,6 +56,7 @@ class Runner {
   std::string failure_;
   std::uint64_t failed_submission_ = 0;
   std::map<LinkId, LinkReport> links_;  // With their peaks over all generations.
+  std::map<LogId, Round> fetched_;      // Likewise, since the failure that makes it evidence also ends the generation.
   std::vector<CutDirective> cuts_;
   Schedule schedule_;
   Feeder feeder_;
