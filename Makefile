@@ -1,6 +1,6 @@
 # make            build/tidelock, after installing any Debian packages that are missing
 #                 RADIO=OFF, in a fresh build/, leaves out radio/ and builds the runtime alone
-# make demo       a small radio telescope observes through a failure; the picture is build/demo/sky.png
+# make demo       a small radio telescope observes a short night through failures; the pictures are build/demo/*.png
 # make python     the Python package, in build/python
 # make test       all tests; TESTS=regex picks some
 # make format     rewrites the sources; `make lint` checks format, layers and clang-tidy

@@ -1,20 +1,26 @@
-# Turns the files of web/ into page_files(), as src/watch/page.hpp declares it.
-set(page_type.html text/html)
-set(page_type.css text/css)
-set(page_type.js text/javascript)
+# Turns the files of a folder into a function that lists them, as src/watch/page.hpp declares page_files().
+function(embed_page target function_name folder)
+  set(type.html text/html)
+  set(type.css text/css)
+  set(type.js text/javascript)
 
-file(GLOB page_sources CONFIGURE_DEPENDS web/*)
-set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${page_sources})
-foreach(source ${page_sources})
-  cmake_path(GET source FILENAME name)
-  cmake_path(GET source EXTENSION extension)
-  file(READ ${source} text)
-  string(APPEND page_entries "{\"/${name}\", \"${page_type${extension}}; charset=utf-8\", R\"page(${text})page\"},\n")
-endforeach()
+  file(GLOB sources CONFIGURE_DEPENDS ${folder}/*)
+  set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${sources})
+  foreach(source ${sources})
+    cmake_path(GET source FILENAME name)
+    cmake_path(GET source EXTENSION extension)
+    file(READ ${source} text)
+    string(APPEND entries "{\"/${name}\", \"${type${extension}}; charset=utf-8\", R\"page(${text})page\"},\n")
+  endforeach()
 
-file(CONFIGURE OUTPUT page.cpp @ONLY CONTENT [[
+  file(CONFIGURE OUTPUT ${function_name}.cpp @ONLY CONTENT [[
 #include "watch/page.hpp"
-static constexpr tidelock::PageFile kFiles[] = {@page_entries@};
-std::span<const tidelock::PageFile> tidelock::page_files() { return kFiles; }
+namespace tidelock {
+static constexpr PageFile kFiles[] = {@entries@};
+std::span<const PageFile> @function_name@() { return kFiles; }
+}
 ]])
-target_sources(tidelock_protocols PRIVATE ${CMAKE_BINARY_DIR}/page.cpp)
+  target_sources(${target} PRIVATE ${CMAKE_CURRENT_BINARY_DIR}/${function_name}.cpp)
+endfunction()
+
+embed_page(tidelock_protocols page_files web)

@@ -15,7 +15,8 @@ unless the head holds frames that it has not yet synced. So silence is an unbrok
 Anything else, such as no answer for a second or a pause in the attendant itself, starts the wait again.
 
 **Taking it back needs no message.** A returning sender flags what it missed, which is the bytes that the attendant wrote. The attendant writes in bursts, up to where the array was
-a quarter of a second before, so the sender can get in front; then the attendant is refused, and stops. A margin in rounds, our first thought, would have left the last rounds of a run unwritten for ever.
+two seconds before, so the sender can get in front; then the attendant is refused, and stops. We began with a quarter of a second, but an antenna that came back
+more than that behind the others would lose every round to the flags, for ever. A margin in rounds, our first thought, would have left the last rounds of a run unwritten for ever.
 
 It follows the median of the other antennas. With the slowest, two that die together would wait for each other.
 

@@ -7,6 +7,7 @@ target_compile_definitions(tidelock_protocols PRIVATE TIDELOCK_RADIO)
 file(GLOB library_sources CONFIGURE_DEPENDS correlator/*.cpp vdif/*.cpp packets/*.cpp)
 add_library(tidelock_radio STATIC ${library_sources})
 target_link_libraries(tidelock_radio PUBLIC tidelock_protocols erfa)
+embed_page(tidelock_radio array_page_files web)
 
 configure_file(stages/frames.hpp ${PROJECT_BINARY_DIR}/include/tidelock/radio/frames.hpp COPYONLY)
 install(FILES stages/frames.hpp DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/tidelock/radio)

@@ -1,7 +1,6 @@
 #include "radio/correlator/attendant.hpp"
 
 #include <algorithm>
-#include <utility>
 
 namespace tidelock::radio {
 
@@ -87,7 +86,8 @@ void Attendant::watch(const std::string& name, Antenna& antenna, bool suspect) {
                        antenna.acked));
       antenna.probe.reset();
       antenna.stand_in = open_(name, antenna.acked);
-      antenna.flag_up_to = antenna.flag_next_up_to = antenna.acked;
+      antenna.flag_up_to = antenna.acked;
+      antenna.array_rounds.assign(kTrail / kPeriod, antenna.acked);
       return;
     }
   } else {
@@ -109,7 +109,9 @@ void Attendant::stand_in_for(const std::string& name, Antenna& antenna, Round ar
   }
   if (antenna.acked == writer.end()) antenna.answered_at = now;
   if (now < antenna.due_at) return;
-  antenna.flag_up_to = std::exchange(antenna.flag_next_up_to, array_round);
+  antenna.flag_up_to = antenna.array_rounds.front();
+  antenna.array_rounds.pop_front();
+  antenna.array_rounds.push_back(array_round);
   antenna.due_at = now + kPeriod;
 }
 

@@ -8,15 +8,18 @@
 // while the head of its own log keeps answering that nothing more has arrived, and half the array is being heard.
 #pragma once
 
+#include <deque>
+
 #include "radio/correlator/feeds.hpp"
 
 namespace tidelock::radio {
 
 class Attendant {
  public:
-  // A head is asked this often, and flags are logged this often, up to where the array was the time before. That leaves
-  // an antenna that returns both the time and the room to get in front.
+  // A head is asked this often, and flags are logged this often, up to where the array was so long before. That leaves
+  // an antenna that returns both the time and the room to get in front, even if it is a little late.
   static constexpr Duration kPeriod = 250ms;
+  static constexpr Duration kTrail = 2s;
   // With no answer from a log for this long, the cluster is in doubt, and the wait for its antenna begins again.
   static constexpr Duration kPatience = 1s;
 
@@ -35,7 +38,7 @@ class Attendant {
     std::unique_ptr<FeedWriter> probe;
     std::unique_ptr<FeedWriter> stand_in;
     Round flag_up_to = 0;
-    Round flag_next_up_to = 0;
+    std::deque<Round> array_rounds;  // Beyond that, a period apart.
   };
 
   bool array_is_heard() const;

@@ -4,8 +4,20 @@
 
 namespace tidelock::radio {
 
+Reception& Reception::operator+=(const Reception& other) {
+  return *this = {energy + other.energy, good + other.good, saturated + other.saturated, missing + other.missing};
+}
+
+Reception Integration::reception(std::size_t channel, std::size_t input) const {
+  const Visibility& own = at(channel, input, input);
+  const std::uint32_t too_large = saturated[channel * inputs + input];
+  return {own.re, own.weight, too_large, spectra - own.weight - too_large};
+}
+
 Integrations::Integrations(const Correlator& correlator)
     : correlator_(correlator), results_(correlator.channels * channel_result_bytes(correlator.inputs.size())) {
+  current_.inputs = correlator.inputs.size();
+  current_.spectra = correlator.integration_rounds * kSpectraPerRound;
   current_.visibilities.resize(correlator.channels * baseline_count(correlator.inputs.size()));
   current_.saturated.resize(correlator.channels * correlator.inputs.size());
 }
@@ -36,12 +48,7 @@ const Integration* Integrations::add(ByteView frame) {
   if (label.round < correlator_.first_slice(0)) return nullptr;
   const Round since = label.round - correlator_.first_slice(0);
   const std::size_t slice = since % correlator_.integration_rounds;
-  if (slice == 0) {
-    filling_ = true;
-    current_.index = since / correlator_.integration_rounds;
-    current_.scan = label.scan;
-  }
-  if (!filling_) return nullptr;
+  if (slice != 0 && !filling_) return nullptr;
 
   frame = frame.subspan(sizeof label);
   std::span<std::byte> rest = results_;
@@ -56,6 +63,8 @@ const Integration* Integrations::add(ByteView frame) {
     rest = rest.subspan(bytes);
   }
   if (filling_) return nullptr;
+  current_.index = since / correlator_.integration_rounds;
+  current_.scan = label.scan;
   unpack();
   return &current_;
 }

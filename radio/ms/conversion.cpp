@@ -23,7 +23,7 @@ std::vector<bool> find_flags(const Correlator& correlator, const Integration& in
   for (std::size_t channel = 0; channel < correlator.channels; ++channel) {
     const bool at_edge = std::min(channel, correlator.channels - 1 - channel) < flagging.edge_channels;
     for (std::size_t input = 0; input < inputs; ++input) {
-      flags.push_back(at_edge || flagging.is_too_saturated(integration, channel, input, inputs));
+      flags.push_back(at_edge || flagging.is_too_saturated(integration.reception(channel, input)));
     }
   }
   return flags;
@@ -32,16 +32,14 @@ std::vector<bool> find_flags(const Correlator& correlator, const Integration& in
 // Product PQ is conj(P of the first antenna) times Q of the second. journal/the-sign-of-stokes-v.md says why.
 void add_products(const Correlator& correlator, const Integration& integration, const std::vector<bool>& flags,
                   MeasurementSet::Row& row) {
-  constexpr double kNominalPower = 2 * kNominalRms * kNominalRms;
-  const auto spectra = static_cast<double>(correlator.integration_rounds * kSpectraPerRound);
+  const auto spectra = static_cast<double>(integration.spectra);
   const std::size_t inputs = correlator.inputs.size();
   const std::size_t feeds = correlator.polarisations;
   for (std::size_t channel = 0; channel < correlator.channels; ++channel) {
     for (std::size_t product = 0; product < feeds * feeds; ++product) {
       const std::size_t p = row.first * feeds + product / feeds;
       const std::size_t q = row.second * feeds + product % feeds;
-      const Visibility& sum =
-          integration.visibilities[channel * baseline_count(inputs) + baseline_index(std::min(p, q), std::max(p, q))];
+      const Visibility& sum = integration.at(channel, std::min(p, q), std::max(p, q));
       row.data.push_back(std::complex(sum.re, p <= q ? sum.im : -sum.im) /
                          static_cast<float>(kNominalPower * std::max(sum.weight, 1U)));
       const bool flagged = flags[channel * inputs + p] || flags[channel * inputs + q];
@@ -51,13 +49,6 @@ void add_products(const Correlator& correlator, const Integration& integration, 
 }
 
 }  // namespace
-
-bool Flagging::is_too_saturated(const Integration& integration, std::size_t channel, std::size_t input,
-                                std::size_t inputs) const {
-  const double good = integration.visibilities[channel * baseline_count(inputs) + baseline_index(input, input)].weight;
-  const double saturated = integration.saturated[channel * inputs + input];
-  return saturated > max_saturated * (good + saturated);
-}
 
 MeasurementSet::Description describe(const Correlator& correlator) {
   MeasurementSet::Description description = {.mount = correlator.mount,

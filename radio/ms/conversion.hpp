@@ -12,8 +12,9 @@ struct Flagging {
   // is flagged for a whole integration if more than this share of it was saturated.
   double max_saturated = 0.001;
 
-  bool is_too_saturated(const Integration& integration, std::size_t channel, std::size_t input,
-                        std::size_t inputs) const;
+  bool is_too_saturated(const Reception& own) const {
+    return static_cast<double>(own.saturated) > max_saturated * static_cast<double>(own.good + own.saturated);
+  }
 };
 
 MeasurementSet::Description describe(const Correlator& correlator);

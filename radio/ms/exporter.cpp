@@ -39,11 +39,9 @@ void Exporter::count_losses(const Integration& integration) {
   const std::size_t inputs = losses_.size();
   for (std::size_t channel = 0; channel < correlator_.channels; ++channel) {
     for (std::size_t input = 0; input < inputs; ++input) {
-      const Visibility& own = integration.visibilities[channel * baseline_count(inputs) + baseline_index(input, input)];
-      const std::uint32_t saturated = integration.saturated[channel * inputs + input];
-      losses_[input].missing += correlator_.integration_rounds * kSpectraPerRound - own.weight - saturated;
-      losses_[input].saturated += saturated;
-      losses_[input].flagged_channels += flagging_.is_too_saturated(integration, channel, input, inputs) ? 1 : 0;
+      const Reception own = integration.reception(channel, input);
+      losses_[input].total += own;
+      losses_[input].flagged_channels += flagging_.is_too_saturated(own) ? 1 : 0;
     }
   }
 }
@@ -57,18 +55,16 @@ std::vector<std::string> Exporter::finish() {
                                                 losses_.size(), correlator_.channels),
                                     fmt::format("from run '{}', output '{}', rounds {} up to {}, whose SHA-256 is {}",
                                                 run_, correlator_.output, rounds.first, rounds.end, sha256_.so_far())};
-  const auto spectra =
-      static_cast<double>(written_ * correlator_.channels * correlator_.integration_rounds * kSpectraPerRound);
   for (std::size_t input = 0; input < losses_.size(); ++input) {
-    const auto [missing, saturated, flagged] = losses_[input];
+    const auto& [total, flagged] = losses_[input];
     const std::string& name = correlator_.inputs[input].name;
-    if (saturated > 0) {
-      lines.push_back(
-          fmt::format("{}: {} values were saturated, which flags {} channels of integrations; lower its gain", name,
-                      saturated, flagged));
+    if (total.saturated > 0) {
+      lines.push_back(fmt::format("{}: {} values were saturated", name, total.saturated));
+      if (flagged > 0)
+        lines.back() += fmt::format(", which flags {} channels of integrations; lower its gain", flagged);
     }
     // Some are missing at every start, while the filter banks fill.
-    const double percent = 100 * static_cast<double>(missing) / spectra;
+    const double percent = 100 * total.share(total.missing);
     if (percent >= 1) lines.push_back(fmt::format("{}: {:.1f}% was missing or flagged", name, percent));
   }
   for (const std::string& line : lines) set_->add_history(line);

@@ -20,8 +20,7 @@ class Exporter {
 
  private:
   struct Losses {
-    std::uint64_t missing = 0;  // Spectra, summed over the channels, as is the next.
-    std::uint64_t saturated = 0;
+    Reception total;
     std::uint64_t flagged_channels = 0;  // For saturation, summed over the integrations.
   };
 

@@ -47,9 +47,10 @@ Image read_fits(const std::string& path, const SkyModel& expected) {
                       projection.data(), &status);
   for (const Source& source : expected.sources) {
     Point at;
+    int out_of_sight = status;
     fits_world_to_pix(source.place.ra_deg, source.place.dec_deg, centre.ra_deg, centre.dec_deg, origin.x, origin.y,
-                      step.x, step.y, rotation, projection.data(), &at.x, &at.y, &status);
-    image.marks.push_back({at.x - 1, at.y - 1});
+                      step.x, step.y, rotation, projection.data(), &at.x, &at.y, &out_of_sight);
+    if (out_of_sight == 0) image.marks.push_back({at.x - 1, at.y - 1});
   }
   fits_close_file(file, &status);
   if (status != 0 || image.pixels.empty())

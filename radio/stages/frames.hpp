@@ -23,6 +23,7 @@ constexpr bool is_good(Sample spectrum) { return spectrum.re != -128 && spectrum
 // The levels are set for noise of this size in each part of a sample: rounding then adds 0.03% to its power, and
 // saturation begins at 8 sigma.
 inline constexpr double kNominalRms = 16;
+inline constexpr double kNominalPower = 2 * kNominalRms * kNominalRms;
 
 inline constexpr std::size_t kMaxInputs = 2048;
 inline constexpr std::size_t kMaxChannels = 4096;

@@ -31,7 +31,7 @@ class AttendantTest : public testing::Test {
   // It sends all that the log lacks.
   void send(const std::string& antenna) {
     FakeLog& log = feeds_.logs[antenna];
-    const Round end = std::min(round_, last_round_);
+    const Round end = std::min(round_ - late_[antenna], last_round_);
     if (log.reachable) log.bytes.resize(std::max(log.bytes.size(), end * log.frame_bytes), 'd');
   }
 
@@ -52,6 +52,7 @@ class AttendantTest : public testing::Test {
                             .flag_silent_s = 2};
   FakeFeeds feeds_{correlator_};
   std::set<std::string> sending_ = {"a", "b", "c", "d"};
+  std::map<std::string, Round> late_;
   std::vector<std::string> said_;
   std::optional<Attendant> attendant_;
   Time now_ = 1000s;
@@ -83,14 +84,23 @@ TEST_F(AttendantTest, FlagsASilentAntennaAfterTheLimitAndTakesItBack) {
   EXPECT_EQ(flagged("c"), 0U);
   pass(3s);
   EXPECT_THAT(said_, ElementsAre("c has been silent for 2 s, and is flagged from round 1000"));
-  EXPECT_GT(feeds_.logs["c"].acked, round_ - 700);
-  EXPECT_LT(feeds_.logs["c"].acked, round_ - 200);
+  EXPECT_GT(feeds_.logs["c"].acked, round_ - 2500);
+  EXPECT_LT(feeds_.logs["c"].acked, round_ - 1900);
 
   const Round before = flagged("c");
   sending_.insert("c");
   pass(5s);
   EXPECT_EQ(said_.back(), "c is back");
   EXPECT_EQ(flagged("c"), before);
+}
+
+TEST_F(AttendantTest, TakesBackAnAntennaThatReturnsASecondBehindTheOthers) {
+  sending_.erase("c");
+  pass(7s);
+  late_["c"] = 1000;
+  sending_.insert("c");
+  pass(1s);
+  EXPECT_EQ(said_.back(), "c is back");
 }
 
 TEST_F(AttendantTest, FlagsTwoThatDieTogetherUpToTheEndOfTheRun) {

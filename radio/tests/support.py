@@ -12,7 +12,7 @@ from astropy.io import fits
 from astropy.wcs import WCS, FITSFixedWarning
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[2] / "tests"))
-from program import BUILD, PATIENCE_S, PROGRAM, ROOT, Run, attempt, named, tidelock  # noqa: E402, F401
+from program import BUILD, PATIENCE_S, PROGRAM, ROOT, Run, attempt, eventually, named, tidelock  # noqa: E402, F401
 from textbook import Array  # noqa: E402
 
 

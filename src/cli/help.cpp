@@ -44,6 +44,7 @@ constexpr Example kExamples[] = {
     {"run", "tidelock run graph.toml --dir trial --machines 8 --rate max --synthetic 1 --http 127.0.0.1:8080"},
     {"seal", "tidelock seal --etcd http://etcd0:2379 --key key dish0 --accept-loss"},
     {"sky", "tidelock sky graph.toml ant0 --rate 20000 | tidelock feed --dir night ant0"},
+    {"spectrum", "tidelock spectrum --dir night --http 127.0.0.1:8081"},
     {"status", "tidelock status --dir night --watch"},
     {"status", "tidelock status --etcd http://etcd0:2379 --key key --json | jq .outputs"},
     {"stop", "tidelock stop --dir night"},

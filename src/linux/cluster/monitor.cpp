@@ -38,8 +38,7 @@ Monitor::Monitor(Loop& agent_loop, const ClusterKey& key, Fd listening, bool loo
       })) {}
 
 void Monitor::handle(const HttpRequest& request, HttpServer::Reply reply) {
-  // Otherwise any site could point its own name at 127.0.0.1, and read all this through its visitor's browser.
-  if (loopback_only_ && !request.host.empty() && !is_loopback(host_of(request.host))) {
+  if (loopback_only_ && !request.is_for_loopback()) {
     return reply({.code = 403, .body = Buffer("use 127.0.0.1, or start the agent with --http HOST:PORT\n")});
   }
   if (request.path == "/metrics") {

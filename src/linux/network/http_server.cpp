@@ -8,6 +8,8 @@
 
 #include "linux/os/limits.hpp"
 
+#include "linux/network/socket.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -31,6 +33,11 @@ struct HttpServer::Client {
   bool asked = false;
   std::array<Buffer, 2> unsent;  // Head and body.
 };
+
+bool HttpRequest::is_for_loopback() const {
+  const auto parsed = HostPort::parse(host);
+  return host.empty() || is_loopback(parsed ? parsed->host : host);
+}
 
 HttpServer::HttpServer(EventLoop& loop, Fd listening, Handler handler)
     : loop_(loop),

@@ -13,6 +13,10 @@ struct HttpRequest {
   std::string path;  // Without the query.
   std::string host;  // Two headers, which may be empty.
   std::string origin;
+
+  // A server on the loopback should refuse any other request. Otherwise any site could point its own name at
+  // 127.0.0.1, and read everything through its visitor's browser.
+  bool is_for_loopback() const;
 };
 
 struct HttpResponse {
