@@ -26,11 +26,12 @@ void add_peers(const Graph& graph, const Plan& plan, MachineId self, std::set<Ma
   };
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const Tail& tail = plan.logs[log].tail;
-    if (tail.state == TailState::open) join(tail.pair[0].machine, tail.pair[1].machine);
-    if (tail.state == TailState::open) join(plan.placement[graph.log(log).node], tail.pair[0].machine);
-    if (tail.state != TailState::copying) continue;
-    for (const Holder& next : tail.next) {
-      for (const Holder& holder : tail.pair) join(next.machine, holder.machine);
+    const std::vector<Holder> holders = tail.as_segment().holders;
+    if (tail.state == TailState::open) join(plan.placement[graph.log(log).node], tail.head());
+    for (const Holder& holder : holders) {
+      if (tail.state == TailState::open) join(tail.head(), holder.machine);
+      if (tail.state != TailState::copying) continue;
+      for (const Holder& other : holders) join(holder.machine, other.machine);
     }
   }
   if (plan.state != RunState::running) return;

@@ -37,7 +37,7 @@ void RunShare::obey(const RunDirective& directive, Incarnation coordinator) {
   if (!runner_) return;
   runner_->obey(directive, coordinator);
   replicator_.obey(directive.orders);
-  for (const auto [log, epoch] : directive.releases) logs_.release(log, epoch);
+  for (const auto [log, epoch, shard] : directive.releases) logs_.release(log, {epoch, shard});
 }
 
 void RunShare::pump() {

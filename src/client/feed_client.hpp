@@ -25,8 +25,7 @@ inline std::string explain(const Refused& refused) {
   const std::string round = std::to_string(refused.round);
   if (refused.reason == Refusal::gap && refused.round < refused.confirmed) {
     return "rounds " + round + " to " + std::to_string(refused.confirmed - 1) +
-           " were acknowledged and have been lost with both their disks; send the same bytes again with --from " +
-           round;
+           " were acknowledged and have been lost with their disks; send the same bytes again with --from " + round;
   }
   switch (refused.reason) {
     case Refusal::gap: return "the feed ends at round " + round + ", so this would leave a gap; use --from " + round;

@@ -9,7 +9,7 @@
 
 namespace tidelock {
 
-inline constexpr std::uint32_t kRecordFormat = 2;
+inline constexpr std::uint32_t kRecordFormat = 3;
 
 using RecordHash = std::string;  // Of a run's records; see cluster/records.hpp.
 

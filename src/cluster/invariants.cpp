@@ -15,16 +15,18 @@ void check_chain(const LogLayout& log) {
     TL_ASSERT(segment.epoch < (last ? log.tail.epoch : log.sealed[i + 1].epoch));
   }
   TL_ASSERT((log.sealed.empty() ? log.tail.first : log.sealed.front().rounds.first) <= log.trimmed);
-  TL_ASSERT(log.tail.pair[0].machine != log.tail.pair[1].machine);
+  const std::vector<MachineId> members = log.tail.ensemble.machines();
+  TL_ASSERT(members.size() >= 2 && std::set(members.begin(), members.end()).size() == log.tail.ensemble.code.n);
+  TL_ASSERT(log.is_feed || log.tail.ensemble.code.is_mirror());
   TL_ASSERT(!log.is_feed || log.abandoned.empty());
 }
 
 void check_sequel(const LogLayout& before, const LogLayout& after) {
   TL_ASSERT(after.trimmed >= before.trimmed && after.tail.epoch >= before.tail.epoch);
   TL_ASSERT(after.tail.first >= before.tail.first);
-  // An epoch is opened once, for one pair.
+  // An epoch is opened once, for one ensemble.
   if (after.tail.epoch == before.tail.epoch && before.tail.state != TailState::idle) {
-    TL_ASSERT(after.tail.first == before.tail.first && after.tail.members() == before.tail.members());
+    TL_ASSERT(after.tail.first == before.tail.first && after.tail.ensemble.holders() == before.tail.ensemble.holders());
     TL_ASSERT(after.tail.state != TailState::idle);
     TL_ASSERT(after.tail.state != TailState::open || after.tail == before.tail);
   }
@@ -32,7 +34,7 @@ void check_sequel(const LogLayout& before, const LogLayout& after) {
   for (const Segment& segment : before.sealed) {
     if (segment.rounds.end <= after.trimmed) continue;
     const Segment* now = after.find_segment(segment.epoch);
-    TL_ASSERT(now != nullptr && now->rounds == segment.rounds);
+    TL_ASSERT(now != nullptr && now->rounds == segment.rounds && now->code == segment.code);
   }
 }
 

@@ -42,12 +42,18 @@ void check_plan(const Plan& plan) {
   well_formed(plan.home.size() == plan.placement.size(), "a plan with a node that has no home");
   for (const LogLayout& log : plan.logs) {
     well_formed(log.frame_bytes > 0 && log.frame_bytes <= kMaxFrameBytes, "a plan with an absurd frame size");
-    well_formed(known(log.tail.members()) && known(log.tail.holders()) &&
-                    std::ranges::all_of(log.sealed, known, &Segment::holders),
-                "a plan that puts a log on no machine");
-    for (const Abandoned& tail : log.abandoned) {
-      well_formed(known({tail.pair[0].machine, tail.pair[1].machine}), "a plan that left a log on no machine");
-    }
+    const auto is_placed = [&](const Segment& segment) {
+      return std::ranges::all_of(segment.holders, [&](const Holder& holder) {
+        return holder.machine < plan.machines.size() &&
+               holder.shard <= (segment.code.is_mirror() ? kWhole : segment.code.n);
+      });
+    };
+    const auto is_known = [&](const Ensemble& ensemble) { return ensemble.check(), known(ensemble.machines()); };
+    well_formed(
+        is_known(log.tail.ensemble) && is_placed(log.tail.as_segment()) && std::ranges::all_of(log.sealed, is_placed),
+        "a plan that puts a log on no machine");
+    well_formed(std::ranges::all_of(log.abandoned, is_known, &Abandoned::ensemble),
+                "a plan that left a log on no machine");
   }
 }
 

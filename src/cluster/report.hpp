@@ -137,7 +137,8 @@ struct CutDirective {
 struct Release {
   LogId log = 0;
   Epoch epoch = 0;
-  TL_FIELDS(log, epoch)
+  Shard shard = kWhole;
+  TL_FIELDS(log, epoch, shard)
 };
 
 struct RunDirective {

@@ -9,24 +9,25 @@ std::vector<Round> ceilings_from_input(const Plan& plan, const Graph& graph, con
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     const Tail& tail = plan.logs[feed].tail;
     if (tail.is_final()) stops[graph.log(feed).node] = tail.first;
-    const Holding* head = reports.holding(tail.pair[0].machine, feed);
-    if (tail.state != TailState::open || head == nullptr || !plan.is_present(tail.pair[0])) continue;
+    const Holding* head = reports.holding(tail.head(), feed);
+    if (tail.state != TailState::open || head == nullptr || !plan.is_present(tail.ensemble.head())) continue;
     stops[graph.log(feed).node] = std::max(tail.first, head->committed);
   }
   return resting_rounds(graph, stops);
 }
 
-// As at a seal, it takes both of them, and one on the disk that it had.
-Round ceiling_from_pair(const Plan& plan, const RunReports& reports, LogId log, const Abandoned& tail) {
+// It takes all of them, and no more new disks among them than the code allows for.
+Round ceiling_from_members(const Plan& plan, const RunReports& reports, LogId log, const Abandoned& tail) {
+  const Ensemble& ensemble = tail.ensemble;
   Round ceiling = 0;
-  bool a_disk_survives = false;
-  for (const Holder& holder : tail.pair) {
-    const RoundSet* copy = reports.copy_on(holder.machine, log, tail.epoch);
+  std::size_t wiped = 0;
+  for (std::size_t i = 0; i < ensemble.members.size(); ++i) {
+    const RoundSet* copy = reports.copy_on(ensemble.holder(i), log, tail.epoch);
     if (copy == nullptr) return kForever;
-    a_disk_survives |= plan.machines[holder.machine].disk == holder.disk;
+    wiped += plan.machines[ensemble.members[i].machine].disk == ensemble.members[i].disk ? 0 : 1;
     ceiling = std::max(ceiling, copy->end());
   }
-  return a_disk_survives ? ceiling : kForever;
+  return wiped < ensemble.code.w ? ceiling : kForever;
 }
 
 }  // namespace
@@ -38,7 +39,7 @@ void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, 
     std::vector<Abandoned>& abandoned = plan.logs[log].abandoned;
     for (Abandoned& tail : abandoned) {
       tail.ceiling =
-          std::min({tail.ceiling, from_input[graph.log(log).node], ceiling_from_pair(plan, reports, log, tail)});
+          std::min({tail.ceiling, from_input[graph.log(log).node], ceiling_from_members(plan, reports, log, tail)});
     }
     std::erase_if(abandoned, [&](const Abandoned& tail) { return tail.ceiling <= progress.committed(log); });
   }

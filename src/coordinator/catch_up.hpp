@@ -1,9 +1,9 @@
 // An output need not wait for holders that cannot show where its tail ends, since it can be made again. The tail is
-// abandoned at the last round known to be saved, and a replay goes on from there on another pair.
+// abandoned at the last round known to be saved, and a replay goes on from there on other machines.
 //
-// Readers may have had later rounds from the old pair, so until the replay is past a ceiling on those, the output's
+// Readers may have had later rounds from the old ones, so until the replay is past a ceiling on those, the output's
 // end is only a lower bound. Three things give a ceiling, and the least counts: the run's last round; the input that
-// had been acknowledged, which no node can outrun by more than its links allow; and the old pair, should it return.
+// had been acknowledged, which no node can outrun by more than its links allow; and its members, should they return.
 #pragma once
 
 #include "coordinator/progress.hpp"

@@ -3,41 +3,41 @@
 #include <fmt/format.h>
 #include <fmt/ranges.h>
 #include "coordinator/holdback.hpp"
-#include "coordinator/log_steering.hpp"
+#include "coordinator/survey.hpp"
 #include "log/record.hpp"
 
 namespace tidelock {
 namespace {
 
-void count_copies(const RunReports& reports, LogId log, const Segment& segment, bool is_open, LogStatus& status) {
+// Says whether it has its full redundancy.
+bool count_copies(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment, LogStatus& status) {
   const Rounds kept = segment.rounds.within({status.trimmed, status.committed});
-  RoundSet once;
-  RoundSet twice;
-  for (const MachineId machine : segment.holders) {
-    const RunReport* report = reports.latest(machine);
-    const Holding* holding = report == nullptr ? nullptr : report->holding(log);
-    const RoundSet* copy = holding == nullptr ? nullptr : holding->copy_of(segment.epoch);
+  Survey survey(plan, reports, log, segment, kept);
+  if (survey.is_full() || kept.empty()) return true;
+  // The members of an open tail are sent all that is committed, even if a report is a moment older.
+  const bool is_open = segment.rounds.end == kForever && plan.logs[log].tail.state == TailState::open;
+  if (is_open) survey.coverage = Coverage(segment.code);
+  for (const Holder& holder : is_open ? segment.holders : std::vector<Holder>{}) {
+    const RoundSet* copy = reports.copy_on(holder, log, segment.epoch);
     if (copy == nullptr) continue;
     RoundSet has = *copy;
-    // Both of an open pair have all that is committed, even if one's report is a moment older.
-    if (is_open) has.add({holding->synced_end, kForever});
-    for (const Rounds run : has.runs()) {
-      for (const Rounds other : once.runs()) twice.add(run.within(other));
-    }
-    once.add(has);
+    has.add({reports.holding(holder.machine, log)->synced_end, kForever});
+    survey.coverage.add(holder.shard, has);
   }
-  const RoundSet none = once.missing(kept);
+  const RoundSet none = survey.coverage.readable().missing(kept);
   status.no_copy.add(none);
-  RoundSet one = twice.missing(kept);
+  RoundSet one = survey.coverage.with_copies(2).missing(kept);
   for (const Rounds run : none.runs()) one.remove(run);
   status.one_copy.add(one);
   if (!one.empty()) ++status.one_copy_segments;
+  return is_open && survey.coverage.with_copies(segment.code.n - segment.code.k + 1).covers(kept);
 }
 
 std::string names_of(const Plan& plan, const std::vector<MachineId>& ids) {
   std::vector<std::string> names;
   for (const MachineId id : ids) names.push_back(plan.machines[id].name);
-  return fmt::format("{}", fmt::join(names, " and "));
+  if (names.size() < 2) return fmt::format("{}", fmt::join(names, ""));
+  return fmt::format("{} and {}", fmt::join(std::span(names).first(names.size() - 1), ", "), names.back());
 }
 
 // Why the log's end is not known, if it is not.
@@ -50,11 +50,12 @@ std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, c
         names_of(plan, absent));
   }
   if (tail.state != TailState::sealing) return {};
-  const auto is_up = [&](const Holder& holder) { return reports.copy_on(holder.machine, log, tail.epoch) != nullptr; };
-  const bool old = std::ranges::all_of(tail.pair, is_up) && !plan.can_vouch(tail.pair) &&
+  const auto is_up = [&](const Holder& holder) { return reports.copy_on(holder, log, tail.epoch) != nullptr; };
+  const bool old = std::ranges::all_of(tail.ensemble.holders(), is_up) && !plan.can_vouch(tail.ensemble) &&
                    entry.no_copy.end() == entry.committed && entry.committed > 0;
   return fmt::format("is closed until {} can show where it ends{}; if they never will, see `tidelock seal --help`",
-                     names_of(plan, tail.members()), old ? ", as both have come back with old or empty disks" : "");
+                     names_of(plan, tail.ensemble.machines()),
+                     old ? ", as they have come back with old or empty disks" : "");
 }
 
 LogStatus describe_log(const Plan& plan, const RunReports& reports, const RunSteering& run, LogId log,
@@ -69,29 +70,32 @@ LogStatus describe_log(const Plan& plan, const RunReports& reports, const RunSte
                   .committed = shown,
                   .trimmed = layout.trimmed,
                   .open = tail.state == TailState::open || tail.is_final(),
-                  .machines = tail.members()};
-  if (tail.state == TailState::idle && !layout.sealed.empty()) entry.machines = layout.sealed.back().holders;
+                  .machines = tail.ensemble.machines()};
+  if (tail.state == TailState::idle && !layout.sealed.empty()) {
+    entry.machines.clear();
+    for (const Holder& holder : layout.sealed.back().holders) entry.machines.push_back(holder.machine);
+  }
   entry.epoch = run.progress().logs[log].epoch;
-  for (const Segment& segment : layout.sealed) count_copies(reports, log, segment, false, entry);
-  count_copies(reports, log, {tail.epoch, {tail.first, kForever}, tail.holders()}, tail.state == TailState::open,
-               entry);
+  bool full = count_copies(plan, reports.lenient(), log, tail.as_segment(), entry);
+  for (const Segment& segment : layout.sealed) full &= count_copies(plan, reports.lenient(), log, segment, entry);
 
   const auto problem = [&](const std::string& text) { problems.push_back(layout.title() + " " + text); };
   if (!layout.lost.empty()) {
-    problem("has lost both copies of rounds " + layout.lost.to_string());
+    problem("has lost every copy of rounds " + layout.lost.to_string());
   } else if (!entry.no_copy.empty()) {
     problem("has no copy of rounds " + entry.no_copy.to_string() + " on any machine that is up");
   } else if (!entry.one_copy.empty()) {
     problem("has only one copy of rounds " + entry.one_copy.to_string());
+  } else if (!full) {
+    problem("is being brought up to its full redundancy");
   }
   for (const Abandoned& old : layout.abandoned) {
-    problem(fmt::format("is catching up with what {} may have saved, {}",
-                        names_of(plan, {old.pair[0].machine, old.pair[1].machine}),
+    problem(fmt::format("is catching up with what {} may have saved, {}", names_of(plan, old.ensemble.machines()),
                         old.ceiling == kForever ? "which only they can tell; see `tidelock seal --help`"
                                                 : fmt::format("at most {} rounds", old.ceiling)));
   }
   // The seal that ends every run is no news.
-  const bool routine = plan.ended() && plan.is_present(tail.pair[0]) && plan.is_present(tail.pair[1]);
+  const bool routine = plan.ended() && plan.is_present(tail.ensemble.head());
   if (const std::string why = why_closed(plan, reports, log, entry); !why.empty() && !routine) problem(why);
   return entry;
 }
@@ -171,8 +175,14 @@ std::uint64_t bytes_of(const Plan& plan, const OpenRun* run) {
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const LogLayout& layout = plan.logs[log];
     const Round end = progress != nullptr && log < progress->logs.size() ? progress->committed(log) : layout.tail.first;
-    bytes +=
-        2 * Rounds{layout.trimmed, end}.count() * RecordFormat(plan.run, log, 0, layout.frame_bytes).record_bytes();
+    const auto add = [&](const Segment& segment) {
+      for (const Holder& holder : segment.holders) {
+        const RecordFormat format(plan.run, log, 0, segment.code.shard_bytes(holder.shard, layout.frame_bytes));
+        bytes += segment.rounds.within({layout.trimmed, end}).count() * format.record_bytes();
+      }
+    };
+    std::ranges::for_each(layout.sealed, add);
+    add(layout.tail.as_segment());
   }
   return bytes;
 }
@@ -180,8 +190,8 @@ std::uint64_t bytes_of(const Plan& plan, const OpenRun* run) {
 bool has_read_disks(const Plan& plan, const RunReports& reports) {
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     for (const Segment& segment : plan.logs[log].sealed) {
-      const auto is_reading = [&](MachineId id) {
-        return plan.machines[id].up && reports.copy_on(id, log, segment.epoch) == nullptr;
+      const auto is_reading = [&](const Holder& holder) {
+        return plan.machines[holder.machine].up && reports.copy_on(holder, log, segment.epoch) == nullptr;
       };
       if (std::ranges::any_of(segment.holders, is_reading)) return false;
     }
@@ -202,10 +212,11 @@ Checkup examine(const Plan& plan, const RunReports& reports, const OpenRun* run)
       .sound = reports.saves(plan.version.sequence).enough(), .scrubbed = true, .bytes = bytes_of(plan, run)};
   if (!plan.has_started()) return checkup;
   for (const LogLayout& log : plan.logs) {
-    for (const MachineId id : log.tail.holders()) checkup.holders.insert(id);
-    for (const Segment& segment : log.sealed) checkup.holders.insert(segment.holders.begin(), segment.holders.end());
-    checkup.sound &= log.tail.is_final() &&
-                     std::ranges::all_of(log.sealed, [](const Segment& each) { return each.holders.size() == 2; });
+    for (const Holder& holder : log.tail.as_segment().holders) checkup.holders.insert(holder.machine);
+    for (const Segment& segment : log.sealed) {
+      for (const Holder& holder : segment.holders) checkup.holders.insert(holder.machine);
+    }
+    checkup.sound &= log.tail.is_final();
   }
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
@@ -219,7 +230,7 @@ Checkup examine(const Plan& plan, const RunReports& reports, const OpenRun* run)
     }
   }
   if (run != nullptr && run->steering() != nullptr) checkup.holders.merge(run->steering()->cuts().holders());
-  const auto stays = [&](MachineId id) { return reports.takes_work(id); };
+  const auto stays = [&](MachineId id) { return !reports.is_retired(id); };
   checkup.sound &=
       is_redundant(plan, reports, run) && reports.all_current() && std::ranges::all_of(checkup.holders, stays);
   return checkup;

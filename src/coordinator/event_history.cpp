@@ -82,14 +82,12 @@ void EventHistory::note_logs(const Plan& before, const Plan& after) {
     all_open &= !tail.is_being_sealed();
     if (tail.epoch == before.logs[log].tail.epoch || tail.state != TailState::open) continue;
     runs_[after.run].reopened.insert(after.logs[log].name);
-    spdlog::info("{} goes on from round {} on {} and {}", after.logs[log].title(), tail.first,
-                 after.machines[tail.pair[0].machine].name, after.machines[tail.pair[1].machine].name);
+    spdlog::info("{} goes on from round {} on {} machines, headed by {}", after.logs[log].title(), tail.first,
+                 tail.ensemble.members.size(), after.machines[tail.head()].name);
   }
   if (!all_open || runs_[after.run].reopened.empty()) return;
   add(Event::Kind::recovery,
-      list_of("log", {runs_[after.run].reopened.begin(), runs_[after.run].reopened.end()}) +
-          " reopened on two machines",
-      &after);
+      list_of("log", {runs_[after.run].reopened.begin(), runs_[after.run].reopened.end()}) + " reopened", &after);
   runs_[after.run].reopened.clear();
 }
 

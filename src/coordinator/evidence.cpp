@@ -51,7 +51,7 @@ void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape,
                     Progress& progress) {
   std::vector<Round> rounds;
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
-    if (plan.logs[feed].tail.is_final() || plan.can_vouch(plan.logs[feed].tail.pair)) continue;
+    if (plan.logs[feed].tail.is_final() || plan.can_vouch(plan.logs[feed].tail.ensemble)) continue;
     if (rounds.empty()) spread_upstream(graph, rounds = rounds_seen(plan, graph, shape, reports, progress));
     progress.logs[feed].committed = std::max(progress.committed(feed), rounds[graph.log(feed).node]);
   }
@@ -62,10 +62,10 @@ bool all_evidence_is_in(const Plan& plan, const RunReports& reports) {
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const Tail& tail = plan.logs[log].tail;
     const auto still_reading = [&](const Holder& holder) {
-      return plan.machines[holder.machine].up && reports.copy_on(holder.machine, log, tail.epoch) == nullptr;
+      return plan.machines[holder.machine].up && reports.copy_on(holder, log, tail.epoch) == nullptr;
     };
     if (plan.logs[log].is_feed || tail.state == TailState::idle) continue;
-    if (std::ranges::any_of(tail.pair, still_reading)) return false;
+    if (std::ranges::any_of(tail.ensemble.holders(), still_reading)) return false;
   }
   return true;
 }

@@ -1,4 +1,4 @@
-// When both of a feed's holders have restarted, both disks may be old, and neither can tell. But no node runs a round
+// When a feed's members have restarted, all their disks may be old, and none can tell. But no node runs a round
 // before its input is committed, so whatever the graph has made of that input shows how much there was: the frames that
 // an agent has fetched, the round that a node has reached, a snapshot of a checkpoint, a record of an output.
 //
@@ -9,7 +9,7 @@
 
 namespace tidelock {
 
-// Raises the marks of the feeds that have lost both of their holders' processes.
+// Raises the marks of the feeds whose members' processes can no longer vouch for them.
 void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports,
                     Progress& progress);
 

@@ -7,10 +7,9 @@ namespace tidelock {
 namespace {
 
 std::string needed_by(const Plan& plan, MachineId machine, const RunReports& reports, const RunSteering* run) {
-  const auto among = [&](const std::vector<MachineId>& ids) { return std::ranges::count(ids, machine) > 0; };
   for (const LogLayout& log : plan.logs) {
-    if (among(log.tail.holders())) return log.title();
-    if (std::ranges::any_of(log.sealed, among, &Segment::holders)) return "old rounds of " + log.title();
+    if (log.tail.as_segment().is_held_by(machine)) return log.title();
+    if (log.is_held_by(machine)) return "old rounds of " + log.title();
   }
   if (!plan.has_started()) return {};
   if (run == nullptr || !reports.all_in()) return "work that is still being counted";

@@ -9,14 +9,13 @@ void fence(Tail& tail) {
   if (tail.recovered == Recovered::no)
     tail.recovered = tail.state == TailState::open ? Recovered::open : Recovered::fenced;
   if (tail.state != TailState::idle) tail.state = TailState::sealing;
-  for (Holder& holder : tail.pair) holder.incarnation = kRestarted;
+  for (Member& member : tail.ensemble.members) member.incarnation = kRestarted;
   tail.copy = {};
-  tail.next = {};
 }
 
-void unite(std::vector<MachineId>& holders, const std::vector<MachineId>& more) {
-  for (const MachineId id : more) {
-    if (std::ranges::count(holders, id) == 0) holders.push_back(id);
+void unite(std::vector<Holder>& holders, const std::vector<Holder>& more) {
+  for (const Holder& holder : more) {
+    if (std::ranges::count(holders, holder) == 0) holders.push_back(holder);
   }
 }
 
@@ -27,7 +26,7 @@ void merge(LogLayout& log, LogLayout other) {
   if (age(other.tail) > age(log.tail)) std::swap(log, other);
   if (age(other.tail) == age(log.tail)) {
     log.tail.recovered = std::max(log.tail.recovered, other.tail.recovered);
-    unite(log.tail.spares, other.tail.spares);
+    unite(log.tail.helpers, other.tail.helpers);
     log.tail.spared_end = std::max(log.tail.spared_end, other.tail.spared_end);
   }
   log.trimmed = std::max(log.trimmed, other.trimmed);
@@ -56,18 +55,18 @@ Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
   const auto renumber = [&](std::vector<MachineId>& list) {
     for (MachineId& id : list) id = ids[id];
   };
-  const auto renumber_pair = [&](Pair& pair) {
-    for (Holder& holder : pair) holder.machine = ids[holder.machine];
+  const auto renumber_each = [&](auto& list) {
+    for (auto& each : list) each.machine = ids[each.machine];
   };
   Plan plan = file.plan;
   plan.machines = cluster.machines;
   renumber(plan.placement);
   renumber(plan.home);
   for (LogLayout& log : plan.logs) {
-    for (Segment& segment : log.sealed) renumber(segment.holders);
-    for (Abandoned& old : log.abandoned) renumber_pair(old.pair);
-    renumber_pair(log.tail.pair);
-    renumber(log.tail.spares);
+    for (Segment& segment : log.sealed) renumber_each(segment.holders);
+    for (Abandoned& old : log.abandoned) renumber_each(old.ensemble.members);
+    renumber_each(log.tail.ensemble.members);
+    renumber_each(log.tail.helpers);
   }
   return plan;
 }

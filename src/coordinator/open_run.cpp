@@ -1,6 +1,6 @@
 #include "coordinator/open_run.hpp"
 
-#include "coordinator/log_steering.hpp"
+#include "coordinator/survey.hpp"
 
 namespace tidelock {
 namespace {

@@ -8,7 +8,7 @@ constexpr Duration kStaleComplaint = 1s;
 
 bool is_awaited_by_a_seal(const Plan& plan, MachineId machine) {
   return std::ranges::any_of(plan.logs, [&](const LogLayout& log) {
-    return log.tail.is_being_sealed() && std::ranges::count(log.tail.pair, machine, &Holder::machine) > 0;
+    return log.tail.is_being_sealed() && log.tail.ensemble.includes(machine);
   });
 }
 
@@ -18,16 +18,17 @@ bool is_mending(const Plan& plan, MachineId machine, const Report& report) {
   for (LogId id = 0; id < plan.logs.size(); ++id) {
     const LogLayout& log = plan.logs[id];
     const Holding* holding = share == nullptr ? nullptr : share->holding(id);
-    const auto lacks = [&](Epoch epoch, Rounds rounds) {
-      const RoundSet* copy = holding == nullptr ? nullptr : holding->copy_of(epoch);
-      return !rounds.empty() && (copy == nullptr || !copy->covers(rounds));
+    const auto lacks = [&](const Segment& segment, Rounds rounds) {
+      return std::ranges::any_of(segment.holders, [&](const Holder& holder) {
+        if (holder.machine != machine || rounds.empty()) return false;
+        const RoundSet* copy = holding == nullptr ? nullptr : holding->copy_of(segment.epoch, holder.shard);
+        return copy == nullptr || !copy->covers(rounds);
+      });
     };
     for (const Segment& segment : log.sealed) {
-      const bool listed = std::ranges::count(segment.holders, machine) > 0;
-      if (listed && lacks(segment.epoch, segment.rounds.within({log.trimmed, kForever}))) return true;
+      if (lacks(segment, segment.rounds.within({log.trimmed, kForever}))) return true;
     }
-    const bool is_next = std::ranges::count(log.tail.next, machine, &Holder::machine) > 0;
-    if (log.tail.state == TailState::copying && is_next && lacks(log.tail.epoch, log.tail.copy)) return true;
+    if (log.tail.state == TailState::copying && lacks(log.tail.as_segment(), log.tail.copy)) return true;
   }
   return false;
 }

@@ -28,7 +28,7 @@ RunReports::Saves RunReports::saves(Sequence version) const {
   return saves;
 }
 
-// Nothing is acknowledged in an epoch until both of its pair have it on disk, so it takes two to hide one.
+// Nothing is acknowledged in an epoch until at least two of its members have it on disk, so it takes two to hide one.
 std::vector<MachineId> RunReports::may_hide_end_of(const Tail& tail) const {
   if (tail.recovered == Recovered::no) return {};
   std::vector<MachineId> unheard;
@@ -37,7 +37,7 @@ std::vector<MachineId> RunReports::may_hide_end_of(const Tail& tail) const {
   }
   const auto is_unheard = [&](MachineId id) { return std::ranges::count(unheard, id) > 0; };
   const bool may_have_been_fenced =
-      tail.recovered == Recovered::fenced || std::ranges::any_of(tail.members(), is_unheard);
+      tail.recovered == Recovered::fenced || std::ranges::any_of(tail.ensemble.machines(), is_unheard);
   return unheard.size() >= 2 && may_have_been_fenced ? unheard : std::vector<MachineId>{};
 }
 

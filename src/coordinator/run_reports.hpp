@@ -14,13 +14,18 @@ class RunReports {
   std::size_t workers() const { return detector_.workers(); }
   bool takes_work(MachineId id) const { return detector_.takes_work(id); }
   bool is_leaving(MachineId id) const { return detector_.is_leaving(id); }
+  // Drained or forgotten, and so not expected to hold anything, whether or not it is up.
+  bool is_retired(MachineId id) const {
+    return is_leaving(id) || (!takes_work(id) && cluster_.standing(id) != Standing::in_service);
+  }
+  bool calling_roll() const { return detector_.calling_roll(); }
   bool short_of_disk(MachineId id) const { return detector_.short_of_disk(id); }
   bool settled(MachineId id) const { return detector_.settled(id); }
 
   // Null unless the machine is up and has looked at its share of the run.
   const RunReport* latest(MachineId id) const { return share_in(detector_.latest(id)); }
   // Also null if it has not yet seen the present plan, and so may be about to act on it.
-  const RunReport* current(MachineId id) const { return share_in(detector_.current(id)); }
+  const RunReport* current(MachineId id) const { return lenient_ ? latest(id) : share_in(detector_.current(id)); }
   // Whether every machine that is up has given such a report.
   bool all_in() const { return all(&RunReports::latest); }
   bool all_current() const { return all(&RunReports::current); }
@@ -29,16 +34,15 @@ class RunReports {
   const Holding* holding(MachineId id, LogId log) const {
     return current(id) == nullptr ? nullptr : current(id)->holding(log);
   }
-  const RoundSet* copy_on(MachineId id, LogId log, Epoch epoch) const {
-    return holding(id, log) == nullptr ? nullptr : holding(id, log)->copy_of(epoch);
+  const RoundSet* copy_on(const Holder& holder, LogId log, Epoch epoch) const {
+    const Holding* held = holding(holder.machine, log);
+    return held == nullptr ? nullptr : held->copy_of(epoch, holder.shard);
   }
-  // What any of them has.
-  RoundSet rounds_on(const std::vector<MachineId>& ids, LogId log, Epoch epoch) const {
-    RoundSet rounds;
-    for (const MachineId id : ids) {
-      if (const RoundSet* copy = copy_on(id, log, epoch)) rounds.add(*copy);
-    }
-    return rounds;
+  // The same reports, but all count as current. That is good enough for status, which then does not flicker.
+  RunReports lenient() const {
+    RunReports reports = *this;
+    reports.lenient_ = true;
+    return reports;
   }
 
   // How many disks have this version of the plan or a later one, and how many more may soon.
@@ -60,6 +64,7 @@ class RunReports {
   const FailureDetector& detector_;
   const ClusterRecord& cluster_;
   RunId run_;
+  bool lenient_ = false;
 };
 
 }  // namespace tidelock

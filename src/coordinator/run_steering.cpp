@@ -8,9 +8,11 @@ namespace tidelock {
 namespace {
 
 constexpr Duration kTrimPeriod = 2s;
-constexpr Duration kHolderGrace = 1s;        // Holders that are merely restarting are back by then.
-constexpr Duration kWriterGrace = 2s;        // For one that has asked for a feed to be opened, to connect.
-constexpr Duration kStragglerGrace = 300ms;  // For nodes on which the last saved round did not depend.
+constexpr Duration kHolderGrace = 1s;  // Holders that are merely restarting are back by then.
+constexpr Duration kWriterGrace = 2s;  // For one that has asked for a feed to be opened, to connect.
+constexpr Duration kSlowMemory = 30s;
+constexpr std::size_t kMachinesPerSlowOne = 16;  // If more seem slow, that is overload, and fewer would make it worse.
+constexpr Duration kStragglerGrace = 300ms;      // For nodes on which the last saved round did not depend.
 
 std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports) {
   std::vector<Candidate> machines;
@@ -43,18 +45,32 @@ void RunSteering::steer(Plan& plan, const RunReports& reports) {
   if (plan.state == RunState::running) rewind_if_needed(plan, reports);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
   if (plan.ended() ? reports.all_in() : trim(plan, reports)) plan.retained = cuts_.retained();
-  LogSteering logs(plan, *graph_, reports, progress_);
+  const std::set<MachineId> slow = slow_machines(plan, reports);
+  LogSteering logs(plan, *graph_, reports, progress_, slow);
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     std::erase_if(plan.logs[log].abandoned, [&](const Abandoned& tail) { return forced_.contains({log, tail.epoch}); });
     logs.steer(log, is_wanted(plan, reports, log), remedy_for(plan, log));
   }
 }
 
+std::set<MachineId> RunSteering::slow_machines(const Plan& plan, const RunReports& reports) {
+  std::erase_if(slow_until_, [&](const auto& entry) { return entry.second < loop_.now(); });
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const Holding* head = reports.holding(plan.logs[log].tail.head(), log);
+    if (head == nullptr || head->laggard == kNoMachine || slow_until_.size() > reports.workers() / kMachinesPerSlowOne)
+      continue;
+    slow_until_.try_emplace(head->laggard, loop_.now() + kSlowMemory);
+  }
+  std::set<MachineId> slow;
+  for (const auto& [id, until] : slow_until_) slow.insert(id);
+  return slow;
+}
+
 bool RunSteering::is_wanted(const Plan& plan, const RunReports& reports, LogId log) const {
   if (!plan.ended() || !graph_->is_feed(log)) return !plan.ended();
   if (asked_at_.contains(log) && loop_.now() - asked_at_.at(log) < kWriterGrace) return true;
   const Tail& tail = plan.logs[log].tail;
-  const Holding* head = reports.holding(tail.pair[0].machine, log);
+  const Holding* head = reports.holding(tail.head(), log);
   return tail.state == TailState::open && (head == nullptr || head->has_writers);
 }
 
@@ -72,7 +88,7 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
 void RunSteering::start(Plan& plan, const RunReports& reports) const {
   const std::vector<Candidate> machines = candidates(plan, reports);
   plan.placement = plan.home = place(*graph_, machines, {});
-  LogSteering(plan, *graph_, reports, progress_).create_all(place_backups(*graph_, machines, plan.placement));
+  LogSteering(plan, *graph_, reports, progress_, {}).create_all();
   plan.enter(RunState::running);
   if (!plan.options.replay) return;
 
@@ -86,15 +102,9 @@ void RunSteering::start(Plan& plan, const RunReports& reports) const {
   }
 }
 
-// Nodes go to their new homes as they would after a repair. A log that would be far from its node is closed, to reopen
-// beside it.
+// Nodes go to their new homes as they would after a repair, and the heads of their logs follow them.
 void RunSteering::rebalance(Plan& plan, const RunReports& reports) const {
   plan.home = place(*graph_, candidates(plan, reports), {});
-  for (LogId log = 0; log < plan.logs.size(); ++log) {
-    Tail& tail = plan.logs[log].tail;
-    const bool beside = std::ranges::count(tail.pair, plan.home[graph_->log(log).node], &Holder::machine) > 0;
-    if (tail.state == TailState::open && !beside) tail.state = TailState::sealing;
-  }
 }
 
 void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
@@ -178,7 +188,7 @@ bool RunSteering::trim(Plan& plan, const RunReports& reports) {
     const Round committed = progress_.committed(log);
     Round unwanted = committed - std::min(committed, plan.options.retain);
     if (graph_->is_feed(log)) {
-      const Holding* head = reports.holding(plan.logs[log].tail.pair[0].machine, log);
+      const Holding* head = reports.holding(plan.logs[log].tail.head(), log);
       unwanted = std::min(unwanted, head == nullptr ? 0 : head->heard);
       unwanted = std::min(unwanted, round_now(plan, graph_->log(log).node));
     }

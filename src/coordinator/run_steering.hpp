@@ -33,6 +33,7 @@ class RunSteering {
   void rewind_if_needed(Plan& plan, const RunReports& reports) const;
   Round round_now(const Plan& plan, NodeId node) const;
   bool trim(Plan& plan, const RunReports& reports);
+  std::set<MachineId> slow_machines(const Plan& plan, const RunReports& reports);
   bool is_wanted(const Plan& plan, const RunReports& reports, LogId log) const;
   Remedy remedy_for(const Plan& plan, LogId log);
   bool finished(const Plan& plan);
@@ -44,6 +45,7 @@ class RunSteering {
   std::set<std::pair<LogId, Epoch>> forced_;
   std::map<LogId, Time> closed_since_;
   std::map<LogId, Time> asked_at_;
+  std::map<MachineId, Time> slow_until_;
   Time trim_turn_ends_ = -kNever;
   std::vector<Round> trimmed_before_turn_;  // By log.
   std::optional<Time> saved_at_;

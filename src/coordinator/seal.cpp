@@ -1,65 +1,91 @@
 #include "coordinator/seal.hpp"
 
+#include <set>
+
 namespace tidelock {
 namespace {
 
-// The last rounds to be acknowledged have no later record to vouch for them. If every surviving disk had such a round
-// whole, it may have been acknowledged, so its decay is a loss to report and not a torn tail to drop.
-Round end_of_decay(const Tail& tail, const std::array<TailHolder, 2>& pair, Round from, const RoundSet& sound) {
-  Round written_end = kForever;
-  for (const TailHolder& holder : pair) {
-    if (holder.holding == nullptr || !holder.same_disk) continue;
-    RoundSet written = *holder.holding->copy_of(tail.epoch);
-    written.add(holder.holding->decayed);
-    written_end = std::min(written_end, written.reach(from));
+class Hearing {
+ public:
+  Hearing(const Tail& tail, std::span<const Testimony> members) : code_(tail.ensemble.code) {
+    TL_ASSERT(members.size() == code_.n);
+    for (std::size_t i = 0; i < members.size(); ++i) {
+      if (members[i].holding != nullptr)
+        answers_.push_back({members[i], *members[i].holding->copy_of(tail.epoch, code_.shard_of(i))});
+    }
   }
-  return written_end == kForever ? from : std::max(from, sound.missing({from, written_end}).end());
-}
+
+  std::size_t absent() const { return code_.n - answers_.size(); }
+
+  // The first round from there on that cannot have been acknowledged.
+  std::optional<Round> first_vetoed(Round from) const {
+    std::set<Round> edges{from};
+    for (const Answer& answer : answers_) {
+      edges.insert(answer.holding->synced_end);
+      for (const RoundSet* set : {&answer.sound, &answer.holding->decayed}) {
+        for (const Rounds run : set->runs()) edges.insert({run.first, run.end});
+      }
+    }
+    const auto found =
+        std::find_if(edges.lower_bound(from), edges.end(), [&](Round round) { return is_vetoed(round); });
+    return found == edges.end() ? std::nullopt : std::optional(*found);
+  }
+
+  // Whether more disks have gone back than the code allows for, since they lack a round that was committed. How much
+  // more they once had is then unknown.
+  bool has_forgotten(Round committed) const {
+    const auto reaches = [&](const Answer& answer) {
+      return std::max(answer.sound.end(), answer.holding->decayed.end()) >= committed;
+    };
+    return count(&Answer::same_process) < code_.veto() && count(reaches) < code_.k;
+  }
+
+ private:
+  struct Answer : Testimony {
+    const RoundSet& sound;
+  };
+
+  std::size_t count(auto is_so) const {
+    return std::ranges::count_if(answers_, [&](const Answer& each) { return std::invoke(is_so, each); });
+  }
+
+  bool is_vetoed(Round round) const {
+    const Rounds it{round, round + 1};
+    const auto has_decayed = [&](const Answer& answer) { return answer.holding->decayed.overlaps(it); };
+    const std::size_t sure =
+        count([&](const Answer& answer) { return answer.same_process && round >= answer.holding->synced_end; });
+    const std::size_t unsure = count([&](const Answer& answer) {
+      return !answer.same_process && !answer.sound.overlaps(it) && !has_decayed(answer);
+    });
+    // The faults that can be seen use up the allowance, but a machine that is merely absent never takes the last of it.
+    const std::ptrdiff_t old = std::max<std::ptrdiff_t>(1, code_.w - code_.k - absent()) - count(has_decayed);
+    const std::size_t wiped = answers_.size() - count(&Answer::same_disk);
+    const std::size_t set_aside = std::max<std::ptrdiff_t>(old, wiped);
+    return sure + unsure - std::min(unsure, set_aside) >= code_.veto();
+  }
+
+  Code code_;
+  std::vector<Answer> answers_;
+};
 
 }  // namespace
 
-std::optional<Rounds> choose_end(const LogLayout& log, const std::array<TailHolder, 2>& pair, Round committed,
-                                 bool forced) {
-  const Tail& tail = log.tail;
-  committed = std::max(committed, tail.first);
-  int answers = 0;
-  int trusted = 0;
-  bool a_disk_survives = false;
-  Round trusted_end = kForever;
-  RoundSet on_either;
-  Round accounted_end = std::max({tail.first, log.trimmed, log.lost.end()});
-  for (const auto& [holding, same_process, same_disk] : pair) {
-    if (holding == nullptr) continue;
-    ++answers;
-    a_disk_survives |= same_disk;
-    committed = std::max(committed, holding->committed);
-    on_either.add(*holding->copy_of(tail.epoch));
-    accounted_end = std::max({accounted_end, on_either.end(), holding->decayed.end()});
-    if (!same_process) continue;
-    ++trusted;
-    trusted_end = std::min(trusted_end, holding->synced_end);
-  }
-  if (trusted == 2) return Rounds{trusted_end, trusted_end};
-  if (trusted == 1 && answers == 1) {
-    const Round end = std::max(committed, trusted_end);
-    const Round sound_end = std::min(end, on_either.reach(committed));
-    // A round that has been damaged since cannot be copied. The head knows that it never acknowledged it, but the
-    // backup cannot tell.
-    const bool is_head = pair[0].holding != nullptr;
-    return sound_end == end || is_head || forced ? std::optional(Rounds{committed, sound_end}) : std::nullopt;
-  }
-  if (!forced && (answers < 2 || !a_disk_survives)) return std::nullopt;
-  if (!forced && trusted == 0 && accounted_end < committed) return std::nullopt;
+std::optional<Rounds> choose_end(const LogLayout& log, std::span<const Testimony> members, const RoundSet& readable,
+                                 Round committed, bool forced) {
+  committed = std::max(committed, log.tail.first);
+  for (const Testimony& member : members)
+    committed = std::max(committed, member.holding == nullptr ? 0 : member.holding->committed);
+  if (members[0].holding != nullptr && members[0].same_process) return Rounds{committed, committed};
+  if (forced) return Rounds{committed, readable.reach(committed)};
 
-  committed = std::max(committed, end_of_decay(tail, pair, committed, on_either));
-  // Below `committed`, a round that is missing was damaged, and is mended or reported. Above it, a round that neither
-  // has was torn, and so was never acknowledged.
-  Rounds copy{committed, std::max(committed, std::min(trusted_end, on_either.reach(committed)))};
-  if (answers == 2) {
-    const auto reach = [&](const TailHolder& holder) { return holder.holding->copy_of(tail.epoch)->reach(committed); };
-    copy.first = std::min({copy.end, reach(pair[0]), reach(pair[1])});
-  }
-  return copy;
+  const Hearing hearing(log.tail, members);
+  const std::optional<Round> end = hearing.first_vetoed(committed);
+  const bool accounted_for = committed <= std::max({log.tail.first, log.trimmed, log.lost.end()});
+  if (!end || (!accounted_for && hearing.has_forgotten(committed))) return std::nullopt;
+  // These may have been acknowledged, and have decayed since. That is a loss to report, and not a torn tail to drop.
+  const RoundSet unreadable = readable.missing({committed, *end});
+  if (!unreadable.empty() && hearing.absent() > 0) return std::nullopt;
+  return Rounds{std::max(committed, unreadable.end()), *end};
 }
 
 }  // namespace tidelock

@@ -10,9 +10,10 @@ constexpr Duration kPatience = 4s;  // Longer than a head makes a follower wait.
 
 Fetcher::Fetcher(LogAccess access) : access_(access) {}
 
-void Fetcher::fetch(const Fetch& request, std::vector<MachineId> sources, Done done) {
+void Fetcher::fetch(const Fetch& request, std::vector<MachineId> sources, Done done, Code code) {
   TL_ASSERT(!busy());
   request_ = request;
+  code_ = code;
   done_ = std::move(done);
   next_held_ = kForever;
   std::erase_if(sources, [&](MachineId id) { return !access_.directory.machines[id].up; });
@@ -31,7 +32,7 @@ void Fetcher::ask_next() {
         life_.guard([this] { std::exchange(done_, nullptr)({.next_held = next_held_}, frames_of({})); }));
   }
 
-  const Holder source = access_.directory.holder(sources_.back());
+  const Member source = access_.directory.member(sources_.back());
   sources_.pop_back();
   if (!connection_ || source != source_) {
     source_ = source;
@@ -46,7 +47,8 @@ void Fetcher::ask_next() {
 
 Frames Fetcher::frames_of(const Buffer& records) const {
   const RecordFormat format(request_.run, request_.log, request_.epoch,
-                            access_.directory.logs[request_.log].frame_bytes);
+                            code_.shard_bytes(request_.shard, access_.directory.logs[request_.log].frame_bytes),
+                            request_.shard);
   const Round first = request_.rounds.first;
   return {first, format, format.sound_prefix(first, format.slice(records, 0, request_.rounds.count()))};
 }
@@ -67,7 +69,7 @@ void Fetcher::watch() {
   if (!asking_) return;
   access_.loop.after(kWatchPeriod, life_.guard([this] { watch(); }));
   const Directory& directory = access_.directory;
-  const bool gone = !directory.machines[source_.machine].up || directory.holder(source_.machine) != source_;
+  const bool gone = !directory.machines[source_.machine].up || directory.member(source_.machine) != source_;
   const bool sealed = request_.follow && directory.logs[request_.log].tail.epoch != request_.epoch;
   if (gone || sealed || access_.loop.now() - asked_at_ > kPatience) give_up_on_source();
 }

@@ -22,8 +22,8 @@ class Fetcher {
 
   explicit Fetcher(LogAccess access);
   bool busy() const { return done_ != nullptr; }
-  // Asks each source that is up once, at most.
-  void fetch(const Fetch& request, std::vector<MachineId> sources, Done done);
+  // Asks each source that is up once, at most. The code gives the size of a shard.
+  void fetch(const Fetch& request, std::vector<MachineId> sources, Done done, Code code = {});
 
  private:
   void ask_next();
@@ -34,10 +34,11 @@ class Fetcher {
 
   LogAccess access_;
   Fetch request_;
+  Code code_;
   std::vector<MachineId> sources_;
   Done done_;
   Round next_held_ = kForever;  // The least among the answers so far.
-  Holder source_;
+  Member source_;
   ConnectionPtr connection_;
   bool asking_ = false;
   bool watching_ = false;

@@ -5,7 +5,7 @@ namespace tidelock {
 FileMap::FileMap(const ReplicaPlace& place, const RecordFormat& format, const LogTuning& tuning, const FileSizes& found)
     : place_(place),
       record_bytes_(format.record_bytes()),
-      records_per_file_(std::max<Round>(2, format.fit(tuning.file_bytes))),
+      records_per_file_(std::max<Round>(2, format.fit(tuning.file_bytes / (place.shard == kWhole ? 1 : place.k)))),
       records_per_write_(format.fit(tuning.write_bytes)) {
   // A power cut can bring back a deleted file. It must not hide the rest of one that it lies within.
   for (const auto& [first, bytes] : found) {
@@ -36,7 +36,7 @@ Rounds FileMap::file_from(Round round) const {
 }
 
 std::string FileMap::path(Rounds file) const {
-  return LogFileName{place_.log, place_.epoch, file.first}.path(place_.run);
+  return LogFileName{place_.log, place_.epoch, file.first, place_.shard, place_.k}.path(place_.run);
 }
 
 FileSpan FileMap::locate(Rounds file, Rounds rounds) const {

@@ -17,6 +17,10 @@ struct ReplicaPlace {
   LogId log = 0;
   Epoch epoch = 0;
   std::uint32_t frame_bytes = 0;
+  Shard shard = kWhole;
+  std::uint8_t k = 1;
+
+  RecordFormat format() const { return {run, log, epoch, Code{k}.shard_bytes(shard, frame_bytes), shard}; }
 };
 
 using FileSizes = std::map<Round, std::uint64_t>;  // By first round.

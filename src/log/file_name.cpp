@@ -23,12 +23,16 @@ std::string LogFileName::folder(RunId run) { return run_folder(run) + "/logs"; }
 std::optional<LogFileName> LogFileName::parse(const std::string& name) {
   std::string_view text = name;
   LogFileName file;
-  const bool parsed = take(text, file.log, "-") && take(text, file.epoch, "-") && take(text, file.first, ".log");
-  return parsed && text.empty() && file.first < kForever ? std::optional(file) : std::nullopt;
+  bool parsed = take(text, file.log, "-") && take(text, file.epoch, "-") && take(text, file.first, ".");
+  if (parsed && text != "log") {
+    parsed = take(text, file.shard, "of") && take(text, file.k, ".") && file.shard != kWhole && file.k > 1;
+  }
+  return parsed && text == "log" && file.first < kForever ? std::optional(file) : std::nullopt;
 }
 
 std::string LogFileName::path(RunId run) const {
-  return fmt::format("{}/{}-{}-{}.log", folder(run), log, epoch, first);
+  const std::string part = shard == kWhole ? "" : fmt::format(".{}of{}", shard, k);
+  return fmt::format("{}/{}-{}-{}{}.log", folder(run), log, epoch, first, part);
 }
 
 }  // namespace tidelock

@@ -12,6 +12,8 @@ struct LogFileName {
   LogId log = 0;
   Epoch epoch = 0;
   Round first = 0;
+  Shard shard = kWhole;
+  std::uint8_t k = 1;  // Of the code, if it has a shard. It gives the size of the records.
 
   static std::string folder(RunId run);
   static std::optional<LogFileName> parse(const std::string& name);

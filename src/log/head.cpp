@@ -2,88 +2,119 @@
 
 #include <fmt/format.h>
 
-#include "core/wire.hpp"
-
 namespace tidelock {
 namespace {
-constexpr Duration kRedialPeriod = 20ms;
-constexpr Duration kQuietPeriod = 250ms;  // While the backup answers.
-constexpr Duration kPatience = 5s;
+constexpr Duration kBusyPeriod = 20ms;
+constexpr Duration kQuietPeriod = 250ms;
+constexpr Duration kLagWindow = 1s;
+constexpr Duration kMostHeldUp =
+    200ms;  // In each window. Under overload some member is always the slowest, but not by so much.
+constexpr Round kLeastBacklog = 4;
+constexpr std::size_t kMirrorMemoryBytes = 16 * kMiB;
+
+// A mirror's head reads from its own disk's cache. A coded one has no whole frames there, and would have to ask k
+// machines.
+std::size_t memory_for(const Tail& tail, const Directory& directory, const LogTuning& tuning) {
+  if (tail.ensemble.code.is_mirror()) return kMirrorMemoryBytes;
+  const auto is_beside = [&](const LogLayout& log) { return log.is_feed && log.tail.head() == tail.head(); };
+  return tuning.memory_bytes / std::max<std::size_t>(1, std::ranges::count_if(directory.logs, is_beside));
+}
+
 }  // namespace
 
-Head::Head(LogAccess access, LogId log, Replica& replica, Task on_change)
+Head::Head(LogAccess access, const LogTuning& tuning, LogId log, Replica& replica, const Round& furthest_read,
+           Task on_change)
     : access_(access),
-      log_(log),
       tail_(access.directory.logs[log].tail),
+      coder_(access.directory.run, log, tail_.epoch, access.directory.logs[log].frame_bytes, tail_.ensemble.code),
       replica_(replica),
+      furthest_read_(furthest_read),
       on_change_(std::move(on_change)),
+      most_backlog_(std::max<Round>(kLeastBacklog, tuning.backlog_bytes / frame_bytes())),
       end_(tail_.first),
-      backup_{tail_.first},
+      committed_(tail_.first),
+      recent_(memory_for(tail_, access.directory, tuning)),
       ticker_(access.loop, kQuietPeriod, [this] { tick(); }) {
   // Only a forged plan can ask for this, and to obey would give one round two values.
   if (replica.synced_end() != 0) throw Failure("the plan opens an epoch of a log that this machine has written before");
-}
-
-bool Head::has_room() const { return (end_ - committed()) * replica_.format().frame_bytes() < kLogWindowBytes; }
-
-void Head::append(ByteView frames) {
-  const Frames batch{end_, replica_.format(), replica_.format().make(end_, frames, committed())};
-  end_ = batch.end();
-  uncommitted_.push_back({{batch.first, end_}, access_.loop.now()});
-  replica_.store(batch.first, batch.records);
-  recent_.add(batch);
-  recent_.shed(committed(), access_.loop.now());
-  unreplicated_.push_back(batch);
-  if (unreplicated_.size() == 1) heard_at_ = access_.loop.now();
-  if (connection_) {
-    replicate(batch);
-  } else if (unreplicated_.size() == 1) {
-    connect();
+  for (const Member& member : std::span(tail_.ensemble.members).subspan(1)) {
+    links_.emplace_back(access, member.machine, Replicate{access.directory.run, log, tail_.epoch, tail_.first},
+                        on_change_);
   }
 }
 
-void Head::time_commits(LatencyHistogram& latency) {
-  for (; !uncommitted_.empty() && uncommitted_.front().rounds.end <= committed(); uncommitted_.pop_front()) {
+Round Head::synced_end(std::size_t member) const {
+  return member == 0 ? std::max(tail_.first, replica_.synced_end()) : links_[member - 1].synced_end();
+}
+
+// Of those that are still sent anything.
+std::size_t Head::slowest() const {
+  std::size_t slowest = laggard_ == 0 ? 1 : 0;
+  for (std::size_t member = slowest + 1; member <= links_.size(); ++member) {
+    if (member != laggard_ && synced_end(member) < synced_end(slowest)) slowest = member;
+  }
+  return slowest;
+}
+
+bool Head::backlog_is_full() const { return end_ - synced_end(slowest()) >= most_backlog_; }
+
+bool Head::has_room() const { return (end_ - committed_) * frame_bytes() < kLogWindowBytes && !backlog_is_full(); }
+
+void Head::append(ByteView frames) {
+  const RecordFormat& format = coder_.format(kWhole);
+  const Frames batch{end_, format, format.make(end_, frames, committed_)};
+  end_ = batch.end();
+  uncommitted_.push_back({{batch.first, end_}, access_.loop.now()});
+  const std::vector<Frames> shards = coder_.encode(batch);
+  for (std::size_t member = 0; member < shards.size(); ++member) {
+    if (member == laggard_) continue;
+    member == 0 ? replica_.store(batch.first, shards[0].records) : links_[member - 1].send_records(shards[member]);
+  }
+  recent_.add(batch);
+  shed();
+  if (backlog_is_full()) ticker_.set_period(kBusyPeriod);
+}
+
+void Head::commit(LatencyHistogram& latency) {
+  std::array<Round, Code::kWidest> ends{};
+  for (std::size_t member = 0; member <= links_.size(); ++member) ends[member] = synced_end(member);
+  std::ranges::sort(ends, std::greater());
+  committed_ = ends[tail_.ensemble.code.w - 1];
+  TL_ASSERT(committed_ <= end_);
+  for (; !uncommitted_.empty() && uncommitted_.front().rounds.end <= committed_; uncommitted_.pop_front()) {
     const auto& [rounds, time] = uncommitted_.front();
     latency.add(access_.loop.now() - time, rounds.end - rounds.first);
   }
 }
 
+// A coded log keeps what its node has yet to read, and some of what a rewind would read again.
+void Head::shed() {
+  const Round cushion = recent_.most_bytes() / 8 / frame_bytes();
+  const Round read = tail_.ensemble.code.is_mirror() ? kForever : furthest_read_ - std::min(furthest_read_, cushion);
+  recent_.shed(std::min(committed_, read), access_.loop.now());
+}
+
 void Head::tick() {
-  recent_.shed(committed(), access_.loop.now());
-  if (!unreplicated_.empty() && (!connection_ || access_.loop.now() - heard_at_ > kPatience)) connect();
-}
-
-void Head::connect() {
-  heard_at_ = access_.loop.now();
-  connection_ = access_.network.dial(access_.directory.machines[tail_.pair[1].machine].address, Lane::log);
-  connection_->on_message = [this](const Message& message) { receive(message); };
-  connection_->on_close = [this](const std::string&) {
-    ticker_.set_period(kRedialPeriod);
-    connection_.reset();
-  };
-  for (const Frames& batch : unreplicated_) replicate(batch);
-}
-
-void Head::replicate(const Frames& batch) {
-  send(*connection_, Replicate{access_.directory.run, log_, tail_.epoch, batch.first}, {batch.records});
-}
-
-void Head::receive(const Message& message) {
-  const auto answer = expect<Replicated>(message);
-  well_formed(answer.end >= backup_.end && answer.end <= end_, "a backup that lost count");
-  backup_ = answer;
-  ticker_.set_period(kQuietPeriod);
-  heard_at_ = access_.loop.now();
-  while (!unreplicated_.empty() && unreplicated_.front().end() <= backup_.end) unreplicated_.pop_front();
+  shed();
+  const Time now = access_.loop.now();
+  if (now - held_up_since_ > kLagWindow) std::tie(held_up_, held_up_since_) = std::pair(0ms, now);
+  if (!backlog_is_full()) return ticker_.set_period(held_up_ > 0ms ? kBusyPeriod : kQuietPeriod);
+  // If all is committed, the others are idle, and only one member is being waited for.
+  if (committed_ < end_ || laggard_ || (held_up_ += kBusyPeriod) < kMostHeldUp) return;
+  laggard_ = slowest();
+  laggard_ == 0 ? replica_.drop_unwritten() : links_[*laggard_ - 1].cut_off();
   on_change_();
 }
 
 std::string Head::notice() const {
-  if (!replica_.disk_full() && !backup_.disk_full) return {};
-  const Holder& full = tail_.pair[replica_.disk_full() ? 0 : 1];
+  std::vector<MachineId> full;
+  for (std::size_t member = 0; member <= links_.size(); ++member) {
+    if (member == 0 ? replica_.disk_full() : links_[member - 1].disk_full())
+      full.push_back(tail_.ensemble.members[member].machine);
+  }
+  if (full.empty() || full.size() + (laggard_ ? 1 : 0) < tail_.ensemble.code.veto()) return {};
   return fmt::format("the disk of machine {} is full; nothing more is acknowledged until there is room",
-                     access_.directory.machines[full.machine].name);
+                     access_.directory.machines[full.front()].name);
 }
 
 }  // namespace tidelock

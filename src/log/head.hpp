@@ -1,11 +1,11 @@
-// The one writer of an epoch. It writes each round to its own disk and to the backup at once, and a round is committed
-// when both have synced it. It lives while the plan shows the epoch open, and is never made twice for one epoch.
+// The one writer of an epoch. It sends each member its shard of each round, itself included, and a round is committed
+// when any w of them have synced it. It lives while the plan shows the epoch open, and is never made twice for one
+// epoch.
 #pragma once
 
-#include <deque>
-
-#include "log/fetcher.hpp"
+#include "log/erasure_coder.hpp"
 #include "log/latency.hpp"
+#include "log/member_link.hpp"
 #include "log/recent_records.hpp"
 #include "log/replica.hpp"
 
@@ -13,24 +13,28 @@ namespace tidelock {
 
 class Head {
  public:
-  // `on_change` runs when the backup has answered.
-  Head(LogAccess access, LogId log, Replica& replica, Task on_change);
+  // `on_change` runs when a member has answered, or has been cut off. `furthest_read` is by the log's node.
+  Head(LogAccess access, const LogTuning& tuning, LogId log, Replica& replica, const Round& furthest_read,
+       Task on_change);
 
   Epoch epoch() const { return tail_.epoch; }
+  Replica& replica() const { return replica_; }
   Round end() const { return end_; }
-  Round committed() const { return std::min(std::max(tail_.first, replica_.synced_end()), backup_.end); }
+  Round committed() const { return committed_; }
   bool has_room() const;
   std::string notice() const;  // Why nothing is being committed, if the reason is known.
-
+  MachineId laggard() const { return laggard_ ? tail_.ensemble.members[*laggard_].machine : kNoMachine; }
   Round heard() const { return heard_; }
   void note_heard(Round end) { heard_ = std::max(heard_, std::min(end, committed())); }
+
   void append(ByteView frames);
-  // Committed records from `wanted.first` on, if they are still in memory.
+  // Call when its own replica or a member may have synced more. Counts the time that it took.
+  void commit(LatencyHistogram& latency);
+
+  // Whole committed records from `wanted.first` on, if they are still in memory.
   Buffers recent(Rounds wanted) const { return recent_.find(wanted.within({0, committed()})); }
   Round in_memory_from() const { return recent_.first(); }
   void note_audience() { recent_.note_audience(access_.loop.now()); }
-  // Counts what has been committed since the last call.
-  void time_commits(LatencyHistogram& latency);
 
  private:
   struct Arrival {
@@ -38,24 +42,29 @@ class Head {
     Time time{};
   };
 
+  std::size_t frame_bytes() const { return coder_.format(kWhole).frame_bytes(); }
+  Round synced_end(std::size_t member) const;
+  std::size_t slowest() const;
+  bool backlog_is_full() const;
+  void shed();
   void tick();
-  void connect();
-  void replicate(const Frames& batch);
-  void receive(const Message& message);
 
   LogAccess access_;
-  LogId log_;
   Tail tail_;
+  ErasureCoder coder_;
   Replica& replica_;
+  const Round& furthest_read_;
   Task on_change_;
+  std::deque<MemberLink> links_;  // To the members after the first.
+  Round most_backlog_;
   Round end_;
+  Round committed_;
   Round heard_ = 0;
-  Replicated backup_;
-  std::deque<Frames> unreplicated_;
   std::deque<Arrival> uncommitted_;
   RecentRecords recent_;
-  ConnectionPtr connection_;
-  Time heard_at_{};
+  std::optional<std::size_t> laggard_;
+  Duration held_up_{};  // By the slowest member alone, since `held_up_since_`.
+  Time held_up_since_{};
   Ticker ticker_;
 };
 

@@ -1,80 +1,82 @@
 #include "log/held_log.hpp"
 
 namespace tidelock {
-namespace {
-Epoch epoch_of(const Duty& duty) { return duty.segment.epoch; }
-}  // namespace
 
-HeldLog::HeldLog(const LogHost& host, LogId log, const std::map<Epoch, FileSizes>& found) : host_(host), log_(log) {
-  for (const auto& [epoch, files] : found) {
-    Replica& replica = open(epoch, files);
+HeldLog::HeldLog(const LogHost& host, LogId log, const FoundFiles& found) : host_(host), log_(log) {
+  for (const auto& [id, copy] : found) {
+    Replica& replica = open(id, copy.k, copy.files);
     // Damage is forgotten at a restart, and a loss must not be called off on the word of a file's size.
     for (const Rounds lost : layout().lost.runs()) replica.doubt(lost);
   }
 }
 
-Replica& HeldLog::open(Epoch epoch, const FileSizes& found) {
-  const ReplicaPlace place{host_.access.directory.run, log_, epoch, layout().frame_bytes};
-  return replicas_
-      .try_emplace(epoch, host_.access.loop, host_.disk, host_.tuning, place, found, [this] { on_change(); })
+Replica& HeldLog::open(CopyId id, std::uint8_t k, const FileSizes& found) {
+  const ReplicaPlace place{host_.access.directory.run, log_, id.first, layout().frame_bytes, id.second, k};
+  return replicas_.try_emplace(id, host_.access.loop, host_.disk, host_.tuning, place, found, [this] { on_change(); })
       .first->second;
 }
 
-Replica* HeldLog::replica(Epoch epoch) {
-  const auto found = replicas_.find(epoch);
+Replica* HeldLog::replica(CopyId id) {
+  const auto found = replicas_.find(id);
   return found == replicas_.end() ? nullptr : &found->second;
 }
 
-// A role belongs to a process, not a machine: after a restart, the disk may have gone back in time.
-bool HeldLog::has_role(std::size_t position) const {
-  const Tail& tail = layout().tail;
-  return tail.state == TailState::open && tail.pair[position].incarnation == host_.incarnation;
+std::optional<std::size_t> HeldLog::membership() const {
+  const std::vector<Member>& members = layout().tail.ensemble.members;
+  const auto self = std::ranges::find(members, host_.access.self, &Member::machine);
+  if (self == members.end() || layout().tail.state == TailState::idle) return std::nullopt;
+  return self - members.begin();
 }
 
 void HeldLog::follow_layout() {
-  for (const Duty& duty : duties()) open(duty.segment.epoch);
+  for (const Duty& duty : duties()) open(duty.id(), duty.segment.code.k);
   take_roles();
   const Tail& tail = layout().tail;
   const bool unsaved =
       tail.state == TailState::open && (saved().tail.epoch != tail.epoch || saved().tail.state == TailState::idle);
-  for (auto& [epoch, replica] : replicas_) replica.hold(unsaved && epoch == tail.epoch, saved().disk_full);
+  for (auto& [id, replica] : replicas_) replica.hold(unsaved && id.first == tail.epoch, saved().disk_full);
   trim();
   for (AppendSession& writer : writers_) writer.advance();
 }
 
+// A role belongs to a process, not a machine: after a restart, the disk may have gone back in time.
 void HeldLog::take_roles() {
   const Tail& tail = layout().tail;
-  const auto fence = [&](auto& role, bool still_mine) {
-    if (!role || (still_mine && role->epoch() == tail.epoch)) return;
-    replicas_.at(role->epoch()).drop_unwritten();
+  const std::optional<std::size_t> member = membership();
+  const bool has_role =
+      member && tail.state == TailState::open && tail.ensemble.members[*member].incarnation == host_.incarnation;
+  const auto fence = [&](auto& role) {
+    if (!role || (has_role && role->epoch() == tail.epoch)) return;
+    role->replica().drop_unwritten();
     writers_.clear();
     role.reset();
-    wake_followers();
+    wake_readers();
   };
-  fence(head_, has_role(0));
-  fence(backup_, has_role(1));
-  if (has_role(0) && !head_) {
-    head_ = std::make_unique<Head>(host_.access, log_, open(tail.epoch), [this] { on_change(); });
-  }
-  if (has_role(1) && !backup_) backup_ = std::make_unique<Backup>(tail, open(tail.epoch));
+  fence(head_);
+  fence(follower_);
+  if (!has_role || head_ || follower_) return;
+  Replica& replica = replicas_.at({tail.epoch, tail.ensemble.code.shard_of(*member)});
+  if (member == 0)
+    head_ = std::make_unique<Head>(host_.access, host_.tuning, log_, replica, furthest_read_, [this] { on_change(); });
+  if (member != 0) follower_ = std::make_unique<Follower>(tail, replica);
 }
 
-void HeldLog::release(Epoch epoch) {
-  const Segment* segment = layout().find_segment(epoch);
-  Replica* copy = replica(epoch);
+void HeldLog::release(CopyId id) {
+  const Segment* segment = layout().find_segment(id.first);
+  Replica* copy = replica(id);
   if (segment == nullptr || copy == nullptr || !copy->idle()) return;
-  TL_ASSERT(segment->holders.size() >= 2 && epoch < layout().tail.epoch);
-  if (std::ranges::count(duties(), epoch, epoch_of) > 0) return;
+  TL_ASSERT(segment->holders.size() >= 2 && id.first < layout().tail.epoch);
+  if (std::ranges::count(duties(), id, &Duty::id) > 0) return;
   copy->trim(kForever);
-  replicas_.erase(epoch);
+  replicas_.erase(id);
 }
 
 // Files that no segment accounts for stay. They hold what was never acknowledged, or what a recovery has not heard of.
 void HeldLog::trim() {
   const std::vector<Duty> mine = duties();
   for (auto entry = replicas_.begin(); entry != replicas_.end();) {
-    auto& [epoch, replica] = *entry;
-    const bool needed = std::ranges::count(mine, epoch, epoch_of) > 0;
+    auto& [id, replica] = *entry;
+    const bool needed = std::ranges::count(mine, id, &Duty::id) > 0;
     if (!needed) replica.drop_unwritten();
     TL_ASSERT(saved().trimmed <= layout().trimmed);
     replica.trim(saved().trimmed);
@@ -83,55 +85,68 @@ void HeldLog::trim() {
 }
 
 std::vector<Duty> HeldLog::duties() const {
-  const MachineId self = host_.access.self;
-  const Rounds kept{layout().trimmed, kForever};
   std::vector<Duty> duties;
+  const auto add = [&](Segment segment, Rounds rounds, const Holder& holder, bool urgent) {
+    if (holder.machine != host_.access.self ||
+        std::ranges::count(duties, CopyId{segment.epoch, holder.shard}, &Duty::id) > 0)
+      return;
+    segment.rounds = rounds.within({layout().trimmed, kForever});
+    duties.push_back({std::move(segment), holder.shard, urgent});
+  };
   for (const Segment& segment : layout().sealed) {
-    if (std::ranges::count(segment.holders, self) == 0) continue;
-    duties.push_back({{segment.epoch, segment.rounds.within(kept), segment.holders}});
+    for (const Holder& holder : segment.holders) {
+      if (holder.machine == host_.access.self) add(segment, segment.rounds, holder, false);
+    }
   }
   // Of an abandoned tail it need fetch nothing, but must be able to say how far its copy goes.
   for (const Abandoned& old : layout().abandoned) {
-    const bool listed = std::ranges::count(duties, old.epoch, epoch_of) > 0;
-    if (old.held_by(self) && !listed) duties.push_back({{old.epoch, {}, {}}});
+    for (const Holder& holder : old.ensemble.holders()) add({old.epoch, {}, {}, old.ensemble.code}, {}, holder, false);
   }
   const Tail& tail = layout().tail;
-  if (tail.state == TailState::copying && std::ranges::count(tail.next, self, &Holder::machine) > 0) {
-    duties.push_back({{tail.epoch, tail.copy, tail.holders()}, true});
-  } else if (std::ranges::count(tail.spares, self) > 0) {
-    duties.push_back({{tail.epoch, Rounds{tail.first, tail.spared_end}.within(kept), tail.holders()}});
-  } else if (tail.state != TailState::idle && std::ranges::count(tail.pair, self, &Holder::machine) > 0) {
-    const auto replica = replicas_.find(tail.epoch);
-    const Round end = replica == replicas_.end() ? 0 : replica->second.synced_end();
-    duties.push_back({{tail.epoch, Rounds{tail.first, end}.within(kept), tail.holders()}});
+  const Segment segment = tail.as_segment();
+  for (const Holder& holder : segment.holders) {
+    if (holder.machine != host_.access.self) continue;
+    const auto replica = replicas_.find({tail.epoch, holder.shard});
+    const Round end = std::max(tail.spared_end, replica == replicas_.end() ? 0 : replica->second.synced_end());
+    const bool copying = tail.state == TailState::copying;
+    add(segment, copying ? tail.copy : Rounds{tail.first, end}, holder, copying);
   }
   return duties;
 }
 
 void HeldLog::on_change() {
-  if (backup_) backup_->answer();
-  if (head_ || backup_) evict_the_past(replicas_.at(head_ ? head_->epoch() : backup_->epoch()));
+  if (follower_) follower_->answer();
+  if (const Replica* tail = tail_replica()) synced_end_ = {head_ ? head_->epoch() : follower_->epoch(), tail->synced_end()};
+  evict_the_past();
   if (layout().tail.is_being_sealed()) host_.on_news();
   if (!head_) return;
-  head_->time_commits(layout().is_feed ? host_.latencies->feeds : host_.latencies->outputs);
+  head_->commit(layout().is_feed ? host_.latencies->feeds : host_.latencies->outputs);
+  const bool has_moved = std::exchange(committed_, {head_->epoch(), head_->committed()}) != committed_;
   for (AppendSession& writer : writers_) writer.advance();
-  if (std::exchange(committed_, {head_->epoch(), head_->committed()}) != committed_) wake_followers();
+  if (has_moved) wake_readers();
 }
 
 // A log would otherwise fill all memory with what nobody reads again, and each write would have to find new pages.
-void HeldLog::evict_the_past(Replica& tail) {
-  tail.evict_behind(head_ && layout().is_feed ? std::min(furthest_read_, tail.synced_end()) : tail.synced_end());
+void HeldLog::evict_the_past() {
+  Replica* tail = tail_replica();
+  if (tail == nullptr) return;
+  tail->evict_behind(head_ && layout().is_feed ? std::min(furthest_read_, tail->synced_end()) : tail->synced_end());
 }
 
-void HeldLog::wake_followers() {
-  for (const Task& task : std::exchange(followers_, {})) task();
+Replica* HeldLog::tail_replica() const {
+  if (head_) return &head_->replica();
+  return follower_ ? &follower_->replica() : nullptr;
+}
+
+void HeldLog::wake_readers() {
+  for (const Task& task : std::exchange(readers_, {})) task();
 }
 
 void HeldLog::tick() {
   std::erase_if(writers_, [](const AppendSession& writer) { return writer.closed(); });
   for (AppendSession& writer : writers_) writer.keep_alive();
-  if (backup_) backup_->answer();
-  wake_followers();
+  if (follower_) follower_->answer();
+  wake_readers();
   trim();
 }
 
@@ -141,8 +156,8 @@ void HeldLog::adopt_writer(ConnectionPtr connection, const Message& first) {
 }
 
 void HeldLog::adopt_head(ConnectionPtr connection, const Message& first) {
-  if (backup_ && backup_->epoch() == expect<Replicate>(first).epoch && connection->may_write()) {
-    backup_->adopt(std::move(connection), first);
+  if (follower_ && follower_->epoch() == expect<Replicate>(first).epoch && connection->may_write()) {
+    follower_->adopt(std::move(connection), first);
   }
 }
 
@@ -151,17 +166,19 @@ Holding HeldLog::holding() const {
   Holding holding{.log = log_, .committed = committed_.first == tail.epoch ? committed_.second : 0};
   holding.fence_saved = saved().tail.epoch == tail.epoch && saved().tail.is_being_sealed();
   holding.has_writers = !std::ranges::all_of(writers_, &AppendSession::closed);
-  for (const auto& [epoch, replica] : replicas_) {
+  if (head_)
+    std::tie(holding.heard, holding.in_memory_from, holding.laggard) =
+        std::tuple(head_->heard(), head_->in_memory_from(), head_->laggard());
+  const std::optional<std::size_t> member = membership();
+  for (const auto& [id, replica] : replicas_) {
     if (!replica.loaded()) continue;
-    holding.copies.push_back({epoch, replica.durable()});
-    if (epoch != tail.epoch) continue;
-    holding.committed = std::max(holding.committed, replica.commit_mark());
+    holding.copies.push_back({id.first, replica.durable(), id.second});
+    if (id.first == tail.epoch) holding.committed = std::max(holding.committed, replica.commit_mark());
+    if (!member || id != CopyId{tail.epoch, tail.ensemble.code.shard_of(*member)}) continue;
     // A write that is still on its way can no longer be acknowledged by this machine, so there is no need to wait.
     holding.fenced = tail.state != TailState::open;
     holding.decayed = replica.decayed();
-    holding.heard = head_ ? head_->heard() : 0;
-    holding.in_memory_from = head_ ? head_->in_memory_from() : kForever;
-    holding.synced_end = std::max(tail.first, replica.synced_end());
+    holding.synced_end = std::max(tail.first, synced_end_.first == tail.epoch ? synced_end_.second : 0);
   }
   return holding;
 }

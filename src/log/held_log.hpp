@@ -4,7 +4,7 @@
 #include <list>
 
 #include "log/append_session.hpp"
-#include "log/backup.hpp"
+#include "log/follower.hpp"
 #include "log/holding.hpp"
 
 namespace tidelock {
@@ -28,31 +28,42 @@ struct LogHost {
   std::vector<SavedLog> saved;  // By log.
 };
 
-// Rounds that this machine should have, and who else may have them.
+using CopyId = std::pair<Epoch, Shard>;
+
+struct FoundCopy {
+  std::uint8_t k = 1;
+  FileSizes files;
+};
+using FoundFiles = std::map<CopyId, FoundCopy>;
+
+// Rounds that this machine should have a shard of, and who else may have any.
 struct Duty {
   Segment segment;
-  bool urgent = false;  // The log is closed until it has them.
+  Shard shard = kWhole;
+  bool urgent = false;  // The log is closed until enough machines have them.
+
+  CopyId id() const { return {segment.epoch, shard}; }
 };
 
 class HeldLog {
  public:
-  HeldLog(const LogHost& host, LogId log, const std::map<Epoch, FileSizes>& found);
+  HeldLog(const LogHost& host, LogId log, const FoundFiles& found);
 
   void follow_layout();
   void tick();
   // Deletes its copy of a segment that other machines hold now.
-  void release(Epoch epoch);
+  void release(CopyId id);
 
   // Both drop the connection if this machine does not have the role.
   void adopt_writer(ConnectionPtr connection, const Message& first);
   void adopt_head(ConnectionPtr connection, const Message& first);
 
   bool empty() const { return replicas_.empty(); }
-  Replica* replica(Epoch epoch);
+  Replica* replica(CopyId id);
   Head* head(Epoch epoch) const { return head_ && head_->epoch() == epoch ? head_.get() : nullptr; }
   void note_read(Round end) { furthest_read_ = std::max(furthest_read_, end); }
   // Runs `task` once, when the head commits more or stops, or within a second or so.
-  void await_commit(Task task) { followers_.push_back(std::move(task)); }
+  void await_commit(Task task) { readers_.push_back(std::move(task)); }
 
   std::vector<Duty> duties() const;
   Holding holding() const;
@@ -62,22 +73,25 @@ class HeldLog {
  private:
   const LogLayout& layout() const { return host_.access.directory.logs[log_]; }
   const SavedLog& saved() const { return host_.saved.at(log_); }
-  bool has_role(std::size_t position) const;
-  Replica& open(Epoch epoch, const FileSizes& found = {});
+  std::optional<std::size_t> membership() const;
+  Replica& open(CopyId id, std::uint8_t k, const FileSizes& found = {});
+  Replica* tail_replica() const;  // While it has a role.
   void take_roles();
   void trim();
   void on_change();
-  void evict_the_past(Replica& tail);
-  void wake_followers();
+  void evict_the_past();
+  void wake_readers();
 
   const LogHost& host_;
   LogId log_;
-  std::map<Epoch, Replica> replicas_;
+  std::map<CopyId, Replica> replicas_;
   std::unique_ptr<Head> head_;
-  std::unique_ptr<Backup> backup_;
+  std::unique_ptr<Follower> follower_;
   std::list<AppendSession> writers_;
-  std::vector<Task> followers_;
+  std::vector<Task> readers_;
   std::pair<Epoch, Round> committed_;  // By the last head that was here, also once it has been fenced.
+  // As it stood at the fence. What is rebuilt afterwards may leave holes, and was acknowledged to nobody.
+  std::pair<Epoch, Round> synced_end_;
   Round furthest_read_ = 0;
 };
 

@@ -6,15 +6,28 @@
 
 namespace tidelock {
 
-std::vector<MachineId> Tail::holders() const {
-  if (state == TailState::idle) return {};
-  std::vector<MachineId> machines = members();
-  machines.insert(machines.end(), spares.begin(), spares.end());
-  if (state != TailState::copying) return machines;
-  for (const Holder& holder : next) {
-    if (std::ranges::count(machines, holder.machine) == 0) machines.push_back(holder.machine);
-  }
-  return machines;
+std::vector<Holder> Ensemble::holders() const {
+  std::vector<Holder> all;
+  for (std::size_t member = 0; member < members.size(); ++member) all.push_back(holder(member));
+  return all;
+}
+
+std::vector<MachineId> Ensemble::machines() const {
+  std::vector<MachineId> all;
+  for (const Member& member : members) all.push_back(member.machine);
+  return all;
+}
+
+Segment Tail::as_segment() const {
+  Segment segment{epoch, {first, kForever}, {}, ensemble.code};
+  if (state != TailState::idle) segment.holders = ensemble.holders();
+  segment.holders.insert(segment.holders.end(), helpers.begin(), helpers.end());
+  return segment;
+}
+
+bool LogLayout::is_held_by(MachineId id) const {
+  return tail.as_segment().is_held_by(id) ||
+         std::ranges::any_of(sealed, [&](const Segment& each) { return each.is_held_by(id); });
 }
 
 const Segment* LogLayout::find_segment(Epoch epoch) const {
@@ -27,7 +40,7 @@ Segment LogLayout::segment_of(Round round) const {
   for (const Segment& segment : sealed) {
     if (round < segment.rounds.end) return segment;
   }
-  return {tail.epoch, {tail.first, kForever}, tail.holders()};
+  return tail.as_segment();
 }
 
 Round LogLayout::least_sure_end() const {
@@ -38,8 +51,8 @@ std::string LogLayout::title() const { return (is_feed ? "feed " : "output ") + 
 
 bool Directory::is_at_rest() const {
   return ended() && std::ranges::all_of(logs, [&](const LogLayout& log) {
-           const auto may_be_alive = [&](const Holder& then) { return holder(then.machine) == then; };
-           return log.tail.state == TailState::idle || std::ranges::none_of(log.tail.pair, may_be_alive);
+           const auto may_be_alive = [&](const Member& then) { return member(then.machine) == then; };
+           return log.tail.state == TailState::idle || std::ranges::none_of(log.tail.ensemble.members, may_be_alive);
          });
 }
 
@@ -54,8 +67,14 @@ LogId Directory::find_log(const std::string& name, bool is_feed) const {
       fmt::format("the graph has no {} '{}'; {}", is_feed ? "input node" : "output", name, suggest(name, names)));
 }
 
-bool Directory::any_up(const std::vector<MachineId>& ids) const {
-  return std::ranges::any_of(ids, [&](MachineId id) { return machines[id].up; });
+bool Directory::any_up(const std::vector<Holder>& holders) const {
+  return std::ranges::any_of(holders, [&](const Holder& holder) { return machines[holder.machine].up; });
+}
+
+bool Directory::can_vouch(const Ensemble& ensemble) const {
+  const std::size_t present =
+      std::ranges::count_if(ensemble.members, [&](const Member& then) { return is_present(then); });
+  return is_present(ensemble.head()) || present >= ensemble.code.veto();
 }
 
 }  // namespace tidelock

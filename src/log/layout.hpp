@@ -1,49 +1,74 @@
 // Which machines hold which rounds of each log. Part of the plan, so it changes only by compare-and-swap in etcd.
 //
 // A log is a chain of segments, each with an epoch of its own. Within an epoch, one process writes each round once, so
-// every copy of (epoch, round) has the same bytes wherever and whenever it is found. Old disks, repairs and stale
-// readers are therefore harmless, and nothing is ever truncated. The one thing that needs agreement is where a segment
-// ends.
+// every copy of (epoch, round), or of a shard of it, has the same bytes wherever and whenever it is found. Old disks,
+// repairs and stale readers are therefore harmless, and nothing is ever truncated. The one thing that needs agreement
+// is where a segment ends.
 #pragma once
 
 #include <array>
 
 #include "core/machine.hpp"
 #include "core/round_set.hpp"
+#include "log/code.hpp"
 
 namespace tidelock {
 
 using Epoch = std::uint64_t;
 
+struct Holder {
+  MachineId machine = kNoMachine;
+  Shard shard = kWhole;
+  TL_FIELDS(machine, shard)
+  bool operator==(const Holder&) const = default;
+};
+
 struct Segment {
   Epoch epoch = 0;
   Rounds rounds;
-  std::vector<MachineId> holders;  // Each has all of it, or is fetching the rest.
-  TL_FIELDS(epoch, rounds, holders)
+  std::vector<Holder> holders;  // Each has its shard of all of it, or is fetching the rest.
+  Code code;
+  TL_FIELDS(epoch, rounds, holders, code)
   bool operator==(const Segment&) const = default;
+
+  bool is_held_by(MachineId id) const { return std::ranges::count(holders, id, &Holder::machine) > 0; }
 };
 
-// A machine as it was when it was chosen. If it has restarted since, its disk may have gone back in time.
-struct Holder {
+// A machine as it was when it was chosen for an epoch. If it has restarted since, its disk may have gone back in time.
+struct Member {
   MachineId machine = kNoMachine;
   Incarnation incarnation = 0;
   DiskId disk = 0;
   TL_FIELDS(machine, incarnation, disk)
-  bool operator==(const Holder&) const = default;
+  bool operator==(const Member&) const = default;
 };
-using Pair = std::array<Holder, 2>;  // The head, which takes appends, then its backup.
+
+// The machines that an epoch is written to.
+struct Ensemble {
+  std::vector<Member> members;  // The first is the head, which takes the appends.
+  Code code;
+  TL_FIELDS(members, code)
+  bool operator==(const Ensemble&) const = default;
+  void check() const { well_formed(members.size() == code.n, "an ensemble that does not fit its code"); }
+
+  const Member& head() const { return members.front(); }
+  Holder holder(std::size_t member) const { return {members[member].machine, code.shard_of(member)}; }
+  std::vector<Holder> holders() const;
+  std::vector<MachineId> machines() const;
+  bool includes(MachineId id) const { return std::ranges::count(members, id, &Member::machine) > 0; }
+};
 
 enum class TailState : std::uint8_t {
-  open,     // The pair appends.
-  sealing,  // The pair stops, and reports how far it got.
-  copying,  // The end is chosen. The next pair fetches the last rounds, which may have only one copy so far.
-  idle,     // Nobody writes, so the epoch has not been opened, and the log ends at `first`. The pair is only a wish.
+  open,     // The ensemble appends.
+  sealing,  // It stops, and reports how far it got.
+  copying,  // The end is chosen. The last rounds, which may be on too few machines so far, are brought onto more.
+  idle,  // Nobody writes, so the epoch has not been opened, and the log ends at `first`. The ensemble is only a wish.
 };
 
 // How a tail stood in the plans from which a recovery has rebuilt it. Later ones may be on machines that are absent.
 enum class Recovered : std::uint8_t {
   no,
-  open,    // No later epoch can have begun unless one of its pair has it on disk that this one was fenced.
+  open,    // No later epoch can have begun unless one of its members has it on disk that this one was fenced.
   fenced,  // Any two machines may have begun one.
 };
 
@@ -51,33 +76,30 @@ enum class Recovered : std::uint8_t {
 struct Tail {
   Epoch epoch = 0;
   Round first = 0;
-  Pair pair;
+  Ensemble ensemble;
   TailState state = TailState::open;
-  Rounds copy;  // While copying.
-  Pair next;
-  std::vector<MachineId> spares;  // While it cannot be sealed, they keep a further copy of its rounds,
-  Round spared_end = 0;           // up to here.
+  Rounds copy;                  // While copying.
+  std::vector<Holder> helpers;  // They stand in for members that are gone: for `copy`,
+  Round spared_end = 0;         // and up to here if the tail cannot be sealed for a long time.
   Recovered recovered = Recovered::no;
-  TL_FIELDS(epoch, first, pair, state, copy, next, spares, spared_end, recovered)
+  TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered)
   bool operator==(const Tail&) const = default;
 
   bool is_being_sealed() const { return state == TailState::sealing || state == TailState::copying; }
   // It is idle, and no absent machine can know better.
   bool is_final() const { return state == TailState::idle && recovered == Recovered::no; }
-  std::vector<MachineId> members() const { return {pair[0].machine, pair[1].machine}; }
-  // Everyone who may have some of it.
-  std::vector<MachineId> holders() const;
+  MachineId head() const { return ensemble.head().machine; }
+  // One that never ends, with everyone who may have some of it.
+  Segment as_segment() const;
 };
 
-// An output's former tail, which was ended without knowing how far its pair had got; see coordinator/catch_up.hpp.
+// An output's former tail, which was ended without knowing how far it had got; see coordinator/catch_up.hpp.
 struct Abandoned {
   Epoch epoch = 0;
-  Pair pair;
+  Ensemble ensemble;
   Round ceiling = kForever;  // It saved nothing from here on.
-  TL_FIELDS(epoch, pair, ceiling)
+  TL_FIELDS(epoch, ensemble, ceiling)
   bool operator==(const Abandoned&) const = default;
-
-  bool held_by(MachineId id) const { return pair[0].machine == id || pair[1].machine == id; }
 };
 
 struct LogLayout {
@@ -85,7 +107,7 @@ struct LogLayout {
   bool is_feed = false;
   std::uint32_t frame_bytes = 0;
   Round trimmed = 0;  // Earlier rounds have been deleted, as the retention setting asked.
-  RoundSet lost;      // Rounds of which no holder has a sound copy.
+  RoundSet lost;      // Rounds that what the holders have is not enough for.
   std::vector<Segment> sealed;
   Tail tail;
   RoundSet suspect;  // Rounds that seem lost. They are, if the holders still lack them once they have seen this.
@@ -99,7 +121,8 @@ struct LogLayout {
   // The tail is given as a segment that never ends. `round` must not have been trimmed.
   Segment segment_of(Round round) const;
   const Segment* find_segment(Epoch epoch) const;  // Among the sealed ones.
-  std::string title() const;                       // "feed dish3"
+  bool is_held_by(MachineId id) const;
+  std::string title() const;  // "feed dish3"
 };
 
 enum class RunState : std::uint8_t { idle, starting, running, done, stopped, failed, deleted };
@@ -115,20 +138,23 @@ struct Directory {
   bool ended() const { return state >= RunState::done; }
   // It has ended, and no process has a role in its logs, so nothing is lost if the agents put it out of their minds.
   bool is_at_rest() const;
-  Holder holder(MachineId id) const { return {id, machines[id].incarnation, machines[id].disk}; }
+  Member member(MachineId id) const { return {id, machines[id].incarnation, machines[id].disk}; }
   MachineId find_machine(const std::string& name) const { return tidelock::find_machine(machines, name); }
   LogId find_log(const std::string& name, bool is_feed) const;  // Throws BadInput.
-  bool any_up(const std::vector<MachineId>& ids) const;
+  bool any_up(const std::vector<Holder>& holders) const;
   // Whether it is up, and still the process that was chosen.
-  bool is_present(const Holder& then) const { return machines[then.machine].up && holder(then.machine) == then; }
-  bool can_vouch(const Pair& pair) const { return is_present(pair[0]) || is_present(pair[1]); }
+  bool is_present(const Member& then) const { return machines[then.machine].up && member(then.machine) == then; }
+  // Whether the processes that are left of it remember how far it got.
+  bool can_vouch(const Ensemble& ensemble) const;
 };
 
 // Tests shrink these, to reach every edge with little data.
 struct LogTuning {
   std::size_t file_bytes = 64 * kMiB;
-  std::size_t write_bytes = 8 * kMiB;  // The most that is unsynced in a file, and so the most that can be torn.
-  Duration scrub_pause = 100ms;        // Between one batch and the next.
+  std::size_t write_bytes = 8 * kMiB;     // The most that is unsynced in a file, and so the most that can be torn.
+  std::size_t backlog_bytes = 64 * kMiB;  // How far, in frames' bytes, the slowest member may fall behind the head.
+  std::size_t memory_bytes = 384 * kMiB;  // For the latest frames of all the coded logs that a machine is the head of.
+  Duration scrub_pause = 100ms;           // Between one batch and the next.
 };
 
 inline constexpr std::size_t kLogBatchBytes = 1 * kMiB;    // In one message, unless a single frame is larger.

@@ -19,7 +19,7 @@ struct Append {
 // Head to writer.
 struct Acked {
   static constexpr std::uint8_t kType = 2;
-  Round end = 0;       // All rounds below it are on two disks, and those that this writer sent have its bytes.
+  Round end = 0;       // All rounds below it are committed, and those that this writer sent have its bytes.
   Round read = 0;      // How far readers have got.
   std::string notice;  // Why nothing more can be acknowledged for now, if that is so.
   Epoch epoch = 0;     // The head's, which may be later than any that the writer's plan shows.
@@ -41,10 +41,10 @@ struct Refused {
   Round round = 0;
   TL_FIELDS(reason, round)
 
-  Round confirmed = 0;  // Not sent: how much the writer had been told was on two disks.
+  Round confirmed = 0;  // Not sent: how much the writer had been told was committed.
 };
 
-// Head to backup. The body is records.
+// Head to another member. The body is records.
 struct Replicate {
   static constexpr std::uint8_t kType = 4;
   RunId run = 0;
@@ -54,7 +54,7 @@ struct Replicate {
   TL_FIELDS(run, log, epoch, first)
 };
 
-// Backup to head.
+// That member to the head.
 struct Replicated {
   static constexpr std::uint8_t kType = 5;
   Round end = 0;
@@ -71,7 +71,8 @@ struct Fetch {
   Rounds rounds;
   // Asks the head for committed rounds only, and to wait a while for some. Otherwise the reader vouches for `rounds`.
   bool follow = false;
-  TL_FIELDS(run, log, epoch, rounds, follow)
+  Shard shard = kWhole;
+  TL_FIELDS(run, log, epoch, rounds, follow, shard)
 };
 
 // Holder to reader. The body is records from the first round asked for; perhaps none.
@@ -84,7 +85,8 @@ struct Fetched {
   TL_FIELDS(from_head, committed, next_held, last)
 };
 
-// Writer to backup, if the head does not answer it. All that follows is passed on to the head, and its answers back.
+// Writer to another member, if the head does not answer it. All that follows is passed on to the head, and its answers
+// back.
 struct Detour {
   static constexpr std::uint8_t kType = 8;
   RunId run = 0;

@@ -13,7 +13,7 @@ std::optional<std::string> LogReader::obstacle(Round round) const {
     return fmt::format("{} starts at round {}: earlier rounds were trimmed", layout().title(), layout().trimmed);
   }
   if (layout().lost.covers({round, round + 1})) {
-    return fmt::format("{} has lost both copies of rounds {}", layout().title(), layout().lost.to_string());
+    return fmt::format("{} has lost every copy of rounds {}", layout().title(), layout().lost.to_string());
   }
   return std::nullopt;
 }
@@ -37,18 +37,23 @@ void LogReader::attempt() {
   const Round end = follow ? kForever : std::min(committed_, segment.rounds.end);
   // A head may still have lost rounds in memory. Whether a reader stops at them must not depend on that.
   const Rounds rounds = wanted_.within({segment.rounds.first, std::min(end, layout().lost.next(wanted_.first))});
-  fetcher_.fetch({run, log_, segment.epoch, rounds, follow}, follow ? std::vector{segment.holders[0]} : segment.holders,
-                 [this](const Fetched& answer, const Frames& frames) {
+  const auto take = [this](const Frames& frames, Duration pause) {
+    if (!frames.records.empty()) return std::exchange(done_, nullptr)(frames);
+    access_.loop.after(pause, life_.guard([this] { attempt(); }));
+  };
+  if (!follow)
+    return gatherer_.gather(segment, rounds, kWhole, [take](const Frames& frames, Round) { take(frames, kRetry); });
+  fetcher_.fetch({run, log_, segment.epoch, rounds, true}, {layout().tail.head()},
+                 [this, take](const Fetched& answer, const Frames& frames) {
                    note_committed(answer.committed);
-                   if (!frames.records.empty()) return std::exchange(done_, nullptr)(frames);
-                   access_.loop.after(answer.from_head ? 0ms : kRetry, life_.guard([this] { attempt(); }));
+                   take(frames, answer.from_head ? 0ms : kRetry);
                  });
 }
 
 void LogReader::ask_end(std::function<void(std::optional<End>)> done) {
   const Tail& tail = layout().tail;
   // The plan has an idle log's end, but a machine must confirm it, or a restored etcd could pass part off as the whole.
-  std::vector sources{tail.pair[0].machine};
+  std::vector sources{tail.head()};
   const std::vector<Machine>& machines = access_.directory.machines;
   for (MachineId id = 0; tail.state == TailState::idle && id < machines.size() && sources.size() < kMostAsked; ++id) {
     if (machines[id].up) sources.push_back(id);

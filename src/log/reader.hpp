@@ -1,13 +1,13 @@
 // Reads a log's committed frames from wherever they are, through any failure.
 #pragma once
 
-#include "log/fetcher.hpp"
+#include "log/gatherer.hpp"
 
 namespace tidelock {
 
 class LogReader {
  public:
-  LogReader(LogAccess access, LogId log) : access_(access), log_(log), fetcher_(access) {}
+  LogReader(LogAccess access, LogId log) : access_(access), log_(log), fetcher_(access), gatherer_(access, log) {}
 
   bool busy() const { return done_ != nullptr; }
   // Gives one or more frames from `wanted.first` on, however long that takes. It gives none only if that round has
@@ -31,7 +31,8 @@ class LogReader {
 
   LogAccess access_;
   LogId log_;
-  Fetcher fetcher_;
+  Fetcher fetcher_;  // For what only the head can say.
+  Gatherer gatherer_;
   Round committed_ = 0;
   Rounds wanted_;
   std::function<void(Frames)> done_;

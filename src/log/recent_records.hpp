@@ -1,5 +1,6 @@
 // The latest records of a log, kept by reference, so that whoever follows it costs no reading and checking.
-// Normally a record stays until just after its commit. For an audience of read-only clients, who may lag, more stay.
+// Normally a record stays only as long as its head wants it. For an audience of read-only clients, who may lag, more
+// stay.
 #pragma once
 
 #include <deque>
@@ -10,14 +11,18 @@ namespace tidelock {
 
 class RecentRecords {
  public:
+  explicit RecentRecords(std::size_t most_bytes) : most_bytes_(most_bytes) {}
+
+  std::size_t most_bytes() const { return most_bytes_; }
   // Each call's frames follow on from the last's.
   void add(const Frames& frames) { bytes_ += batches_.emplace_back(frames).records.size(); }
   Round first() const { return batches_.empty() ? kForever : batches_.front().first; }
   void note_audience(Time now) { audience_until_ = now + 1s; }
 
-  void shed(Round committed, Time now) {
-    const Round keep_from = now <= audience_until_ ? 0 : committed;
-    while (!batches_.empty() && (bytes_ > kMostBytes || batches_.front().end() <= keep_from)) {
+  void shed(Round wanted_from, Time now) {
+    const std::size_t least_bytes = now <= audience_until_ ? kAudienceBytes : 0;
+    while (!batches_.empty() &&
+           (bytes_ > most_bytes_ || (bytes_ > least_bytes && batches_.front().end() <= wanted_from))) {
       bytes_ -= batches_.front().records.size();
       batches_.pop_front();
     }
@@ -36,8 +41,9 @@ class RecentRecords {
   }
 
  private:
-  static constexpr std::size_t kMostBytes = 16 * kMiB;
+  static constexpr std::size_t kAudienceBytes = 16 * kMiB;
 
+  std::size_t most_bytes_;
   std::deque<Frames> batches_;
   std::size_t bytes_ = 0;
   Time audience_until_ = -kNever;

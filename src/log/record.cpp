@@ -10,7 +10,7 @@ namespace tidelock {
 namespace {
 
 static_assert(std::endian::native == std::endian::little);
-constexpr std::uint64_t kFormatVersion = 1;
+constexpr std::uint64_t kFormatVersion = 2;
 
 std::uint32_t load_word(const std::byte* from) {
   std::uint32_t word = 0;
@@ -22,8 +22,9 @@ void store_word(std::byte* to, std::uint32_t word) { std::memcpy(to, &word, size
 
 }  // namespace
 
-RecordFormat::RecordFormat(RunId run, LogId log, Epoch epoch, std::uint32_t frame_bytes) : frame_bytes_(frame_bytes) {
-  const std::array<std::uint64_t, 4> place{kFormatVersion, run, log, epoch};
+RecordFormat::RecordFormat(RunId run, LogId log, Epoch epoch, std::uint32_t frame_bytes, Shard shard)
+    : frame_bytes_(frame_bytes) {
+  const std::array<std::uint64_t, 5> place{kFormatVersion, run, log, epoch, shard};
   seed_ = checksum(std::as_bytes(std::span(place)));
 }
 
@@ -44,10 +45,14 @@ Buffer RecordFormat::make(Round first, ByteView frames, Round committed) const {
     for (Round i = 0; i < count; ++i) {
       std::byte* record = &records[i * record_bytes()];
       std::memcpy(record, &frames[i * frame_bytes_], frame_bytes_);
-      store_word(record + frame_bytes_, static_cast<std::uint32_t>(first + i - committed));
-      store_word(record + frame_bytes_ + 4, checksum_of(first + i, record));
+      finish(record, first + i, committed);
     }
   });
+}
+
+void RecordFormat::finish(std::byte* record, Round round, Round commit_mark) const {
+  store_word(record + frame_bytes_, static_cast<std::uint32_t>(round - commit_mark));
+  store_word(record + frame_bytes_ + 4, checksum_of(round, record));
 }
 
 ByteView RecordFormat::frame(const Buffer& records, Round index) const {
@@ -77,7 +82,7 @@ bool RecordFormat::mark_is_one_bit_off(Round round, const std::byte* record) con
 // Rubbish has no plausible commit mark. Zeros take the record's first word, or its last, or at least two in a row.
 bool RecordFormat::may_be_torn(Round first, const Buffer& records, Round index) const {
   const std::byte* record = frame(records, index).data();
-  if (load_word(record + frame_bytes_) > std::min(first + index, 2 * fit(kLogWindowBytes))) {
+  if (load_word(record + frame_bytes_) > std::min(first + index, 2 * kLogWindowBytes / frame_bytes_ + 2)) {
     return !mark_is_one_bit_off(first + index, record);
   }
   bool after_zero = true;

@@ -1,8 +1,8 @@
-// A record is one frame as a log keeps it: the frame, then how far the head's commit mark was behind it, then a
-// checksum. The head makes it once, and every disk and reader after that gets the same bytes.
+// A record is one frame, or one shard of it, as a log keeps it: its bytes, then how far the head's commit mark was
+// behind it, then a checksum. The head makes it once, and every disk and reader after that gets the same bytes.
 //
 // Records have a fixed size, so finding one takes arithmetic and no index. The checksum also covers the format, run,
-// log, epoch and round, so a record in the wrong place is as unsound as a damaged one.
+// log, epoch, shard and round, so a record in the wrong place is as unsound as a damaged one.
 #pragma once
 
 #include "log/layout.hpp"
@@ -11,7 +11,8 @@ namespace tidelock {
 
 class RecordFormat {
  public:
-  RecordFormat(RunId run, LogId log, Epoch epoch, std::uint32_t frame_bytes);
+  // For a shard, `frame_bytes` is the shard's size.
+  RecordFormat(RunId run, LogId log, Epoch epoch, std::uint32_t frame_bytes, Shard shard = kWhole);
 
   std::size_t frame_bytes() const { return frame_bytes_; }
   std::size_t record_bytes() const { return frame_bytes_ + kTrailerBytes; }
@@ -21,8 +22,10 @@ class RecordFormat {
   Buffer slice(const Buffer& records, Round skip, Round count = kForever) const;
 
   Buffer make(Round first, ByteView frames, Round committed) const;
+  // Completes a record whose frame is in place.
+  void finish(std::byte* record, Round round, Round commit_mark) const;
   ByteView frame(const Buffer& records, Round index) const;
-  // When this record was made, all rounds below the mark were on two disks.
+  // When this record was made, all rounds below the mark had been committed.
   Round commit_mark(Round first, const Buffer& records, Round index) const;
   bool is_sound(Round first, const Buffer& records, Round index) const;
   // Whether a write that was cut short could have left it so. What such a write missed is zeros or rubbish.
@@ -45,6 +48,7 @@ struct Frames {
   Buffer records;
 
   Round end() const { return first + format.count(records); }
+  Round commit_mark(Round round) const { return format.commit_mark(first, records, round - first); }
   ByteView at(Round round) const { return format.frame(records, round - first); }
 };
 

@@ -26,14 +26,14 @@ void Repairer::look() {
   };
   std::set<std::pair<Time, Key>> rested;  // They take turns, or a few that keep timing out would starve the others.
   for (auto& [log, held] : logs_) {
-    for (const auto& [segment, urgent] : held.duties()) {
-      const Replica* replica = held.replica(segment.epoch);
-      if (!replica->loaded() || replica->durable().covers(segment.rounds)) continue;
-      const Key key{log, segment.epoch};
-      Job& job = jobs_.try_emplace(key, host_.access).first->second;
+    for (const Duty& duty : held.duties()) {
+      const Replica* replica = held.replica(duty.id());
+      if (!replica->loaded() || replica->durable().covers(duty.segment.rounds)) continue;
+      const Key key{log, duty.id()};
+      Job& job = jobs_.try_emplace(key, host_.access, log).first->second;
       job.needed = true;
       if (job.active) continue;
-      if (urgent) {
+      if (duty.urgent) {
         start(key);
       } else if (job.resume_at <= host_.access.loop.now()) {
         rested.emplace(job.resume_at, key);
@@ -56,7 +56,7 @@ void Repairer::rest(Job& job) {
 void Repairer::step(Key key, Job& job) {
   HeldLog& held = logs_.at(key.first);
   const std::vector<Duty> duties = held.duties();
-  const auto duty = std::ranges::find(duties, key.second, [](const Duty& each) { return each.segment.epoch; });
+  const auto duty = std::ranges::find(duties, key.second, &Duty::id);
   if (duty == duties.end()) return rest(job);
 
   const Replica& replica = *held.replica(key.second);
@@ -71,16 +71,15 @@ void Repairer::step(Key key, Job& job) {
     return host_.access.loop.after(kDiskPoll, again);
   }
 
-  std::vector<MachineId> sources = duty->segment.holders;
-  std::erase(sources, host_.access.self);
+  Segment segment = duty->segment;
+  std::erase(segment.holders, Holder{host_.access.self, duty->shard});
   const Rounds gap = gaps.runs().front();
-  job.fetcher.fetch({host_.access.directory.run, key.first, key.second, gap, false}, sources,
-                    [this, key, &job, gap](const Fetched& answer, const Frames& frames) {
-                      Replica* replica = logs_.at(key.first).replica(key.second);
-                      if (replica != nullptr) replica->store(frames.first, frames.records);
-                      job.cursor = frames.records.empty() ? std::min(gap.end, answer.next_held) : frames.end();
-                      step(key, job);
-                    });
+  job.gatherer.gather(segment, gap, duty->shard, [this, key, &job, gap](const Frames& frames, Round next_held) {
+    Replica* replica = logs_.at(key.first).replica(key.second);
+    if (replica != nullptr) replica->store(frames.first, frames.records);
+    job.cursor = frames.records.empty() ? std::min(gap.end, next_held) : frames.end();
+    step(key, job);
+  });
 }
 
 }  // namespace tidelock

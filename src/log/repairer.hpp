@@ -2,6 +2,7 @@
 // old or empty disk, a torn tail and a flipped bit are all the same to it: rounds that should be here and are not.
 #pragma once
 
+#include "log/gatherer.hpp"
 #include "log/held_log.hpp"
 
 namespace tidelock {
@@ -14,10 +15,10 @@ class Repairer {
   void look();
 
  private:
-  using Key = std::pair<LogId, Epoch>;
+  using Key = std::pair<LogId, CopyId>;
   struct Job {
-    explicit Job(LogAccess access) : fetcher(access) {}
-    Fetcher fetcher;
+    Job(LogAccess access, LogId log) : gatherer(access, log) {}
+    Gatherer gatherer;
     Round cursor = 0;  // Moves past gaps that nobody could fill, so that they do not hide those after them.
     Time resume_at{};
     bool active = false;

@@ -13,7 +13,7 @@ Replica::Replica(Loop& loop, Disk& disk, const LogTuning& tuning, const ReplicaP
                  Task on_change)
     : loop_(loop),
       disk_(disk),
-      format_(place.run, place.log, place.epoch, place.frame_bytes),
+      format_(place.format()),
       files_(place, format_, tuning, found),
       on_change_(std::move(on_change)) {
   for (const Rounds file : files_.files_with({0, kForever})) {
@@ -22,7 +22,7 @@ Replica::Replica(Loop& loop, Disk& disk, const LogTuning& tuning, const ReplicaP
   }
 }
 
-// This only finds what is sound. Whether the rest had been acknowledged is settled with the other holder, at the seal.
+// This only finds what is sound. Whether the rest had been acknowledged is settled with the other members, at the seal.
 void Replica::doubt(Rounds rounds) {
   const Rounds batch = readable({durable_.next(rounds.first), rounds.end});
   if (batch.empty()) return;

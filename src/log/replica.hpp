@@ -1,5 +1,6 @@
-// One machine's copy of one epoch of one log: files of records, and which of those records are sound and synced.
-// It takes records in any order and any number of times, so appending and repairing are the same thing to it.
+// One machine's copy of one epoch of one log, or of one shard of it: files of records, and which of those records are
+// sound and synced. It takes records in any order and any number of times, so appending and repairing are the same
+// thing to it.
 #pragma once
 
 #include <deque>

@@ -38,7 +38,7 @@ class Scrubber {
   }
 
  private:
-  using Key = std::pair<LogId, Epoch>;
+  using Key = std::pair<LogId, CopyId>;
   static constexpr int kMostTurnsGiven = 9;
 
   // A segment that has been read waits until all the others have, or a long one would get no more reads than each of
@@ -49,7 +49,7 @@ class Scrubber {
     std::map<Key, Rounds> passes;
     for (const auto& [log, held] : logs_) {
       for (const Duty& duty : held.duties()) {
-        const Key key{log, duty.segment.epoch};
+        const Key key{log, duty.id()};
         passes[key] =
             all_read || !passes_.contains(key) ? duty.segment.rounds : passes_[key].within(duty.segment.rounds);
       }

@@ -15,10 +15,13 @@ LogService::LogService(LogHost host)
       }) {
   const Directory& directory = host_.access.directory;
   host_.saved.resize(directory.logs.size());
-  std::map<LogId, std::map<Epoch, FileSizes>> found;
+  std::map<LogId, FoundFiles> found;
   for (const FileInfo& file : host_.disk.list(LogFileName::folder(directory.run))) {
     const auto name = LogFileName::parse(file.name);
-    if (name && name->log < directory.logs.size()) found[name->log][name->epoch][name->first] = file.size;
+    if (!name || name->log >= directory.logs.size()) continue;
+    FoundCopy& copy = found[name->log][{name->epoch, name->shard}];
+    copy.k = name->k;
+    copy.files[name->first] = file.size;
   }
   for (const auto& [log, epochs] : found) logs_.try_emplace(log, host_, log, epochs);
   follow_directory();
@@ -39,20 +42,16 @@ void LogService::note_saved(const Directory& version, bool durable) {
   follow_directory();
 }
 
-void LogService::release(LogId log, Epoch epoch) {
-  if (logs_.contains(log)) logs_.at(log).release(epoch);
+void LogService::release(LogId log, CopyId id) {
+  if (logs_.contains(log)) logs_.at(log).release(id);
 }
 
 void LogService::follow_directory() {
   const auto& layouts = host_.access.directory.logs;
-  const auto mine = [&](const std::vector<MachineId>& holders) {
-    return std::ranges::count(holders, host_.access.self) > 0;
-  };
-  const auto was_mine = [&](const Abandoned& tail) { return tail.held_by(host_.access.self); };
+  const auto was_mine = [&](const Abandoned& tail) { return tail.ensemble.includes(host_.access.self); };
   for (LogId log = 0; log < layouts.size(); ++log) {
-    if (mine(layouts[log].tail.holders()) || std::ranges::any_of(layouts[log].sealed, mine, &Segment::holders) ||
-        std::ranges::any_of(layouts[log].abandoned, was_mine)) {
-      logs_.try_emplace(log, host_, log, std::map<Epoch, FileSizes>{});
+    if (layouts[log].is_held_by(host_.access.self) || std::ranges::any_of(layouts[log].abandoned, was_mine)) {
+      logs_.try_emplace(log, host_, log, FoundFiles{});
     }
   }
   for (auto& [log, held] : logs_) held.follow_layout();
@@ -88,7 +87,7 @@ void LogService::receive(Session& session, const Message& message) {
 void LogService::lead_to_head(Session& session, const Detour& detour) {
   if (!session.connection->may_write() || find(detour.run, detour.log) == nullptr) return sessions_.close(session);
   const Directory& directory = host_.access.directory;
-  const Machine& head = directory.machines[directory.logs[detour.log].tail.pair[0].machine];
+  const Machine& head = directory.machines[directory.logs[detour.log].tail.head()];
   session.head = host_.access.network.dial(head.address, Lane::log);
   session.head->on_close = [this, &session](const std::string&) { sessions_.close(session); };
   session.head->on_message = [&writer = *session.connection](const Message& answer) {
@@ -112,12 +111,12 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
     }
   }
   HeldLog* held = find(request.run, request.log);
-  Replica* replica = held != nullptr ? held->replica(request.epoch) : nullptr;
-  if (replica == nullptr) return session.reply({});
-
-  Fetched answer{.next_held = replica->durable().next(std::min(request.rounds.first, kForever) + 1)};
+  if (held == nullptr) return session.reply({});
+  Replica* replica = held->replica({request.epoch, request.shard});
+  Head* head = request.shard == kWhole ? held->head(request.epoch) : nullptr;
+  Fetched answer;
+  if (replica != nullptr) answer.next_held = replica->durable().next(std::min(request.rounds.first, kForever) + 1);
   Rounds rounds = request.rounds.within({0, kForever});
-  Head* head = held->head(request.epoch);
   if (request.follow) {
     if (head == nullptr) return session.reply({});
     if (may_wait && !rounds.empty() && head->committed() <= rounds.first) {
@@ -128,10 +127,11 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
     rounds.end = std::min(rounds.end, answer.committed);
   }
   const bool spectator = !session.connection->may_write();
-  if (!spectator) held->note_read(rounds.first);
+  if (!spectator && request.shard == kWhole) held->note_read(rounds.first);
   if (head != nullptr && spectator) head->note_audience();
   Buffers recent = head != nullptr ? head->recent(rounds) : Buffers{};
-  if (!recent.empty() && (request.follow || spectator)) return session.reply(answer, std::move(recent));
+  if (replica == nullptr || (!recent.empty() && (request.follow || spectator)))
+    return session.reply(answer, std::move(recent));
   // A repairer gets what is on the disk, so that damage to one copy has the other one looked at. If that is damaged
   // too, memory may have the last copy.
   replica->read(rounds, session.request.guard([&session, answer, recent](const Buffer& records) {

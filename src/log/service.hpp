@@ -15,7 +15,7 @@ class LogService {
   // This version of the directory is on the machine's disk. If it only would be, but for lack of room, then trimming
   // may still go ahead, since that is what makes room.
   void note_saved(const Directory& version, bool durable);
-  void release(LogId log, Epoch epoch);
+  void release(LogId log, CopyId id);
   void adopt(ConnectionPtr connection, const Message& first);
   void scrub_some() { scrubber_.read_next(); }
 

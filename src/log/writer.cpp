@@ -59,15 +59,16 @@ void LogWriter::keep_connected() {
   const Tail& tail = layout().tail;
   const Time now = access_.loop.now();
   if (epoch_ != tail.epoch || now - heard_at_ > kPatience) connection_.reset();
-  if (connection_ || refused_ || tail.state != TailState::open) return;
+  // A tail that is being sealed mostly reopens under the same head, and sooner than this hears of it.
+  if (connection_ || refused_ || tail.state == TailState::idle) return;
 
   if (std::exchange(epoch_, tail.epoch) != tail.epoch) answered_at_ = now;
   // A head that stays silent and is not replaced may be cut off from this writer alone. It tries both ways in turn.
   on_detour_ = !on_detour_ && now - answered_at_ > kPatience;
   answered_ = false;
   heard_at_ = now;
-  connection_ =
-      access_.network.dial(access_.directory.machines[tail.pair[on_detour_ ? 1 : 0].machine].address, Lane::log);
+  connection_ = access_.network.dial(
+      access_.directory.machines[tail.ensemble.members[on_detour_ ? 1 : 0].machine].address, Lane::log);
   connection_->on_message = [this](const Message& message) { receive(message); };
   connection_->on_close = [this](const std::string&) { connection_.reset(); };
   if (on_detour_) send(*connection_, Detour{access_.directory.run, log_});

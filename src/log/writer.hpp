@@ -1,8 +1,9 @@
 // Appends frames to a log, and keeps resending them to whichever machine is its head until they are acknowledged.
 // Feeds and outputs are both written with it.
 //
-// A message costs two syncs and a dozen wake-ups on its way to the graph, however little it holds. So frames that come
-// in a trickle are gathered for a few milliseconds, here at the source, and everything after sees fewer batches.
+// A message costs a sync on every member and a dozen wake-ups on its way to the graph, however little it holds. So
+// frames that come in a trickle are gathered for a few milliseconds, here at the source, and everything after sees
+// fewer batches.
 #pragma once
 
 #include <deque>

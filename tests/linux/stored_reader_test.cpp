@@ -90,7 +90,7 @@ TEST_F(StoredReading, GivesTheLastRoundsThoughEachCopyHasItsOwnDamage) {
 
 TEST_F(StoredReading, NamesALastRoundThatIsDamagedInBothCopies) {
   for (const char* machine : {"m0", "m1"}) store(machine, damaged(records(20), 19));
-  EXPECT_THAT(failure(), HasSubstr("lost both copies of rounds 19"));
+  EXPECT_THAT(failure(), HasSubstr("lost every copy of rounds 19"));
 }
 
 TEST_F(StoredReading, DoesNotGuessTheEndIfBothMachinesAreGone) {

@@ -20,7 +20,8 @@ inline void require_room(const Graph& graph, std::size_t machines) {
 // For a cluster that is about to be ended. Its folders can be read without this, but then have to be searched for the
 // outputs' ends.
 inline void await_seals(ClientSession& session, Status& status) {
-  for (const Time deadline = session.loop().now() + 5s; !status.on_disks && session.loop().now() < deadline;) {
+  for (const Time deadline = session.loop().now() + 5s;
+       !(status.on_disks && status.problems.empty()) && session.loop().now() < deadline;) {
     status = session.ask({});
   }
 }

@@ -72,7 +72,7 @@ Graph ClientSession::graph(Duration timeout) {
 // The protocols take every closed connection for a passing failure, and would try agents of another version for ever.
 void ClientSession::check_version() {
   const Plan& plan = view_.plan();
-  for (const Holder& holder : plan.logs[loop_.random() % plan.logs.size()].tail.pair) {
+  for (const Member& holder : std::span(plan.logs[loop_.random() % plan.logs.size()].tail.ensemble.members).first(2)) {
     probes_.push_back(network_.dial(plan.machines[holder.machine].address, Lane::log));
     probes_.back()->on_close = [](const std::string& reason) {
       if (is_refusal(reason)) throw Failure(reason);

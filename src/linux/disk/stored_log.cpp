@@ -1,14 +1,12 @@
 #include "linux/disk/stored_log.hpp"
 
 #include <fmt/format.h>
-
 #include "core/checked_file.hpp"
 #include "linux/disk/file_io.hpp"
 #include "log/file_name.hpp"
 
 namespace tidelock {
 namespace {
-
 namespace fs = std::filesystem;
 
 std::uint64_t size_of(const fs::path& file) {
@@ -20,39 +18,42 @@ std::uint64_t size_of(const fs::path& file) {
 }  // namespace
 
 StoredLog::StoredLog(const fs::path& dir, const Plan& plan, LogId log)
-    : run_(plan.run), log_(log), layout_(plan.logs[log]) {
+    : run_(plan.run), log_(log), layout_(plan.logs[log]), tail_coder_(coder(layout_.tail.as_segment())) {
   for (MachineId machine = 0; machine < plan.machines.size(); ++machine) {
     for (const fs::path& path : entries_of(dir / plan.machines[machine].name / LogFileName::folder(run_))) {
       const auto name = LogFileName::parse(path.filename());
-      if (name && name->log == log) files_[{machine, name->epoch}][name->first] = path;
+      if (name && name->log == log) files_[{name->epoch, name->shard, machine}][name->first] = path;
     }
   }
-  // The tail is saved as far as any record says so, and from there on for as long as both copies go.
-  const Tail& tail = layout_.tail;
-  const Round first = std::max(tail.first, layout_.trimmed);
-  if (tail.state == TailState::idle) {
-    end_ = first;
-    has_whole_copy_ = true;
-    return;
-  }
+  end_ = std::max(layout_.tail.first, layout_.trimmed);
+  if (layout_.tail.state != TailState::idle) find_end(dir, plan);
+}
+
+// The tail is saved as far as any record says so, and from there on for as long as w members go.
+void StoredLog::find_end(const fs::path& dir, const Plan& plan) {
+  const Ensemble& ensemble = layout_.tail.ensemble;
+  const Round first = end_;
   const bool complete = plan.state == RunState::done && !layout_.is_feed;
-  end_ = std::max({first, complete ? plan.options.rounds : 0, commit_mark_on(tail.pair[0].machine),
-                   commit_mark_on(tail.pair[1].machine)});
-  const auto sound_on = [&](const Holder& holder) {
-    return format(tail.epoch).count(read_copy(holder.machine, tail.epoch, {end_, kForever}));
-  };
-  while (const Round count = std::min(sound_on(tail.pair[0]), sound_on(tail.pair[1]))) end_ += count;
+  if (complete) end_ = std::max(end_, plan.options.rounds);
+  for (const Holder& member : ensemble.holders()) end_ = std::max(end_, commit_mark_on(member));
+  for (Round before = kForever; std::exchange(before, end_) != end_;) {
+    std::vector<Round> ends;
+    for (const Holder& member : ensemble.holders()) ends.push_back(sound_end_on(member, end_));
+    std::ranges::sort(ends, std::greater());
+    end_ = ends[ensemble.code.w - 1];
+  }
 
   // A copy that is gone, or that lacks a saved round, cannot show that later ones were not saved. Nor can damage.
-  std::vector<MachineId> whole;
-  for (const Holder& holder : tail.pair) {
-    if (plan.machines[holder.machine].disk != holder.disk) continue;
-    const bool reaches_end = end_ > first ? !record_on(holder.machine, end_ - 1).empty()
-                                          : exists(dir / plan.machines[holder.machine].name / run_folder(run_));
-    if (reaches_end) whole.push_back(holder.machine);
+  std::vector<Holder> known;
+  for (std::size_t i = 0; i < ensemble.members.size(); ++i) {
+    const Machine& machine = plan.machines[ensemble.members[i].machine];
+    const bool reaches_end = end_ > first ? !records_on(ensemble.holder(i), {end_ - 1, end_}).empty()
+                                          : exists(dir / machine.name / run_folder(run_));
+    if (machine.disk == ensemble.members[i].disk && reaches_end) known.push_back(ensemble.holder(i));
   }
-  has_whole_copy_ = complete || !whole.empty();
-  while (!whole.empty() && may_have_been_saved(end_, whole)) ++end_;
+  const bool can_show = known.size() >= ensemble.code.veto();
+  end_is_shown_ = complete || can_show;
+  while (may_have_been_saved(end_, known)) ++end_;
   end_ = std::min(end_, first_of_later_epochs());
 }
 
@@ -61,7 +62,7 @@ void StoredLog::check_end_is_known() const {
     throw Failure(fmt::format("{} may have more from round {} on, since a failover that no folder's plan shows; {}",
                               layout_.title(), end_, "start the cluster to read it"));
   }
-  if (!has_whole_copy_) throw Failure(layout_.title() + " may have had more rounds, in folders that are gone");
+  if (!end_is_shown_) throw Failure(layout_.title() + " may have had more rounds, in folders that are gone");
   if (end_ < layout_.least_sure_end()) {
     throw Failure(layout_.title() + " was still catching up, and may have had more rounds");
   }
@@ -69,59 +70,83 @@ void StoredLog::check_end_is_known() const {
 
 // An agent acts on a plan while it is still writing it to its folder.
 Round StoredLog::first_of_later_epochs() const {
+  const Tail& tail = layout_.tail;
   Round first = kForever;
   for (const auto& [place, files] : files_) {
-    const Tail& tail = layout_.tail;
-    if (place.second >= tail.epoch + (tail.state == TailState::idle ? 0 : 1))
+    if (std::get<0>(place) >= tail.epoch + (tail.state == TailState::idle ? 0 : 1))
       first = std::min(first, files.begin()->first);
   }
   return first;
 }
 
-// They all have a record for it, and one of those is sound or none is torn.
-bool StoredLog::may_have_been_saved(Round round, const std::vector<MachineId>& whole) const {
-  const RecordFormat records = format(layout_.tail.epoch);
-  bool sound = false;
-  bool torn = false;
-  for (const MachineId machine : whole) {
-    const Buffer record = record_on(machine, round);
-    if (record.empty()) return false;
-    sound |= records.is_sound(round, record, 0);
-    torn |= records.may_be_torn(round, record, 0);
+// Some have a record for it, and too few lack one to rule it out. A torn one counts only beside a sound one.
+bool StoredLog::may_have_been_saved(Round round, const std::vector<Holder>& known) const {
+  std::size_t sound = 0;
+  std::size_t torn = 0;
+  std::size_t lacking = 0;
+  for (const Holder& member : known) {
+    const RecordFormat& format = tail_coder_.format(member.shard);
+    const Buffer record = records_on(member, {round, round + 1});
+    if (record.empty()) {
+      ++lacking;
+    } else if (format.is_sound(round, record, 0)) {
+      ++sound;
+    } else if (format.may_be_torn(round, record, 0)) {
+      ++torn;
+    }
   }
-  return sound || !torn;
+  const Code code = layout_.tail.ensemble.code;
+  const std::size_t denials = lacking + (sound >= code.k ? 0 : torn);
+  return denials < std::min(known.size(), code.veto());
 }
 
-Round StoredLog::commit_mark_on(MachineId machine) const {
-  const Epoch epoch = layout_.tail.epoch;
-  const auto files = files_.find({machine, epoch});
+Round StoredLog::commit_mark_on(const Holder& member) const {
+  const auto files = files_.find({layout_.tail.epoch, member.shard, member.machine});
   if (files == files_.end()) return 0;
+  const RecordFormat& format = tail_coder_.format(member.shard);
   for (auto file = files->second.rbegin(); file != files->second.rend(); ++file) {
     const auto& [first, path] = *file;
-    for (Round round = first + size_of(path) / format(epoch).record_bytes(); round-- > first;) {
-      const Buffer record = read_copy(machine, epoch, {round, round + 1});
-      if (!record.empty()) return format(epoch).commit_mark(round, record, 0);
+    for (Round round = first + size_of(path) / format.record_bytes(); round-- > first;) {
+      const Buffer record = format.sound_prefix(round, records_on(member, {round, round + 1}));
+      if (!record.empty()) return format.commit_mark(round, record, 0);
     }
   }
   return 0;
 }
 
-Buffer StoredLog::read_unchecked(MachineId machine, Epoch epoch, Rounds wanted) const {
-  const auto files = files_.find({machine, epoch});
+Buffer StoredLog::read_unchecked(const Place& place, const RecordFormat& format, Rounds wanted) const {
+  const auto files = files_.find(place);
   if (files == files_.end() || files->second.begin()->first > wanted.first) return {};
   const auto& [first, path] = *std::prev(files->second.upper_bound(wanted.first));
-  const RecordFormat records = format(epoch);
-  const Round count = std::min(wanted.count(), records.fit(kLogBatchBytes));
-  const std::size_t record_bytes = records.record_bytes();
-  return records.slice(read_if_possible(path, (wanted.first - first) * record_bytes, count * record_bytes), 0);
+  const Round count = std::min(wanted.count(), format.fit(kLogBatchBytes));
+  return format.slice(
+      read_if_possible(path, (wanted.first - first) * format.record_bytes(), count * format.record_bytes()), 0);
 }
 
-Buffer StoredLog::read_copy(MachineId machine, Epoch epoch, Rounds wanted) const {
-  return format(epoch).sound_prefix(wanted.first, read_unchecked(machine, epoch, wanted));
+Buffer StoredLog::records_on(const Holder& member, Rounds wanted) const {
+  return read_unchecked({layout_.tail.epoch, member.shard, member.machine}, tail_coder_.format(member.shard), wanted);
 }
 
-Buffer StoredLog::record_on(MachineId machine, Round round) const {
-  return read_unchecked(machine, layout_.tail.epoch, {round, round + 1});
+Round StoredLog::sound_end_on(const Holder& member, Round from) const {
+  const RecordFormat& format = tail_coder_.format(member.shard);
+  return from + format.count(format.sound_prefix(from, records_on(member, {from, kForever})));
+}
+
+// From any folder that has some of it, listed or not.
+std::optional<Frames> StoredLog::decode(const Segment& segment, Rounds wanted) const {
+  const ErasureCoder codes = coder(segment);
+  std::map<Shard, Frames> shards;
+  for (const auto& [place, files] : files_) {
+    const auto [epoch, shard, machine] = place;
+    if (epoch != segment.epoch || shard > segment.code.n || shards.contains(shard)) continue;
+    const RecordFormat& format = codes.format(shard);
+    const Frames frames{wanted.first, format, format.sound_prefix(wanted.first, read_unchecked(place, format, wanted))};
+    if (frames.records.empty()) continue;
+    if (shard == kWhole) return frames;
+    shards.emplace(shard, frames);
+    if (shards.size() == segment.code.k) return codes.decode(shards);
+  }
+  return std::nullopt;
 }
 
 Frames StoredLog::read(Rounds wanted) const {
@@ -129,21 +154,13 @@ Frames StoredLog::read(Rounds wanted) const {
     throw Failure(fmt::format("{} starts at round {}: earlier rounds were trimmed", layout_.title(), layout_.trimmed));
   }
   const Segment segment = layout_.segment_of(wanted.first);
-  const auto read_any = [&](Rounds rounds) {
-    for (const auto& [place, files] : files_) {
-      if (place.second != segment.epoch) continue;
-      if (Buffer records = read_copy(place.first, segment.epoch, rounds); !records.empty()) return records;
-    }
-    return Buffer();
-  };
   wanted = wanted.within(segment.rounds);
-  if (const Buffer records = read_any(wanted); !records.empty()) return {wanted.first, format(segment.epoch), records};
-
+  if (const auto frames = decode(segment, wanted)) return *frames;
   Rounds gap{wanted.first, wanted.first + 1};
-  while (gap.end < wanted.end && read_any({gap.end, gap.end + 1}).empty()) ++gap.end;
+  while (gap.end < wanted.end && !decode(segment, {gap.end, gap.end + 1})) ++gap.end;
   RoundSet lost;
   lost.add(gap);
-  throw Failure(fmt::format("{} has lost both copies of rounds {}", layout_.title(), lost.to_string()));
+  throw Failure(fmt::format("{} has lost every copy of rounds {}", layout_.title(), lost.to_string()));
 }
 
 }  // namespace tidelock

@@ -3,10 +3,9 @@
 
 #include <filesystem>
 #include <map>
-
 #include "cluster/plan.hpp"
 #include "linux/disk/stored_plans.hpp"
-#include "log/record.hpp"
+#include "log/erasure_coder.hpp"
 
 namespace tidelock {
 
@@ -15,30 +14,38 @@ class StoredLog {
   // Each machine's folder is `dir`/its name.
   StoredLog(const std::filesystem::path& dir, const Plan& plan, LogId log);
 
-  // How many rounds were saved. Where one copy is gone or damaged, the other's word is taken.
+  // How many rounds were saved. Where some members' copies are gone or damaged, the others' word is taken.
   Round end() const { return end_; }
   // Throws Failure if that is only a lower bound.
   void check_end_is_known() const;
-  // One or more frames from `wanted.first` on. Throws Failure if no folder has a sound copy of that round.
+  // One or more frames from `wanted.first` on. Throws Failure if the folders have too little of that round.
   Frames read(Rounds wanted) const;
 
  private:
   using Files = std::map<Round, std::filesystem::path>;  // By first round.
+  using Place = std::tuple<Epoch, Shard, MachineId>;
 
-  RecordFormat format(Epoch epoch) const { return {run_, log_, epoch, layout_.frame_bytes}; }
-  Buffer read_unchecked(MachineId machine, Epoch epoch, Rounds wanted) const;
-  Buffer read_copy(MachineId machine, Epoch epoch, Rounds wanted) const;  // As far as it is sound.
-  Buffer record_on(MachineId machine, Round round) const;                 // Of the tail, sound or not.
-  bool may_have_been_saved(Round round, const std::vector<MachineId>& whole) const;
-  Round commit_mark_on(MachineId machine) const;
+  ErasureCoder coder(const Segment& segment) const {
+    return {run_, log_, segment.epoch, layout_.frame_bytes, segment.code};
+  }
+  Buffer read_unchecked(const Place& place, const RecordFormat& format, Rounds wanted) const;
+  std::optional<Frames> decode(const Segment& segment, Rounds wanted) const;
+
+  // All of the tail.
+  Buffer records_on(const Holder& member, Rounds wanted) const;  // Sound or not.
+  Round sound_end_on(const Holder& member, Round from) const;    // Within one batch.
+  Round commit_mark_on(const Holder& member) const;
+  bool may_have_been_saved(Round round, const std::vector<Holder>& known) const;
+  void find_end(const std::filesystem::path& dir, const Plan& plan);
   Round first_of_later_epochs() const;  // kForever if none has a file.
 
   RunId run_;
   LogId log_;
   LogLayout layout_;
-  std::map<std::pair<MachineId, Epoch>, Files> files_;
+  ErasureCoder tail_coder_;
+  std::map<Place, Files> files_;
   Round end_ = 0;
-  bool has_whole_copy_ = false;
+  bool end_is_shown_ = true;
 };
 
 }  // namespace tidelock

@@ -1,4 +1,4 @@
-// The second holder of an open epoch: syncs what the head sends, and says how far it has got.
+// A member of an open epoch, other than its head: syncs what the head sends, and says how far it has got.
 #pragma once
 
 #include "core/wire.hpp"
@@ -7,10 +7,11 @@
 
 namespace tidelock {
 
-class Backup {
+class Follower {
  public:
-  Backup(const Tail& tail, Replica& replica) : tail_(tail), replica_(replica), received_(tail.first) {}
+  Follower(const Tail& tail, Replica& replica) : tail_(tail), replica_(replica), received_(tail.first) {}
 
+  Replica& replica() const { return replica_; }
   Epoch epoch() const { return tail_.epoch; }
 
   void adopt(ConnectionPtr connection, const Message& first) {

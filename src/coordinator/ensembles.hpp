@@ -1,0 +1,38 @@
+// Chooses the machines for a log's next epoch, and for shards that need a new home, so that each gets a like share.
+#pragma once
+
+#include <set>
+#include "coordinator/run_reports.hpp"
+
+namespace tidelock {
+
+class Ensembles {
+ public:
+  // `slow` machines have held some log up, and are passed over like those whose disk is full.
+  Ensembles(const Plan& plan, const RunReports& reports, const std::set<MachineId>& slow);
+
+  // It keeps what it can of the log's last. A head beside its node saves the frames a trip across the network.
+  Ensemble choose(const LogLayout& log, MachineId beside);
+  // Whether that would give one that is better enough to seal the tail for.
+  bool can_improve(const LogLayout& log, MachineId beside) const;
+  // The least loaded machine that has room and is none of those, or kNoMachine.
+  MachineId pick_helper(const std::vector<MachineId>& taken, double bytes);
+  std::size_t roomy() const { return roomy_; }
+
+ private:
+  bool is_shunned(MachineId id) const { return reports_.short_of_disk(id) || slow_.contains(id); }
+  bool is_bad(MachineId id) const { return reports_.is_leaving(id) || (good_ >= 2 && is_shunned(id)); }
+  bool is_fit(MachineId id) const { return reports_.takes_work(id) && !is_bad(id); }
+  MachineId least_loaded(MachineId after, const std::function<bool(MachineId)>& is_eligible) const;
+  void add_load(const LogLayout& log, const Ensemble& ensemble, double sign);
+
+  const Plan& plan_;
+  const RunReports& reports_;
+  const std::set<MachineId>& slow_;
+  std::vector<double> load_;  // By machine: the bytes that it writes in a round.
+  std::size_t roomy_ = 0;     // Machines that take work and have disk to spare,
+  std::size_t good_ = 0;      // and are not slow either,
+  std::size_t settled_ = 0;   // and have been up for a while.
+};
+
+}  // namespace tidelock

@@ -1,0 +1,91 @@
+#include "coordinator/segment_steering.hpp"
+
+namespace tidelock {
+
+bool SegmentSteering::awaited(const std::vector<Holder>& holders) const {
+  return std::ranges::any_of(holders, [&](const Holder& holder) {
+    return plan_.machines[holder.machine].up && !reports_.current(holder.machine);
+  });
+}
+
+void SegmentSteering::steer(LogId log, Segment& segment) {
+  if (awaited(segment.holders) || reports_.calling_roll()) return;
+  const Survey survey(plan_, reports_, log, segment, segment.rounds);
+  const Rounds kept = segment.rounds.within({plan_.logs[log].trimmed, kForever});
+  if (!survey.is_full()) {
+    // A former holder is listed again if it has kept some of what cannot be read without it.
+    const RoundSet missing = survey.coverage.readable().missing(kept);
+    for (const Holder& stray : missing.empty() ? std::vector<Holder>{} : strays(log, segment)) {
+      const auto helps = [&](Rounds run) { return reports_.copy_on(stray, log, segment.epoch)->overlaps(run); };
+      if (std::ranges::any_of(missing.runs(), helps)) return segment.holders.push_back(stray);
+    }
+  }
+  note_losses(log, kept, survey);
+  const std::vector<Holder> recruits = recruit(log, segment, survey);
+  std::erase_if(segment.holders, [&](const Holder& holder) { return is_needless(holder, survey); });
+  segment.holders.insert(segment.holders.end(), recruits.begin(), recruits.end());
+}
+
+// One that is down stays listed until others have all that it had, since it may have the last sound copy of some round.
+bool SegmentSteering::is_needless(const Holder& holder, const Survey& survey) const {
+  if (std::ranges::count(survey.complete, holder) > 0) return false;
+  if (holder.shard != kWhole && std::ranges::count(survey.complete, holder.shard, &Holder::shard) > 0) return true;
+  if (!survey.is_full()) return false;
+  const bool replaced = holder.shard == kWhole && (!survey.wants_wholes || survey.complete.size() == survey.most);
+  return replaced || reports_.is_retired(holder.machine);
+}
+
+// Copies that some machine has, and is not listed for.
+std::vector<Holder> SegmentSteering::strays(LogId log, const Segment& segment) const {
+  std::vector<Holder> found;
+  for (MachineId id = 0; id < plan_.machines.size(); ++id) {
+    for (Shard shard = 0;
+         reports_.holding(id, log) != nullptr && shard <= (segment.code.is_mirror() ? kWhole : segment.code.n);
+         ++shard) {
+      const Holder holder{id, shard};
+      if (reports_.copy_on(holder, log, segment.epoch) != nullptr && std::ranges::count(segment.holders, holder) == 0)
+        found.push_back(holder);
+    }
+  }
+  return found;
+}
+
+std::vector<Holder> SegmentSteering::recruit(LogId log, const Segment& segment, const Survey& survey) {
+  if (survey.able.size() >= survey.wanted || !plan_.any_up(segment.holders)) return {};
+  std::vector<Holder> able = survey.able;
+  for (const Holder& stray : strays(log, segment)) {
+    const bool fits =
+        survey.is_wanted_kind(stray) && reports_.takes_work(stray.machine) && !reports_.short_of_disk(stray.machine);
+    if (fits && able.size() < survey.wanted && !Survey::repeats(stray, able)) able.push_back(stray);
+  }
+  while (able.size() < survey.wanted) {
+    Shard shard = survey.wants_wholes ? kWhole : 1;
+    while (shard != kWhole && std::ranges::count(able, shard, &Holder::shard) > 0) ++shard;
+    std::vector<MachineId> taken;
+    for (const Holder& holder : able) taken.push_back(holder.machine);
+    const MachineId machine =
+        ensembles_.pick_helper(taken, segment.code.shard_bytes(shard, plan_.logs[log].frame_bytes));
+    if (machine == kNoMachine) break;
+    able.push_back({machine, shard});
+  }
+  std::erase_if(able, [&](const Holder& holder) { return std::ranges::count(segment.holders, holder) > 0; });
+  return able;
+}
+
+void SegmentSteering::note_losses(LogId log, Rounds rounds, const Survey& survey) {
+  LogLayout& layout = plan_.logs[log];
+  if (survey.is_full() && layout.lost.empty() && layout.suspect.empty()) return;
+  const Rounds kept = rounds.within({layout.trimmed, kForever});
+  const RoundSet readable = survey.coverage.readable();
+  // Reports are from different moments: one holder may have been mended just before another was damaged.
+  const RoundSet missing = survey.all_answered ? readable.missing(kept) : RoundSet{};
+  for (const Rounds run : missing.runs()) {
+    for (const Rounds suspect : layout.suspect.runs()) layout.lost.add(run.within(suspect));
+  }
+  if (!layout.suspect.empty()) layout.suspect.remove(kept);
+  for (const Rounds run : missing.runs()) layout.suspect.add(layout.lost.missing(run));
+  if (layout.lost.empty()) return;
+  for (const Rounds found : readable.runs()) layout.lost.remove(found.within(kept));
+}
+
+}  // namespace tidelock

@@ -1,0 +1,33 @@
+// Turns an epoch's records into shards and back, by ISA-L's Reed-Solomon code.
+//
+// Each frame is coded by itself. So a shard's records have a fixed size and one for each round, like any others, and a
+// quiet feed has no part-filled stripe to wait for.
+#pragma once
+
+#include <map>
+#include "log/record.hpp"
+
+namespace tidelock {
+
+class ErasureCoder {
+ public:
+  ErasureCoder(RunId run, LogId log, Epoch epoch, std::uint32_t frame_bytes, Code code);
+
+  const RecordFormat& format(Shard shard) const { return formats_.at(shard); }
+
+  // By member of the ensemble.
+  std::vector<Frames> encode(const Frames& whole) const;
+  Frames encode(const Frames& whole, Shard shard) const {
+    return shard == kWhole ? whole : encode(whole).at(shard - 1);
+  }
+  // From k shards that begin at the same round, as far as the shortest goes.
+  Frames decode(const std::map<Shard, Frames>& shards) const;
+
+ private:
+  Code code_;
+  std::vector<RecordFormat> formats_;  // By shard.
+  std::vector<unsigned char> matrix_;  // n rows of k. Any k of them can be inverted.
+  std::vector<unsigned char> parity_tables_;
+};
+
+}  // namespace tidelock

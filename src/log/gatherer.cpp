@@ -1,0 +1,88 @@
+#include "log/gatherer.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kHedgeAfter = 50ms;  // Then it asks all the others too, and takes the first k.
+constexpr std::size_t kDecodedBytes = 4 * kLogBatchBytes;
+
+std::vector<MachineId> machines_with(const Segment& segment, Shard shard) {
+  std::vector<MachineId> machines;
+  for (const Holder& holder : segment.holders) {
+    if (holder.shard == shard) machines.push_back(holder.machine);
+  }
+  return machines;
+}
+
+}  // namespace
+
+ErasureCoder Gatherer::coder() const {
+  return {access_.directory.run, log_, segment_.epoch, access_.directory.logs[log_].frame_bytes, segment_.code};
+}
+
+void Gatherer::gather(Segment segment, Rounds rounds, Shard wanted, Done done) {
+  TL_ASSERT(!done_);
+  const LogLayout& layout = access_.directory.logs[log_];
+  const bool is_open = segment.epoch == layout.tail.epoch && layout.tail.state == TailState::open;
+  if (is_open && !segment.code.is_mirror()) segment.holders.push_back({layout.tail.head(), kWhole});  // In its memory.
+  segment_ = std::move(segment);
+  rounds_ = rounds.within({0, rounds.first + std::max<Round>(1, kDecodedBytes / layout.frame_bytes)});
+  wanted_ = wanted;
+  done_ = std::move(done);
+  next_held_ = kForever;
+  const Task from_whole = [this] { ask_for_copy(kWhole, [this] { ask_for_shards(); }); };
+  wanted == kWhole ? from_whole() : ask_for_copy(wanted, from_whole);
+}
+
+void Gatherer::ask_for_copy(Shard shard, const Task& otherwise) {
+  const auto take = [this, shard, otherwise](const Fetched& answer, const Frames& frames) {
+    next_held_ = std::min(next_held_, answer.next_held);
+    if (frames.records.empty()) return otherwise();
+    finish(shard == wanted_ ? frames : coder().encode(frames, wanted_));
+  };
+  direct_.fetch(request(shard), machines_with(segment_, shard), take, segment_.code);
+}
+
+void Gatherer::ask_for_shards() {
+  for (Shard shard = segment_.code.n; shard > 0 && !segment_.code.is_mirror(); --shard) {
+    if (shard != wanted_) unasked_.push_back(shard);  // The first k need no arithmetic.
+  }
+  std::ranges::stable_partition(unasked_, [&](Shard shard) { return slow_.contains(shard); });
+  if (unasked_.empty()) return ask_another();
+  for (std::size_t i = 0; i < segment_.code.k; ++i) ask_another();
+  access_.loop.after(kHedgeAfter, hedge_.guard([this] {
+    while (!unasked_.empty()) ask_another();
+  }));
+}
+
+void Gatherer::ask_another() {
+  if (unasked_.empty()) {
+    const std::size_t awaited = std::ranges::count_if(fetchers_, [](const auto& each) { return each.second.busy(); });
+    if (shards_.size() + awaited < segment_.code.k) finish({rounds_.first, coder().format(wanted_), {}});
+    return;
+  }
+  const Shard shard = unasked_.back();
+  unasked_.pop_back();
+  const auto take = [this, shard](const Fetched& answer, const Frames& frames) {
+    next_held_ = std::min(next_held_, answer.next_held);
+    if (frames.records.empty()) return ask_another();
+    shards_.emplace(shard, frames);
+    if (shards_.size() < segment_.code.k) return;
+    const ErasureCoder codes = coder();
+    finish(codes.encode(codes.decode(shards_), wanted_));
+  };
+  fetchers_.try_emplace(shard, access_)
+      .first->second.fetch(request(shard), machines_with(segment_, shard), take, segment_.code);
+}
+
+void Gatherer::finish(const Frames& frames) {
+  hedge_.renew();
+  unasked_.clear();
+  for (const auto& [shard, given] : std::exchange(shards_, {})) slow_.erase(shard);
+  for (const auto& [shard, fetcher] : fetchers_) {
+    if (fetcher.busy()) slow_.insert(shard);
+  }
+  std::erase_if(fetchers_, [](const auto& each) { return each.second.busy(); });
+  std::exchange(done_, nullptr)(frames, next_held_);
+}
+
+}  // namespace tidelock

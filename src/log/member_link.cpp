@@ -1,0 +1,66 @@
+#include "log/member_link.hpp"
+
+#include "core/wire.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kRedialPeriod = 20ms;
+constexpr Duration kQuietPeriod = 1s;  // While the member answers.
+constexpr Duration kPatience = 5s;
+}  // namespace
+
+MemberLink::MemberLink(LogAccess access, MachineId machine, const Replicate& opening, Task on_answer)
+    : access_(access),
+      machine_(machine),
+      opening_(opening),
+      on_answer_(std::move(on_answer)),
+      answer_{opening.first},
+      sent_end_(opening.first),
+      ticker_(access.loop, kQuietPeriod, [this] { tick(); }) {}
+
+void MemberLink::send_records(const Frames& batch) {
+  TL_ASSERT(batch.first == sent_end_);
+  sent_end_ = unsynced_.emplace_back(batch).end();
+  if (unsynced_.size() == 1) heard_at_ = access_.loop.now();
+  if (connection_) {
+    replicate(batch);
+  } else if (unsynced_.size() == 1) {
+    connect();
+  }
+}
+
+void MemberLink::cut_off() {
+  connection_.reset();
+  unsynced_.clear();
+}
+
+void MemberLink::tick() {
+  if (!unsynced_.empty() && (!connection_ || access_.loop.now() - heard_at_ > kPatience)) connect();
+}
+
+void MemberLink::connect() {
+  heard_at_ = access_.loop.now();
+  connection_ = access_.network.dial(access_.directory.machines[machine_].address, Lane::log);
+  connection_->on_message = [this](const Message& message) { receive(message); };
+  connection_->on_close = [this](const std::string&) {
+    ticker_.set_period(kRedialPeriod);
+    connection_.reset();
+  };
+  for (const Frames& batch : unsynced_) replicate(batch);
+}
+
+void MemberLink::replicate(const Frames& batch) {
+  send(*connection_, Replicate{opening_.run, opening_.log, opening_.epoch, batch.first}, {batch.records});
+}
+
+void MemberLink::receive(const Message& message) {
+  const auto answer = expect<Replicated>(message);
+  well_formed(answer.end >= answer_.end && answer.end <= sent_end_, "a member that lost count");
+  answer_ = answer;
+  ticker_.set_period(kQuietPeriod);
+  heard_at_ = access_.loop.now();
+  while (!unsynced_.empty() && unsynced_.front().end() <= answer_.end) unsynced_.pop_front();
+  on_answer_();
+}
+
+}  // namespace tidelock

@@ -1,0 +1,41 @@
+// A head's tie to one other member of its ensemble. It keeps that member's records until they are synced there.
+#pragma once
+
+#include <deque>
+#include "core/loop.hpp"
+#include "log/fetcher.hpp"
+#include "log/messages.hpp"
+
+namespace tidelock {
+
+class MemberLink {
+ public:
+  // `opening` names the epoch and its first round. `on_answer` runs when the member has answered.
+  MemberLink(LogAccess access, MachineId machine, const Replicate& opening, Task on_answer);
+
+  Round synced_end() const { return answer_.end; }
+  bool disk_full() const { return answer_.disk_full; }
+
+  void send_records(const Frames& batch);
+  // For good: its member keeps a prefix, as the seal needs.
+  void cut_off();
+
+ private:
+  void tick();
+  void connect();
+  void replicate(const Frames& batch);
+  void receive(const Message& message);
+
+  LogAccess access_;
+  MachineId machine_;
+  Replicate opening_;
+  Task on_answer_;
+  Replicated answer_;
+  Round sent_end_;
+  std::deque<Frames> unsynced_;
+  ConnectionPtr connection_;
+  Time heard_at_{};
+  Ticker ticker_;
+};
+
+}  // namespace tidelock
