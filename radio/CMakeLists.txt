@@ -14,7 +14,7 @@ install(FILES stages/frames.hpp DESTINATION ${CMAKE_INSTALL_INCLUDEDIR}/tidelock
 
 file(GLOB cli_sources CONFIGURE_DEPENDS cli/*.cpp)
 target_sources(tidelock PRIVATE ${cli_sources})
-target_link_libraries(tidelock PRIVATE tidelock_radio pcap)
+target_link_libraries(tidelock PRIVATE tidelock_radio)
 
 add_subdirectory(ms)
 add_subdirectory(tests)

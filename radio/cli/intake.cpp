@@ -11,7 +11,7 @@ namespace tidelock::cli {
 namespace {
 
 constexpr int kMostReadsInATurn = 16;  // So that a flood cannot keep the loop from forwarding.
-constexpr std::size_t kLeastSafeBufferBytes = 32 * kMiB;
+constexpr double kLeastSafeBufferSeconds = 0.1;
 
 }  // namespace
 
@@ -37,10 +37,11 @@ void Intake::start(EventLoop& loop, radio::Receiver& receiver) {
   watch_ = loop.watch(socket_->fd(), EPOLLIN, [this](std::uint32_t) { read_socket(); });
   ticker_.emplace(loop, 10ms, [this] { read_socket(); });
   fmt::print(stderr, "listening on {}\n", socket_->address());
-  if (socket_->buffer_bytes() >= kLeastSafeBufferBytes) return;
-  fmt::print(stderr,
-             "the kernel holds only {} KiB of packets; for a fast stream, run `sysctl net.core.rmem_max=134217728`\n",
-             socket_->buffer_bytes() / kKiB);
+  if (static_cast<double>(socket_->buffer_bytes()) >= kLeastSafeBufferSeconds * receiver.bytes_per_s()) return;
+  fmt::print(
+      stderr,
+      "the kernel holds only {} KiB of packets; for so fast a stream, run `sysctl net.core.rmem_max=134217728`\n",
+      socket_->buffer_bytes() / kKiB);
 }
 
 // Time moves on only with the packets, or when there are none, so a receiver that was paused gives none up for late.

@@ -2,8 +2,25 @@
 
 namespace tidelock::radio {
 
-Backlog::Backlog(std::size_t round_bytes, Round first, std::size_t most_bytes)
-    : round_bytes_(round_bytes), most_bytes_(most_bytes), begin_(position_of_round(first, round_bytes)), end_(begin_) {}
+Backlog::Backlog(std::size_t round_bytes, Round first, std::size_t most_bytes, Position outage_bytes)
+    : round_bytes_(round_bytes),
+      most_bytes_(most_bytes),
+      outage_bytes_(outage_bytes),
+      first_(position_of_round(first, round_bytes)),
+      begin_(first_),
+      end_(first_) {}
+
+std::optional<Rounds> Backlog::outage_after(Round round) const {
+  const auto outage = std::ranges::upper_bound(outages_, round, {}, &Rounds::end);
+  return outage != outages_.end() ? std::optional(*outage) : std::nullopt;
+}
+
+void Backlog::flag_up_to(Position position) {
+  if (position <= end_) return;
+  if (end_ == first_ || position - end_ >= outage_bytes_)
+    outages_.push_back({ready(), divide_up(position, round_bytes_)});
+  end_ = position;
+}
 
 bool Backlog::append(Buffer values) {
   Stretch stretch{end_, std::move(values)};
@@ -34,6 +51,7 @@ Buffer Backlog::frames(Round first, Round count) const {
 
 void Backlog::forget_before(Round round) {
   begin_ = std::max(begin_, position_of_round(round, round_bytes_));
+  while (!outages_.empty() && outages_.front().end <= round) outages_.pop_front();
   for (; !stretches_.empty() && stretches_.front().end() <= begin_; stretches_.pop_front()) {
     bytes_ -= footprint(stretches_.front().values);
   }

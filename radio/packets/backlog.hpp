@@ -3,13 +3,14 @@
 
 #include <deque>
 
+#include "core/round_set.hpp"
 #include "radio/packets/datagram.hpp"
 
 namespace tidelock::radio {
 
 class Backlog {
  public:
-  Backlog(std::size_t round_bytes, Round first, std::size_t most_bytes);
+  Backlog(std::size_t round_bytes, Round first, std::size_t most_bytes, Position outage_bytes);
 
   std::size_t round_bytes() const { return round_bytes_; }
   std::size_t bytes() const { return bytes_; }
@@ -17,7 +18,10 @@ class Backlog {
   Round ready() const { return end_ / round_bytes_; }  // Rounds below this are whole.
   bool has_round() const { return end_ - begin_ >= static_cast<Position>(round_bytes_); }
 
-  void flag_up_to(Position position) { end_ = std::max(end_, position); }
+  // The first outage that ends after `round`: a gap of `outage_bytes` or more, or the one before the first packet.
+  std::optional<Rounds> outage_after(Round round) const;
+
+  void flag_up_to(Position position);
   // False if it is full, and has flagged them instead.
   [[nodiscard]] bool append(Buffer values);
   Buffer frames(Round first, Round count) const;
@@ -32,8 +36,11 @@ class Backlog {
 
   std::size_t round_bytes_;
   std::size_t most_bytes_;
+  Position outage_bytes_;
   std::deque<Stretch> stretches_;
+  std::deque<Rounds> outages_;
   std::size_t bytes_ = 0;
+  Position first_;
   Position begin_;
   Position end_;
 };

@@ -50,8 +50,9 @@ void Forwarder::note_acked(Round end) {
 
 void Forwarder::send() {
   if (refused_) return;
-  for (int batch = 0; batch < kMostBatches && client_->end() < backlog_.ready() && client_->room() > 0; ++batch) {
-    client_->push(backlog_.frames(client_->end(), std::min(client_->room(), backlog_.ready() - client_->end())));
+  const Round end = std::min(backlog_.ready(), next_outage().value_or(Rounds{kForever}).first);
+  for (int batch = 0; batch < kMostBatches && client_->end() < end && client_->room() > 0; ++batch) {
+    client_->push(backlog_.frames(client_->end(), std::min(client_->room(), end - client_->end())));
   }
   if (client_->end() < backlog_.ready() && view_.loop().now() - found_at_ > kCatchUpPeriod) catch_up();
 }
@@ -61,10 +62,15 @@ void Forwarder::catch_up() {
   if (std::exchange(finding_, true)) return;
   finder_.find([this](Round end) {
     finding_ = false;
-    found_at_ = view_.loop().now();
-    if (!refused_ && end <= client_->end()) return;
-    note_acked(end);
-    open();
+    // A slow answer means that the log had no head, and the others may not have found the new one yet.
+    const bool prompt = view_.loop().now() - std::exchange(found_at_, view_.loop().now()) < 2 * kCatchUpPeriod;
+    const bool still = std::exchange(found_, end) == end && prompt;
+    if (refused_ || end > client_->end()) {
+      note_acked(end);
+      open();
+    } else if (const auto outage = next_outage(); still && outage && outage->first <= end) {
+      conceded_ = outage->end;
+    }
   });
 }
 

@@ -3,6 +3,9 @@
 //
 // They need no leader. The log keeps whatever reaches it first for a round, and tells a writer whose bytes differ. That
 // writer goes on from the log's end. So when one dies the other has nothing to notice, and nothing to take over.
+//
+// But one that has just started, or has been cut off, must not put flags where another has the samples and is only
+// behind. So before it flags an outage, it waits until the log has stopped growing.
 #pragma once
 
 #include "client/feed_client.hpp"
@@ -37,6 +40,7 @@ class Forwarder {
   void send();
   void catch_up();
   void note_acked(Round end);
+  std::optional<Rounds> next_outage() const { return backlog_.outage_after(std::max(client_->end(), conceded_)); }
 
   ClusterView& view_;
   LogId log_;
@@ -47,6 +51,8 @@ class Forwarder {
   bool refused_ = false;
   bool finding_ = false;
   Time found_at_{};
+  Round found_ = 0;
+  Round conceded_ = 0;  // No other writer has samples for the outages below this.
   std::uint64_t conflicts_ = 0;
   std::string notice_;
   Ticker ticker_;

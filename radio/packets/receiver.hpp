@@ -6,6 +6,8 @@
 
 namespace tidelock::radio {
 
+inline constexpr Duration kOutage = 500ms;  // No shorter than the wait that it costs, so that such waits cannot add up.
+
 struct ReceiverOptions {
   std::size_t round_bytes = 4096;
   Round from = 0;
@@ -21,7 +23,8 @@ class Receiver {
   Receiver(const ReceiverOptions& options, std::unique_ptr<Depacketiser> format)
       : options_(options),
         format_(std::move(format)),
-        backlog_(options.round_bytes, options.from, options.live ? options.sequence.hold_bytes() : SIZE_MAX),
+        backlog_(options.round_bytes, options.from, options.live ? options.sequence.hold_bytes() : SIZE_MAX,
+                 static_cast<Position>(options.sequence.bytes_per_s * to_seconds(kOutage))),
         sequencer_(options.sequence, backlog_, tally_) {}
   Receiver(const Receiver&) = delete;
 
@@ -37,6 +40,7 @@ class Receiver {
   Sequencer& sequencer() { return sequencer_; }
   Backlog& backlog() { return backlog_; }
   Tally& tally() { return tally_; }
+  double bytes_per_s() const { return options_.sequence.bytes_per_s; }
   std::string advice() const { return format_->advice(); }
 
  private:

@@ -46,8 +46,9 @@ void Sequencer::add(Samples samples, Time arrival) {
   } else if (signature_ && samples.signature != *signature_ && arrival - latest_ < kSignatureLifetime) {
     tally_.leave_out(&Tally::foreign, "it is of another sender, station or size than the stream so far");
   } else if (seconds_ahead(samples, arrival) > to_seconds(options_.hold)) {
-    tally_.leave_out(&Tally::early, fmt::format("it is {:.0f} s after round {}; if that is right, raise --max-gap",
-                                                from_next_s, backlog_.ready()));
+    const char* remedy = signature_ ? "" : "; if that is right, raise --max-gap";
+    tally_.leave_out(&Tally::early,
+                     fmt::format("it is {:.0f} s after round {}{}", from_next_s, backlog_.ready(), remedy));
   } else if (samples.end() <= backlog_.end() || waiting_.contains(samples.position)) {
     ++tally_.stale;
   } else {

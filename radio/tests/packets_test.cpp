@@ -124,6 +124,13 @@ TEST_F(Packets, ALateStartIsFlaggedUpToALimit) {
   EXPECT_EQ(flagged().size(), 10'000);
 }
 
+TEST_F(Packets, TheGapAtTheStartAndLongOnesAreOutagesForWhichAnotherReceiverMayHaveTheSamples) {
+  stream(3, 10), wait(100ms), stream(110, 120), wait(1s), stream(1120, 1200);
+  EXPECT_EQ(receiver->backlog().outage_after(0), (Rounds{0, 3}));
+  EXPECT_EQ(receiver->backlog().outage_after(3), (Rounds{120, 1120}));
+  EXPECT_EQ(receiver->backlog().outage_after(1120), std::nullopt);
+}
+
 TEST_F(Packets, RoundsThatAreLoggedAlreadyArePassedOver) {
   start(5), stream(0, 7);
   EXPECT_THAT(rounds(), ElementsAre(5, 6));

@@ -20,7 +20,7 @@ const char* guess(std::uint32_t first_word) {
     case 0xA1B23C4D:
     case 0x0A0D0D0A: return "but a packet capture; give it to `tidelock receive` or `tidelock unpack` with --pcap";
     case 0xABADDEED: return "but Mark 5B";
-    default: return "or it does not begin with a whole frame";
+    default: return "or it is damaged at its start";
   }
 }
 
