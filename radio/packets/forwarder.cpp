@@ -24,6 +24,7 @@ Forwarder::Forwarder(ClusterView& view, LogId log, Backlog& backlog)
       backlog_(backlog),
       acked_(backlog.ready()),
       finder_(view, log),
+      reader_(view.access(), log),
       ticker_(view.loop(), kSendPeriod, [this] { send(); }) {
   open();
 }
@@ -68,9 +69,20 @@ void Forwarder::catch_up() {
     if (refused_ || end > client_->end()) {
       note_acked(end);
       open();
-    } else if (const auto outage = next_outage(); still && outage && outage->first <= end) {
-      conceded_ = outage->end;
     }
+    if (const auto outage = next_outage(); outage && outage->first <= end) consider_flagging(*outage, end, still);
+  });
+}
+
+// A writer that is logging flags is not waited for, or it would run on past the outage and flag true samples.
+void Forwarder::consider_flagging(Rounds outage, Round log_end, bool log_is_still) {
+  if (log_is_still) conceded_ = outage.end;
+  if (log_is_still || log_end == outage.first || reader_.busy()) return;
+  reader_.note_committed(log_end);
+  reader_.read({log_end - 1, log_end}, [this, outage, log_end](const Frames& last) {
+    const auto flagged = [](std::byte value) { return value == kFlagByte; };
+    if (last.end() == log_end && std::ranges::all_of(last.at(log_end - 1), flagged))
+      conceded_ = std::max(conceded_, outage.end);
   });
 }
 

@@ -1,11 +1,11 @@
 // Moves a backlog into a feed's log, beside any others who write to it: a second receiver of the same stream, or the
-// controller while it stands in for a silent antenna.
+// attendant while it stands in for a silent antenna.
 //
 // They need no leader. The log keeps whatever reaches it first for a round, and tells a writer whose bytes differ. That
 // writer goes on from the log's end. So when one dies the other has nothing to notice, and nothing to take over.
 //
 // But one that has just started, or has been cut off, must not put flags where another has the samples and is only
-// behind. So before it flags an outage, it waits until the log has stopped growing.
+// behind. So before it flags an outage, it waits until the log has stopped growing, or grows only by flags.
 #pragma once
 
 #include "client/feed_client.hpp"
@@ -39,6 +39,7 @@ class Forwarder {
   void open();
   void send();
   void catch_up();
+  void consider_flagging(Rounds outage, Round log_end, bool log_is_still);
   void note_acked(Round end);
   std::optional<Rounds> next_outage() const { return backlog_.outage_after(std::max(client_->end(), conceded_)); }
 
@@ -47,6 +48,7 @@ class Forwarder {
   Backlog& backlog_;
   Round acked_;
   EndFinder finder_;
+  LogReader reader_;
   std::optional<FeedClient> client_;
   bool refused_ = false;
   bool finding_ = false;

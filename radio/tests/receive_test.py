@@ -215,5 +215,20 @@ class Receive(Case):
         self.assert_logged(700)
 
 
+class Correlator(Case):
+    def test_the_graph_gives_both_ends_the_start_the_rate_and_the_kind_of_sample(self):
+        graph = self.file("graph.toml", tidelock("correlator", "--inputs", 2, "--channels", 16, "--bandwidth", 256_000))
+        cluster = Run(graph, self.scratch / "cluster")
+        self.addCleanup(cluster.close)
+        cluster.wait_until(lambda status: True)
+        receiver = self.listen("receive", "--dir", cluster.dir, "ant1", "--until", 1100)
+        for first in range(0, 1100, 100):
+            frames = tidelock("sky", graph, "ant1", "--from", first, "--until", first + 100)
+            tidelock("digitise", graph, "--from", first, "--to", "%s:%d" % receiver.address, input=frames)
+            self.send(b"", receiver)
+        self.finish(receiver)
+        self.assertTrue(tidelock("read", "--dir", cluster.dir, "--feed", "ant1") == tidelock("sky", graph, "ant1", "--until", 1100))
+
+
 if __name__ == "__main__":
     unittest.main()
