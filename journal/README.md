@@ -53,6 +53,7 @@ present ones. Begin with the first four.
 - [Saturation: leave it out, count it, and flag on the count](saturation.md)
 - [The sign of Stokes V](the-sign-of-stokes-v.md)
 - [Telling a silent antenna from a slow cluster](a-silent-antenna.md)
+- [When a packet is lost, and who logs it](receiving-packets.md)
 - [What an archive holds, and where it comes from](what-an-archive-holds.md)
 
 **Clients and strangers**

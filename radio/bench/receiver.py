@@ -94,7 +94,11 @@ def main():
         took = time.monotonic() - began
         print(f"sent {rate * options.seconds * FRAME * (8 if vdif else 10) / took / 1e9:.2f} Gbit/s for {took:.1f} s")
         for receiver in receivers:
-            lines = [json.loads(line) for line in receiver.stdout]
+            lines = []
+            for line in receiver.stdout:
+                lines.append(json.loads(line))
+                if len(lines) == options.seconds + 30:  # Its last packets were lost, so it would wait for ever.
+                    receiver.terminate()
             usage = os.wait4(receiver.pid, 0)[2]
             print(f"{(usage.ru_utime + usage.ru_stime) / took:.0%} of a core; held at most "
                   f"{max(line['held_bytes'] for line in lines) / 1e6:.0f} MB, in {usage.ru_maxrss / 1e3:.0f} MB; done "
