@@ -49,6 +49,17 @@ class Progress {
   std::string notice_;
 };
 
+// `run` takes its cluster away when the run ends, which may be before a receiver has heard of that.
+bool ended_after(Duration unix_time, const ClusterLocation& cluster) {
+  try {
+    const Status last = load_last_status(cluster);
+    const bool ended = last.state == RunState::done || last.state == RunState::stopped;
+    return ended && std::chrono::milliseconds(last.unix_ms) >= unix_time;
+  } catch (const Failure&) {
+    return false;
+  }
+}
+
 int receive(const Options& options) {
   ClientSession session(options.cluster.resolve());
   Intake intake(options.packets);
@@ -59,9 +70,12 @@ int receive(const Options& options) {
 
   // A cluster in a folder is given as long to come back as the samples can be held.
   Time alive_at = session.loop().now();
+  const Duration began = session.loop().unix_time();
   const auto run_until = [&](const std::function<bool()>& done, const Task& each_second) {
     while (!session.run_until([&] { return done() || session.view().plan().ended(); }, 1s)) {
-      if (!options.cluster.is_stopped()) alive_at = session.loop().now();
+      const bool stopped = options.cluster.is_stopped();
+      if (stopped && ended_after(began, options.cluster)) return;
+      if (!stopped) alive_at = session.loop().now();
       if (to_seconds(session.loop().now() - alive_at) > options.packets.hold_s + 1)
         throw Failure("the cluster has stopped");
       each_second();
@@ -71,7 +85,7 @@ int receive(const Options& options) {
   radio::EndFinder finder(session.view(), log);
   finder.find([&](Round end) { from = end; });
   run_until([&] { return from.has_value(); }, [] {});
-  if (session.view().plan().ended()) throw Failure("the run has ended");
+  if (!from || session.view().plan().ended()) throw Failure("the run has ended");
 
   const auto receiver = options.packets.make_receiver(graph, *from, frame_bytes, true);
   radio::Forwarder forwarder(session.view(), log, receiver->backlog());
@@ -81,6 +95,7 @@ int receive(const Options& options) {
             [&] { progress.print(); });
   progress.print();
   intake.report_end();
+  if (session.view().plan().state == RunState::failed) throw Failure("the run has failed; see `tidelock status`");
   return 0;
 }
 

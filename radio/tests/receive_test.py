@@ -207,6 +207,14 @@ class Receive(Case):
         self.finish(receiver)
         self.assert_logged(300, flagged=range(100, 200))
 
+    def test_it_ends_with_the_run_even_if_the_cluster_has_gone_before_it_hears(self):
+        receiver = self.receive()
+        receiver.send_signal(signal.SIGSTOP)
+        tidelock("stop", "--dir", self.cluster.dir)
+        self.cluster.process.wait(PATIENCE_S)
+        receiver.send_signal(signal.SIGCONT)
+        self.finish(receiver)
+
     def test_a_capture_is_logged_and_logging_it_again_is_harmless(self):
         file = self.file("dish.pcap", pcap((1, packet(number)) for number in range(700)))
         for _ in range(2):
