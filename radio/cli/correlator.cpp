@@ -176,11 +176,14 @@ void define_graph(CLI::App& app, Options& options) {
       ->capture_default_str();
   app.add_option("--taps", design.taps, "Of the polyphase filter")->capture_default_str();
   app.add_option("--integration", design.integration, "In rounds, a multiple of 8")->capture_default_str();
-  app.add_option("--engines", design.engines, "How many nodes cross-multiply; by default, enough for real time");
+  app.add_option("--machines", design.machines, "How many to spread the corner turn over")
+      ->check(CLI::Range(1, 100'000));
+  app.add_option("--engines", design.engines,
+                 "How many nodes cross-multiply; by default, enough for real time and the machines");
   app.add_option("--spare-delay", design.spare_delay, "The most that corrections may delay by, in samples")
       ->capture_default_str();
-  app.add_option("--delay", design.delay, "Of every link")->capture_default_str();
-  app.add_option("--bound", design.bound, "Of every link")->capture_default_str();
+  app.add_option("--delay", design.delay, "Of every link; by default, half its bound");
+  app.add_option("--bound", design.bound, "Of every link; by default 64, or with --machines 256 to 1024");
   const auto add_list = [&](const char* name, Texts& texts, const char* form, const char* help) {
     app.add_option(name, texts, help)->type_name(form)->allow_extra_args(false);
   };

@@ -49,9 +49,10 @@ void read_engines(const Graph& graph, std::span<const LinkId> links, Correlator&
   for (const LinkId id : links) {
     const LinkSpec& link = graph.links[id];
     const Setup setup = setup_of(graph, link.from);
-    insist(graph.nodes[link.from].stage == "correlate" &&
+    const std::string& stage = graph.nodes[link.from].stage;
+    insist((stage == "correlate" || stage == "combine") &&
                static_cast<Round>(setup.get("integration")) == correlator.integration_rounds &&
-               count_inputs(setup) == correlator.inputs.size(),
+               (stage == "combine" ? setup.get("inputs") : count_inputs(setup)) == correlator.inputs.size(),
            fmt::format("make '{}' an engine with all the inputs, and the label's integration",
                        graph.nodes[link.from].name));
     correlator.engines.push_back({static_cast<std::size_t>(setup.get("channels")), link.frame_bytes});

@@ -41,8 +41,6 @@ void complete(Design& design, std::size_t days) {
   insist(inputs >= 2 && inputs <= kMaxInputs, fmt::format("give from 2 to {} inputs", kMaxInputs));
   insist(std::has_single_bit(design.channels) && design.channels >= 4 && design.channels <= kMaxChannels,
          fmt::format("give 4, 8, 16, ... or {} channels", kMaxChannels));
-  insist(design.engines == 0 || design.channels % design.engines == 0,
-         "give a number of engines that divides the channels");
   insist(design.integration != 0 && design.integration % kBatchRounds == 0,
          fmt::format("make the integration a multiple of {} rounds", kBatchRounds));
   insist(!design.simulated || !design.real, "the simulated sky has complex voltages only");

@@ -32,7 +32,8 @@ struct Design {
   std::size_t channels = 128;
   std::size_t taps = 4;
   Round integration = 20000;
-  std::size_t engines = 0;         // How many nodes share the channels; 0 for as many as real time needs.
+  std::size_t machines = 0;        // To spread the work over; 0 if that is not known.
+  std::size_t engines = 0;         // 0 for as many as real time and the machines need.
   std::size_t spare_delay = 1024;  // Samples that corrections may add to the geometric delays.
   std::vector<Correction> gains;   // By channel.
 
@@ -48,8 +49,8 @@ struct Design {
   std::vector<UserStage> spectrum_stages;  // For each input, after it.
   std::vector<UserStage> array_stages;     // Beside each engine, with all inputs. Each has an output of its name.
 
-  std::uint32_t delay = 32;
-  std::uint32_t bound = 64;
+  std::uint32_t delay = 0;  // Of every link. With 0 for both, they suit the machines and each link's frames.
+  std::uint32_t bound = 0;
 
   std::vector<std::string> input_names() const;
   double round_seconds() const { return static_cast<double>(channels * kSpectraPerRound) / observation.bandwidth_hz; }

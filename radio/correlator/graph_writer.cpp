@@ -4,24 +4,45 @@
 #include <cmath>
 
 #include "core/checksum.hpp"
-#include "radio/correlator/design.hpp"
+#include "core/types.hpp"
+#include "radio/correlator/division.hpp"
 #include "radio/stages/control.hpp"
-#include "radio/stages/kernels/kernels.hpp"
 
 namespace tidelock::radio {
 namespace {
 
-constexpr std::size_t kInputsPerTurn = 16;    // At 20,000 rounds a second, 10 Gbit/s in and as much out.
-constexpr std::size_t kMaxMeshLinks = 1024;   // Beyond this the corner turn takes two steps.
-constexpr double kEngineMultiplyAdds = 45e9;  // A second: two thirds of what a core with VNNI does.
+// Of a link, or added up along a path.
+struct Span {
+  Round delay = 0;
+  Round bound = 0;
 
-// A node whose ports each carry Cell[some channels][inputs], or the voltages of one input.
-struct Producer {
-  std::string name;
-  std::size_t hops = 0;  // From the antennas.
-  std::size_t inputs = 1;
+  Span operator+(Span other) const { return {delay + other.delay, bound + other.bound}; }
+  bool operator==(const Span&) const = default;
 };
-using Producers = std::vector<Producer>;
+
+// On one host a short link keeps its frames in the cache. Between machines it must cover a round trip and a hiccup.
+Span usual_span(const Design& design) {
+  const Round bound = design.bound != 0      ? design.bound
+                      : design.delay != 0    ? 2 * design.delay
+                      : design.machines == 0 ? 64
+                                             : 256;
+  return {design.delay != 0 ? design.delay : bound / 2, bound};
+}
+
+// The corner turn's links are thin, so they are long enough for a message to be worth sending.
+Span corner_span(const Design& design, std::size_t frame_bytes) {
+  constexpr std::size_t kLinkBytes = 128 * kKiB;
+  constexpr Round kLongest = 1024;
+  const Span usual = usual_span(design);
+  if (design.machines == 0 || design.bound != 0 || design.delay != 0) return usual;
+  const Round bound = std::clamp<Round>(std::bit_ceil(kLinkBytes / frame_bytes), usual.bound, kLongest);
+  return {bound / 2, bound};
+}
+
+struct Node {
+  std::string name;
+  Span path;  // From the antennas.
+};
 
 // So many numbers on each line.
 std::string table_of(std::span<const double> values, std::size_t columns) {
@@ -37,31 +58,31 @@ class Writer {
   explicit Writer(const Design& design)
       : design_(design),
         names_(design.input_names()),
-        engines_(design.engines != 0 ? design.engines : engines_for_real_time()) {}
+        division_(divide(design)),
+        usual_(usual_span(design)),
+        corner_(corner_span(design, share_bytes(0))) {}
 
   std::string write() {
     if (design_.control) node("control", "input", "attended = true");
-    Producers spectra;
-    for (std::size_t input = 0; input < inputs(); ++input) spectra.push_back(add_input(input));
-    const Producers turns = add_turns(spectra);
-    const bool one_step = turns.size() * engines_ <= kMaxMeshLinks;
-    add_outputs(1 + (one_step ? add_engines(turns, 0, engines_) : add_bands(turns)));
+    for (std::size_t input = 0; input < inputs(); ++input) spectra_.push_back(add_input(input));
+    Span path;
+    for (std::size_t band = 0; band < division_.bands; ++band) path = add_band(band);
+    add_outputs(path + usual_);
     return head() + nodes_ + links_ + outputs_;
   }
 
  private:
   std::size_t inputs() const { return names_.size(); }
   std::size_t frame_bytes() const { return design_.channels * sizeof(Cell); }
-  std::size_t engine_channels() const { return design_.channels / engines_; }
-  std::size_t engine_slice_bytes() const { return slice_bytes(engine_channels(), inputs(), design_.integration); }
-  Round lag(std::size_t hops) const { return hops * design_.delay; }
-
-  std::size_t engines_for_real_time() const {
-    const std::size_t padded = divide_up(inputs(), kTileInputs) * kTileInputs;
-    // Small arrays spend their time moving samples, not multiplying them.
-    const double needed =
-        design_.observation.bandwidth_hz * static_cast<double>(baseline_count(padded) + 64 * inputs());
-    return std::min(design_.channels, std::bit_ceil(static_cast<std::size_t>(needed / kEngineMultiplyAdds) + 1));
+  // From one input to one engine, and from one engine onwards.
+  std::size_t share_bytes(std::size_t band) const {
+    return division_.width(band) * sizeof(Cell) / division_.time_slices;
+  }
+  std::size_t result_bytes(std::size_t band) const {
+    return slice_bytes(division_.width(band), inputs(), design_.integration);
+  }
+  std::string time_slices() const {
+    return division_.time_slices == 1 ? "" : fmt::format(", time_slices = {}", division_.time_slices);
   }
 
   std::size_t max_delay() const {
@@ -76,7 +97,7 @@ class Writer {
     std::string text = fmt::format("name = \"correlator\"\nrate = {}\n",
                                    shared.bandwidth_hz / static_cast<double>(design_.channels * kSpectraPerRound));
     if (!design_.plugins.empty()) text += fmt::format("plugins = ['{}']\n", fmt::join(design_.plugins, "', '"));
-    text += fmt::format("\n[defaults]\ndelay = {}\nbound = {}\n", design_.delay, design_.bound);
+    text += fmt::format("\n[defaults]\ndelay = {}\nbound = {}\n", usual_.delay, usual_.bound);
     text += fmt::format(
         "\n[defaults.params]\nsite = [{}, {}, {}]\nstart = {}\nfrequency = {}\nbandwidth = {}\nintegration = {}\n"
         "dut1 = {}\npolar_motion = [{}]\nschedule = '''\n{}'''\nephemeris = {}\n",
@@ -88,7 +109,7 @@ class Writer {
   }
 
   // An antenna's polarisation, its filter bank, and the user's stages on either side of that.
-  Producer add_input(std::size_t input) {
+  Node add_input(std::size_t input) {
     const std::string& name = names_[input];
     const std::string place = fmt::format("input = {}, position = [{}]", input,
                                           fmt::join(design_.layout[input / design_.polarisations].position, ", "));
@@ -99,14 +120,21 @@ class Writer {
     } else {
       node(name, "input", "");
     }
-    const Producer voltages = add_user_stages({name}, design_.voltage_stages, "voltages", input);
-    const Producer filter = {"filter_" + name, voltages.hops + 1};
+    const Node voltages = add_user_stages({name}, design_.voltage_stages, "voltages", input);
+    Node filter = {"filter_" + name, voltages.path + usual_};
     node(filter.name, "filter_bank",
-         fmt::format("{}, real = {}, taps = {}, max_delay = {}, lag = {}{}", place, design_.real, design_.taps,
-                     max_delay(), lag(filter.hops), bandpass_of(input)));
-    link(voltages.name, filter.name, frame_bytes());
-    link_control(filter.name, filter.hops);
-    return add_user_stages(filter, design_.spectrum_stages, "spectra", input);
+         fmt::format("{}, real = {}, taps = {}, max_delay = {}, lag = {}{}{}", place, design_.real, design_.taps,
+                     max_delay(), filter.path.delay, time_slices(), bandpass_of(input)));
+    link(voltages.name, filter.name, frame_bytes(), usual_);
+    link_control(filter);
+    if (design_.spectrum_stages.empty()) return filter;
+
+    // A user's stage writes whole spectra, so another node deals them out.
+    const Node last = add_user_stages(filter, design_.spectrum_stages, "spectra", input);
+    Node dealer = {"deal_" + name, last.path + usual_};
+    node(dealer.name, "corner_turn", fmt::format("channels = {}", design_.channels));
+    link(last.name, dealer.name, frame_bytes(), usual_);
+    return dealer;
   }
 
   std::string bandpass_of(std::size_t input) const {
@@ -119,70 +147,83 @@ class Writer {
     return ranges.empty() ? "" : fmt::format(", bandpass = [{}]", fmt::join(ranges, ",  "));
   }
 
-  Producer add_user_stages(Producer last, const std::vector<UserStage>& stages, const char* what, std::size_t input) {
+  Node add_user_stages(Node last, const std::vector<UserStage>& stages, const char* what, std::size_t input) {
     for (std::size_t index = 0; index < stages.size(); ++index) {
-      const Producer next = {fmt::format("{}{}_{}", what, index, names_[input]), last.hops + 1};
-      user_node(next.name, stages[index], {{"channels", design_.channels}, {"input", input}, {"lag", lag(next.hops)}});
-      link(last.name, next.name, frame_bytes());
+      const Node next = {fmt::format("{}{}_{}", what, index, names_[input]), last.path + usual_};
+      user_node(next.name, stages[index], {{"channels", design_.channels}, {"input", input}, {"lag", next.path.delay}});
+      link(last.name, next.name, frame_bytes(), usual_);
       last = next;
     }
     return last;
   }
 
-  Producers add_turns(std::span<const Producer> spectra) {
-    Producers turns;
-    for (std::size_t first = 0; first < spectra.size(); first += kInputsPerTurn) {
-      const auto group = spectra.subspan(first, std::min(kInputsPerTurn, spectra.size() - first));
-      turns.push_back({fmt::format("turn{}", turns.size()), group[0].hops + 1, group.size()});
-      node(turns.back().name, "corner_turn", fmt::format("channels = {}", design_.channels));
-      link_cells(group, turns.back().name, design_.channels);
-    }
-    return turns;
+  // Returns the path to the node that has the band's results.
+  Span add_band(std::size_t band) {
+    const Node last = division_.time_slices > 1      ? add_sliced_engines(band)
+                      : design_.array_stages.empty() ? add_engine(band, band)
+                                                     : add_engine_and_array_stages(band);
+    link(last.name, "label", result_bytes(band), usual_);
+    return last.path;
   }
 
-  // As many bands as turns, so that a band node moves as many bytes as a turn node does. Returns the engines' hops.
-  std::size_t add_bands(const Producers& turns) {
-    const std::size_t bands = std::min(std::bit_floor(turns.size()), engines_);
-    for (std::size_t band = 0; band < bands; ++band) {
-      const Producer producer = {fmt::format("band{}", band), turns[0].hops + 1, inputs()};
-      node(producer.name, "corner_turn", fmt::format("channels = {}", design_.channels / bands));
-      link_cells(turns, producer.name, design_.channels / bands);
-      add_engines({producer}, band * engines_ / bands, engines_ / bands);
-    }
-    return turns[0].hops + 2;
+  Node add_reader(const std::string& name, std::size_t band) {
+    for (const Node& spectra : spectra_) link(spectra.name, name, share_bytes(band), corner_);
+    return {name, spectra_[0].path + corner_};
   }
 
-  // Returns their hops.
-  std::size_t add_engines(const Producers& producers, std::size_t first, std::size_t count) {
-    const std::size_t hops = producers[0].hops + 1;
-    for (std::size_t engine = first; engine < first + count; ++engine) {
-      const std::string name = fmt::format("engine{}", engine);
-      node(name, "correlate", fmt::format("channels = {}, lag = {}", engine_channels(), lag(hops)));
-      link_cells(producers, name, engine_channels());
-      link(name, "label", engine_slice_bytes());
+  void engine_node(const Node& engine, std::size_t band) {
+    node(engine.name, "correlate",
+         fmt::format("channels = {}, lag = {}{}", division_.width(band), engine.path.delay, time_slices()));
+  }
+
+  Node add_engine(std::size_t number, std::size_t band) {
+    Node engine = add_reader(fmt::format("engine{}", number), band);
+    engine_node(engine, band);
+    return engine;
+  }
+
+  Node add_sliced_engines(std::size_t band) {
+    Node sum = {fmt::format("combine{}", band)};
+    for (std::size_t slice = 0; slice < division_.time_slices; ++slice) {
+      const Node engine = add_engine(band * division_.time_slices + slice, band);
+      link(engine.name, sum.name, result_bytes(band), usual_);
+      sum.path = engine.path + usual_;
     }
+    node(sum.name, "combine",
+         fmt::format("channels = {}, inputs = {}, lag = {}", division_.width(band), inputs(), sum.path.delay));
+    return sum;
+  }
+
+  // One node takes the band off the network for all of them.
+  Node add_engine_and_array_stages(std::size_t band) {
+    const std::size_t width = division_.width(band);
+    const Node whole = add_reader(fmt::format("band{}", band), band);
+    node(whole.name, "corner_turn", fmt::format("channels = {}", width));
+    Node engine = {fmt::format("engine{}", band), whole.path + usual_};
+    engine_node(engine, band);
+    link(whole.name, engine.name, inputs() * share_bytes(band), usual_);
     for (const UserStage& stage : design_.array_stages) {
-      for (std::size_t engine = first; engine < first + count; ++engine) {
-        const std::string name = fmt::format("{}{}", stage.type.name, engine);
-        user_node(name, stage,
-                  {{"channels", engine_channels()}, {"first_channel", engine * engine_channels()}, {"lag", lag(hops)}});
-        link_cells(producers, name, engine_channels());
-        link(name, "gather_" + stage.type.name, engine_channels() * stage.channel_bytes);
-      }
+      const std::string name = fmt::format("{}{}", stage.type.name, band);
+      user_node(name, stage,
+                {{"channels", width}, {"first_channel", division_.first_channel(band)}, {"lag", engine.path.delay}});
+      link(whole.name, name, inputs() * share_bytes(band), usual_);
+      link(name, "gather_" + stage.type.name, width * stage.channel_bytes, usual_);
     }
-    return hops;
+    return engine;
   }
 
-  void add_outputs(std::size_t hops) {
-    link_control("label", hops);
+  void add_outputs(Span path) {
+    link_control({"label", path});
     const std::string so_far = head() + nodes_ + links_;
     const std::string control = design_.control ? fmt::format(", control = true, lead = {}, flag_silent = {}",
                                                               design_.lead_s, design_.flag_silent_s)
                                                 : "";
     node("label", "label",
-         fmt::format("lag = {}, design = {}, polarisations = {}, mount = '{}'{}", lag(hops),
+         fmt::format("lag = {}, design = {}, polarisations = {}, mount = '{}'{}", path.delay,
                      checksum(std::as_bytes(std::span(so_far))), design_.polarisations, design_.mount, control));
-    output("visibilities", "label", sizeof(Label) + engines_ * engine_slice_bytes());
+    std::size_t frame = sizeof(Label);
+    for (std::size_t band = 0; band < division_.bands; ++band) frame += result_bytes(band);
+    output("visibilities", "label", frame);
     for (const UserStage& stage : design_.array_stages) {
       node("gather_" + stage.type.name, "gather", "");
       output(stage.type.name, "gather_" + stage.type.name, design_.channels * stage.channel_bytes);
@@ -204,19 +245,14 @@ class Writer {
     if (!params.empty()) nodes_ += fmt::format("params = {{ {} }}\n", params);
   }
 
-  void link(const std::string& from, const std::string& to, std::size_t frame) {
+  void link(const std::string& from, const std::string& to, std::size_t frame, Span span) {
     links_ += fmt::format("\n[[link]]\nfrom = \"{}\"\nto = \"{}\"\nframe = {}\n", from, to, frame);
-  }
-
-  void link_cells(std::span<const Producer> producers, const std::string& to, std::size_t channels) {
-    for (const Producer& producer : producers) link(producer.name, to, channels * producer.inputs * sizeof(Cell));
+    if (span != usual_) links_ += fmt::format("delay = {}\nbound = {}\n", span.delay, span.bound);
   }
 
   // In one hop that is as long as those of the antennas' data together.
-  void link_control(const std::string& to, std::size_t hops) {
-    if (!design_.control) return;
-    link("control", to, sizeof(ControlFrame));
-    if (hops > 1) links_ += fmt::format("delay = {}\nbound = {}\n", lag(hops), hops * design_.bound);
+  void link_control(const Node& to) {
+    if (design_.control) link("control", to.name, sizeof(ControlFrame), to.path);
   }
 
   void output(const std::string& name, const std::string& from, std::size_t frame) {
@@ -225,7 +261,10 @@ class Writer {
 
   const Design& design_;
   const std::vector<std::string> names_;
-  const std::size_t engines_;
+  const Division division_;
+  const Span usual_;
+  const Span corner_;
+  std::vector<Node> spectra_;  // By input: the node whose ports go to the engines.
   std::string nodes_;
   std::string links_;
   std::string outputs_;

@@ -1,11 +1,11 @@
 // filter_bank: splits one antenna's voltages into channels, and points it at the centre of the field.
 //
 //   inputs  Sample[16 * channels]; then, if wanted, the control feed: a ControlFrame
-//   ports   Cell[channels], the same on each
+//   ports   Cell[some channels], or a slice of their time: see scatter.hpp
 //   params  those of an Observation and a Schedule; `position`; `input`, the number that corrections know it by; `lag`;
-//           `taps`; `real`, if the voltages are; `max_delay`, in samples, the same for all antennas; and what holds
-//           until a correction changes it: `gain`, `phase`, `delay`, and `bandpass`, which has a first channel, a last
-//           channel, a gain and a phase for each of any number of ranges
+//           `taps`; `time_slices`; `real`, if the voltages are; `max_delay`, in samples, the same for all antennas; and
+//           what holds until a correction changes it: `gain`, `phase`, `delay`, and `bandpass`, which has a first
+//           channel, a last channel, a gain and a phase for each of any number of ranges
 //
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
 // from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input, and
@@ -20,6 +20,7 @@
 #include "radio/stages/phasor.hpp"
 #include "radio/stages/polyphase.hpp"
 #include "radio/stages/radio.hpp"
+#include "radio/stages/scatter.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -60,7 +61,9 @@ class FilterBank : public Stage {
         position_(observation_.earth_fixed(position_of(setup))),
         lag_(setup.get("lag")),
         max_delay_(setup.get("max_delay")),
+        time_slices_(time_slices(setup)),
         gains_(setup.input_bytes[0] / sizeof(Cell)),
+        cells_(gains_.size()),
         polyphase_(gains_.size(), setup.get("taps"), setup.get<bool>("real")),
         delayed_(polyphase_.span()),
         calibration_(static_cast<std::uint16_t>(setup.get("input")), gains_.size()),
@@ -70,11 +73,10 @@ class FilterBank : public Stage {
   }
 
   void step(const Step& step) override {
-    const PortFrame& first = step.ports[0];
-    if (step.round < lag_ || !channelise(step.round - lag_, step.inputs, first.as<Cell>())) {
-      std::ranges::fill(first.as<Sample>(), kFlagged);
+    if (step.round < lag_ || !channelise(step.round - lag_, step.inputs, cells_)) {
+      for (Cell& cell : cells_) cell.fill(kFlagged);
     }
-    for (const PortFrame& port : step.ports.subspan(1)) std::memcpy(port.data, first.data, port.size);
+    scatter(cells_, time_slices_, step.ports);
   }
 
   void state(State& state) override {
@@ -152,7 +154,9 @@ class FilterBank : public Stage {
   const Vector position_;
   const Round lag_;
   const std::int64_t max_delay_;
+  const std::size_t time_slices_;
   std::vector<Complex> gains_;
+  std::vector<Cell> cells_;
   Polyphase polyphase_;
   std::vector<Sample> delayed_;
 
@@ -169,9 +173,7 @@ void check(const Setup& setup) {
   require(std::has_single_bit(bytes) && bytes >= 4 * sizeof(Cell) && bytes <= kMaxChannels * sizeof(Cell),
           "give its first input a frame of 32 bytes for each channel, with 4, 8, 16, ... or 4096 channels");
   if (setup.input_bytes.size() > 1) check_control_input(setup.input_bytes[1]);
-  for (const std::size_t port : setup.port_bytes) {
-    require(port == bytes, "give its ports the frame of its first input, " + std::to_string(bytes) + " bytes");
-  }
+  check_scatter(setup, bytes / sizeof(Cell));
   initial_corrections(setup);
 }
 
@@ -187,6 +189,7 @@ StageType filter_bank_type() {
                                       {"input", Kind::integer, std::nullopt, 0, kMaxInputs - 1},
                                       lag_parameter(),
                                       {"taps", Kind::integer, 4, 1, kMaxTaps},
+                                      time_slices_parameter(),
                                       {"real", Kind::boolean, false},
                                       {"max_delay", Kind::integer, 1024, 0, 1 << 26},
                                       {"gain", Kind::real, 1.0},

@@ -1,6 +1,6 @@
 // An FX correlator, as stages. docs/correlator.md has the whole picture.
 //
-//   sky or input -> filter_bank -> corner_turn -> correlate -> label -> output
+//   sky or input -> filter_bank -> correlate -> label -> output
 #pragma once
 
 #include <tidelock/stage.hpp>
@@ -11,11 +11,13 @@ StageType sky_type();
 StageType filter_bank_type();
 StageType corner_turn_type();
 StageType correlate_type();
+StageType combine_type();
 StageType label_type();
 StageType gather_type();
 
 inline std::vector<StageType> stages() {
-  return {sky_type(), filter_bank_type(), corner_turn_type(), correlate_type(), label_type(), gather_type()};
+  return {sky_type(),     filter_bank_type(), corner_turn_type(), correlate_type(),
+          combine_type(), label_type(),       gather_type()};
 }
 
 }  // namespace tidelock::radio

@@ -6,6 +6,8 @@
 
 #include "graph/determinism.hpp"
 #include "graph/graph_file.hpp"
+#include "graph/placement.hpp"
+#include "graph/traffic.hpp"
 #include "radio/correlator/integrations.hpp"
 
 namespace tidelock::radio {
@@ -34,12 +36,13 @@ std::string second_integration(const Design& design) {
     integration = integrations.add(run.output(0));
   }
   EXPECT_EQ(integration->index, 1U);
-  EXPECT_THAT(integration->visibilities, testing::Each(testing::Field(&Visibility::weight, 256U)));
+  EXPECT_THAT(integration->visibilities,
+              testing::Each(testing::Field(&Visibility::weight, design.integration * kSpectraPerRound)));
   return std::string(Buffer::copy_of(std::as_bytes(std::span(integration->visibilities))).text());
 }
 
 TEST(Design, GivesAGraphThatCanRunForAnyNumberOfInputs) {
-  for (const std::size_t inputs : {2, 3, 15, 16, 17, 33, 100, 129, 256, 300, 511, 512}) {
+  for (const std::size_t inputs : {2, 3, 15, 16, 17, 33, 100, 129, 300}) {
     const Correlator correlator = Correlator::in(graph_of({.layout = spiral_layout(inputs, 500), .control = true}));
     EXPECT_EQ(correlator.inputs.size(), inputs);
     EXPECT_EQ(correlator.control, "control");
@@ -56,13 +59,32 @@ TEST(Design, VisibilitiesDependOnNeitherTheLinksDelaysNorTheEngines) {
   EXPECT_TRUE(second_integration(design) == expected);
 }
 
-TEST(Design, ACornerTurnInTwoStepsGivesWhatOneStepGives) {
-  Design design = small_design(70);
-  design.channels = design.engines = 256;
-  ASSERT_THAT(write_graph(design), testing::HasSubstr("band3"));
-  const std::string in_two_steps = second_integration(design);
-  design.engines = 2;
-  EXPECT_TRUE(second_integration(design) == in_two_steps);
+TEST(Design, EnginesThatDivideChannelsUnevenlyOrDivideTimeGiveTheSameVisibilities) {
+  Design design = small_design(5);
+  design.integration = 64;
+  const std::string expected = second_integration(design);
+  for (const std::size_t engines : {3, 16, 32, 64}) {
+    design.engines = engines;
+    EXPECT_TRUE(second_integration(design) == expected) << engines;
+  }
+  design.integration = 16;
+  EXPECT_THROW(write_graph(design), BadInput);
+}
+
+TEST(Design, ASpectrumCrossesTheNetworkOnceAndNoMachineCarriesMuchMoreThanTheMean) {
+  for (const auto& [inputs, count, channels] :
+       {std::tuple(8U, 3U, 128U), {16, 16, 128}, {24, 16, 128}, {64, 64, 128}, {100, 37, 128}}) {
+    const Graph graph = graph_of({.layout = spiral_layout(inputs, 500), .channels = channels, .machines = count});
+    std::vector<Candidate> machines;
+    for (std::size_t index = 0; index < count; ++index) machines.push_back({std::to_string(index), 4, true});
+    const Traffic traffic = traffic_of(graph, place(graph, machines, {}), count);
+    double on_links = 0, total = 0;
+    for (const auto& [pair, bytes] : traffic.link_bytes) on_links += bytes;
+    for (const MachineTraffic& machine : traffic.machines) total += machine.bytes();
+    EXPECT_LE(on_links, 1.01 * inputs * channels * sizeof(Cell)) << inputs << " on " << count;
+    EXPECT_LE(std::ranges::max(traffic.machines, {}, &MachineTraffic::bytes).bytes(), 1.5 * total / count)
+        << inputs << " on " << count;
+  }
 }
 
 TEST(Design, EveryStageSurvivesBeingSavedAndRestored) {

@@ -36,7 +36,7 @@ class Scratch(unittest.TestCase):
     def start(self, *options):
         cluster = Run(self.graph, self.folder / "cluster", *options)
         self.addCleanup(cluster.close)
-        cluster.wait_until(lambda status: status["state"] == "running")
+        eventually(lambda: (cluster.status() or {}).get("state") in ("running", "done"))
         return cluster
 
     def correlate(self, signals, rounds):

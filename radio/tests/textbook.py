@@ -39,7 +39,7 @@ class Array:
         self.site = EarthLocation(lat=latitude * u.deg, lon=longitude * u.deg, height=height * u.m)
         self.channels = sum(engine["channels"] for engine in self.engines)
         self.integration = self.shared["integration"]
-        self.lag = self.engines[0]["lag"] + graph["defaults"]["delay"]
+        self.lag = next(node["params"]["lag"] for node in graph["node"] if node["stage"] == "label")
         self.frame_bytes = graph["output"][0]["frame"]
         self.round_seconds = self.channels * SPECTRA_PER_ROUND / self.shared["bandwidth"]
         first = 0 if self.shared["real"] else -self.channels // 2

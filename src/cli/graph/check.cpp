@@ -8,6 +8,7 @@
 #include "graph/best_rate.hpp"
 #include "graph/placement.hpp"
 #include "graph/skew.hpp"
+#include "graph/traffic.hpp"
 #include "linux/graph/load_graph.hpp"
 
 namespace tidelock::cli {
@@ -17,6 +18,7 @@ struct Options {
   std::string graph;
   double round_trip_ms = 0.2;
   std::uint32_t machines = 0;
+  std::uint32_t cores = 4;
 };
 
 std::string in_units(double bytes) {
@@ -37,12 +39,59 @@ void print_resources(const Graph& graph) {
   fmt::print("\n");
 }
 
-// By link. Without a number of machines, every link is taken to cross the network.
-std::vector<Duration> round_trips(const Graph& graph, const Options& options) {
-  constexpr Duration kInsideMachine = 20us;  // Two wake-ups.
+using Placement = std::vector<MachineId>;  // Empty without a number of machines.
+
+Placement place_on_machines(const Graph& graph, const Options& options) {
   std::vector<Candidate> machines;
-  for (std::uint32_t i = 0; i < options.machines; ++i) machines.push_back({fmt::format("m{}", i), 1, true});
-  const std::vector<MachineId> where = machines.empty() ? std::vector<MachineId>{} : place(graph, machines, {});
+  for (std::uint32_t i = 0; i < options.machines; ++i) machines.push_back({fmt::format("m{}", i), options.cores, true});
+  return machines.empty() ? Placement{} : place(graph, machines, {});
+}
+
+std::string contents(const Graph& graph, const MachineTraffic& machine) {
+  constexpr std::size_t kShown = 5;
+  std::vector<std::string> names;
+  for (const NodeId node : machine.nodes) {
+    if (names.size() < kShown) names.push_back(graph.nodes[node].name);
+  }
+  if (machine.nodes.size() > kShown) names.push_back(fmt::format("{} more", machine.nodes.size() - kShown));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+void print_traffic(const Graph& graph, const Placement& where, std::size_t count) {
+  const double rate = graph.rate > 0 ? graph.rate : 1000;
+  const auto gbits = [&](double bytes) { return bytes * rate * 8e-9; };
+  const auto cores = [&](double work_ns) { return work_ns * rate * 1e-9; };
+  const Traffic traffic = traffic_of(graph, where, count);
+  double all_bytes = 0, all_ns = 0, link_bytes = 0;
+  for (const MachineTraffic& machine : traffic.machines) {
+    all_bytes += machine.bytes();
+    all_ns += machine.work_ns;
+  }
+  for (const auto& [pair, bytes] : traffic.link_bytes) link_bytes += bytes;
+  const auto machines = static_cast<double>(count);
+
+  const auto busiest = std::ranges::max_element(traffic.machines, {}, &MachineTraffic::bytes);
+  fmt::print("network at {:g} rounds/s, links carry {:.3g} Gbit/s between {} machines\n", rate, gbits(link_bytes),
+             count);
+  fmt::print(
+      "        busiest machine, with its logs: m{} ({}), {:.3g} Gbit/s in and {:.3g} out, {:.2f} times the mean\n",
+      busiest - traffic.machines.begin(), contents(graph, *busiest), gbits(busiest->bytes_in),
+      gbits(busiest->bytes_out), busiest->bytes() * machines / all_bytes);
+  if (!traffic.link_bytes.empty()) {
+    const auto& [pair, bytes] =
+        *std::ranges::max_element(traffic.link_bytes, {}, [](const auto& entry) { return entry.second; });
+    fmt::print("        busiest pair, by its links: m{} to m{}, {:.3g} Gbit/s\n", pair.first, pair.second,
+               gbits(bytes));
+  }
+  const auto hardest = std::ranges::max_element(traffic.machines, {}, &MachineTraffic::work_ns);
+  fmt::print("cores   busiest machine, before the network's cost: m{} ({}), {:.2g} cores; the mean is {:.2g}\n",
+             hardest - traffic.machines.begin(), contents(graph, *hardest), cores(hardest->work_ns),
+             cores(all_ns / machines));
+}
+
+// By link. Without a placement, every link is taken to cross the network.
+std::vector<Duration> round_trips(const Graph& graph, const Placement& where, const Options& options) {
+  constexpr Duration kInsideMachine = 20us;  // Two wake-ups.
   std::vector<Duration> trips(graph.links.size(), from_seconds(options.round_trip_ms / 1000));
   for (LinkId id = 0; id < trips.size(); ++id) {
     const LinkSpec& link = graph.links[id];
@@ -70,9 +119,9 @@ std::string describe(const Graph& graph, const RateLimit& limit) {
   return fmt::format("{} ({} rounds in {:.3g} ms)", path, limit.rounds, limit.seconds * 1000);
 }
 
-void print_rate(const Graph& graph, const Options& options) {
+void print_rate(const Graph& graph, const Placement& where, const Options& options) {
   if (graph.links.empty()) return;
-  const std::vector<Duration> trips = round_trips(graph, options);
+  const std::vector<Duration> trips = round_trips(graph, where, options);
   const RateLimit limit = best_rate(graph, trips);
   fmt::print("rate    delays and bounds allow {:.0f} rounds/s at a round trip of {} ms\n", limit.rate(),
              options.round_trip_ms);
@@ -113,7 +162,9 @@ int check(const Options& options) {
              graph.links.size(), graph.feeds.size(), graph.outputs.size());
   for (const Plugin& plugin : graph.plugins) fmt::print("plugin  {}, SHA-256 {}\n", plugin.name, plugin.sha256);
   print_resources(graph);
-  print_rate(graph, options);
+  const Placement where = place_on_machines(graph, options);
+  if (!where.empty()) print_traffic(graph, where, options.machines);
+  print_rate(graph, where, options);
   warn_of_slow_stage(graph);
   warn_of_skews(graph);
   return 0;
@@ -128,6 +179,7 @@ Action define(CLI::App& app) {
       ->capture_default_str();
   app.add_option("--machines", options->machines, "Place the graph on this many; otherwise every link crosses machines")
       ->check(CLI::Range(1, 100'000));
+  app.add_option("--cores", options->cores, "That each of them has")->capture_default_str()->check(CLI::Range(1, 4096));
   return [options] { return check(*options); };
 }
 

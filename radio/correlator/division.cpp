@@ -1,0 +1,51 @@
+#include "radio/correlator/division.hpp"
+
+#include <bit>
+
+#include "radio/stages/cells.hpp"
+#include "radio/stages/kernels/kernels.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+std::size_t engines_for_real_time(const Design& design) {
+  constexpr double kEngineMultiplyAdds = 45e9;  // A second: two thirds of what a core with VNNI does.
+  const std::size_t inputs = design.layout.size() * design.polarisations;
+  const std::size_t padded = divide_up(inputs, kTileInputs) * kTileInputs;
+  // Small arrays spend their time moving samples, not multiplying them.
+  const double needed = design.observation.bandwidth_hz * static_cast<double>(baseline_count(padded) + 64 * inputs);
+  return static_cast<std::size_t>(needed / kEngineMultiplyAdds) + 1;
+}
+
+// A user's stage gets whole cells.
+bool can_slice(const Design& design, std::size_t slices) {
+  return slices <= kMaxTimeSlices && design.integration % (slices * kBatchRounds) == 0 &&
+         design.spectrum_stages.empty() && design.array_stages.empty();
+}
+
+}  // namespace
+
+Division divide(const Design& design) {
+  const std::size_t channels = design.channels;
+  if (design.engines > channels) {
+    const std::size_t slices = design.engines / channels;
+    insist(design.engines % channels == 0 && std::has_single_bit(slices) && can_slice(design, slices),
+           "more engines than channels divide time: give 2, 4 or 8 for each channel, an integration that is a multiple "
+           "of 8 rounds for each of those, and no spectrum or array stage");
+    return {channels, channels, slices};
+  }
+  if (design.engines != 0) return {channels, design.engines};
+
+  const std::size_t needed = engines_for_real_time(design);
+  const std::size_t engines =
+      design.machines == 0 ? std::bit_ceil(needed) : divide_up(needed, design.machines) * design.machines;
+  Division division = {channels, std::min(engines, channels)};
+  // Each slice multiplies the links, so there are no more than keep an engine's traffic near the mean of the machines.
+  // That mean counts a spectrum at both ends, so engines on two machines in five are enough.
+  const std::size_t least = std::max(needed, 2 * design.machines / 5);
+  while (channels * division.time_slices < least && can_slice(design, 2 * division.time_slices))
+    division.time_slices *= 2;
+  return division;
+}
+
+}  // namespace tidelock::radio

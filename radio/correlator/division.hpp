@@ -1,0 +1,21 @@
+// How the cross-multiplication is divided among engines. Every filter bank sends each engine its share directly, so a
+// spectrum crosses the network once, and the more engines there are, the less any one machine takes in.
+#pragma once
+
+#include "radio/correlator/design.hpp"
+
+namespace tidelock::radio {
+
+struct Division {
+  std::size_t channels = 0;
+  std::size_t bands = 1;        // Ranges of channels, which differ in width by one at most.
+  std::size_t time_slices = 1;  // Each band has an engine for each.
+
+  std::size_t first_channel(std::size_t band) const { return band * channels / bands; }
+  std::size_t width(std::size_t band) const { return first_channel(band + 1) - first_channel(band); }
+};
+
+// Throws BadInput if the design names a number of engines that cannot be had.
+Division divide(const Design& design);
+
+}  // namespace tidelock::radio
