@@ -26,7 +26,7 @@ bool Recovery::apply(const Request& request, const ClusterMap& map, Proposal& ne
     present += report != nullptr && map.has_admitted(report->machine) ? 1 : 0;
     if (report != nullptr) newest = std::max(newest, report->newest_unmerged);
   }
-  if (present < request.options.machines || !index_.ready() || next.phase == Phase::recovering) return false;
+  if (present < request.options.machines || !index_.ready() || map.phase == Phase::recovering) return false;
   const bool damaged = !working_set_.damaged().empty() || !unlisted_.empty();
   if (map.phase == Phase::normal && !damaged) return all_heard(map);
   if (damaged) next.history.disown(loop_.random());  // Then every plan on every disk is heard.
@@ -90,9 +90,8 @@ void Recovery::choose(const ClusterMap& map) {
     }
   }
   if (!best) return;
-  inquiry_.emplace();
+  inquiry_.emplace(loop_.now());
   std::tie(std::ignore, std::ignore, inquiry_->name, inquiry_->machine) = *best;
-  inquiry_->asked_at = loop_.now();
 }
 
 std::optional<PlanFileName> Recovery::wanted_from(MachineId machine) const {

@@ -29,9 +29,10 @@ class Recovery {
 
  private:
   struct Inquiry {
+    explicit Inquiry(Time now) : asked_at(now) {}
     PlanFileName name;
     MachineId machine = kNoMachine;
-    Time asked_at{};
+    Time asked_at;
     std::optional<PlanFile> file;
     std::optional<BlobUpload> upload;  // Of its graph, until that is done.
     bool uploaded = false;
