@@ -102,7 +102,7 @@ class SimNode::Driver {
       return resume_after(kEmptyTurn, &Driver::begin_turn);
     }
     until_ = sleep->until;
-    // On the scheduler, a node can be called to another core before it has given up its own.
+    // Under the scheduler, a node can be called to another core before it has given up its own.
     region_->has_scheduler() ? resume_after(wake_up(), &Driver::go_to_sleep) : go_to_sleep();
   }
 

@@ -12,7 +12,7 @@ namespace {
 constexpr double kLeastNodesPerCore = 8;
 constexpr double kMostRoundingLoss = 0.15;  // Of a machine's share of the cores.
 
-// Without a scheduler, such a node spends half of its time waking its neighbours one by one.
+// Left to the kernel's scheduler, such a node spends half of its time waking its neighbours one by one.
 bool has_hub(const Graph& graph, const Plan& plan, MachineId self) {
   constexpr int kLeastLinks = 64;
   std::vector<int> links(graph.nodes.size());

@@ -39,7 +39,8 @@ void add_rings(const Graph& graph, const CutShape& shape, const Plan& plan, Wiri
   }
 }
 
-// After the bells come the scheduler, the loans' ledger, all the rings' counters, their slots, and the loans' buffers.
+// After the bells come the scheduler's state, the loans' ledger, all the rings' counters, their slots, and the loans'
+// buffers.
 void lay_out_region(const Crowding& crowding, Wiring& wiring) {
   const BellId bells = kFirstNodeBell + wiring.relay.node_count;
   wiring.scheduler = {Region::offset_of(bells), crowding.first_core, crowding.cores, bells};
@@ -135,7 +136,7 @@ void add_barrier_peers(const Plan& plan, RelayJob& relay) {
 Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self)
     : relay{.run = plan.run, .era = plan.fenced_at, .generation = plan.generation, .self = self} {
   const Crowding crowding(graph, plan, self);
-  for (const NodeId node : depth_first_order(graph)) {  // As the scheduler wants its bells.
+  for (const NodeId node : depth_first_order(graph)) {  // The order in which the scheduler wants the bells.
     if (plan.placement[node] != self) continue;
     nodes[node] = {plan.generation, plan.cuts[shape.part[node]], plan.options.rounds, plan.options.clock,
                    kFirstNodeBell + relay.node_count++};

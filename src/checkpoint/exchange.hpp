@@ -16,7 +16,7 @@ struct WantSnapshots {
   TL_FIELDS(run, cut, nodes)
 };
 
-// Answers requests from a checkpoint store.
+// Answers requests, with what is in this machine's checkpoint store.
 class SnapshotServer {
  public:
   SnapshotServer(Loop& loop, RunId run, CheckpointStore& checkpoints)

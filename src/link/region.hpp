@@ -36,7 +36,7 @@ inline constexpr Reasons kRoomForInput = 2;
 // For a node's inputs and ports, counted together. Rings that share a bit may wake it early, which is harmless.
 constexpr Reasons reason_for_ring(std::size_t index) { return 4U << index % 30; }
 
-// A node's part in the scheduler.
+// What the scheduler knows of a node.
 struct Seat {
   std::atomic<std::int32_t> pid;
   std::atomic<std::uint32_t> called;  // 1 once it may start its next turn.

@@ -78,7 +78,7 @@ void RegionView::tend() {
   scheduler().reclaim_stuck_cores();
 }
 
-// Nodes on the scheduler are woken all at once, since one that is frozen would never pass its core on.
+// Nodes under the scheduler are woken all at once, since one that is frozen would never pass its core on.
 void RegionView::supersede(BellId bells) {
   header().superseded = true;
   for (BellId node = kFirstNodeBell; node < bells; ++node) {

@@ -1,6 +1,6 @@
 // One process's view of a region: how it wakes the others, and how a node sleeps between its turns.
 //
-// A node that is on the scheduler is not woken when its bell has no reasons left, but only once it has been given a
+// A node under the scheduler is not woken when its bell has no reasons left, but only once it has been given a
 // core. A subclass supplies what takes an operating system, and a node's driver sleeps like this:
 //
 //   give_up_core();

@@ -5,7 +5,7 @@
 // its writers, so taking the next ready bell runs a reader just after its writers and on their core. A core with
 // nothing ready takes a whole branch from another.
 //
-// There is no scheduler process and no lock: the scheduler is words in the region, and whoever ends a turn works it.
+// There is no scheduler process and no lock: its state is in the region, and whichever node ends a turn runs it.
 // Holding a core is only a convention. If two nodes think that they hold one, the kernel shares it between them.
 #pragma once
 
@@ -18,7 +18,7 @@ namespace tidelock {
 
 class Scheduler {
  public:
-  using Core = std::uint32_t;  // From 0, among the scheduler's own.
+  using Core = std::uint32_t;  // From 0, among the cores that it hands out.
   static constexpr Core kMostCores = 64;
   // Starts a ready node's turn on a core.
   using Resume = std::function<void(BellId, Core)>;

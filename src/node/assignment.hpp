@@ -39,7 +39,7 @@ struct Outlet {
   TL_FIELDS(ring, holds_back, lag)
 };
 
-// For each generation, with its region and the node's snapshot of the cut.
+// For each generation, with its region and the node's snapshot at the cut.
 struct Assignment {
   Generation generation = 0;
   Round cut = 0;

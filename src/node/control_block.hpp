@@ -33,7 +33,7 @@ struct Fingerprint {
   std::uint32_t ports = 0;
 };
 
-// Follows the control block, for nodes that are audited. A replay reaches back a checkpoint or two, which is far less.
+// They lie after the control block of a node that is audited. A replay reaches back a checkpoint or two, far fewer.
 using Fingerprints = std::array<Fingerprint, 65536>;
 
 constexpr std::size_t control_block_bytes(bool audited) {

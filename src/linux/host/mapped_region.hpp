@@ -37,7 +37,7 @@ class MappedRegion final : public RegionView {
   std::shared_ptr<Mapping> mapping_;
   std::span<std::byte> bytes_;
   LoopBells loop_bells_;
-  bool sets_policy_ = false;  // It is on the scheduler, and nobody has chosen a scheduling policy for it.
+  bool sets_policy_ = false;  // It is under our scheduler, and nobody has chosen the kernel's policy for it.
 };
 
 }  // namespace tidelock
