@@ -1,27 +1,36 @@
 # Prometheus alert rules. docs/alerts.md says what to do about each. Every agent reports the cluster's figures, so these
-# take one value for each job: give each cluster a job of its own, with "tidelock" in its name.
+# take one value for each job and run: give each cluster a job of its own, with "tidelock" in its name.
 groups:
   - name: tidelock
     rules:
-      - alert: TidelockObservationFailed
-        expr: max by (job) (tidelock_failed) == 1
+      - alert: TidelockNeedsRecovery
+        expr: max by (job) (tidelock_needs_recovery) == 1
         labels: {severity: critical}
-        annotations: {summary: The observation has failed}
+        annotations: {summary: etcd is empty or older than the disks and nothing is served}
+
+      # A run that has failed may be kept for years, so this lasts for an hour after each failure.
+      - alert: TidelockObservationFailed
+        expr: >
+          max by (job, run) (tidelock_failed) == 1 unless (
+            min by (job, run) (min_over_time(tidelock_failed[1h])) == 1
+            and max by (job, run) (max_over_time(tidelock_failed[1d] offset 1h)) == 1)
+        labels: {severity: critical}
+        annotations: {summary: A run has failed}
 
       - alert: TidelockStalled
-        expr: max by (job) (changes(tidelock_rounds_total[1m])) == 0 and max by (job) (tidelock_running) == 1
+        expr: max by (job, run) (changes(tidelock_rounds_total[1m])) == 0 and max by (job, run) (tidelock_running) == 1
         for: 1m
         labels: {severity: critical}
         annotations: {summary: No output is being saved}
 
       - alert: TidelockDataUnavailable
-        expr: max by (job) (tidelock_no_copy_rounds) > 0
+        expr: max by (job, run) (tidelock_no_copy_rounds) > 0
         for: 30s
         labels: {severity: critical}
         annotations: {summary: Some saved rounds are on no machine that is up}
 
       - alert: TidelockLogClosed
-        expr: max by (job) (tidelock_closed_logs) > 0 and max by (job) (tidelock_running) == 1
+        expr: max by (job, run) (tidelock_closed_logs) > 0 and max by (job, run) (tidelock_running) == 1
         for: 30s
         labels: {severity: critical}
         annotations: {summary: A feed or an output takes no frames}
@@ -39,16 +48,22 @@ groups:
         annotations: {summary: A disk is full or will be within an hour}
 
       - alert: TidelockBehindSchedule
-        expr: max by (job) (tidelock_lag_seconds) > 10
+        expr: max by (job, run) (tidelock_lag_seconds) > 10
         for: 2m
         labels: {severity: warning}
         annotations: {summary: The output is more than 10 s behind the schedule}
 
       - alert: TidelockOneCopy
-        expr: max by (job) (tidelock_one_copy_segments) > 0
+        expr: max by (job, run) (tidelock_one_copy_segments) > 0
         for: 10m
         labels: {severity: warning}
         annotations: {summary: Some saved rounds have only one copy}
+
+      - alert: TidelockRunsInDoubt
+        expr: max by (job) (tidelock_runs_in_doubt) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: An earlier run may lack its redundancy}
 
       - alert: TidelockMachineDown
         expr: max by (job) (tidelock_machines_down) > 0
@@ -63,7 +78,7 @@ groups:
         annotations: {summary: Prometheus cannot reach an agent}
 
       - alert: TidelockRewindingOften
-        expr: max by (job) (delta(tidelock_rewinds_total[10m])) > 5
+        expr: max by (job, run) (delta(tidelock_rewinds_total[10m])) > 5
         labels: {severity: warning}
         annotations: {summary: The graph has rewound more than 5 times in 10 minutes}
 

@@ -1,22 +1,19 @@
 // Asks an agent for the status twice a second, and shows it. If that agent dies, it asks the others.
+// The address chooses the run, as in /#dusk. Without that it is the one submitted last, whichever that is.
 import {count} from "./canvas.js";
+import {byId, make} from "./elements.js";
 import {GraphView} from "./graph.js";
 import {RateChart} from "./rate.js";
+import {chosenRun, RunList} from "./runs.js";
 
 const PERIOD_MS = 500, PATIENCE_MS = 2500;
 const RESTART_SHOWN_MS = 8000;
 const MOST_LINES = 6;
 
-const byId = id => document.getElementById(id);
 const graph = new GraphView(byId("graph"), byId("tip"));
 const chart = new RateChart(byId("rate"));
-const restarts = new Map();  // By node: how many, and when that last changed.
-
-function make(tag, content, className = "", title = "") {
-  const element = Object.assign(document.createElement(tag), {className, title});
-  element.append(...[content].flat());
-  return element;
-}
+const runList = new RunList();
+const restarts = new Map();  // By run and node: how many, and when that last changed.
 
 function showState(text, className) {
   Object.assign(byId("state"), {textContent: text, className});
@@ -80,17 +77,18 @@ function showEvents({events}) {
   }));
 }
 
-function restartedLately(node) {
-  const known = restarts.get(node.name) ?? {count: node.restarts, time: 0};
+function restartedLately(run, node) {
+  const key = `${run} ${node.name}`;
+  const known = restarts.get(key) ?? {count: node.restarts, time: 0};
   const time = node.restarts > known.count ? Date.now() : known.time;
-  restarts.set(node.name, {count: node.restarts, time});
+  restarts.set(key, {count: node.restarts, time});
   return Date.now() - time < RESTART_SHOWN_MS;
 }
 
 // A node has one mark, and a later one here replaces an earlier.
 function marksOf(status) {
   const marks = new Map();
-  for (const node of status.nodes.filter(restartedLately)) marks.set(node.name, {colour: "bad", word: "restarted"});
+  for (const node of status.nodes.filter(node => restartedLately(status.run, node))) marks.set(node.name, {colour: "bad", word: "restarted"});
   const {kind, name} = status.held_back_by ?? {};
   const culprit = kind === "output" ? status.outputs.find(output => output.name === name).node : name?.split(" -> ").at(-1);
   if (culprit && kind !== "machine") marks.set(culprit, {colour: "warn", word: kind === "link" ? "waits" : "holds it back"});
@@ -105,7 +103,9 @@ function show(status, source) {
   byId("name").textContent = status.name || "Tidelock";
   byId("size").textContent = `${count(status.nodes.length)} nodes, ${count(status.links.length)} links; scroll to zoom`;
   byId("source").textContent = `seen through ${status.machines.find(({page}) => page === source)?.name ?? source}`;
-  if (Number(`0x${status.run}`) === 0) showState("no graph yet", "note");
+  byId("recovery").hidden = !status.needs_recovery;
+  if (status.needs_recovery) showState("waits for recovery", "failure");
+  else if (Number(`0x${status.run}`) === 0) showState("no graph yet", "note");
   else if (troubled) showState("running, with problems", "warn");
   else showState(status.stopped ? "stopped" : status.state, status.state === "failed" ? "failure" : "good");
   chart.show(status);
@@ -114,7 +114,9 @@ function show(status, source) {
 }
 
 async function ask(source) {
-  const response = await fetch(`${source}/status.json`, {signal: AbortSignal.timeout(PATIENCE_MS)});
+  const run = chosenRun();
+  const response = await fetch(`${source}/status.json?run=${run}`, {signal: AbortSignal.timeout(PATIENCE_MS)});
+  if (response.status === 404 && run === chosenRun()) location.hash = "";  // It has been deleted.
   if (!response.ok) throw new Error(response.statusText);
   return [await response.json(), source];
 }
@@ -132,9 +134,10 @@ for (;;) {
     [heardAt, source] = [new Date(), answer[1]];
     pages = answer[0].machines.filter(machine => machine.up && machine.page).map(machine => machine.page);
     show(...answer);
+    runList.show(...answer);
   } else {
     showState(heardAt ? `no answer since ${heardAt.toLocaleTimeString("en-GB")}` : "no answer", "failure");
   }
   document.body.classList.toggle("stale", !answer && new Date() - heardAt > PATIENCE_MS);
-  await new Promise(resolve => setTimeout(resolve, PERIOD_MS));
+  await new Promise(resolve => setTimeout(window.onhashchange = resolve, PERIOD_MS));
 }

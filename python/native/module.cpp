@@ -8,6 +8,8 @@
 #include "client.hpp"
 #include "gil.hpp"
 #include "linux/cluster/cluster_reader.hpp"
+#include "linux/cluster/last_status.hpp"
+#include "linux/cluster/list_runs.hpp"
 #include "linux/graph/load_graph.hpp"
 
 namespace tidelock::python {
@@ -22,21 +24,25 @@ std::string status(const ClusterLocation& cluster) {
   return to_json(cluster.is_stopped() ? load_last_status(cluster) : client.ask({}));
 }
 
-void stop(const ClusterLocation& cluster) {
+std::string runs(const ClusterLocation& cluster) {
   Client client(cluster.resolve(), Unlocked::heed_signals);
-  if (!cluster.is_stopped()) client.ask({Verb::stop});
+  return to_json(cluster.is_stopped() ? list_runs(cluster) : client.ask({Verb::list}).runs);
 }
 
-void submit(const ClusterLocation& cluster, const std::string& path, std::optional<Round> rounds,
-            std::optional<double> rate, Pacing pacing, std::optional<std::uint32_t> synthetic,
-            std::optional<Round> retain, std::uint32_t machines, double timeout_s) {
+void stop(const ClusterLocation& cluster) { Client(cluster.resolve(), Unlocked::heed_signals).ask({Verb::stop}); }
+
+// Returns the run's name.
+std::string submit(const ClusterLocation& cluster, const std::string& path, std::optional<Round> rounds,
+                   std::optional<double> rate, Pacing pacing, std::optional<std::uint32_t> synthetic,
+                   std::optional<Round> retain, std::uint32_t machines, double timeout_s) {
   const Graph graph = load_graph(path).graph;
   const RunOptions options{.rounds = std::min(rounds.value_or(kForever), kForever),
                            .clock = {.pacing = pacing, .rate = rate.value_or(graph.rate)},
                            .synthetic = synthetic,
                            .retain = std::min(retain.value_or(kForever), kForever),
                            .machines = machines};
-  Client(cluster.resolve(), Unlocked::heed_signals).submit(graph, {}, options, from_seconds(timeout_s));
+  Client client(cluster.resolve(), Unlocked::heed_signals);
+  return client.submit(graph, cluster.run.name, options, from_seconds(timeout_s)).name;
 }
 
 // A row for each round, or None at the end.
@@ -74,6 +80,7 @@ PYBIND11_MODULE(_native, module) {
 
   py::class_<EtcdAccess>(module, "EtcdAccess")
       .def(py::init<std::vector<std::string>>())
+      .def_readonly("urls", &EtcdAccess::urls)
       .def_readwrite("ca", &EtcdAccess::ca_file)
       .def_readwrite("cert", &EtcdAccess::cert_file)
       .def_readwrite("cert_key", &EtcdAccess::cert_key_file)
@@ -85,6 +92,13 @@ PYBIND11_MODULE(_native, module) {
         cluster.resolve();
         return cluster;
       }))
+      .def("of_run",
+           [](ClusterLocation cluster, std::string name) {
+             cluster.run = {std::move(name)};
+             return cluster;
+           })
+      .def("is_stopped", &ClusterLocation::is_stopped)
+      .def("runs", runs, WithoutGil())
       .def("status", status, WithoutGil())
       .def("stop", stop, WithoutGil())
       .def("submit", submit, WithoutGil())

@@ -1,8 +1,17 @@
-"""Finds the `tidelock` program that was built or installed with this package."""
+"""Finds the `tidelock` program that was built or installed with this package, and runs it."""
 import shutil
+import subprocess
 from pathlib import Path
 
-from ._native import Failure
+from ._native import BadInput, Failure
+
+
+def succeed(*command):
+    """Its standard output. Exit code 2 raises BadInput, and any other Failure."""
+    done = subprocess.run(command, capture_output=True)
+    if done.returncode != 0:
+        raise (BadInput if done.returncode == 2 else Failure)(done.stderr.decode().strip())
+    return done.stdout
 
 
 def program():

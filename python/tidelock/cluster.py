@@ -9,7 +9,7 @@ import numpy as np
 
 from . import _native
 from ._native import BadInput, Failure
-from ._program import program
+from ._program import program, succeed
 from .graph import graph_file
 
 
@@ -23,66 +23,101 @@ def connect(dir=None, *, etcd=(), key=None, etcd_ca="", etcd_cert="", etcd_cert_
 
 
 class Cluster:
-    """Threads may share one: each call makes its own connections."""
+    """Threads may share one: each call makes its own connections.
+
+    Where a call takes `run`, that is a run's name. Without it, it means the run last submitted when the call began.
+    """
 
     _machines = 2
 
     def __init__(self, dir=None, etcd=None, key=None):
-        self._native = _native.Cluster(os.fspath(dir or ""), etcd or _native.EtcdAccess([]), os.fspath(key or ""))
+        dir, etcd, key = os.fspath(dir or ""), etcd or _native.EtcdAccess([]), os.fspath(key or "")
+        self._native = _native.Cluster(dir, etcd, key)
+        options = {"dir": dir, "key": key, "etcd": ",".join(etcd.urls), "etcd-ca": etcd.ca, "etcd-cert": etcd.cert,
+                   "etcd-cert-key": etcd.cert_key, "etcd-login": etcd.login}
+        self._options = [f"--{option}={value}" for option, value in options.items() if value]
 
-    def submit(self, graph, *, rounds=None, rate=None, pacing="elastic", synthetic=None, retain=None, machines=None,
-               timeout=300):
-        """Starts a Graph or a graph file, and returns once it runs. The options are those of `tidelock submit`."""
+    def submit(self, graph, *, name=None, rounds=None, rate=None, pacing="elastic", synthetic=None, retain=None,
+               machines=None, timeout=300):
+        """Starts or resumes a Graph or a graph file, as `tidelock submit` does. Returns the run's name once it runs."""
         pacings = _native.Pacing.__members__
         if pacing not in pacings:
             raise BadInput(f"there is no pacing {pacing!r}; use one of: {', '.join(pacings)}")
         if rate not in (None, "max") and not 0 < rate < 1e12:
             raise BadInput("the rate must be a positive number of rounds per second, or 'max'")
         with graph_file(graph) as path:
-            self._native.submit(path, rounds, 0 if rate == "max" else rate, pacings[pacing], synthetic, retain,
-                                machines or self._machines, timeout)
-        self._await_state({"running", "done"}, timeout)
+            name = self._of(name).submit(path, rounds, 0 if rate == "max" else rate, pacings[pacing], synthetic, retain,
+                                         machines or self._machines, timeout)
+        self._await_state({"running", "done"}, timeout, name)
+        return name
 
-    def status(self):
+    def runs(self):
+        """What `tidelock runs --json` prints."""
+        return json.loads(self._native.runs())
+
+    def status(self, *, run=None):
         """What `tidelock status --json` prints."""
-        return json.loads(self._native.status())
+        return json.loads(self._of(run).status())
 
-    def wait(self, timeout=None):
-        """Returns the status once the observation has ended. Raises Failure if it failed."""
-        return self._await_state({"done"}, math.inf if timeout is None else timeout)
+    def wait(self, timeout=None, *, run=None):
+        """Returns the status once the run has ended. Raises Failure if it failed."""
+        return self._await_state({"done"}, math.inf if timeout is None else timeout, run)
 
-    def stop(self):
-        self._native.stop()
+    def stop(self, *, run=None):
+        if self._native.is_stopped():
+            self._command("stop", *([f"--run={run}"] if run else []))
+        else:
+            self._of(run).stop()
 
-    def open_feed(self, node, start=0):
-        return Feed(self._native.feeder(node, start))
+    def delete(self, run):
+        """Gives up a run that has ended, and frees its room."""
+        if not run:
+            raise BadInput("name the run to delete")
+        self._command("delete", f"--run={run}")
 
-    def feed(self, node, frames, start=0):
+    def recover(self, machines, *, timeout=3600):
+        """Waits for so many agents, and rebuilds etcd from their disks if it needs that. Returns what was found, as text."""
+        return self._command("recover", f"--machines={machines}", f"--wait={timeout}")
+
+    def open_feed(self, node, start=0, *, run=None):
+        return Feed(self._of(run).feeder(node, start))
+
+    def feed(self, node, frames, start=0, *, run=None):
         """Feeds rounds `start` and on, and returns the next round once all are on two disks."""
-        return self.open_feed(node, start).write(frames)
+        return self.open_feed(node, start, run=run).write(frames)
 
-    def follow(self, output, start=0, stop=None, *, dtype=np.uint32, feed=False):
-        """Yields (first round, rows) as rounds are saved, through any failure, until `stop` or the observation's end."""
-        reader = self._native.reader(output, feed, start, stop, True)
-        while (rows := reader.next()) is not None:
-            yield start, rows.view(dtype)
-            start += len(rows)
+    def follow(self, output, start=0, stop=None, *, dtype=np.uint32, feed=False, run=None):
+        """Yields (first round, rows) as rounds are saved, through any failure, until `stop` or the run's end."""
+        def blocks(first):
+            while (rows := reader.next()) is not None:
+                yield first, rows.view(dtype)
+                first += len(rows)
+        reader = self._of(run).reader(output, feed, start, stop, True)  # Now, before another run can be submitted.
+        return blocks(start)
 
-    def read(self, output, start=0, stop=None, *, dtype=np.uint32, feed=False):
+    def read(self, output, start=0, stop=None, *, dtype=np.uint32, feed=False, run=None):
         """A row for each round. It waits for the rounds before `stop`; with no `stop`, it gives what is saved now."""
-        reader = self._native.reader(output, feed, start, stop, stop is not None)
+        reader = self._of(run).reader(output, feed, start, stop, stop is not None)
         blocks = [np.empty((0, reader.frame_bytes), np.uint8)]
         while (rows := reader.next()) is not None:
             blocks.append(rows)
         return np.concatenate(blocks).view(dtype)
 
-    def _await_state(self, states, timeout):
+    def _of(self, run):
+        return self._native.of_run(run or "")
+
+    def _command(self, *words):
+        """For what may have to start a folder's cluster, and end it again."""
+        return succeed(program(), *words, *self._options).decode()
+
+    def _await_state(self, states, timeout, run):
         deadline = time.monotonic() + timeout
-        while (status := self.status())["state"] not in states:
+        while (status := self.status(run=run))["state"] not in states:
+            run = run or status["name"]
             if status["state"] == "failed":
                 raise Failure(status["failure"])
             if time.monotonic() > deadline:
-                raise TimeoutError("; ".join([f"the observation is still {status['state']}", *status["problems"]]))
+                raise TimeoutError("; ".join([f"the run is still {status['state']}", *status["problems"]]))
             time.sleep(0.1)
         return status
 
@@ -125,6 +160,7 @@ class LocalCluster(Cluster):
         self._processes = _native.LocalCluster(dir, machines, os.fspath(program()), http)
         self.page_url = self._processes.page_url
         super().__init__(dir)
+        self.recover(machines)  # As `tidelock run` does, in case the folder's etcd was lost.
 
     def close(self):
         self._processes.close()

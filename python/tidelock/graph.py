@@ -3,7 +3,6 @@ import contextlib
 import json
 import os
 import re
-import subprocess
 import tempfile
 import tomllib
 from pathlib import Path
@@ -11,7 +10,7 @@ from pathlib import Path
 import numpy as np
 
 from . import _native
-from ._program import include_folders, program
+from ._program import include_folders, program, succeed
 
 
 class Graph:
@@ -62,15 +61,15 @@ class Graph:
         """What any run must save, computed in one thread with no cluster: a row for each round."""
         seed = [] if synthetic is None else [f"--synthetic={synthetic}"]
         with graph_file(self) as path:
-            frames = _succeed(program(), "reference", path, f"--rounds={rounds}", f"--output={output}", *seed)
+            frames = succeed(program(), "reference", path, f"--rounds={rounds}", f"--output={output}", *seed)
         return np.frombuffer(frames, dtype).reshape(rounds, -1 if rounds else 0)
 
 
 def build_plugin(source, *flags):
     """Compiles a C++ file of stages as tidelock_add_plugin() would, and returns the path of the plugin beside it."""
     plugin = Path(source).with_suffix(".so")
-    _succeed(os.environ.get("CXX", "c++"), "-std=c++20", "-O3", "-ffp-contract=off", "-shared", "-fPIC",
-             "-fvisibility=hidden", "-Wl,--no-undefined", *(f"-I{folder}" for folder in include_folders()), source, "-o", plugin, *flags)
+    succeed(os.environ.get("CXX", "c++"), "-std=c++20", "-O3", "-ffp-contract=off", "-shared", "-fPIC",
+            "-fvisibility=hidden", "-Wl,--no-undefined", *(f"-I{folder}" for folder in include_folders()), source, "-o", plugin, *flags)
     return plugin
 
 
@@ -88,13 +87,6 @@ def graph_file(graph):
             lines = graph.to_toml().splitlines()
             place = re.escape(file.name) + r":(\d+)"
             raise _native.BadInput(re.sub(place, lambda at: f"in `{lines[int(at[1]) - 1]}`", str(error))) from None
-
-
-def _succeed(*command):
-    done = subprocess.run(command, capture_output=True)
-    if done.returncode != 0:
-        raise (_native.BadInput if done.returncode == 2 else _native.Failure)(done.stderr.decode().strip())
-    return done.stdout
 
 
 def _assignments(table):

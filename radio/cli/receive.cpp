@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
 #include "linux/cluster/client_session.hpp"
+#include "linux/cluster/last_status.hpp"
 #include "radio/cli/intake.hpp"
 #include "radio/packets/forwarder.hpp"
 

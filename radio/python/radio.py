@@ -1,6 +1,6 @@
 """The correlator, from Python. See docs/correlator.md."""
-from ._program import program
-from .graph import Graph, _assignments, _succeed
+from ._program import program, succeed
+from .graph import Graph, _assignments
 
 
 def stage(name, channel_bytes=None, /, **params):
@@ -22,4 +22,4 @@ def correlator(*, plugins=(), voltage_stages=(), spectrum_stages=(), array_stage
     for flag, values in (("plugin", plugins), ("voltage-stage", voltage_stages), ("spectrum-stage", spectrum_stages),
                          ("array-stage", array_stages)):
         words += [f"--{flag}={value}" for value in values]
-    return Graph.from_toml(_succeed(program(), "correlator", *words).decode())
+    return Graph.from_toml(succeed(program(), "correlator", *words).decode())

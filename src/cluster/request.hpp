@@ -21,7 +21,7 @@ enum class Verb : std::uint8_t {
 struct Request {
   static constexpr std::uint8_t kType = 4;
   Verb verb = Verb::status;
-  RunId run = 0;  // 0 for the one that was submitted last.
+  RunId run = 0;  // 0 for the one that was submitted last, or in a rebalance for all.
 
   std::uint64_t submission = 0;  // Random. It becomes the id of a new run.
   std::string name;

@@ -105,6 +105,14 @@ double Status::lag_s() const {
   return static_cast<double>(scheduled - std::min(scheduled, progress())) / options.clock.rate;
 }
 
+std::vector<RunSummary> Status::others_under_way() const {
+  std::vector<RunSummary> others = runs;
+  std::erase_if(others, [&](const RunSummary& other) {
+    return other.run == run || other.state >= RunState::done || phase != Phase::normal;
+  });
+  return others;
+}
+
 std::size_t Status::machines_up() const {
   return std::ranges::count_if(machines, [](const MachineStatus& each) { return each.machine.up; });
 }
@@ -114,6 +122,8 @@ std::size_t Status::machines_down() const {
       machines, [](const MachineStatus& each) { return !each.machine.up && each.standing == Standing::in_service; });
 }
 
+const char* word_for(RunState state) { return state == RunState::stopped ? "stopped" : state_name(state); }
+
 std::string to_json(const std::vector<RunSummary>& runs) {
   return list_of(runs).dump(-1, ' ', false, Json::error_handler_t::replace);
 }
@@ -121,9 +131,8 @@ std::string to_json(const std::vector<RunSummary>& runs) {
 std::string to_text(const std::vector<RunSummary>& runs) {
   std::string text;
   for (const RunSummary& run : runs) {
-    text += fmt::format("{:24} {:8} {:12.1f} MB\n", run.name,
-                        run.state == RunState::stopped ? "stopped" : state_name(run.state),
-                        static_cast<double>(run.bytes) / 1e6);
+    text +=
+        fmt::format("{:24} {:8} {:12.1f} MB\n", run.name, word_for(run.state), static_cast<double>(run.bytes) / 1e6);
   }
   return text;
 }
@@ -204,6 +213,9 @@ std::string to_text(const Status& status) {
     if (each.standing != Standing::drained) continue;
     text += fmt::format("machine {} is {}{}\n", each.machine.name,
                         each.needed_for.empty() ? "drained" : "draining, and still needed for ", each.needed_for);
+  }
+  for (const RunSummary& run : status.others_under_way()) {
+    text += fmt::format("run {} is {}\n", run.name, word_for(run.state));
   }
   const auto live = std::ranges::find_if(status.machines, [](const MachineStatus& each) { return each.machine.up; });
   if (live != status.machines.end() && status.state == RunState::running) text += fmt::format("page: {}\n", live->page);

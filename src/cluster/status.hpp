@@ -84,10 +84,11 @@ struct Status {
   std::int64_t unix_ms = 0;           // When this was so, on the coordinator's clock.
   std::optional<Holdback> held_back_by;
   Phase phase = Phase::normal;
-  std::vector<RunSummary> runs;  // Oldest first: those that are open, or for Verb::list all.
-  bool on_disks = false;         // The run has ended, its outputs are sealed, and the disks say so.
+  std::vector<RunSummary> runs;       // Oldest first: those that are open, or for Verb::list all.
+  bool on_disks = false;              // The run has ended, its outputs are sealed, and the disks say so.
+  std::uint32_t others_in_doubt = 0;  // Other runs that may lack redundancy.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
-            nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks)
+            nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt)
 
   void check() const;
 
@@ -95,11 +96,13 @@ struct Status {
   Round progress() const;
   // How far that is behind the schedule of a running observation.
   double lag_s() const;
+  std::vector<RunSummary> others_under_way() const;
   std::size_t machines_up() const;
   std::size_t machines_down() const;  // Of those in service.
 };
 
-// For `tidelock runs`.
+// For `tidelock runs`. Unlike JSON, text tells "stopped" from "done".
+const char* word_for(RunState state);
 std::string to_json(const std::vector<RunSummary>& runs);
 std::string to_text(const std::vector<RunSummary>& runs);
 

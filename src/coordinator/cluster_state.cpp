@@ -35,6 +35,7 @@ void describe_other_runs(const ClusterState& state, const ClusterMap& map, Statu
     if (!is_redundant(plan, RunReports(state.detector, map, run), state.find(run))) names.push_back(plan.name);
   }
   if (!state.index.ready()) status.problems.emplace_back("the runs that have ended are still being counted");
+  status.others_in_doubt = names.size();
   if (names.empty()) return;
   status.problems.push_back(fmt::format("run {}{} may lack redundancy; see `tidelock status --run {}`", names[0],
                                         names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "",

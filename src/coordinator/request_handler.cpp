@@ -37,9 +37,9 @@ Outcome RequestHandler::try_once(const ClusterMap& map, Proposal& next) {
     return map.phase == Phase::suspended ? Outcome{Result::failed, kNeedsRecovery} : Outcome{};
   }
   if (verb == Verb::submit) return apply_submit(map, next);
+  if (verb == Verb::rebalance) return apply_rebalance(map, next);
   if (request_.run == 0) request_.run = map.latest;
   if (verb == Verb::list) return done_if(state_.index.ready());
-  if (verb == Verb::rebalance) return apply_rebalance(map, next);
   if (verb == Verb::set_standing) {
     const MachineId id = map.find_machine(request_.machine);
     if (id != kNoMachine && map.standing(id) == request_.standing) return {Result::done};
@@ -93,6 +93,7 @@ Outcome RequestHandler::apply_rebalance(const ClusterMap& map, Proposal& next) {
   bool any = false;
   bool all = true;
   for (const auto& [run, plan] : map.runs) {
+    if (request_.run != 0 && request_.run != run) continue;
     any |= plan.state == RunState::running || plan.rebalance == request_.submission;
     if (plan.state != RunState::running || plan.rebalance == request_.submission) continue;
     all = false;
@@ -100,7 +101,9 @@ Outcome RequestHandler::apply_rebalance(const ClusterMap& map, Proposal& next) {
     if (open == nullptr || next.runs.at(run).state != RunState::running) continue;
     rebalance(request_.submission, next.runs.at(run), RunReports(state_.detector, next, run), *open);
   }
-  return any ? done_if(all) : refused_if("no observation is running; the next one will use every machine");
+  return any ? done_if(all)
+             : refused_if(request_.run != 0 ? "that run is not running"
+                                            : "no observation is running; the next one will use every machine");
 }
 
 // Or the loss of etcd would undo what the operator has been told is done.

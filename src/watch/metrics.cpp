@@ -5,7 +5,7 @@
 namespace tidelock {
 namespace {
 
-// The text format. Label values need no escaping, since they are names from a graph file.
+// The text format. Label values need no escaping, since they are names of runs and from graph files.
 class Exposition {
  public:
   void family(std::string_view name, std::string_view type, std::string_view help) {
@@ -45,36 +45,62 @@ class Exposition {
 template <class T>
 using Labelled = std::vector<std::pair<std::string, const T*>>;
 
-void add_cluster(Exposition& out, const Status& status) {
-  const auto total = [&](RoundSet LogStatus::*rounds) {
-    Round count = 0;
-    for (const LogStatus& log : status.logs) {
-      for (const Rounds run : (log.*rounds).runs()) count += run.end - run.first;
-    }
-    return count;
-  };
-  const auto closed = std::ranges::count(status.logs, false, &LogStatus::open);
-  out.single("running", "Whether an observation is running.", int{status.state == RunState::running});
-  out.single("failed", "Whether the last observation failed.", int{status.state == RunState::failed});
-  out.single("rounds_total", "Rounds that every output has saved.", status.progress());
-  out.single("scheduled_rounds_per_second", "The rate of the schedule; 0 for none.", status.options.clock.rate);
-  out.single("lag_seconds", "How far the saved output is behind the schedule.", status.lag_s());
-  out.single("checkpoint_round", "The round that a failure now would rewind to.", status.checkpoint);
-  out.single("rewinds_total", "Times that the graph went back to a checkpoint.", std::max(status.generation, 1U) - 1);
-  out.single("machines_up", "Machines that the coordinator hears.", status.machines_up());
-  out.single("machines_down", "Machines in service that it no longer hears.", status.machines_down());
-  out.single("closed_logs", "Feeds and outputs that take no frames just now.", closed);
-  out.single("one_copy_rounds", "Saved rounds that only one live machine has.", total(&LogStatus::one_copy));
-  out.single("no_copy_rounds", "Saved rounds that no live machine has.", total(&LogStatus::no_copy));
-  std::uint32_t segments = 0;
-  for (const LogStatus& log : status.logs) segments += log.one_copy_segments;
-  out.single("one_copy_segments", "Log segments of which some part is on only one live machine.", segments);
+std::string label_of(const std::string& run) { return fmt::format(R"(run="{}")", run); }
+
+// Of every run, by what `tidelock runs` calls its state.
+void add_all_runs(Exposition& out, const Status& status) {
+  out.family("runs", "gauge", "The runs that the cluster keeps.");
+  for (const std::string_view state : {"starting", "running", "done", "stopped", "failed"}) {
+    const auto count =
+        std::ranges::count(status.runs, state, [](const RunSummary& run) { return word_for(run.state); });
+    out.sample("runs", fmt::format(R"(state="{}")", state), count);
+  }
+  std::uint64_t bytes = 0;
+  for (const RunSummary& run : status.runs) bytes += run.bytes;
+  out.single("stored_bytes", "What the logs of all runs take, with all their copies.", bytes);
+  out.single("runs_in_doubt", "Runs, besides the one submitted last, that may lack redundancy.",
+             status.others_in_doubt);
+  out.family("failed", "gauge", "Whether the run has failed.");
+  for (const RunSummary& run : status.runs) {
+    const bool failed = run.state == RunState::failed;
+    if (failed || run.state < RunState::done || run.run == status.run)
+      out.sample("failed", label_of(run.name), int{failed});
+  }
 }
 
-void add_nodes(Exposition& out, const Status& status, MachineId self) {
+void add_runs(Exposition& out, const Labelled<Status>& runs) {
+  const auto total = [](auto measure) {
+    return [measure](const Status& status) {
+      std::uint64_t sum = 0;
+      for (const LogStatus& log : status.logs) sum += measure(log);
+      return sum;
+    };
+  };
+  out.each("running", "Whether the run is running.", runs,
+           [](const Status& status) { return int{status.state == RunState::running}; });
+  out.each("rounds_total", "Rounds that every output has saved.", runs, &Status::progress);
+  out.each("scheduled_rounds_per_second", "The rate of the schedule; 0 for none.", runs,
+           [](const Status& status) { return status.options.clock.rate; });
+  out.each("lag_seconds", "How far the saved output is behind the schedule.", runs, &Status::lag_s);
+  out.each("checkpoint_round", "The round that a failure now would rewind to.", runs, &Status::checkpoint);
+  out.each("rewinds_total", "Times that the graph went back to a checkpoint.", runs,
+           [](const Status& status) { return std::max(status.generation, 1U) - 1; });
+  out.each("closed_logs", "Feeds and outputs that take no frames just now.", runs,
+           total([](const LogStatus& log) { return int{!log.open}; }));
+  out.each("one_copy_rounds", "Saved rounds that only one live machine has.", runs,
+           total([](const LogStatus& log) { return log.one_copy.count(); }));
+  out.each("no_copy_rounds", "Saved rounds that no live machine has.", runs,
+           total([](const LogStatus& log) { return log.no_copy.count(); }));
+  out.each("one_copy_segments", "Log segments of which some part is on only one live machine.", runs,
+           total([](const LogStatus& log) { return log.one_copy_segments; }));
+}
+
+void add_nodes(Exposition& out, const Labelled<Status>& runs, MachineId self) {
   Labelled<NodeReport> nodes;
-  for (const NodeStatus& node : status.nodes) {
-    if (node.machine == self) nodes.emplace_back(fmt::format(R"(node="{}")", node.name), &node.report);
+  for (const auto& [run, status] : runs) {
+    for (const NodeStatus& node : status->nodes) {
+      if (node.machine == self) nodes.emplace_back(fmt::format(R"({},node="{}")", run, node.name), &node.report);
+    }
   }
   out.each("node_rounds_total", "Rounds that the node has finished.", nodes, &NodeReport::round);
   out.each("node_rounds_per_second", "The rate of the node's clock.", nodes, &NodeReport::rate);
@@ -87,14 +113,16 @@ void add_nodes(Exposition& out, const Status& status, MachineId self) {
            [](const NodeReport& node) { return std::max(node.processes, 1U) - 1; });
 }
 
-void add_links(Exposition& out, const Status& status, MachineId self) {
+void add_links(Exposition& out, const Labelled<Status>& runs, MachineId self) {
   Labelled<LinkStatus> links;
-  for (LinkId id = 0; id < status.links.size(); ++id) {
-    const LinkStatus& link = status.links[id];
-    const NodeStatus& writer = status.nodes.at(link.spec.from);
-    if (writer.machine != self) continue;
-    links.emplace_back(
-        fmt::format(R"(link="{}",from="{}",to="{}")", id, writer.name, status.nodes.at(link.spec.to).name), &link);
+  for (const auto& [run, status] : runs) {
+    for (LinkId id = 0; id < status->links.size(); ++id) {
+      const LinkStatus& link = status->links[id];
+      const NodeStatus& writer = status->nodes.at(link.spec.from);
+      if (writer.machine != self) continue;
+      const std::string& reader = status->nodes.at(link.spec.to).name;
+      links.emplace_back(fmt::format(R"({},link="{}",from="{}",to="{}")", run, id, writer.name, reader), &link);
+    }
   }
   out.each("link_occupancy_frames", "Frames handed to the link and not yet read.", links, &LinkStatus::occupancy);
   out.each("link_peak_frames", "The highest occupancy of the whole run.", links, &LinkStatus::peak);
@@ -102,12 +130,14 @@ void add_links(Exposition& out, const Status& status, MachineId self) {
            [](const LinkStatus& link) { return link.spec.bound; });
 }
 
-void add_logs(Exposition& out, const Status& status, MachineId self) {
+void add_logs(Exposition& out, const Labelled<Status>& runs, MachineId self) {
   Labelled<LogStatus> feeds, outputs;
-  for (const LogStatus& log : status.logs) {
-    if (log.machines.at(0) != self) continue;
-    (log.is_feed ? feeds : outputs)
-        .emplace_back(fmt::format(R"({}="{}")", log.is_feed ? "feed" : "output", log.name), &log);
+  for (const auto& [run, status] : runs) {
+    for (const LogStatus& log : status->logs) {
+      if (log.machines.at(0) != self) continue;
+      (log.is_feed ? feeds : outputs)
+          .emplace_back(fmt::format(R"({},{}="{}")", run, log.is_feed ? "feed" : "output", log.name), &log);
+    }
   }
   out.each("feed_acked_rounds_total", "Rounds of the feed that are on two disks.", feeds, &LogStatus::committed);
   out.each("output_saved_rounds_total", "Rounds of the output that are on two disks.", outputs, &LogStatus::committed);
@@ -115,19 +145,30 @@ void add_logs(Exposition& out, const Status& status, MachineId self) {
 
 }  // namespace
 
-std::string to_metrics(const MachineFigures& machine, const Status* status) {
+std::string to_metrics(const MachineFigures& machine, std::span<const Status> statuses) {
   Exposition out;
-  out.single("coordinator_reachable", "Whether this agent got the cluster's status.", int{status != nullptr});
+  out.single("coordinator_reachable", "Whether this agent got the cluster's status.", int{!statuses.empty()});
+  out.single("needs_recovery", "Whether the cluster waits for `tidelock recover`.", int{machine.needs_recovery});
   out.single("disk_free_bytes", "Room left for logs and checkpoints on this machine.", machine.free_bytes);
   out.histogram("ack_latency_seconds", "From a fed frame's arrival here until it is on two disks.",
                 machine.latencies.feeds);
   out.histogram("save_latency_seconds", "From an output frame's arrival here until it is on two disks.",
                 machine.latencies.outputs);
-  if (status == nullptr) return out.text;
+  if (statuses.empty()) return out.text;
 
-  const auto self = std::ranges::find(status->machines, machine.name, [](auto& each) { return each.machine.name; });
-  add_cluster(out, *status);
-  for (const auto add : {add_nodes, add_links, add_logs}) add(out, *status, self - status->machines.begin());
+  const Status& last = statuses.front();
+  out.single("machines_up", "Machines that the coordinator hears.", last.machines_up());
+  out.single("machines_down", "Machines in service that it no longer hears.", last.machines_down());
+  if (last.phase != Phase::normal) return out.text;
+
+  Labelled<Status> runs;
+  for (const Status& status : statuses) {
+    if (status.run != 0) runs.emplace_back(label_of(status.name), &status);
+  }
+  const auto self = std::ranges::find(last.machines, machine.name, [](auto& each) { return each.machine.name; });
+  add_all_runs(out, last);
+  add_runs(out, runs);
+  for (const auto add : {add_nodes, add_links, add_logs}) add(out, runs, self - last.machines.begin());
   return out.text;
 }
 

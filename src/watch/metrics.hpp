@@ -1,5 +1,5 @@
-// Prometheus metrics, as docs/alerts.md lists them. Every agent gives the same few figures for the whole cluster, and
-// the detail for its own nodes, links and logs, so that scraping all agents finds each of those once.
+// Prometheus metrics, as docs/alerts.md lists them. Every agent gives the same few figures for the cluster and its
+// runs, and the detail for its own nodes, links and logs, so that scraping all agents finds each of those once.
 #pragma once
 
 #include "cluster/status.hpp"
@@ -12,9 +12,11 @@ struct MachineFigures {
   std::string name;
   std::uint64_t free_bytes = 0;
   CommitLatencies latencies;
+  bool needs_recovery = false;
 };
 
-// `status` is null if the coordinator does not answer.
-std::string to_metrics(const MachineFigures& machine, const Status* status);
+// The first status is that of the run submitted last, and lists all runs. The others are of those that are under way.
+// There is none if the coordinator does not answer.
+std::string to_metrics(const MachineFigures& machine, std::span<const Status> statuses);
 
 }  // namespace tidelock

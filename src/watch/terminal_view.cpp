@@ -39,6 +39,14 @@ Panel holds(const Status& status) {
   return panel;
 }
 
+Panel other_runs(const Status& status) {
+  Panel panel{"Other runs under way (see them with --run)"};
+  for (const RunSummary& run : status.others_under_way()) {
+    panel.lines.push_back({fmt::format("{:24} {}", run.name, word_for(run.state))});
+  }
+  return panel;
+}
+
 Panel logs(const Status& status) {
   std::vector<LogStatus> sorted = status.logs;
   std::ranges::stable_sort(sorted, {}, [](const LogStatus& log) { return log.is_feed ? log.committed + 1 : 0; });
@@ -104,12 +112,13 @@ void TerminalView::update(Status status) {
 
 std::vector<std::string> TerminalView::draw(std::size_t columns, std::size_t rows, const std::string& silence) const {
   const Status& status = status_;
-  std::vector<Line> lines{{fmt::format("{}, {:.0f} rounds/s, {:.2f} s behind", headline(status),
-                                       rates_.empty() ? 0 : rates_.back(), status.lag_s()),
-                           kBold},
+  const std::string pace =
+      fmt::format(", {:.0f} rounds/s, {:.2f} s behind", rates_.empty() ? 0 : rates_.back(), status.lag_s());
+  const bool runs = status.state == RunState::running && status.phase == Phase::normal;
+  std::vector<Line> lines{{headline(status) + (runs ? pace : ""), kBold},
                           {silence.empty() ? head_count(status) : silence, silence.empty() ? kPlain : kRed},
                           {sparkline(rates_, columns), kGreen}};
-  std::vector<Panel> panels{holds(status), events(status), logs(status), links(status)};
+  std::vector<Panel> panels{holds(status), events(status), other_runs(status), logs(status), links(status)};
   squeeze(panels, rows - std::min(rows, lines.size()));
   for (const Panel& panel : panels) {
     lines.insert(lines.end(), {{}, {panel.title, kBold}});

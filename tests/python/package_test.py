@@ -98,6 +98,38 @@ class Package(unittest.TestCase):
             self.assertRaisesRegex(tidelock.BadInput, remedy, cluster.feed, *arguments)
         np.testing.assert_array_equal(cluster.read("dish", feed=True), sent)
 
+    def test_runs_go_at_once_and_are_fed_read_stopped_and_deleted_by_name(self):
+        cluster = self.start(chain("input"), name="east", rounds=20)
+        following = cluster.follow("raw")
+        self.assertEqual(cluster.submit(chain("input")), "chain")
+        cluster.feed("dish", frames(10))
+        cluster.feed("dish", frames(20), run="east")
+        self.assertEqual(cluster.wait(run="east")["name"], "east")
+        np.testing.assert_array_equal(np.concatenate([rows for _, rows in following]), frames(20))
+        np.testing.assert_array_equal(cluster.read("raw", stop=10), frames(10))
+        self.assertEqual([(run["name"], run["state"]) for run in cluster.runs()], [("east", "done"), ("chain", "running")])
+        self.assertRaisesRegex(tidelock.BadInput, "under way", cluster.delete, "chain")
+        self.assertRaisesRegex(tidelock.BadInput, "no run named west", cluster.status, run="west")
+        self.assertRaisesRegex(tidelock.BadInput, "another graph", cluster.submit, chain("noise", seed=1), name="east")
+        cluster.delete("east")
+        cluster.close()
+        cluster.stop(run="chain")
+        self.assertEqual(cluster.status(run="chain")["inputs"][0]["acked"], 10)
+        cluster.delete("chain")
+        self.assertEqual(cluster.runs(), [])
+
+    def test_a_folder_whose_etcd_is_lost_is_recovered(self):
+        cluster = self.start(chain("input"), name="dusk")
+        cluster.feed("dish", frames(10))
+        remote = tidelock.connect(etcd=(self.folder / "etcd.url").read_text().strip(), key=self.folder / "key")
+        self.assertIn("nothing was changed", remote.recover(3))
+        cluster.close()
+        shutil.rmtree(self.folder / "etcd")
+        self.assertRegex(tidelock.connect(self.folder).recover(3), "dusk +running")
+        shutil.rmtree(self.folder / "etcd")
+        with tidelock.LocalCluster(self.folder) as again:
+            np.testing.assert_array_equal(again.read("raw", stop=10, run="dusk"), frames(10))
+
     def test_ctrl_c_ends_a_wait_and_leaves_the_cluster_usable(self):
         cluster = self.start(chain("input"))
         self.addCleanup(signal.signal, signal.SIGINT, signal.signal(signal.SIGINT, signal.default_int_handler))

@@ -72,3 +72,42 @@ tests:
           - {labels: '{alertname="TidelockRewindingOften"}', value: 1}
           - {labels: '{alertname="TidelockDiskFilling"}', value: 2}
           - {labels: '{alertname="TidelockSlowCommits"}', value: 1}
+
+  - name: one run's trouble is told by its name, and another's health does not hide it
+    interval: 15s
+    input_series:
+      - {series: 'tidelock_running{job="tidelock",run="east"}', values: 1x60}
+      - {series: 'tidelock_running{job="tidelock",run="west"}', values: 1x60}
+      - {series: 'tidelock_running{job="tidelock",run="dusk"}', values: 0x60}
+      - {series: 'tidelock_rounds_total{job="tidelock",run="east"}', values: 0+1000x60}
+      - {series: 'tidelock_rounds_total{job="tidelock",run="west"}', values: 1000x60}
+      - {series: 'tidelock_rounds_total{job="tidelock",run="dusk"}', values: 1000x60}
+    promql_expr_test:
+      - expr: &firing_by_run count by (alertname, run) (ALERTS{alertstate="firing"})
+        eval_time: 15m
+        exp_samples:
+          - {labels: '{alertname="TidelockStalled",run="west"}', value: 1}
+
+  - name: a run that is kept after it failed is told for an hour, and again if it fails again
+    interval: 1m
+    input_series:
+      - {series: 'tidelock_failed{job="tidelock",run="kept"}', values: 0x9 1x120}
+      - {series: 'tidelock_failed{job="tidelock",run="resumed"}', values: 1x99 0x9 1x20}
+    promql_expr_test:
+      - expr: *firing_by_run
+        eval_time: 2h
+        exp_samples:
+          - {labels: '{alertname="TidelockObservationFailed",run="resumed"}', value: 1}
+
+  - name: a lost etcd is told, and so is an old run that stays short of copies
+    interval: 15s
+    input_series:
+      - {series: 'tidelock_needs_recovery{job="tidelock",instance="m0"}', values: 1x160}
+      - {series: 'tidelock_needs_recovery{job="tidelock",instance="m1"}', values: 0x160}
+      - {series: 'tidelock_runs_in_doubt{job="tidelock"}', values: 3x160}
+    promql_expr_test:
+      - expr: *firing
+        eval_time: 40m
+        exp_samples:
+          - {labels: '{alertname="TidelockNeedsRecovery"}', value: 1}
+          - {labels: '{alertname="TidelockRunsInDoubt"}', value: 1}

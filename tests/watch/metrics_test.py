@@ -54,7 +54,7 @@ class Metrics(unittest.TestCase):
         pid = self.cluster.status()["nodes"][-1]["pid"]
         os.kill(pid, signal.SIGSTOP)
         self.addCleanup(subprocess.run, ["kill", "-CONT", str(pid)], stderr=subprocess.DEVNULL)
-        eventually(lambda: any(float(lag) > 1 for lag in re.findall(r"\ntidelock_lag_seconds (.*)", self.scrape())))
+        eventually(lambda: any(float(lag) > 1 for lag in re.findall(r"\ntidelock_lag_seconds\S* (.*)", self.scrape())))
 
     def test_promtool_accepts_the_metrics(self):
         subprocess.run(["promtool", "check", "metrics"], input=self.scrape(), text=True, check=True)

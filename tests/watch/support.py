@@ -4,6 +4,7 @@ import functools
 import json
 import os
 import re
+import shutil
 import signal
 import subprocess
 import sys
@@ -30,10 +31,11 @@ class WatchedRun(contextlib.ExitStack):
         super().__init__()
         self.folder = Path(self.enter_context(tempfile.TemporaryDirectory()))
         self.dir = self.folder / "cluster"
-        graph = self.folder / "graph.toml"
+        self.graph = graph = self.folder / "graph.toml"
         graph.write_bytes(subprocess.check_output([ROOT / "tools/graphs.py", "chain", "--hops=3", "--live", "--rate=200"]))
         log = self.folder / "run.log"
-        self.start(PROGRAM, "run", graph, "--dir", self.dir, "--synthetic=1", stderr=self.enter_context(log.open("w")))
+        self.process = self.start(PROGRAM, "run", graph, "--dir", self.dir, "--synthetic=1",
+                                  stderr=self.enter_context(log.open("w")))
         self.page = eventually(lambda: re.search(r"watch it at (\S+)", log.read_text()))[1]
         eventually(lambda: self.status()["round"] > 100)
 
@@ -42,8 +44,27 @@ class WatchedRun(contextlib.ExitStack):
         self.callback(process.terminate)
         return process
 
+    def call(self, *arguments):
+        return subprocess.check_output([PROGRAM, *map(str, arguments), "--dir", self.dir])
+
     def status(self):
-        return json.loads(subprocess.check_output([PROGRAM, "status", "--dir", self.dir, "--json"]))
+        return json.loads(self.call("status", "--json"))
+
+    def add_runs(self):
+        """`dusk`, which is done and has been closed, and then `west`, which goes on beside the first."""
+        self.call("submit", self.graph, "--name", "dusk", "--synthetic", 1, "--rounds", 77)
+        self.call("submit", self.graph, "--name", "west", "--synthetic", 2)
+        eventually(lambda: self.open_runs() == ["chain", "west"])
+
+    def open_runs(self):
+        return [run["name"] for run in self.status()["open_runs"]]
+
+    def lose_etcd(self):
+        children = Path(f"/proc/{self.process.pid}/task/{self.process.pid}/children").read_text().split()
+        etcd = next(int(pid) for pid in children if Path("/proc", pid, "comm").read_text() == "etcd\n")
+        os.kill(etcd, signal.SIGSTOP)
+        shutil.rmtree(self.dir / "etcd")
+        os.kill(etcd, signal.SIGKILL)
 
     def pid(self, kind, name):
         return eventually(lambda: named(self.status()[kind], name)["pid"])

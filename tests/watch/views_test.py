@@ -1,5 +1,6 @@
 """What an operator sees while things fail: the events, the terminal view and the page."""
 import importlib.util
+import re
 import shutil
 import subprocess
 import unittest
@@ -35,12 +36,17 @@ class Views(unittest.TestCase):
         self.cluster.kill("nodes", "hop1")
         screen = eventually(lambda: "1 rewinds" in (text := tmux("capture-pane", "-p")) and "back where" in text and text)
         self.assertRegex(screen, r"(?s)\Achain: running, round \d+, \d+ rounds/s.*The fullest links\n.* of 64")
+        self.cluster.call("submit", self.cluster.graph, "--name", "west")
+        eventually(lambda: re.search(r"(?s)\Achain: running.*Other runs.*\n +west +running", tmux("capture-pane", "-p")))
+        self.cluster.call("stop", "--run", "west")
+        self.cluster.call("delete", "--run", "west")
         self.cluster.await_blame("hop2", lambda: tmux("capture-pane", "-p"))
         tmux("send-keys", "C-c")
         self.assertNotIn("fullest", eventually(lambda: "exit code 0" in (text := tmux("capture-pane", "-p")) and text))
 
-    @unittest.skipUnless(HAS_BROWSER, "needs chromium-driver and python3-selenium")
-    def test_the_page_shows_a_failure_and_outlives_its_agent(self):
+    def open_browser(self):
+        if not HAS_BROWSER:
+            self.skipTest("needs chromium-driver and python3-selenium")
         from selenium import webdriver
         options = webdriver.ChromeOptions()
         for flag in ("--headless", "--no-sandbox", "--no-proxy-server"):
@@ -53,6 +59,10 @@ class Views(unittest.TestCase):
         def shows(text):
             eventually(lambda: text in page())
 
+        return browser, page, shows
+
+    def test_the_page_shows_a_failure_and_outlives_its_agent(self):
+        browser, page, shows = self.open_browser()
         browser.get(self.cluster.status()["machines"][1]["page"])  # Unlike m0's, this port does not come back.
         shows("4 nodes, 3 links")
         self.cluster.kill("nodes", "hop1")
@@ -62,6 +72,24 @@ class Views(unittest.TestCase):
         shows("m1 came back")
         shows("Nothing: it is on schedule.")
         self.cluster.await_blame("hop2", page)
+
+    def test_the_page_lists_the_runs_shows_the_chosen_one_and_says_when_etcd_is_lost(self):
+        browser, page, shows = self.open_browser()
+        self.cluster.add_runs()
+        browser.get(self.cluster.page)
+        shows("west running\nsaved round")
+        shows("2 of 3 under way")
+        browser.find_element("link text", "dusk").click()
+        shows("dusk done\nsaved round\n77")
+        self.cluster.call("delete", "--run", "dusk")
+        shows("west running\nsaved round")
+        shows("2 of 2 under way")
+        self.assertNotIn("tidelock recover", page())
+        self.cluster.lose_etcd()
+        shows("waits for recovery")
+        self.cluster.call("recover", "--machines", 3)
+        shows("west running")
+        self.assertNotIn("tidelock recover", page())
 
 
 if __name__ == "__main__":

@@ -7,6 +7,7 @@
 #include "cli/common/cluster_options.hpp"
 #include "cli/common/watch_run.hpp"
 #include "client/synthetic_feed.hpp"
+#include "linux/cluster/last_status.hpp"
 #include "linux/cluster/local_cluster.hpp"
 #include "linux/cluster/saved_observation.hpp"
 

@@ -50,12 +50,6 @@ std::string page_url(HostPort http, const Fd& socket, const Address& advertised)
   return "http://" + HostPort{http.host, local_port(socket)}.text();
 }
 
-Monitor::Glance glance_at(const Agent& agent, const std::string& name, Disk& disk) {
-  Monitor::Glance glance{{name, disk.free_bytes(), agent.latencies()}, agent.map().coordinator.address};
-  for (const Machine& machine : agent.map().machines) glance.machines.push_back(machine.address);
-  return glance;
-}
-
 int serve(const Options& options) {
   constexpr std::size_t kLeastDescriptors = 256;
   if (options.name.empty()) throw BadInput("--name is empty; give each machine a name of its own");
@@ -93,8 +87,9 @@ int serve(const Options& options) {
                      .pid = getpid(),
                      .page = page,
                      .core_set = core_set});
-  const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host),
-                        [&] { return glance_at(agent, options.name, disk); });
+  const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host), [&] {
+    return Monitor::glance_at(agent.map(), {options.name, disk.free_bytes(), agent.latencies()});
+  });
   loop.after(3s, [&] {
     if (agent.map().sequence() == 0) spdlog::error("cannot reach {}; still trying", store.last_error());
   });

@@ -15,7 +15,7 @@ struct Options {
 };
 
 void await_drained(ClientSession& session, const std::string& name, Status status) {
-  for (Time tell_at = session.loop().now() + 2s;; status = session.ask({})) {
+  for (Time tell_at = session.loop().now() + 2s;; status = session.ask({Verb::list})) {
     const auto named = [&](const MachineStatus& each) { return each.machine.name == name; };
     const auto machine = std::ranges::find_if(status.machines, named);
     if (machine == status.machines.end() || machine->standing == Standing::in_service) {
@@ -41,7 +41,8 @@ int set_standing(const Options& options, Standing standing) {
 
 int rebalance(const ClusterOptions& cluster) {
   ClientSession session(cluster.resolve());
-  session.ask({.verb = Verb::rebalance, .submission = session.loop().random() | 1});
+  const RunId run = cluster.run.name.empty() ? 0 : session.ask({}).run;
+  session.ask({.verb = Verb::rebalance, .run = run, .submission = session.loop().random() | 1});
   return 0;
 }
 
@@ -70,6 +71,7 @@ Action define_forget(CLI::App& app) {
 Action define_rebalance(CLI::App& app) {
   const auto cluster = std::make_shared<ClusterOptions>();
   cluster->add_to(app);
+  app.get_option("--run")->description("Which run (default: all that are running)");
   app.footer("Use it after adding a machine. It first waits until every machine has been up for three seconds.");
   return [cluster] { return rebalance(*cluster); };
 }
@@ -77,7 +79,7 @@ Action define_rebalance(CLI::App& app) {
 const Command kDrain(Group::cluster, "drain", "Move all work off a machine, so that it can be switched off",
                      define_drain);
 const Command kForget(Group::cluster, "forget", "Stop reporting a machine that is gone for good", define_forget);
-const Command kRebalance(Group::cluster, "rebalance", "Spread the running graph afresh over the machines in service",
+const Command kRebalance(Group::cluster, "rebalance", "Spread running graphs afresh over the machines in service",
                          define_rebalance);
 
 }  // namespace

@@ -1,8 +1,7 @@
 #include <fmt/format.h>
 
 #include "cli/command.hpp"
-#include "cli/common/cluster_options.hpp"
-#include "linux/cluster/client_session.hpp"
+#include "cli/common/any_cluster.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -15,7 +14,8 @@ struct Options {
 };
 
 int seal(const Options& options) {
-  ClientSession session(options.cluster.resolve());
+  AnyCluster cluster(options.cluster);
+  ClientSession& session = cluster.ready_session();
   session.await_observation();
   const LogId log = session.view().plan().find_log(options.name, !options.is_output);
   const std::string title = session.view().plan().logs[log].title();

@@ -10,7 +10,7 @@ namespace tidelock::cli {
 // If it has to start the cluster, that lasts as long as this does.
 class AnyCluster {
  public:
-  explicit AnyCluster(const ClusterLocation& location) {
+  explicit AnyCluster(const ClusterLocation& location) : run_(location.run) {
     const ClusterAccess access = location.resolve();
     if (location.is_stopped()) {
       std::uint32_t machines = 0;
@@ -24,9 +24,19 @@ class AnyCluster {
   }
 
   ClientSession& session() { return *session_; }
-  std::uint32_t machines_started() const { return machines_; }
+  bool was_stopped() const { return local_.has_value(); }
+
+  // For a command about one run. If the cluster had to be started, that waits for every machine, and for a recovery if
+  // the folder's etcd needs one.
+  ClientSession& ready_session() {
+    if (!was_stopped()) return *session_;
+    session_->recover(machines_, 300s);
+    session_->view().choose(run_);
+    return *session_;
+  }
 
  private:
+  RunChoice run_;
   EventLoop loop_;
   std::uint32_t machines_ = 0;
   std::optional<LocalCluster> local_;

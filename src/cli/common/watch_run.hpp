@@ -28,9 +28,14 @@ inline void await_seals(ClientSession& session, Status& status) {
 // Keeps `status` up to date until the observation ends.
 inline void watch_run(ClientSession& session, Status& status) {
   ProgressLine progress;
+  Phase phase = Phase::normal;
   while (status.state == RunState::starting || status.state == RunState::running) {
     session.run_until([&] { return session.view().hurry(), session.view().plan().ended(); }, 500ms);
-    status = session.ask({}, kNever);
+    Status latest = session.ask({}, kNever);
+    if (std::exchange(phase, latest.phase) == Phase::normal && phase == Phase::suspended)
+      fmt::print(stderr, "{}\n", kNeedsRecovery);
+    if (phase != Phase::normal) continue;  // It says nothing true of the run.
+    status = std::move(latest);
     progress.show(status, session.loop().now());
   }
   await_seals(session, status);

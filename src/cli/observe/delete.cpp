@@ -9,17 +9,13 @@ namespace {
 
 int remove(const ClusterOptions& location) {
   AnyCluster cluster(location);
-  ClientSession& session = cluster.session();
-  if (cluster.machines_started() > 0) {
-    session.recover(cluster.machines_started(), 300s);
-    session.view().choose(location.run);
-  }
+  ClientSession& session = cluster.ready_session();
   session.ask({Verb::remove}, 300s);
   // These agents end with this command, so it sees them finish.
   const auto has_files = [&](const std::filesystem::path& machine) {
     return exists(machine / run_folder(session.view().choice().run));
   };
-  if (cluster.machines_started() > 0)
+  if (cluster.was_stopped())
     session.run_until([&] { return std::ranges::none_of(entries_of(location.dir), has_files); }, 300s);
   return 0;
 }
@@ -28,6 +24,7 @@ Action define(CLI::App& app) {
   const auto cluster = std::make_shared<ClusterOptions>();
   cluster->add_to(app);
   app.get_option("--run")->required()->description("Which run");
+  app.get_option("--run")->check([](const std::string& name) { return name.empty() ? "it needs a name" : ""; });
   app.footer("It returns once the disks have the order. A machine that is away deletes its share when it is back.");
   return [cluster] { return remove(*cluster); };
 }

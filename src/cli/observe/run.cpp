@@ -5,6 +5,7 @@
 #include "cli/command.hpp"
 #include "cli/common/run_flags.hpp"
 #include "cli/common/watch_run.hpp"
+#include "linux/cluster/last_status.hpp"
 #include "linux/cluster/local_cluster.hpp"
 #include "linux/graph/load_graph.hpp"
 
@@ -62,6 +63,8 @@ int run(const Options& options) {
     fmt::print(stderr, "interrupted; the same command resumes it\n");
   }
 
+  for (const RunSummary& other : status.others_under_way())
+    fmt::print(stderr, "run {} has not ended, and goes on when this cluster is next started\n", other.name);
   for (MachineStatus& machine : status.machines) machine.machine.up &= !interrupted;
   if (status.run != 0) save_last_status(options.dir, status);
   if (options.json) fmt::print("{}\n", to_json(status));

@@ -6,6 +6,7 @@
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
 #include "linux/cluster/client_session.hpp"
+#include "linux/cluster/last_status.hpp"
 #include "watch/terminal_view.hpp"
 
 namespace tidelock::cli {

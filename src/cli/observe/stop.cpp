@@ -1,19 +1,29 @@
 #include "cli/command.hpp"
-#include "cli/common/cluster_options.hpp"
-#include "linux/cluster/client_session.hpp"
+#include "cli/common/any_cluster.hpp"
+#include "cli/common/watch_run.hpp"
+#include "linux/cluster/last_status.hpp"
+#include "linux/disk/stored_plans.hpp"
 
 namespace tidelock::cli {
 namespace {
 
-int stop(const ClusterOptions& cluster) {
-  ClientSession session(cluster.resolve());
-  if (cluster.is_stopped()) return 0;
+// A run that was interrupted is still under way, and would go on when the cluster is next started.
+void stop_in_folder(const ClusterOptions& location) {
+  if (location.run.name.empty() && stored_plans(location.dir).empty()) return;
+  if (stored_plan(location.dir, location.run).ended()) return;
+  AnyCluster cluster(location);
+  Status status = cluster.ready_session().ask({Verb::stop});
+  await_seals(cluster.session(), status);
+  save_last_status(location.dir, status);
+}
+
+void stop(const ClusterOptions& cluster) {
+  const ClusterAccess access = cluster.resolve();
+  if (cluster.is_stopped()) return stop_in_folder(cluster);
+  ClientSession session(access);
   const Status status = session.ask({Verb::stop});
-  const bool others_go_on =
-      std::ranges::any_of(status.runs, [](const RunSummary& run) { return run.state < RunState::done; });
-  if (!cluster.dir.empty() && !others_go_on)
+  if (!cluster.dir.empty() && status.others_under_way().empty())
     session.run_until([&] { return cluster.is_stopped(); }, ClientSession::kPatience);
-  return 0;
 }
 
 Action define(CLI::App& app) {
@@ -22,7 +32,10 @@ Action define(CLI::App& app) {
   app.footer(
       "A cluster that `run` started ends with its observation. Other agents stay, so that what was saved can be read.\n"
       "Submitting the same graph under its name resumes it.");
-  return [cluster] { return stop(*cluster); };
+  return [cluster] {
+    stop(*cluster);
+    return 0;
+  };
 }
 
 const Command kCommand(Group::observe, "stop", "End a run, and keep what it has saved", define);

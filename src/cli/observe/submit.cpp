@@ -17,13 +17,15 @@ struct Options {
 };
 
 int submit(const Options& options) {
+  const std::string& name = options.run.name.empty() ? options.cluster.run.name : options.run.name;
+  if (!options.cluster.run.name.empty() && options.cluster.run.name != name)
+    throw BadInput("--name and --run name different runs; give only one of them");
   const Graph graph = load_graph(options.graph).graph;
   const RunOptions run = options.run.resolve(graph);
   ClientSession session(options.cluster.resolve());
   const Time deadline = session.loop().now() + from_seconds(options.wait_s);
   Time complain_at = session.loop().now() + 5s;
-  Status status = session.submit(graph, options.run.name.empty() ? options.cluster.run.name : options.run.name, run,
-                                 from_seconds(options.wait_s));
+  Status status = session.submit(graph, name, run, from_seconds(options.wait_s));
   while (status.state == RunState::starting || (status.state == RunState::running && !status.started)) {
     const std::string reason = status.problems.empty() ? "the nodes are starting" : status.problems.back();
     if (session.loop().now() > deadline) throw Failure("the graph is submitted, but does not run yet: " + reason);
@@ -32,6 +34,7 @@ int submit(const Options& options) {
       complain_at = session.loop().now() + 30s;
     }
     status = session.ask({});
+    if (status.phase != Phase::normal) throw Failure(kNeedsRecovery);
   }
   if (status.state == RunState::failed) throw Failure(status.failure);
   return 0;

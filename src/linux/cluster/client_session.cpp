@@ -12,6 +12,7 @@ namespace tidelock {
 ClientSession::ClientSession(const ClusterAccess& access, EventLoop* shared_loop)
     : loop_(shared_loop != nullptr ? *shared_loop : own_loop_.emplace()),
       may_write_(access.key.may_write()),
+      dir_(access.dir),
       network_(loop_, access.key),
       store_(loop_, access.etcd, access.key),
       view_(loop_, network_, store_, access.run) {
@@ -36,12 +37,15 @@ void ClientSession::run_for(Duration duration) {
 
 void ClientSession::await_store(Duration timeout) {
   if (run_until([&] { return view_.store_answered(); }, timeout)) return;
+  if (ClusterLocation{dir_}.is_stopped())
+    throw Failure("the cluster in " + dir_ + " is not running; `tidelock run` starts it");
   throw Failure("cannot reach " + store_.last_error());
 }
 
 void ClientSession::await_observation() {
   await_store(10s);
   const auto has_logs = [&] { return view_.check_run_exists(), view_.is_current() && view_.plan().has_started(); };
+  // A client may be started together with the `run` or `submit` that makes its run, or that recovers its folder.
   while (!run_until(has_logs, 5s)) {
     if (view_.cluster().phase == Phase::suspended) throw Failure(kNeedsRecovery);
     if (view_.plan().state == RunState::starting || !view_.is_current() || view_.cluster().phase != Phase::normal)
@@ -89,6 +93,11 @@ Status ClientSession::ask(Request request, Duration timeout) {
     loop_.stop();
   });
   run_until([&] { return answer || is_refusal(call.last_error()); }, timeout);
+  if (!answer && request.verb == Verb::recover && call.last_error().empty()) {
+    const auto up = std::ranges::count(load_map().machines, true, &Machine::up);
+    throw Failure(fmt::format("the recovery has not finished; it waits for {} machines, and {} are up",
+                              request.options.machines, up));
+  }
   if (!answer && call.last_error().empty()) throw Failure("no agent of this cluster answers");
   if (!answer) throw Failure("no agent of this cluster answers: " + call.last_error());
   if (!answer->refusal.empty()) throw BadInput(answer->refusal);

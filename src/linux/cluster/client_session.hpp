@@ -54,6 +54,7 @@ class ClientSession {
   std::optional<EventLoop> own_loop_;
   EventLoop& loop_;
   bool may_write_;
+  std::string dir_;
   TcpNetwork network_;
   SignedStore store_;
   ClusterView view_;

@@ -13,9 +13,10 @@ struct ClusterAccess {
   EtcdAccess etcd;
   ClusterKey key;
   RunChoice run;
+  std::string dir;  // If that is how it was named.
 
   // Agents serve those who only read from a thread of their own, away from the loop that saves the output.
-  ClusterAccess read_only() const { return {etcd, key.read_only(), run}; }
+  ClusterAccess read_only() const { return {etcd, key.read_only(), run, dir}; }
 };
 
 struct ClusterLocation {
@@ -29,9 +30,5 @@ struct ClusterLocation {
   // Throws BadInput.
   ClusterAccess resolve() const;
 };
-
-// How a run in a folder stood when `run` ended, so that `status` can still answer. Loading throws Failure.
-void save_last_status(const std::string& dir, const Status& status);
-Status load_last_status(const ClusterLocation& cluster);
 
 }  // namespace tidelock

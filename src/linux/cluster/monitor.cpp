@@ -2,15 +2,15 @@
 
 #include <spdlog/spdlog.h>
 
-#include "cluster/request.hpp"
-#include "core/wire.hpp"
 #include "watch/page.hpp"
 
 namespace tidelock {
 namespace {
 
 constexpr Duration kFreshFor = 200ms;
-constexpr Duration kPatience = 1500ms;
+constexpr Duration kAgentPatience = 1500ms;
+constexpr Duration kEndedFreshFor = 30s;
+constexpr std::size_t kMostEnded = 16;  // Those who ask need no key, and must not crowd out those who read.
 
 // Of "http://host:port", "host:port" or "host".
 std::string host_of(const std::string& text) {
@@ -21,6 +21,17 @@ std::string host_of(const std::string& text) {
 }
 
 }  // namespace
+
+Monitor::Glance Monitor::glance_at(const ClusterMap& map, MachineFigures figures) {
+  Glance glance{std::move(figures), map.coordinator.address};
+  glance.figures.needs_recovery = map.phase != Phase::normal;
+  for (const Machine& machine : map.machines) glance.machines.push_back(machine.address);
+  for (const auto& [run, plan] : map.runs) {
+    glance.open.insert(run);
+    if (map.is_in_force(plan) && !plan.ended() && run != map.latest) glance.others_under_way.push_back(run);
+  }
+  return glance;
+}
 
 Monitor::Monitor(Loop& agent_loop, const ClusterKey& key, Fd listening, bool loopback_only,
                  std::function<Glance()> glance)
@@ -44,16 +55,30 @@ void Monitor::handle(const HttpRequest& request, HttpServer::Reply reply) {
   if (request.path == "/metrics") {
     return when_fresh([this, reply] { reply({.type = "text/plain; version=0.0.4", .body = metrics_}); });
   }
-  if (request.path == "/status.json") {
-    return when_fresh([this, reply, origin = request.origin] {
-      reply({json_.empty() ? 503 : 200, "application/json", json_,
-             is_sibling(origin) ? "Access-Control-Allow-Origin: " + origin + "\r\n" : ""});
-    });
+  if (request.path == "/status.json" || request.path == "/runs.json") {
+    return when_fresh([this, request, reply] { reply_with_json(request, reply); });
   }
   const std::span<const PageFile> files = page_files();
   const auto file = std::ranges::find(files, request.path == "/" ? "/index.html" : request.path, &PageFile::path);
-  if (file == files.end()) return reply({.code = 404, .body = Buffer("try /, /status.json or /metrics\n")});
+  if (file == files.end()) return reply({.code = 404, .body = Buffer("try /, /runs.json, /status.json or /metrics\n")});
   reply({.type = std::string(file->type), .body = Buffer(std::string(file->text))});
+}
+
+void Monitor::reply_with_json(const HttpRequest& request, const HttpServer::Reply& reply) {
+  const std::string headers =
+      is_sibling(request.origin) ? "Access-Control-Allow-Origin: " + request.origin + "\r\n" : "";
+  const ReplyJson give = [=](const Buffer& json) {
+    reply({json.empty() ? 503 : 200, "application/json", json, headers});
+  };
+  if (request.path == "/runs.json") return give(runs_json_);
+  constexpr std::string_view kChoice = "run=";
+  const bool chooses = request.query.starts_with(kChoice) && !glance_.figures.needs_recovery;
+  const std::string name = chooses ? request.query.substr(kChoice.size()) : "";
+  if (statuses_.contains(name)) return give(statuses_.at(name));
+  if (!statuses_.contains("")) return give({});
+  const auto run = std::ranges::find(runs_, name, &RunSummary::name);
+  if (run == runs_.end()) return reply({.code = 404, .body = Buffer("there is no such run\n"), .headers = headers});
+  run->state < RunState::done ? give({}) : look_up_ended(run->run, give);
 }
 
 // A page whose agent has died turns to the others. No other site's page may read from here.
@@ -66,7 +91,7 @@ void Monitor::when_fresh(Task task) {
   if (loop_.now() < stale_at_) return task();
   waiting_.push_back(std::move(task));
   if (waiting_.size() > 1) return;
-  loop_.after(kPatience, refresh_.guard([this] { finish_refresh(nullptr); }));
+  loop_.after(kAgentPatience, refresh_.guard([this] { finish_refresh(); }));
   const auto go_on = refresh_.guard([this](const Glance& glance) {
     glance_ = glance;
     ask_coordinator();
@@ -75,23 +100,56 @@ void Monitor::when_fresh(Task task) {
 }
 
 void Monitor::ask_coordinator() {
-  if (glance_.coordinator.empty()) return finish_refresh(nullptr);
-  connection_ = network_.dial(glance_.coordinator, Lane::control);
-  connection_->on_close = [this](const std::string&) { finish_refresh(nullptr); };
-  connection_->on_message = [this](const Message& message) {
-    const auto answer = expect<Answer>(message);
-    finish_refresh(&answer.status);
-  };
-  send(*connection_, Request{});
+  refresh_.renew();
+  std::vector<Request> requests{{glance_.figures.needs_recovery ? Verb::status : Verb::list}};
+  for (const RunId run : glance_.others_under_way) requests.push_back({.run = run});
+  answers_.resize(unanswered_ = requests.size());
+  for (std::size_t i = 0; i < requests.size(); ++i) {
+    calls_.emplace_back(loop_, network_, glance_.coordinator, requests[i], [this, i](std::optional<Status> status) {
+      answers_[i] = std::move(status);
+      if (--unanswered_ == 0) finish_refresh();
+    });
+  }
 }
 
-void Monitor::finish_refresh(const Status* status) {
+void Monitor::finish_refresh() {
   refresh_.renew();
-  connection_.reset();
-  metrics_ = Buffer(to_metrics(glance_.figures, status));
-  json_ = Buffer(status == nullptr ? "" : to_json(*status));
+  calls_.clear();
+  if (!answers_.empty() && !answers_[0]) answers_.clear();
+  std::vector<Status> statuses;
+  for (std::optional<Status>& answer : std::exchange(answers_, {})) {
+    // Another may have become the last since the glance.
+    if (answer && (statuses.empty() || answer->run != statuses[0].run)) statuses.push_back(std::move(*answer));
+  }
+  metrics_ = Buffer(to_metrics(glance_.figures, statuses));
+  const bool listed = !statuses.empty() && statuses[0].phase == Phase::normal;
+  runs_ = listed ? statuses[0].runs : std::vector<RunSummary>{};
+  runs_json_ = Buffer(listed ? to_json(runs_) : "");
+  statuses_.clear();
+  for (Status& status : statuses) {
+    std::erase_if(status.runs, [&](const RunSummary& run) { return !glance_.open.contains(run.run); });
+    statuses_.try_emplace("", statuses_[status.name] = Buffer(to_json(status)));
+    if (const auto old = ended_.find(status.run); old != ended_.end() && !old->second.call) ended_.erase(old);
+  }
   stale_at_ = loop_.now() + kFreshFor;
   for (const Task& task : std::exchange(waiting_, {})) task();
+}
+
+void Monitor::look_up_ended(RunId run, const ReplyJson& reply) {
+  std::erase_if(ended_, [&](const auto& each) { return !each.second.call && each.second.stale_at < loop_.now(); });
+  if (!ended_.contains(run) && ended_.size() >= kMostEnded) return reply({});
+  const auto [entry, is_new] = ended_.try_emplace(run);
+  EndedRun& ended = entry->second;
+  if (!is_new && !ended.call) return reply(ended.json);
+  ended.waiting.push_back(reply);
+  if (!is_new) return;
+  ended.call.emplace(loop_, network_, glance_.coordinator, Request{.run = run},
+                     [this, &ended](const std::optional<Status>& status) {
+                       ended.call.reset();
+                       ended.json = Buffer(status ? to_json(*status) : "");
+                       ended.stale_at = loop_.now() + (status ? kEndedFreshFor : kFreshFor);
+                       for (const ReplyJson& each : std::exchange(ended.waiting, {})) each(ended.json);
+                     });
 }
 
 }  // namespace tidelock

@@ -1,10 +1,16 @@
-// An agent's web page and metrics: `/`, `/status.json` and `/metrics`.
+// An agent's web page and metrics: `/`, `/runs.json`, `/status.json`, `/status.json?run=NAME` and `/metrics`.
 //
-// It has its own thread, and does nothing until it is asked. Then it gets the status from the coordinator, as a client
-// would, and all who ask within a short while share that answer. So watchers cost the agent and the coordinator a fixed
-// amount, however many they are.
+// It has its own thread, and does nothing until it is asked. Then it gets the status of each run that is under way from
+// the coordinator, as a client would, and all who ask within a short while share those answers. So watchers cost the
+// agent and the coordinator a fixed amount, however many they are.
+//
+// A question about a run that has ended opens it. So one is put only for somebody who names that run, and seldom.
 #pragma once
 
+#include <list>
+#include <set>
+
+#include "linux/cluster/status_call.hpp"
 #include "linux/network/http_server.hpp"
 #include "linux/network/tcp_network.hpp"
 #include "watch/metrics.hpp"
@@ -18,17 +24,30 @@ class Monitor {
     MachineFigures figures;
     Address coordinator;
     std::vector<Address> machines;
+    std::set<RunId> open;
+    std::vector<RunId> others_under_way;  // Besides the one that was submitted last.
   };
+  static Glance glance_at(const ClusterMap& map, MachineFigures figures);
 
   // `glance` runs on `agent_loop`, which must not run once this is gone.
   Monitor(Loop& agent_loop, const ClusterKey& key, Fd listening, bool loopback_only, std::function<Glance()> glance);
   ~Monitor() { loop_.stop(); }
 
  private:
+  using ReplyJson = std::function<void(const Buffer&)>;  // Empty if the coordinator did not answer.
+  struct EndedRun {
+    std::optional<StatusCall> call;
+    std::vector<ReplyJson> waiting;
+    Buffer json;
+    Time stale_at{};
+  };
+
   void handle(const HttpRequest& request, HttpServer::Reply reply);
+  void reply_with_json(const HttpRequest& request, const HttpServer::Reply& reply);
   void when_fresh(Task task);
   void ask_coordinator();
-  void finish_refresh(const Status* status);
+  void finish_refresh();
+  void look_up_ended(RunId run, const ReplyJson& reply);
   bool is_sibling(const std::string& origin) const;
 
   Loop& agent_loop_;
@@ -38,13 +57,22 @@ class Monitor {
   TcpNetwork network_;
   HttpServer server_;
 
-  Glance glance_;
-  ConnectionPtr connection_;
-  std::vector<Task> waiting_;  // For the refresh that is under way.
+  // The refresh that is under way.
+  std::vector<Task> waiting_;
+  std::list<StatusCall> calls_;
+  std::vector<std::optional<Status>> answers_;  // That of the run submitted last comes first.
+  std::size_t unanswered_ = 0;
   Lifetime refresh_;
+
+  // What the last one found.
+  Glance glance_;
   Time stale_at_{};
   Buffer metrics_;
-  Buffer json_;  // Empty if the coordinator did not answer.
+  std::vector<RunSummary> runs_;
+  Buffer runs_json_;
+  std::map<std::string, Buffer> statuses_;  // As JSON, by the run's name. The one submitted last also has no name.
+
+  std::map<RunId, EndedRun> ended_;
   std::jthread thread_;
 };
 

@@ -85,7 +85,9 @@ void HttpServer::read(ClientId id) {
   const auto& request = parser.get();
   if (request.method() != http::verb::get) return reply(id, {.code = 405, .headers = "Allow: GET\r\n"});
   const auto target = request.target();
-  handler_({std::string(target.substr(0, target.find('?'))), std::string(request[http::field::host]),
+  const std::size_t mark = std::min(target.find('?'), target.size());
+  const std::string query(target.substr(std::min(mark + 1, target.size())));
+  handler_({std::string(target.substr(0, mark)), query, std::string(request[http::field::host]),
             std::string(request[http::field::origin])},
            client.life.guard([this, id](const HttpResponse& response) { reply(id, response); }));
 }

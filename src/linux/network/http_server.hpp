@@ -10,8 +10,9 @@
 namespace tidelock {
 
 struct HttpRequest {
-  std::string path;  // Without the query.
-  std::string host;  // Two headers, which may be empty.
+  std::string path;
+  std::string query;  // What follows the question mark, undecoded.
+  std::string host;   // Two headers, which may be empty.
   std::string origin;
 
   // A server on the loopback should refuse any other request. Otherwise any site could point its own name at

@@ -1,0 +1,13 @@
+// The status of a run in a folder whose cluster is not running.
+#pragma once
+
+#include "linux/cluster/cluster_location.hpp"
+
+namespace tidelock {
+
+// By whoever watched the run until its cluster ended.
+void save_last_status(const std::string& dir, const Status& status);
+// If nobody saw the run end, it has only what the machines' folders show. Throws Failure or BadInput.
+Status load_last_status(const ClusterLocation& cluster);
+
+}  // namespace tidelock
