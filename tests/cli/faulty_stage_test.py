@@ -3,10 +3,11 @@
 import os
 import shutil
 import signal
+import time
 import unittest
 from pathlib import Path
 
-from support import CHAIN, Case, attempt, build_plugin, named, tidelock
+from support import CHAIN, Case, attempt, build_plugin, eventually, named, tidelock
 
 # Only `last` has an output, so that what `suspect` writes is seen by another machine's node first.
 GRAPH = """
@@ -90,6 +91,15 @@ class FaultyStages(Case):
             self.assertRegex(done.stderr, f"node suspect crashed 3 times in round 700: .*{message}")
             output = tidelock("read", "--dir", folder, "out")
             self.assertTrue(tidelock("reference", self.faulty("none"), "--output", "out", "--rounds", 732).startswith(output))
+
+    def test_a_stage_that_is_always_killed_in_one_round_backs_off_and_status_says_so(self):
+        run = self.start(self.faulty("killed", at=700))
+        eventually(lambda: (status := run.status()) and status["rewinds"])
+        began = time.monotonic()
+        time.sleep(10)
+        status = eventually(lambda: (status := run.status()) and status["problems"] and status, patience_s=10)
+        self.assertRegex("\n".join(status["problems"]), r"node suspect has died \d+ times.*backing off")
+        self.assertLess(status["rewinds"], 10 + time.monotonic() - began)
 
 
 if __name__ == "__main__":

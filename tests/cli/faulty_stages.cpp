@@ -23,6 +23,7 @@ struct Sum : tidelock::Stage {
     if (fault == "throw") throw std::runtime_error("the dish is on fire");
     if (fault == "throw a number") throw 42;
     if (fault == "segfault") std::raise(SIGSEGV);
+    if (fault == "killed") std::raise(SIGKILL);
   }
 
   std::string fault;
