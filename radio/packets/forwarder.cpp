@@ -24,6 +24,7 @@ Forwarder::Forwarder(ClusterView& view, LogId log, Backlog& backlog)
       backlog_(backlog),
       acked_(backlog.ready()),
       finder_(view, log),
+      reader_(view.access(), log),
       ticker_(view.loop(), kSendPeriod, [this] { send(); }) {
   open();
 }
@@ -50,8 +51,9 @@ void Forwarder::note_acked(Round end) {
 
 void Forwarder::send() {
   if (refused_) return;
-  for (int batch = 0; batch < kMostBatches && client_->end() < backlog_.ready() && client_->room() > 0; ++batch) {
-    client_->push(backlog_.frames(client_->end(), std::min(client_->room(), backlog_.ready() - client_->end())));
+  const Round end = std::min(backlog_.ready(), next_outage().value_or(Rounds{kForever}).first);
+  for (int batch = 0; batch < kMostBatches && client_->end() < end && client_->room() > 0; ++batch) {
+    client_->push(backlog_.frames(client_->end(), std::min(client_->room(), end - client_->end())));
   }
   if (client_->end() < backlog_.ready() && view_.loop().now() - found_at_ > kCatchUpPeriod) catch_up();
 }
@@ -61,10 +63,26 @@ void Forwarder::catch_up() {
   if (std::exchange(finding_, true)) return;
   finder_.find([this](Round end) {
     finding_ = false;
-    found_at_ = view_.loop().now();
-    if (!refused_ && end <= client_->end()) return;
-    note_acked(end);
-    open();
+    // A slow answer means that the log had no head, and the others may not have found the new one yet.
+    const bool prompt = view_.loop().now() - std::exchange(found_at_, view_.loop().now()) < 2 * kCatchUpPeriod;
+    const bool still = std::exchange(found_, end) == end && prompt;
+    if (refused_ || end > client_->end()) {
+      note_acked(end);
+      open();
+    }
+    if (const auto outage = next_outage(); outage && outage->first <= end) consider_flagging(*outage, end, still);
+  });
+}
+
+// A writer that is logging flags is not waited for, or it would run on past the outage and flag true samples.
+void Forwarder::consider_flagging(Rounds outage, Round log_end, bool log_is_still) {
+  if (log_is_still) conceded_ = outage.end;
+  if (log_is_still || log_end == outage.first || reader_.busy()) return;
+  reader_.note_committed(log_end);
+  reader_.read({log_end - 1, log_end}, [this, outage, log_end](const Frames& last) {
+    const auto flagged = [](std::byte value) { return value == kFlagByte; };
+    if (last.end() == log_end && std::ranges::all_of(last.at(log_end - 1), flagged))
+      conceded_ = std::max(conceded_, outage.end);
   });
 }
 

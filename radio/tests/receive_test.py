@@ -207,12 +207,35 @@ class Receive(Case):
         self.finish(receiver)
         self.assert_logged(300, flagged=range(100, 200))
 
+    def test_it_ends_with_the_run_even_if_the_cluster_has_gone_before_it_hears(self):
+        receiver = self.receive()
+        receiver.send_signal(signal.SIGSTOP)
+        tidelock("stop", "--dir", self.cluster.dir)
+        self.cluster.process.wait(PATIENCE_S)
+        receiver.send_signal(signal.SIGCONT)
+        self.finish(receiver)
+
     def test_a_capture_is_logged_and_logging_it_again_is_harmless(self):
         file = self.file("dish.pcap", pcap((1, packet(number)) for number in range(700)))
         for _ in range(2):
             said = tidelock("receive", "--dir", self.cluster.dir, "dish", "--pcap", file, *VDIF, "--hold", 0.01)
             self.assertTrue(said.endswith(b"acked 700\n"), said)
         self.assert_logged(700)
+
+
+class Correlator(Case):
+    def test_the_graph_gives_both_ends_the_start_the_rate_and_the_kind_of_sample(self):
+        graph = self.file("graph.toml", tidelock("correlator", "--inputs", 2, "--channels", 16, "--bandwidth", 256_000))
+        cluster = Run(graph, self.scratch / "cluster")
+        self.addCleanup(cluster.close)
+        cluster.wait_until(lambda status: True)
+        receiver = self.listen("receive", "--dir", cluster.dir, "ant1", "--until", 1100)
+        for first in range(0, 1100, 100):
+            frames = tidelock("sky", graph, "ant1", "--from", first, "--until", first + 100)
+            tidelock("digitise", graph, "--from", first, "--to", "%s:%d" % receiver.address, input=frames)
+            self.send(b"", receiver)
+        self.finish(receiver)
+        self.assertTrue(tidelock("read", "--dir", cluster.dir, "--feed", "ant1") == tidelock("sky", graph, "ant1", "--until", 1100))
 
 
 if __name__ == "__main__":
