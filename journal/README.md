@@ -49,6 +49,7 @@ present ones. Begin with the first four.
 - [The correlator's arithmetic](correlator-same-bits.md)
 - [What checking the correlator against theory found](correlator-against-theory.md)
 - [Dead antennas and corrections go through the log](operators-orders.md)
+- [The corner turn is the network](the-corner-turn.md)
 - [The delay model: a table of the Earth, not of the antennas](the-delay-model.md)
 - [Saturation: leave it out, count it, and flag on the count](saturation.md)
 - [The sign of Stokes V](the-sign-of-stokes-v.md)

@@ -118,6 +118,8 @@ int print_graph(const Options& options) {
   write_fully(STDOUT_FILENO, std::as_bytes(std::span(text)));
   fmt::print(stderr, "{} nodes, {} links, {:g} rounds/s; K integrations take {} + {} K rounds\n", graph.nodes.size(),
              graph.links.size(), graph.rate, correlator.first_slice(0), correlator.integration_rounds);
+  if (correlator.outputs.size() > 1)
+    fmt::print(stderr, "each sub-band has an output: {}\n", fmt::join(correlator.outputs, ", "));
   return 0;
 }
 
@@ -180,6 +182,8 @@ void define_graph(CLI::App& app, Options& options) {
       ->check(CLI::Range(1, 100'000));
   app.add_option("--engines", design.engines,
                  "How many nodes cross-multiply; by default, enough for real time and the machines");
+  app.add_option("--outputs", design.outputs,
+                 "How many sub-bands to save apart; by default 1, unless that would be a funnel");
   app.add_option("--spare-delay", design.spare_delay, "The most that corrections may delay by, in samples")
       ->capture_default_str();
   app.add_option("--delay", design.delay, "Of every link; by default, half its bound");

@@ -22,6 +22,7 @@ using nlohmann::json;
 
 struct Options {
   ClusterOptions cluster;
+  std::string output;
   std::string http = "127.0.0.1:0";
 };
 
@@ -52,7 +53,7 @@ class ArrayPage {
     if (last_ == nullptr) return {.code = 503, .body = Buffer("there is no whole integration yet\n")};
     std::vector<radio::Reception> by_input(correlator_.inputs.size());
     json spectrum, own_spectrum, inputs;
-    for (std::size_t channel = 0; channel < correlator_.channels; ++channel) {
+    for (std::size_t channel = 0; channel < correlator_.output_channels; ++channel) {
       radio::Reception all;
       for (std::size_t input = 0; input < by_input.size(); ++input) {
         const radio::Reception one = last_->reception(channel, input);
@@ -94,7 +95,7 @@ int serve(const Options& options) {
   const HostPort address = {HostPort::parse(options.http)->host, local_port(socket)};
   ClientSession session(options.cluster.resolve().read_only());
   session.await_observation();
-  const auto correlator = radio::Correlator::in(session.graph());
+  const auto correlator = radio::Correlator::in(session.graph(), options.output);
   ArrayPage page(correlator);
   const HttpServer server(
       session.loop(), std::move(socket), [&](const HttpRequest& request, const HttpServer::Reply& reply) {
@@ -122,6 +123,7 @@ int serve(const Options& options) {
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->cluster.add_to(app);
+  app.add_option("--output", options->output, "Which sub-band, if there are several (default: the first)");
   app.add_option("--http", options->http, "Where to serve it (default: a free loopback port)")->type_name("HOST:PORT");
   return [options] { return serve(*options); };
 }

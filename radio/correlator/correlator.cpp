@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <functional>
+#include <utility>
 
 #include "radio/correlator/layout.hpp"
 #include "radio/stages/cells.hpp"
@@ -39,13 +41,12 @@ void read_inputs(const Graph& graph, Correlator& correlator) {
   }
 }
 
-auto find_visibilities(const Graph& graph) {
-  return std::ranges::find_if(graph.outputs,
-                              [&](const LogSpec& log) { return graph.nodes[log.node].stage == "label"; });
-}
+bool holds_visibilities(const Graph& graph, const LogSpec& output) { return graph.nodes[output.node].stage == "label"; }
 
+// Takes the sub-band after the one that `correlator` has.
 void read_engines(const Graph& graph, std::span<const LinkId> links, Correlator& correlator) {
-  std::size_t channels = 0;
+  correlator.first_channel += std::exchange(correlator.output_channels, 0);
+  correlator.engines.clear();
   for (const LinkId id : links) {
     const LinkSpec& link = graph.links[id];
     const Setup setup = setup_of(graph, link.from);
@@ -56,13 +57,11 @@ void read_engines(const Graph& graph, std::span<const LinkId> links, Correlator&
            fmt::format("make '{}' an engine with all the inputs, and the label's integration",
                        graph.nodes[link.from].name));
     correlator.engines.push_back({static_cast<std::size_t>(setup.get("channels")), link.frame_bytes});
-    channels += correlator.engines.back().channels;
+    correlator.output_channels += correlator.engines.back().channels;
   }
-  insist(channels == correlator.channels, fmt::format("give the engines all {} channels", correlator.channels));
 }
 
-void read_label(const Graph& graph, Correlator& correlator) {
-  const LogSpec& output = *find_visibilities(graph);
+void read_label(const Graph& graph, const LogSpec& output, Correlator& correlator) {
   const Setup setup = setup_of(graph, output.node);
   correlator.output = output.name;
   correlator.frame_bytes = output.frame_bytes;
@@ -82,16 +81,34 @@ void read_label(const Graph& graph, Correlator& correlator) {
 }  // namespace
 
 bool Correlator::is_in(const Graph& graph) {
-  return std::ranges::any_of(graph.nodes, is_filter_bank) && find_visibilities(graph) != graph.outputs.end();
+  return std::ranges::any_of(graph.nodes, is_filter_bank) &&
+         std::ranges::any_of(graph.outputs, std::bind_front(holds_visibilities, std::cref(graph)));
 }
 
-Correlator Correlator::in(const Graph& graph) {
+Correlator Correlator::in(const Graph& graph, const std::string& output) {
   if (!is_in(graph))
     throw BadInput(fmt::format("graph '{}' is no correlator; `tidelock correlator` writes one", graph.name));
   Correlator correlator;
   read_inputs(graph, correlator);
-  read_label(graph, correlator);
-  return correlator;
+  std::optional<Correlator> chosen;
+  for (const LogSpec& log : graph.outputs) {
+    if (!holds_visibilities(graph, log)) continue;
+    read_label(graph, log, correlator);
+    correlator.outputs.push_back(log.name);
+    if (!chosen && (output.empty() || output == log.name)) chosen = correlator;
+  }
+  insist(correlator.first_channel + correlator.output_channels == correlator.channels,
+         fmt::format("give the engines all {} channels", correlator.channels));
+  if (!chosen) throw BadInput(fmt::format("the visibilities are in {}", fmt::join(correlator.outputs, ", ")));
+  chosen->outputs = correlator.outputs;
+  return *chosen;
+}
+
+Correlator Correlator::that_made(const Label& label, const Graph& graph) {
+  const auto output = std::ranges::find_if(graph.outputs, [&](const LogSpec& log) {
+    return holds_visibilities(graph, log) && setup_of(graph, log.node).get("design") == label.design;
+  });
+  return in(graph, output == graph.outputs.end() ? "" : output->name);
 }
 
 std::size_t Correlator::input_named(const std::string& name) const {
@@ -112,7 +129,7 @@ std::string Correlator::antenna_name(std::size_t antenna) const {
 }
 
 double Correlator::channel_hz(std::size_t channel) const {
-  return observation.frequency_hz + static_cast<double>(channel) * channel_width_hz() -
+  return observation.frequency_hz + static_cast<double>(first_channel + channel) * channel_width_hz() -
          (real ? 0 : observation.bandwidth_hz / 2);
 }
 

@@ -21,8 +21,9 @@ struct Engine {
 };
 
 struct Correlator {
-  // Throws BadInput if the graph has none.
-  static Correlator in(const Graph& graph);
+  // Seen from one of its outputs, by default the first. Throws BadInput if the graph has none.
+  static Correlator in(const Graph& graph, const std::string& output = "");
+  static Correlator that_made(const Label& label, const Graph& graph);  // Or else as in().
   static bool is_in(const Graph& graph);
 
   std::size_t input_named(const std::string& name) const;  // Throws BadInput.
@@ -32,7 +33,7 @@ struct Correlator {
   ScanClock clock() const { return {observation, round_seconds(), integration_rounds}; }
   double round_seconds() const { return static_cast<double>(channels * kSpectraPerRound) / observation.bandwidth_hz; }
   double channel_width_hz() const { return observation.bandwidth_hz / static_cast<double>(channels); }
-  double channel_hz(std::size_t channel) const;
+  double channel_hz(std::size_t channel) const;  // Counted from the output's first.
   // When the middle of an integration was sampled, in seconds from the start.
   double middle_seconds(std::uint64_t integration) const;
   // The output's round that holds the first slice of an integration. All earlier integrations are complete by then.
@@ -51,7 +52,10 @@ struct Correlator {
   double lead_s = 0;
   double flag_silent_s = 0;
 
+  std::vector<std::string> outputs;  // In order of frequency. The rest is of one of them.
   std::string output;
+  std::size_t first_channel = 0;
+  std::size_t output_channels = 0;
   std::uint32_t design = 0;  // As its labels have it.
   std::size_t frame_bytes = 0;
   Round integration_rounds = 0;

@@ -32,8 +32,10 @@ struct Design {
   std::size_t channels = 128;
   std::size_t taps = 4;
   Round integration = 20000;
-  std::size_t machines = 0;        // To spread the work over; 0 if that is not known.
-  std::size_t engines = 0;         // 0 for as many as real time and the machines need.
+  std::size_t machines = 0;  // To spread the work over; 0 if that is not known.
+  std::size_t engines = 0;   // 0 for as many as real time and the machines need.
+  std::size_t outputs =
+      0;  // Among which the visibilities are divided by frequency; 0 for as many as the machines need.
   std::size_t spare_delay = 1024;  // Samples that corrections may add to the geometric delays.
   std::vector<Correction> gains;   // By channel.
 

@@ -23,9 +23,7 @@ bool can_slice(const Design& design, std::size_t slices) {
          design.spectrum_stages.empty() && design.array_stages.empty();
 }
 
-}  // namespace
-
-Division divide(const Design& design) {
+Division divide_among_engines(const Design& design) {
   const std::size_t channels = design.channels;
   if (design.engines > channels) {
     const std::size_t slices = design.engines / channels;
@@ -45,6 +43,23 @@ Division divide(const Design& design) {
   const std::size_t least = std::max(needed, 2 * design.machines / 5);
   while (channels * division.time_slices < least && can_slice(design, 2 * division.time_slices))
     division.time_slices *= 2;
+  return division;
+}
+
+// No output is more than a machine's share of the antennas' bytes.
+std::size_t outputs_needed(const Design& design) {
+  if (design.machines == 0) return 1;
+  const std::size_t inputs = design.layout.size() * design.polarisations;
+  const std::size_t share = divide_up(inputs * design.channels * sizeof(Cell), design.machines);
+  return divide_up(slice_bytes(design.channels, inputs, design.integration), share);
+}
+
+}  // namespace
+
+Division divide(const Design& design) {
+  Division division = divide_among_engines(design);
+  insist(design.outputs <= division.bands, fmt::format("give at most {} outputs, or more engines", division.bands));
+  division.outputs = design.outputs != 0 ? design.outputs : std::min(outputs_needed(design), division.bands);
   return division;
 }
 

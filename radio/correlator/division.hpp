@@ -10,7 +10,9 @@ struct Division {
   std::size_t channels = 0;
   std::size_t bands = 1;        // Ranges of channels, which differ in width by one at most.
   std::size_t time_slices = 1;  // Each band has an engine for each.
+  std::size_t outputs = 1;  // Each saves some bands in a row, so that no one machine has to pass all the results on.
 
+  std::size_t first_band(std::size_t output) const { return output * bands / outputs; }
   std::size_t first_channel(std::size_t band) const { return band * channels / bands; }
   std::size_t width(std::size_t band) const { return first_channel(band + 1) - first_channel(band); }
 };

@@ -20,23 +20,15 @@ struct Span {
   bool operator==(const Span&) const = default;
 };
 
-// On one host a short link keeps its frames in the cache. Between machines it must cover a round trip and a hiccup.
-Span usual_span(const Design& design) {
-  const Round bound = design.bound != 0      ? design.bound
-                      : design.delay != 0    ? 2 * design.delay
-                      : design.machines == 0 ? 64
-                                             : 256;
-  return {design.delay != 0 ? design.delay : bound / 2, bound};
-}
-
-// The corner turn's links are thin, so they are long enough for a message to be worth sending.
-Span corner_span(const Design& design, std::size_t frame_bytes) {
+// On one host a short link keeps its frames in the cache. Between machines it must cover a round trip and a hiccup, and
+// the corner turn's thin links must hold enough to be worth a message. A node takes as many rounds at a time as its
+// shortest link allows, so all are alike.
+Span span_for(const Design& design, std::size_t thinnest_bytes) {
   constexpr std::size_t kLinkBytes = 128 * kKiB;
-  constexpr Round kLongest = 1024;
-  const Span usual = usual_span(design);
-  if (design.machines == 0 || design.bound != 0 || design.delay != 0) return usual;
-  const Round bound = std::clamp<Round>(std::bit_ceil(kLinkBytes / frame_bytes), usual.bound, kLongest);
-  return {bound / 2, bound};
+  const Round fitting =
+      design.machines == 0 ? 64 : std::clamp<Round>(std::bit_ceil(kLinkBytes / thinnest_bytes), 256, 1024);
+  const Round bound = design.bound != 0 ? design.bound : design.delay != 0 ? 2 * design.delay : fitting;
+  return {design.delay != 0 ? design.delay : bound / 2, bound};
 }
 
 struct Node {
@@ -59,15 +51,24 @@ class Writer {
       : design_(design),
         names_(design.input_names()),
         division_(divide(design)),
-        usual_(usual_span(design)),
-        corner_(corner_span(design, share_bytes(0))) {}
+        hop_(span_for(design, share_bytes(0))) {}
 
   std::string write() {
     if (design_.control) node("control", "input", "attended = true");
     for (std::size_t input = 0; input < inputs(); ++input) spectra_.push_back(add_input(input));
     Span path;
-    for (std::size_t band = 0; band < division_.bands; ++band) path = add_band(band);
-    add_outputs(path + usual_);
+    for (std::size_t output = 0; output < division_.outputs; ++output) {
+      for (std::size_t band = division_.first_band(output); band < division_.first_band(output + 1); ++band) {
+        const Node results = add_band(band);
+        link(results.name, numbered("label", output), result_bytes(band));
+        path = results.path + hop_;
+      }
+    }
+    for (std::size_t output = 0; output < division_.outputs; ++output) add_label(output, path);
+    for (const UserStage& stage : design_.array_stages) {
+      node("gather_" + stage.type.name, "gather", "");
+      output(stage.type.name, "gather_" + stage.type.name, design_.channels * stage.channel_bytes);
+    }
     return head() + nodes_ + links_ + outputs_;
   }
 
@@ -97,7 +98,7 @@ class Writer {
     std::string text = fmt::format("name = \"correlator\"\nrate = {}\n",
                                    shared.bandwidth_hz / static_cast<double>(design_.channels * kSpectraPerRound));
     if (!design_.plugins.empty()) text += fmt::format("plugins = ['{}']\n", fmt::join(design_.plugins, "', '"));
-    text += fmt::format("\n[defaults]\ndelay = {}\nbound = {}\n", usual_.delay, usual_.bound);
+    text += fmt::format("\n[defaults]\ndelay = {}\nbound = {}\n", hop_.delay, hop_.bound);
     text += fmt::format(
         "\n[defaults.params]\nsite = [{}, {}, {}]\nstart = {}\nfrequency = {}\nbandwidth = {}\nintegration = {}\n"
         "dut1 = {}\npolar_motion = [{}]\nschedule = '''\n{}'''\nephemeris = {}\n",
@@ -121,19 +122,19 @@ class Writer {
       node(name, "input", "");
     }
     const Node voltages = add_user_stages({name}, design_.voltage_stages, "voltages", input);
-    Node filter = {"filter_" + name, voltages.path + usual_};
+    Node filter = {"filter_" + name, voltages.path + hop_};
     node(filter.name, "filter_bank",
          fmt::format("{}, real = {}, taps = {}, max_delay = {}, lag = {}{}{}", place, design_.real, design_.taps,
                      max_delay(), filter.path.delay, time_slices(), bandpass_of(input)));
-    link(voltages.name, filter.name, frame_bytes(), usual_);
+    link(voltages.name, filter.name, frame_bytes());
     link_control(filter);
     if (design_.spectrum_stages.empty()) return filter;
 
     // A user's stage writes whole spectra, so another node deals them out.
     const Node last = add_user_stages(filter, design_.spectrum_stages, "spectra", input);
-    Node dealer = {"deal_" + name, last.path + usual_};
+    Node dealer = {"deal_" + name, last.path + hop_};
     node(dealer.name, "corner_turn", fmt::format("channels = {}", design_.channels));
-    link(last.name, dealer.name, frame_bytes(), usual_);
+    link(last.name, dealer.name, frame_bytes());
     return dealer;
   }
 
@@ -149,26 +150,23 @@ class Writer {
 
   Node add_user_stages(Node last, const std::vector<UserStage>& stages, const char* what, std::size_t input) {
     for (std::size_t index = 0; index < stages.size(); ++index) {
-      const Node next = {fmt::format("{}{}_{}", what, index, names_[input]), last.path + usual_};
+      const Node next = {fmt::format("{}{}_{}", what, index, names_[input]), last.path + hop_};
       user_node(next.name, stages[index], {{"channels", design_.channels}, {"input", input}, {"lag", next.path.delay}});
-      link(last.name, next.name, frame_bytes(), usual_);
+      link(last.name, next.name, frame_bytes());
       last = next;
     }
     return last;
   }
 
-  // Returns the path to the node that has the band's results.
-  Span add_band(std::size_t band) {
-    const Node last = division_.time_slices > 1      ? add_sliced_engines(band)
-                      : design_.array_stages.empty() ? add_engine(band, band)
-                                                     : add_engine_and_array_stages(band);
-    link(last.name, "label", result_bytes(band), usual_);
-    return last.path;
+  // Returns the node that has its results.
+  Node add_band(std::size_t band) {
+    if (division_.time_slices > 1) return add_sliced_engines(band);
+    return design_.array_stages.empty() ? add_engine(band, band) : add_engine_and_array_stages(band);
   }
 
   Node add_reader(const std::string& name, std::size_t band) {
-    for (const Node& spectra : spectra_) link(spectra.name, name, share_bytes(band), corner_);
-    return {name, spectra_[0].path + corner_};
+    for (const Node& spectra : spectra_) link(spectra.name, name, share_bytes(band));
+    return {name, spectra_[0].path + hop_};
   }
 
   void engine_node(const Node& engine, std::size_t band) {
@@ -186,8 +184,8 @@ class Writer {
     Node sum = {fmt::format("combine{}", band)};
     for (std::size_t slice = 0; slice < division_.time_slices; ++slice) {
       const Node engine = add_engine(band * division_.time_slices + slice, band);
-      link(engine.name, sum.name, result_bytes(band), usual_);
-      sum.path = engine.path + usual_;
+      link(engine.name, sum.name, result_bytes(band));
+      sum.path = engine.path + hop_;
     }
     node(sum.name, "combine",
          fmt::format("channels = {}, inputs = {}, lag = {}", division_.width(band), inputs(), sum.path.delay));
@@ -199,35 +197,38 @@ class Writer {
     const std::size_t width = division_.width(band);
     const Node whole = add_reader(fmt::format("band{}", band), band);
     node(whole.name, "corner_turn", fmt::format("channels = {}", width));
-    Node engine = {fmt::format("engine{}", band), whole.path + usual_};
+    Node engine = {fmt::format("engine{}", band), whole.path + hop_};
     engine_node(engine, band);
-    link(whole.name, engine.name, inputs() * share_bytes(band), usual_);
+    link(whole.name, engine.name, inputs() * share_bytes(band));
     for (const UserStage& stage : design_.array_stages) {
       const std::string name = fmt::format("{}{}", stage.type.name, band);
       user_node(name, stage,
                 {{"channels", width}, {"first_channel", division_.first_channel(band)}, {"lag", engine.path.delay}});
-      link(whole.name, name, inputs() * share_bytes(band), usual_);
-      link(name, "gather_" + stage.type.name, width * stage.channel_bytes, usual_);
+      link(whole.name, name, inputs() * share_bytes(band));
+      link(name, "gather_" + stage.type.name, width * stage.channel_bytes);
     }
     return engine;
   }
 
-  void add_outputs(Span path) {
-    link_control({"label", path});
+  std::string numbered(const char* name, std::size_t output) const {
+    return division_.outputs == 1 ? name : fmt::format("{}{}", name, output);
+  }
+
+  void add_label(std::size_t number, Span path) {
+    const std::string name = numbered("label", number);
+    link_control({name, path});
     const std::string so_far = head() + nodes_ + links_;
     const std::string control = design_.control ? fmt::format(", control = true, lead = {}, flag_silent = {}",
                                                               design_.lead_s, design_.flag_silent_s)
                                                 : "";
-    node("label", "label",
+    node(name, "label",
          fmt::format("lag = {}, design = {}, polarisations = {}, mount = '{}'{}", path.delay,
                      checksum(std::as_bytes(std::span(so_far))), design_.polarisations, design_.mount, control));
     std::size_t frame = sizeof(Label);
-    for (std::size_t band = 0; band < division_.bands; ++band) frame += result_bytes(band);
-    output("visibilities", "label", frame);
-    for (const UserStage& stage : design_.array_stages) {
-      node("gather_" + stage.type.name, "gather", "");
-      output(stage.type.name, "gather_" + stage.type.name, design_.channels * stage.channel_bytes);
+    for (std::size_t band = division_.first_band(number); band < division_.first_band(number + 1); ++band) {
+      frame += result_bytes(band);
     }
+    output(numbered("visibilities", number), name, frame);
   }
 
   void user_node(const std::string& name, const UserStage& stage, std::map<std::string, std::size_t> offered) {
@@ -245,14 +246,15 @@ class Writer {
     if (!params.empty()) nodes_ += fmt::format("params = {{ {} }}\n", params);
   }
 
-  void link(const std::string& from, const std::string& to, std::size_t frame, Span span) {
+  void link(const std::string& from, const std::string& to, std::size_t frame) {
     links_ += fmt::format("\n[[link]]\nfrom = \"{}\"\nto = \"{}\"\nframe = {}\n", from, to, frame);
-    if (span != usual_) links_ += fmt::format("delay = {}\nbound = {}\n", span.delay, span.bound);
   }
 
   // In one hop that is as long as those of the antennas' data together.
   void link_control(const Node& to) {
-    if (design_.control) link("control", to.name, sizeof(ControlFrame), to.path);
+    if (!design_.control) return;
+    link("control", to.name, sizeof(ControlFrame));
+    if (to.path != hop_) links_ += fmt::format("delay = {}\nbound = {}\n", to.path.delay, to.path.bound);
   }
 
   void output(const std::string& name, const std::string& from, std::size_t frame) {
@@ -262,8 +264,7 @@ class Writer {
   const Design& design_;
   const std::vector<std::string> names_;
   const Division division_;
-  const Span usual_;
-  const Span corner_;
+  const Span hop_;
   std::vector<Node> spectra_;  // By input: the node whose ports go to the engines.
   std::string nodes_;
   std::string links_;

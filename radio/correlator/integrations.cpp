@@ -15,11 +15,11 @@ Reception Integration::reception(std::size_t channel, std::size_t input) const {
 }
 
 Integrations::Integrations(const Correlator& correlator)
-    : correlator_(correlator), results_(correlator.channels * channel_result_bytes(correlator.inputs.size())) {
+    : correlator_(correlator), results_(correlator.output_channels * channel_result_bytes(correlator.inputs.size())) {
   current_.inputs = correlator.inputs.size();
   current_.spectra = correlator.integration_rounds * kSpectraPerRound;
-  current_.visibilities.resize(correlator.channels * baseline_count(correlator.inputs.size()));
-  current_.saturated.resize(correlator.channels * correlator.inputs.size());
+  current_.visibilities.resize(correlator.output_channels * baseline_count(correlator.inputs.size()));
+  current_.saturated.resize(correlator.output_channels * correlator.inputs.size());
 }
 
 Label Integrations::read_label(ByteView frame) {
@@ -72,7 +72,7 @@ const Integration* Integrations::add(ByteView frame) {
 void Integrations::unpack() {
   const std::size_t inputs = correlator_.inputs.size();
   const std::size_t baselines = baseline_count(inputs);
-  for (std::size_t channel = 0; channel < correlator_.channels; ++channel) {
+  for (std::size_t channel = 0; channel < correlator_.output_channels; ++channel) {
     const std::byte* result = &results_[channel * channel_result_bytes(inputs)];
     const std::size_t sums_bytes = baselines * sizeof(Visibility);
     std::memcpy(static_cast<void*>(&current_.visibilities[channel * baselines]), result, sums_bytes);

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <cstdio>
+#include <cstring>
 
 #include "cli/command.hpp"
 #include "linux/graph/load_graph.hpp"
@@ -21,14 +22,17 @@ struct SetOptions {
 
 int write_set(const SetOptions& options) {
   const Graph graph = load_graph(options.graph).graph;
-  radio::Exporter exporter(graph, options.run.empty() ? graph.name : options.run, options.to, options.flagging);
+  // The first label says which output this is, and so how large its frames are.
+  radio::Label label;
+  std::size_t got = std::fread(static_cast<void*>(&label), 1, sizeof label, stdin);
+  radio::Exporter exporter(graph, label, options.run.empty() ? graph.name : options.run, options.to, options.flagging);
+  if (got == sizeof label && label.tag == radio::Label::kTag && options.from.value_or(label.round) != label.round) {
+    throw BadInput(fmt::format("the input begins with round {}; leave out --from", label.round));
+  }
   std::vector<std::byte> frame(exporter.correlator().frame_bytes);
-  std::size_t got = 0;
-  for (bool first = true; (got = std::fread(frame.data(), 1, frame.size(), stdin)) == frame.size(); first = false) {
+  std::memcpy(frame.data(), &label, got);
+  for (; (got += std::fread(frame.data() + got, 1, frame.size() - got, stdin)) == frame.size(); got = 0) {
     exporter.add(frame);
-    if (first && options.from && *options.from != exporter.first_round()) {
-      throw BadInput(fmt::format("the input begins with round {}; leave out --from", exporter.first_round()));
-    }
   }
   if (std::ferror(stdin) != 0) throw Failure("cannot read standard input");
   if (got != 0) {

@@ -20,8 +20,9 @@ Vector offset_of(const Correlator& correlator, std::size_t antenna) {
 std::vector<bool> find_flags(const Correlator& correlator, const Integration& integration, const Flagging& flagging) {
   const std::size_t inputs = correlator.inputs.size();
   std::vector<bool> flags;
-  for (std::size_t channel = 0; channel < correlator.channels; ++channel) {
-    const bool at_edge = std::min(channel, correlator.channels - 1 - channel) < flagging.edge_channels;
+  for (std::size_t channel = 0; channel < correlator.output_channels; ++channel) {
+    const std::size_t in_band = correlator.first_channel + channel;
+    const bool at_edge = std::min(in_band, correlator.channels - 1 - in_band) < flagging.edge_channels;
     for (std::size_t input = 0; input < inputs; ++input) {
       flags.push_back(at_edge || flagging.is_too_saturated(integration.reception(channel, input)));
     }
@@ -35,7 +36,7 @@ void add_products(const Correlator& correlator, const Integration& integration, 
   const auto spectra = static_cast<double>(integration.spectra);
   const std::size_t inputs = correlator.inputs.size();
   const std::size_t feeds = correlator.polarisations;
-  for (std::size_t channel = 0; channel < correlator.channels; ++channel) {
+  for (std::size_t channel = 0; channel < correlator.output_channels; ++channel) {
     for (std::size_t product = 0; product < feeds * feeds; ++product) {
       const std::size_t p = row.first * feeds + product / feeds;
       const std::size_t q = row.second * feeds + product % feeds;
@@ -62,7 +63,7 @@ MeasurementSet::Description describe(const Correlator& correlator) {
     description.antennas.push_back(correlator.antenna_name(antenna));
     description.positions.push_back({site[0] + offset[0], site[1] + offset[1], site[2] + offset[2]});
   }
-  for (std::size_t channel = 0; channel < correlator.channels; ++channel) {
+  for (std::size_t channel = 0; channel < correlator.output_channels; ++channel) {
     description.channels_hz.push_back(correlator.channel_hz(channel));
   }
   return description;

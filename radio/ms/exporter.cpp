@@ -4,8 +4,8 @@
 
 namespace tidelock::radio {
 
-Exporter::Exporter(const Graph& graph, std::string run, std::string path, Flagging flagging)
-    : correlator_(Correlator::in(graph)),
+Exporter::Exporter(const Graph& graph, const Label& first, std::string run, std::string path, Flagging flagging)
+    : correlator_(Correlator::that_made(first, graph)),
       run_(std::move(run)),
       path_(std::move(path)),
       graph_sha256_(sha256(std::as_bytes(std::span(graph.text)))),
@@ -37,7 +37,7 @@ void Exporter::note_origin() {
 
 void Exporter::count_losses(const Integration& integration) {
   const std::size_t inputs = losses_.size();
-  for (std::size_t channel = 0; channel < correlator_.channels; ++channel) {
+  for (std::size_t channel = 0; channel < correlator_.output_channels; ++channel) {
     for (std::size_t input = 0; input < inputs; ++input) {
       const Reception own = integration.reception(channel, input);
       losses_[input].total += own;
@@ -52,7 +52,7 @@ std::vector<std::string> Exporter::finish() {
                      correlator_.first_slice(correlator_.scans[0].from / correlator_.integration_rounds + 1)));
   const Rounds rounds = integrations_.rounds();
   std::vector<std::string> lines = {fmt::format("{}: {} integrations of {} inputs in {} channels", path_, written_,
-                                                losses_.size(), correlator_.channels),
+                                                losses_.size(), correlator_.output_channels),
                                     fmt::format("from run '{}', output '{}', rounds {} up to {}, whose SHA-256 is {}",
                                                 run_, correlator_.output, rounds.first, rounds.end, sha256_.so_far())};
   for (std::size_t input = 0; input < losses_.size(); ++input) {

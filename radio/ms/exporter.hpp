@@ -9,10 +9,9 @@ namespace tidelock::radio {
 class Exporter {
  public:
   // Throws BadInput if the graph is no correlator, or the path exists.
-  Exporter(const Graph& graph, std::string run, std::string path, Flagging flagging);
+  Exporter(const Graph& graph, const Label& first, std::string run, std::string path, Flagging flagging);
 
   const Correlator& correlator() const { return correlator_; }
-  Round first_round() const { return integrations_.rounds().first; }
   // Each integration is written out as soon as it is whole, so the set is sound even if this never finishes.
   void add(ByteView frame);
   // Returns what the user should know. Throws BadInput if there was no integration.

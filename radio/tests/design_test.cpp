@@ -72,8 +72,13 @@ TEST(Design, EnginesThatDivideChannelsUnevenlyOrDivideTimeGiveTheSameVisibilitie
 }
 
 TEST(Design, ASpectrumCrossesTheNetworkOnceAndNoMachineCarriesMuchMoreThanTheMean) {
-  for (const auto& [inputs, count, channels] :
-       {std::tuple(8U, 3U, 128U), {16, 16, 128}, {24, 16, 128}, {64, 64, 128}, {100, 37, 128}}) {
+  for (const auto& [inputs, count, channels] : {std::tuple(8U, 3U, 128U),
+                                                {16, 16, 128},
+                                                {24, 16, 128},
+                                                {64, 64, 128},
+                                                {100, 37, 128},
+                                                {64, 75, 16},
+                                                {512, 600, 128}}) {
     const Graph graph = graph_of({.layout = spiral_layout(inputs, 500), .channels = channels, .machines = count});
     std::vector<Candidate> machines;
     for (std::size_t index = 0; index < count; ++index) machines.push_back({std::to_string(index), 4, true});
@@ -81,7 +86,9 @@ TEST(Design, ASpectrumCrossesTheNetworkOnceAndNoMachineCarriesMuchMoreThanTheMea
     double on_links = 0, total = 0;
     for (const auto& [pair, bytes] : traffic.link_bytes) on_links += bytes;
     for (const MachineTraffic& machine : traffic.machines) total += machine.bytes();
-    EXPECT_LE(on_links, 1.01 * inputs * channels * sizeof(Cell)) << inputs << " on " << count;
+    double results = 0;  // From two slices of time, and then their sum.
+    for (const LogSpec& output : graph.outputs) results += output.frame_bytes;
+    EXPECT_LE(on_links, inputs * channels * sizeof(Cell) + 3 * results) << inputs << " on " << count;
     EXPECT_LE(std::ranges::max(traffic.machines, {}, &MachineTraffic::bytes).bytes(), 1.5 * total / count)
         << inputs << " on " << count;
   }

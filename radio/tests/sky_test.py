@@ -126,6 +126,17 @@ class Simulated(Scratch):
         self.design("--inputs", 3, "--integration", 16, "--simulate", "--frequency", "151e6")
         self.assertIn("another graph", refusal(output))
 
+    def test_each_sub_band_makes_a_set_of_its_own_channels(self):
+        options = ("--inputs", 3, "--channels", 16, "--integration", 16, "--engines", 5, "--simulate")
+        self.design(*options)
+        whole = table(self.export(self.simulate(2), "--flag-edges", 2), ack=False)
+        self.design(*options, "--outputs", 2)
+        parts = [table(self.export(self.simulate(2, f"visibilities{part}"), "--flag-edges", 2), ack=False) for part in (0, 1)]
+        for column in ("DATA", "FLAG"):
+            np.testing.assert_array_equal(np.concatenate([part.getcol(column) for part in parts], axis=1), whole.getcol(column))
+        whole, *parts = [table(each.name() + "/SPECTRAL_WINDOW", ack=False).getcell("CHAN_FREQ", 0) for each in (whole, *parts)]
+        np.testing.assert_array_equal(np.concatenate(parts), whole)
+
     def test_settings_that_make_no_sense_are_refused(self):
         for options, remedy in (("--frequency 150", "150e6"), ("--frequency 150 --real", "150e6"), ("--bandwidth 40.96", "40.96e6"),
                                 ("--frequency 10e6", "below 0 Hz"), ("--centre 10,70", "never rises"),

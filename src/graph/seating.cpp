@@ -8,7 +8,7 @@
 namespace tidelock {
 namespace {
 
-constexpr double kNsPerWireFrame = 100;
+constexpr double kNsPerWireFrame = 5;
 // Machines on one host have a fast wire between them, but share a disk.
 constexpr Capacity::Prices kOnOneHost{.ns_per_wire_byte = 0.4, .ns_per_disk_byte = 4};
 constexpr Capacity::Prices kOnANetwork{.ns_per_wire_byte = 5, .ns_per_disk_byte = 1};
