@@ -25,7 +25,7 @@ Status status_from_folders(const std::string& dir, const Plan& plan) {
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const LogLayout& layout = plan.logs[log];
     status.logs.push_back({layout.name, layout.is_feed, graph.log(log).node, StoredLog(dir, plan, log).end(),
-                           layout.trimmed, true, layout.tail.members()});
+                           layout.trimmed, true, layout.tail.ensemble.machines()});
   }
   return status;
 }
