@@ -6,22 +6,24 @@
 
 namespace tidelock::sim {
 
-// A log stays closed if all that is left of its pair may have an old disk. Only a person can say that it has not.
-// An output needs one only if it cannot be made again.
+// A log stays closed if it has had all the faults that its code allows for, and the rest of its ensemble may have an
+// old disk. Only a person can say that it has not. An output needs one only if it cannot be made again.
 void Aftermath::act_as_operator() {
   for (LogId log = 0; log < plan().logs.size(); ++log) {
     if (!plan().logs[log].is_feed && scenario_.options.retain == kForever && !plan().ended()) continue;
     const Tail tail = plan().logs[log].tail;
-    const auto gone = [&](const Holder& holder) { return is_gone(holder.machine); };
-    const auto new_disk = [&](const Holder& holder) { return plan().machines[holder.machine].disk != holder.disk; };
-    const auto restarted = [&](const Holder& holder) {
-      return plan().holder(holder.machine) != holder || gone(holder);
-    };
-    if (tail.state != TailState::sealing || !std::ranges::all_of(tail.pair, restarted)) continue;
+    const auto& [members, code] = tail.ensemble;
+    const auto gone = [&](const Member& then) { return is_gone(then.machine); };
+    const auto wiped = [&](const Member& then) { return !gone(then) && plan().member(then.machine).disk != then.disk; };
+    const auto restarted = [&](const Member& then) { return !gone(then) && plan().member(then.machine) != then; };
+    const bool head_is_left = !gone(members[0]) && !restarted(members[0]);
+    if (tail.state != TailState::sealing || head_is_left) continue;
     const Round confirmed = referee_.confirmed(log);
-    const bool both_old =
-        scenario_.erasure && confirmed > tail.first && !referee_.drives().has_trace({log, tail.epoch}, confirmed - 1);
-    if (std::ranges::none_of(tail.pair, gone) && !std::ranges::all_of(tail.pair, new_disk) && !both_old) continue;
+    const bool too_old = scenario_.erasure && confirmed > tail.first &&
+                         referee_.drives().traces({log, tail.epoch}, confirmed - 1) < code.k;
+    const int absent = std::ranges::count_if(members, gone);
+    const int suspects = std::max<int>(std::ranges::any_of(members, restarted), std::ranges::count_if(members, wiped));
+    if (absent + suspects <= code.w - code.k && !too_old) continue;
     spdlog::warn("the operator seals {}", plan().logs[log].title());
     ++tally_["seals by the operator"];
     cluster_.ask({.verb = Verb::seal, .log = log, .epoch = tail.epoch}, 10s);
@@ -33,8 +35,8 @@ RoundSet Aftermath::in_doubt(const LogLayout& layout, const RoundSet& no_copy) c
   RoundSet rounds;
   for (const Rounds run : no_copy.runs()) {
     for (Round round = run.first; round < run.end; ++round) {
-      const bool gone =
-          std::ranges::any_of(layout.segment_of(round).holders, std::bind_front(&Aftermath::is_gone, this));
+      const bool gone = std::ranges::any_of(layout.segment_of(round).holders,
+                                            std::bind_front(&Aftermath::is_gone, this), &Holder::machine);
       if (gone && layout.lost.reach(round) == round) rounds.add({round, round + 1});
     }
   }
@@ -43,8 +45,15 @@ RoundSet Aftermath::in_doubt(const LogLayout& layout, const RoundSet& no_copy) c
 
 std::string Aftermath::still_awaited() const {
   if (plan().logs.empty() || clients_.status().logs.empty()) return "the run never started";
-  const std::vector<RoundSet> no_copy = referee_.short_of(1);
-  const std::vector<RoundSet> not_two = referee_.short_of(2);
+  const std::vector<RoundSet> no_copy = referee_.unreadable();
+  std::size_t workers = 0;
+  for (MachineId id = 0; id < plan().machines.size(); ++id)
+    workers += cluster_.map().standing(id) == Standing::in_service && !is_gone(id) ? 1 : 0;
+  const std::vector<RoundSet> not_full = referee_.short_of([&](const Segment& segment) -> std::size_t {
+    const Code code = segment.code;
+    const std::size_t width = code.is_mirror() && segment.rounds.end != kForever ? Code::kMirrors : code.n;
+    return std::max<std::size_t>(std::min(width, workers), code.k + 1) - code.k;
+  });
   bool starved = false;
   bool readers_wait = false;
   bool catching_up = false;
@@ -60,7 +69,7 @@ std::string Aftermath::still_awaited() const {
                          no_copy[log].to_string(), layout.lost.to_string(),
                          clients_.status().logs[log].no_copy.to_string());
     }
-    if (not_two[log] != no_copy[log]) return layout.title() + " has one copy of " + not_two[log].to_string();
+    if (not_full[log] != no_copy[log]) return layout.title() + " has too few copies of " + not_full[log].to_string();
     starved |= layout.is_feed && !no_copy[log].empty();
   }
   if (!starved && plan().state != RunState::done) return "the run is not done";
@@ -77,7 +86,7 @@ void Aftermath::read_back(LogId log) {
     const LogLayout& layout = plan().logs[log];
     if (complaint.empty()) return check(end >= confirmed, "readable", "{} ends at {}", layout.title(), end);
     if (layout.catching_up() && end >= clients_.status().logs[log].committed) return;
-    const RoundSet doubtful = in_doubt(layout, referee_.short_of(1)[log]);
+    const RoundSet doubtful = in_doubt(layout, referee_.unreadable()[log]);
     from = std::max({layout.trimmed, layout.lost.reach(end), doubtful.reach(end)});
     check(from > end, "readable", "at round {}: {}", end, complaint);
     if (layout.lost.reach(end) > end) ++tally_["losses reported exactly"];

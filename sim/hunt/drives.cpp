@@ -14,13 +14,19 @@ std::optional<LogFileName> log_file(const std::string& path) {
 }
 
 RecordFormat format_of(const Plan& plan, const LogFileName& file) {
-  return {plan.run, file.log, file.epoch, plan.logs[file.log].frame_bytes};
+  const std::uint32_t bytes = Code{file.k}.shard_bytes(file.shard, plan.logs[file.log].frame_bytes);
+  return {plan.run, file.log, file.epoch, bytes, file.shard};
+}
+
+// How much of a frame is in one of its first k shards. The rest of that is padding.
+std::size_t own_bytes(std::size_t frame_bytes, std::size_t shard_bytes, Shard shard) {
+  return std::min(shard_bytes, frame_bytes - std::min(frame_bytes, (shard - 1) * shard_bytes));
 }
 
 // The segments as far as they have not been trimmed, the tail last.
 std::vector<Segment> kept_segments(const LogLayout& layout) {
   std::vector<Segment> segments = layout.sealed;
-  segments.push_back({layout.tail.epoch, {layout.tail.first, kForever}, layout.tail.holders()});
+  segments.push_back(layout.tail.as_segment());
   for (Segment& segment : segments) segment.rounds.first = std::max(segment.rounds.first, layout.trimmed);
   return segments;
 }
@@ -43,25 +49,46 @@ void Drives::note_synced(std::size_t machine, const std::string& path, std::uint
   }
   const RecordFormat format = format_of(cluster_.plan(), *file);
   const Round first = file->first + offset / format.record_bytes();
-  std::vector<Synced>& synced = records_[{file->log, file->epoch}];
-  synced.resize(std::max(synced.size(), first + format.count(bytes)));
+  History& history = records_[{file->log, file->epoch}];
+  history.k = std::max<std::size_t>(history.k, file->k);
+  history.rounds.resize(std::max(history.rounds.size(), first + format.count(bytes)));
+  const Shard shard = file->shard;
+  const std::size_t summed = shard == kWhole || shard > file->k
+                                 ? format.frame_bytes()
+                                 : own_bytes(cluster_.plan().logs[file->log].frame_bytes, format.frame_bytes(), shard);
   for (Round i = 0; i < format.count(bytes); ++i) {
     if (!format.is_sound(first, bytes, i)) continue;
-    Synced& record = synced[first + i];
-    const std::uint32_t sum = checksum(format.frame(bytes, i));
-    check(record.on == 0 || record.sum == sum, "write-once", "{} has other bytes for round {}", path, first + i);
-    record = {record.on | 1U << machine, sum};
+    auto& [spread, sums] = history.rounds[first + i];
+    const std::uint32_t sum = checksum(format.frame(bytes, i).first(summed));
+    check(spread.on[shard] == 0 || sums[shard] == sum, "write-once", "{} has other bytes for round {}", path,
+          first + i);
+    spread.on[shard] |= 1U << machine;
+    sums[shard] = sum;
   }
 }
 
-bool Drives::was_on_two(EpochKey key, Round round) const {
+bool Drives::was_redundant(EpochKey key, Round round) const {
   const auto found = records_.find(key);
-  return found != records_.end() && round < found->second.size() && std::popcount(found->second[round].on) >= 2;
+  return found != records_.end() && round < found->second.rounds.size() &&
+         found->second.rounds[round].spread.survives(found->second.k, 1);
 }
 
-bool Drives::synced_twice(LogId log, Round round, std::optional<ByteView> frame) const {
+bool Drives::was_saved(LogId log, Round round, std::optional<ByteView> frame) const {
+  const Tail& tail = cluster_.plan().logs[log].tail;
   return std::any_of(records_.lower_bound({log, 0}), records_.lower_bound({log + 1, 0}), [&](const auto& epoch) {
-    return was_on_two(epoch.first, round) && (!frame || epoch.second[round].sum == checksum(*frame));
+    if (!was_redundant(epoch.first, round)) return false;
+    const std::size_t k = epoch.second.k;
+    const auto& [spread, sums] = epoch.second.rounds[round];
+    // Only a seal may settle for less than the code's quorum, when few machines are left.
+    if (epoch.first.second == tail.epoch && !spread.survives(k, k == 1 ? 1 : 2)) return false;
+    if (!frame) return true;
+    const std::size_t shard_bytes = Code{static_cast<std::uint8_t>(k)}.shard_bytes(1, frame->size());
+    for (Shard shard = 1; shard <= k; ++shard) {
+      const std::size_t own = own_bytes(frame->size(), shard_bytes, shard);
+      if (spread.on[shard] != 0 && own > 0 && sums[shard] != checksum(frame->subspan((shard - 1) * shard_bytes, own)))
+        return false;
+    }
+    return spread.on[kWhole] == 0 || sums[kWhole] == checksum(*frame);
   });
 }
 
@@ -76,7 +103,7 @@ Drives::Stock Drives::stock_of(const Drive::Image& image) const {
     const Buffer bytes = borrow(content);
     if (const auto file = log_file(path)) {
       const RecordFormat format = format_of(cluster_.plan(), *file);
-      RoundSet& rounds = stock.records[{file->log, file->epoch}];
+      RoundSet& rounds = stock.records[{file->log, file->epoch}][file->shard];
       for (Round i = 0; i < format.count(bytes); ++i) {
         if (format.is_sound(file->first, bytes, i)) rounds.add({file->first + i, file->first + i + 1});
       }
@@ -88,84 +115,126 @@ Drives::Stock Drives::stock_of(const Drive::Image& image) const {
   return stock;
 }
 
-std::map<std::string, Drives::Stock> Drives::all_stock() const {
-  std::map<std::string, Stock> all;
-  for (const SimMachine& machine : cluster_.machines()) {
-    all[machine.computer().name()] = stock_of(machine.computer().drive().snapshot());
-  }
+bool Drives::Stock::has(EpochKey key, Shard shard, Round round) const {
+  const auto epoch = records.find(key);
+  return epoch != records.end() && epoch->second.contains(shard) && epoch->second.at(shard).reach(round) > round;
+}
+
+Drives::Stocks Drives::all_stock() const {
+  Stocks all;
+  for (const SimMachine& machine : cluster_.machines()) all.push_back(stock_of(machine.computer().drive().snapshot()));
   return all;
 }
 
-std::vector<RoundSet> Drives::held(int copies) const {
-  std::map<std::string, Stock> all = all_stock();
+std::size_t Drives::index_of(const std::string& machine) const {
+  const auto name = [](const SimMachine& each) { return each.computer().name(); };
+  return std::ranges::find(cluster_.machines(), machine, name) - cluster_.machines().begin();
+}
+
+Spread Drives::spread_of(const Stocks& stocks, LogId log, const Segment& segment, Round round) const {
+  Spread spread;
+  for (const auto& [machine, shard] : segment.holders) {
+    const std::size_t index = index_of(cluster_.plan().machines[machine].name);
+    if (stocks[index].has({log, segment.epoch}, shard, round)) spread.on[shard] |= 1U << index;
+  }
+  return spread;
+}
+
+std::vector<RoundSet> Drives::held(const Losses& losses) const {
+  const Stocks stocks = all_stock();
   const Plan& plan = cluster_.plan();
   std::vector<RoundSet> held(plan.logs.size());
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     for (const Segment& segment : kept_segments(plan.logs[log])) {
-      RoundSet once;
-      RoundSet twice;
-      for (const MachineId holder : segment.holders) {
-        const RoundSet& has = all[plan.machines[holder].name].records[{log, segment.epoch}];
-        for (const Rounds run : has.runs()) {
-          for (const Rounds other : once.runs()) twice.add(run.within(other));
-        }
-        once.add(has);
+      const auto history = records_.find({log, segment.epoch});
+      const Round end = history == records_.end() ? 0 : std::min(segment.rounds.end, history->second.rounds.size());
+      for (Round round = segment.rounds.first; round < end; ++round) {
+        if (spread_of(stocks, log, segment, round).survives(segment.code.k, losses(segment)))
+          held[log].add({round, round + 1});
       }
-      for (const Rounds run : (copies == 1 ? once : twice).runs()) held[log].add(run.within(segment.rounds));
     }
   }
   return held;
 }
 
-// Every other holder must have what is destroyed, since the coordinator may be about to forget any one of them.
-bool Drives::keeps_records(const std::string& victim, std::map<std::string, Stock>& now, Stock& after,
-                           bool silently) const {
+bool Drives::each_loss(const Stocks& now, const Stocks& after, const Verdict& is_safe) const {
   const Plan& plan = cluster_.plan();
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     std::vector<Segment> segments = kept_segments(plan.logs[log]);
     for (const Abandoned& old : plan.logs[log].abandoned) {
-      segments.push_back({old.epoch, {plan.logs[log].trimmed, kForever}, {old.pair[0].machine, old.pair[1].machine}});
+      segments.push_back({old.epoch, {plan.logs[log].trimmed, kForever}, old.ensemble.holders(), old.ensemble.code});
     }
     for (const Segment& segment : segments) {
-      const EpochKey key{log, segment.epoch};
-      for (const Rounds run : now[victim].records[key].runs()) {
-        const Rounds at_risk = run.within(segment.rounds);
-        for (Round round = at_risk.first; round < at_risk.end; ++round) {
-          const auto has = [&](Stock& stock) { return stock.records[key].reach(round) > round; };
-          const auto lacks = [&](MachineId holder) { return !has(now[plan.machines[holder].name]); };
-          if (!has(after) && (silently || was_on_two(key, round)) && std::ranges::any_of(segment.holders, lacks)) {
-            return false;
-          }
+      const auto history = records_.find({log, segment.epoch});
+      const Round end = history == records_.end() ? 0 : std::min(segment.rounds.end, history->second.rounds.size());
+      for (Round round = segment.rounds.first; round < end; ++round) {
+        const Spread left = spread_of(after, log, segment, round);
+        if (left.on == spread_of(now, log, segment, round).on) continue;
+        Machines lost = 0;  // Now or earlier. The coordinator may believe that they have it.
+        for (const auto& [machine, shard] : segment.holders) {
+          const Machines bit = 1U << index_of(plan.machines[machine].name);
+          lost |= bit & history->second.rounds[round].spread.on[shard] & ~left.on[shard];
         }
+        if (!is_safe(log, segment, round, left, lost)) return false;
       }
     }
   }
   return true;
 }
 
-bool Drives::can_spare(const SimMachine& machine, const Drive::Image& after, bool silently) const {
-  const std::string& victim = machine.computer().name();
-  std::map<std::string, Stock> now = all_stock();
-  Stock left = stock_of(after);
-  if (!keeps_records(victim, now, left, silently)) return false;
+bool Drives::keeps_snapshots(const Stocks& now, const Stocks& after, bool silently) const {
   if (cluster_.plan().options.retain == kForever) return true;  // Any checkpoint can be computed again.
-  return std::ranges::all_of(now[victim].snapshots, [&](const SnapshotKey& snapshot) {
-    const auto copies =
-        std::ranges::count_if(now, [&](const auto& each) { return each.second.snapshots.contains(snapshot); });
-    return left.snapshots.contains(snapshot) || copies >= 2 ||
-           (!silently && !snapshot_synced_twice(snapshot.first, snapshot.second));
+  return std::ranges::all_of(now, [&](const Stock& stock) {
+    return std::ranges::all_of(stock.snapshots, [&](const SnapshotKey& snapshot) {
+      return std::ranges::any_of(after, [&](const Stock& each) { return each.snapshots.contains(snapshot); }) ||
+             (!silently && !snapshot_synced_twice(snapshot.first, snapshot.second));
+    });
   });
 }
 
-bool Drives::has_trace(EpochKey key, Round round) const {
-  for (const SimMachine& machine : cluster_.machines()) {
-    for (const auto& [path, bytes] : machine.computer().drive().snapshot()) {
-      const auto file = log_file(path);
-      if (!file || EpochKey{file->log, file->epoch} != key || file->first > round) continue;
-      if (round < file->first + format_of(cluster_.plan(), *file).count(borrow(bytes))) return true;
-    }
+bool Drives::can_spare(const SimMachine& machine, const Drive::Image& image, bool silently) const {
+  const Stocks now = all_stock();
+  Stocks after = now;
+  after[index_of(machine.computer().name())] = stock_of(image);
+  const auto is_safe = [&](LogId log, const Segment& segment, Round round, const Spread& left, Machines lost) {
+    return (!silently && !was_redundant({log, segment.epoch}, round)) ||
+           (std::popcount(lost) == 1 && left.survives(segment.code.k, 0));
+  };
+  return each_loss(now, after, is_safe) && keeps_snapshots(now, after, silently);
+}
+
+bool Drives::can_spare_both(const SimMachine& one, const SimMachine& other) const {
+  const Stocks now = all_stock();
+  Stocks after = now;
+  Machines both = 0;
+  for (const SimMachine* machine : {&one, &other}) {
+    after[index_of(machine->computer().name())] = {};
+    both |= 1U << index_of(machine->computer().name());
   }
-  return false;
+  // The coordinator may be about to forget a drained machine, a whole copy, or a second holder of some shard.
+  Machines drained = 0;
+  for (const auto& [id, standing] : cluster_.map().standings)
+    drained |= 1U << index_of(cluster_.plan().machines[id].name);
+  const auto is_safe = [&](LogId log, const Segment& segment, Round round, Spread left, Machines lost) {
+    if (!was_redundant({log, segment.epoch}, round)) return true;
+    if (std::popcount(lost) == 1) return left.survives(segment.code.k, 0);
+    const Spread before = spread_of(now, log, segment, round);
+    if (segment.code.is_mirror()) return lost == both && segment.holders.size() == 3 && left.survives(1, 0, drained);
+    for (Shard shard = 0; shard <= segment.code.n; ++shard)
+      left.on[shard] *= shard != kWhole && left.on[shard] == before.on[shard];
+    return lost == both && left.survives(segment.code.k, 0, drained);
+  };
+  return each_loss(now, after, is_safe) && keeps_snapshots(now, after, false);
+}
+
+std::size_t Drives::traces(EpochKey key, Round round) const {
+  return std::ranges::count_if(cluster_.machines(), [&](const SimMachine& machine) {
+    return std::ranges::any_of(machine.computer().drive().snapshot(), [&](const auto& entry) {
+      const auto file = log_file(entry.first);
+      return file && EpochKey{file->log, file->epoch} == key && file->first <= round &&
+             round < file->first + format_of(cluster_.plan(), *file).count(borrow(entry.second));
+    });
+  });
 }
 
 void Drives::erase(LogId log, Round round) {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cluster/sim_cluster.hpp"
+#include "hunt/spread.hpp"
 
 namespace tidelock::sim {
 
@@ -13,39 +14,56 @@ class Drives {
 
   explicit Drives(SimCluster& cluster);
 
-  // Whether two drives have at some time synced a record of this round, in one epoch; with `frame`, of those bytes.
-  bool synced_twice(LogId log, Round round, std::optional<ByteView> frame) const;
-  bool was_on_two(EpochKey key, Round round) const;
+  // Whether the drives have at some time synced enough of this round, in one epoch, for it to be called saved; with
+  // `frame`, of those bytes.
+  bool was_saved(LogId log, Round round, std::optional<ByteView> frame) const;
+  // Whether they have had enough to lose one of them.
+  bool was_redundant(EpochKey key, Round round) const;
   bool snapshot_synced_twice(Round cut, NodeId node) const;
-  // By log, the rounds of which its holders have at least one or two sound copies now, in the right epoch.
-  std::vector<RoundSet> held(int copies) const;
-  // Whether the run keeps a copy of all that cannot be made again if this machine's drive comes to hold just `after`.
+
+  // By log, the rounds that its holders have now, in the right epoch, and would have after so many losses of a machine.
+  using Losses = std::function<std::size_t(const Segment&)>;
+  std::vector<RoundSet> held(const Losses& losses) const;
+  // Whether the run keeps all that cannot be made again if this machine's drive comes to hold just `after`.
   // It errs towards no. With `silently`, the machine will not know, so even unacknowledged records count.
   bool can_spare(const SimMachine& machine, const Drive::Image& after, bool silently) const;
-  // Whether any drive has a record of the round in that epoch, sound or not.
-  bool has_trace(EpochKey key, Round round) const;
+  // Likewise if both are emptied at once.
+  bool can_spare_both(const SimMachine& one, const SimMachine& other) const;
+  // How many drives have a record of the round in that epoch, sound or not.
+  std::size_t traces(EpochKey key, Round round) const;
   // Damages every copy of the round.
   void erase(LogId log, Round round);
 
  private:
-  using Machines = std::uint32_t;  // A bit for each.
   using SnapshotKey = std::pair<Round, NodeId>;
   struct Synced {
-    Machines on = 0;
-    std::uint32_t sum = 0;
+    Spread spread;
+    std::array<std::uint32_t, Code::kWidest + 1> sums{};  // By shard.
+  };
+  struct History {
+    std::size_t k = 1;
+    std::vector<Synced> rounds;
   };
   struct Stock {
-    std::map<EpochKey, RoundSet> records;
+    std::map<EpochKey, std::map<Shard, RoundSet>> records;
     std::set<SnapshotKey> snapshots;
+
+    bool has(EpochKey key, Shard shard, Round round) const;
   };
+  using Stocks = std::vector<Stock>;  // In the order of the cluster's machines, as the bits of Machines are.
 
   void note_synced(std::size_t machine, const std::string& path, std::uint64_t offset, std::size_t size);
   Stock stock_of(const Drive::Image& image) const;
-  std::map<std::string, Stock> all_stock() const;  // By machine.
-  bool keeps_records(const std::string& victim, std::map<std::string, Stock>& now, Stock& after, bool silently) const;
+  Stocks all_stock() const;
+  std::size_t index_of(const std::string& machine) const;
+  Spread spread_of(const Stocks& stocks, LogId log, const Segment& segment, Round round) const;
+  // Whether `is_safe` holds of every round that a machine has in `now`, and lacks in `after`.
+  using Verdict = std::function<bool(LogId, const Segment&, Round, const Spread& left, Machines lost)>;
+  bool each_loss(const Stocks& now, const Stocks& after, const Verdict& is_safe) const;
+  bool keeps_snapshots(const Stocks& now, const Stocks& after, bool silently) const;
 
   SimCluster& cluster_;
-  std::map<EpochKey, std::vector<Synced>> records_;  // By round.
+  std::map<EpochKey, History> records_;
   std::map<SnapshotKey, Machines> snapshots_;
 };
 

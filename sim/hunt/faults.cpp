@@ -70,14 +70,30 @@ std::string Nemesis::lose_machine() {
   return name;
 }
 
-// One of its pair is away for longer than anyone waits, and the other restarts or is away too. Readers look in.
+// At one instant, and for good if enough are left. The drives that they had do not come back as old ones.
+std::string Nemesis::lose_two() {
+  SimMachine& one = victim();
+  SimMachine& other = victim();
+  if (&one == &other || is_gone(one.computer().name()) || is_gone(other.computer().name())) return {};
+  if (cluster_.plan().logs.empty() || !referee_.drives().can_spare_both(one, other)) return {};
+  for (SimMachine* machine : {&one, &other}) {
+    machine->computer().cut_power();
+    machine->computer().drive().restore({});
+    backups_[machine->computer().name()] = {{}};
+    restart_later(*machine);
+    if (cluster_.machines().size() - gone_.size() >= 3 && random_.chance(0.5)) gone_.insert(machine->computer().name());
+  }
+  return one.computer().name() + " and " + other.computer().name();
+}
+
+// Its head is away for longer than anyone waits, and another member restarts or is away too. Readers look in.
 std::string Nemesis::strand_output() {
   const Plan& plan = cluster_.plan();
   if (plan.logs.empty()) return {};
   const LogLayout& layout = plan.logs[scenario_.graph.log_of_output(random_.below(scenario_.graph.outputs.size()))];
   const std::string title = layout.title();
-  const std::string away = plan.machines[layout.tail.pair[0].machine].name;
-  const std::string other = plan.machines[layout.tail.pair[1].machine].name;
+  const std::string away = plan.machines[layout.tail.ensemble.members[0].machine].name;
+  const std::string other = plan.machines[layout.tail.ensemble.members[1].machine].name;
   for (SimMachine& machine : cluster_.machines()) {
     const std::string& name = machine.computer().name();
     if (name != away && name != other) continue;

@@ -9,16 +9,22 @@ std::string names(const Plan& plan, const std::vector<MachineId>& ids) {
   return text;
 }
 
+std::string describe(const Plan& plan, const Segment& segment) {
+  std::string text =
+      fmt::format(" | e{} {}-{} k{}", segment.epoch, segment.rounds.first,
+                  segment.rounds.end == kForever ? "" : std::to_string(segment.rounds.end), segment.code.k);
+  for (const auto& [machine, shard] : segment.holders)
+    text += " " + plan.machines[machine].name + (shard == kWhole ? "" : fmt::format(":{}", shard));
+  return text;
+}
+
 std::string describe(const Plan& plan, const LogLayout& log) {
   static constexpr const char* kStates[] = {"open", "sealing", "copying", "idle"};
   const Tail& tail = log.tail;
   std::string text = fmt::format("{} trimmed {} lost [{}]", log.title(), log.trimmed, log.lost.to_string());
-  for (const auto& [epoch, rounds, holders] : log.sealed) {
-    text += fmt::format(" | e{} {}-{} {}", epoch, rounds.first, rounds.end, names(plan, holders));
-  }
+  for (const Segment& segment : log.sealed) text += describe(plan, segment);
   for (const Abandoned& old : log.abandoned) text += fmt::format(" | e{} abandoned below {}", old.epoch, old.ceiling);
-  text += fmt::format(" | e{} {}- {} {}", tail.epoch, tail.first, names(plan, tail.holders()),
-                      kStates[static_cast<int>(tail.state)]);
+  text += describe(plan, tail.as_segment()) + " " + kStates[static_cast<int>(tail.state)];
   return tail.state == TailState::copying ? fmt::format("{} {}-{}", text, tail.copy.first, tail.copy.end) : text;
 }
 

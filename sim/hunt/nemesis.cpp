@@ -68,6 +68,7 @@ void Nemesis::choose_kinds() {
                    {"old disk", &Nemesis::old_disk},
                    {"empty disk", &Nemesis::empty_disk},
                    {"lose a machine", &Nemesis::lose_machine},
+                   {"lose two disks", &Nemesis::lose_two},
                    {"strand an output", &Nemesis::strand_output}});
   }
   if (scenario_.rivals) kinds_.insert(kinds_.end(), 1 + kinds_.size() / 4, {"start a rival", &Nemesis::start_rival});

@@ -46,6 +46,7 @@ class Nemesis {
   std::string pause_computer();
   std::string restart_everything();
   std::string lose_machine();
+  std::string lose_two();
   std::string strand_output();
   std::string cut_path();
   std::string isolate();

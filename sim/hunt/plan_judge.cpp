@@ -25,13 +25,15 @@ void PlanJudge::judge_plan(const Plan& before) {
 // A ceiling excuses missing rounds, so the plan must have had cause to set it, and must not lower it too far.
 void PlanJudge::judge_catching_up(const LogLayout& before, const LogLayout& layout) const {
   check(!layout.is_feed || !layout.catching_up(), "never-lost", "{} was abandoned", layout.title());
-  const auto can_vouch = [&](const Holder& holder) {
-    return plan().machines[holder.machine].up && plan().holder(holder.machine) == holder;
+  const auto remembers = [&](const Member& then) {
+    return plan().machines[then.machine].up && plan().member(then.machine) == then;
   };
   for (const Abandoned& old : layout.abandoned) {
     const bool is_new = std::ranges::count(before.abandoned, old.epoch, &Abandoned::epoch) == 0;
-    check(!is_new || std::ranges::none_of(old.pair, can_vouch), "never-lost",
-          "{} was abandoned though a holder could show its end", layout.title());
+    const auto& [members, code] = old.ensemble;
+    const bool can_vouch = remembers(members[0]) || std::ranges::count_if(members, remembers) > code.n - code.w;
+    check(!is_new || !can_vouch, "never-lost", "{} was abandoned though its members could show its end",
+          layout.title());
   }
   if (layout.least_sure_end() < before.least_sure_end() && !scenario_.erasure) referee_.check_nothing_lost();
 }

@@ -31,7 +31,7 @@ void Referee::compare(LogId log, Round round, ByteView frame, const char* who) {
 }
 
 void Referee::confirm(LogId log, Round round, ByteView frame, const char* who) {
-  check(drives_.synced_twice(log, round, frame), "two-drives", "{} was given round {} of {} before two drives had it",
+  check(drives_.was_saved(log, round, frame), "two-drives", "{} was given round {} of {} before enough drives had it",
         who, round, scenario_.graph.log(log).name);
   compare(log, round, frame, who);
   confirmed_[log] = std::max(confirmed_[log], round + 1);
@@ -41,8 +41,8 @@ void Referee::confirm(LogId log, Round round, ByteView frame, const char* who) {
 void Referee::confirm_status(const Status& status) {
   for (LogId log = 0; log < status.logs.size(); ++log) {
     for (; shown_[log] < status.logs[log].committed; ++shown_[log]) {
-      check(drives_.synced_twice(log, shown_[log], std::nullopt), "two-drives",
-            "status counts round {} of {} before two drives had it", shown_[log], status.logs[log].name);
+      check(drives_.was_saved(log, shown_[log], std::nullopt), "two-drives",
+            "status counts round {} of {} before enough drives had it", shown_[log], status.logs[log].name);
     }
     confirmed_[log] = std::max(confirmed_[log], shown_[log]);
   }
@@ -89,22 +89,22 @@ void Referee::check_links(NodeId node, const Assignment& assignment, Round round
   }
 }
 
-std::vector<RoundSet> Referee::short_of(int copies) const {
-  std::vector<RoundSet> rounds = drives_.held(copies);
+std::vector<RoundSet> Referee::short_of(const Drives::Losses& losses) const {
+  std::vector<RoundSet> rounds = drives_.held(losses);
   for (LogId log = 0; log < rounds.size(); ++log) {
     const LogLayout& layout = cluster_.plan().logs[log];
     rounds[log] = rounds[log].missing({layout.trimmed, confirmed_[log]});
     // The plan owns that it must make these again. Once it has, they count like any others.
     const Round owed_end = std::min(layout.least_sure_end(), confirmed_[log]);
     for (Round round = layout.tail.first; round < owed_end; ++round) {
-      if (!drives_.was_on_two({log, layout.tail.epoch}, round)) rounds[log].remove({round, round + 1});
+      if (!drives_.was_redundant({log, layout.tail.epoch}, round)) rounds[log].remove({round, round + 1});
     }
   }
   return rounds;
 }
 
 void Referee::check_nothing_lost() const {
-  std::vector<RoundSet> lost = short_of(1);
+  std::vector<RoundSet> lost = unreadable();
   for (LogId log = 0; log < lost.size(); ++log) {
     const LogLayout& layout = cluster_.plan().logs[log];
     check(lost[log].empty(), "never-lost", "{} has no copy of rounds {}", layout.title(), lost[log].to_string());

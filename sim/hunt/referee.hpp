@@ -23,8 +23,11 @@ class Referee {
   std::uint64_t borrowing_turns() const { return borrowing_turns_; }
   Drives& drives() { return drives_; }
   const Drives& drives() const { return drives_; }
-  // By log, the confirmed rounds that have not been trimmed and have fewer than one or two sound copies.
-  std::vector<RoundSet> short_of(int copies) const;
+  // By log, the confirmed rounds that have not been trimmed, and would not survive so many losses of a machine.
+  std::vector<RoundSet> short_of(const Drives::Losses& losses) const;
+  std::vector<RoundSet> unreadable() const {
+    return short_of([](const Segment&) { return 0; });
+  }
   void check_nothing_lost() const;
 
  private:

@@ -23,7 +23,7 @@ Scenario Scenario::draw(Random& random, const Catalog& catalog, bool crowded) {
   RunOptions& options = scenario.options;
   const bool large_frames = random.chance(0.01);
   const std::uint64_t most_frame_bytes = large_frames ? (crowded ? 64 : 256) * kKiB : 128;
-  options.machines = static_cast<std::uint32_t>(random.chance(0.15) ? 2 : random.between(3, 5));
+  options.machines = static_cast<std::uint32_t>(random.chance(0.15) ? 2 : random.between(3, 7));
   options.rounds = large_frames ? random.between(10, 30) : random.between(60, 500);
   const auto draw_graph = crowded ? draw_crowded_graph : draw_small_graph;
   scenario.graph = parse_graph(draw_graph(random, options.machines, most_frame_bytes), "hunt.toml", catalog);
@@ -46,6 +46,8 @@ Scenario Scenario::draw(Random& random, const Catalog& catalog, bool crowded) {
   const std::size_t record_bytes = most_frame_bytes / 2;
   scenario.tuning.file_bytes = record_bytes * random.any_scale(8, 1024);
   scenario.tuning.write_bytes = record_bytes * random.any_scale(1, 64);
+  if (random.chance(0.5)) scenario.tuning.backlog_bytes = record_bytes * random.any_scale(8, 256);
+  if (random.chance(0.5)) scenario.tuning.memory_bytes = record_bytes * random.any_scale(1, 256);
   scenario.tuning.scrub_pause = random.between(40ms, 100ms) * (large_frames ? 4 : 1);
   return scenario;
 }
@@ -56,7 +58,7 @@ std::string Scenario::describe() const {
       graph.text, options.machines, cores, cores_are == Cores::shared_by_all ? " in all" : "", options.rounds,
       static_cast<int>(options.clock.pacing), options.clock.rate,
       options.retain == kForever ? "all" : std::to_string(options.retain), to_seconds(storm),
-      rivals ? ", rival clients" : "", erasure ? ", both copies destroyed" : "", lasting ? ", one lasts" : "");
+      rivals ? ", rival clients" : "", erasure ? ", every copy destroyed" : "", lasting ? ", one lasts" : "");
 }
 
 }  // namespace tidelock::sim

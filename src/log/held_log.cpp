@@ -116,7 +116,8 @@ std::vector<Duty> HeldLog::duties() const {
 
 void HeldLog::on_change() {
   if (follower_) follower_->answer();
-  if (const Replica* tail = tail_replica()) synced_end_ = {head_ ? head_->epoch() : follower_->epoch(), tail->synced_end()};
+  if (const Replica* tail = tail_replica())
+    synced_end_ = {head_ ? head_->epoch() : follower_->epoch(), tail->synced_end()};
   evict_the_past();
   if (layout().tail.is_being_sealed()) host_.on_news();
   if (!head_) return;
