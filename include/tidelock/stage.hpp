@@ -21,7 +21,8 @@ namespace tidelock {
 
 using Round = std::uint64_t;
 
-// A frame's memory is aligned to 64 bytes, and is the stage's only until step() returns.
+// A frame's memory is the stage's only until step() returns. It is aligned to the largest power of two, up to 64, that
+// divides its size.
 template <class Byte>
 struct FrameView {
   Byte* data = nullptr;
@@ -32,6 +33,8 @@ struct FrameView {
     using Element = std::conditional_t<std::is_const_v<Byte>, const T, T>;
     return std::span<Element>(reinterpret_cast<Element*>(data), size / sizeof(T));
   }
+  // In a step of several rounds, the frames follow one another with no gaps.
+  FrameView later(std::size_t rounds) const { return {data + rounds * size, size}; }
 };
 using InputFrame = FrameView<const std::byte>;
 using PortFrame = FrameView<std::byte>;
@@ -40,6 +43,7 @@ struct Step {
   Round round = 0;
   std::span<const InputFrame> inputs;
   std::span<const PortFrame> ports;  // They hold leftovers: write every byte.
+  std::size_t rounds = 1;            // From `round` on. Never more than StageType::most_rounds.
 };
 
 // Saves or restores, so that one function lists a stage's state for both.
@@ -132,6 +136,8 @@ struct StageType {
   void (*check)(const Setup&) = nullptr;
   Cost (*cost)(const Setup&) = nullptr;
   std::unique_ptr<Stage> (*make)(const Setup&) = nullptr;
+  // Raise it to take several rounds in a step. They are grouped differently in every run, which must not change a bit.
+  std::size_t most_rounds = 1;
 };
 
 template <class S>
@@ -141,7 +147,7 @@ std::unique_ptr<Stage> make(const Setup& setup) {
 
 // A plugin is refused unless it agrees on this. Raise the version with any change to the types above. The sizes catch
 // a plugin that was built with another C++ library, or with its debug containers.
-inline constexpr std::uint64_t kPluginVersion = 2;
+inline constexpr std::uint64_t kPluginVersion = 3;
 inline constexpr std::uint64_t kPluginAbi = kPluginVersion << 32 | sizeof(StageType) << 16 | sizeof(Setup);
 
 }  // namespace tidelock

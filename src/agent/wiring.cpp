@@ -11,6 +11,7 @@ constexpr std::size_t kPageBytes = 4 * kKiB;
 constexpr std::size_t kMostLoanBytes = 2 * kMiB;  // A larger ring would not stay in the cache anyway.
 
 std::size_t page_aligned(std::size_t offset) { return (offset + kPageBytes - 1) / kPageBytes * kPageBytes; }
+std::size_t lines_of(const RingPlace& ring) { return (ring.bytes() + kCacheLine - 1) / kCacheLine; }
 
 // The agent's loop does other work too, so the rings that it serves are deep enough to ride that out.
 std::uint32_t log_slots(std::uint32_t frame_bytes, bool is_feed) {
@@ -52,8 +53,10 @@ void lay_out_region(const Crowding& crowding, Wiring& wiring) {
   for (auto& [id, placed] : wiring.logs) rings.push_back(&placed.ring);
   for (RingPlace* ring : rings) ring->counters_offset = std::exchange(offset, offset + sizeof(RingCounters));
   for (RingPlace* ring : rings) {
-    if (ring->stride() >= kPageBytes) offset = page_aligned(offset);
-    ring->slots_offset = std::exchange(offset, offset + ring->slots * ring->stride());
+    if (ring->frame_bytes >= kPageBytes) offset = page_aligned(offset);
+    ring->slots_offset = offset;
+    // An odd number of cache lines, or one round's frames in many thin rings would all fall in one set of the cache.
+    offset += (lines_of(*ring) | (ring->frame_bytes < kPageBytes ? 1 : 0)) * kCacheLine;
   }
   wiring.loans.buffers_offset = page_aligned(offset);
 }
@@ -69,7 +72,7 @@ void name_reasons(const Graph& graph, NodeId node, Wiring& wiring) {
 
 // A link that holds frames at a cut does not borrow: its writer may have to save them after they have been read.
 void let_borrow(RingPlace& ring, std::uint32_t frames_held, LoanPlace& loans) {
-  const std::size_t bytes = ring.slots * ring.stride();
+  const std::size_t bytes = lines_of(ring) * kCacheLine;
   ring.borrows = frames_held == 0 && bytes <= kMostLoanBytes;
   if (ring.borrows) loans.buffer_bytes = std::max(loans.buffer_bytes, bytes);
 }
@@ -117,7 +120,8 @@ void give_rings_to_relay(const Graph& graph, const Plan& plan, Wiring& wiring) {
     const LinkSpec& link = graph.links[id];
     const MachineId peer = plan.placement[wiring.nodes.contains(link.from) ? link.to : link.from];
     if (peer == wiring.relay.self) continue;
-    wiring.relay.crossings.push_back({id, peer, placed.ring});
+    const std::uint32_t lead = wiring.nodes.contains(link.from) ? link.delay : link.bound - link.delay;
+    wiring.relay.crossings.push_back({id, peer, placed.ring, plan.options.clock.pacing == Pacing::barrier ? 0 : lead});
     wiring.relay.peers[peer] = plan.machines[peer].address;
   }
 }

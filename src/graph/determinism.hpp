@@ -12,6 +12,7 @@ struct Divergence {
     unwritten,     // A port's leftovers showed through.
     unrepeatable,  // Two copies of the stage, given the same inputs, disagreed.
     lost_state,    // A copy that was saved and restored disagreed.
+    grouping,      // A copy that took several rounds in a step disagreed.
   };
   Cause cause = Cause::unrepeatable;
   NodeId node = 0;
@@ -26,7 +27,8 @@ struct Verdict {
 };
 
 // Runs the graph with two shadows of each of `nodes`: one that starts with it, and one that is restored from it now
-// and then. They get its inputs, and ports that hold the opposite of every bit that it wrote.
+// and then. They get its inputs, and ports that hold the opposite of every bit that it wrote. A stage that takes
+// several rounds in a step has a third, which takes them in groups of many sizes.
 Verdict try_in_graph(const Graph& graph, const Catalog& catalog, const FeedSource& feeds, std::span<const NodeId> nodes,
                      Round rounds);
 

@@ -6,16 +6,15 @@
 
 namespace tidelock {
 
-// Frames that are aligned as stages expect, start as zeros, and are reused in turn.
+// Frames that are packed and aligned as stages expect, start as zeros, and are reused in turn.
 class FrameRing {
  public:
   FrameRing(std::size_t frames, std::size_t frame_bytes)
-      : frames_(frames),
-        frame_bytes_(frame_bytes),
-        frame_lines_((frame_bytes + sizeof(Line) - 1) / sizeof(Line)),
-        lines_(frames * frame_lines_) {}
+      : frames_(frames), frame_bytes_(frame_bytes), lines_((frames * frame_bytes + sizeof(Line) - 1) / sizeof(Line)) {}
 
-  PortFrame operator[](Round round) { return {lines_[round % frames_ * frame_lines_].bytes, frame_bytes_}; }
+  PortFrame operator[](Round round) {
+    return PortFrame{reinterpret_cast<std::byte*>(lines_.data()), frame_bytes_}.later(round % frames_);
+  }
 
  private:
   struct alignas(64) Line {
@@ -23,7 +22,6 @@ class FrameRing {
   };
   std::size_t frames_;
   std::size_t frame_bytes_;
-  std::size_t frame_lines_;
   std::vector<Line> lines_;
 };
 

@@ -8,6 +8,8 @@ namespace {
 constexpr Duration kDialPeriod = 5ms;
 constexpr Duration kKeepAlivePeriod = 100ms;
 constexpr Duration kPatience = 3s;
+constexpr Duration kBeatPerTrunk = 1ms;  // So that the messages which no link insists on take little of a core.
+constexpr Duration kLongestBeat = 20ms;
 
 }  // namespace
 
@@ -27,7 +29,9 @@ void Relay::start(RelayJob job) {
   Work& work = runs_[job.run];
   work.job = std::move(job);
   for (const auto& [peer, address] : work.job.peers) {
-    work.trunks.try_emplace(peer, loop_, work.job.region).first->second.on_announcement = [&work] { flush(work); };
+    Trunk& trunk = work.trunks.try_emplace(peer, loop_, work.job.region).first->second;
+    trunk.on_announcement = [&work] { flush(work); };
+    trunk.on_gathering = [this] { beat_soon(); };
   }
   for (const Crossing& crossing : work.job.crossings) work.trunks.at(crossing.peer).add(crossing);
   keep_connected();
@@ -74,7 +78,20 @@ void Relay::on_bell() {
 void Relay::flush(Work& work) {
   work.job.region->bell(kRelayBell).waiting_for = kAnything;
   if (work.job.barrier_root != kNoMachine) pass_barrier(work);
-  for (auto& [peer, trunk] : work.trunks) trunk.flush();
+  for (auto& [peer, trunk] : work.trunks) trunk.flush_if_enough();
+}
+
+// One beat for all the trunks, so that they share a wake-up.
+void Relay::beat_soon() {
+  if (std::exchange(beat_coming_, true)) return;
+  Duration period{};
+  for (const auto& [run, work] : runs_) period += kBeatPerTrunk * std::ssize(work.trunks);
+  loop_.after(std::min(period, kLongestBeat), life_.guard([this] {
+    beat_coming_ = false;
+    for (auto& [run, work] : runs_) {
+      for (auto& [peer, trunk] : work.trunks) trunk.beat();
+    }
+  }));
 }
 
 // Each machine tells the root the least round among its nodes, and the root tells each the least of all.

@@ -40,6 +40,7 @@ class Relay {
   void keep_connected();
   void greet(Caller& caller, const Message& message);
   static void flush(Work& work);
+  void beat_soon();
   static void pass_barrier(Work& work);
 
   Loop& loop_;
@@ -47,7 +48,9 @@ class Relay {
   std::map<RunId, Work> runs_;
   Sessions<Caller> callers_;
   Time keep_alive_at_{};
+  bool beat_coming_ = false;
   Ticker ticker_;
+  Lifetime life_;
 };
 
 }  // namespace tidelock

@@ -14,6 +14,7 @@ struct Crossing {
   LinkId link = 0;
   MachineId peer = 0;
   RingPlace ring;
+  std::uint32_t lead = 0;  // How many rounds the far node can get ahead of the near one.
 
   bool outbound() const { return ring.reader == kRelayBell; }
 };

@@ -3,6 +3,7 @@
 // Frames are numbered by the round in which they are read. The reader's count is the writer's credit, and a ring has
 // exactly `bound` slots, so there is nowhere for a frame beyond the bound to go. A link between machines is a ring on
 // each side, and the sending side frees a slot only when the far reader has read it.
+// Frames lie one after another with no gaps, here and on the wire.
 #pragma once
 
 #include "clock/beacon.hpp"
@@ -16,6 +17,7 @@ struct RingCounters {
   struct alignas(kCacheLine) End {
     std::atomic<Round> count;
     std::atomic<std::uint64_t> beacon;
+    std::atomic<Round> wanted;        // This end's bell stays quiet while the other's count is below this.
     std::atomic<std::uint32_t> peak;  // The writer's.
   };
   End writer;
@@ -38,7 +40,7 @@ struct RingPlace {
   TL_FIELDS(counters_offset, slots_offset, slots, frame_bytes, writer, reader, room_reason, frames_reason, branch_bells,
             borrows)
 
-  std::size_t stride() const { return (frame_bytes + kCacheLine - 1) / kCacheLine * kCacheLine; }
+  std::size_t bytes() const { return std::size_t{slots} * frame_bytes; }
 };
 
 class Ring {
@@ -48,7 +50,7 @@ class Ring {
         place_(place),
         counters_(&region.at<RingCounters>(place.counters_offset)),
         slots_(region.bytes().data() + place.slots_offset) {
-    TL_ASSERT(place.slots_offset + place.slots * place.stride() <= region.bytes().size());
+    TL_ASSERT(place.slots_offset + place.bytes() <= region.bytes().size());
   }
 
   const RingPlace& place() const { return place_; }
@@ -57,10 +59,11 @@ class Ring {
     slots_ = region_->bytes().data() + offset;
     first_ = first;
   }
-  std::byte* slot(Round frame) const { return slots_ + index(frame) * place_.stride(); }
+  std::byte* slot(Round frame) const { return slots_ + index(frame) * place_.frame_bytes; }
+  Round slots_before_wrap(Round frame) const { return place_.slots - index(frame); }
   // The slots from `frame` on, up to `end` or to where the ring wraps.
   std::span<std::byte> run(Round frame, Round end) const {
-    return {slot(frame), std::min(end - frame, place_.slots - index(frame)) * place_.stride()};
+    return {slot(frame), std::min(end - frame, slots_before_wrap(frame)) * place_.frame_bytes};
   }
 
   Round written() const { return counters_->writer.count.load(); }
@@ -89,13 +92,22 @@ class Ring {
     counters_->reader.beacon.store(beacon.pack(), std::memory_order_relaxed);
     counters_->reader.count = end;
   }
-  void notify_reader() { region_->notify(place_.reader, place_.frames_reason); }
+
+  // Spares a sleeper the news of each frame or credit. As with its bell, it must look once more after lowering these.
+  void wake_reader_at(Round written) { want(counters_->reader, written); }
+  void wake_writer_at(Round room_end) { want(counters_->writer, room_end - std::min<Round>(room_end, place_.slots)); }
+  void notify_reader() {
+    if (written() >= counters_->reader.wanted) region_->notify(place_.reader, place_.frames_reason);
+  }
   void notify_writer() {
     for (BellId bell = place_.writer - place_.branch_bells; bell < place_.writer; ++bell) region_->notify(bell, kGate);
-    region_->notify(place_.writer, place_.room_reason);
+    if (read() >= counters_->writer.wanted) region_->notify(place_.writer, place_.room_reason);
   }
 
  private:
+  static void want(RingCounters::End& end, Round count) {
+    if (end.wanted.load(std::memory_order_relaxed) != count) end.wanted = count;
+  }
   Round index(Round frame) const { return (frame - first_) % place_.slots; }
 
   Region* region_;

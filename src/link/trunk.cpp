@@ -8,11 +8,16 @@ constexpr std::uint8_t kBatch = 2;
 constexpr LinkId kAnnouncement = UINT32_MAX;
 // The receiver sees nothing of a message until it has all of it, so long ones would make the round trip longer.
 constexpr std::size_t kBatchBytes = 128 * kKiB;
+constexpr std::size_t kEnoughBytes = 48 * kKiB;
+constexpr std::size_t kThickFrameBytes = 4 * kKiB;  // A node's turn makes enough of these for a message of their own.
 }  // namespace
 
 void Trunk::add(const Crossing& crossing) {
   TL_ASSERT(ends_.empty() || ends_.back().link < crossing.link);
-  ends_.push_back({crossing.link, Ring(*region_, crossing.ring), crossing.outbound()});
+  const Round most_held = crossing.ring.frame_bytes < kThickFrameBytes ? std::max(1U, crossing.lead / 4) : 1;
+  ends_.push_back({crossing.link, Ring(*region_, crossing.ring), crossing.outbound(), most_held});
+  if (crossing.outbound()) round_bytes_ += crossing.ring.frame_bytes;
+  has_thin_links_ |= most_held > 1;
 }
 
 void Trunk::attach(ConnectionPtr connection) {
@@ -39,17 +44,44 @@ void Trunk::flush(bool always) {
     if (end.outbound) queue_frames(end);
   }
   if (always || !entries_.empty()) send_queued();
+  if (has_thin_links_) set_gathering(Gathering::since_after_beat);
+}
+
+void Trunk::flush_if_enough() {
+  const auto has_enough = [](const End& end) { return end.count() > end.told && end.count() >= end.enough; };
+  if (announcement_sent_ != announced_ || std::ranges::any_of(ends_, has_enough)) flush();
+}
+
+void Trunk::beat() {
+  if (gathering_ == Gathering::no) return;
+  if (gathering_ == Gathering::since_before_beat) {
+    set_gathering(Gathering::no);
+    flush_if_enough();
+    if (gathering_ == Gathering::no) return;
+  }
+  gathering_ = Gathering::since_before_beat;
+  on_gathering();
+}
+
+void Trunk::set_gathering(Gathering gathering) {
+  gathering_ = gathering;
+  for (End& end : ends_) {
+    const Round held = end.outbound ? std::clamp<Round>(kEnoughBytes / round_bytes_, 1, end.most_held) : end.most_held;
+    end.enough = end.told + (gathering == Gathering::no ? 1 : held);
+    end.outbound ? end.ring.wake_reader_at(end.enough) : end.ring.wake_writer_at(end.enough + end.ring.place().slots);
+  }
+  if (gathering != Gathering::no) on_gathering();
 }
 
 // The slots are sent without a copy. One can be overwritten while it waits only if it is a repeat of a frame that has
 // been read, and the receiver skips those.
 void Trunk::queue_frames(End& end) {
-  const std::size_t stride = end.ring.place().stride();
+  const std::size_t frame_bytes = end.ring.place().frame_bytes;
   end.told = std::max(end.told, end.ring.read());
   for (const Round written = end.ring.written(); end.told < written;) {
-    const Round most = std::max<Round>(1, (kBatchBytes - body_bytes_) / stride);
+    const Round most = std::max<Round>(1, (kBatchBytes - body_bytes_) / frame_bytes);
     const ByteView slots = end.ring.run(end.told, std::min(written, end.told + most));
-    const auto count = static_cast<std::uint32_t>(slots.size() / stride);
+    const auto count = static_cast<std::uint32_t>(slots.size() / frame_bytes);
     entries_.push_back({end.link, count, end.told, end.ring.writer_beacon().pack()});
     body_.emplace_back(region_, slots);
     body_bytes_ += slots.size();
@@ -85,7 +117,7 @@ void Trunk::receive(const Message& message) {
       ring.publish_read(std::max(entry.round, ring.read()), Beacon::unpack(entry.beacon));
       ring.notify_writer();
     } else {
-      const std::size_t bytes = entry.count * ring.place().stride();
+      const std::size_t bytes = std::size_t{entry.count} * ring.place().frame_bytes;
       well_formed(bytes <= body.size(), "frames that are not there");
       take_frames(ring, entry, body.first(bytes));
       body = body.subspan(bytes);
@@ -100,8 +132,8 @@ void Trunk::take_frames(Ring& ring, const Entry& entry, ByteView bytes) {
   if (end <= next) return;
   while (next < end) {
     const std::span<std::byte> slots = ring.run(next, end);
-    std::memcpy(slots.data(), &bytes[(next - entry.round) * ring.place().stride()], slots.size());
-    next += slots.size() / ring.place().stride();
+    std::memcpy(slots.data(), &bytes[(next - entry.round) * ring.place().frame_bytes], slots.size());
+    next += slots.size() / ring.place().frame_bytes;
   }
   ring.publish_written(end, Beacon::unpack(entry.beacon));
   ring.notify_reader();

@@ -2,6 +2,10 @@
 //
 // Frames go one way and credits the other, and nobody waits for an answer. A frame stays in the sender's ring until it
 // has been read at the far end, so a new connection just starts again from the last credit.
+//
+// A message costs as much as tens of kilobytes, so after sending one the trunk gathers: it holds back what follows
+// until there is enough for another, or until the relay's beat. It never holds more than a quarter of a link's lead, so
+// every cycle of waits keeps most of its rounds in motion. After a quiet spell, the first frame goes at once.
 #pragma once
 
 #include "core/loop.hpp"
@@ -21,6 +25,11 @@ class Trunk {
 
   // Sends the frames and credits that are new, and with `always` something even if there are none.
   void flush(bool always = false);
+  // The same, unless it is gathering and has not got enough.
+  void flush_if_enough();
+  // Must follow on_gathering, a little later.
+  void beat();
+  Task on_gathering;
 
   // Barrier pacing: the round that this side has got to, and the last one that the other side named.
   void announce(Round round) { announced_ = round; }
@@ -39,9 +48,19 @@ class Trunk {
     LinkId link = 0;
     Ring ring;
     bool outbound = false;
-    Round told = 0;  // The frames or the credit sent so far on this connection.
+    Round most_held = 1;
+    Round told = 0;    // The frames or the credit sent so far on this connection.
+    Round enough = 0;  // The count at which to send more.
+
+    Round count() const { return outbound ? ring.written() : ring.read(); }
+  };
+  enum class Gathering : std::uint8_t {
+    no,
+    since_before_beat,  // The next beat ends it.
+    since_after_beat,
   };
 
+  void set_gathering(Gathering gathering);
   void queue_frames(End& end);
   void send_queued();
   void receive(const Message& message);
@@ -49,7 +68,10 @@ class Trunk {
 
   Loop& loop_;
   RegionPtr region_;
-  std::vector<End> ends_;  // By link.
+  std::vector<End> ends_;        // By link.
+  std::size_t round_bytes_ = 0;  // Outbound.
+  bool has_thin_links_ = false;
+  Gathering gathering_ = Gathering::no;
   ConnectionPtr connection_;
   bool answered_ = false;
   Time heard_at_{};

@@ -13,33 +13,36 @@ struct Nondeterminism : Failure {
   using Failure::Failure;
 };
 
-// Call after each step. Throws Nondeterminism, before anyone else has seen the frames.
-inline void audit(const NodeSetup& node, Fingerprints& record, const Step& step) {
-  const auto sum = [](const auto& frames) {
+inline void audit_round(const NodeSetup& node, Fingerprints& record, const Step& step, Round round) {
+  const auto sum = [&](const auto& frames) {
     std::uint32_t total = ~0U;
-    for (const auto& frame : frames) total = checksum({frame.data, frame.size}, total);
+    for (const auto& frame : frames) total = checksum({frame.later(round - step.round).data, frame.size}, total);
     return total;
   };
   const std::uint32_t inputs = sum(step.inputs);
   const std::uint32_t ports = sum(step.ports);
-  Fingerprint& first = record[step.round % record.size()];
-  if (first.round_plus_one != step.round + 1) {
+  Fingerprint& first = record[round % record.size()];
+  if (first.round_plus_one != round + 1) {
     // The process may be killed between any two of these.
     first.round_plus_one = 0;
     std::atomic_signal_fence(std::memory_order_seq_cst);
     first.inputs = inputs;
     first.ports = ports;
     std::atomic_signal_fence(std::memory_order_seq_cst);
-    first.round_plus_one = step.round + 1;
+    first.round_plus_one = round + 1;
   } else if (first.inputs != inputs) {
-    throw Nondeterminism(
-        fmt::format("node {} is not deterministic: on a replay, node {} got other bytes in round {}",
-                    node.writers.empty() ? "upstream" : fmt::format("{}", fmt::join(node.writers, " or ")),
-                    node.spec.name, step.round));
+    throw Nondeterminism(fmt::format(
+        "node {} is not deterministic: on a replay, node {} got other bytes in round {}",
+        node.writers.empty() ? "upstream" : fmt::format("{}", fmt::join(node.writers, " or ")), node.spec.name, round));
   } else if (first.ports != ports) {
     throw Nondeterminism(fmt::format("node {} is not deterministic: on a replay, it wrote other bytes in round {}",
-                                     node.spec.name, step.round));
+                                     node.spec.name, round));
   }
+}
+
+// Call after each step. Throws Nondeterminism, before anyone else has seen the frames.
+inline void audit(const NodeSetup& node, Fingerprints& record, const Step& step) {
+  for (Round round = step.round; round < step.round + step.rounds; ++round) audit_round(node, record, step, round);
 }
 
 }  // namespace tidelock

@@ -9,6 +9,8 @@
 namespace tidelock::reference {
 namespace {
 
+constexpr std::size_t kMostRounds = 32;  // For the stages that copy. What they copy should still be in the cache.
+
 // Ports: any number, of any size. Parameters: seed.
 class Noise final : public Stage {
  public:
@@ -17,9 +19,13 @@ class Noise final : public Stage {
   void step(const Step& step) override {
     if (step.ports.empty()) return;
     const PortFrame& longest = *std::ranges::max_element(step.ports, {}, &PortFrame::size);
-    fill_noise(seed_, step.round, {longest.data, longest.size});
+    for (std::size_t i = 0; i < step.rounds; ++i) fill_noise(seed_, step.round + i, longest.later(i).as<std::byte>());
     for (const PortFrame& port : step.ports) {
-      if (port.data != longest.data) std::memcpy(port.data, longest.data, port.size);
+      if (port.size < longest.size) {
+        for (std::size_t i = 0; i < step.rounds; ++i) std::memcpy(port.later(i).data, longest.later(i).data, port.size);
+      } else if (port.data != longest.data) {
+        std::memcpy(port.data, longest.data, step.rounds * port.size);
+      }
     }
   }
 
@@ -33,7 +39,7 @@ class Input final : public Stage {
   explicit Input(const Setup& /*setup*/) {}
 
   void step(const Step& step) override {
-    for (const PortFrame& port : step.ports) std::memcpy(port.data, step.inputs[0].data, port.size);
+    for (const PortFrame& port : step.ports) std::memcpy(port.data, step.inputs[0].data, step.rounds * port.size);
   }
 };
 
@@ -80,12 +86,18 @@ std::vector<StageType> stages() {
   const Parameter pages{.name = "pages", .fallback = std::int64_t{1}, .min = 1, .max = 1 << 20};
   const Parameter work{.name = "work", .fallback = std::int64_t{0}, .min = 0, .max = UINT32_MAX};
   return {
-      {.name = "noise", .inputs = {0, 0}, .params = {seed}, .cost = cost_of_frames, .make = make<Noise>},
+      {.name = "noise",
+       .inputs = {0, 0},
+       .params = {seed},
+       .cost = cost_of_frames,
+       .make = make<Noise>,
+       .most_rounds = kMostRounds},
       {.name = "input",
        .inputs = {1, 1},
        .params = {{"attended", Kind::boolean, false}},
        .cost = cost_of_frames,
-       .make = make<Input>},
+       .make = make<Input>,
+       .most_rounds = kMostRounds},
       {.name = "mix", .params = {seed, pages, work}, .cost = cost_of_mix, .make = make<Mix>},
   };
 }

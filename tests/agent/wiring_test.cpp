@@ -48,7 +48,7 @@ TEST_F(Wirings, NothingInTheRegionOverlapsOrSharesACacheLine) {
   for (const auto* rings : {&wiring.links, &wiring.logs}) {
     for (const auto& [id, placed] : *rings) {
       spans.emplace_back(placed.ring.counters_offset, sizeof(RingCounters));
-      spans.emplace_back(placed.ring.slots_offset, placed.ring.slots * placed.ring.stride());
+      spans.emplace_back(placed.ring.slots_offset, placed.ring.bytes());
     }
   }
   std::ranges::sort(spans);

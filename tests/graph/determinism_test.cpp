@@ -58,6 +58,39 @@ TEST(Determinism, StateThatDoesNotSurviveARestoreIsCaught) {
   EXPECT_THAT(verify<Flaw::restores_too_much>(), Optional(FieldsAre(Cause::lost_state, 2, 1, 0, 0)));
 }
 
+// Writes its round's number, which it keeps for itself.
+enum class Slip { none, counts_steps, skips_the_last_frame, stops_at_sixty };
+template <Slip kSlip>
+struct Batcher : Stage {
+  explicit Batcher(const Setup& /*setup*/) {}
+  void step(const Step& step) override {
+    std::size_t rounds = kSlip == Slip::stops_at_sixty ? std::min<std::size_t>(step.rounds, 60) : step.rounds;
+    if (kSlip == Slip::skips_the_last_frame && rounds > 1) --rounds;
+    for (std::size_t i = 0; i < rounds; ++i) std::ranges::fill(step.ports[0].later(i).as<Round>(), next + i);
+    next += kSlip == Slip::counts_steps ? 1 : step.rounds;
+  }
+  void state(State& state) override { state(next); }
+  Round next = 0;
+};
+
+template <Slip kSlip>
+std::optional<Cause> verify_grouping() {
+  Catalog catalog = built_in_stages();
+  catalog.add({{.name = "batcher", .make = make<Batcher<kSlip>>, .most_rounds = 64}}, true);
+  graphs::Builder builder;
+  const NodeId feed = builder.node("input");
+  builder.link(feed, builder.node("batcher"));
+  const auto found = try_on_noise(builder.graph(catalog), catalog, 1, 1, 300).divergence;
+  return found ? std::optional(found->cause) : std::nullopt;
+}
+
+TEST(Determinism, BitsThatDependOnHowRoundsAreGroupedAreCaught) {
+  EXPECT_FALSE(verify_grouping<Slip::none>());
+  EXPECT_EQ(verify_grouping<Slip::counts_steps>(), Cause::grouping);
+  EXPECT_EQ(verify_grouping<Slip::skips_the_last_frame>(), Cause::grouping);
+  EXPECT_EQ(verify_grouping<Slip::stops_at_sixty>(), Cause::grouping);
+}
+
 TEST(Determinism, PluginCodeThatChangedIsNeverLoaded) {
   Catalog catalog;
   const Plugin plugin{"mine.so", "another hash", Buffer(std::string("code"))};

@@ -26,11 +26,12 @@ struct Wire final : Connection {
 
 // One machine's ring for the link. Each frame starts with the low byte of its round.
 struct Side {
-  Side(Loop& loop, BellId writer, BellId reader)
+  Side(Loop& loop, BellId writer, BellId reader, std::uint32_t lead = 0)
       : ring(*region, {1024, 2048, kBound, 4, writer, reader, reason_for_ring(0), reason_for_ring(1)}),
         trunk(loop, region) {
     ring.start_at(kStart);
-    trunk.add({0, 0, ring.place()});
+    trunk.add({0, 0, ring.place(), lead});
+    trunk.on_gathering = [this] { wants_beat = true; };
     connect();
   }
   void connect() {
@@ -59,6 +60,7 @@ struct Side {
   std::deque<Message> sent;
   Trunk trunk;
   Wire* wire = nullptr;
+  bool wants_beat = false;
 };
 
 struct Credits : testing::Test {
@@ -127,6 +129,29 @@ TEST_F(Credits, ACreditThatWasLostWithItsConnectionIsSentAgain) {
   far.connect();
   far.deliver_to(near);
   EXPECT_EQ(near.room(), kBound);
+}
+
+TEST_F(Credits, ATrunkGathersUpToAQuarterOfTheLeadOrUntilItsBeat) {
+  Side side(loop, kFirstNodeBell, kRelayBell, 12);
+  side.region->listen(kRelayBell, [&] { side.trunk.flush_if_enough(); });
+  const auto messages_after_writing = [&] {
+    side.region->bell(kRelayBell).waiting_for = side.ring.place().frames_reason;
+    side.write(1);
+    side.ring.notify_reader();
+    return std::exchange(side.sent, {}).size();
+  };
+  const auto messages_after_beats = [&] {
+    while (std::exchange(side.wants_beat, false)) side.trunk.beat();
+    return std::exchange(side.sent, {}).size();
+  };
+  side.sent.clear();
+  EXPECT_EQ(messages_after_beats(), 0U);
+  EXPECT_EQ(messages_after_writing(), 1U) << "after a quiet spell";
+  EXPECT_EQ(messages_after_writing(), 0U);
+  EXPECT_EQ(messages_after_writing(), 0U);
+  EXPECT_EQ(messages_after_writing(), 1U);
+  EXPECT_EQ(messages_after_writing(), 0U);
+  EXPECT_EQ(messages_after_beats(), 1U);
 }
 
 TEST_F(Credits, FramesBeyondTheCreditAreRefused) {

@@ -35,6 +35,8 @@ std::string_view explain(Divergence::Cause cause) {
       return "differs for the same input; use no clock, global, random device or uninitialised memory";
     case Divergence::Cause::lost_state:
       return "differs after a restore; list in state() all that a round leaves behind";
+    case Divergence::Cause::grouping:
+      return "differs when rounds are taken together; treat each round the same wherever it falls in a step";
   }
   return {};
 }
