@@ -65,7 +65,7 @@ void LogWriter::keep_connected() {
   // A head that stays silent and is not replaced may be cut off from this writer alone. It tries both ways in turn.
   on_detour_ = !on_detour_ && now - answered_at_ > kPatience;
   answered_ = false;
-  heard_at_ = now;
+  heard_at_ = now - answered_at_ > kPatience ? now : answered_at_;  // Dialling again does not put off the detour.
   connection_ =
       access_.network.dial(access_.directory.machines[tail.pair[on_detour_ ? 1 : 0].machine].address, Lane::log);
   connection_->on_message = [this](const Message& message) { receive(message); };
