@@ -16,23 +16,30 @@ ROOT = Path(__file__).resolve().parent.parent
 # Name: the file under src/, the text that is there, and what takes its place.
 BUGS = {
     "head acknowledges before its own fsync": (
-        "log/head.hpp", "std::min(std::max(tail_.first, replica_.synced_end()), backup_.end)", "backup_.end"),
-    "backup acknowledges before fsync": (
-        "log/backup.hpp", "std::max(tail_.first, replica_.synced_end())", "received_"),
+        "log/head.cpp", "member == 0 ? std::max(tail_.first, replica_.synced_end())", "member == 0 ? end_"),
+    "follower acknowledges before fsync": (
+        "log/follower.hpp", "std::max(tail_.first, replica_.synced_end())", "received_"),
     "acknowledge with one copy": (
-        "log/head.hpp", "replica_.synced_end()), backup_.end)", "replica_.synced_end()), end_)"),
+        "log/head.cpp", "ends[tail_.ensemble.code.w - 1]", "ends[tail_.ensemble.code.w - 2]"),
+    "acknowledge with one spare shard": (
+        "log/head.cpp", "ends[tail_.ensemble.code.w - 1]", "ends[tail_.ensemble.code.k]"),
+    "let one laggard deny a round": (
+        "coordinator/seal.cpp", "set_aside) >= code_.veto()", "set_aside) >= 1"),
     "trust an old disk": (
-        "coordinator/seal.cpp", "(answers < 2 || !a_disk_survives)", "!a_disk_survives"),
+        "coordinator/seal.cpp", "std::max<std::ptrdiff_t>(old, wiped)", "wiped"),
     "trust an empty disk": (
         "coordinator/log_steering.cpp", "now.incarnation == then.incarnation", "true"),
     "skip the copy step": (
-        "coordinator/log_steering.cpp", "if (!std::ranges::all_of(tail.next, has_copy)) return;", ""),
+        "coordinator/log_steering.cpp", "if (!last->empty() && !spread(log, *last)) return;", ""),
     "report before fencing": (
-        "log/held_log.cpp", "return tail.state == TailState::open && tail.pair", "return tail.pair"),
+        "log/held_log.cpp", "member && tail.state == TailState::open &&", "member &&"),
     "forget a holder too soon": (
-        "coordinator/log_steering.cpp", "rounds != nullptr && rounds->covers(kept)", "rounds != nullptr"),
-    "never restore the second copy": (
-        "coordinator/log_steering.cpp", "able < 2 &&", "able < 1 &&"),
+        "coordinator/survey.cpp", "copy != nullptr && copy->covers(rounds)", "copy != nullptr"),
+    "never restore the last shard": (
+        "coordinator/survey.cpp", "Code::kMirrors : code.n;", "Code::kMirrors : code.n - 1;"),
+    "decode with the wrong row": (
+        "log/erasure_coder.cpp", "inverse.begin() + (shard - 1) * k, inverse.begin() + shard * k",
+        "inverse.begin(), inverse.begin() + k"),
     "trust a torn tail": (
         "log/file_map.cpp", "looks_complete(file) && files_.contains(file.end)", "true"),
     "take a failed fsync for success": (

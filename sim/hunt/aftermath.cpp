@@ -51,8 +51,9 @@ std::string Aftermath::still_awaited() const {
     workers += cluster_.map().standing(id) == Standing::in_service && !is_gone(id) ? 1 : 0;
   const std::vector<RoundSet> not_full = referee_.short_of([&](const Segment& segment) -> std::size_t {
     const Code code = segment.code;
-    const std::size_t width = code.is_mirror() && segment.rounds.end != kForever ? Code::kMirrors : code.n;
-    return std::max<std::size_t>(std::min(width, workers), code.k + 1) - code.k;
+    if (segment.rounds.end == kForever) return code.n - code.k;
+    const std::size_t mirrored = std::clamp<std::size_t>(workers, 2, Code::kMirrors) - 1;
+    return code.is_mirror() || workers < code.w ? mirrored : std::min<std::size_t>(code.n, workers) - code.k;
   });
   bool starved = false;
   bool readers_wait = false;

@@ -11,8 +11,8 @@ bool Survey::repeats(const Holder& holder, const std::vector<Holder>& others) {
 Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment, Rounds rounds)
     : coverage(segment.code) {
   const Code code = segment.code;
-  wants_wholes = code.is_mirror() || reports.workers() <= code.k;
-  most = code.is_mirror() ? Code::kMirrors : wants_wholes ? 2 : code.n;
+  wants_wholes = code.is_mirror() || reports.workers() < code.w;
+  most = wants_wholes ? Code::kMirrors : code.n;
   wanted = std::clamp<std::size_t>(reports.workers(), 2, most);
   rounds = rounds.within({plan.logs[log].trimmed, kForever});
 

@@ -15,7 +15,7 @@ Plan large_plan() {
   Plan plan;
   for (int id = 0; id < 600; ++id) plan.machines.push_back({"m" + std::to_string(id), "host:7000", random(), random()});
   for (MachineId id = 0; id < 513; ++id)
-    plan.logs.push_back({.tail = {.pair = {plan.holder(id), plan.holder(id + 1)}}});
+    plan.logs.push_back({.tail = {.ensemble = {{plan.member(id), plan.member(id + 1)}}}});
   return plan;
 }
 
@@ -26,7 +26,7 @@ TEST(MapPatches, AFailureAmongHundredsOfMachinesCostsEachOfThemAFewBytes) {
   const Buffer before = encode_with_machines(plan);
   MapPatches patches({1, before});
   plan.machines[7].up = !plan.machines[7].up;
-  plan.logs[300].sealed.push_back({0, {0, 123'456}, {7, 8}});
+  plan.logs[300].sealed.push_back({0, {0, 123'456}, {{7}, {8}}});
   patches.follow({5, encode_with_machines(plan)});
 
   const auto [base, patch] = patches.from(1);

@@ -19,7 +19,7 @@ class StoredReading : public testing::Test {
   StoredReading() {
     plan.run = 1;
     plan.machines = {{.name = "m0"}, {.name = "m1"}, {.name = "m2"}};
-    plan.logs = {{.name = "out", .frame_bytes = 4, .tail = {.epoch = kEpoch, .pair = {Holder{0}, Holder{1}}}}};
+    plan.logs = {{.name = "out", .frame_bytes = 4, .tail = {.epoch = kEpoch, .ensemble = {{{0}, {1}}}}}};
     for (const Machine& machine : plan.machines) create_directories(folder.path / machine.name / run_folder(plan.run));
   }
 
@@ -100,7 +100,7 @@ TEST_F(StoredReading, DoesNotGuessTheEndIfBothMachinesAreGone) {
 }
 
 TEST_F(StoredReading, DoesNotPassOffTheEndOfAnOutputThatWasCatchingUpAsItsTrueEnd) {
-  plan.logs[0].abandoned = {{.epoch = 1, .pair = plan.logs[0].tail.pair, .ceiling = 100}};
+  plan.logs[0].abandoned = {{.epoch = 1, .ensemble = plan.logs[0].tail.ensemble, .ceiling = 100}};
   EXPECT_THAT(failure(), HasSubstr("still catching up"));
   EXPECT_EQ(read({0, 0}), 0U);
 }

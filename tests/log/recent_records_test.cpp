@@ -19,7 +19,7 @@ struct Recent : testing::Test {
   }
 
   RecordFormat format{1, 0, 0, 4096};
-  RecentRecords recent;
+  RecentRecords recent{16 * kMiB};
   Round end = 100;
   Round committed = 100;
 };

@@ -14,7 +14,7 @@ constexpr std::uint32_t kFrameBytes = 16;
 constexpr MachineId kMachines = 4;
 constexpr Round kBatch = 100;
 
-Pair pair_of(MachineId head, MachineId backup) { return {Holder{head, head + 1}, Holder{backup, backup + 1}}; }
+Ensemble pair_of(MachineId head, MachineId backup) { return {{{head, head + 1}, {backup, backup + 1}}}; }
 
 struct LogServices : testing::Test {
   LogServices() {
@@ -45,8 +45,8 @@ struct LogServices : testing::Test {
   }
   void fail_over_to(MachineId head, MachineId backup) {
     Tail& tail = latest.logs[0].tail;
-    latest.logs[0].sealed.push_back({tail.epoch, {tail.first, writer->acked()}, tail.holders()});
-    tail = {.epoch = tail.epoch + 1, .first = writer->acked(), .pair = pair_of(head, backup)};
+    latest.logs[0].sealed.push_back({tail.epoch, {tail.first, writer->acked()}, tail.ensemble.holders()});
+    tail = {.epoch = tail.epoch + 1, .first = writer->acked(), .ensemble = pair_of(head, backup)};
   }
   void tell(std::initializer_list<MachineId> machines) {
     for (const MachineId id : machines) {
@@ -55,7 +55,7 @@ struct LogServices : testing::Test {
     }
   }
 
-  Directory latest{.run = 1, .logs = {{.is_feed = true, .frame_bytes = kFrameBytes, .tail = {.pair = pair_of(0, 1)}}}};
+  Directory latest{.run = 1, .logs = {{.is_feed = true, .frame_bytes = kFrameBytes, .tail = {.ensemble = pair_of(0, 1)}}}};
   std::array<Directory, kMachines> known;
   Directory writers_view;
   World world{1, Weather{}};
@@ -102,10 +102,10 @@ TEST_F(LogServices, SegmentsThatCannotBeFetchedDoNotKeepTheRepairerFromTheRest) 
     writers_view = latest;
   }
   for (const MachineId id : {0, 1}) world.fabric().cut(agents[3]->computer(), agents[id]->computer());
-  for (Segment& segment : latest.logs[0].sealed) segment.holders.push_back(3);
+  for (Segment& segment : latest.logs[0].sealed) segment.holders.push_back({3});
   tell({3});
   world.run_for(2min);
-  EXPECT_EQ(services[3]->holdings().at(0).copy_of(kOutOfReach)->end(), writer->acked());
+  EXPECT_EQ(services[3]->holdings().at(0).copy_of(kOutOfReach, kWhole)->end(), writer->acked());
 }
 
 }  // namespace

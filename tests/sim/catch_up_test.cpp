@@ -30,7 +30,7 @@ struct CatchUp : testing::Test {
   Narrator narrator{world, false};
   SimCluster cluster{world};
   Computer& console = world.add_computer("clients");
-  Pair old_pair;
+  std::vector<Member> old_pair;
 
   void start(const char* source) {
     cluster.add_machines(7);
@@ -38,7 +38,7 @@ struct CatchUp : testing::Test {
     ASSERT_TRUE(cluster.submit(parse_graph(text, "pair.toml", cluster.workload().catalog),
                                {.clock = {.rate = 1000}, .machines = 7}));
     world.run_for(500ms);
-    old_pair = output().tail.pair;
+    old_pair = output().tail.ensemble.members;
   }
   const LogLayout& output() const { return cluster.plan().logs.back(); }
   Round saved() { return cluster.status().value().logs.back().committed; }
@@ -152,7 +152,7 @@ TEST_F(CatchUp, AFeedWhoseTwoDisksComeBackEmptyStaysClosedAndSaysWhatIsMissing) 
   start(kFed);
   feed({0, 2000});
   world.run_for(2s);
-  old_pair = cluster.plan().logs[0].tail.pair;
+  old_pair = cluster.plan().logs[0].tail.ensemble.members;
   lose_both();
   for (const std::size_t index : {0, 1}) {
     holder(index).computer().drive().wipe();
@@ -172,7 +172,7 @@ TEST_F(CatchUp, AFeedWhoseTwoDisksComeBackEmptyStaysClosedAndSaysWhatIsMissing) 
 TEST_F(CatchUp, ClientsThatAreCutOffFromTheHeadsGoThroughTheBackups) {
   start(kFed);
   for (const LogLayout& log : cluster.plan().logs) {
-    const std::string& head = cluster.plan().machines[log.tail.pair[0].machine].name;
+    const std::string& head = cluster.plan().machines[log.tail.ensemble.members[0].machine].name;
     world.fabric().cut(console, cluster.machine(head).computer());
   }
   feed({0, 2000});

@@ -128,7 +128,7 @@ TEST_F(Failover, ACoordinatorInTheMinorityGivesWay) {
 TEST_F(Failover, AMinorityGoesOnIfTheRestAreDead) {
   start(7);
   for (const std::size_t dead : {1, 3, 4, 5, 6}) {
-    const Pair& pair = cluster.plan().logs[0].tail.pair;
+    const std::vector<Member>& pair = cluster.plan().logs[0].tail.ensemble.members;
     ASSERT_NE(cluster.plan().machines[pair[0].machine].name, computer(dead).name());
     computer(dead).cut_power();
   }
@@ -314,7 +314,7 @@ TEST_F(Failover, AHealthyGraphRunsOnWithoutEtcd) {
 TEST_F(Failover, AnOutputWhoseTwoDisksComeBackEmptyGoesOnAndSaysWhatIsMissing) {
   start(4);
   const Round saved = status().logs[0].committed;
-  for (const Holder& holder : Pair(cluster.plan().logs[0].tail.pair)) {
+  for (const Member& holder : std::vector(cluster.plan().logs[0].tail.ensemble.members)) {
     SimMachine& machine = cluster.machine(cluster.plan().machines[holder.machine].name);
     machine.computer().cut_power();
     machine.computer().drive().wipe();
