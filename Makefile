@@ -37,8 +37,8 @@ asan tsan: %: test-packages build-%/build.ninja
 	cmake --build build-$@ -j $(JOBS) --target tidelock_tests
 	$(CTEST) --test-dir build-$@ --label-exclude script $(SKIP)
 
-# The simulated clocks run on one thread, so the six minutes that they take under TSan could find nothing.
-tsan: SKIP = --exclude-regex '^Clocks[.]'
+# These run on one thread, so the minutes that they take under TSan could find nothing.
+tsan: SKIP = --exclude-regex '^(Clocks|SealHistories)[.]'
 
 fuzz: lint-packages build-fuzz/build.ninja
 	cmake -DFUZZ_SECONDS=$(FUZZ_SECONDS) build-fuzz >/dev/null

@@ -1,5 +1,7 @@
 # Model-checking the log's seal
 
+This was the seal of mirrored pairs. `model/` now has [that of the quorum log](quorum-seal-model.md).
+
 The input log is the one thing that cannot be recomputed, and its bugs need a false suspicion, a crash and a late
 message in just the right order. So the protocol went into spin (`model/`) while its code was still being written.
 

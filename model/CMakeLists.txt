@@ -3,20 +3,33 @@ function(check_model name expected)
   set_tests_properties(LogModel.${name} PROPERTIES LABELS "model;script" TIMEOUT 600)
 endfunction()
 
-check_model(PromisesHoldForTwoRoundsAndOneSeal holds -DROUNDS=2 -DEPOCHS=2)
-check_model(PromisesHoldForOneRoundAndTwoSeals holds -DROUNDS=1 -DEPOCHS=3)
-# They are among the longest tests, so they start first.
-set_tests_properties(LogModel.PromisesHoldForTwoRoundsAndOneSeal LogModel.PromisesHoldForOneRoundAndTwoSeals
-                     PROPERTIES COST 60)
+set(pair -DK=1 -DW=2 -DN=2)
+set(mirror -DK=1 -DW=2 -DN=3)
+set(coded -DK=2 -DW=4 -DN=5)
+set(small_coded ${coded} -DROUNDS=1 -DSTALE=0)
+
+check_model(PromisesHoldForTwoOfTwo holds ${pair} -DROUNDS=3)
+check_model(PromisesHoldForTwoOfThree holds ${mirror})
+check_model(PromisesHoldForFiveShardsAndAStaleReport holds ${coded} -DROUNDS=1 -DSTALE=1)
+check_model(PromisesHoldForFiveShardsAndTwoRounds holds ${coded} -DSTALE=0)
+# It is among the longest tests, so it starts first.
+set_tests_properties(LogModel.PromisesHoldForFiveShardsAndTwoRounds PROPERTIES COST 60)
 
 # Each rule is needed, and each check can fail.
-check_model(TrustingARestartedHolderLosesARound kept_by_the_seal -DBUG_TRUST_A_RESTARTED_HOLDER)
-check_model(ReportingBeforeFencingLosesARound kept_by_the_seal -DBUG_REPORT_BEFORE_FENCING)
-check_model(ReportingWithWritesInFlightLosesARound kept_by_the_seal -DBUG_REPORT_WITH_WRITES_IN_FLIGHT)
-check_model(BelievingAnOlderPlanLosesARound kept_by_the_seal -DBUG_BELIEVE_AN_OLDER_PLAN)
-check_model(CommittingCopiedRecordsLosesARound kept_by_the_seal -DBUG_COMMIT_COPIED_RECORDS)
-check_model(AcknowledgingOneCopyIsCaught on_two_machines -DBUG_ACKNOWLEDGE_ONE_COPY)
-check_model(SkippingTheCopyShowsARoundWithOneCopy on_two_machines -DBUG_SKIP_THE_COPY)
-check_model(AppendingAfterARestartGivesARoundTwoValues written_once -DBUG_APPEND_AFTER_RESTART)
-check_model(ForgettingWhereTheTailWentLosesARound never_lost -DBUG_FORGET_WHERE_THE_TAIL_WENT)
-check_model(TwoBadDisksCanLoseARound never_lost -DBAD_DISKS=2 -DROUNDS=1)
+check_model(AcknowledgingOneShardEarlyLosesARound never_lost ${pair} -DBUG_ACKNOWLEDGE_ONE_SHARD_EARLY)
+check_model(AcknowledgingAfterTheFenceLosesARound kept_by_the_seal ${mirror} -DBUG_ACKNOWLEDGE_AFTER_THE_FENCE)
+check_model(AnsweringAfterTheFenceLosesARound kept_by_the_seal ${mirror} -DBUG_ANSWER_AFTER_THE_FENCE)
+check_model(BelievingAnOlderPlanLosesARound kept_by_the_seal ${mirror} -DBUG_BELIEVE_AN_OLDER_PLAN)
+check_model(TrustingARestartedHeadLosesARound kept_by_the_seal ${mirror} -DBUG_TRUST_A_RESTARTED_HEAD)
+check_model(TrustingRestartedMembersLosesARound kept_by_the_seal ${mirror} -DBUG_TRUST_RESTARTED_MEMBERS)
+check_model(ExpectingOnlyOneOldDiskLosesARound kept_by_the_seal ${small_coded} -DBUG_EXPECT_ONLY_ONE_OLD_DISK)
+check_model(LettingAbsenceTakeTheLastAllowanceLosesARound kept_by_the_seal ${mirror}
+            -DBUG_LET_ABSENCE_TAKE_THE_LAST_ALLOWANCE)
+check_model(TakingDecayForATornWriteLosesARound kept_by_the_seal ${mirror} -DBUG_TAKE_DECAY_FOR_A_TORN_WRITE)
+check_model(KeepingTheWholeAllowanceWaitsForEver seal_goes_on ${small_coded} -DBUG_KEEP_THE_WHOLE_ALLOWANCE)
+check_model(CountingRebuiltRecordsInventsALoss never_called_lost ${mirror} -DBUG_COUNT_REBUILT_RECORDS)
+check_model(SkippingTheCopyShowsAFragileRound outlasts_faults ${mirror} -DBUG_SKIP_THE_COPY)
+check_model(CopyingOnlyOntoLiveMachinesShowsAFragileRound outlasts_faults ${pair} -DBUG_COPY_ONLY_ONTO_LIVE_MACHINES)
+check_model(CountingMachinesAndNotShardsShowsAFragileRound outlasts_faults ${small_coded}
+            -DBUG_COUNT_MACHINES_AND_NOT_SHARDS)
+check_model(TwoOldDisksAndAnAbsentMachineCanLoseARound kept_by_the_seal ${small_coded} -DBUG_ONE_FAULT_TOO_MANY)

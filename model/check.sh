@@ -12,9 +12,11 @@ cp "$(dirname "$0")"/*.pml "$scratch"
 cd "$scratch"
 
 spin "$@" -a log.pml
+# A broken promise is found in less time than the optimiser takes.
+[[ $expected == holds ]] && level=2 || level=0
 # Every step touches shared state, so partial order reduction would only cost time.
-gcc -O2 -w -DSAFETY -DNOREDUCE -DMEMLIM="${MEMORY_MB:-2000}" -o pan pan.c
-./pan -m100000 -w24 -n | tee result
+gcc -O$level -w -DSAFETY -DNOREDUCE -DMEMLIM="${MEMORY_MB:-2000}" -o pan pan.c
+./pan -m100000 -w22 -n | tee result
 
 if [[ $expected == holds ]]; then
   # A search cut short by depth or memory also reports no errors.

@@ -1,93 +1,146 @@
-/* Every coordinator at once. A swap succeeds only on the plan that it was computed from, so all that sets a zombie
- * apart is its old reports, and each decision here may use any report ever sent in the epoch. */
+/* Every coordinator at once: src/coordinator/{seal,log_steering}.cpp, under the same names. A swap succeeds only on the
+ * plan that it was computed from, so all that sets a zombie apart is its old reports. Each turn decides afresh, and
+ * may take any members for absent. A turn that only orders a copy is no step here, since members copy unasked. */
 
-#define proposal segment[epoch + 1]
+#define report member[i].reported
+#define answers contains(present, i)
+#define head_knows (contains(present, HEAD) && !member[HEAD].reported.restarted)
+#define VETO (N - W + 1)
 
-/* `reports` must not be empty. */
-inline pick_report(reports, report) {
+#if defined(BUG_TRUST_RESTARTED_MEMBERS)
+#define old 0
+#elif defined(BUG_EXPECT_ONLY_ONE_OLD_DISK)
+#define old (1 - decayed)
+#elif defined(BUG_LET_ABSENCE_TAKE_THE_LAST_ALLOWANCE)
+#define old (W - K - absent - decayed)
+#elif defined(BUG_KEEP_THE_WHOLE_ALLOWANCE)
+#define old (W - K - decayed)
+#else
+#define old (max(1, W - K - absent) - decayed)
+#endif
+
+#ifdef BUG_TAKE_DECAY_FOR_A_TORN_WRITE
+#define written report.sound
+#else
+#define written (report.sound | report.decayed)
+#endif
+
+hidden byte absent, wiped, restarted, reaching, sure, unsure, decayed, readable;
+
+#define count(total, test) \
+  total = 0; \
+  for (i : 0 .. N - 1) { total = total + (answers && (test)) }
+
+inline count_members() {
+  count(absent, true); absent = N - absent;
+  count(wiped, report.wiped);
+  count(restarted, report.restarted)
+}
+
+/* Leaves `end` beyond ROUNDS if there is none. */
+inline first_vetoed() {
+  for (end : mark .. ROUNDS) {
+    count(sure, !report.restarted && end >= report.synced_end);
+    count(unsure, report.restarted && !contains(written, end));
+    count(decayed, contains(report.decayed, end));
+    if
+    :: sure + unsure - min(unsure, max(old, wiped)) >= VETO -> break
+    :: else
+    fi
+  }
+}
+
+/* This only ever helps beyond the fault model. It is here to show that it never makes the seal wait within it. */
+#define has_forgotten (mark > 0 && N - absent - restarted < VETO && reaching < K)
+
+inline choose_end() {
   if
-  :: contains(reports, 0) -> report = 0 :: contains(reports, 1) -> report = 1
-  :: contains(reports, 2) -> report = 2 :: contains(reports, 3) -> report = 3
-  :: contains(reports, 4) -> report = 4 :: contains(reports, 5) -> report = 5
-  :: contains(reports, 6) -> report = 6 :: contains(reports, 7) -> report = 7
+  :: head_knows -> mark = committed; end = committed
+#ifdef BUG_TRUST_A_RESTARTED_HEAD
+  :: contains(present, HEAD) && !head_knows -> end = mark
+#endif
+  :: else ->
+     first_vetoed();
+     count(reaching, written >= only(max(mark, 1) - 1));
+     end = (has_forgotten -> ROUNDS + 1 : end)
   fi
 }
 
-/* The lesser of two trusted ends is one of them, so picking either covers it. */
-inline choose_end() {
-  if
-  :: trusted_reports[HEAD] != 0 -> pick_report(trusted_reports[HEAD], one)
-  :: trusted_reports[BACKUP] != 0 -> pick_report(trusted_reports[BACKUP], one)
-  :: doubtful_reports[HEAD] != 0 && doubtful_reports[BACKUP] != 0 ->
-     pick_report(doubtful_reports[HEAD], one);
-     pick_report(doubtful_reports[BACKUP], other)
-  fi;
-  proposal.first = end_of(one | other, epoch);
-  /* A commit mark is some earlier value of the commit. */
-  select (one : segment[epoch].first .. min(stream[epoch].commit, proposal.first));
-  proposal.copied_from = one
-}
+/* One helper, which has rebuilt the shard of any member: one that was absent may have returned since. */
+#define helps(who) (helper == (who) + 1)
+#define roomy (N - absent + (helper != 0))
 
-inline enlist(role, who) {
-  proposal.holder[role] = who;
-  machine[who].wanted = machine[who].wanted | tail
-}
+/* A mirror's shards are all the same, so there every machine counts. */
+#define shards_of(who, has_it) (K == 1 -> (has_it) + helps(who) : (has_it) || helps(who))
 
-inline choose_pair() {
-  select (one : 0 .. MACHINES - 1);
-  select (other : 1 .. MACHINES - 1);
-  enlist(HEAD, one);
-  enlist(BACKUP, (one + other) % MACHINES);
-  one = 0;
-  other = 0
-}
-
-inline abandon_proposal() {
-  proposal.first = 0;
-  proposal.copied_from = 0;
-  for (role : HEAD .. BACKUP) {
-    proposal.holder[role] = 0;
-    proposal.restarted[role] = false;
-    copy_confirmed[role] = false
-  }
-}
-
-inline seal_and_open() {
-  reveal(epoch, proposal.first);
-  epoch++;
-  stream[epoch].sent = segment[epoch].first;
-  stream[epoch].commit = segment[epoch].first;
-  for (role : HEAD .. BACKUP) {
-    stream[epoch].synced[role] = segment[epoch].first;
-    trusted_reports[role] = 0;
-    doubtful_reports[role] = 0;
-    copy_confirmed[role] = false
-  }
-  for (each : 0 .. MACHINES - 1) { machine[each].wanted = 0 }
-}
-
-inline publish(new_phase) {
-  phase = new_phase;
-  for (m : 0 .. MACHINES - 1) { speak() }
-  m = 0
-}
-
-#define enough_reports \
-  (trusted_reports[HEAD] || trusted_reports[BACKUP] || (doubtful_reports[HEAD] && doubtful_reports[BACKUP]))
-
-#ifdef BUG_SKIP_THE_COPY
-#define tail_is_safe true
+#ifdef BUG_COUNT_MACHINES_AND_NOT_SHARDS
+#define complete(who, has_it) ((has_it) + helps(who))
 #else
-#define tail_is_safe (tail == 0 || (copy_confirmed[HEAD] && copy_confirmed[BACKUP]))
+#define complete(who, has_it) shards_of(who, has_it)
 #endif
 
-proctype coordinator() {
-  byte one, other, m;
-end:
-  do
-  :: d_step { phase == open && epoch + 1 < EPOCHS -> publish(sealing) } /* Any suspicion, true or false. */
-  :: atomic { phase == sealing && enough_reports -> choose_end(); choose_pair(); d_step { publish(copying) } }
-  :: d_step { phase == copying -> abandon_proposal(); publish(sealing) }
-  :: d_step { phase == copying && tail_is_safe -> seal_and_open(); publish(open) }
-  od
+#if defined(BUG_SKIP_THE_COPY)
+#define ENOUGH 0
+#elif defined(BUG_COPY_ONLY_ONTO_LIVE_MACHINES)
+#define ENOUGH min(W, roomy)
+#else
+#define ENOUGH max(K + 1, min(W, roomy))
+#endif
+
+/* With no shard to spare, two whole copies are made. The model takes that for done, and checks only the end. */
+#define wants_wholes (K > 1 && roomy <= K)
+
+#define last_rounds (below(end) & ~below(mark))
+
+inline spread_and_seal() {
+  count_members();
+  readable = true;
+  for (r : mark .. end - 1) {
+    shards = 0;
+    for (i : 0 .. N - 1) { shards = shards + shards_of(i, answers && contains(report.sound, r)) }
+    readable = readable && shards >= K
+  }
+  check_the_wait(!readable && absent > 0);
+  check_the_loss(!readable && absent == 0);
+  shards = 0;
+  for (i : 0 .. N - 1) { shards = shards + complete(i, answers && (report.sound & last_rounds) == last_rounds) }
+  if
+  :: readable && (end == mark || wants_wholes || shards >= ENOUGH) ->
+     sealed = true;
+     sealed_end = end;
+     check_the_copies()
+  :: else
+  fi
+}
+
+/* The one assumption: one bad disk is allowed whoever is absent, and W - K counting those that are. */
+#ifdef BUG_ONE_FAULT_TOO_MANY
+#define within_fault_model true
+#else
+#define within_fault_model (faults <= max(1, W - K - absent))
+#endif
+
+inline step_of_coordinator() {
+  for (m : 0 .. N - 1) {
+    if
+    :: member[m].reported.fenced -> present = present | only(m)
+    :: skip
+    fi
+  }
+  select (mark : 0 .. committed); /* Whatever its source, a commit mark is some earlier value of `committed`. */
+  skip; /* Spin lets no loop touch the edge of a d_step. */
+  d_step {
+    count_members();
+    if
+    :: within_fault_model -> choose_end(); check_the_wait(end > ROUNDS)
+    :: else -> end = ROUNDS + 1
+    fi
+  }
+  if
+  :: end <= ROUNDS ->
+     select (helper : 0 .. (end > mark -> N : 0));
+     skip;
+     d_step { spread_and_seal(); skip }
+  :: else
+  fi
 }

@@ -1,90 +1,83 @@
-/* The replicated log: appending on a pair, sealing, copying the tail, and going on in the next epoch.
+/* One epoch of the quorum log: appending to N members, fencing them, choosing the end, copying, and sealing.
  *
- * Every epoch's client sends other bytes, so a round's value is named by the epoch that it was written in. Messages
- * are facts that stay true once sent: the receiver may act on one at any later time, or never. That covers delay, loss
- * and repetition without queues. Wherever the model is simpler than the code, it allows more.
+ * One epoch is enough. The next has files of its own and begins where this one is sealed, and one process writes
+ * this one in order, so a round can change only by being shown and then falling outside the seal. The model runs on
+ * after the seal, since members that have not heard of it do.
+ *
+ * A message is a fact that its receiver may act on at any later time, or never. That covers delay, loss and repetition
+ * without queues. Wherever the model is simpler than the code, it allows more.
  *
  * Each BUG_ switch breaks one rule, and CMakeLists.txt names the promise that must then fail. */
 
+/* Any K shards give a round back, and it is acknowledged once W of the N members have synced theirs. */
+#ifndef N
+#define K 1
+#define W 2
+#define N 3
+#endif
 #ifndef ROUNDS
 #define ROUNDS 2 /* At most 3. */
 #endif
-#ifndef EPOCHS
-#define EPOCHS 2 /* The last one is never sealed. */
+#ifndef STALE
+#define STALE N /* How many members' reports may be out of date at once. */
 #endif
-#ifndef BAD_DISKS
-#define BAD_DISKS 1
-#endif
-#define MACHINES 3
+#define FAULTS (W - K) /* Disks that turn old or empty, and records that decay. Crashes have no limit. */
+#define HEAD 0
 
 /* A set of rounds is a bit mask. */
 #define only(r) (1 << (r))
 #define below(r) (only(r) - 1)
 #define contains(set, r) (((set) & only(r)) != 0)
-#define first_gap(set) (!contains(set, 0) -> 0 : (!contains(set, 1) -> 1 : (!contains(set, 2) -> 2 : 3)))
-#define end_of(set, e) first_gap((set) | below(segment[e].first))
 #define min(a, b) ((a) < (b) -> (a) : (b))
+#define max(a, b) ((a) > (b) -> (a) : (b))
 
-#define HEAD 0
-#define BACKUP 1
-
-/* ---- The plan, in etcd ---- */
-
-typedef Segment {
-  byte first;          /* Also where the previous segment ends. */
-  byte copied_from;    /* The previous segment's rounds from here on were copied to this pair. */
-  byte holder[2];
-  bool restarted[2];   /* Its incarnation is not the one named here. None repeats, so crashes need no bound. */
+/* What a member knows of itself: src/log/holding.hpp. */
+typedef Holding {
+  unsigned sound : 3;
+  unsigned decayed : 3;
+  unsigned synced_end : 2; /* As of the fence. */
+  bool fenced;
+  bool restarted; /* An incarnation is only ever compared with the one in the plan, so a flag will do. */
+  bool wiped      /* The same goes for a disk's id. */
 }
 
-mtype = { open, sealing, copying };
-mtype phase = open;
-byte epoch;
-Segment segment[EPOCHS]; /* While copying, segment[epoch + 1] is the proposal. */
-
-/* Plans in order, as far as a holder cares. */
-#define opened(e) (2 * (e))
-#define latest_plan (opened(epoch) + (phase != open))
-
-/* ---- Machines ---- */
-
-typedef Machine {
-  byte view;            /* The plan that it believes. */
-  byte wanted;          /* What it has been told to copy, perhaps by a plan since abandoned. */
-  byte writing[EPOCHS];
-  byte durable[EPOCHS];
-  byte ever_durable[EPOCHS]; /* For the promises only. */
+typedef Member {
+  Holding now;
+  Holding reported;
+  bool stale;           /* `reported` has stopped following `now`. */
+  unsigned answered : 2 /* The greatest end that it has sent to the head. */
 }
-Machine machine[MACHINES];
-byte bad_disks;
+Member member[N];
 
-#define holds(m, e, role) (segment[e].holder[role] == (m))
-#define unbroken(m, e, role) (holds(m, e, role) && !segment[e].restarted[role])
-#define next_round(m, e) end_of(machine[m].durable[e] | machine[m].writing[e], e)
+byte sent;      /* The head has sent the rounds below this, */
+byte committed; /* and has acknowledged those below this. */
+byte faults;
 
-/* ---- Messages ---- */
+/* The plan says "sealing" from the start. A member that has not heard so behaves just as if the epoch were open. */
+bool sealed;
+byte sealed_end;
 
-typedef Stream {
-  byte sent;      /* The head has sent the rounds below this. */
-  byte synced[2]; /* Each holder's durable end, counting what was appended and not what was copied. */
-  byte commit;
-}
-Stream stream[EPOCHS];
+hidden byte i, r, shards; /* Scratch, inside one d_step. */
 
-/* Every report that each holder could have sent so far in this epoch, as a set of sets of rounds. */
-byte trusted_reports[2], doubtful_reports[2];
-bool copy_confirmed[2]; /* Names the plan that it answers, so it dies with that plan. */
-
-#include "promises.pml"
-#include "holder.pml"
+#include "member.pml"
 #include "coordinator.pml"
+#include "promises.pml"
+#include "reductions.pml"
 
-init {
-  atomic {
-    segment[0].holder[BACKUP] = 1;
-    run agent(0);
-    run agent(1);
-    run agent(2);
-    run coordinator()
-  }
+/* One process takes everybody's steps, in any order. */
+active proctype cluster() {
+  byte m, present, mark, end, helper;
+  do
+  :: atomic {
+       if
+       :: select (m : 0 .. N - 1); step_of_member()
+       :: !sealed -> step_of_coordinator()
+       fi;
+       d_step {
+         check_what_was_shown();
+         merge_equal_states();
+         m = 0; present = 0; mark = 0; end = 0; helper = 0
+       }
+     }
+  od
 }

@@ -1,43 +1,37 @@
-/* A round counts as acknowledged and read at the first moment that the protocol would let anyone do either. */
+/* A round is shown at the first moment that the protocol would let anyone be given it, or be told that it is saved:
+ * when the head commits it, or when the seal takes it in. */
 
-#define NOT_SHOWN 0
-byte shown[ROUNDS]; /* One more than the epoch whose value was shown. */
-
-/* Scratch, inside one d_step. The promises have names so that a failed assertion says which one broke. */
-hidden byte pr, pe, pm, copies;
-hidden byte one_value_a_round, on_two_machines, kept_by_the_seal, never_lost, written_once;
-
-inline reveal(e, limit) {
-  for (pr : segment[e].first .. limit - 1) {
-    one_value_a_round = shown[pr] == NOT_SHOWN || shown[pr] == e + 1;
-    assert(one_value_a_round);
-    copies = 0;
-    for (pm : 0 .. MACHINES - 1) { copies = copies + contains(machine[pm].ever_durable[e], pr) }
-    on_two_machines = copies >= 2;
-    assert(on_two_machines);
-    shown[pr] = e + 1
-  }
-}
-
-/* Whether the pair of segment `s` has round `r` of epoch `e`. A copy where the plan does not look is no copy. */
-#define pair_has(s, e, r) \
-  contains(machine[segment[s].holder[HEAD]].durable[e] | machine[segment[s].holder[BACKUP]].durable[e], r)
+/* The promises have names so that a failed assertion says which one broke. */
+hidden byte kept_by_the_seal, never_lost, outlasts_faults, never_called_lost, seal_goes_on;
+#define promise(name, condition) name = (condition); assert(name)
 
 inline check_what_was_shown() {
-  for (pr : 0 .. ROUNDS - 1) {
-    if
-    :: shown[pr] != NOT_SHOWN ->
-       pe = shown[pr] - 1;
-       kept_by_the_seal = pe == epoch || pr < segment[pe + 1].first;
-       assert(kept_by_the_seal);
-#ifdef BUG_FORGET_WHERE_THE_TAIL_WENT
-       never_lost = pair_has(pe, pe, pr);
-#else
-       never_lost = (pe < epoch && pr >= segment[pe + 1].copied_from -> pair_has(pe + 1, pe, pr) : pair_has(pe, pe, pr));
-#endif
-       assert(never_lost)
-    :: else
-    fi
-  }
-  skip /* Spin lets no loop end a d_step. */
+  if
+  :: sealed -> promise(kept_by_the_seal, committed <= sealed_end)
+  :: else ->
+     for (r : 0 .. committed - 1) {
+       shards = 0;
+       for (i : 0 .. N - 1) { shards = shards + contains(member[i].now.sound, r) }
+       promise(never_lost, shards >= K)
+     }
+  fi
 }
+
+/* A round that the seal takes in is as safe as an acknowledged one if there are the machines for that, and always
+ * outlasts one fault. Each fault takes at most one shard. */
+inline check_the_copies() {
+  for (r : committed .. sealed_end - 1) {
+    shards = 0;
+    for (i : 0 .. N - 1) { shards = shards + shards_of(i, contains(member[i].now.sound, r)) }
+    promise(outlasts_faults, wants_wholes || shards + faults >= max(K + 1, min(W, roomy)))
+  }
+}
+
+/* Nor is a round sealed in that nobody can read, be it only one that was never acknowledged. */
+inline check_the_loss(is_lost) { promise(never_called_lost, !(is_lost)) }
+
+/* The seal waits only if too much has failed. With W - K absent, one member that has restarted is too much,
+ * since its disk may be old. Rounds that can be read can be copied, so this is all that progress needs. */
+#define may_wait (!head_knows && (absent + faults > W - K || (absent == W - K && restarted > 0)))
+
+inline check_the_wait(waits) { promise(seal_goes_on, !(waits) || may_wait) }
