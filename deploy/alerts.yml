@@ -57,7 +57,7 @@ groups:
         expr: max by (job, run) (tidelock_one_copy_segments) > 0
         for: 10m
         labels: {severity: warning}
-        annotations: {summary: Some saved rounds have only one copy}
+        annotations: {summary: Some saved rounds would not survive the loss of one more machine}
 
       - alert: TidelockRunsInDoubt
         expr: max by (job) (tidelock_runs_in_doubt) > 0
@@ -88,4 +88,4 @@ groups:
           or histogram_quantile(0.99, rate(tidelock_save_latency_seconds_bucket[2m])) > 0.5
         for: 5m
         labels: {severity: warning}
-        annotations: {summary: Frames take over half a second to reach two disks}
+        annotations: {summary: Frames take over half a second to reach a quorum of disks}

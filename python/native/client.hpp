@@ -25,7 +25,7 @@ class Feeder {
 
   std::size_t frame_bytes() const { return frame_bytes_; }
   Round acked() const { return feed_->acked(); }
-  // Returns once all the frames are on two disks. After it has thrown, the feeder is of no more use.
+  // Returns once all the frames are acknowledged. After it has thrown, the feeder is of no more use.
   void write(ByteView frames);
 
  private:

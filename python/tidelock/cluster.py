@@ -83,7 +83,7 @@ class Cluster:
         return Feed(self._of(run).feeder(node, start))
 
     def feed(self, node, frames, start=0, *, run=None):
-        """Feeds rounds `start` and on, and returns the next round once all are on two disks."""
+        """Feeds rounds `start` and on, and returns the next round once all are acknowledged."""
         return self.open_feed(node, start, run=run).write(frames)
 
     def follow(self, output, start=0, stop=None, *, dtype=np.uint32, feed=False, run=None):
@@ -131,7 +131,7 @@ class Feed:
 
     @property
     def acked(self):
-        """All rounds below this are on two disks."""
+        """All rounds below this are acknowledged."""
         with self._writing:
             return self._feeder.acked
 
@@ -154,7 +154,7 @@ class LocalCluster(Cluster):
 
     def __init__(self, dir, machines=3, *, http=""):
         if machines < 2:
-            raise BadInput("a cluster needs at least 2 machines, since everything is saved twice")
+            raise BadInput("a cluster needs at least 2 machines, since everything is saved at least twice")
         dir = os.path.abspath(dir)
         self._machines = machines
         self._processes = _native.LocalCluster(dir, machines, os.fspath(program()), http)

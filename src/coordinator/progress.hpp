@@ -1,5 +1,5 @@
 // What the coordinator has learnt about how far the run has got. It goes to etcd about once a second, for the next
-// coordinator. All of it is lower bounds, so a stale copy is safe; but when both of a log's disks are lost, it is all
+// coordinator. All of it is lower bounds, so a stale copy is safe; but when all of a log's disks are lost, it is all
 // that says how much was on them.
 #pragma once
 

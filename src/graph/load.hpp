@@ -52,7 +52,7 @@ inline std::vector<Load> loads_apart(const Graph& graph) {
   }
   for (LogId id = 0; id < graph.log_count(); ++id) {
     const double bytes = graph.log(id).frame_bytes;
-    // A log's head talks to its backup, and to the client that feeds or reads it.
+    // A log's head talks to the other members, and to the client that feeds or reads it.
     loads[graph.log(id).node] +=
         {.work_ns = kLogNsPerByte * bytes, .wire_frames = 2, .wire_bytes = 2 * bytes, .disk_bytes = bytes};
   }

@@ -1,4 +1,4 @@
-// How long heads take to get frames onto two disks. It costs one reading of the clock for each batch.
+// How long heads take to get frames onto a quorum of disks. It costs one reading of the clock for each batch.
 #pragma once
 
 #include <algorithm>

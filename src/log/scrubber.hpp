@@ -1,5 +1,5 @@
-// Reads everything that a machine holds of a run, slowly and for ever, so that damage is found while the other copy is
-// sound.
+// Reads everything that a machine holds of a run, slowly and for ever, so that damage is found while it can still be
+// mended.
 #pragma once
 
 #include "log/repairer.hpp"

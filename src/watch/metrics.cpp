@@ -87,11 +87,11 @@ void add_runs(Exposition& out, const Labelled<Status>& runs) {
            [](const Status& status) { return std::max(status.generation, 1U) - 1; });
   out.each("closed_logs", "Feeds and outputs that take no frames just now.", runs,
            total([](const LogStatus& log) { return int{!log.open}; }));
-  out.each("one_copy_rounds", "Saved rounds that only one live machine has.", runs,
+  out.each("one_copy_rounds", "Saved rounds that the loss of one more machine could destroy.", runs,
            total([](const LogStatus& log) { return log.one_copy.count(); }));
-  out.each("no_copy_rounds", "Saved rounds that no live machine has.", runs,
+  out.each("no_copy_rounds", "Saved rounds that cannot be read from the live machines.", runs,
            total([](const LogStatus& log) { return log.no_copy.count(); }));
-  out.each("one_copy_segments", "Log segments of which some part is on only one live machine.", runs,
+  out.each("one_copy_segments", "Log segments of which the loss of one more machine could destroy a part.", runs,
            total([](const LogStatus& log) { return log.one_copy_segments; }));
 }
 
@@ -139,8 +139,8 @@ void add_logs(Exposition& out, const Labelled<Status>& runs, MachineId self) {
           .emplace_back(fmt::format(R"({},{}="{}")", run, log.is_feed ? "feed" : "output", log.name), &log);
     }
   }
-  out.each("feed_acked_rounds_total", "Rounds of the feed that are on two disks.", feeds, &LogStatus::committed);
-  out.each("output_saved_rounds_total", "Rounds of the output that are on two disks.", outputs, &LogStatus::committed);
+  out.each("feed_acked_rounds_total", "Rounds of the feed that a quorum has synced.", feeds, &LogStatus::committed);
+  out.each("output_saved_rounds_total", "Rounds of the output that a quorum has synced.", outputs, &LogStatus::committed);
 }
 
 }  // namespace
@@ -150,9 +150,9 @@ std::string to_metrics(const MachineFigures& machine, std::span<const Status> st
   out.single("coordinator_reachable", "Whether this agent got the cluster's status.", int{!statuses.empty()});
   out.single("needs_recovery", "Whether the cluster waits for `tidelock recover`.", int{machine.needs_recovery});
   out.single("disk_free_bytes", "Room left for logs and checkpoints on this machine.", machine.free_bytes);
-  out.histogram("ack_latency_seconds", "From a fed frame's arrival here until it is on two disks.",
+  out.histogram("ack_latency_seconds", "From a fed frame's arrival here until a quorum has synced it.",
                 machine.latencies.feeds);
-  out.histogram("save_latency_seconds", "From an output frame's arrival here until it is on two disks.",
+  out.histogram("save_latency_seconds", "From an output frame's arrival here until a quorum has synced it.",
                 machine.latencies.outputs);
   if (statuses.empty()) return out.text;
 

@@ -43,9 +43,9 @@ Action define(CLI::App& app) {
   app.add_flag("--output", options->is_output, "Seal an output; whatever that cuts off is computed again");
   app.add_flag("--accept-loss", options->accept_loss, "Yes, acknowledged rounds may be lost");
   app.footer(
-      "A feed stays closed when one of its two machines is gone and the other has restarted, since a restarted\n"
-      "machine cannot tell whether its disk is up to date. It also does when both come back with old disks. Bring\n"
-      "the missing machine or disk back if you can. If you cannot, this ends the segment at the last round that\n"
+      "A feed stays closed when too many of its machines are gone or have restarted, since a restarted machine\n"
+      "cannot tell whether its disk is up to date. It also does when too many come back with old disks. Bring a\n"
+      "missing machine or disk back if you can. If you cannot, this ends the segment at the last round that\n"
       "anything shows, and opens a new one.\n\n"
       "An output reopens by itself and catches up, unless the input for that has been trimmed. But if it depends on\n"
       "no feed and the run has no last round, nothing shows when it has caught up, and `read` keeps failing at its\n"

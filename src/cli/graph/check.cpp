@@ -10,6 +10,7 @@
 #include "graph/skew.hpp"
 #include "graph/traffic.hpp"
 #include "linux/graph/load_graph.hpp"
+#include "log/code.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -28,13 +29,17 @@ std::string in_units(double bytes) {
   return fmt::format("{:.3g} {}", bytes, kUnits[unit]);
 }
 
-void print_resources(const Graph& graph) {
+void print_resources(const Graph& graph, std::size_t machines) {
   double link_bytes = 0, state_bytes = 0, logged_bytes = 0;
   for (const LinkSpec& link : graph.links) link_bytes += static_cast<double>(link.bound) * link.frame_bytes;
   for (const NodeSpec& node : graph.nodes) state_bytes += static_cast<double>(node.state_bytes);
-  for (LogId log = 0; log < graph.log_count(); ++log) logged_bytes += 2.0 * graph.log(log).frame_bytes;
+  for (LogId log = 0; log < graph.log_count(); ++log) {
+    const Code code = Code::choose(graph.is_feed(log), machines);
+    logged_bytes += static_cast<double>(graph.log(log).frame_bytes) * code.n / code.k;
+  }
   fmt::print("memory  {} in links and {} of state, before checkpoints\n", in_units(link_bytes), in_units(state_bytes));
-  fmt::print("disk    {} a round for both copies of feeds and outputs", in_units(logged_bytes));
+  fmt::print("disk    {} a round for feeds and outputs, with their redundancy on {} machines", in_units(logged_bytes),
+             machines);
   if (graph.rate > 0) fmt::print(": {} an hour", in_units(logged_bytes * graph.rate * 3600));
   fmt::print("\n");
 }
@@ -161,7 +166,7 @@ int check(const Options& options) {
   fmt::print("{} can run\ngraph   nodes {}, links {}, feeds {}, outputs {}\n", options.graph, graph.nodes.size(),
              graph.links.size(), graph.feeds.size(), graph.outputs.size());
   for (const Plugin& plugin : graph.plugins) fmt::print("plugin  {}, SHA-256 {}\n", plugin.name, plugin.sha256);
-  print_resources(graph);
+  print_resources(graph, options.machines == 0 ? Code::kMirrors : std::max(options.machines, 2U));
   const Placement where = place_on_machines(graph, options);
   if (!where.empty()) print_traffic(graph, where, options.machines);
   print_rate(graph, where, options);
