@@ -1,0 +1,135 @@
+"""On five machines or more, no disk has a feed's frames, and any two may be lost at once."""
+import signal
+import subprocess
+import unittest
+
+from nights import FRAME, Nights
+from support import eventually
+
+
+class CodedFeed(Nights):
+    def submit(self, machines, *options, name="chain"):
+        self.call("submit", self.graph, "--name", name, "--machines", machines, *options)
+
+    def holders(self):
+        return self.status()["inputs"][0]["machines"]
+
+    def assert_coded_over(self, machines):
+        self.assertCountEqual(self.holders(), machines)
+        for machine in machines:
+            eventually(lambda: any((self.root / machine).glob(f"runs/*/logs/*.*of{len(machines) - 3}.log")))
+
+    def destroy_in_mid_feed(self, machines, first, end):
+        """The sender dies with them, so nothing that it was told is safe can be sent again. Returns how much that is."""
+        (self.root / "frames").write_bytes(self.frames(end)[first * FRAME:])
+        with open(self.root / "frames") as frames:
+            feed = self.cluster.spawn("feed", "dish", "--from", first, stdin=frames, stdout=subprocess.PIPE)
+        said = [next(line for line in feed.stdout if int(line.split()[1]) > first)]
+        for machine in machines:
+            self.cluster.signal(machine, signal.SIGSTOP)
+        feed.kill()
+        for machine in machines:
+            self.destroy(machine)
+        return int([*said, *feed.stdout][-1].split()[1])
+
+    def await_rebuilding_without(self, machines):
+        expected = sorted(f"machine {machine} is down" for machine in machines)
+        eventually(lambda: sorted(self.status()["problems"]) == expected)
+
+    def outlive_every_disk(self, machines):
+        cluster = self.start(machines)
+        self.submit(machines, "--rate", "max")
+        self.feed(0, 1000)
+        self.assert_coded_over(cluster.machines)
+        original, gone, end = [*cluster.machines], [], 1000
+        while left := [machine for machine in original if machine not in gone]:
+            head = self.holders()[0]
+            victims = [head, next(machine for machine in left + self.holders() if machine != head)]
+            acked = self.destroy_in_mid_feed(victims, end, end := end + 20000)
+            gone += victims
+            self.await_rebuilding_without(gone)
+            self.assertTrue(self.call("read", "--feed", "dish", "--to", acked) == self.frames(acked))
+            for _ in victims:
+                cluster.add(f"m{len(cluster.machines)}")
+            eventually(lambda: len(self.holders()) == machines)
+            self.feed(acked, end)
+            self.await_rebuilding_without(gone)
+        self.assert_exact(end)
+
+    def test_five_machines_can_be_destroyed_two_at_a_time_with_the_head_among_them(self):
+        self.outlive_every_disk(5)
+
+    def test_six_machines_can_be_destroyed_two_at_a_time_with_the_head_among_them(self):
+        self.outlive_every_disk(6)
+
+    def test_two_machines_that_come_back_empty_at_once_are_filled_again(self):
+        cluster = self.start(6)
+        self.submit(6, "--rate", "max")
+        self.feed(0, 1000)
+        self.assert_coded_over(cluster.machines)
+        holders, end = self.holders(), 1000
+        for victims in (holders[:2], holders[2:4], holders[4:]):
+            acked = self.destroy_in_mid_feed(victims, end, end := end + 20000)
+            for machine in victims:
+                cluster.start(machine)
+            self.feed(acked, end)
+            eventually(lambda: len(self.holders()) == 6)
+            self.await_redundancy()
+        self.assert_exact(end)
+
+    def test_what_is_left_of_five_machines_is_rebuilt_until_two_hold_it_all(self):
+        cluster = self.start(5)
+        self.submit(5, "--rate", "max")
+        self.feed(0, 2000)
+        self.assert_coded_over(cluster.machines)
+        holders = self.holders()
+        for first, end in ((0, 2), (2, 3)):
+            for machine in holders[first:end]:
+                self.destroy(machine)
+            self.await_rebuilding_without(holders[:end])
+        self.assert_exact(2000)
+        self.destroy(holders[3])
+        self.assertTrue(self.call("read", "--feed", "dish", "--to", 2000) == self.frames(2000))
+
+    def lose_etcd_and(self, destroyed):
+        """With a run that is done, and one under way."""
+        cluster = self.start(6)
+        self.submit(6, "--rounds", 1000, name="done")
+        self.feed(0, 1000, seed=2)
+        self.assert_coded_over(cluster.machines)
+        eventually(lambda: self.status()["state"] == "done")
+        self.submit(6)
+        self.feed(0, 1000)
+        self.assert_coded_over(cluster.machines)
+        holders = self.holders()
+        self.cut_power()
+        self.lose_etcd()
+        self.power_on(*holders[destroyed:])
+        self.call("recover", "--machines", 6 - destroyed)
+        return holders[:destroyed]
+
+    def assert_recovered(self):
+        self.assert_refused(self.attempt("feed", "dish", "--from", 999, input=bytes(FRAME)), "other bytes")
+        self.feed(1000, 2000)
+        self.assert_exact(2000)
+        self.assert_exact(1000, "--run", "done", seed=2)
+
+    def test_it_is_recovered_from_the_disks_when_etcd_is_lost(self):
+        self.lose_etcd_and(destroyed=0)
+        self.assert_recovered()
+        self.await_redundancy()
+
+    def test_it_is_recovered_when_etcd_and_its_head_are_lost(self):
+        self.lose_etcd_and(destroyed=1)
+        self.assert_recovered()
+
+    def test_it_is_recovered_in_full_once_two_machines_that_were_lost_with_etcd_are_forgotten(self):
+        gone = self.lose_etcd_and(destroyed=2)
+        self.assertFalse(self.status()["inputs"][0]["open"])
+        for machine in gone:
+            self.call("forget", machine)
+        self.assert_recovered()
+
+
+if __name__ == "__main__":
+    unittest.main(warnings="ignore")
