@@ -132,7 +132,7 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
   Buffers recent = head != nullptr ? head->recent(rounds) : Buffers{};
   if (replica == nullptr || (!recent.empty() && (request.follow || spectator)))
     return session.reply(answer, std::move(recent));
-  // A repairer gets what is on the disk, so that damage to one copy has the other one looked at. If that is damaged
+  // A repairer gets what is on the disk, so that damage to one copy has the others looked at. If those are damaged
   // too, memory may have the last copy.
   replica->read(rounds, session.request.guard([&session, answer, recent](const Buffer& records) {
     session.reply(answer, records.empty() ? recent : Buffers{records});

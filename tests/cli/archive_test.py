@@ -166,7 +166,7 @@ class Archives(Case):
         tidelock("export", *access, "--to", self.scratch / "some", "--rounds", 100)
 
     def export_without_the_holders_folders(self, end):
-        run = self.start(self.graph(LONE), "--machines", 3)
+        run = self.start(self.graph(LONE), "--machines", 4)  # One is left, with the plan.
         run.wait_for_round(100)
         end(run)
         run.process.wait()

@@ -22,7 +22,8 @@ class Check(unittest.TestCase):
     def test_the_observatory_has_its_900_nodes_and_few_warnings(self):
         done = on_graph("check", "observatory --live")
         self.assertIn("nodes 900, links 915, feeds 512, outputs 2", done.stdout)
-        self.assertIn("303 TB an hour", done.stdout)
+        self.assertIn("on 3 machines: 455 TB an hour", done.stdout)
+        self.assertIn("on 10 machines: 217 TB an hour", on_graph("check", "observatory --live", "--machines", "10").stdout)
         self.assertLessEqual(len(done.stderr.splitlines()), 4)
 
     def test_a_long_round_trip_names_the_bound_that_fixes_it(self):

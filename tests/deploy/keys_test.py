@@ -58,7 +58,7 @@ class OnARunningGraph(unittest.TestCase):
     def test_the_read_only_key_changes_nothing_on_any_lane(self):
         status = self.cluster.status()
         addresses = {machine["name"]: machine["address"] for machine in status["machines"]}
-        head, backup = (addresses[name] for name in status["inputs"][0]["machines"])
+        head, *followers = (addresses[name] for name in status["inputs"][0]["machines"])
         coordinator, run = addresses[status["coordinator"]], int(status["run"], 16)
 
         def peer(address, lane, **claims):
@@ -71,12 +71,15 @@ class OnARunningGraph(unittest.TestCase):
             self.assertIn(b"read-only", peer(coordinator, CONTROL).ask(REQUEST, [verb, run, 1, "", [], "", [], 0])[1])
         self.assertEqual(peer(head, LOG).ask(APPEND, [run, 0, 0], bytes(4096))[0], REFUSED)
         for epoch in range(status["rewinds"] + 2):
-            self.assertIsNone(peer(backup, LOG).ask(REPLICATE, [run, 0, epoch, 0]))
+            for follower in followers:
+                self.assertIsNone(peer(follower, LOG).ask(REPLICATE, [run, 0, epoch, 0]))
         self.assertIsNone(peer(head, CHECKPOINT).ask(CHUNK, [run, 4], b"junk"))
         self.assertEqual(peer(head, CHECKPOINT).ask(WANT_PIECES, [run, 2**64 - 1, [0, 2**32 - 1]])[0], CHUNK)
         edges = (0, 7, 2**62, 2**64 - 1)
         for fields in ([run, log, 0, [a, b], follow] for log in (0, 2**32 - 1) for a in edges for b in edges for follow in (False, True)):
             self.assertEqual(peer(head, LOG).ask(FETCH, fields)[0], FETCHED)
+        for shard in (1, 11, 255):
+            self.assertEqual(peer(head, LOG).ask(FETCH, [run, 0, 0, [0, 7], False, shard])[0], FETCHED)
 
     def test_a_wrong_key_gets_one_line_from_every_command(self):
         wrong = self.cluster.root / "wrong.key"

@@ -56,8 +56,8 @@ class Mending(Nights):
         self.call("submit", self.graph)
         self.feed(0, 1000)
         self.await_saved(1000)
-        head, backup = self.status()["inputs"][0]["machines"]
-        cluster.kill(backup)
+        head, follower = self.status()["inputs"][0]["machines"]
+        cluster.kill(follower)
         frames = self.frames(2000)
         feed = cluster.spawn("feed", "dish", "--from", 1000, stdin=subprocess.PIPE, stdout=subprocess.PIPE)
         feed.stdin.write(frames[1000 * FRAME:])
@@ -70,22 +70,35 @@ class Mending(Nights):
         self.feed(1000, 2000)
         self.assert_exact(2000)
 
-    def test_a_closed_feed_gets_another_copy_while_it_waits(self):
+    def mend_a_closed_feed(self, machines, left):
+        """`left` of its holders return from a power cut, which is just enough to read it. Then the first is destroyed."""
         def is_redundant():
             feed = self.status()["inputs"][0]
             return feed["acked"] == 2000 and not feed["one_copy"] and not feed["no_copy"]
-        cluster = self.start(4)
-        self.call("submit", self.graph, "--machines", 4)
+
+        def size_of_feed(machine):
+            return sum(path.stat().st_size for path in (self.root / machine).glob("runs/*/logs/0-*"))
+        cluster = self.start(machines)
+        self.call("submit", self.graph, "--machines", machines)
         self.feed(0, 2000)
         self.await_saved(2000)
-        head, *_, gone = self.status()["inputs"][0]["machines"]
+        holders = self.status()["inputs"][0]["machines"]
+        head, gone = holders[0], holders[left:]
+        eventually(lambda: len({size_of_feed(machine) for machine in holders}) == 1)
         self.cut_power()
-        self.power_on(*(name for name in cluster.machines if name != gone))
-        eventually(lambda: f"machine {gone} is down" in self.status()["problems"] and is_redundant())
+        self.power_on(*(name for name in cluster.machines if name not in gone))
+        cluster.add("new")
+        eventually(lambda: {f"machine {name} is down" for name in gone} <= {*self.status()["problems"]} and is_redundant())
         self.assertFalse(self.status()["inputs"][0]["open"])
         self.destroy(head)
         self.assertIn(b"goes on from round 2000", self.call("seal", "dish", "--accept-loss"))
         self.assert_exact(2000)
+
+    def test_a_closed_feed_gets_another_copy_while_it_waits(self):
+        self.mend_a_closed_feed(machines=4, left=1)
+
+    def test_a_closed_coded_feed_gets_another_shard_while_it_waits(self):
+        self.mend_a_closed_feed(machines=5, left=2)
 
 
 if __name__ == "__main__":

@@ -53,11 +53,13 @@ class Recovery(Nights):
         self.await_redundancy()
 
     def test_a_snapshot_from_before_a_drain_does_not_have_the_moved_rounds_deleted(self):
-        cluster = self.start(4)
+        cluster = self.start(3)
         self.observe(None, 5000)
+        cluster.add("m3")
+        cluster.add("m4")
         self.await_redundancy()
         self.take_snapshot()
-        drained = self.status()["inputs"][0]["machines"][:2]
+        drained = self.status()["inputs"][0]["machines"]
         for machine in drained:
             self.call("drain", machine)
         others = [name for name in cluster.machines if name not in drained]
@@ -103,12 +105,18 @@ class Recovery(Nights):
         self.assert_exact(300, "--run", "deleted", seed=3)
 
     def lose_etcd_and_a_feeds_machines(self):
-        cluster = self.start(4)
-        self.call("submit", self.graph, "--machines", 4)
+        """Two machines are drained meanwhile, since on five the feed would have a shard on every one."""
+        self.start(5)
+        absent, others = ["m0", "m1", "m2"], ["m3", "m4"]
+        for machine in others:
+            self.call("drain", machine)
+        self.call("submit", self.graph)
         self.feed(0, 1000)
-        absent = self.status()["inputs"][0]["machines"][:2]
-        self.restart_without_etcd(*(name for name in cluster.machines if name not in absent))
+        self.assertCountEqual(self.status()["inputs"][0]["machines"], absent)
+        self.restart_without_etcd(*others)
         said = self.recover(2)
+        for machine in others:
+            self.call("drain", machine, "--undo")
         for machine in absent:
             self.assertIn(f"not heard: machine {machine}", said)
         self.assertIn("feed dish is closed", said)
