@@ -45,14 +45,14 @@ class CodedFeed(Nights):
         while left := [machine for machine in original if machine not in gone]:
             head = self.holders()[0]
             victims = [head, next(machine for machine in left + self.holders() if machine != head)]
-            acked = self.destroy_in_mid_feed(victims, end, end := end + 20000)
+            acked = self.destroy_in_mid_feed(victims, end, end := end + 50000)
             gone += victims
             self.await_rebuilding_without(gone)
             self.assertTrue(self.call("read", "--feed", "dish", "--to", acked) == self.frames(acked))
             for _ in victims:
                 cluster.add(f"m{len(cluster.machines)}")
             eventually(lambda: len(self.holders()) == machines)
-            self.feed(acked, end)
+            self.feed(acked - 1, end)
             self.await_rebuilding_without(gone)
         self.assert_exact(end)
 
@@ -69,10 +69,10 @@ class CodedFeed(Nights):
         self.assert_coded_over(cluster.machines)
         holders, end = self.holders(), 1000
         for victims in (holders[:2], holders[2:4], holders[4:]):
-            acked = self.destroy_in_mid_feed(victims, end, end := end + 20000)
+            acked = self.destroy_in_mid_feed(victims, end, end := end + 50000)
             for machine in victims:
                 cluster.start(machine)
-            self.feed(acked, end)
+            self.feed(acked - 1, end)
             eventually(lambda: len(self.holders()) == 6)
             self.await_redundancy()
         self.assert_exact(end)
