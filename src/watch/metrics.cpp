@@ -140,7 +140,8 @@ void add_logs(Exposition& out, const Labelled<Status>& runs, MachineId self) {
     }
   }
   out.each("feed_acked_rounds_total", "Rounds of the feed that a quorum has synced.", feeds, &LogStatus::committed);
-  out.each("output_saved_rounds_total", "Rounds of the output that a quorum has synced.", outputs, &LogStatus::committed);
+  out.each("output_saved_rounds_total", "Rounds of the output that a quorum has synced.", outputs,
+           &LogStatus::committed);
 }
 
 }  // namespace
