@@ -91,6 +91,22 @@ class CodedFeed(Nights):
         self.destroy(holders[3])
         self.assertTrue(self.call("read", "--feed", "dish", "--to", 2000) == self.frames(2000))
 
+    def test_six_machines_that_lose_two_and_get_no_others_can_still_lose_two_more(self):
+        cluster = self.start(6)
+        self.submit(6, "--rate", "max", "--rounds", 2000)
+        self.feed(0, 2000)
+        self.assert_coded_over(cluster.machines)
+        eventually(lambda: self.status()["state"] == "done")
+        gone = []
+        for _ in range(2):
+            victims = [machine for machine in self.holders() if machine not in gone][:2]
+            for machine in victims:
+                cluster.signal(machine, signal.SIGSTOP)
+            for machine in victims:
+                self.destroy(machine)
+            self.await_rebuilding_without(gone := gone + victims)
+        self.assert_exact(2000)
+
     def lose_etcd_and(self, destroyed):
         """With a run that is done, and one under way."""
         cluster = self.start(6)
