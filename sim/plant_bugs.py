@@ -61,7 +61,7 @@ BUGS = {
     "rewind to a cut whose output is unsaved": (
         "coordinator/cut_keeper.cpp", "progress.committed(log) >= round", "true"),
     "call a cut safe with one copy": (
-        "coordinator/cut_keeper.cpp", "&Copy::durable) >= 2", "&Copy::durable) >= 1"),
+        "coordinator/cut_keeper.cpp", "&Copy::durable) >= enough_", "&Copy::durable) >= 1"),
     "restore a link's frames one slot late": (
         "node/node.cpp", "std::memcpy(ports_[port].slot(frame), snapshot", "std::memcpy(ports_[port].slot(frame + 1), snapshot"),
     "take frames from an old generation": (

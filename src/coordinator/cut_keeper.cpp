@@ -23,6 +23,16 @@ std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports) {
   return buddies;
 }
 
+// A checkpoint that stands in for trimmed input must survive what the input would have.
+std::ptrdiff_t copies_wanted(const Plan& plan, const RunReports& reports) {
+  const bool trims = plan.options.retain != kForever ||
+                     std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.trimmed > 0; });
+  std::size_t roomy = 0;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) roomy += reports.takes_work(id) && !reports.short_of_disk(id);
+  const Code code = Code::choose(trims, roomy);
+  return code.w - code.k + 1;
+}
+
 }  // namespace
 
 CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
@@ -43,6 +53,7 @@ CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
 
 void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progress& progress) {
   gather(plan, reports);
+  enough_ = copies_wanted(plan, reports);
   const std::vector<MachineId> buddies = buddies_of(plan, reports);
   orders_.clear();
   wants_rewind_ = false;
@@ -123,7 +134,7 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
   for (const auto& [cut, copies] : part.cuts) {
     if (copies.size() < part.nodes.size() || !logs_allow(cut)) continue;
     part.usable = cut;
-    if (is_on_two_disks(part, copies)) part.safe = cut;
+    if (is_on_enough_disks(part, copies)) part.safe = cut;
   }
 }
 
@@ -161,7 +172,7 @@ bool CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) 
   return true;
 }
 
-// A snapshot belongs on its node's machine, while there is one, and on that machine's buddy. If its own disk is full,
+// A snapshot belongs on its node's machine, while there is one, and on its buddies in turn. If its own disk is full,
 // the next one stands in.
 void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const RunReports& reports,
                       const std::vector<MachineId>& buddies) {
@@ -171,15 +182,15 @@ void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const RunRe
   for (const auto& [node, copies] : found->second) {
     const auto durable = std::ranges::count(copies, true, &Copy::durable);
     if (durable == 0 && !complete) continue;  // Its machine is still gathering the bundle.
-    const bool has_two = std::ranges::count_if(copies, &Copy::lasts) >= 2;
+    const bool has_enough = std::ranges::count_if(copies, &Copy::lasts) >= enough_;
     MachineId machine = plan.placement[node];
     if (plan.ended() && !reports.takes_work(machine)) machine = buddies[machine];
-    if (machine == kNoMachine || (plan.ended() && has_two)) continue;
-    const MachineId buddy = has_two ? kNoMachine : buddies[machine];
-    const MachineId stand_in = buddy != kNoMachine && reports.short_of_disk(machine) ? buddies[buddy] : kNoMachine;
-    for (const MachineId keeper : {machine, buddy, stand_in}) {
+    if (machine == kNoMachine || (plan.ended() && has_enough)) continue;
+    const std::ptrdiff_t keepers = has_enough ? 1 : enough_ + (reports.short_of_disk(machine) ? 1 : 0);
+    MachineId keeper = machine;
+    for (std::ptrdiff_t i = 0; i < keepers && keeper != kNoMachine; ++i, keeper = buddies[keeper]) {
       const auto own = std::ranges::find(copies, keeper, &Copy::machine);
-      if (keeper == kNoMachine || (own != copies.end() && own->durable)) continue;
+      if (own != copies.end() && own->durable) continue;
       std::vector<NodeId>& nodes = orders_[{keeper, cut, copies[0].machine}];
       if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
     }
@@ -194,8 +205,8 @@ std::vector<Round> CutKeeper::kept_cuts(const Part& part) {
 }
 
 bool CutKeeper::needs_leavers() const {
-  const auto at_risk = [](const auto& node) {
-    return std::ranges::count_if(node.second, &Copy::lasts) < 2 && std::ranges::any_of(node.second, &Copy::leaving);
+  const auto at_risk = [&](const auto& node) {
+    return std::ranges::count_if(node.second, &Copy::lasts) < enough_ && std::ranges::any_of(node.second, &Copy::leaving);
   };
   return std::ranges::any_of(parts_, [&](const Part& part) {
     std::vector<Round> cuts = kept_cuts(part);
@@ -208,15 +219,15 @@ bool CutKeeper::lacks_redundancy(const Plan& plan) const {
   return std::ranges::any_of(parts_, [&](const Part& part) {
     const bool trimmed = std::ranges::any_of(part.logs, [&](LogId log) { return plan.logs[log].trimmed > 0; });
     const auto exposed = [&](Round cut) {
-      return !part.cuts.contains(cut) || !is_on_two_disks(part, part.cuts.at(cut));
+      return !part.cuts.contains(cut) || !is_on_enough_disks(part, part.cuts.at(cut));
     };
     return trimmed && (part.safe == 0 || std::ranges::any_of(part.directive.retained, exposed));
   });
 }
 
-bool CutKeeper::is_on_two_disks(const Part& part, const Copies& copies) {
-  const auto twice = [](const auto& node) { return std::ranges::count(node.second, true, &Copy::durable) >= 2; };
-  return copies.size() == part.nodes.size() && std::ranges::all_of(copies, twice);
+bool CutKeeper::is_on_enough_disks(const Part& part, const Copies& copies) const {
+  const auto suffice = [&](const auto& node) { return std::ranges::count(node.second, true, &Copy::durable) >= enough_; };
+  return copies.size() == part.nodes.size() && std::ranges::all_of(copies, suffice);
 }
 
 std::set<MachineId> CutKeeper::holders() const {

@@ -1,4 +1,4 @@
-// Asks for checkpoints, gets each snapshot onto two machines, and knows which cut a rewind can start from.
+// Asks for checkpoints, gets each snapshot onto enough machines, and knows which cut a rewind can start from.
 //
 // What the machines report having is the truth. The plan only lists the old checkpoints that are to be kept.
 #pragma once
@@ -18,15 +18,15 @@ class CutKeeper {
 
   // The latest cut that the part could start from now. Nothing if even its start has been trimmed away.
   std::optional<Round> usable(PartId part) const { return parts_[part].usable; }
-  // The latest that is on two disks. Nothing before it will be needed again.
+  // The latest that is on enough disks. Nothing before it will be needed again.
   Round safe(PartId part) const { return parts_[part].safe; }
   // The same, or an earlier one that nodes are still going back to.
   Round needed_from(PartId part) const { return parts_[part].directive.keep_from; }
   // Whether some part should start afresh: it waits for snapshots that nobody has, or is behind a usable cut.
   bool wants_rewind() const { return wants_rewind_; }
-  // Whether some cut that is kept would not be on two disks without the machines that are leaving.
+  // Whether some cut that is kept would not be on enough disks without the machines that are leaving.
   bool needs_leavers() const;
-  // Whether a part whose input has been trimmed has no checkpoint on two disks, or an old one that is kept has not.
+  // Whether a part whose input has been trimmed has no checkpoint on enough disks, or an old one that is kept has not.
   bool lacks_redundancy(const Plan& plan) const;
   // The machines that have what is kept. Those that are leaving count only while they are needed.
   std::set<MachineId> holders() const;
@@ -65,7 +65,7 @@ class CutKeeper {
   void gather(const Plan& plan, const RunReports& reports);
   void assess(Part& part, const Plan& plan, const Progress& progress) const;
   static void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded);
-  static bool is_on_two_disks(const Part& part, const Copies& copies);
+  bool is_on_enough_disks(const Part& part, const Copies& copies) const;
   static std::vector<Round> kept_cuts(const Part& part);
   bool measure(Part& part, const Plan& plan, const Progress& progress) const;
   void order(const Part& part, Round cut, const Plan& plan, const RunReports& reports,
@@ -75,6 +75,7 @@ class CutKeeper {
   std::shared_ptr<const Graph> graph_;
   CutShape shape_;
   std::vector<Part> parts_;
+  std::ptrdiff_t enough_ = 2;  // Copies of a snapshot.
   bool wants_rewind_ = false;
   std::map<std::tuple<MachineId, Round, MachineId>, std::vector<NodeId>> orders_;  // By keeper, cut and source.
 };

@@ -108,7 +108,7 @@ void describe_the_rest(const Plan& plan, const RunReports& reports, const CutKee
   if (!usable && (plan.halted || plan.ended())) {
     problems.emplace_back("no machine that is up has a checkpoint, and the input before it has been trimmed");
   } else if (cuts.lacks_redundancy(plan)) {
-    problems.emplace_back("a checkpoint that stands in for trimmed input is not on two disks");
+    problems.emplace_back("a checkpoint that stands in for trimmed input is not on enough disks");
   }
   if (reports.saves(1).done < 2) problems.emplace_back("the run's graph and plan are not on two disks");
 }

@@ -1,7 +1,7 @@
 // How some rounds of a segment stand on its holders, against how they should on the machines that there are.
 //
 // A mirror should have three whole copies, and a coded segment all its shards, one to a machine. With too few machines
-// for a shard to spare, that gets two whole copies instead, for as long as it is so.
+// for two shards to spare, that is mirrored instead, for as long as it is so.
 #pragma once
 
 #include "coordinator/run_reports.hpp"

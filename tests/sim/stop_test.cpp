@@ -43,8 +43,11 @@ struct Stop : testing::Test {
     const std::string& name = cluster.plan().machines[cluster.plan().logs[0].tail.ensemble.members[index].machine].name;
     return cluster.machine(name).computer();
   }
-  // The head has synced rounds that the frozen machine has not, and they may yet be saved.
+  // The head has synced rounds that no other machine has, and they may yet be saved.
   void stop_while_frozen(Computer& computer, Duration freeze) {
+    Drive& third = holder(2).drive();
+    third.hang(Drive::Hang::writes);
+    world.after(freeze, [&third] { third.hang(Drive::Hang::nothing); });
     computer.pause_all();
     world.after(freeze, [&computer] { computer.resume_all(); });
     world.run_for(50ms);
