@@ -70,21 +70,21 @@ TEST_F(ChooseEnd, ARestartedHolderWaitsForItsPartner) {
 TEST_F(ChooseEnd, TwoNewDisksShowNothing) { EXPECT_EQ(choose(emptied(), emptied()), "wait"); }
 
 TEST_F(ChooseEnd, AnOldOrEmptyDiskDoesNotShortenTheLog) {
-  EXPECT_EQ(choose(restarted({{100, 150}}), restarted({{100, 110}})), "110..150");
+  EXPECT_EQ(choose(restarted({{100, 150}}), restarted({{100, 110}})), "100..150");
   EXPECT_EQ(choose(restarted({{100, 150}}), emptied()), "100..150");
-  EXPECT_EQ(choose(running(150), restarted({{100, 110}})), "110..150");
+  EXPECT_EQ(choose(running(150), restarted({{100, 110}})), "100..150");
 }
 
 TEST_F(ChooseEnd, WhatARunningHolderNeverSyncedWasNeverAcknowledged) {
-  EXPECT_EQ(choose(running(140), restarted({{100, 150}})), "140..140");
+  EXPECT_EQ(choose(running(140), restarted({{100, 150}})), "100..140");
 }
 
 TEST_F(ChooseEnd, TwoCopiesFillEachOthersGaps) {
-  EXPECT_EQ(choose(restarted({{100, 120}, {125, 150}}), restarted({{100, 130}})), "120..150");
+  EXPECT_EQ(choose(restarted({{100, 120}, {125, 150}}), restarted({{100, 130}})), "100..150");
 }
 
 TEST_F(ChooseEnd, ATearInBothCopiesEndsTheLogWhateverLiesBeyondIt) {
-  EXPECT_EQ(choose(restarted({{100, 140}, {142, 150}}), restarted({{100, 140}, {141, 150}})), "140..140");
+  EXPECT_EQ(choose(restarted({{100, 140}, {142, 150}}), restarted({{100, 140}, {141, 150}})), "100..140");
 }
 
 TEST_F(ChooseEnd, AGapBelowACommitMarkIsDamageAndDoesNotEndTheLog) {
@@ -111,11 +111,11 @@ TEST_F(ChooseEnd, LastRoundsThatDecayedOnBothDisksStayInTheLog) {
 
 TEST_F(ChooseEnd, SoundRoundsBeyondADecayedOneAreKept) {
   const Testimony holed = restarted({{100, 145}, {146, 150}}, 0, {145, 146});
-  EXPECT_EQ(choose(holed, holed), "150..150");
+  EXPECT_EQ(choose(holed, holed), "146..150");
 }
 
 TEST_F(ChooseEnd, ADecayedRoundThatTheOtherDiskNeverHadWasNeverAcknowledged) {
-  EXPECT_EQ(choose(restarted({{100, 147}}, 0, {147, 150}), restarted({{100, 147}})), "147..147");
+  EXPECT_EQ(choose(restarted({{100, 147}}, 0, {147, 150}), restarted({{100, 147}})), "100..147");
 }
 
 TEST_F(ChooseEnd, AnEmptiedDiskCannotDenyThatADecayedRoundWasAcknowledged) {
@@ -123,7 +123,7 @@ TEST_F(ChooseEnd, AnEmptiedDiskCannotDenyThatADecayedRoundWasAcknowledged) {
 }
 
 TEST_F(ChooseEnd, ARoundThatDecayedOnOneDiskIsCopiedFromTheOther) {
-  EXPECT_EQ(choose(restarted({{100, 147}}, 0, {147, 150}), restarted({{100, 150}})), "147..150");
+  EXPECT_EQ(choose(restarted({{100, 147}}, 0, {147, 150}), restarted({{100, 150}})), "100..150");
 }
 
 TEST_F(ChooseEnd, AForcedEndKeepsAllThatIsThereAndAllThatIsKnownToBeCommitted) {

@@ -65,7 +65,7 @@ TEST(Coverage, CountsAShardOnceHoweverManyHaveIt) {
   EXPECT_EQ(coverage.with_copies(2), up_to(10));
   coverage.add(kWhole, up_to(40));
   EXPECT_EQ(coverage.readable(), up_to(40));
-  EXPECT_EQ(coverage.with_copies(2), up_to(20));
+  EXPECT_EQ(coverage.with_copies(2), up_to(10));  // The whole copy may share a machine with a shard.
 }
 
 }  // namespace

@@ -30,7 +30,7 @@ struct CatchUp : testing::Test {
   Narrator narrator{world, false};
   SimCluster cluster{world};
   Computer& console = world.add_computer("clients");
-  std::vector<Member> old_pair;
+  std::vector<Member> old_members;
 
   void start(const char* source) {
     cluster.add_machines(7);
@@ -38,17 +38,16 @@ struct CatchUp : testing::Test {
     ASSERT_TRUE(cluster.submit(parse_graph(text, "pair.toml", cluster.workload().catalog),
                                {.clock = {.rate = 1000}, .machines = 7}));
     world.run_for(500ms);
-    old_pair = output().tail.ensemble.members;
+    old_members = output().tail.ensemble.members;
   }
   const LogLayout& output() const { return cluster.plan().logs.back(); }
   Round saved() { return cluster.status().value().logs.back().committed; }
   SimMachine& holder(std::size_t index) {
-    const std::string& name = cluster.plan().machines[old_pair[index].machine].name;
+    const std::string& name = cluster.plan().machines[old_members[index].machine].name;
     return *std::ranges::find(cluster.machines(), name, [](SimMachine& each) { return each.computer().name(); });
   }
-  void lose_both() {
-    holder(0).computer().cut_power();
-    holder(1).computer().cut_power();
+  void lose_all() {
+    for (std::size_t index = 0; index < old_members.size(); ++index) holder(index).computer().cut_power();
   }
   std::pair<Process&, ClusterView&> client() {
     Process& process = console.spawn("client");
@@ -79,7 +78,7 @@ TEST_F(CatchUp, AnOutputWhoseMachinesAreGoneIsMadeAgainAsFarAsItsInputGoes) {
   start(kFed);
   feed({0, 2000});
   world.run_for(1s);
-  lose_both();
+  lose_all();
   world.run_for(5s);
   EXPECT_EQ(saved(), 2000 + kDelay);
   EXPECT_TRUE(read_ends_at(2000 + kDelay));
@@ -90,7 +89,7 @@ TEST_F(CatchUp, ARestartedHolderHandsOnWhatItHasWithoutItsPartner) {
   start(kFed);
   feed({0, 2000});
   world.run_for(1s);
-  lose_both();
+  lose_all();
   holder(1).start();
   world.run_for(5s);
   EXPECT_EQ(saved(), 2000 + kDelay);
@@ -101,7 +100,7 @@ TEST_F(CatchUp, NoReadEndsWhileTheReplayIsShortOfWhatMayHaveBeenSaved) {
   start(kFed);
   feed({0, 2000});
   world.run_for(1s);
-  lose_both();
+  lose_all();
   cluster.workload().round_cost = [](NodeId) { return 1min; };
   world.run_for(3s);
   ASSERT_EQ(output().tail.state, TailState::open);
@@ -109,14 +108,13 @@ TEST_F(CatchUp, NoReadEndsWhileTheReplayIsShortOfWhatMayHaveBeenSaved) {
   EXPECT_FALSE(read_ends_at(1999));
 }
 
-TEST_F(CatchUp, WithoutFeedsTheRunGoesOnButOnlyTheOldPairCanShowThatItHasCaughtUp) {
+TEST_F(CatchUp, WithoutFeedsTheRunGoesOnButOnlyTheOldMembersCanShowThatItHasCaughtUp) {
   start(kUnfed);
-  lose_both();
+  lose_all();
   world.run_for(5s);
   EXPECT_GT(saved(), 5000U);
   EXPECT_FALSE(read_ends_at(1'000'000));
-  holder(0).start();
-  holder(1).start();
+  for (const std::size_t index : {0, 1, 2}) holder(index).start();
   world.run_for(2s);
   EXPECT_TRUE(read_ends_at(1'000'000));
   EXPECT_THAT(cluster.status()->problems, testing::IsEmpty());
@@ -124,7 +122,7 @@ TEST_F(CatchUp, WithoutFeedsTheRunGoesOnButOnlyTheOldPairCanShowThatItHasCaughtU
 
 TEST_F(CatchUp, TheOperatorCanVouchThatItHasCaughtUp) {
   start(kUnfed);
-  lose_both();
+  lose_all();
   world.run_for(5s);
   ASSERT_TRUE(output().catching_up());
   cluster.ask({.verb = Verb::seal, .log = 0, .epoch = output().abandoned[0].epoch}, 1s);
@@ -134,7 +132,7 @@ TEST_F(CatchUp, TheOperatorCanVouchThatItHasCaughtUp) {
 
 TEST_F(CatchUp, AFollowerOfARunThatWasStoppedMeanwhileEndsOnlyWhenTheOperatorVouches) {
   start(kUnfed);
-  lose_both();
+  lose_all();
   world.run_for(5s);
   cluster.ask({.verb = Verb::stop}, 1s);
   const auto [process, view] = client();
@@ -148,13 +146,14 @@ TEST_F(CatchUp, AFollowerOfARunThatWasStoppedMeanwhileEndsOnlyWhenTheOperatorVou
   EXPECT_TRUE(ended);
 }
 
-TEST_F(CatchUp, AFeedWhoseTwoDisksComeBackEmptyStaysClosedAndSaysWhatIsMissing) {
+TEST_F(CatchUp, AFeedWhoseDisksComeBackEmptyStaysClosedAndSaysWhatIsMissing) {
   start(kFed);
   feed({0, 2000});
   world.run_for(2s);
-  old_pair = cluster.plan().logs[0].tail.ensemble.members;
-  lose_both();
-  for (const std::size_t index : {0, 1}) {
+  old_members = cluster.plan().logs[0].tail.ensemble.members;
+  old_members.pop_back();  // One that remembers is not enough.
+  lose_all();
+  for (std::size_t index = 0; index < old_members.size(); ++index) {
     holder(index).computer().drive().wipe();
     holder(index).start();
   }
@@ -206,8 +205,9 @@ TEST_F(CatchUp, AFollowerThatIsCutOffFromTheHeadAndTheCoordinatorReadsFromTheBac
 TEST_F(CatchUp, HoldersThatMerelyRestartAreWaitedFor) {
   start(kUnfed);
   cluster.on_new_plan = [this](const Plan&) { EXPECT_FALSE(output().catching_up()); };
-  lose_both();
+  lose_all();
   holder(0).start();
+  holder(2).start();
   world.run_for(800ms);
   holder(1).start();
   world.run_for(2s);

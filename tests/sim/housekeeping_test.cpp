@@ -71,7 +71,7 @@ TEST_F(Housekeeping, TrimmingGoesOnThoughNoCoordinatorLastsForTwoSeconds) {
   EXPECT_GT(layout().trimmed, acked.end * 3 / 4);
 }
 
-TEST_F(Housekeeping, RoundsThatAreDamagedOnBothDisksAreMendedFromTheHeadsMemory) {
+TEST_F(Housekeeping, RoundsThatAreDamagedOnAllDisksAreMendedFromTheHeadsMemory) {
   start({.cores = 4});
   // A head keeps its latest rounds only while somebody with a read-only key is reading.
   Process& process = world.add_computer("astronomer").spawn("read");
@@ -86,11 +86,11 @@ TEST_F(Housekeeping, RoundsThatAreDamagedOnBothDisksAreMendedFromTheHeadsMemory)
 
   const std::string path = LogFileName{kFeed, layout().tail.epoch, 0}.path(cluster.plan().run);
   const std::string sound(holder(0).computer().drive().durable(path).value());
-  for (const std::size_t position : {0, 1}) holder(position).computer().drive().flip_bit(path, 4 * sound.size());
+  for (const std::size_t position : {0, 1, 2}) holder(position).computer().drive().flip_bit(path, 4 * sound.size());
   world.weather().disk.least = 100ms;  // So that mending takes longer than deciding.
   cluster.on_new_plan = [&](const Plan&) { EXPECT_TRUE(layout().lost.empty()); };
   world.run_for(5s);
-  for (const std::size_t position : {0, 1}) EXPECT_TRUE(holder(position).computer().drive().durable(path) == sound);
+  for (const std::size_t position : {0, 1, 2}) EXPECT_TRUE(holder(position).computer().drive().durable(path) == sound);
   EXPECT_TRUE(layout().lost.empty());
 }
 
@@ -113,7 +113,7 @@ TEST_F(Housekeeping, AMachineThatWasReplacedComesBackWithTheLastSoundCopy) {
   world.run_for(5s);
   EXPECT_TRUE(layout().lost.empty());
   const auto has_it = [&](const SimMachine& machine) { return machine.computer().drive().durable(path) == sound; };
-  EXPECT_EQ(std::ranges::count_if(cluster.machines(), has_it), 2);
+  EXPECT_EQ(std::ranges::count_if(cluster.machines(), has_it), 3);
 }
 
 TEST_F(Housekeeping, AnAgentRefusesAnotherMachinesFolderAndDeletesNothingInIt) {
@@ -152,7 +152,7 @@ TEST_F(Housekeeping, TheScrubDoesNotPileReadsOnADiskThatHangs) {
   world.run_for(1s);
   Drive& drive = holder(1).computer().drive();
   drive.hang(Drive::Hang::everything);
-  world.run_for(200ms);
+  world.run_for(1200ms);  // The logs' scrub and the checkpoints' each get one read in.
   const std::uint64_t before = drive.bytes_asked_for();
   world.run_for(3s);
   EXPECT_EQ(drive.bytes_asked_for(), before);

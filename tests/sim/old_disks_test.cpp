@@ -1,4 +1,4 @@
-// Both of a feed's machines come back from snapshots, in which it has 1000 of its 2000 acknowledged rounds.
+// All of a feed's machines come back from snapshots, in which it has 1000 of its 2000 acknowledged rounds.
 #include <gmock/gmock.h>
 
 #include "client/feed_client.hpp"
@@ -17,7 +17,7 @@ name = "dishes"
 defaults = { frame = 16 }
 node = [{ name = "east", stage = "input", machine = "m1" },
         { name = "west", stage = "input", machine = "m2" },
-        { name = "sum", stage = "mix", params = { seed = 2 }, machine = "m3" }]
+        { name = "sum", stage = "mix", params = { seed = 2 }, machine = "m12" }]
 link = [{ from = "east", to = "sum" }, { from = "west", to = "sum" }]
 output = [{ name = "out", from = "sum" }]
 )";
@@ -34,10 +34,10 @@ struct OldDisks : testing::Test {
   std::string complaint;
 
   OldDisks() {
-    cluster.add_machines(1, {.cores = 0});  // It coordinates, and so must not be one of the two.
+    cluster.add_machines(1, {.cores = 0});  // It coordinates, and so must not be one of them.
     world.run_for(100ms);
-    cluster.add_machines(6);
-    cluster.submit(parse_graph(kGraph, "dishes.toml", cluster.workload().catalog), {.machines = 7});
+    for (int machine = 0; machine < 13; ++machine, world.run_for(100ms)) cluster.add_machines(1);  // In order.
+    cluster.submit(parse_graph(kGraph, "dishes.toml", cluster.workload().catalog), {.machines = 14});
     Process& process = console.spawn("client");
     auto& view = process.emplace<ClusterView>(process.loop(), process.network(), process.store());
     world.run_for(1s);
@@ -57,6 +57,9 @@ struct OldDisks : testing::Test {
   void take_snapshots() {
     feed(kEast);
     feed(kWest);
+    note_snapshots();
+  }
+  void note_snapshots() {
     world.run_for(2s);
     for (const Member& holder : tail().ensemble.members) {
       snapshots[&machine(holder.machine)] = machine(holder.machine).computer().drive().snapshot();
@@ -89,7 +92,7 @@ struct OldDisks : testing::Test {
     EXPECT_EQ(tail().state, TailState::sealing);
     EXPECT_TRUE(status.logs[kEast].no_copy.covers(missing)) << status.logs[kEast].no_copy.to_string();
     EXPECT_LE(status.logs[kEast].committed, 2000U);
-    EXPECT_THAT(status.problems, Contains(HasSubstr("both have come back with old or empty disks")));
+    EXPECT_THAT(status.problems, Contains(HasSubstr("they have come back with old or empty disks")));
   }
 };
 
@@ -155,12 +158,12 @@ TEST_F(OldDisks, ACheckpointShowsItIfNoOutputDoes) {
 }
 
 TEST_F(OldDisks, TheAgentOfTheInputNodeShowsItBeforeTheNodeHasRunThoseRounds) {
-  SimMachine& first_head = machine(tail().ensemble.members[0].machine);
-  first_head.computer().kill_all();  // The log moves for good, and the node comes home.
-  world.run_for(2s);
-  first_head.start();
+  Drive& first_head = machine(tail().head()).computer().drive();
+  first_head.set_capacity(0);  // The log moves, and the node stays.
+  feed(kEast);
   world.run_for(6s);
-  take_snapshots();
+  feed(kWest);
+  note_snapshots();
   ASSERT_FALSE(snapshots.contains(&machine(cluster.plan().placement[0])));
   cluster.workload().round_cost = [](NodeId) { return 1min; };
   world.etcd().set_up(false);
@@ -187,7 +190,7 @@ INSTANTIATE_TEST_SUITE_P(Files, UnreadableDisks, testing::Values("", ".log"));
 
 TEST_P(UnreadableDisks, AreTakenNeitherForOldNorForTorn) {
   take_snapshots();
-  world.etcd().set_up(false);  // So that only the two disks know of the last rounds.
+  world.etcd().set_up(false);  // So that only those disks know of the last rounds.
   cluster.node_process(0)->pause();
   feed(kEast);
   cut_all_power();

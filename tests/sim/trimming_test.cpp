@@ -25,20 +25,23 @@ TEST(Trimming, SparesTheInputThatAReplayHasYetToRead) {
   World world{1, Weather{}};
   const Narrator narrator{world, false};
   SimCluster cluster{world};
-  cluster.add_machines(6);
+  cluster.add_machines(14);  // So that the output has followers that the feed has not.
   const Graph graph = parse_graph(kGraph, "tone.toml", cluster.workload().catalog);
-  ASSERT_TRUE(cluster.submit(graph, {.clock = {.rate = 2000}, .synthetic = 1, .retain = 10, .machines = 6}));
+  ASSERT_TRUE(cluster.submit(graph, {.clock = {.rate = 2000}, .synthetic = 1, .retain = 10, .machines = 14}));
   world.run_for(1s);
 
   // The rewind cannot use the latest cut, since the output before it is saved only a moment later.
-  const std::string backup = cluster.plan().machines[cluster.plan().logs[1].tail.ensemble.members[1].machine].name;
-  Drive& drive = cluster.machine(backup).computer().drive();
-  drive.hang(Drive::Hang::writes);
+  const std::vector<MachineId> members = cluster.plan().logs[1].tail.ensemble.machines();
+  const auto hang_followers = [&](Drive::Hang hang) {
+    for (const MachineId id : std::span(members).subspan(1))
+      cluster.machine(cluster.plan().machines[id].name).computer().drive().hang(hang);
+  };
+  hang_followers(Drive::Hang::writes);
   world.run_for(600ms);
   cluster.node_process(kTone)->kill();
   ASSERT_TRUE(world.run_until([&] { return cluster.plan().generation == 2; }, world.now() + 1s));
   cluster.node_process(kDish)->pause();
-  drive.hang(Drive::Hang::nothing);
+  hang_followers(Drive::Hang::nothing);
   world.run_for(3s);
   ASSERT_EQ(cluster.plan().generation, 2U);
   const Round passed_over = cluster.status().value().checkpoint;
