@@ -1,0 +1,67 @@
+"""Measures a real cluster: logged antennas in, through a graph, to a reader.
+
+Have your launcher run the same command on every host, at about the same time, with --me for its place in --hosts.
+The first host has etcd, the coordinator and the reader, and prints the result. The others are the machines.
+
+    srun sh -c 'python3 bench/campaign network --hosts c0,m1,m2,m3 --me $SLURM_PROCID --dir /data/trial --out results'
+    srun sh -c 'python3 bench/campaign trial graph.toml --key key --rate 20000 --hosts ...'
+    python3 bench/campaign check results/trial.json      # afterwards, anywhere
+"""
+import argparse
+import signal
+import sys
+from pathlib import Path
+
+import check
+import network
+import trial
+
+ROOT = Path(__file__).resolve().parents[2]
+
+
+def add_site_options(parser, name):
+    parser.add_argument("--hosts", required=True, type=lambda text: text.split(","), metavar="HOST,HOST,...")
+    parser.add_argument("--me", required=True, type=int, help="this host's place among them, from 0")
+    parser.add_argument("--dir", required=True, type=Path, help="on the disk to measure; a folder in it is made and removed")
+    parser.add_argument("--out", required=True, type=Path, help="for the logs, and on the first host NAME.json")
+    parser.add_argument("--name", default=name, help="give each of a series its own")
+    parser.add_argument("--port", type=int, default=7400, help="the first of about six for each host")
+
+
+def main():
+    parser = argparse.ArgumentParser(prog="campaign", description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
+    commands = parser.add_subparsers(required=True)
+
+    command = commands.add_parser("network", help="iperf3 from every machine to four others, all at once")
+    add_site_options(command, "network")
+    command.add_argument("--seconds", type=int, default=5)
+    command.set_defaults(action=network.measure)
+
+    command = commands.add_parser("trial", help="one run of a graph, on a fresh cluster")
+    command.add_argument("graph", type=Path)
+    add_site_options(command, "trial")
+    command.add_argument("--key", required=True, help="the same file of 32 bytes or more on every host")
+    command.add_argument("--tidelock", default=ROOT / "build/tidelock")
+    command.add_argument("--rate", default="max", help="of the antennas, in rounds/s")
+    command.add_argument("--seconds", type=float, default=15)
+    command.add_argument("--warm-up", type=float, default=4, help="seconds before those, which are not counted")
+    command.add_argument("--retain", type=int, default=100_000)
+    command.add_argument("--seed", type=int, default=1, help="of the antennas' noise")
+    command.add_argument("--agent", default="", metavar="OPTIONS", help="more for each agent, as --agent=--direct-io")
+    command.add_argument("--submit", default="", metavar="OPTIONS", help="more for submit")
+    command.set_defaults(action=trial.run)
+
+    command = commands.add_parser("check", help="compare every byte that trials read with what their graph must give")
+    command.add_argument("results", nargs="+", type=Path)
+    command.add_argument("--tidelock", default=ROOT / "build/tidelock", help="the build that ran them")
+    command.add_argument("--include", default=ROOT / "include", help="that build's headers")
+    command.add_argument("--by", choices=["reference", "run"], default="reference",
+                         help="`run` uses all cores here, but shares the runtime's code with the trial")
+    command.set_defaults(action=check.run)
+
+    options = parser.parse_args()
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit("terminated"))  # So that children are ended on the way out.
+    sys.exit(options.action(options))
+
+
+main()

@@ -1,0 +1,124 @@
+"""One run of a graph on a fresh cluster. It uses only the command line, so it can measure any version."""
+import json
+import os
+import socket
+import subprocess
+import threading
+import time
+
+import noise
+import report
+import usage
+from antenna import Antenna
+from host import Host, sleep_until
+from reader import Reader
+
+# Acknowledgements go on while the graph lags. So flat out the antennas keep this near the reader, or they would take
+# the network from the graph, and fill the disks.
+LEAD_ROUNDS = 12_000
+
+
+class Schedule:
+    """When the antennas have each round."""
+
+    def __init__(self, options, start):
+        self.rate = None if options.rate == "max" else float(options.rate)
+        self.start, self.counted_from = start, start + options.warm_up
+        self.end = self.counted_from + options.seconds
+        self.read = 0
+
+    def allowed(self):
+        elapsed = time.time() - self.start
+        return 0 if elapsed < 0 else int(elapsed * self.rate) if self.rate else self.read + LEAD_ROUNDS
+
+    def sampled_at(self, rounds):
+        """An antenna does not wait, so time that a frame spends behind a full pipe counts too."""
+        return self.start + rounds / self.rate if self.rate else time.time()
+
+    def follow_reader(self, port):
+        with socket.socket(type=socket.SOCK_DGRAM) as news:
+            news.bind(("", port))
+            while True:
+                self.read = max(self.read, int(news.recv(32)))
+
+
+class Trial(Host):
+    def __init__(self, options):
+        super().__init__(options)
+        self.graph = options.graph.read_text()
+        self.feeds, self.outputs = noise.frame_sizes(self.graph)
+
+    def tidelock(self, *words):
+        return [self.options.tidelock, *map(str, words), "--etcd", self.etcd, "--key", self.options.key]
+
+    def status(self):
+        return json.loads(subprocess.check_output(self.tidelock("status", "--json")))
+
+    def start_agent(self, *options):
+        return self.start("agent", self.tidelock("agent", "--name", f"m{self.me}", "--dir", self.dir / "agent", *options,
+                                                 "--listen", f"0.0.0.0:{self.port(self.me, 0)}", "--advertise", self.hosts[self.me]))
+
+    def take_part(self):
+        pool_fd = os.memfd_create("noise")
+        os.write(pool_fd, noise.pool(self.options.seed))
+        agent = self.start_agent(*self.options.agent.split())
+        orders = self.wait_for("start")
+        schedule = Schedule(self.options, orders["at"])
+        threading.Thread(target=schedule.follow_reader, args=[self.port(self.me, 1)], daemon=True).start()
+        antennas = [Antenna(self.start("feed", self.tidelock("feed", name), stdin=subprocess.PIPE, stdout=subprocess.PIPE),
+                            name, self.feeds[name], pool_fd, schedule)
+                    for name, sender in orders["senders"].items() if sender == self.me]
+        spent = usage.watch(schedule.counted_from, schedule.end, agent.pid)
+        sleep_until(schedule.end + 1)
+        waits = [wait for antenna in antennas for wait in antenna.all_waits_ms()]
+        self.post(f"figures/{self.me}", spent | {"waits_ms": waits})
+        self.wait_for("over")
+
+    def lead(self):
+        self.start_agent("--coordinate-only")
+        subprocess.run(self.tidelock("submit", self.options.graph, "--machines", len(self.hosts), "--rate", self.options.rate,
+                                     "--retain", self.options.retain, "--wait", 60, *self.options.submit.split()), check=True)
+        senders = choose_senders(self.status(), self.machines)
+        schedule = Schedule(self.options, time.time() + 1.5)
+        self.post("start", {"at": schedule.start, "senders": senders})
+        readers = {name: Reader(self.start("read", self.tidelock("read", name, "--follow"), stdout=subprocess.PIPE, bufsize=0), size)
+                   for name, size in self.outputs.items()}
+        self.tell_progress(readers.values(), schedule.end)
+        status = self.status()
+        machines = [self.wait_for(f"figures/{machine}") for machine in self.machines]
+        self.post("over", True)
+        slowest = min(readers.values(), key=Reader.rounds)
+        seconds = [schedule.counted_from + second for second in range(int(self.options.seconds))] + [schedule.end]
+        result = {"name": self.options.name, "graph": self.graph, "seed": self.options.seed, "rate": schedule.rate,
+                  "timeline": [(at - schedule.start, slowest.rounds_at(at)) for at in seconds],
+                  "longest_gap_s": max(reader.longest_gap(schedule.counted_from, schedule.end) for reader in readers.values()),
+                  "senders": senders, "machines": machines, "status": status,
+                  "digests": {name: list(reader.digests) for name, reader in readers.items()}}
+        self.save(result)
+        print(report.describe(result), flush=True)
+        time.sleep(1)  # For the others to hear that it is over.
+
+    def tell_progress(self, readers, until):
+        addresses = [(socket.gethostbyname(self.hosts[machine]), self.port(machine, 1)) for machine in self.machines]
+        with socket.socket(type=socket.SOCK_DGRAM) as news:
+            while time.time() < until:
+                for address in addresses:
+                    news.sendto(b"%d" % min(reader.rounds() for reader in readers), address)
+                time.sleep(0.01)
+
+
+def choose_senders(status, machines):
+    """As evenly as may be, and never the machine that takes the feed in. Nor, if possible, one that stores or reads it."""
+    placed = {node["name"]: node["machine"] for node in status["nodes"]}
+    senders, load = {}, dict.fromkeys(machines, 0)
+    for feed in status["inputs"]:
+        takers, users = {*feed["machines"][:1], placed[feed["name"]]}, feed["machines"]
+        sender = min(machines, key=lambda machine: (f"m{machine}" in takers, load[machine], f"m{machine}" in users))
+        senders[feed["name"]] = sender
+        load[sender] += 1
+    return senders
+
+
+def run(options):
+    with Trial(options) as trial:
+        trial.lead() if trial.me == 0 else trial.take_part()
