@@ -9,7 +9,7 @@ import subprocess
 import time
 import urllib.request
 
-PATIENCE_S = 90
+PATIENCE_S = 45
 PORTS_FOR_EACH_HOST = 6
 
 
@@ -54,9 +54,13 @@ class Host(contextlib.ExitStack):
         body = json.dumps({"key": encode(f"campaign/{self.options.name}/{key}"), **fields}).encode()
         deadline = time.monotonic() + PATIENCE_S
         while time.monotonic() < deadline:
-            with contextlib.suppress(OSError), urllib.request.urlopen(f"{self.etcd}/v3/kv/{verb}", body, timeout=5) as reply:
-                if wanted in (answer := json.load(reply)):
-                    return answer
+            try:
+                with urllib.request.urlopen(f"{self.etcd}/v3/kv/{verb}", body, timeout=5) as reply:
+                    if wanted in (answer := json.load(reply)):
+                        return answer
+            except OSError as error:
+                if key != "open" and isinstance(getattr(error, "reason", None), ConnectionRefusedError):
+                    break  # The first host has ended.
             time.sleep(0.2)
         raise SystemExit(f"gave up on '{key}' at {self.etcd}")
 

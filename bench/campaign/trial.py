@@ -77,7 +77,7 @@ class Trial(Host):
     def lead(self):
         self.start_agent("--coordinate-only")
         subprocess.run(self.tidelock("submit", self.options.graph, "--machines", len(self.hosts), "--rate", self.options.rate,
-                                     "--retain", self.options.retain, "--wait", 60, *self.options.submit.split()), check=True)
+                                     "--retain", self.options.retain, "--wait", 30, *self.options.submit.split()), check=True)
         senders = choose_senders(self.status(), self.machines)
         schedule = Schedule(self.options, time.time() + 1.5)
         self.post("start", {"at": schedule.start, "senders": senders})
