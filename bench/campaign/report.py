@@ -35,8 +35,8 @@ def spending(result):
             threads[name].append(cores)
     costliest = sorted(threads.items(), key=lambda item: -max(item[1]))[:10]
     yield "  by thread, mean/most: " + ", ".join(f"{name} {sum(cores) / len(machines):.2f}/{max(cores):.2f}" for name, cores in costliest)
-    yield "  Gbit/s " + ", ".join(f"{way} {spread([max(machine[f'gbit_{way}'].values()) for machine in machines], '.1f')}"
-                                  for way in ("in", "out"))
+    gbit_in, gbit_out, packets = ([max(machine[what].values()) for machine in machines] for what in ("gbit_in", "gbit_out", "packets_out"))
+    yield f"  Gbit/s in {spread(gbit_in, '.1f')}, out {spread(gbit_out, '.1f')}, as {spread(packets, '.0f')} packets/s"
     yield "  MB on the fullest machine, over time: " + " ".join(str(max(at)) for at in zip(*(m["memory_mb"] for m in machines)))
 
 

@@ -36,6 +36,7 @@ def counters(agent_pid):
     for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
         card, *numbers = line.replace(":", " ").split()
         found["gbit_in", card], found["gbit_out", card] = int(numbers[0]) * 8e-9, int(numbers[8]) * 8e-9
+        found["packets_out", card] = int(numbers[9])
     return found
 
 
