@@ -27,7 +27,9 @@ def take_part(host):
     clients = [host.start("iperf3", ["iperf3", "--json", "--client", host.hosts[peer], "--port", host.port(peer, 2 + which),
                                      "--time", host.options.seconds], stdout=subprocess.PIPE)
                for which, peer in enumerate(peers)]
-    host.post(f"sent/{host.me}", [json.load(client.stdout)["end"]["sum_received"]["bits_per_second"] / 1e9 for client in clients])
+    sent = [json.load(client.stdout)["end"]["sum_received"]["bits_per_second"] / 1e9 for client in clients]
+    host.post(f"sent/{host.me}", sent)
+    (host.options.out / f"{host.options.name}-{host.me}.json").write_text(str(round(1000 * sum(sent))))  # For --declare.
     time.sleep(2)  # Its servers may still have clients.
 
 

@@ -58,10 +58,15 @@ class Trial(Host):
         return self.start("agent", self.tidelock("agent", "--name", f"m{self.me}", "--dir", self.dir / "agent", *options,
                                                  "--listen", f"0.0.0.0:{self.port(self.me, 0)}", "--advertise", self.hosts[self.me]))
 
+    def declared(self):
+        if not self.options.declare:
+            return []
+        return ["--network-mbit", json.loads((self.options.out / f"{self.options.declare}-{self.me}.json").read_text())]
+
     def take_part(self):
         pool_fd = os.memfd_create("noise")
         os.write(pool_fd, noise.pool(self.options.seed))
-        agent = self.start_agent(*self.options.agent.split())
+        agent = self.start_agent(*self.options.agent.split(), *self.declared())
         orders = self.wait_for("start")
         schedule = Schedule(self.options, orders["at"])
         threading.Thread(target=schedule.follow_reader, args=[self.port(self.me, 1)], daemon=True).start()

@@ -11,7 +11,8 @@ constexpr Duration kOfferPause = 1s;  // Before a plan that is still wanted is r
 Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host, AgentConfig config)
     : store_(store),
       config_(std::move(config)),
-      self_{config_.name, config_.address, loop.random() | 1, 0, config_.cores, true, config_.core_set},
+      self_{config_.name, config_.address,  loop.random() | 1, 0, config_.cores,
+            true,         config_.core_set, config_.bandwidth},
       context_{loop,
                network,
                disk,

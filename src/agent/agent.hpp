@@ -18,6 +18,7 @@ struct AgentConfig {
   LogTuning log_tuning;
   std::string page;            // The URL at which it can be watched.
   std::uint64_t core_set = 0;  // See Machine.
+  Bandwidth bandwidth;
 };
 
 class Agent {

@@ -18,7 +18,7 @@ std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports) {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const Machine& machine = plan.machines[id];
     const std::string host = machine.address.substr(0, machine.address.rfind(':'));
-    machines.push_back({machine.name, machine.cores, reports.takes_work(id), host});
+    machines.push_back({machine.name, machine.cores, reports.takes_work(id), host, machine.bandwidth});
   }
   return machines;
 }

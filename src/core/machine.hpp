@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "core/bandwidth.hpp"
 #include "core/fields.hpp"
 #include "core/network.hpp"
 
@@ -19,7 +20,8 @@ struct Machine {
   std::uint32_t cores = 1;  // 0 for one that only coordinates.
   bool up = false;
   std::uint64_t core_set = 0;  // Equal for agents that share their cores. With 0, the kernel alone schedules its nodes.
-  TL_FIELDS(name, address, incarnation, disk, cores, up, core_set)
+  Bandwidth bandwidth;
+  TL_FIELDS(name, address, incarnation, disk, cores, up, core_set, bandwidth)
   bool operator==(const Machine&) const = default;
 };
 

@@ -13,19 +13,18 @@ constexpr double kSlack = 0.15;  // How far from its share of the work a machine
 
 // The work for each machine that brings the least loaded ones up to one level, least loaded first.
 std::vector<std::pair<MachineId, double>> shares(const Seating& seating, double work_ns, std::size_t most_machines) {
-  const auto cores = [&](MachineId machine) { return seating.capacity(machine).cores(); };
-  const auto level_of = [&](MachineId machine) { return seating.load(machine).work_ns / cores(machine); };
+  const auto level_of = [&](MachineId machine) { return seating.load(machine).work_ns / seating.speed(machine); };
   std::vector<MachineId> order = seating.usable();
   std::ranges::sort(order, {}, [&](MachineId m) { return std::tuple(level_of(m), seating.strain(m), m); });
   std::vector<std::pair<MachineId, double>> shares;
-  double total_cores = 0;
+  double total_speed = 0;
   for (const MachineId machine : order) {
-    if (shares.size() == most_machines || (!shares.empty() && level_of(machine) >= work_ns / total_cores)) break;
+    if (shares.size() == most_machines || (!shares.empty() && level_of(machine) >= work_ns / total_speed)) break;
     shares.emplace_back(machine, 0);
     work_ns += seating.load(machine).work_ns;
-    total_cores += cores(machine);
+    total_speed += seating.speed(machine);
   }
-  for (auto& [machine, share] : shares) share = (work_ns / total_cores - level_of(machine)) * cores(machine);
+  for (auto& [machine, share] : shares) share = (work_ns / total_speed - level_of(machine)) * seating.speed(machine);
   return shares;
 }
 

@@ -123,7 +123,7 @@ std::vector<Group> fastest(Groups& groups) {
 void gather(Seating& seating, const std::vector<NodeId>& line, Spread spread) {
   std::vector<MachineId> empty = seating.usable();
   std::erase_if(empty, [&](MachineId machine) { return seating.load(machine).nodes > 0; });
-  std::ranges::stable_sort(empty, std::greater(), [&](MachineId machine) { return seating.capacity(machine).cores(); });
+  std::ranges::stable_sort(empty, std::greater(), [&](MachineId machine) { return seating.speed(machine); });
 
   Groups groups(seating, line, seating.capacity(empty.empty() ? seating.usable()[0] : empty[empty.size() / 2]));
   while (groups.count() > (empty.empty() ? seating.usable().size() : empty.size()) && groups.join_best_pair()) {

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "core/bandwidth.hpp"
 #include "graph/graph.hpp"
 
 namespace tidelock {
@@ -12,6 +13,7 @@ struct Candidate {
   std::uint32_t cores = 1;
   bool usable = false;
   std::string host;  // Machines that name the same one share its cores. May be empty.
+  Bandwidth bandwidth;
 };
 
 // Makes the busiest machine as idle as it can, counting processor, network, disk and memory. Every machine gets a node

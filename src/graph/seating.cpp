@@ -24,12 +24,19 @@ double sixth_power(double value) {
 
 }  // namespace
 
-// Larger machines have faster networks, but not in proportion.
-Capacity::Capacity(double cores, const Prices& prices, double fair_memory_bytes)
+// Unless they say otherwise, larger machines have faster networks, but not in proportion.
+Capacity::Capacity(double cores, Bandwidth bandwidth, const Prices& prices, double fair_memory_bytes)
     : cores_(cores),
       wire_speed_(std::sqrt(cores)),
       prices_(prices),
-      ample_memory_bytes_(std::max(kSafeBytesPerCore * cores, kMemorySlack * fair_memory_bytes)) {}
+      ample_memory_bytes_(std::max(kSafeBytesPerCore * cores, kMemorySlack * fair_memory_bytes)) {
+  if (bandwidth.disk_mb_s > 0) prices_.ns_per_disk_byte = 1000.0 / bandwidth.disk_mb_s;
+  if (bandwidth.network_mbit_s == 0) return;
+  const double bytes_per_ns = 2 * (bandwidth.network_mbit_s / 8000.0);  // In and out together.
+  // Its cores do keep up with that, so a byte cannot cost more than this.
+  prices_.ns_per_wire_byte = std::min(prices_.ns_per_wire_byte, cores / bytes_per_ns);
+  wire_speed_ = prices_.ns_per_wire_byte * bytes_per_ns;
+}
 
 double Capacity::network_ns(const Load& load) const {
   return kNsPerWireFrame * load.wire_frames + prices_.ns_per_wire_byte * load.wire_bytes;
@@ -71,8 +78,20 @@ Seating::Seating(const Graph& graph, std::span<const Candidate> machines)
   const double bytes_per_core = std::accumulate(apart_.begin(), apart_.end(), Load{}).memory_bytes / all_cores;
   on_one_host_ = sharers(machines[usable_[0]]) == usable_.size();
   for (const Candidate& machine : machines) {
-    capacity_.emplace_back(cores(machine), on_one_host_ ? kOnOneHost : kOnANetwork, bytes_per_core * cores(machine));
+    capacity_.emplace_back(cores(machine), machine.bandwidth, on_one_host_ ? kOnOneHost : kOnANetwork,
+                           bytes_per_core * cores(machine));
   }
+  compare_speeds();
+}
+
+void Seating::compare_speeds() {
+  Load all = std::accumulate(apart_.begin(), apart_.end(), Load{});
+  for (const LinkSpec& link : graph_->links) {
+    if (link.from != link.to) all -= crossing(link) + crossing(link);
+  }
+  double least_ns = INFINITY;
+  for (const MachineId machine : usable_) least_ns = std::min(least_ns, capacity_[machine].round_ns(all));
+  for (const Capacity& capacity : capacity_) speed_.push_back(least_ns / capacity.round_ns(all));
 }
 
 const std::vector<MachineId>& Seating::survey(NodeId node) {

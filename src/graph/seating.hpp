@@ -13,9 +13,8 @@ class Capacity {
     double ns_per_wire_byte;  // Of one core, at each end.
     double ns_per_disk_byte;
   };
-  Capacity(double cores, const Prices& prices, double fair_memory_bytes);
+  Capacity(double cores, Bandwidth bandwidth, const Prices& prices, double fair_memory_bytes);
 
-  double cores() const { return cores_; }
   double network_ns(const Load& load) const;  // Of one core.
   double round_ns(const Load& load) const;    // What the slowest of processor, wire and disk needs.
   // What placement lowers, summed over the machines. It is a high power of those times, so that the busiest machine
@@ -24,7 +23,7 @@ class Capacity {
 
  private:
   double cores_;
-  double wire_speed_;  // Against that of a machine with one core.
+  double wire_speed_;  // How many cores' worth of network_ns() its wire can carry.
   Prices prices_;
   double ample_memory_bytes_;
 };
@@ -41,6 +40,8 @@ class Seating {
   const Load& apart(NodeId node) const { return apart_[node]; }
   const Load& load(MachineId machine) const { return load_[machine]; }
   const Capacity& capacity(MachineId machine) const { return capacity_[machine]; }
+  // How fast it would be with all the work and all the logs, against the fastest: 1 for that one.
+  double speed(MachineId machine) const { return speed_[machine]; }
 
   // The machines that hold the node's neighbours. Until the next survey or move, saved() is what the node and a
   // machine save between them by being together.
@@ -58,12 +59,15 @@ class Seating {
   double round_ns() const;  // Of the busiest machine.
 
  private:
+  void compare_speeds();
+
   const Graph* graph_;
   bool on_one_host_ = false;
   std::vector<MachineId> usable_;
   std::vector<Load> apart_;  // By node.
   std::vector<MachineId> where_;
-  std::vector<Capacity> capacity_;  // By machine, as are the next three.
+  std::vector<Capacity> capacity_;  // By machine, as are the next four.
+  std::vector<double> speed_;
   std::vector<Load> load_;
   std::vector<double> strain_;
   std::vector<Load> saved_;

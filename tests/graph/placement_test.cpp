@@ -111,6 +111,40 @@ TEST(Placement, MoreCoresGetMoreNodes) {
   EXPECT_GT(counts[1], 2 * counts[0]);
 }
 
+// By machine, with 64 on 8.
+std::vector<int> feeds_on(const std::vector<Candidate>& machines) {
+  const Graph graph = graphs::observatory(64, "input");
+  const Placement where = place(graph, machines, {});
+  Placement heads;
+  for (const LogSpec& feed : graph.feeds) heads.push_back(where[feed.node]);
+  return tally(heads, machines.size());
+}
+
+TEST(Placement, AMachineWithASlowNetworkOrDiskGetsFewerFeeds) {
+  std::vector<Candidate> machines = network(8, 16);
+  for (Candidate& machine : machines) machine.bandwidth = {.network_mbit_s = 10'000, .disk_mb_s = 1000};
+  EXPECT_THAT(feeds_on(machines), Each(Ge(6)));
+  machines[2].bandwidth.network_mbit_s = 2500;
+  machines[5].bandwidth.disk_mb_s = 200;
+  const std::vector<int> feeds = feeds_on(machines);
+  EXPECT_LE(feeds[2], 3);
+  EXPECT_LE(feeds[5], 3);
+  EXPECT_THAT(feeds, Each(Le(12)));
+}
+
+TEST(Placement, AHubGoesWhereTheNetworkIsFast) {
+  graphs::Builder builder;
+  std::vector<NodeId> feeds;
+  while (feeds.size() < 16) feeds.push_back(builder.node("input"));
+  const NodeId hub = builder.mix(feeds);
+  for (MachineId fast = 0; fast < 8; ++fast) {
+    std::vector<Candidate> machines = network(8, 8);
+    for (Candidate& machine : machines) machine.bandwidth.network_mbit_s = 1000;
+    machines[fast].bandwidth.network_mbit_s = 10'000;
+    EXPECT_EQ(place(builder.graph(), machines, {})[hub], fast);
+  }
+}
+
 TEST(Placement, OnlyOrphansMoveAndTheyShareOutEvenly) {
   const Graph graph = graphs::observatory(512, "noise");
   std::vector<Candidate> machines = cluster(8);

@@ -26,6 +26,7 @@ struct Options {
   std::string listen;
   std::string advertise;
   std::string http = "127.0.0.1:0";
+  Bandwidth bandwidth;
   bool direct_io = false;
   bool coordinate_only = false;
   bool no_pinning = false;
@@ -86,7 +87,8 @@ int serve(const Options& options) {
                      .cores = options.coordinate_only ? 0 : usable_cores(),
                      .pid = getpid(),
                      .page = page,
-                     .core_set = core_set});
+                     .core_set = core_set,
+                     .bandwidth = options.bandwidth});
   const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host), [&] {
     return Monitor::glance_at(agent.map(), {options.name, disk.free_bytes(), agent.latencies()});
   });
@@ -109,6 +111,10 @@ Action define(CLI::App& app) {
   app.add_flag("--encrypt", options->encrypt, "Encrypt every connection made to it; give this to all agents");
   app.add_option("--http", options->http, "Where to serve the web page and /metrics (default: a free loopback port)")
       ->type_name("HOST:PORT");
+  app.add_option("--network-mbit", options->bandwidth.network_mbit_s,
+                 "Mbit/s that its network sustains each way; slower machines are given less")
+      ->type_name("N");
+  app.add_option("--disk-mb", options->bandwidth.disk_mb_s, "MB/s that its disk syncs, likewise")->type_name("N");
   app.add_flag("--direct-io", options->direct_io, "Write past the page cache, which is faster on some disks");
   app.add_flag("--coordinate-only", options->coordinate_only,
                "Take no nodes or logs, and be the coordinator while up; for hundreds of machines");
