@@ -40,6 +40,7 @@ present ones. Begin with the first four.
 - [The live tier on one host: deleting is what stalls the disk](live-tier.md)
 - [Placement: lower the busiest machine, by two cheap methods and not METIS](placement.md)
 - [What limits the graph on small cloud machines](what-limits-small-machines.md)
+- [Following the bottleneck: logged antennas through the correlator, on real machines](following-the-bottleneck.md)
 - [The best rate that a graph's delays and bounds allow](best-rate.md)
 - [Keeping frames in the cache when there are more nodes than cores](cache-and-cores.md)
 - [The reference stages' inner loops](reference-kernels.md)

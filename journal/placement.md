@@ -98,6 +98,16 @@ On one host the new placement is nearly the old one, and we could measure no cha
 turn, on a host with a load of 45 to 85: 6,801, 6,842, 6,665, 7,893 and 6,560 rounds/s before, and 6,551, 6,648, 6,970 and
 6,273 after, at 0.75 to 0.94 µs of CPU a node and round for both. That is too noisy to show a change of under 10%.
 
+## Machines that differ
+
+Sixteen cloud machines of one size sent 0.9 to 4.4 Gbit/s each, and the correlator went at the pace of the worst
+([following-the-bottleneck.md](following-the-bottleneck.md)). So an agent may declare its network and its disk, which replace the square root and the 1 ns.
+Nodes are dealt out by how fast each machine would be with all the work and all the logs, where they had been dealt by cores. Polishing alone is a poor
+remedy for a wrong deal, since moving a feed without its filter bank only adds a crossing.
+
+They are declared and not measured by the agent. What matters is a machine's share while all the others send too, which no agent can find by itself at its
+start, and a virtual card's stated speed says nothing about it.
+
 ## Why not METIS
 
 It lowers the total cut at equal weights, which is not our aim, and it loses on the busiest machine in all but two rows.
@@ -105,7 +115,7 @@ It took up to 143 ms. It also cannot hold nodes in place, which failover and `ma
 
 ## Known weaknesses
 
-- The prices are constants. Measuring each machine's network and memory would be better.
+- Memory is still guessed from the cores, and all cores count as equally fast.
 - A graph on few machines leans on them: when one is lost, its nodes go to an empty machine if there is one, but otherwise
   the rest of the placement stays as it was until a `rebalance`.
 - A backup that is chosen after a failure still goes by disk alone.

@@ -15,6 +15,7 @@ class Capacity {
   };
   Capacity(double cores, Bandwidth bandwidth, const Prices& prices, double fair_memory_bytes);
 
+  double cores() const { return cores_; }
   double network_ns(const Load& load) const;  // Of one core.
   double round_ns(const Load& load) const;    // What the slowest of processor, wire and disk needs.
   // What placement lowers, summed over the machines. It is a high power of those times, so that the busiest machine
