@@ -6,8 +6,8 @@ namespace tidelock {
 namespace {
 constexpr std::size_t kMostMentioned = 8;
 
-auto files_of(const std::set<PlanFileName>& files, RunId run) {
-  return std::ranges::subrange(files.lower_bound({run}), files.upper_bound({run, {UINT64_MAX, UINT64_MAX}, true}));
+std::vector<PlanFileName> files_of(const std::set<PlanFileName>& files, RunId run) {
+  return {files.lower_bound({run}), files.upper_bound({run, {UINT64_MAX, UINT64_MAX}, true})};
 }
 
 }  // namespace
@@ -79,8 +79,7 @@ void PlanFiles::save(const Plan& plan, Saving& saving) {
 void PlanFiles::supersede_others(const PlanFileName& kept) {
   files_.insert(kept);
   if (!is_merged(kept)) unmerged_.insert(kept);  // etcd has gone back while it was being written.
-  const auto others = files_of(files_, kept.run);
-  for (const PlanFileName& file : std::vector(others.begin(), others.end())) {
+  for (const PlanFileName& file : files_of(files_, kept.run)) {
     if (file.version >= kept.version || unmerged_.contains(file)) continue;
     disk_.remove(file.path());
     files_.erase(file);

@@ -1,9 +1,13 @@
-// Any bytes are either refused, in memory in proportion to their size, or give a plan, a status or snapshots that their
-// users can take.
+// Any bytes are either refused, in memory in proportion to their size, or give a map, a plan file, a status or
+// snapshots that their users can take.
 #include "checkpoint/bundle.hpp"
+#include "cluster/patch.hpp"
+#include "coordinator/merge.hpp"
 #include "core/checksum.hpp"
 #include "draw.hpp"
 #include "small_cluster.hpp"
+#include "watch/metrics.hpp"
+#include "watch/terminal_view.hpp"
 
 using namespace tidelock;
 using namespace tidelock::fuzz;
@@ -11,7 +15,8 @@ using namespace tidelock::fuzz;
 namespace {
 
 struct Samples {
-  Buffer plan;
+  ClusterMap map;
+  Plan plan;
   Buffer status;
 };
 
@@ -22,7 +27,8 @@ const Samples& samples() {
     small.world.run_for(300ms);
     small.cluster.machines()[1].computer().kill_all();
     small.world.run_for(2s);
-    return Samples{encode(small.cluster.plan()), encode(small.cluster.status().value())};
+    const Status status = small.cluster.ask({Verb::list}, 1s).value();
+    return Samples{small.cluster.map(), small.cluster.plan(), encode(status)};
   }();
   return kSamples;
 }
@@ -33,8 +39,7 @@ Buffer something_like(Buffer sample, Draw& draw) {
   return sample;
 }
 
-void use_plan(const Buffer& bytes, Round round) {
-  const Plan plan = decode_plan(bytes);
+void use_plan(const Plan& plan, Round round) {
   for (const LogLayout& log : plan.logs) {
     const Round kept = std::max(round, log.trimmed);
     for (const MachineId machine : log.segment_of(kept).holders) plan.holder(machine);
@@ -43,10 +48,48 @@ void use_plan(const Buffer& bytes, Round round) {
   for (NodeId node = 0; node < plan.placement.size(); ++node) plan.machines.at(plan.home.at(node));
 }
 
+// As an agent gets it from the coordinator.
+void use_map(Draw& draw) {
+  const Round round = draw.number();
+  const Buffer before = encode_map(samples().map);
+  const Buffer patch = make_patch(before, something_like(before, draw));
+  const Buffer after = apply_patch(before, draw.below(8) == 0 ? draw.overwrite(patch) : patch, kMiB);
+  for (const auto& [run, plan] : decode_map(after).runs) use_plan(plan, round);
+}
+
+// As a recovery takes it from a disk.
+void use_plan_file(Draw& draw) {
+  const Round round = draw.number();
+  const std::optional<PlanFile> file =
+      decode_plan_file(draw.forge(Buffer::join(encode_plan_file(samples().map, samples().plan))));
+  if (!file) return;
+  use_plan(file->plan, round);
+  TL_ASSERT(file->plan.run == 0 ||
+            PlanFileName::parse(PlanFileName::of(file->plan).path().substr(std::strlen("plans/"))) ==
+                PlanFileName::of(file->plan));
+
+  ClusterRecord cluster;
+  if (draw.ConsumeBool()) cluster = samples().map;
+  Plan known = renumbered({samples().map, samples().plan}, cluster);
+  Plan offered = renumbered(*file, cluster);
+  offered.run = known.run;
+  known.machines = cluster.machines;
+  for (Plan* plan : {&known, &offered}) fence(*plan, kForever);
+  merge(known, offered);
+  check_plan(known);
+  use_plan(known, round);
+}
+
 void use_status(const Buffer& bytes) {
   const Status status = decode<Status>(bytes);
   to_json(status);
   to_text(status);
+  to_json(status.runs);
+  to_text(status.runs);
+  to_metrics({"m0"}, std::span(&status, 1));
+  TerminalView view;
+  view.update(status);
+  view.draw(80, 24, {});
 }
 
 // The index gets its checksum back, as it would from a hostile writer.
@@ -72,18 +115,15 @@ void use_bundle(Draw& draw) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   Draw draw(data, size);
   try {
-    switch (draw.below(3)) {
-      case 0: {
-        const Round round = draw.number();
-        use_plan(something_like(samples().plan, draw), round);
-        break;
-      }
-      case 1: use_status(something_like(samples().status, draw)); break;
+    switch (draw.below(4)) {
+      case 0: use_map(draw); break;
+      case 1: use_plan_file(draw); break;
+      case 2: use_status(something_like(samples().status, draw)); break;
       default: use_bundle(draw);
     }
   } catch (const Malformed&) {
   } catch (const Failure& error) {
-    TL_ASSERT(std::string_view(error.what()).starts_with("the cluster's plan has format"));
+    TL_ASSERT(std::string_view(error.what()).starts_with("the cluster's record has format"));
   }
   return 0;
 }

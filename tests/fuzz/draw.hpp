@@ -8,7 +8,7 @@
 #include <map>
 #include <optional>
 
-#include "core/codec.hpp"
+#include "core/checked_file.hpp"
 #include "core/types.hpp"
 
 namespace tidelock::fuzz {
@@ -48,6 +48,11 @@ class Draw : public FuzzedDataProvider {
     msgpack::object root = tree.get();
     std::vector<msgpack::object*> places{&root};
     for (std::size_t i = 0; i < places.size(); ++i) {
+      if (places[i]->type == msgpack::type::MAP) {
+        for (msgpack::object_kv& entry : std::span(places[i]->via.map.ptr, places[i]->via.map.size)) {
+          places.insert(places.end(), {&entry.key, &entry.val});
+        }
+      }
       if (places[i]->type != msgpack::type::ARRAY) continue;
       for (msgpack::object& item : std::span(places[i]->via.array.ptr, places[i]->via.array.size)) {
         places.push_back(&item);
@@ -58,11 +63,39 @@ class Draw : public FuzzedDataProvider {
     return encode(root);
   }
 
+  // The same for a file, which gets its checksum back.
+  Buffer forge(const Buffer& file) {
+    Buffer content = file.slice(sizeof(std::uint32_t));
+    for (std::size_t count = 1 + below(3); count > 0; --count) content = mutate(content);
+    return Buffer::join(encode_file(unpack(content).get()));
+  }
+
+  // For bytes that are not MessagePack: a word changes, or they are cut short.
+  Buffer overwrite(const Buffer& bytes) {
+    std::string text(bytes.text());
+    if (text.size() < 8 || below(4) == 0) return bytes.slice(0, below(text.size() + 1));
+    const std::uint64_t word = number();
+    const std::size_t at = below(text.size() / 4 - 1) * 4;
+    std::memcpy(&text[at], &word, ConsumeBool() ? 4 : 8);
+    return Buffer(std::move(text));
+  }
+
  private:
+  // Some texts are themselves an encoded struct.
+  std::string other_text(const std::string& text) {
+    try {
+      if (unpack(Buffer(text))->type == msgpack::type::ARRAY && below(8) > 0)
+        return std::string(mutate(Buffer(text)).text());
+    } catch (const Malformed&) {
+    }
+    return "m" + std::to_string(below(4));
+  }
+
   void change(msgpack::object& object, msgpack::zone& zone) {
     switch (object.type) {
       case msgpack::type::BOOLEAN: object.via.boolean = !object.via.boolean; break;
-      case msgpack::type::STR: object = msgpack::object("m" + std::to_string(below(4)), zone); break;
+      case msgpack::type::STR: object = msgpack::object(other_text(object.as<std::string>()), zone); break;
+      case msgpack::type::MAP: object.via.map.size = below(object.via.map.size + 1); break;
       case msgpack::type::ARRAY: {
         auto items = object.as<std::vector<msgpack::object>>();
         items.resize(below(items.size() + 3), items.empty() ? msgpack::object(number()) : items.back());
@@ -87,6 +120,7 @@ class Draw : public FuzzedDataProvider {
       value = static_cast<T>(number());
     }
   }
+  void fill(Buffer& value) { value = bytes(); }
   void fill(std::string& text) {
     text = ConsumeBool() ? "m" + std::to_string(below(4)) : ConsumeRandomLengthString(16);
   }

@@ -1,5 +1,5 @@
-// An agent starts on a folder in which logs, checkpoints and everything else have been changed, cut short, or copied
-// under other names. Clients may then have to wait, but never get a wrong byte.
+// An agent starts on a folder in which logs, checkpoints, plans and everything else have been changed, cut short, or
+// copied under other names. Clients may then have to wait, but never get a wrong byte.
 #include "draw.hpp"
 #include "log/file_name.hpp"
 #include "small_cluster.hpp"
@@ -12,11 +12,14 @@ namespace {
 void spoil(sim::Drive::Image& files, RunId run, Draw& draw) {
   std::string& content = std::next(files.begin(), static_cast<long>(draw.below(files.size())))->second;
   const std::size_t at = draw.below(content.size() + 1);
-  switch (draw.below(5)) {
+  switch (draw.below(6)) {
     case 0: content.resize(at); break;
     case 1: content.insert(at, draw.bytes().text()); break;
     case 2: content.replace(at, 4, draw.ConsumeBytesAsString(4)); break;
     case 3: files[CheckpointStore::folder(run) + "/x" + std::to_string(draw.below(4))] = content; break;
+    case 4:
+      files[PlanFileName{draw.ConsumeBool() ? run : draw.number(), draw.make<Position>()}.path()] = content;
+      break;
     default: files[LogFileName{draw.make<LogId>(), draw.make<Epoch>(), draw.make<Round>()}.path(run)] = content;
   }
 }

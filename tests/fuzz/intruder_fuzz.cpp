@@ -19,6 +19,13 @@ void send_drawn(Connection& connection, Draw& draw) {
   if constexpr (requires { message.run; }) {
     if (draw.below(8) > 0) message.run = draw.known[0];
   }
+  if constexpr (std::is_same_v<M, Request>) {
+    if (draw.below(8) > 0) message.verb = static_cast<Verb>(draw.below(static_cast<std::size_t>(Verb::open) + 1));
+  }
+  if constexpr (std::is_same_v<M, Report>) {
+    if (draw.below(8) > 0) message.position = {draw.known[4], draw.known[5]};
+    if (draw.ConsumeBool()) message.runs[draw.known[0]] = draw.make<RunReport>();
+  }
   send(connection, message, {draw.bytes()});
 }
 
@@ -33,7 +40,7 @@ void send_one_of(Connection& connection, Draw& draw) {
 
 void talk(Connection& connection, Lane lane, Draw& draw) {
   switch (lane) {
-    case Lane::control: return send_one_of<Request, Report>(connection, draw);
+    case Lane::control: return send_one_of<Request, Report, PlanOffer>(connection, draw);
     case Lane::log: return send_one_of<Fetch, Append, Replicate, Detour>(connection, draw);
     case Lane::checkpoint: return send_one_of<WantSnapshots, Chunk>(connection, draw);
     default: return send_one_of<TrunkHello>(connection, draw);
@@ -46,9 +53,12 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const auto bytes = stretch(data, size);
   Draw draw(bytes.data(), bytes.size());
   SmallCluster small;
-  const Plan& plan = small.cluster.plan();
   small.world.run_for(250ms);
-  draw.known = {plan.run, kForever, small.cluster.status().value().checkpoint, plan.machines[0].incarnation};
+  const Plan plan = small.cluster.plan();  // A copy, since the intruder may submit another run.
+  const Position position = small.cluster.map().history.now();
+  draw.known = {
+      plan.run,          kForever,     small.cluster.status().value().checkpoint, plan.machines[0].incarnation,
+      position.sequence, position.term};
 
   sim::Process& intruder = small.world.add_computer("intruder").spawn("intruder");
   intruder.may_write = draw.ConsumeBool();
@@ -66,7 +76,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   if (intruder.may_write) {
     small.world.run_for(200ms);
   } else {
-    TL_ASSERT(small.read_output(1s) == kRounds && plan.generation == 1);
+    TL_ASSERT(small.read_output(1s) == kRounds && small.cluster.plan().generation == 1);
   }
   return 0;
 }

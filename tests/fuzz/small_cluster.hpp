@@ -63,8 +63,9 @@ struct SmallCluster {
   // How many rounds a client gets before the time is up. Each must be right.
   Round read_output(Duration patience) {
     sim::Process& client = world.add_computer("reader").spawn("read");
-    auto& view = client.emplace<ClusterView>(client.loop(), client.network(), client.store());
-    TL_ASSERT(world.run_until([&] { return view.plan().run != 0; }, world.now() + 1s));
+    auto& view =
+        client.emplace<ClusterView>(client.loop(), client.network(), client.store(), RunChoice{small_graph().name});
+    TL_ASSERT(world.run_until([&] { return view.plan().run != 0; }, world.now() + patience));
     auto& reader = client.emplace<ReadClient>(view, 1, Rounds{0, kRounds}, true);
     const std::function<void(std::optional<Frames>)> take = [&](const std::optional<Frames>& frames) {
       if (!frames) return;

@@ -1,7 +1,8 @@
 // Some of the messages that agents and clients really send each other arrive with one field changed: reports,
-// directives, plans, frames, credits, records and snapshots. That may ruin the observation, but not crash a process.
+// directives, maps, frames, credits, records and snapshots. That may ruin the observation, but not crash a process.
 #include <set>
 
+#include "cluster/patch.hpp"
 #include "draw.hpp"
 #include "small_cluster.hpp"
 
@@ -10,19 +11,18 @@ using namespace tidelock::fuzz;
 
 namespace {
 
-Buffer overwrite(const Buffer& bytes, Draw& draw) {
-  std::string text(bytes.text());
-  if (text.size() < 8 || draw.below(4) == 0) return bytes.slice(0, draw.below(text.size() + 1));
-  const std::uint64_t number = draw.number();
-  std::memcpy(&text[draw.below(text.size() / 4 - 1) * 4], &number, draw.ConsumeBool() ? 4 : 8);
-  return Buffer(std::move(text));
+// The patch is replaced by one that gives a whole map.
+void tamper_with_map(Message& message, const ClusterMap& map, Draw& draw) {
+  auto update = decode<MapUpdate>(message.head);
+  update.base = 0;
+  message = {message.type, encode(update), make_patch({}, draw.mutate(encode_map(map)))};
 }
 
 void tamper(Lane lane, Message& message, Draw& draw) {
   const bool in_body = !message.body.empty() && draw.ConsumeBool();
   Buffer& part = in_body ? message.body : message.head;
-  const bool encoded = lane == Lane::frames ? message.type == 1 : lane == Lane::control || !in_body;
-  part = encoded ? draw.mutate(part) : overwrite(part, draw);
+  const bool encoded = lane == Lane::frames ? message.type == 1 : !in_body;
+  part = encoded ? draw.mutate(part) : draw.overwrite(part);
 }
 
 }  // namespace
@@ -41,7 +41,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     kinds.emplace(lane, type);
   }
   small.world.fabric().tamper = [&](Lane lane, Message& message) {
-    if (kinds.contains({lane, message.type}) && draw.below(3) == 2) tamper(lane, message, draw);
+    if (!kinds.contains({lane, message.type}) || draw.below(3) != 2) return;
+    const bool is_map = lane == Lane::control && message.type == MapUpdate::kType;
+    is_map&& draw.ConsumeBool() ? tamper_with_map(message, small.cluster.map(), draw) : tamper(lane, message, draw);
   };
   try {
     small.world.run_for(300ms);
