@@ -87,6 +87,7 @@ void Status::check() const {
   }
   for (const LogStatus& log : logs) {
     well_formed(log.node < nodes.size(), "a log of no node");
+    well_formed(log.machines.size() >= 2, "a log on fewer than two machines");
     for (const MachineId id : log.machines) well_formed(id < machines.size(), "a log on no machine");
   }
   for (const auto& event : events) well_formed(event.kind <= decltype(event.kind)::recovery, "an unknown event");

@@ -49,6 +49,7 @@ void Recovery::steer(const ClusterMap& map, Proposal& next) {
     passed_over_.emplace(inquiry_->name.run, inquiry_->machine);
     inquiry_.reset();
   }
+  if (inquiry_ && !inquiry_->file && is_withdrawn(*inquiry_)) inquiry_.reset();
   if (!inquiry_) choose(map);
   note_holdings(map, next);
   if (map.phase != Phase::recovering || !all_heard(map) || detector_.calling_roll() || next.runs != map.runs) return;
@@ -75,6 +76,12 @@ void Recovery::note_holdings(const ClusterMap& map, Proposal& next) {
       working_set_.want(held, kWhileNeeded);
     }
   }
+}
+
+// The machine has found the file damaged.
+bool Recovery::is_withdrawn(const Inquiry& inquiry) const {
+  const Report* report = detector_.current(inquiry.machine);
+  return report != nullptr && std::ranges::count(report->unmerged, inquiry.name) == 0;
 }
 
 void Recovery::choose(const ClusterMap& map) {

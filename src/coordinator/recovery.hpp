@@ -40,6 +40,7 @@ class Recovery {
 
   bool all_heard(const ClusterMap& map) const;
   void note_holdings(const ClusterMap& map, Proposal& next);
+  bool is_withdrawn(const Inquiry& inquiry) const;
   void choose(const ClusterMap& map);
   void take_in(const ClusterMap& map, Proposal& next);
   void take_members(const ClusterRecord& then, Proposal& next);

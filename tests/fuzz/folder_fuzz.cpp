@@ -39,6 +39,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   machine.computer().drive().restore(files);
   machine.start();
 
+  // A plan's name is enough to show that etcd has gone back in time, even if the file turns out to be damaged.
+  small.world.run_for(500ms);
+  if (small.cluster.map().phase == Phase::suspended) TL_ASSERT(small.cluster.ask({Verb::recover}, 10s));
+
   // Whatever this machine has lost, another has.
   TL_ASSERT(small.read_output(10s) == kRounds);
   return 0;
