@@ -11,11 +11,12 @@ hand them to real agents in the simulator.
 | `intruder` | says anything on every lane | with the read-only key, the output is right and nothing rewinds; with the full key, no crash |
 | `tamper` | changes real messages on their way, in both directions | no crash |
 | `folder` | restarts an agent on spoilt and misnamed files | the run finishes with the right bytes |
+| `recovery` | empties etcd, puts it back in time, or removes and spoils its keys | after `recover`, all of the run, with the right bytes |
 | `trunk` | any frames and credits | no ring exceeds its bound |
-| `decode` | plans, statuses, bundles | refused, or usable |
+| `decode` | maps and their patches, plan files and their merging, statuses, bundles | refused, or usable |
 | `archive` | any manifest under a matching seal | refused, or audited |
 
-A cluster costs about 0.1 s to set up under the sanitizers, so the first three try only some 10 inputs a second on a core,
+A cluster costs about 0.1 s to set up under the sanitizers, so the first four try at most some 10 inputs a second on a core,
 and coverage guides them very little. With one short conversation for each input, `intruder` found nothing in 25 s. Once
 each input was stretched with noise to 100 connections, mostly naming the right run, it crashed on every one of its first 24.
 
@@ -29,6 +30,11 @@ each input was stretched with noise to 100 connections, mostly naming the right 
 
 Later runs of 7 to 12 minutes a target found two more, both through `tamper`. An absurd rate overflowed in judging whether a cut is worth
 a rewind. And a head met records of the epoch that it was to begin, and broke an assertion; it now stops with a message.
+
+With named runs, `folder` found two more within a second each. A recovery waited 3 s for each damaged plan file, although its
+machine had stopped offering it. And a stray file, named as an output's rounds from 2³¹ on, was believed for its size, since start-up
+reads only a file's end. That counted as evidence of input, so the feed showed two billion rounds as acknowledged and could not be
+sealed. A file with nothing sound at its end is now read whole.
 
 **Found by reading**, while writing the targets, and open to the read-only key: a request could name one large piece
 thousands of times; fetches could pile up reads without waiting for answers; and nested lists could each claim as many items

@@ -18,18 +18,23 @@ Replica::Replica(Loop& loop, Disk& disk, const LogTuning& tuning, const ReplicaP
       on_change_(std::move(on_change)) {
   for (const Rounds file : files_.files_with({0, kForever})) {
     durable_.add(file);
-    doubt(files_.doubtful_part(file));
+    const Rounds doubtful = files_.doubtful_part(file);
+    if (doubtful.empty()) continue;
+    // If none of that is sound, the file may not be what its name says, and its size is no evidence of any round.
+    doubt(doubtful, [this, file, doubtful] {
+      if (!durable_.overlaps(doubtful)) doubt(file);
+    });
   }
 }
 
 // This only finds what is sound. Whether the rest had been acknowledged is settled with the other holder, at the seal.
-void Replica::doubt(Rounds rounds) {
+void Replica::doubt(Rounds rounds, const Task& then) {
   const Rounds batch = readable({durable_.next(rounds.first), rounds.end});
-  if (batch.empty()) return;
+  if (batch.empty()) return then();
   ++doubts_;
-  read_file(batch, Source::cache_or_medium, [this, batch, rounds](const Buffer& records) {
+  read_file(batch, Source::cache_or_medium, [this, batch, rounds, then](const Buffer& records) {
     inspect(batch, records);
-    doubt({batch.end, rounds.end});
+    doubt({batch.end, rounds.end}, then);
     --doubts_;
     write_next();
     on_change_();

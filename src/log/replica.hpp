@@ -43,7 +43,9 @@ class Replica {
   // Looks for damage in readable() rounds, on the medium itself.
   void scrub(Rounds rounds, Task done);
   // Reads what it has of these rounds, and is not loaded() until it has.
-  void doubt(Rounds rounds);
+  void doubt(Rounds rounds) {
+    doubt(rounds, [] {});
+  }
   // Lets the disk's cache forget the rounds well before this one.
   void evict_behind(Round round);
   // Takes back those of these rounds that read as sound after all, since a disk can fail a read and pass the next.
@@ -54,6 +56,7 @@ class Replica {
  private:
   enum class Source { cache_or_medium, medium };
 
+  void doubt(Rounds rounds, const Task& then);
   void read_file(Rounds rounds, Source source, std::function<void(Buffer)> done);
   void read_sound(Rounds rounds, Source source, std::function<void(Buffer)> done);
   Buffer inspect(Rounds rounds, const Buffer& records);
