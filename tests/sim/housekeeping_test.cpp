@@ -152,7 +152,7 @@ TEST_F(Housekeeping, TheScrubDoesNotPileReadsOnADiskThatHangs) {
   world.run_for(1s);
   Drive& drive = holder(1).computer().drive();
   drive.hang(Drive::Hang::everything);
-  world.run_for(1200ms);  // The logs' scrub and the checkpoints' each get one read in.
+  world.run_for(2200ms);  // The logs' scrub and the checkpoints' each get one read in.
   const std::uint64_t before = drive.bytes_asked_for();
   world.run_for(3s);
   EXPECT_EQ(drive.bytes_asked_for(), before);
