@@ -1,22 +1,26 @@
 """A machine's disk, and what can happen to it.
 
-This is the one place that knows how the files are laid out: LOG-EPOCH-FIRST.log holds frames, each with a trailer.
+This is the one place that knows how the files are laid out: LOG-EPOCH-FIRST.log holds frames, and
+LOG-EPOCH-FIRST.SofK.log holds shard S of each, in a code that needs K. Every one is followed by a trailer.
 """
 import contextlib
 import errno
 import fcntl
 import os
+import re
 import shutil
 import struct
 import subprocess
 from collections import namedtuple
+
+from shards import shard_bytes
 
 TRAILER_BYTES = 8
 BLOCK_BYTES = 4096
 FIBMAP = 1
 EXT4_IOC_SHUTDOWN, WITHOUT_FLUSHING = 0x8004587D, 2
 
-LogFile = namedtuple("LogFile", "path first record_bytes")
+LogFile = namedtuple("LogFile", "path epoch first shard k record_bytes")
 
 
 def flip_bit(path, offset, bit=0):
@@ -27,8 +31,11 @@ def flip_bit(path, offset, bit=0):
 
 def log_files(folder, graph, log):
     index = list(graph.frame_bytes).index(log)
-    files = [LogFile(path, int(path.stem.split("-")[2]), graph.frame_bytes[log] + TRAILER_BYTES)
-             for path in folder.glob(f"runs/*/logs/{index}-*.log")]
+    files = []
+    for path in folder.glob(f"runs/{graph.run}/logs/{index}-*.log"):
+        epoch, first, shard, k = map(int, re.fullmatch(r"\d+-(\d+)-(\d+)(?:\.(\d+)of(\d+))?\.log", path.name).groups(0))
+        k = max(k, 1)
+        files.append(LogFile(path, epoch, first, shard, k, shard_bytes(graph.frame_bytes[log], k) + TRAILER_BYTES))
     return sorted(files, key=lambda file: file.first)
 
 
@@ -77,6 +84,13 @@ class Disk:
         shutil.move(self.copy, self.folder)
         subprocess.run(["sync", "-f", self.folder], check=True)
 
+    def put_aside(self):
+        self.folder.rename(self.root / "aside")
+
+    def bring_back(self):
+        self.erase()
+        (self.root / "aside").rename(self.folder)
+
     def fill(self):
         with open(self.root / "ballast", "ab", buffering=0) as ballast:
             step = 1 << 30
@@ -114,4 +128,4 @@ class Disk:
             with contextlib.suppress(FileNotFoundError), open(file.path, "rb") as opened:
                 record = os.pread(opened.fileno(), file.record_bytes, offset) if offset >= 0 else b""
                 if len(record) == file.record_bytes:
-                    yield file.path, offset, record
+                    yield file, offset, record

@@ -5,14 +5,19 @@ import resource
 import signal
 import subprocess
 import time
+from collections import namedtuple
 from contextlib import ExitStack, contextmanager, suppress
 
 from disks import TRAILER_BYTES, flip_bit
 from lab import CLIENTS
 from search import search
+from shards import WHOLE, Piece, decode, encode, worth
 
 # An output can be ahead of its feeds by the delays on the way, so only rounds beyond that prove that input flows.
 MARGIN_ROUNDS = 300
+MIRRORS = 3  # A feed on more machines than this is coded, with three shards to spare.
+
+Stock = namedtuple("Stock", "frame copies")  # A round as it was on the disks, before any harm.
 
 
 class Stuck(Exception):
@@ -33,6 +38,7 @@ class Nemesis:
         self.graph, self.journal = recorder.graph, recorder.journal
         self.last = "the start"
         self.lost = {}  # For each log, the rounds that a scenario has destroyed, as status must list them.
+        self.drained = set()
         self._searches = itertools.count(1)
 
     def announce(self, what):
@@ -54,14 +60,15 @@ class Nemesis:
             raise Stuck
 
     def settle(self):
-        """Demands progress, every running machine back and two copies of all that is not lost. Then any disk may go."""
+        """Demands progress, every running machine back and full redundancy for all that is not lost."""
         self.flows()
         running = sorted(machine.name for machine in self.lab.machines if machine.process)
         def state(status):
             logs = status["inputs"] + status["outputs"]
             return [sorted(machine["name"] for machine in status["machines"] if machine["up"]),
                     [log for log in logs
-                     if log["one_copy"] or log["no_copy"] != self.lost.get(log["name"], []) or not log["open"]]]
+                     if log["one_copy"] or log["no_copy"] != self.lost.get(log["name"], []) or not log["open"]] +
+                    [problem for problem in status["problems"] if "full redundancy" in problem]]
         got = state(self.recorder.await_status(lambda status: state(status) == [running, []]))
         self.recorder.expect("repair", f"machines up, and logs in want, after {self.last}", [running, []], got)
         if got != [running, []]:
@@ -76,9 +83,18 @@ class Nemesis:
     def holders(self, log):
         return [self.lab.machine(name) for name in entry(self.status(), log)["machines"]]
 
+    def workers(self):
+        return [machine for machine in self.lab.machines
+                if "--coordinate-only" not in machine.command and machine.process and machine not in self.drained]
+
+    def enough_to_lose(self, log):
+        """So many of its machines that the others cannot give back its newest rounds."""
+        holders = self.holders(log)
+        return self.rng.sample(holders, min(len(holders), MIRRORS + 1))
+
     def victim(self):
         """Mostly a machine that matters."""
-        return self.rng.choice([self.coordinator(), *self.holders(self.rng.choice(self.graph.feeds)),
+        return self.rng.choice([self.coordinator(), *self.holders(self.rng.choice(self.graph.feeds))[:2],
                                 self.holders(self.rng.choice(list(self.graph.outputs)))[0]])
 
     def order(self, *words):
@@ -243,15 +259,36 @@ class Nemesis:
             machine.kill()
             machine.start()
 
+    def pieces(self, log, round_, is_kept=lambda disk, file, offset, data: True):
+        return {Piece(machine.name, file.epoch, file.shard, file.k): record[:-TRAILER_BYTES]
+                for machine in self.lab.machines for file, offset, record in machine.disk.records(self.graph, log, round_)
+                if is_kept(machine.disk, file, offset, record)}
+
+    def copies(self, log, round_, frame, **which):
+        """How many whole copies the disks' sound records of this round are as good as."""
+        return worth(frozenset(piece for piece, data in self.pieces(log, round_, **which).items()
+                               if data == encode([frame], piece.shard, piece.k)))
+
+    def take_stock(self, log, rounds):
+        stock = {}
+        for round_ in rounds:
+            pieces = self.pieces(log, round_)
+            last = max(pieces, key=lambda piece: piece.epoch)  # Earlier epochs may have what was never acknowledged.
+            shards = {piece.shard: data for piece, data in pieces.items() if piece.epoch == last.epoch}
+            frame = shards.get(WHOLE) or decode(shards, last.k, self.graph.frame_bytes[log])
+            # A machine that was replaced may have one more, and delete it.
+            stock[round_] = Stock(frame, min(self.copies(log, round_, frame), MIRRORS + (WHOLE not in shards)))
+        return stock
+
     def damage(self, machines, log, rounds):
-        """Flips a bit in each of these machines' records of these rounds, and returns what the frames were."""
-        frames = {}
+        """Flips a bit in each of these machines' records of these rounds, and returns the stock of those that it hit."""
+        stock, hit = self.take_stock(log, rounds), {}
         for machine in machines:
             for round_ in rounds:
-                for path, offset, record in machine.disk.records(self.graph, log, round_):
-                    frames[round_] = record[:-TRAILER_BYTES]
-                    flip_bit(path, offset + self.rng.randrange(len(frames[round_])), self.rng.randrange(8))
-        return frames
+                for file, offset, record in machine.disk.records(self.graph, log, round_):
+                    hit[round_] = stock[round_]
+                    flip_bit(file.path, offset + self.rng.randrange(len(record) - TRAILER_BYTES), self.rng.randrange(8))
+        return hit
 
     def damage_checkpoints(self, machine):
         for path in machine.disk.checkpoints():
@@ -270,8 +307,12 @@ class Nemesis:
                     rubbish = self.rng.choice([bytes, self.rng.randbytes])
                     opened.write(rubbish(self.rng.randrange(3 * file.record_bytes)))
 
-    def audit(self, why):
-        """Records every frame on every disk, for the judge to count copies. The machines must be stopped."""
+    def audit(self, why, redundant=(), machines=None):
+        """Records every frame on every disk, for the judge to count copies. The machines must be stopped.
+
+        The `redundant` logs are owed all that so many `machines` can give.
+        """
         occasion = f"{why}, search {next(self._searches)}"
+        self.journal.note("redundant", why=occasion, logs=list(redundant), machines=machines)
         for machine in self.lab.machines:
             search(machine.disk.folder, self.graph, machine.name, occasion, self.journal.folder)

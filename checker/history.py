@@ -8,8 +8,9 @@ from collections import defaultdict
 from functools import cached_property
 from types import SimpleNamespace
 
-from oracle import Pool, right_digests
+from oracle import Pool, digests, right_digests
 from shapes import Graph
+from shards import WHOLE, Piece, encode, shard_bytes
 
 
 def load_digests(path):
@@ -50,6 +51,28 @@ class History:
             occasions[findings.why].append(findings)
         return occasions
 
+    def sound_pieces(self, disks, log):
+        """For each round, the copies and shards that one search found with the right bytes."""
+        pieces = defaultdict(set)
+        for machine, files in {disk.machine: disk.found[log] for disk in disks}.items():
+            for epoch, shard, k, first, name in files:
+                found, piece = load_digests(self.folder / name), Piece(machine, epoch, shard, k)
+                right = self._right_shards(log, shard, k, first, first + len(found))
+                for round_, digest, wanted in zip(itertools.count(first), found, right):
+                    if digest == wanted:
+                        pieces[round_].add(piece)
+        return pieces
+
+    def _right_shards(self, log, shard, k, first, end):
+        if shard == WHOLE:
+            return self.right[log][first:end]
+        if log not in self.voices:
+            return []  # Outputs are promised whole copies.
+        size = self.graph.frame_bytes[log]
+        frames = [self.pool.frame(voice or 0, round_, size)
+                  for round_, voice in enumerate(self.voices[log][first:end], first)]
+        return digests(encode(frames, shard, k), shard_bytes(size, k)) if frames else []
+
     def status_logs(self):
         """Each feed and output in each status: the event, the entry, and its count of durable rounds."""
         for event in self.events["status"]:
@@ -74,7 +97,7 @@ class History:
         return min((event.t for event in self.events["resume"] if event.t > t), default=float("inf"))
 
     def lost(self, log):
-        """The rounds of which the test itself destroyed both copies."""
+        """The rounds of which the test itself destroyed every copy."""
         return {round_ for loss in self.events["loss"] if loss.log == log for round_ in range(loss.first, loss.end)}
 
     def trimmed(self, log):

@@ -2,11 +2,11 @@
 """judge.py RECORD: checks a record against each promise in PROMISES.md. Each check yields its breaches."""
 import itertools
 import sys
-from collections import Counter
 from pathlib import Path
 
 import timing
 from history import History, load_digests
+from shards import owed, worth
 
 
 def first_wrong(h, reader):
@@ -48,8 +48,9 @@ def acknowledged(h):
 
 
 def could_not_start(client):
-    """A client that cannot reach etcd to begin with may say so and fail."""
-    return client.exit.code == 1 and not client.steps and "cannot reach" in client.exit.errors
+    """A client that finds no etcd to begin with, or one that has yet to be recovered, may say so and fail."""
+    excuses = ("cannot reach", "tidelock recover")
+    return client.exit.code == 1 and not client.steps and any(excuse in client.exit.errors for excuse in excuses)
 
 
 def feeds(h):
@@ -147,20 +148,21 @@ def schedule(h):
 
 
 def copies(h):
-    """Whenever the disks were searched, the right bytes of every durable round were on two machines."""
+    """Whenever the disks were searched, the right bytes of every durable round would have outlived any one machine.
+
+    And any two, for the logs of which a scenario knows that they were owed that.
+    """
     for why, disks in h.searches().items():
         began = min(disk.began for disk in disks)
+        machines = {log: event.machines for event in h.events["redundant"] if event.why == why for log in event.logs}
         for log in h.graph.frame_bytes:
-            holders = Counter()
-            for files in {disk.machine: disk.found[log] for disk in disks}.values():
-                holders.update({round_ for first, name in files
-                                for round_, digest in enumerate(load_digests(h.folder / name), first)
-                                if round_ < len(h.right[log]) and h.right[log][round_] == digest})
-            lost = h.lost(log)
+            pieces, lost = h.sound_pieces(disks, log), h.lost(log)
             first = max(h.trimmed(log), h.expendable(log, began))
-            short = [r for r in range(first, h.durable(log, began)) if holders[r] < 2 and r not in lost]
+            short = [r for r in range(first, h.durable(log, began))
+                     if r not in lost and worth(frozenset(pieces[r])) < owed(pieces[r], machines.get(log, 2))]
             if short:
-                yield f"{why}: {len(short)} rounds of {log}, {short[0]} to {short[-1]}, are not on two disks"
+                yield (f"{why}: {len(short)} rounds of {log}, {short[0]} to {short[-1]}, are on too few disks; "
+                       f"the first is on {sorted(map(tuple, pieces[short[0]]))} as (machine, epoch, shard, k)")
 
 
 def progress(h):
@@ -179,7 +181,7 @@ def progress(h):
 
 
 def repair(_):
-    """Second copies come back, and a machine that returns is taken back."""
+    """Lost copies and shards come back, and a machine that returns is taken back."""
     return ()
 
 

@@ -28,7 +28,7 @@ SKIPPED = 77
 
 @dataclass
 class Setting:
-    machines: int = None  # By default, drawn.
+    machines: int | tuple = (3, 5)  # Or the least and the most, to draw from.
     members: int = 1  # Of etcd.
     disks: str = None  # By default, the best that this host permits.
     gigabytes: int = 4  # Of each ext4 disk.
@@ -62,10 +62,11 @@ def tell(story, setting, nemesis):
     whole = nemesis.recorder.finish(whole=setting.ends == "whole")
     with suppress(Stuck):
         setting.afterwards(nemesis)
+    workers = len(nemesis.workers())
     for machine in nemesis.lab.machines:
         nemesis.kill(machine)
     if whole:
-        nemesis.audit("at the end")
+        nemesis.audit("at the end", nemesis.graph.frame_bytes if setting.ends == "whole" else (), workers)
 
 
 def play(name, seed, rate, folder, program=PROGRAM):
@@ -74,7 +75,7 @@ def play(name, seed, rate, folder, program=PROGRAM):
     setting, rng = Setting(**needs), random.Random(f"{name} {seed}")
     graph = setting.draw(rng, Shape(rate, feeds=rng.randint(2, 3), mixers=setting.mixers or rng.randint(3, 7),
                                     pages=setting.pages))
-    machines = setting.machines or rng.randint(3, 5)
+    machines = rng.randint(*setting.machines) if isinstance(setting.machines, tuple) else setting.machines
     pacing = rng.choice(["elastic", "elastic", "elastic", "greedy"])
     pacing = setting.pacing or pacing
     disks = setting.disks or best_disks()
@@ -110,7 +111,8 @@ def run(name, seed, rate=1000, keep=None, program=PROGRAM):
         return SKIPPED
     folder = keep or Path(tempfile.mkdtemp(prefix=f"record-{name}-{seed}-"))
     play(name, seed, rate, folder, program)
-    if code := judge.pronounce(folder):
+    # Any further runs have their records inside the first one's.
+    if code := max(judge.pronounce(events.parent) for events in sorted(folder.rglob("events.jsonl"))):
         print(f"the record is in {folder}")
     elif not keep:
         shutil.rmtree(folder)

@@ -22,11 +22,17 @@ from shapes import Graph, Shape, draw
 FOREVER = 1 << 60
 
 
+def in_want(status):
+    """What status says of logs that lack some of their redundancy."""
+    return [problem for problem in status["problems"] if "redundancy" in problem or "copy of" in problem]
+
+
 class Recorder:
     """For each feed an antenna that sends every round once, for each output a follower, status calls, and mischief."""
 
-    def __init__(self, program, cluster_options, graph, folder, seed, patience_s=30):
-        self.command = lambda verb: [str(program), verb, *map(str, cluster_options)]
+    def __init__(self, program, cluster_options, graph, folder, seed, patience_s=30, name="checked"):
+        self.on_cluster = lambda verb: [str(program), verb, *map(str, cluster_options)]
+        self.name = name  # Of the run.
         self.program, self.graph, self.patience_s, self.rng = program, graph, patience_s, random.Random(seed)
         self.journal = Journal(folder, graph)
         self.antennas, self.followers, self.visitors = {}, {}, []
@@ -39,12 +45,15 @@ class Recorder:
         self._over = threading.Event()
         self._held_until = dict.fromkeys(graph.feeds, 0)
 
+    def command(self, verb):
+        return [*self.on_cluster(verb), "--run", self.name]
+
     def submit(self, machines, rounds=None, retain=None, pacing="elastic"):
         """Without `rounds`, the run lasts until finish()."""
         self.journal.note("submit", rounds=rounds, retain=retain, pacing=pacing)
         self.rounds, self.limit = rounds, rounds or FOREVER
-        flags = {"machines": machines, "rounds": rounds, "retain": retain, "pacing": pacing}
-        self._submission = [*self.command("submit"), self.journal.folder / "graph.toml",
+        flags = {"name": self.name, "machines": machines, "rounds": rounds, "retain": retain, "pacing": pacing}
+        self._submission = [*self.on_cluster("submit"), self.journal.folder / "graph.toml",
                             *(f"--{flag}={value}" for flag, value in flags.items() if value)]
         subprocess.run(self._submission, check=True)
 
@@ -102,6 +111,8 @@ class Recorder:
         if done.returncode != 0:
             return None
         self.status = status = json.loads(done.stdout)
+        if status["nodes"]:
+            self.graph.run = status["run"]
         self.journal.note("status", asked=asked, status=status, load=os.getloadavg()[0])
         for log in status["inputs"] + status["outputs"]:
             self.journal.told(log["name"], log.get("acked", log.get("saved")))
@@ -205,11 +216,11 @@ class Recorder:
             time.sleep(0.05)
         return status or self.status
 
-    def await_second_copies(self):
+    def await_redundancy(self):
         def lacking(status):
             return [(log["name"], log["one_copy"], log["no_copy"]) for log in status["inputs"] + status["outputs"]
-                    if log["one_copy"] or log["no_copy"]]
-        self.expect("repair", "rounds without two copies", [], lacking(self.await_status(lambda s: not lacking(s))))
+                    if log["one_copy"] or log["no_copy"]] + in_want(status)
+        self.expect("repair", "rounds that lack redundancy", [], lacking(self.await_status(lambda s: not lacking(s))))
 
     def expect(self, promise, what, expected, got):
         self.journal.note("expect", promise=promise, what=what, expected=expected, got=got)
@@ -237,7 +248,7 @@ class Recorder:
             state = self.await_status(lambda status: status["state"] == "done")["state"]
             self.expect("progress", "the state at the end", "done", state)
             if whole:
-                self.await_second_copies()
+                self.await_redundancy()
             self._await_clients([*self.followers.values(), *self.antennas.values()])
         self.read_everything()
         return ended

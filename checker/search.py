@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Lists every frame on a stopped machine's disk, so that the judge can count copies.
+"""Lists every frame and shard on a stopped machine's disk, so that the judge can count copies.
 
 On real machines, run it on each with the same WHY before its agent starts again. Then put all that it wrote into
 the record's folder, and judge that.
@@ -10,18 +10,19 @@ import time
 import uuid
 from pathlib import Path
 
-from disks import log_files
+from disks import TRAILER_BYTES, log_files
 from oracle import digests
 from shapes import Graph
 
 
 def search(data, graph, machine, why, into):
     began, found = time.time(), {log: [] for log in graph.frame_bytes}
-    for log, frame_bytes in graph.frame_bytes.items():
+    for log in graph.frame_bytes:
         for file in log_files(data, graph, log):
             name = f"disk-{uuid.uuid4().hex}.crc"
-            (into / name).write_bytes(digests(file.path.read_bytes(), frame_bytes, file.record_bytes))
-            found[log].append((file.first, name))
+            stride = file.record_bytes
+            (into / name).write_bytes(digests(file.path.read_bytes(), stride - TRAILER_BYTES, stride))
+            found[log].append((file.epoch, file.shard, file.k, file.first, name))
     findings = {"why": why, "machine": machine, "began": began, "found": found}
     (into / f"search-{uuid.uuid4().hex}.json").write_text(json.dumps(findings))
 

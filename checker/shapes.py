@@ -9,6 +9,7 @@ class Graph:
         table = tomllib.loads(text)
         defaults = {"delay": 32, "bound": 64, "frame": 4096} | table.get("defaults", {})
         self.text = text
+        self.run = "*"  # The id of its run, which names a folder on each disk, once that is known.
         self.rate = table["rate"]
         self.nodes = table["node"]
         self.links = [defaults | link for link in table.get("link", [])]

@@ -28,9 +28,9 @@ def play(name, seed, options):
     gap = max((float(found[0]) for found in gaps), default=0)
     _, part, fault = max(gaps, key=lambda found: float(found[1]), default=("0", "0", ""))
     rounds = re.search(r"^(\d+) rounds in", done.stdout, re.M)
-    verdict = re.search(r"^verdict: (.*)", done.stdout, re.M)
+    verdict = min(re.findall(r"^verdict: (.*)", done.stdout, re.M), default=None)  # Of several runs, a broken one.
     print(f"| {name} | {seed} | {time.time() - began:.0f} | {rounds[1] if rounds else 0} | {len(gaps)} | "
-          f"{gap:.2f} | {float(part):.2f} ({fault}) | {verdict[1] if verdict else 'THE CHECKER FAILED'} |", flush=True)
+          f"{gap:.2f} | {float(part):.2f} ({fault}) | {verdict or 'THE CHECKER FAILED'} |", flush=True)
     return done.returncode in (0, SKIPPED)
 
 

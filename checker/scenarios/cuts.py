@@ -7,7 +7,7 @@ from pathlib import Path
 
 from scenarios.operators import audit_archive, export_and_audit
 from scenarios.storms import erase_one, squall
-from scenarios.story import black_out, scenario, survive
+from scenarios.story import black_out, coded, scenario, survive
 from shapes import draw_deep, draw_giant, draw_islands, draw_wide
 
 
@@ -72,6 +72,7 @@ def islands(n):
     lose_a_disk_in_the_dark(n)
 
 
+@coded()
 @scenario(draw=draw_wide, machines=4, retain=600, followers_skip=True)
 def turnover(n):
     """Frames so large that files are filled and deleted every few seconds, also while they are being copied."""

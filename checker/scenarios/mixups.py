@@ -5,9 +5,8 @@ import subprocess
 import time
 from contextlib import suppress
 
-from disks import TRAILER_BYTES
 from scenarios.storage import await_mending
-from scenarios.story import black_out, scenario
+from scenarios.story import black_out, coded, scenario
 
 
 def swap_disks(one, other):
@@ -33,33 +32,35 @@ def swap_for_a_while(n, pairs):
     n.settle()
 
 
-@scenario(machines=5)
+@coded()
+@scenario(machines=4)
 def swapped_disks(n):
     """A feed's disks are put into other machines, and later put back. Nobody may have tidied them up meanwhile."""
     n.settle()
-    swap_for_a_while(n, [n.holders(n.rng.choice(n.graph.feeds))])
-    holders = n.holders(n.rng.choice(n.graph.feeds))
-    swap_for_a_while(n, list(zip(holders, n.rng.sample([m for m in n.lab.machines if m not in holders], 2))))
+    swap_for_a_while(n, [n.holders(n.rng.choice(n.graph.feeds))[:2]])
+    everyone = n.rng.sample(n.lab.machines, len(n.lab.machines))
+    swap_for_a_while(n, list(zip(everyone[::2], everyone[1::2])))
 
 
-@scenario(machines=5)
+@coded(7)
+@scenario(machines=4)
 def empty_mounts(n):
     """Agents start before their disks are mounted. Rounds that were called lost meanwhile must come back with them."""
     for everyone in (True, False):
         n.settle()
-        machines = n.lab.machines if everyone else n.holders(n.rng.choice(n.graph.feeds))
+        machines = n.lab.machines if everyone else n.enough_to_lose(n.rng.choice(n.graph.feeds))
         with n.recorder.undisturbed():
             with n.killed(*machines, why="hide the disks of"):
                 for machine in machines:
-                    machine.disk.folder.rename(machine.disk.root / "real")
+                    machine.disk.put_aside()
             time.sleep(6)
             with n.killed(*machines, why="mount the disks of"):
                 for machine in machines:
-                    machine.disk.erase()
-                    (machine.disk.root / "real").rename(machine.disk.folder)
+                    machine.disk.bring_back()
             n.settle()
 
 
+@coded()
 @scenario()
 def misdirected_writes(n):
     """A whole record, with its checksum, lands on another round's. So does a whole checkpoint."""
@@ -70,10 +71,10 @@ def misdirected_writes(n):
         for log in n.graph.frame_bytes:
             source, target = n.rng.sample(range(300), 2)
             machine = n.rng.choice([m for m in n.lab.machines if any(m.disk.records(n.graph, log, target))])
-            path, offset, record = next(machine.disk.records(n.graph, log, target))
-            frames[log] = {target: record[:-TRAILER_BYTES]}
-            with open(path, "r+b") as file:
-                os.pwrite(file.fileno(), next(machine.disk.records(n.graph, log, source))[2], offset)
+            file, offset, _ = next(machine.disk.records(n.graph, log, target))
+            frames[log] = n.take_stock(log, [target])
+            with open(file.path, "r+b") as opened:
+                os.pwrite(opened.fileno(), next(machine.disk.records(n.graph, log, source))[2], offset)
         for machine in n.lab.machines:
             if cuts := machine.disk.checkpoints():
                 contents = [path.read_bytes() for path in cuts]
@@ -85,12 +86,12 @@ def misdirected_writes(n):
     n.settle()
 
 
-@scenario(machines=5)
+@scenario(machines=7)
 def hasty_orders(n):
-    """`forget` and `rebalance` are given for machines that are down, and have the only copies of a feed."""
+    """`forget` and `rebalance` are given for machines that are down, and without which a feed cannot be read."""
     for _ in range(2):
         n.settle()
-        holders = n.holders(n.rng.choice(n.graph.feeds))
+        holders = n.enough_to_lose(n.rng.choice(n.graph.feeds))
         with n.killed(*holders):
             time.sleep(1)
             for words in [["forget", machine.name] for machine in holders] + [["rebalance"]]:

@@ -1,9 +1,8 @@
 """Partitions, lost packets and resets."""
 import time
 
-from disks import TRAILER_BYTES
-from faults import entry
-from scenarios.storage import unmended
+from record import in_want
+from scenarios.storage import await_mending, unmended
 from scenarios.story import outlast, scenario, survive
 
 
@@ -19,7 +18,7 @@ def partitions(n):
 
 @scenario(network=True, machines=5)
 def bad_network(n):
-    head, backup = n.holders(n.graph.feeds[0])
+    head, backup = n.holders(n.graph.feeds[0])[:2]
     survive(n, n.cut([head], [backup]))
     outlast(n, n.cut(n.rng.sample(n.lab.machines, 2), n.lab.machines))
     outlast(n, n.cut([n.victim()], [], clients=True))
@@ -61,45 +60,41 @@ def firewalls(n):
 
 @scenario(network=True, machines=5)
 def stranded_clients(n):
-    """Clients reach neither machine of a log. They must wait, and go on by themselves once they reach one."""
+    """Clients reach no machine of a log. They must wait, and go on by themselves once they reach one."""
     for log in (n.graph.feeds[0], n.rng.choice(list(n.graph.outputs))):
         n.settle()
         outlast(n, n.cut(n.holders(log), [], clients=True, hears=n.rng.random() < 0.5), n.rng.uniform(6, 14))
-        head, backup = n.holders(log)
+        head, *backups = n.holders(log)
         with n.cut([head], [], clients=True):  # What is sent through the backup now may be logged, and not heard of.
             time.sleep(6)
-            with n.cut([backup], [], clients=True, hears=True):
+            with n.cut(backups, [], clients=True, hears=True):
                 time.sleep(2)
-                with n.powerless(n.rng.choice([head, backup])):
+                with n.powerless(n.rng.choice([head, backups[0]])):
                     time.sleep(2)
     n.settle()
 
 
-def in_want(log):
-    return log["one_copy"] + log["no_copy"]
-
-
 @scenario(network=True, machines=4)
-def stranded_mender(n):
-    """An empty disk cannot reach the only copy. Status may not call those rounds safe."""
+def stranded_repairer(n):
+    """An empty disk cannot reach the other copies. Status may not call those rounds safe."""
     for place in (0, 1):
         n.settle()
-        holders = n.holders(feed := n.graph.feeds[0])
-        empty, only = holders[place], holders[1 - place]
-        frames = {round_: record[:-TRAILER_BYTES] for round_ in range(0, n.journal.durable[feed], 50)
-                  for _, _, record in only.disk.records(n.graph, feed, round_)}
+        sources = n.holders(feed := n.graph.feeds[0])
+        empty = sources.pop(place)
+        frames = n.take_stock(feed, range(0, n.journal.durable[feed], 50))
+        def admitted(status):
+            return any(feed in problem for problem in in_want(status))
         coordinator = n.coordinator()
-        with n.cut([only], [m for m in n.lab.machines if m is empty or (place and m is not coordinator)]):
+        with n.cut(sources, [m for m in n.lab.machines if m is empty or (place and m is not coordinator)]):
             with n.killed(empty, why="erase the disk of"):
                 empty.disk.erase()
-            n.recorder.await_status(lambda status: in_want(entry(status, feed)))
+            n.recorder.await_status(admitted)
             for _ in range(20):
-                shown = entry(n.status(), feed)
-                unsaid = [round_ for round_ in unmended(n, feed, frames)
-                          if not any(run["from"] <= round_ < run["to"] for run in in_want(shown))]
-                n.recorder.expect("messages", "rounds with one copy that status does not name", [], unsaid)
+                unsaid = [] if admitted(n.status()) else unmended(n, feed, frames)
+                n.recorder.expect("messages", "rounds that lack a copy while status finds no fault", [], unsaid)
                 time.sleep(0.4)
         n.settle()
-        with n.killed(only, why="erase the disk of"):
-            only.disk.erase()
+        await_mending(n, {feed: frames})
+        with n.killed(sources[0], why="erase the disk of"):
+            sources[0].disk.erase()
     n.settle()

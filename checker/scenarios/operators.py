@@ -7,9 +7,9 @@ import time
 from contextlib import ExitStack, suppress
 from pathlib import Path
 
-from faults import entry
+from faults import MIRRORS, entry
 from scenarios.storms import squall
-from scenarios.story import black_out, scenario, survive
+from scenarios.story import black_out, coded, scenario, survive
 from shapes import draw_unfed
 
 
@@ -73,26 +73,31 @@ def drained(n):
     """A drain outlasts a restart of everything, but gives way when only one other machine is left."""
     n.settle()
     n.order("drain", (idle := n.victim()).name)
+    n.drained.add(idle)
     black_out(n)
     status = n.recorder.await_status(lambda status: not work_of(status, idle))
     n.recorder.expect("repair", "the work of the drained machine", [], work_of(status, idle))
     survive(n, n.killed(n.rng.choice([machine for machine in n.lab.machines if machine is not idle])))
 
 
-@scenario(machines=5)
+def seal_closed_feeds(n, status):
+    for feed in status["inputs"]:
+        if not feed["open"]:
+            n.order("seal", feed["name"], "--accept-loss")
+
+
+@scenario(machines=4)
 def forced_seal(n):
-    """One holder of a feed is gone and the other has restarted with all its rounds, so a seal must lose nothing."""
+    """One holder of a feed is gone and the others have restarted with all their rounds, so a seal must lose nothing."""
     n.settle()
-    gone, other = n.rng.sample(n.holders(feed := n.rng.choice(n.graph.feeds)), 2)
-    closed = [each for each in n.graph.feeds if set(n.holders(each)) == {gone, other}]
-    with n.killed(gone, other):
+    gone, *others = n.rng.sample(n.holders(feed := n.rng.choice(n.graph.feeds)), MIRRORS)
+    with n.killed(gone, *others):
         n.lab.remove(gone)
     time.sleep(3)
     status = n.recorder.await_status(lambda status: any(feed in problem for problem in status["problems"]))
     n.recorder.expect("messages", f"{feed} is open, and status names it", [False, True],
                       [entry(status, feed)["open"], any(feed in problem for problem in status["problems"])])
-    for each in closed:
-        n.order("seal", each, "--accept-loss")
+    seal_closed_feeds(n, status)
     n.settle()
 
 
@@ -106,12 +111,10 @@ def read_plainly(n, log):
 def sealed_output(n):
     """Nothing shows when an output with no feed and no last round has caught up, until the operator says so."""
     n.settle()
-    while set(n.holders("out1")) == set(n.holders("feed0")):
-        survive(n, n.killed(n.holders("out1")[1]))
-    gone, other = n.rng.sample(n.holders("out1"), 2)
+    gone, *others = n.rng.sample(n.holders("out1"), MIRRORS)
     with ExitStack() as away:
-        gone.signal(signal.SIGSTOP)  # So that it cannot show the end in the moment that it outlives the other.
-        with n.killed(other):
+        gone.signal(signal.SIGSTOP)  # So that it cannot show the end in the moment that it outlives the others.
+        with n.killed(*others):
             away.enter_context(n.killed(gone))
         n.flows()
         n.recorder.expect("messages", "the exit code of a read before the seal", 1, read_plainly(n, "out1"))
@@ -119,12 +122,14 @@ def sealed_output(n):
         n.recorder.expect("progress", "the exit code of a read after the seal", 0, read_plainly(n, "out1"))
         n.settle()
     n.settle()  # It is back, with rounds of the old epoch beyond the end that was chosen.
-    with n.killed(other, why="erase the disk of"):
-        other.disk.erase()
+    with n.killed(*others, why="erase the disks of"):
+        for machine in others:
+            machine.disk.erase()
     n.settle()
     black_out(n)
 
 
+@coded()
 @scenario(machines=4)
 def stop_and_resume(n):
     """A stop comes in the middle of a recovery. Followers must still end at the last round that is called saved."""
@@ -181,6 +186,7 @@ def export_and_audit(n, *options):
         return audit_archive(n, archive)
 
 
+@coded()
 @scenario()
 def exported(n):
     """An archive is made while the run goes on, from logs that failures have cut into many segments."""

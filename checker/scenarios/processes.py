@@ -1,4 +1,5 @@
 """Nodes, machines and etcd that are killed, frozen or replaced."""
+import signal
 import time
 from contextlib import ExitStack
 
@@ -66,7 +67,7 @@ def machines(n):
     survive(n, n.frozen(n.coordinator()))
     survive(n, n.frozen(n.holders(n.graph.feeds[0])[0]))
     outlast(n, n.killed(n.victim()), 0)
-    outlast(n, n.killed(*{n.coordinator(), *n.holders(n.graph.feeds[0])}))
+    outlast(n, n.killed(*{n.coordinator(), *n.enough_to_lose(n.graph.feeds[0])}))
     for _ in range(2):
         lose_for_good(n, n.victim())
 
@@ -117,22 +118,31 @@ def twins(n):
     n.settle()
 
 
+def expect_output(n, output):
+    target = n.recorder.due() + 1000
+    status = n.recorder.await_status(lambda status: entry(status, output)["saved"] > target)
+    n.recorder.expect("progress", f"{output} goes on after {n.last}; status says {status['problems']}",
+                      True, entry(status, output)["saved"] > target)
+
+
 @scenario(machines=8)
 def absent_output(n):
     """Output can be computed again, so the graph must not wait for the machines that hold it."""
-    for restarted in (False, True):
-        n.settle()
-        feeds = [set(n.holders(feed)) for feed in n.graph.feeds]
-        apart = [output for output in n.graph.outputs if set(n.holders(output)) not in feeds]
-        n.recorder.expect("progress", "an output can lose both holders while no feed does", True, bool(apart))
-        for output in apart[:1]:
-            gone, other = n.holders(output)
-            with n.killed(gone), ExitStack() as stack:
-                stack.enter_context(n.killed(other))
-                if restarted:
-                    stack.close()
-                target = n.recorder.due() + 1000
-                status = n.recorder.await_status(lambda status: entry(status, output)["saved"] > target)
-                n.recorder.expect("progress", f"{output} goes on after {n.last}; status says {status['problems']}",
-                                  True, entry(status, output)["saved"] > target)
+    output = n.rng.choice(list(n.graph.outputs))
+    n.settle()
+    with n.killed(*n.holders(output)[:2]):  # The one that is left cannot show the end.
+        expect_output(n, output)
+    n.settle()
+    gone, *others = n.holders(output)
+    with ExitStack() as away:
+        gone.signal(signal.SIGSTOP)
+        with n.killed(*others):
+            away.enter_context(n.killed(gone))
+        expect_output(n, output)
+    n.settle()
+    with ExitStack() as away:
+        with n.recorder.undisturbed(), n.recorder.silence():  # A feed can spare three machines only when it is at rest.
+            n.recorder.await_standstill()
+            away.enter_context(n.killed(*n.holders(output)))
+        expect_output(n, output)
     n.settle()

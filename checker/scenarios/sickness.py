@@ -6,11 +6,12 @@ import time
 from contextlib import ExitStack
 
 from scenarios.storms import draw_fault, squall
-from scenarios.story import black_out, outlast, scenario, survive
+from scenarios.story import black_out, coded, outlast, scenario, survive
 
 FOR_GOOD_MS = 10**9
 
 
+@coded()
 @scenario(machines=4, sabotage=True)
 def slow_disks(n):
     n.settle()
@@ -44,7 +45,7 @@ def hung_coordinator(n):
             return any(f"disk of machine {hung.name}" in problem for problem in status["problems"])
         n.recorder.expect("messages", "status names the hung disk", True, named(n.recorder.await_status(named)))
         n.flows()
-        n.recorder.await_second_copies()
+        n.recorder.await_redundancy()
         with n.killed(n.rng.choice([machine for machine in n.lab.machines if machine is not hung])):
             n.flows()
         with n.killed(hung):
@@ -53,6 +54,7 @@ def hung_coordinator(n):
     n.settle()
 
 
+@coded()
 @scenario(machines=4, sabotage=True)
 def sick_storm(n):
     """Squalls in which half the faults are disks that dawdle, or hang with writes in them."""
@@ -86,7 +88,7 @@ def failed_sync(n):
 
 @scenario(machines=4, sabotage=True)
 def unreadable(n):
-    """What cannot be read must come from the other copy. And it is not gone: the disk may get better."""
+    """What cannot be read must come from another copy. And it is not gone: the disk may get better."""
     feed = n.rng.choice(n.graph.feeds)
     for place in (0, 1):
         n.settle()
@@ -103,9 +105,10 @@ def unreadable(n):
     n.settle()
 
 
+@coded()
 @scenario(machines=4, sabotage=True)
 def unreadable_tail(n):
-    """Only the two disks know of the last rounds, and for a while they cannot say. That is no torn tail."""
+    """Only the feed's disks know of the last rounds, and for a while they cannot say. That is no torn tail."""
     n.settle()
     holders = n.holders(feed := n.rng.choice(n.graph.feeds))
     with n.recorder.undisturbed():
@@ -130,6 +133,7 @@ def as_if_run_here(lab):
     return view
 
 
+@coded()
 @scenario(machines=4, sabotage=True, disks="ext4")
 def folders_after_failover(n):
     """The power fails just after a new head's first acknowledgement. `read --dir` must give it, or exit 1."""

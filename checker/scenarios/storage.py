@@ -1,11 +1,12 @@
 """Disks that lose power, go back in time, fill up or are damaged."""
 import time
 
-from disks import TRAILER_BYTES, flip_bit
-from faults import entry, names
-from scenarios.story import black_out, outlast, scenario, survive
+from disks import flip_bit
+from faults import MIRRORS, entry, names
+from scenarios.story import black_out, coded, outlast, scenario, survive
 
 
+@coded()
 @scenario(disks="ext4")
 def power(n):
     black_out(n)  # Before the first checkpoint.
@@ -34,6 +35,7 @@ def one_power_cut(n):
         n.audit("after a power cut")
 
 
+@coded()
 @scenario()
 def old_disks(n):
     feed = n.rng.choice(n.graph.feeds)
@@ -47,68 +49,46 @@ def old_disks(n):
                 machine.disk.go_back_to_copy() if which == "old" else machine.disk.erase()
             n.settle()
     # The one with the old disk comes back first, and must not say where the log ends.
-    stale, partner = n.rng.sample(n.holders(feed), 2)
+    stale = n.rng.choice(holders := n.holders(feed))
     stale.disk.take_copy()
     n.settle()
-    with n.killed(partner):
+    with n.killed(*(machine for machine in holders if machine is not stale)):
         with n.killed(stale, why="give an old disk to"):
             stale.disk.go_back_to_copy()
         time.sleep(3)
     n.settle()
 
 
-@scenario(machines=5)
-def two_old_disks(n):
-    """Both holders of a feed come back from snapshots. It must stay closed until one of the real disks is back."""
+@coded()
+@scenario(machines=4)
+def only_old_disks(n):
+    """All of a feed's machines come back from snapshots. It must stay closed until enough of the real disks are back."""
     n.settle()
-    holders = n.rng.sample(n.holders(feed := n.rng.choice(n.graph.feeds)), 2)
+    holders = n.holders(feed := n.rng.choice(n.graph.feeds))
+    n.rng.shuffle(holders)
     for machine in holders:
         machine.disk.take_copy()
     n.flows()
     time.sleep(1)
-    real = holders[0].disk.root / "real"
+    returning = holders[2 if len(holders) > MIRRORS else 1:]
     with n.recorder.undisturbed():
         everything = n.lab.machines + n.lab.members
         with n.killed(*n.rng.choice([holders, everything]), why=f"give {names(holders)} old disks after killing"):
-            holders[0].disk.folder.rename(real)
             for machine in holders:
+                machine.disk.put_aside()
                 machine.disk.go_back_to_copy()
         n.recorder.await_status(lambda status: all(machine["up"] for machine in status["machines"]))
         time.sleep(3)
         shown = entry(n.status(), feed)
         n.recorder.expect("messages", f"{feed} is open, and status names missing rounds", [False, True],
                           [shown["open"], bool(shown["no_copy"])])
-        with n.killed(holders[0], why="give its real disk to"):
-            holders[0].disk.erase()
-            real.rename(holders[0].disk.folder)
+        with n.killed(*returning, why="give their real disks to"):
+            for machine in returning:
+                machine.disk.bring_back()
         n.settle()
 
 
-@scenario()
-def old_etcd(n):
-    """All of etcd comes back from a backup that knows nothing of the last failovers, and later with its real data."""
-    n.settle()
-    member = n.lab.members[0]
-    with n.frozen(member):
-        member.disk.take_copy()
-    for _ in range(2):
-        survive(n, n.killed(n.holders(n.graph.feeds[0])[0]))
-    latest = member.disk.root / "latest"
-    with n.killed(*n.lab.machines, member, why="give etcd an old disk after killing"):
-        member.disk.folder.rename(latest)
-        member.disk.go_back_to_copy()
-    def refusing():
-        return all(each.process.poll() == 1 and "gone back in time" in each.log.read_text() for each in n.lab.machines)
-    n.recorder.expect("messages", "every agent refuses, and says why", True, n.eventually(refusing))
-    with n.killed(member, why="give etcd its latest disk after killing"):
-        member.disk.erase()
-        latest.rename(member.disk.folder)
-    for machine in n.lab.machines:
-        machine.kill()
-        machine.start()
-    n.settle()
-
-
+@coded()
 @scenario(disks="tmpfs")
 def full_disks(n):
     n.settle()
@@ -133,10 +113,8 @@ def full_disks(n):
 
 
 def unmended(n, log, frames):
-    """The rounds whose frame is not on two disks."""
-    return [round_ for round_, frame in frames.items()
-            if sum(any(record.startswith(frame) for _, _, record in machine.disk.records(n.graph, log, round_))
-                   for machine in n.lab.machines) < 2]
+    """The rounds that are on fewer disks than when their stock was taken, or than two."""
+    return [round_ for round_, was in frames.items() if n.copies(log, round_, was.frame) < max(2, was.copies)]
 
 
 def await_mending(n, frames):
@@ -146,6 +124,7 @@ def await_mending(n, frames):
     n.recorder.expect("repair", "damaged rounds that were not mended", [], wanting())
 
 
+@coded()
 @scenario()
 def damage(n):
     n.settle()
@@ -175,14 +154,14 @@ def damage(n):
     n.settle()
 
 
+@coded()
 @scenario()
 def deleted_files(n):
     """Somebody tidies up under a running agent."""
     n.settle()
     n.flows()
     machine = n.rng.choice(n.holders(n.graph.feeds[0]))
-    frames = {log: {round_: record[:-TRAILER_BYTES] for round_ in range(0, n.journal.durable[log], 7)
-                    for _, _, record in machine.disk.records(n.graph, log, round_)} for log in n.graph.frame_bytes}
+    frames = {log: n.take_stock(log, range(0, n.journal.durable[log], 7)) for log in n.graph.frame_bytes}
     n.announce(f"delete the logs and checkpoints of {machine.name}")
     logs = [file.path for log in frames for file in machine.disk.log_files(n.graph, log)]
     for path in logs + machine.disk.checkpoints():
@@ -193,6 +172,7 @@ def deleted_files(n):
     n.settle()
 
 
+@coded()
 @scenario(disks="ext4")
 def rot(n):
     """A bit flips on the medium while the page cache still has it right, so no reader can notice."""
@@ -200,18 +180,20 @@ def rot(n):
     log = n.rng.choice(n.graph.feeds)
     disk, round_ = n.rng.choice(n.holders(log)).disk, n.rng.randrange(100)
     n.announce(f"flip a bit of {log} beneath the page cache")
-    path, offset, record = next(disk.records(n.graph, log, round_))
-    flip_bit(disk.image, disk.on_medium(path, offset))
+    before = n.take_stock(log, [round_])[round_]
+    file, offset, _ = next(disk.records(n.graph, log, round_))
+    flip_bit(disk.image, disk.on_medium(file.path, offset))
+    def on_medium(disk, file, offset, record):
+        return disk.byte_on_medium(file.path, offset) == record[:1]
     def mended():
-        return 2 <= sum(any(each.disk.byte_on_medium(path, offset) == record[:1]
-                            for path, offset, _ in each.disk.records(n.graph, log, round_)) for each in n.lab.machines)
+        return n.copies(log, round_, before.frame, is_kept=on_medium) >= before.copies
     with n.recorder.silence():
         n.recorder.expect("repair", "the bit is mended on the medium", True, n.eventually(mended))
 
 
-@scenario(machines=6)
-def third_copy(n):
-    """A holder is replaced, and both later copies are damaged. What the first still has must mend them."""
+@scenario(machines=4)
+def former_holder(n):
+    """A holder is replaced, and all later copies are damaged. What the first still has must mend them."""
     for feed in n.graph.feeds[:2]:
         n.settle()
         round_ = n.rng.randrange(100)
@@ -222,13 +204,13 @@ def third_copy(n):
                 with n.killed(*(others := [machine for machine in n.lab.machines if machine is not replaced])):
                     frames = n.damage(others, feed, [round_])
                 n.recorder.read(feed, "into the loss")
-                n.recorder.await_status(lambda status: any("has lost both" in each for each in status["problems"]))
+                n.recorder.await_status(lambda status: any("has lost every" in each for each in status["problems"]))
             await_mending(n, {feed: frames})
     n.settle()
 
 
 def destroy(n, log, first, end):
-    n.announce(f"damage both copies of rounds {first} to {end - 1} of {log}")
+    n.announce(f"damage every copy of rounds {first} to {end - 1} of {log}")
     return n.damage(n.lab.machines, log, range(first, end))
 
 
@@ -250,13 +232,13 @@ def expect_named(n, log, frames):
 
 
 def not_put_back(n, log, frames):
-    """An agent that still has frames in memory may mend both disks. Returns the others, once status calls just those
+    """An agent that still has frames in memory may mend the disks. Returns the others, once status calls just those
     lost. That no disk has them is not yet that: it is also true, and shown, while they are being put back."""
     left = []
     def decided(status):
         left[:] = unmended(n, log, frames)
         named = [{"from": min(left), "to": max(left) + 1}] if left else []
-        given_up = any(f" {log} has lost both copies" in problem for problem in status["problems"])
+        given_up = any(f" {log} has lost every copy" in problem for problem in status["problems"])
         return (entry(status, log)["no_copy"], given_up) == (named, bool(left))
     n.recorder.read(log, "into the loss")
     with n.recorder.silence():
@@ -264,8 +246,9 @@ def not_put_back(n, log, frames):
     return {round_: frames[round_] for round_ in left}
 
 
+@coded()
 @scenario(ends="lossy")
-def both_copies(n):
+def every_copy(n):
     """Under running agents the rounds may be mended. Then the next are damaged too, when no memory can have them."""
     n.settle()
     n.flows()
@@ -310,6 +293,7 @@ def lost_input(n):
     lose_unread_input(n, behind=100)
 
 
+@coded()
 @scenario(ends="stalled")
 def lost_tail(n):
     """Damage to the very last acknowledged rounds must not be taken for a torn tail."""

@@ -2,7 +2,7 @@
 import time
 from contextlib import ExitStack
 
-from scenarios.story import black_out, scenario
+from scenarios.story import black_out, coded, scenario
 
 
 def draw_fault(n, machine):
@@ -43,6 +43,7 @@ def erase_one(n):
     n.settle()
 
 
+@coded()
 @scenario(members=3)
 def storm(n, squalls=3):
     """Every durable round must still be on two disks after a squall, so a power cut or a lost disk may follow."""
@@ -69,6 +70,7 @@ def barrier(n):
     storm(n, squalls=1)
 
 
+@coded()
 @scenario(retain=1500)
 def trimming(n):
     """Input that a replay may need must outlive --retain."""

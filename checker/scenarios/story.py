@@ -12,6 +12,14 @@ def scenario(**needs):
     return register
 
 
+def coded(machines=6, **needs):
+    """Tells a scenario once more, as coded_NAME, on so many machines that its feeds are erasure-coded."""
+    def register(story):
+        SCENARIOS[f"coded_{story.__name__}"] = story, SCENARIOS[story.__name__][1] | needs | {"machines": machines}
+        return story
+    return register
+
+
 def survive(n, fault):
     with fault:
         n.flows()

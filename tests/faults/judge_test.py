@@ -97,7 +97,7 @@ class Judge(Scenario):
     def test_a_round_on_only_one_disk(self):
         disks, = History(self.folder).searches().values()
         for files in [disk.found["out0"] for disk in disks if disk.found["out0"]][1:]:
-            for _, name in files:
+            for *_, name in files:
                 self.edit_digests(name, lambda digests: digests.reverse())
         self.breaks("copies")
 

@@ -1,4 +1,4 @@
-"""Rounds of which both copies are damaged."""
+"""Rounds of which every copy is damaged."""
 import unittest
 
 from support import Scenario
@@ -6,7 +6,7 @@ from support import Scenario
 
 class LostRounds(Scenario):
     def test_lost_rounds_are_named_exactly_and_the_rest_stay_readable(self):
-        self.holds("both_copies")
+        self.holds("every_copy")
 
     def test_the_graph_never_runs_past_lost_input(self):
         self.holds("lost_input")
