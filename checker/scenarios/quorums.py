@@ -4,6 +4,7 @@ from contextlib import ExitStack, contextmanager
 
 from faults import entry, names
 from sabotage import infiltrate
+from scenarios.cuts import await_trimming
 from scenarios.operators import seal_closed_feeds
 from scenarios.sickness import FOR_GOOD_MS
 from scenarios.story import coded, scenario
@@ -54,6 +55,15 @@ def two_lost(n):
         n.settle()
         n.recorder.read_everything()
         replace_two(n)
+
+
+@scenario(machines=5, retain=1000, followers_skip=True)
+def two_lost_trimmed(n):
+    """A checkpoint stands in for the input that has been trimmed, so it too must outlive any two machines."""
+    await_trimming(n)
+    n.settle()
+    destroy(n, two_of(n))
+    n.settle()
 
 
 @scenario(machines=7)
