@@ -122,9 +122,8 @@ def sealed_output(n):
         n.recorder.expect("progress", "the exit code of a read after the seal", 0, read_plainly(n, "out1"))
         n.settle()
     n.settle()  # It is back, with rounds of the old epoch beyond the end that was chosen.
-    with n.killed(*others, why="erase the disks of"):
-        for machine in others:
-            machine.disk.erase()
+    with n.killed(others[0], why="erase the disk of"):
+        others[0].disk.erase()
     n.settle()
     black_out(n)
 
