@@ -15,7 +15,7 @@ MachineId set_aside_when_only(MachineId has_it) {
     reports[id].machine =
         plan.machines.emplace_back(Machine{.name = std::to_string(id), .incarnation = id + 1, .up = true});
   }
-  plan.logs.push_back({.sealed = {{0, {0, 100}, {1, 2}}}});
+  plan.logs.push_back({.sealed = {{0, {0, 100}, {{1}, {2}}}}});
   reports[1].unreachable = {reports[2].machine.incarnation};
   reports[2].unreachable = {reports[1].machine.incarnation};
   reports[has_it].runs[plan.run].holdings.push_back({.copies = {{}}});

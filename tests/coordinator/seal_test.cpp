@@ -7,36 +7,54 @@
 namespace tidelock {
 namespace {
 
-// A tail that opened at round 100.
+// A tail that opened at round 100, mirrored on two machines unless a test says otherwise.
 struct ChooseEnd : testing::Test {
-  LogLayout log{.tail = {.epoch = 4, .first = 100}};
+  LogLayout log{.tail = {.epoch = 4, .first = 100, .ensemble = {{{0}, {1}}}}};
   const Tail& tail = log.tail;
-  const TailHolder absent{};
+  const Testimony absent{};
   std::deque<Holding> holdings;
 
-  TailHolder restarted(std::initializer_list<Rounds> sound, Round mark = 0, Rounds decayed = {}) {
+  Testimony restarted(std::initializer_list<Rounds> sound, Round mark = 0, Rounds decayed = {}) {
     Holding& holding = holdings.emplace_back(Holding{.copies = {{tail.epoch}}, .committed = mark, .fenced = true});
     for (const Rounds run : sound) holding.copies[0].rounds.add(run);
     holding.decayed.add(decayed);
     return {&holding, false, true};
   }
-  TailHolder running(Round synced_end) {
+  Testimony running(Round synced_end) {
     restarted({{tail.first, synced_end}});
     holdings.back().synced_end = synced_end;
     return {&holdings.back(), true, true};
   }
-  TailHolder emptied() { return {restarted({}).holding, false, false}; }
+  Testimony emptied() { return {restarted({}).holding, false, false}; }
 
-  // "first..end" of what must be copied, which must not depend on which of the two was the head.
-  std::string choose(const TailHolder& one, const TailHolder& other, Round committed = 0, bool forced = false) const {
-    const auto copy = choose_end(log, {one, other}, committed, forced);
-    EXPECT_EQ(copy, choose_end(log, {other, one}, committed, forced));
+  // "first..end" of what must be copied. The head comes first.
+  std::string choose_among(std::vector<Testimony> members, Round committed = 0, bool forced = false) {
+    const Code code = log.tail.ensemble.code;
+    Coverage coverage(code);
+    for (std::size_t i = 0; i < members.size(); ++i) {
+      if (members[i].holding == nullptr) continue;
+      Holding& holding = holdings.emplace_back(*members[i].holding);
+      coverage.add(holding.copies[0].shard = code.shard_of(i), holding.copies[0].rounds);
+      members[i].holding = &holding;
+    }
+    const auto copy = choose_end(log, members, coverage.readable(), committed, forced);
     return copy ? std::to_string(copy->first) + ".." + std::to_string(copy->end) : "wait";
+  }
+  // Unless one of the two is still running, it must not matter which was the head.
+  std::string choose(const Testimony& one, const Testimony& other, Round committed = 0, bool forced = false) {
+    const std::string chosen = choose_among({other, one}, committed, forced);
+    if (!one.same_process) {
+      EXPECT_EQ(chosen, choose_among({one, other}, committed, forced));
+    }
+    return chosen;
   }
 };
 
-TEST_F(ChooseEnd, TwoRunningHoldersEndWhereBothHadSyncedAndCopyNothing) {
-  EXPECT_EQ(choose(running(150), running(140)), "140..140");
+TEST_F(ChooseEnd, ARunningHeadKnowsTheEndAndNothingIsCopied) {
+  const Testimony head = running(150);
+  holdings.back().committed = 140;
+  EXPECT_EQ(choose_among({head, running(140)}), "140..140");
+  EXPECT_EQ(choose_among({head, absent}), "140..140");
 }
 
 TEST_F(ChooseEnd, OneRunningHolderIsEnoughButWhatIsNotKnownToBeCommittedIsCopied) {
@@ -92,7 +110,7 @@ TEST_F(ChooseEnd, LastRoundsThatDecayedOnBothDisksStayInTheLog) {
 }
 
 TEST_F(ChooseEnd, SoundRoundsBeyondADecayedOneAreKept) {
-  const TailHolder holed = restarted({{100, 145}, {146, 150}}, 0, {145, 146});
+  const Testimony holed = restarted({{100, 145}, {146, 150}}, 0, {145, 146});
   EXPECT_EQ(choose(holed, holed), "150..150");
 }
 
@@ -112,6 +130,37 @@ TEST_F(ChooseEnd, AForcedEndKeepsAllThatIsThereAndAllThatIsKnownToBeCommitted) {
   EXPECT_EQ(choose(restarted({{100, 150}}, 145), absent, 0, true), "145..150");
   EXPECT_EQ(choose(absent, absent, 130, true), "130..130");
   EXPECT_EQ(choose(emptied(), emptied(), 0, true), "100..100");
+}
+
+TEST_F(ChooseEnd, OfThreeMirrorsOneThatLagsCannotDenyARound) {
+  log.tail.ensemble.code = {1, 2, 3};
+  EXPECT_EQ(choose_among({absent, running(150), running(110)}), "100..150");
+  EXPECT_EQ(choose_among({absent, absent, running(110)}), "wait");
+  EXPECT_EQ(choose_among({emptied(), restarted({{100, 150}}), running(110)}), "100..150");
+}
+
+struct ChooseCodedEnd : ChooseEnd {
+  ChooseCodedEnd() { log.tail.ensemble.code = {2, 4, 5}; }
+};
+
+TEST_F(ChooseCodedEnd, AnyTwoMayBeGoneAndTheHeadAmongThem) {
+  EXPECT_EQ(choose_among({absent, absent, running(150), running(140), running(110)}), "100..140");
+  EXPECT_EQ(choose_among({emptied(), emptied(), restarted({{100, 150}}), restarted({{100, 140}}), running(110)}),
+            "100..140");
+}
+
+TEST_F(ChooseCodedEnd, OneMachineNeedNotComeBackFromAPowerCut) {
+  const Testimony full = restarted({{100, 150}});
+  EXPECT_EQ(choose_among({absent, full, full, full, restarted({{100, 110}})}), "100..150");
+}
+
+TEST_F(ChooseCodedEnd, TwoOldDisksAndALaggardDoNotShortenTheLog) {
+  const Testimony old = restarted({{100, 105}});
+  EXPECT_EQ(choose_among({old, old, running(110), running(150), running(150)}), "100..150");
+}
+
+TEST_F(ChooseCodedEnd, ARoundThatMayHaveBeenAcknowledgedAndCannotBeReadIsWaitedFor) {
+  EXPECT_EQ(choose_among({absent, absent, absent, running(150), running(140)}), "wait");
 }
 
 }  // namespace

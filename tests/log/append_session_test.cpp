@@ -43,7 +43,7 @@ struct Resending : testing::Test {
       .run = 1,
       .machines = {{.address = "m0:1", .incarnation = 1, .up = true},
                    {.address = "m1:1", .incarnation = 2, .up = true}},
-      .logs = {{.is_feed = true, .frame_bytes = kFrameBytes, .tail = {.pair = {Holder{0, 1}, Holder{1, 2}}}}}};
+      .logs = {{.is_feed = true, .frame_bytes = kFrameBytes, .tail = {.ensemble = {{{0, 1}, {1, 2}}}}}}};
   World world{1, Weather{}};
   Process& head = world.add_computer("m0").spawn("agent");
   Process& backup = world.add_computer("m1").spawn("agent");

@@ -30,7 +30,7 @@ struct Writer : testing::Test {
   Directory directory{
       .run = 1,
       .machines = {{.address = head.address()}},
-      .logs = {{.frame_bytes = kFrameBytes, .tail = {.pair = {Holder{.machine = 0}, Holder{.machine = 0}}}}}};
+      .logs = {{.frame_bytes = kFrameBytes, .tail = {.ensemble = {{{.machine = 0}, {.machine = 0}}}}}}};
   LogWriter& writer =
       client.emplace<LogWriter>(LogAccess{client.loop(), client.network(), directory}, 0, 0, kLogWindowBytes);
   Round received = 0;

@@ -51,7 +51,7 @@ struct Housekeeping : testing::Test {
   }
   const LogLayout& layout() const { return cluster.plan().logs[kFeed]; }
   SimMachine& holder(std::size_t position) {
-    const MachineId id = layout().tail.pair[position].machine;
+    const MachineId id = layout().tail.ensemble.members[position].machine;
     return cluster.machine(cluster.plan().machines[id].name);
   }
   static void restart(SimMachine& machine) {

@@ -58,7 +58,7 @@ struct OldDisks : testing::Test {
     feed(kEast);
     feed(kWest);
     world.run_for(2s);
-    for (const Holder& holder : tail().pair) {
+    for (const Member& holder : tail().ensemble.members) {
       snapshots[&machine(holder.machine)] = machine(holder.machine).computer().drive().snapshot();
     }
   }
@@ -155,7 +155,7 @@ TEST_F(OldDisks, ACheckpointShowsItIfNoOutputDoes) {
 }
 
 TEST_F(OldDisks, TheAgentOfTheInputNodeShowsItBeforeTheNodeHasRunThoseRounds) {
-  SimMachine& first_head = machine(tail().pair[0].machine);
+  SimMachine& first_head = machine(tail().ensemble.members[0].machine);
   first_head.computer().kill_all();  // The log moves for good, and the node comes home.
   world.run_for(2s);
   first_head.start();

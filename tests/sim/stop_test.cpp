@@ -40,7 +40,7 @@ struct Stop : testing::Test {
     });
   }
   Computer& holder(std::size_t index) {
-    const std::string& name = cluster.plan().machines[cluster.plan().logs[0].tail.pair[index].machine].name;
+    const std::string& name = cluster.plan().machines[cluster.plan().logs[0].tail.ensemble.members[index].machine].name;
     return cluster.machine(name).computer();
   }
   // The head has synced rounds that the frozen machine has not, and they may yet be saved.
@@ -65,16 +65,16 @@ struct Stop : testing::Test {
 };
 
 TEST_F(Stop, AFollowerGetsWhatIsSavedOnceAFrozenBackupHasWoken) {
-  const MachineId backup = cluster.plan().logs[0].tail.pair[1].machine;
+  const MachineId backup = cluster.plan().logs[0].tail.ensemble.members[1].machine;
   cluster.on_new_plan = [&](const Plan&) { EXPECT_TRUE(cluster.plan().machines[backup].up); };
   stop_while_frozen(holder(1), 400ms);
   expect_followed_to_the_end();
 }
 
 TEST_F(Stop, AFollowerGetsWhatIsSavedOnceAFrozenBackupHasBeenReplaced) {
-  const MachineId backup = cluster.plan().logs[0].tail.pair[1].machine;
+  const MachineId backup = cluster.plan().logs[0].tail.ensemble.members[1].machine;
   stop_while_frozen(holder(1), 3s);
-  EXPECT_THAT(cluster.plan().logs[0].tail.members(), testing::Not(testing::Contains(backup)));
+  EXPECT_THAT(cluster.plan().logs[0].tail.ensemble.machines(), testing::Not(testing::Contains(backup)));
   expect_followed_to_the_end();
 }
 

@@ -31,7 +31,7 @@ TEST(Trimming, SparesTheInputThatAReplayHasYetToRead) {
   world.run_for(1s);
 
   // The rewind cannot use the latest cut, since the output before it is saved only a moment later.
-  const std::string backup = cluster.plan().machines[cluster.plan().logs[1].tail.pair[1].machine].name;
+  const std::string backup = cluster.plan().machines[cluster.plan().logs[1].tail.ensemble.members[1].machine].name;
   Drive& drive = cluster.machine(backup).computer().drive();
   drive.hang(Drive::Hang::writes);
   world.run_for(600ms);
