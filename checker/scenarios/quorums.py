@@ -109,7 +109,7 @@ def lost_in_the_dark(n):
             for machine in pair[:count]:
                 n.lab.remove(machine)
         if count == 2:
-            n.recorder.await_status(lambda status: sum(machine["up"] for machine in status["machines"]) == 6)
+            n.recorder.await_status(lambda status: sum(each["up"] for each in status["machines"]) == len(n.workers()))
             time.sleep(3)
             seal_closed_feeds(n, n.status())
         n.settle()

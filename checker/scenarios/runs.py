@@ -4,7 +4,7 @@ import subprocess
 import time
 from contextlib import ExitStack, contextmanager
 
-from faults import Nemesis, Stuck, names
+from faults import Nemesis, Stuck, entry, names
 from record import Recorder
 from scenarios.quorums import destroy, two_of
 from scenarios.storms import squall
@@ -209,3 +209,22 @@ def old_etcd(n):
             expect_runs(n, checked="running", **(ended := ended | {new.recorder.name: "done"}))
             expect_whole(stopped)
         expect_room_freed(n, deleted)
+
+
+@scenario(machines=4)
+def hidden_end(n):
+    """A feed goes on with two machines, and etcd is recovered from the two others. It may not reopen without them."""
+    n.settle()
+    stale = n.holders(feed := n.graph.feeds[0])[1:]
+    with n.recorder.undisturbed(), ExitStack() as away:
+        with n.killed(*stale):
+            n.flows([feed])
+            away.enter_context(n.killed(*(machine for machine in n.lab.machines if machine not in stale)))
+            with n.killed(*n.lab.members, why="erase the disk of"):
+                n.lab.members[0].disk.erase()
+        recover(n)
+        time.sleep(3)
+        status = n.status()
+        n.recorder.expect("messages", f"{feed} is open, and status names it", [False, True],
+                          [entry(status, feed)["open"], any(feed in problem for problem in status["problems"])])
+    n.settle()
