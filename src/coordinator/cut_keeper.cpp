@@ -206,7 +206,8 @@ std::vector<Round> CutKeeper::kept_cuts(const Part& part) {
 
 bool CutKeeper::needs_leavers() const {
   const auto at_risk = [&](const auto& node) {
-    return std::ranges::count_if(node.second, &Copy::lasts) < enough_ && std::ranges::any_of(node.second, &Copy::leaving);
+    return std::ranges::count_if(node.second, &Copy::lasts) < enough_ &&
+           std::ranges::any_of(node.second, &Copy::leaving);
   };
   return std::ranges::any_of(parts_, [&](const Part& part) {
     std::vector<Round> cuts = kept_cuts(part);
@@ -226,7 +227,9 @@ bool CutKeeper::lacks_redundancy(const Plan& plan) const {
 }
 
 bool CutKeeper::is_on_enough_disks(const Part& part, const Copies& copies) const {
-  const auto suffice = [&](const auto& node) { return std::ranges::count(node.second, true, &Copy::durable) >= enough_; };
+  const auto suffice = [&](const auto& node) {
+    return std::ranges::count(node.second, true, &Copy::durable) >= enough_;
+  };
   return copies.size() == part.nodes.size() && std::ranges::all_of(copies, suffice);
 }
 

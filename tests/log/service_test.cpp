@@ -55,7 +55,8 @@ struct LogServices : testing::Test {
     }
   }
 
-  Directory latest{.run = 1, .logs = {{.is_feed = true, .frame_bytes = kFrameBytes, .tail = {.ensemble = pair_of(0, 1)}}}};
+  Directory latest{.run = 1,
+                   .logs = {{.is_feed = true, .frame_bytes = kFrameBytes, .tail = {.ensemble = pair_of(0, 1)}}}};
   std::array<Directory, kMachines> known;
   Directory writers_view;
   World world{1, Weather{}};

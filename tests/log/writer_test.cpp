@@ -27,10 +27,9 @@ struct Writer : testing::Test {
   World world{1, Weather{}};
   Process& head = world.add_computer("m0").spawn("agent");
   Process& client = world.add_computer("m1").spawn("client");
-  Directory directory{
-      .run = 1,
-      .machines = {{.address = head.address()}},
-      .logs = {{.frame_bytes = kFrameBytes, .tail = {.ensemble = {{{.machine = 0}, {.machine = 0}}}}}}};
+  Directory directory{.run = 1,
+                      .machines = {{.address = head.address()}},
+                      .logs = {{.frame_bytes = kFrameBytes, .tail = {.ensemble = {{{.machine = 0}, {.machine = 0}}}}}}};
   LogWriter& writer =
       client.emplace<LogWriter>(LogAccess{client.loop(), client.network(), directory}, 0, 0, kLogWindowBytes);
   Round received = 0;
