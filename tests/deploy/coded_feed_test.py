@@ -4,7 +4,7 @@ import subprocess
 import unittest
 
 from nights import FRAME, Nights
-from support import eventually
+from support import eventually, named
 
 
 class CodedFeed(Nights):
@@ -106,6 +106,18 @@ class CodedFeed(Nights):
                 self.destroy(machine)
             self.await_rebuilding_without(gone := gone + victims)
         self.assert_exact(2000)
+
+    def test_a_trimmed_run_goes_on_without_a_nodes_machine_and_the_next_that_has_its_checkpoints(self):
+        self.start(5)
+        self.submit(5, "--retain", 2000)
+        self.feed_until_trimmed(5000, first=1)
+        status = self.status()
+        names = [machine["name"] for machine in status["machines"]]
+        home = names.index(named(status["nodes"], "sum")["machine"])
+        acked = self.destroy_in_mid_feed([names[home], names[(home + 1) % 5]], 5000, 5500)
+        self.feed(acked - 1, 6000)
+        expected = self.reference(6000)[5000 * FRAME:]
+        self.assertTrue(self.call("read", "out", "--follow", "--from", 5000, "--to", 6000) == expected)
 
     def lose_etcd_and(self, destroyed):
         """With a run that is done, and one under way."""
