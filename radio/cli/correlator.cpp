@@ -187,7 +187,7 @@ void define_graph(CLI::App& app, Options& options) {
   app.add_option("--spare-delay", design.spare_delay, "The most that corrections may delay by, in samples")
       ->capture_default_str();
   app.add_option("--delay", design.delay, "Of every link; by default, half its bound");
-  app.add_option("--bound", design.bound, "Of every link; by default 64, or with --machines 256 to 1024");
+  app.add_option("--bound", design.bound, "Of every link; by default 64, or with --machines up to 4096");
   const auto add_list = [&](const char* name, Texts& texts, const char* form, const char* help) {
     app.add_option(name, texts, help)->type_name(form)->allow_extra_args(false);
   };

@@ -24,9 +24,10 @@ struct Span {
 // the corner turn's thin links must hold enough to be worth a message. A node takes as many rounds at a time as its
 // shortest link allows, so all are alike.
 Span span_for(const Design& design, std::size_t thinnest_bytes) {
-  constexpr std::size_t kLinkBytes = 128 * kKiB;
-  const Round fitting =
-      design.machines == 0 ? 64 : std::clamp<Round>(std::bit_ceil(kLinkBytes / thinnest_bytes), 256, 1024);
+  constexpr std::size_t kLinkBytes = kMiB;
+  constexpr double kLongestSeconds = 0.2;
+  const auto rounds = std::min<Round>(kLinkBytes / thinnest_bytes, kLongestSeconds / design.round_seconds());
+  const Round fitting = design.machines == 0 ? 64 : std::clamp<Round>(std::bit_ceil(rounds), 64, 4096);
   const Round bound = design.bound != 0 ? design.bound : design.delay != 0 ? 2 * design.delay : fitting;
   return {design.delay != 0 ? design.delay : bound / 2, bound};
 }

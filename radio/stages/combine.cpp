@@ -9,6 +9,7 @@
 #include "radio/stages/cells.hpp"
 #include "radio/stages/integrator.hpp"
 #include "radio/stages/radio.hpp"
+#include "radio/stages/round_by_round.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -69,7 +70,8 @@ StageType combine_type() {
                      lag_parameter()},
           .check = check,
           .cost = cost,
-          .make = make<Combine>};
+          .make = make<RoundByRound<Combine>>,
+          .most_rounds = kMostRounds};
 }
 
 }  // namespace tidelock::radio

@@ -9,6 +9,7 @@
 
 #include "radio/stages/cells.hpp"
 #include "radio/stages/radio.hpp"
+#include "radio/stages/round_by_round.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -70,7 +71,8 @@ StageType corner_turn_type() {
           .params = {channels_parameter()},
           .check = check,
           .cost = cost,
-          .make = make<CornerTurn>};
+          .make = make<RoundByRound<CornerTurn>>,
+          .most_rounds = kMostRounds};
 }
 
 }  // namespace tidelock::radio

@@ -13,6 +13,7 @@
 #include "radio/stages/cells.hpp"
 #include "radio/stages/integrator.hpp"
 #include "radio/stages/radio.hpp"
+#include "radio/stages/round_by_round.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -117,7 +118,8 @@ StageType correlate_type() {
           .params = {channels_parameter(), time_slices_parameter(), integration_parameter(), lag_parameter()},
           .check = check,
           .cost = cost,
-          .make = make<Correlate>};
+          .make = make<RoundByRound<Correlate>>,
+          .most_rounds = kMostRounds};
 }
 
 }  // namespace tidelock::radio

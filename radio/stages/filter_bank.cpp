@@ -20,6 +20,7 @@
 #include "radio/stages/phasor.hpp"
 #include "radio/stages/polyphase.hpp"
 #include "radio/stages/radio.hpp"
+#include "radio/stages/round_by_round.hpp"
 #include "radio/stages/scatter.hpp"
 
 namespace tidelock::radio {
@@ -202,7 +203,8 @@ StageType filter_bank_type() {
           .params = Observation::parameters(Schedule::parameters(own)),
           .check = check,
           .cost = cost,
-          .make = make<FilterBank>};
+          .make = make<RoundByRound<FilterBank>>,
+          .most_rounds = kMostRounds};
 }
 
 }  // namespace tidelock::radio

@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "radio/stages/radio.hpp"
+#include "radio/stages/round_by_round.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -32,7 +33,12 @@ void check(const Setup& setup) {
 }  // namespace
 
 StageType gather_type() {
-  return {.name = "gather", .inputs = {1}, .ports = {1}, .check = check, .make = make<Gather>};
+  return {.name = "gather",
+          .inputs = {1},
+          .ports = {1},
+          .check = check,
+          .make = make<RoundByRound<Gather>>,
+          .most_rounds = kMostRounds};
 }
 
 }  // namespace tidelock::radio

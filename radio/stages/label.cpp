@@ -10,6 +10,7 @@
 
 #include "radio/stages/control.hpp"
 #include "radio/stages/radio.hpp"
+#include "radio/stages/round_by_round.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -87,7 +88,8 @@ StageType label_type() {
                                           {"lead", Kind::real, 0.5},
                                           {"flag_silent", Kind::real, 0.0}}),
           .check = check,
-          .make = make<Labeller>};
+          .make = make<RoundByRound<Labeller>>,
+          .most_rounds = kMostRounds};
 }
 
 }  // namespace tidelock::radio

@@ -94,11 +94,13 @@ TEST(Design, ASpectrumCrossesTheNetworkOnceAndNoMachineCarriesMuchMoreThanTheMea
   }
 }
 
-TEST(Design, EveryStageSurvivesBeingSavedAndRestored) {
+TEST(Design, EveryStageSurvivesBeingSavedAndRestoredAndAnyGroupingOfRounds) {
   Design design = small_design(5);
   design.simulated.reset();
   design.control = true;
-  for (const Graph& graph : {graph_of(design), graph_of(small_design(5))}) {
+  Design sliced = small_design(2);
+  sliced.engines = 16;
+  for (const Graph& graph : {graph_of(design), graph_of(small_design(5)), graph_of(sliced)}) {
     std::vector<NodeId> nodes(graph.nodes.size());
     std::iota(nodes.begin(), nodes.end(), 0);
     EXPECT_FALSE(try_in_graph(graph, built_in_stages(), synthetic_feeds(graph, 1), nodes, 3000).divergence);
