@@ -113,6 +113,10 @@ std::pair<PutResult, Revision> Etcd::put(const std::string& key, const Buffer& v
                                          const std::vector<Change>& also) {
   const Revision present = peek(key).revision;
   if (expected != kAnyRevision && expected != present) return {PutResult::conflict, present};
+  const auto is_unmet = [&](const Change& each) {
+    return each.kind == Change::Kind::require && !keys_.contains(each.key);
+  };
+  if (std::ranges::any_of(also, is_unmet)) return {PutResult::conflict, present};
   const Stored stored = keys_[key] = {++revision_, value};
   for (const auto& [kind, name, bytes] : also) {
     TL_ASSERT(peek(name).revision != revision_);

@@ -71,10 +71,12 @@ void ClusterView::poll() {
   polling_ = true;
   polled_at_ = loop_.now();
   next_poll_ = polled_at_ + resting_period();
+  if (loader_ && loader_->has_missed())
+    revision_ = kAbsent;  // After a restore, the same revision may have another record.
   store_.get(kClusterKey, revision_, life_.guard([this](const std::optional<Stored>& stored) {
     if (!stored) return finish(current_);
     store_answered_ = true;
-    if (std::exchange(revision_, stored->revision) != revision_) {
+    if (std::exchange(revision_, stored->revision) != revision_ || revision_ == kAbsent) {
       cluster_ = revision_ == kAbsent ? ClusterRecord{} : decode_record(stored->value);
       current_ = false;
     }

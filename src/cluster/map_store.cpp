@@ -7,10 +7,11 @@ namespace tidelock {
 namespace {
 constexpr std::size_t kBatchBytes = Store::kMaxValueBytes / 4;
 constexpr std::size_t kBatchChanges = Store::kMostChanges / 2;
+constexpr std::uint64_t kLoadsPerFullRead = 16;  // After a restore, the same revision may have another record.
 
 // What a recovery needs to know of the machines. It goes to the disks with each open run.
 bool same_members(const ClusterRecord& one, const ClusterRecord& other) {
-  return one.standings == other.standings &&
+  return one.standings == other.standings && one.unheard == other.unheard &&
          std::ranges::equal(one.machines, other.machines, {}, &Machine::disk, &Machine::disk);
 }
 
@@ -67,6 +68,10 @@ Difference stamp(const ClusterMap& base, Proposal& next) {
     difference.remove(records_prefix(entry.run), Change::Kind::remove_prefix);
     difference.remove(progress_key(entry.run), Change::Kind::remove);
   }
+  if (term_key(next.history) != term_key(base.history)) {
+    difference.remove(term_key(base.history), Change::Kind::remove);
+    difference.together[term_key(next.history)] = {Change::Kind::put, term_key(next.history)};
+  }
   for (const BlobName& graph : next.unused_graphs) difference.remove(blob_prefix(graph), Change::Kind::remove_prefix);
   return difference;
 }
@@ -74,19 +79,19 @@ Difference stamp(const ClusterMap& base, Proposal& next) {
 }  // namespace
 
 void MapStore::load(const StoredMap& known, Loaded done) {
-  store_.get(kClusterKey, known.revision,
-             life_.guard([this, &known, asked = known.revision, done](const std::optional<Stored>& stored) {
-               if (!stored) return done(std::nullopt);
-               if (stored->revision == asked)
-                 return done(known.revision == asked ? std::optional(known) : std::nullopt);
-               if (stored->revision == kAbsent) return done(StoredMap{});
-               StoredMap map{{decode_record(stored->value)}, stored->revision};
-               for (const auto& [run, digest] : map.open) {
-                 if (known.open.contains(run) && known.open.at(run) == digest) map.runs[run] = known.runs.at(run);
-               }
-               std::erase_if(loaders_, [&](const auto& loader) { return !map.open.contains(loader.first); });
-               load_runs(std::move(map), done);
-             }));
+  const Revision asked = ++loads_ % kLoadsPerFullRead == 0 ? kAbsent : known.revision;
+  store_.get(kClusterKey, asked, life_.guard([this, &known, asked, done](const std::optional<Stored>& stored) {
+    if (!stored) return done(std::nullopt);
+    if (stored->revision == asked && asked != kAbsent)
+      return done(known.revision == asked ? std::optional(known) : std::nullopt);
+    if (stored->revision == kAbsent) return done(StoredMap{});
+    StoredMap map{{decode_record(stored->value)}, stored->revision};
+    for (const auto& [run, digest] : map.open) {
+      if (known.open.contains(run) && known.open.at(run) == digest) map.runs[run] = known.runs.at(run);
+    }
+    std::erase_if(loaders_, [&](const auto& loader) { return !map.open.contains(loader.first); });
+    load_runs(std::move(map), done);
+  }));
 }
 
 void MapStore::load_runs(StoredMap map, const Loaded& done) {
@@ -124,6 +129,9 @@ void MapStore::commit(const StoredMap& base, Proposal next, Committed done) {
   Transaction& last = transactions.back();
   last.record = encode<ClusterRecord>(next);
   for (const auto& [key, change] : difference.together) last.changes.push_back(change);
+  for (Transaction& each : transactions) {
+    if (!base.history.terms.empty()) each.changes.push_back({Change::Kind::require, term_key(base.history)});
+  }
   // Any that do not fit go when their run does.
   for (const std::string& key : difference.unused) {
     if (last.changes.size() < Store::kMostChanges) last.changes.push_back({Change::Kind::remove, key});

@@ -44,6 +44,7 @@ class MapStore {
 
   Store& store_;
   std::map<RunId, PlanLoader> loaders_;
+  std::uint64_t loads_ = 0;
   Lifetime life_;
 };
 

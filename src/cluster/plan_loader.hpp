@@ -12,6 +12,7 @@ class PlanLoader {
   // Gives the plan without its machines, or nothing if etcd did not answer or has gone on to another version.
   // One call at a time.
   void load(const RecordHash& digest, std::function<void(std::optional<Plan>)> done);
+  bool has_missed() const { return misses_ > 0; }
   // etcd keeps lacking records of one version. If that is still the present one, somebody has changed them.
   bool damaged() const { return misses_ >= 3; }
 

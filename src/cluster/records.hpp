@@ -5,6 +5,7 @@
 //     runs/ID/plan-HASH         a run's plan, with the hashes of its logs
 //     runs/ID/log-HASH          a log's layout, with the hashes of its older segments
 //     runs/ID/segments-HASH     some hundreds of those
+//     terms/TERM                empty, and there only for the present term
 //     blobs/  progress/  events  pulse
 //
 // A run's records are a Merkle tree. A change writes only those that differ, in as many transactions as that takes,
@@ -23,6 +24,9 @@ inline constexpr const char* kPulseKey = "pulse";
 using Records = std::map<std::string, Buffer>;  // By key.
 
 std::string records_prefix(RunId run);
+// An etcd that was put back to a snapshot gives out the same revisions again, so a swap by revision alone could succeed
+// on another history. Each also requires this key.
+std::string term_key(const History& history);
 std::string progress_key(RunId run);
 inline bool is_named_by_hash(const std::string& key) { return key.starts_with("runs/"); }
 

@@ -29,7 +29,12 @@ enum class PutResult {
 
 // A write that goes along with a compare-and-swap.
 struct Change {
-  enum class Kind { put, remove, remove_prefix };
+  enum class Kind {
+    put,
+    remove,
+    remove_prefix,
+    require,  // Changes nothing, but it is a conflict if the key is absent.
+  };
   Kind kind = Kind::put;
   std::string key;
   Buffer value;
@@ -60,7 +65,7 @@ class Store {
   virtual void get(const std::string& key, Revision known, std::function<void(std::optional<Stored>)> done) = 0;
   virtual void scan(const Scan& scan, std::function<void(std::optional<Page>)> done) = 0;
   // Writes if the key is at `expected`, which may be kAbsent or kAnyRevision, and makes the other changes in the same
-  // instant. No two of them may touch one key.
+  // instant. No two of them may change one key.
   virtual void commit(const std::string& key, Buffer value, Revision expected, std::vector<Change> also,
                       Written done) = 0;
 

@@ -72,8 +72,14 @@ std::string transaction(const std::string& key, Revision expected, const std::op
     request["failure"][0]["request_range"] = {{"key", name}, {"keys_only", value.has_value()}};
   }
   if (value) request["success"][0] = operation({Change::Kind::put, key, *value});
-  for (std::size_t i = 0; i < also.size(); ++i) {
-    request["success"][1 + i / kChangesPerGroup]["request_txn"]["success"].push_back(operation(also[i]));
+  for (std::size_t count = 0; const Change& change : also) {
+    if (change.kind == Change::Kind::require) {
+      TL_ASSERT(expected != kAnyRevision);
+      request["compare"].push_back(
+          {{"key", full_key(change.key)}, {"target", "VERSION"}, {"result", "GREATER"}, {"version", 0}});
+    } else {
+      request["success"][1 + count++ / kChangesPerGroup]["request_txn"]["success"].push_back(operation(change));
+    }
   }
   return request.dump();
 }
