@@ -120,6 +120,7 @@ Report Agent::make_report() {
   report.unix_ns = std::clamp(context_.loop.unix_time(), 0ns, kLatestUnixTime).count();
   report.page = config_.page;
   report.unreachable = prober_.unreachable();
+  report.newest_unmerged = follower_.served_until();
   plans_->report(report);
   for (auto& [run, share] : shares_) {
     report.disk_full |= share.disk_full();

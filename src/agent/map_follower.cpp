@@ -7,14 +7,22 @@ namespace tidelock {
 void MapFollower::adopt(StoredMap map, Buffer encoded) {
   const bool afresh = !map.history.includes(map_.history.now());
   if (!afresh && map.sequence() == map_.sequence()) return void(map_.revision = map.revision);
+  if (map_.phase == Phase::normal && (afresh || map.phase != Phase::normal))
+    served_until_ = std::max(served_until_, map_.sequence());
   map_ = std::move(map);
   encoded_ = std::move(encoded);
   on_change(afresh);
 }
 
+// A process that has left service has given up its roles, and a snapshot from before that would hand them back to it.
+bool MapFollower::is_past(const ClusterRecord& other) const {
+  const bool has_old_roles = other.phase != Phase::suspended && served_until_ > other.history.recovered_at;
+  return has_old_roles || other.history.has_lost(map_.history.now());
+}
+
 void MapFollower::hear(const Buffer& encoded, Revision revision) {
   StoredMap map{decode_map(encoded), revision};
-  if (map.sequence() <= map_.sequence() || map.history.has_lost(map_.history.now())) return;
+  if (map.sequence() <= map_.sequence() || is_past(map)) return;
   adopt(std::move(map), encoded);
 }
 
@@ -41,8 +49,10 @@ void MapFollower::weigh(StoredMap found, Position asked_at) {
   const Position mine = map_.history.now();
   if (mine != asked_at && !found.history.includes(mine)) return;  // The answer may merely have been overtaken.
   const bool is_news = found.history.now() != mine || mine.sequence == 0;
-  const bool lost = found.damaged || (is_news && (found.history.has_lost(mine) || disk_knows_more(found.history)));
-  if (lost && (found.damaged || found.phase != Phase::suspended)) return suspend(found);
+  const bool lost = found.damaged || (is_news && (is_past(found) || disk_knows_more(found.history)));
+  // If it went on with its term from an earlier point, one position would name two maps.
+  const bool is_own_past = found.coordinator.incarnation == self_.incarnation && !found.history.includes(mine);
+  if (lost && (found.damaged || found.phase != Phase::suspended || is_own_past)) return suspend(found);
   Buffer encoded = is_news ? encode_map(found) : encoded_;
   adopt(std::move(found), std::move(encoded));
 }

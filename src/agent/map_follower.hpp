@@ -18,6 +18,9 @@ class MapFollower final : public MapHolder {
   void commit(Proposal next, Committed done) override;
   void refresh(std::function<void(bool answered)> done) override;
 
+  // The last map under which it was in service, if it has left service since. A recovery must leap beyond that.
+  Sequence served_until() const { return served_until_; }
+
   // From the coordinator.
   void hear(const Buffer& encoded, Revision revision);
   // Makes this agent the coordinator, unless somebody else writes first.
@@ -28,6 +31,7 @@ class MapFollower final : public MapHolder {
   std::function<void(bool afresh)> on_change;
 
  private:
+  bool is_past(const ClusterRecord& other) const;
   void weigh(StoredMap found, Position asked_at);
   void suspend(const StoredMap& found);
   void write_as_coordinator(const StoredMap& base, Proposal next, Task done);
@@ -39,6 +43,7 @@ class MapFollower final : public MapHolder {
   StoredMap map_;
   Buffer encoded_;
   std::vector<std::function<void(bool)>> waiting_;  // For the refresh that is under way.
+  Sequence served_until_ = 0;
   bool suspending_ = false;
 };
 

@@ -59,6 +59,7 @@ void ReadClient::ask_coordinator() {
     call_.reset();
     ask_status_at_ = view_.loop().now() + 1s;
     if (answer.status.run != view_.plan().run || log_ >= answer.status.logs.size()) return;
+    if (answer.status.state == RunState::done) done_in_ = answer.status.generation;
     // A later epoch's rounds must not be sought in this one, which may have other bytes for them, never acknowledged.
     if (answer.status.logs[log_].epoch > view_.plan().logs[log_].tail.epoch) return;
     committed_ = answer.status.logs[log_].committed;
@@ -97,7 +98,12 @@ void ReadClient::learn_end() {
     std::optional<Round> end;
     if (follow_ && !plan.ended()) return;  // It has been resumed meanwhile.
     if (answer && (answer->last || !must_be_last)) end = answer->committed;
-    if (plan.state == RunState::done && !plan.logs[log_].is_feed) end = std::max(end.value_or(0), plan.options.rounds);
+    // With no word from any machine, the plan may be from an etcd that has gone back to before a resumption.
+    const bool is_whole = (answer || done_in_ == plan.generation) && plan.most_rounds == plan.options.rounds &&
+                          plan.logs[log_].tail.recovered == Recovered::no;
+    if (plan.state == RunState::done && !plan.logs[log_].is_feed && (end || is_whole)) {
+      end = std::max(end.value_or(0), plan.options.rounds);
+    }
     if (!end) return give_up_in_time();
     end_known_ = true;
     rounds_.end = std::min(rounds_.end, *end);

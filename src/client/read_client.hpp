@@ -33,7 +33,8 @@ class ReadClient {
   bool probing_ = false;
   int failed_probes_ = 0;
   std::unique_ptr<ControlCall> call_;
-  Round committed_ = 0;  // As the coordinator said.
+  Round committed_ = 0;                // As the coordinator said.
+  std::optional<Generation> done_in_;  // Likewise.
   std::function<void(std::optional<Frames>)> done_;
   Time asked_at_{};
   Time ask_status_at_{};

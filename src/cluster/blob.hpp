@@ -17,6 +17,9 @@ struct BlobName {
 
 inline std::string blob_prefix(const BlobName& name) { return "blobs/" + name.sha256 + "/"; }
 
+// Whether etcd has it, or nothing if there was no answer.
+void find_blob(Store& store, const BlobName& name, std::function<void(std::optional<bool>)> done);
+
 // Keeps trying until it is done or destroyed.
 class BlobUpload {
  public:

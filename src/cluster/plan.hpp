@@ -41,6 +41,7 @@ struct Plan : Directory {
   std::uint64_t submission = 0;  // Lets a client repeat a request whose answer it missed.
   Sequence submitted_at = 0;
   RunOptions options;
+  Round most_rounds = 0;  // That any submission has asked for. No output goes further.
   std::string failure;
   std::uint64_t orders = 0;  // Grows when the state or the options change, so that the later of two plans can be told.
 
@@ -57,9 +58,9 @@ struct Plan : Directory {
   Sequence fenced_at = 0;        // The last recovery that it has been through. Until then nobody obeys it.
   std::vector<Position> merged;  // Versions from the disks that recoveries have taken into it.
 
-  TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, failure, orders,
-            origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, rebalance, fenced_at,
-            merged)
+  TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
+            orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, rebalance,
+            fenced_at, merged)
   bool operator==(const Plan&) const = default;
 
   bool has_started() const { return !placement.empty(); }

@@ -89,7 +89,7 @@ struct Report {
   std::map<RunId, RunReport> runs;
   std::map<RunId, Sequence> saved;     // By open run: the version of the plan that its disk has.
   std::vector<PlanFileName> unmerged;  // The first few plans on its disk that etcd's history does not include.
-  Sequence newest_unmerged = 0;        // Among all of those.
+  Sequence newest_unmerged = 0;        // Among all of those, and the maps that it has served under.
   RunId also_holds = 0;                // Each run on its disk in turn, in case it was deleted while this was away.
   TL_FIELDS(machine, pid, position, urgent, free_bytes, disk_full, disk_wait_ms, unreachable, page, unix_ns, runs,
             saved, unmerged, newest_unmerged, also_holds)

@@ -51,7 +51,7 @@ void Coordinator::receive(Session& session, const Message& message) {
   well_formed(session.connection->queued_bytes() == 0, "a client that does not read");
   const auto request = expect<Request>(message);
   if (!request.only_reads() && !session.connection->may_write()) return send(*session.connection, Answer{kReadOnlyKey});
-  session.request.emplace(loop_, state_, request);
+  session.request.emplace(loop_, state_, request).on_news = [this] { step_soon(); };
   if (request.verb != Verb::status) step_soon();  // For that, the next step is soon enough, and serves all who ask.
 }
 
@@ -128,6 +128,7 @@ void Coordinator::step() {
       return examine(plan, RunReports(state_.detector, map(), plan.run), state_.find(plan.run));
     });
   }
+  if (state_.recovery.is_taking_in()) next.unused_graphs.clear();  // The run that is on its way may have the same.
   if (map().phase == Phase::normal) hand_over_if_better(next, state_.detector);
   if (static_cast<const ClusterMap&>(next) != map() && !proposing_) propose(std::move(next));
 }
@@ -173,7 +174,8 @@ bool Coordinator::can_describe(RunId run, const ClusterMap& seen) const {
   const auto closed = [](const LogLayout& log) { return log.tail.is_being_sealed(); };
   // One that is reopening in this step has its count only once etcd has the new plan.
   if (std::ranges::any_of(seen.runs.at(run).logs, closed) || std::ranges::any_of(plan.logs, closed)) return false;
-  return !plan.has_started() || (state_.index.ready() && has_read_disks(plan, RunReports(state_.detector, map(), run)));
+  return !plan.has_started() || (state_.index.ready() && open->disks_have_followed() &&
+                                 has_read_disks(plan, RunReports(state_.detector, map(), run)));
 }
 
 // A status is never behind an acknowledgement that came before the question, since it waits for the next reports. Nor

@@ -49,7 +49,13 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
   for (PartId id = 0; id < parts_.size(); ++id) {
     Part& part = parts_[id];
     assess(part, plan, progress);
-    choose_retained(part, plan, plan.retained.empty() ? std::vector<Round>{} : plan.retained[id]);
+    // A recovery lists those of every plan that it has found, some of which were let go long ago.
+    std::vector<Round> recorded = plan.retained.empty() ? std::vector<Round>{} : plan.retained[id];
+    const auto is_gone = [&](Round cut) {
+      return !part.cuts.contains(cut) || part.cuts.at(cut).size() < part.nodes.size();
+    };
+    if (!recorded.empty() && reports.none_missing()) std::erase_if(recorded, is_gone);
+    choose_retained(part, plan, recorded);
     const bool measured = measure(part, plan, progress);
     const Start start = start_of(id, plan, reports);
     wants_rewind_ |= start.lacks_snapshots;

@@ -189,7 +189,7 @@ void LogSteering::begin_next_epoch(LogId log, Round first, const Pair& pair, boo
   LogLayout& layout = plan_.logs[log];
   Tail& tail = layout.tail;
   if (abandoning) {
-    Abandoned& old = layout.abandoned.emplace_back(Abandoned{tail.epoch, tail.pair, plan_.options.rounds});
+    Abandoned& old = layout.abandoned.emplace_back(Abandoned{tail.epoch, tail.pair, plan_.most_rounds});
     // Its pair cannot say how far some later pair has got.
     if (!reports_.may_hide_end_of(tail).empty()) old.pair[0].disk = old.pair[1].disk = 0;
   }

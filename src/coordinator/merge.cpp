@@ -76,12 +76,16 @@ void merge(Plan& plan, const Plan& other) {
   TL_ASSERT(plan.run == other.run && plan.fenced_at == other.fenced_at);
   if (plan.state == RunState::deleted || other.state == RunState::deleted) return void(plan = plan.tombstone());
   if (other.orders > plan.orders) {
-    std::tie(plan.state, plan.orders, plan.failure, plan.options) =
-        std::tie(other.state, other.orders, other.failure, other.options);
-    std::tie(plan.submission, plan.submitted_at, plan.origin_unix_ns) =
-        std::tie(other.submission, other.submitted_at, other.origin_unix_ns);
+    std::tie(plan.state, plan.orders, plan.failure) = std::tie(other.state, other.orders, other.failure);
     plan.halted = true;
   }
+  // Apart from the state, since a stop that was given to a restored etcd carries the options of long ago.
+  if (other.submitted_at > plan.submitted_at) {
+    std::tie(plan.submission, plan.submitted_at, plan.options, plan.origin_unix_ns) =
+        std::tie(other.submission, other.submitted_at, other.options, other.origin_unix_ns);
+    plan.halted = true;
+  }
+  plan.most_rounds = std::max(plan.most_rounds, other.most_rounds);
   if (other.has_started() && (!plan.has_started() || other.generation > plan.generation)) {
     std::tie(plan.generation, plan.placement, plan.home) = std::tie(other.generation, other.placement, other.home);
     std::tie(plan.cuts, plan.processes) = std::tie(other.cuts, other.processes);

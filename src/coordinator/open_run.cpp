@@ -36,7 +36,7 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
   if (steering_) steering_->steer(next, reports);
   schedule_.update(plan, calling_roll, steering_ ? steering_->progress().front() : 0);
   if (plan.has_started() && loop_.now() - note_.saved_at() >= kProgressPeriod) save_progress([] {});
-  if (reports.saves(plan.version.sequence).done == 0) return;
+  if (!reports.saves(plan.version.sequence).enough()) return;
   trimmed_.clear();
   for (const LogLayout& log : plan.logs) trimmed_.push_back(log.trimmed);
 }

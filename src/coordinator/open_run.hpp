@@ -24,6 +24,7 @@ class OpenRun {
   RunSteering* steering() const { return steering_.get(); }
   Duration age() const { return loop_.now() - opened_at_; }
   Duration schedule_age() const { return schedule_.age().value_or(0ns); }
+  bool disks_have_followed() const { return !trimmed_.empty(); }
   // How far the disks know the log to be trimmed.
   Round trimmed(const Plan& plan, LogId log) const {
     return log < trimmed_.size() ? trimmed_[log] : plan.logs[log].trimmed;

@@ -8,6 +8,14 @@ namespace {
 constexpr Duration kOfferPatience = 3s;
 constexpr Duration kWhileNeeded = 200ms;
 constexpr Sequence kLeap = Sequence{1} << 32;
+
+// Absent machines may have counted further, but not faster than one change in a microsecond. If the clock is no help,
+// two recoveries from one snapshot must at least not choose the same number.
+Sequence beyond(Sequence newest, Loop& loop) {
+  const auto now_us = static_cast<Sequence>(std::clamp(loop.unix_time(), 0ns, kLatestUnixTime) / 1us);
+  return now_us > newest ? now_us : newest + kLeap + loop.random() % kLeap;
+}
+
 }  // namespace
 
 bool Recovery::all_heard(const ClusterMap& map) const {
@@ -31,9 +39,9 @@ bool Recovery::apply(const Request& request, const ClusterMap& map, Proposal& ne
   if (map.phase == Phase::normal && !damaged) return all_heard(map);
   if (damaged) next.history.disown(loop_.random());  // Then every plan on every disk is heard.
   unlisted_.clear();
-  // Absent machines may have counted further, but not faster than one change in a microsecond.
-  const auto now_us = static_cast<Sequence>(std::clamp(loop_.unix_time(), 0ns, kLatestUnixTime) / 1us);
-  next.leap_to = next.history.recovered_at = std::max(newest + kLeap, now_us);
+  // The sequences that are leapt over may have been used in this very term, if the snapshot was taken while suspended.
+  if (!damaged) next.history.begin_term(loop_.random());
+  next.leap_to = next.history.recovered_at = beyond(newest, loop_);
   next.phase = Phase::recovering;
   for (MachineId id = 0; id < next.machines.size(); ++id) next.unheard.try_emplace(id, next.machines[id].disk);
   return false;
@@ -52,6 +60,8 @@ void Recovery::steer(const ClusterMap& map, Proposal& next) {
   if (inquiry_ && !inquiry_->file && is_withdrawn(*inquiry_)) inquiry_.reset();
   if (!inquiry_) choose(map);
   note_holdings(map, next);
+  const Plan* latest = map.find(next.latest);  // A machine that was absent may have brought its tombstone.
+  if (latest != nullptr && latest->state == RunState::deleted) next.latest = index_.submitted_last(next);
   if (map.phase != Phase::recovering || !all_heard(map) || detector_.calling_roll() || next.runs != map.runs) return;
   next.phase = Phase::normal;
   next.latest = index_.submitted_last(map);
@@ -61,10 +71,13 @@ void Recovery::steer(const ClusterMap& map, Proposal& next) {
 void Recovery::note_holdings(const ClusterMap& map, Proposal& next) {
   for (MachineId id = 0; id < map.machines.size(); ++id) {
     const Report* report = detector_.current(id);
+    if (map.standing(id) == Standing::forgotten && map.phase == Phase::normal) next.unheard.erase(id);
     if (report == nullptr) continue;
-    // A disk that has been swapped stays unheard, until the machine is forgotten.
     const bool same_disk = next.unheard.contains(id) && next.unheard.at(id) == report->machine.disk;
     if (same_disk && report->unmerged.empty() && (map.phase == Phase::normal || all_heard(map))) next.unheard.erase(id);
+    // A disk that has been swapped stays unheard until it is forgotten, or is the only one and so can hide nothing.
+    if (!same_disk && map.unheard.size() == 1 && map.phase == Phase::normal && next.phase == map.phase)
+      next.unheard.erase(id);
     for (const PlanFileName& name : report->unmerged) {
       if (map.runs.contains(name.run)) working_set_.want(name.run, kWhileNeeded);
     }

@@ -22,6 +22,7 @@ class Recovery {
   void steer(const ClusterMap& map, Proposal& next);
 
   std::optional<PlanFileName> wanted_from(MachineId machine) const;
+  bool is_taking_in() const { return inquiry_.has_value(); }
   void hear(const PlanOffer& offer);
 
   // Runs that are on some disk, and that the index lacks although its history is in order.

@@ -40,11 +40,7 @@ Outcome RequestHandler::try_once(const ClusterMap& map, Proposal& next) {
   if (verb == Verb::rebalance) return apply_rebalance(map, next);
   if (request_.run == 0) request_.run = map.latest;
   if (verb == Verb::list) return done_if(state_.index.ready());
-  if (verb == Verb::set_standing) {
-    const MachineId id = map.find_machine(request_.machine);
-    if (id != kNoMachine && map.standing(id) == request_.standing) return {Result::done};
-    return refused_if(set_standing(request_.machine, request_.standing, next));
-  }
+  if (verb == Verb::set_standing) return apply_standing(map, next);
   if (request_.run == 0) return verb == Verb::remove ? refused_if("the cluster has no run") : Outcome{Result::done};
   if (verb == Verb::remove && !state_.index.ready()) return {};
   const Plan* plan = map.find(request_.run);
@@ -80,13 +76,40 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   const RunId named = state_.index.find(request_.name, next);
   if (named == 0) {
     const bool was_used = state_.index.find(request_.submission) != nullptr;
-    return refused_if(was_used ? "that run has been deleted since it was submitted" : submit(request_, 0, next));
+    if (was_used) return refused_if("that run has been deleted since it was submitted");
+    return graph_seen_in_ == map.history.now() ? refused_if(submit(request_, 0, next)) : look_for_graph(map);
   }
   request_.run = named;
   if (state_.working_set.damaged().contains(named)) return kDamaged;
   const Plan* plan = map.find(named);
   if (plan == nullptr || !map.is_in_force(*plan)) return {};
-  return plan->submission == request_.submission ? Outcome{Result::done} : refused_if(submit(request_, named, next));
+  if (plan->submission == request_.submission && named == request_.submission) return {Result::done};
+  // A resumption may lengthen the retention, and a recovery must not go back to trimming.
+  if (plan->submission == request_.submission || carried_out_) return await_disks(*plan, map);
+  return refused_if(submit(request_, named, next));
+}
+
+// Since it was uploaded, the last run that had the same graph may have been deleted, or etcd restored. Both change the
+// map, so what is seen here holds for any proposal that follows from it.
+Outcome RequestHandler::look_for_graph(const ClusterMap& map) {
+  if (std::exchange(looking_for_graph_, true)) return {};
+  find_blob(state_.store, request_.graph, life_.guard([this, position = map.history.now()](std::optional<bool> found) {
+    looking_for_graph_ = false;
+    if (found == true) graph_seen_in_ = position;
+    if (found == false) outcome_ = {Result::failed, "the graph has gone from etcd since it was sent; submit it again"};
+    on_news();
+  }));
+  return {};
+}
+
+Outcome RequestHandler::apply_standing(const ClusterMap& map, Proposal& next) {
+  const MachineId id = map.find_machine(request_.machine);
+  // A machine that is up with another disk stays in service, and what is forgotten is the disk that it had.
+  forgets_disk_ |= request_.standing == Standing::forgotten && map.unheard.contains(id) && map.machines[id].up &&
+                   map.unheard.at(id) != map.machines[id].disk;
+  if (forgets_disk_) return next.unheard.erase(id), done_if(!map.unheard.contains(id));
+  if (id != kNoMachine && map.standing(id) == request_.standing) return {Result::done};
+  return refused_if(set_standing(request_.machine, request_.standing, next));
 }
 
 Outcome RequestHandler::apply_rebalance(const ClusterMap& map, Proposal& next) {

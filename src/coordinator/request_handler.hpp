@@ -19,6 +19,8 @@ class RequestHandler {
   // Changes `next`, which follows from `map`.
   Outcome apply(const ClusterMap& map, Proposal& next);
 
+  Task on_news;  // It has more to do.
+
   const Request& request() const { return request_; }
   RunId run() const { return request_.run; }  // That the answer's status is to be of.
   Duration age() const { return loop_.now() - asked_at_; }
@@ -27,6 +29,8 @@ class RequestHandler {
   Outcome try_once(const ClusterMap& map, Proposal& next);
   Outcome apply_to_run(const Plan& plan, const ClusterMap& map, Proposal& next);
   Outcome apply_submit(const ClusterMap& map, Proposal& next);
+  Outcome look_for_graph(const ClusterMap& map);
+  Outcome apply_standing(const ClusterMap& map, Proposal& next);
   Outcome apply_rebalance(const ClusterMap& map, Proposal& next);
   Outcome await_disks(const Plan& plan, const ClusterMap& map);
 
@@ -36,7 +40,11 @@ class RequestHandler {
   Time asked_at_;
   Outcome outcome_;
   bool has_recovered_ = false;
+  bool forgets_disk_ = false;
   std::optional<std::pair<Sequence, Time>> carried_out_;  // In which version of the plan, and when.
+  std::optional<Position> graph_seen_in_;
+  bool looking_for_graph_ = false;
+  Lifetime life_;
 };
 
 }  // namespace tidelock

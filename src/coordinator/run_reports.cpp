@@ -12,6 +12,13 @@ bool RunReports::all(const RunReport* (RunReports::*report)(MachineId) const) co
   return true;
 }
 
+bool RunReports::none_missing() const {
+  for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
+    if (latest(id) == nullptr && cluster_.standing(id) != Standing::forgotten) return false;
+  }
+  return true;
+}
+
 RunReports::Saves RunReports::saves(Sequence version) const {
   Saves saves;
   std::size_t stuck = 0;

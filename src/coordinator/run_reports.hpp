@@ -25,6 +25,9 @@ class RunReports {
   bool all_in() const { return all(&RunReports::latest); }
   bool all_current() const { return all(&RunReports::current); }
 
+  // Whether no disk that could have something of the run is away.
+  bool none_missing() const;
+
   // Both from its current report, and null if that has none.
   const Holding* holding(MachineId id, LogId log) const {
     return current(id) == nullptr ? nullptr : current(id)->holding(log);

@@ -41,6 +41,7 @@ std::string submit(const Request& request, RunId named, ClusterMap& map) {
   plan.submission = request.submission;
   plan.submitted_at = map.sequence() + 1;
   plan.options = request.options;
+  plan.most_rounds = std::max(plan.most_rounds, request.options.rounds);
   map.latest = plan.run;
   return {};
 }

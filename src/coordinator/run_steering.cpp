@@ -65,7 +65,7 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
   const Time closed_since = closed_since_.try_emplace(log, loop_.now()).first->second;
   if (loop_.now() - closed_since < kHolderGrace) return Remedy::wait;
   const bool can_replay = plan.state == RunState::running && cuts_.usable(cuts_.shape().part[graph_->log(log).node]);
-  const bool complete = progress_.committed(log) >= plan.options.rounds;
+  const bool complete = progress_.committed(log) >= plan.most_rounds;
   return !graph_->is_feed(log) && (can_replay || complete) ? Remedy::catch_up : Remedy::spare;
 }
 

@@ -64,7 +64,9 @@ Action define_drain(CLI::App& app) {
 
 Action define_forget(CLI::App& app) {
   const auto options = define_machine(app);
-  app.footer("Nothing is deleted. If an agent of that name joins again, it is in service like any other.");
+  app.footer(
+      "Nothing is deleted. If an agent of that name joins again, it is in service like any other.\n"
+      "After `recover`, this also gives up the former disk of a machine that is up with another.");
   return [options] { return set_standing(*options, Standing::forgotten); };
 }
 
