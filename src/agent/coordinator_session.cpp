@@ -35,7 +35,10 @@ void CoordinatorSession::on_new_map() {
     if (followed_ != self_.incarnation) deposed_ = 0;  // The role may yet be handed to this agent, with nobody dead.
     pulse_.reset();
     connect();
+  } else if (follower_.map().phase == Phase::suspended && follower_.map().history.now().term != term_) {
+    connect();  // It has suspended the cluster itself, and patches to the maps that etcd lost may be on their way.
   }
+  term_ = follower_.map().history.now().term;
   report_now();
 }
 

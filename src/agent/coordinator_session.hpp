@@ -42,6 +42,7 @@ class CoordinatorSession {
   ConnectionPtr connection_;
   std::string close_reason_;
   Incarnation followed_ = 0;
+  std::uint64_t term_ = 0;
   Incarnation deposed_ = 0;
   bool report_due_ = false;
   bool polling_ = false;
