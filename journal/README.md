@@ -73,6 +73,7 @@ present ones. Begin with the first four.
 
 - [The simulated world](simulated-world.md)
 - [What the seeds found](what-the-seeds-found.md)
+- [What the operators found](what-the-operators-found.md)
 - [Simulating a crowded machine](simulating-a-crowd.md)
 - [Fuzzing the protocols](fuzzing-the-protocols.md)
 - [The build and its checks](build-and-checks.md)

@@ -8,4 +8,6 @@ add_executable(tidelock_sim main.cpp)
 target_link_libraries(tidelock_sim PRIVATE tidelock_simulator)
 
 add_test(NAME simulator_keeps_the_promises_for_2000_seeds COMMAND tidelock_sim --seeds 2000 --jobs 2)
-set_tests_properties(simulator_keeps_the_promises_for_2000_seeds PROPERTIES LABELS script PROCESSORS 2)
+add_test(NAME simulator_keeps_them_whatever_operators_do COMMAND tidelock_sim --operators --seeds 500 --jobs 2)
+set_tests_properties(simulator_keeps_the_promises_for_2000_seeds simulator_keeps_them_whatever_operators_do
+                     PROPERTIES LABELS script PROCESSORS 2)

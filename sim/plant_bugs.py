@@ -95,10 +95,58 @@ CROWDED_BUGS = {
         "link/region_view.cpp", "if (header().superseded)\n", "if (header().superseded && !moves)\n"),
 }
 
+# These need several runs, an operator's command or the loss of etcd.
+OPERATORS_BUGS = {
+    "a resumption makes a new run": (
+        "coordinator/request_handler.cpp", "state_.index.find(request_.name, next);", "0;"),
+    "a drain forgets the runs that are closed": (
+        "coordinator/maintenance.cpp", "unchecked || entry.is_held_by(machine)", "false"),
+    "a drain forgets an ended run's checkpoints": (
+        "coordinator/maintenance.cpp", "run->cuts().needs_leavers() &&", "false &&"),
+    "obey an etcd that is older than the disk": (
+        "agent/plan_files.cpp", "return history.has_lost(file.version);", "return false;"),
+    "a follower ends at a stop's last frames": (
+        "client/read_client.cpp", "(answer->last || !must_be_last)", "true"),
+    "a reader ends at the rounds last asked for": (
+        "client/read_client.cpp", "(end || is_whole)", "true"),
+    "never mend a run that is closed": (
+        "coordinator/working_set.cpp", "machine.second > entry.checked_at &&", "false &&"),
+    "confirm an order before the disks have it": (
+        "coordinator/request_handler.cpp", "return done_if(saves.enough());", "return done_if(true);"),
+    "a machine that was away keeps a deleted run": (
+        "coordinator/recovery.cpp", "working_set_.want(held, kWhileNeeded);", ""),
+    "a recovery ignores tombstones": (
+        "coordinator/merge.cpp", "if (plan.state == RunState::deleted || other.state == RunState::deleted)",
+        "if (plan.state != RunState::deleted && other.state == RunState::deleted) return;\n"
+        "if (plan.state == RunState::deleted)"),
+    "a recovery keeps etcd's state": (
+        "coordinator/merge.cpp", "other.orders > plan.orders", "false"),
+    "a recovery keeps etcd's epochs": (
+        "coordinator/merge.cpp", "if (age(other.tail) > age(log.tail)) std::swap(log, other);", ""),
+    "a recovery forgets a trim": (
+        "coordinator/merge.cpp", "std::max(log.trimmed, other.trimmed)", "std::min(log.trimmed, other.trimmed)"),
+    "reopen a feed whose end absent machines may hide": (
+        "coordinator/run_reports.cpp", "unheard.size() >= 2 &&", "false &&"),
+    "recover a current etcd": (
+        "coordinator/recovery.cpp", "map.phase == Phase::normal && !damaged", "false"),
+    "take up old roles from a snapshot": (
+        "agent/map_follower.cpp", "return has_old_roles ||", "return"),
+    "one run's failure halts them all": (
+        "coordinator/coordinator.cpp", "std::ranges::any_of(lost, runs_nodes);",
+        "(std::ranges::any_of(lost, runs_nodes) || std::ranges::any_of(map().runs, [&](const auto& other) {"
+        " const RunReports of(state_.detector, map(), other.first); bool broken = false;"
+        " for (MachineId m = 0; m < map().machines.size(); ++m)"
+        " broken |= of.latest(m) && other.second.generation > 0 && of.latest(m)->broken == other.second.generation;"
+        " return broken && !other.second.ended() && !other.second.halted; }));"),
+}
+
+# By the simulator's option for the trials that can show them.
+KINDS = {"": BUGS, "--crowded": CROWDED_BUGS, "--operators": OPERATORS_BUGS}
+
 
 def misfits(root=ROOT):
     """The names of the bugs whose text is not in their file exactly once."""
-    return [name for name, (path, right, _) in (BUGS | CROWDED_BUGS).items()
+    return [name for name, (path, right, _) in (BUGS | CROWDED_BUGS | OPERATORS_BUGS).items()
             if not (file := root / "src" / path).exists() or file.read_text().count(right) != 1]
 
 
@@ -120,36 +168,37 @@ def build(tree, jobs):
         sys.exit(made.stdout[-3000:])
 
 
-def hunt(tree, seeds, jobs, crowded=False):
+def hunt(tree, seeds, jobs, kind=""):
     """The lowest seed that fails and why, or None. Seeds start in order, so none below it is left out."""
     command = [tree / "build/tidelock_sim", "--seeds", str(seeds), "--jobs", str(jobs), "--most-failures", "1"]
-    command += ["--crowded"] * crowded
+    command += kind.split()
     found = re.findall(r"^seed (\d+): (.*)", subprocess.run(command, capture_output=True, text=True).stdout, re.M)
     return min(((int(seed), why) for seed, why in found), default=None)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("words", nargs="*", help="plant only the bugs whose names contain one of these, or the 'crowded' ones")
+    parser.add_argument("words", nargs="*", help="plant only the bugs whose names contain one of these, or the 'crowded' or 'operators' ones")
     parser.add_argument("--seeds", type=int, default=20000)
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     options = parser.parse_args()
     if stale := misfits():
         sys.exit("these no longer fit the code: " + "; ".join(stale))
+    chosen = [(kind, name, bug) for kind, bugs in KINDS.items() for name, bug in bugs.items()
+              if not options.words or any(word in f"{name} {kind}" for word in options.words)]
     missed = 0
     tree = copy_tree()
     build(tree, options.jobs)
-    if unplanted := hunt(tree, 2000, options.jobs) or hunt(tree, 500, options.jobs, crowded=True):
-        sys.exit("seed {} fails with nothing planted: {}".format(*unplanted))
+    for kind in {kind for kind, _, _ in chosen}:
+        if unplanted := hunt(tree, 500 if kind else 2000, options.jobs, kind):
+            sys.exit("seed {} fails with nothing planted: {}".format(*unplanted))
     print("| bug | first seed | caught by |\n|---|---|---|", flush=True)
-    for name, (path, right, wrong) in (BUGS | CROWDED_BUGS).items():
-        if options.words and not any(word in f"{name} {'crowded' * (name in CROWDED_BUGS)}" for word in options.words):
-            continue
+    for kind, name, (path, right, wrong) in chosen:
         file = tree / "src" / path
         sound = file.read_text()
         file.write_text(sound.replace(right, wrong))
         build(tree, options.jobs)
-        caught = hunt(tree, options.seeds, options.jobs, name in CROWDED_BUGS)
+        caught = hunt(tree, options.seeds, options.jobs, kind)
         file.write_text(sound)
         missed += caught is None
         print("| {} | {} | {} |".format(name, *(caught or ("", f"MISSED in {options.seeds} seeds"))), flush=True)

@@ -17,7 +17,7 @@ void SimMachine::start() {
   };
   host_ = &process.emplace<SimHost>(process, workload_);
   config_.pid = static_cast<int>(process.id());
-  process.emplace<Agent>(process.loop(), process.network(), process.disk(), process.store(), *host_, config_);
+  view_ = &process.emplace<Agent>(process.loop(), process.network(), process.disk(), process.store(), *host_, config_);
 }
 
 SimCluster::SimCluster(World& world) : world_(world), console_(world.add_computer("console")) {
@@ -28,7 +28,7 @@ SimCluster::SimCluster(World& world) : world_(world), console_(world.add_compute
 }
 
 void SimCluster::follow(const Stored& record) {
-  ClusterMap map{decode_record(record.value)};
+  ClusterMap map{record.revision == kAbsent ? ClusterRecord{} : decode_record(record.value)};
   if (map.history == map_.history) return;
   for (const auto& [run, digest] : map.open) {
     const bool same = map_.open.contains(run) && map_.open.at(run) == digest;
@@ -42,6 +42,11 @@ void SimCluster::follow(const Stored& record) {
   const Plan* latest = map_.find(map_.latest);
   const Plan before = std::exchange(plan_, latest != nullptr ? *latest : Plan{{.machines = map_.machines}});
   if (on_new_plan) on_new_plan(before);
+}
+
+void SimCluster::restore_etcd(const Etcd::Image& image) {
+  world_.etcd().restore(image);
+  follow(world_.etcd().peek(kClusterKey));
 }
 
 SimCluster::~SimCluster() {

@@ -26,6 +26,9 @@ class SimMachine {
   Computer& computer() const { return computer_; }
   bool running() const { return agent_ != nullptr && agent_->alive(); }
   Process* node_process(NodeId node) const { return running() ? host_->node_process(node) : nullptr; }
+  // These two only while it is running.
+  const Process& agent() const { return *agent_; }
+  const ClusterMap& map() const { return view_->map(); }
   // Powers it on if need be, and starts an agent unless one is running.
   void start();
 
@@ -37,6 +40,7 @@ class SimMachine {
   const Workload& workload_;
   AgentConfig config_;
   Process* agent_ = nullptr;
+  const Agent* view_ = nullptr;
   SimHost* host_ = nullptr;
 };
 
@@ -56,6 +60,7 @@ class SimCluster {
   // What etcd has now, which no fault can hide from this.
   const ClusterMap& map() const { return map_; }
   const Plan& plan() const { return plan_; }  // Of the run submitted last; empty but for the machines if there is none.
+  void restore_etcd(const Etcd::Image& image);
   std::function<void(const Plan& before)> on_new_plan;
   std::function<void(const Progress&)> on_new_progress;
 

@@ -28,38 +28,6 @@ std::string Nemesis::change_speed() {
   return scenario_.graph.nodes[node].name;
 }
 
-std::string Nemesis::kill_agent() {
-  SimMachine& machine = victim();
-  machine.computer().kill_all();
-  restart_later(machine);
-  return machine.computer().name();
-}
-
-std::string Nemesis::cut_power() {
-  SimMachine& machine = victim();
-  machine.computer().cut_power();
-  restart_later(machine);
-  return machine.computer().name();
-}
-
-std::string Nemesis::pause_computer() {
-  Computer& computer = any_computer();
-  computer.pause_all();
-  in_a_while([&computer] {
-    spdlog::warn("RESUME {}", computer.name());
-    computer.resume_all();
-  });
-  return computer.name();
-}
-
-std::string Nemesis::restart_everything() {
-  for (SimMachine& machine : cluster_.machines()) {
-    machine.computer().cut_power();
-    restart_later(machine);
-  }
-  return "every machine, and " + stop_etcd();
-}
-
 // Two must be left, or nothing can be saved, and the run must have started, or it would wait for this one.
 std::string Nemesis::lose_machine() {
   SimMachine& machine = victim();
@@ -91,95 +59,6 @@ std::string Nemesis::strand_output() {
   return fmt::format("{} on {} and {}", title, away, other);
 }
 
-std::string Nemesis::cut_path() {
-  Computer& from = any_computer();
-  Computer& to = any_computer();
-  if (&from == &to) return {};
-  const bool one_way = random_.chance(0.5);
-  one_way ? world_.fabric().cut_one_way(from, to) : world_.fabric().cut(from, to);
-  in_a_while([this, &from, &to] {
-    spdlog::warn("HEAL {} and {}", from.name(), to.name());
-    world_.fabric().heal(from, to);
-  });
-  return from.name() + (one_way ? " to " : " and ") + to.name();
-}
-
-std::string Nemesis::isolate() {
-  Computer& computer = any_computer();
-  world_.fabric().isolate(computer);
-  const bool from_etcd = random_.chance(0.5);
-  if (from_etcd) world_.etcd().set_reachable(computer, false);
-  in_a_while([this, &computer] {
-    spdlog::warn("HEAL {}", computer.name());
-    world_.fabric().heal(computer);
-    world_.etcd().set_reachable(computer, true);
-  });
-  return computer.name() + (from_etcd ? ", from etcd too" : "");
-}
-
-std::string Nemesis::deafen() {
-  Computer& computer = victim().computer();
-  world_.fabric().deafen(computer);
-  in_a_while([this, &computer] {
-    spdlog::warn("HEAL {}", computer.name());
-    world_.fabric().heal(computer);
-  });
-  return computer.name();
-}
-
-std::string Nemesis::split() {
-  std::vector<Computer*> sides[2];
-  std::string what = "on one side";
-  for (Computer& computer : world_.computers()) sides[random_.below(2)].push_back(&computer);
-  for (const Computer* one : sides[0]) {
-    for (const Computer* other : sides[1]) world_.fabric().cut(*one, *other);
-    what += " " + one->name();
-  }
-  in_a_while([this] {
-    spdlog::warn("HEAL all");
-    world_.fabric().heal_all();
-  });
-  return what;
-}
-
-std::string Nemesis::reset_connections() {
-  const std::uint64_t count = random_.any_scale(1, 32);
-  for (std::uint64_t i = 0; i < count; ++i) world_.fabric().reset_random_connection();
-  return std::to_string(count);
-}
-
-std::string Nemesis::slow_down() {
-  static constexpr std::pair<const char*, Latency Weather::*> kParts[] = {
-      {"the network", &Weather::network}, {"disks", &Weather::disk}, {"etcd", &Weather::etcd}};
-  const auto& part = random_.pick(kParts);
-  const Duration jitter = (world_.weather().*part.second).jitter = random_.any_scale(5ms, 500ms);
-  in_a_while([this, &part] { world_.weather().*part.second = usual_weather_.*part.second; });
-  return fmt::format("{} by {} ms", part.first, jitter / 1ms);
-}
-
-std::string Nemesis::jump_clock() {
-  Computer& computer = any_computer();
-  const Duration jump = random_.any_scale(1ms, 24h);
-  computer.jump_unix_time(random_.chance(0.5) ? jump : -jump);
-  return computer.name();
-}
-
-std::string Nemesis::stop_etcd() {
-  world_.etcd().set_up(false);
-  in_a_while([this] {
-    spdlog::warn("START etcd");
-    world_.etcd().set_up(true);
-  });
-  return "etcd";
-}
-
-std::string Nemesis::cut_from_etcd() {
-  Computer& computer = any_computer();
-  world_.etcd().set_reachable(computer, false);
-  in_a_while([this, &computer] { world_.etcd().set_reachable(computer, true); });
-  return computer.name();
-}
-
 std::string Nemesis::flip_bit() {
   SimMachine& machine = victim();
   Drive& drive = machine.computer().drive();
@@ -209,23 +88,6 @@ std::string Nemesis::old_disk() {
 }
 
 std::string Nemesis::empty_disk() { return swap_drive(victim(), {}); }
-
-std::string Nemesis::fill_disk() {
-  Computer& computer = victim().computer();
-  computer.drive().set_capacity(random_.chance(0.5) ? 0
-                                                    : computer.drive().used_bytes() + random_.any_scale(1, 8 * kKiB));
-  in_a_while([&computer] {
-    spdlog::warn("ROOM on {}", computer.name());
-    computer.drive().set_capacity(Drive::kAmpleBytes);
-  });
-  return computer.name();
-}
-
-std::string Nemesis::fail_sync() {
-  Computer& computer = victim().computer();
-  computer.drive().fail_next_syncs(1);
-  return computer.name();
-}
 
 // It may outlive the storm, which is seldom long enough for it to be noticed. Its writes land after its logs have
 // moved.

@@ -39,4 +39,25 @@ void narrate(const ClusterRecord& cluster, const Plan& before, const Plan& plan)
   }
 }
 
+void narrate(ClusterMap& told, const ClusterMap& map) {
+  static constexpr const char* kPhases[] = {"normal", "suspended", "recovering"};
+  if (!spdlog::should_log(spdlog::level::info)) return;
+  std::string machines;
+  for (MachineId id = 0; id < map.machines.size(); ++id) {
+    machines += fmt::format(" {}{}{}{}", map.machines[id].name, map.machines[id].up ? "" : "/down",
+                            map.unheard.contains(id) ? "/unheard" : "", map.standings.contains(id) ? "/out" : "");
+  }
+  spdlog::info("MAP {} by {}: {},{}", map.sequence(), map.coordinator.name, kPhases[static_cast<int>(map.phase)],
+               machines);
+  for (const auto& [run, plan] : told.runs) {
+    if (!map.runs.contains(run)) spdlog::info("CLOSED {} {:x}", plan.name, run);
+  }
+  for (const auto& [run, plan] : map.runs) {
+    if (told.runs[run].version == plan.version) continue;
+    spdlog::info("RUN {} {:x}, submission {:x}, order {}", plan.name, run, plan.submission, plan.orders);
+    narrate(map, told.runs[run], plan);
+  }
+  told = map;
+}
+
 }  // namespace tidelock::sim

@@ -38,5 +38,7 @@ class Narrator {
 
 // One line for the machines and nodes, and one for each log that has changed.
 void narrate(const ClusterRecord& cluster, const Plan& before, const Plan& plan);
+// The same for every run that has changed since `told`, which it brings up to date.
+void narrate(ClusterMap& told, const ClusterMap& map);
 
 }  // namespace tidelock::sim

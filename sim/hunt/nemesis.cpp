@@ -2,33 +2,20 @@
 
 #include <spdlog/spdlog.h>
 
-#include "world/violation.hpp"
-
 namespace tidelock::sim {
 
 Nemesis::Nemesis(SimCluster& cluster, const Scenario& scenario, Referee& referee, Clients& clients, Tally& tally)
-    : cluster_(cluster),
-      world_(cluster.world()),
-      random_(world_.random()),
+    : Outages(cluster, clients.computers()),
       scenario_(scenario),
       referee_(referee),
       clients_(clients),
       tally_(tally),
-      usual_weather_(world_.weather()),
       round_cost_(scenario.round_cost),
       mean_gap_(random_.any_scale(100ms, 1500ms)),
-      longest_fault_(random_.any_scale(200ms, 8s)),
       chance_after_plan_(random_.chance(0.5) ? 0.15 : 0) {
   choose_kinds();
   if (scenario.lasting) plan_lasting_fault();
   cluster.workload().round_cost = [this](NodeId node) { return round_cost_[node]; };
-  for (SimMachine& machine : cluster.machines()) {
-    machine.on_failure = [this, &machine](const std::string& message) {
-      spdlog::info("{} stops: {}", machine.computer().name(), message);
-      check(message.starts_with("cannot write or sync"), "agent", "{}", message);
-      restart_later(machine);
-    };
-  }
   strike_now_and_then();
   back_up_now_and_then();
 }
@@ -121,57 +108,18 @@ bool Nemesis::strike(const Kind& kind) {
   return true;
 }
 
-void Nemesis::in_a_while(Task undo) {
-  if (never_undo_) return;
-  const Duration delay =
-      random_.chance(0.5) ? random_.any_scale(1ms, longest_fault_) : random_.between(1ms, longest_fault_);
-  world_.after(delay, storm_.guard(std::move(undo)));
-}
-
-void Nemesis::restart_later(SimMachine& machine) {
-  const Task restart = [this, &machine] {
-    if (machine.running() || is_gone(machine.computer().name())) return;
-    spdlog::warn("START {}", machine.computer().name());
-    machine.start();
-  };
-  raging_ ? in_a_while(restart) : world_.after(10ms, restart);
-}
-
-// The coordinator gets more than its share.
-SimMachine& Nemesis::victim() {
-  for (SimMachine& machine : cluster_.machines()) {
-    if (machine.computer().name() == cluster_.map().coordinator.name && random_.chance(0.15)) return machine;
-  }
-  return random_.pick(cluster_.machines());
-}
-
-Computer& Nemesis::any_computer() {
-  return !never_undo_ && random_.chance(0.15) ? *random_.pick(clients_.computers()) : victim().computer();
-}
-
 void Nemesis::ease_off() {
   chance_after_plan_ = 0;
   striking_.renew();
   round_cost_ = scenario_.round_cost;
-  world_.weather() = usual_weather_;
-  world_.weather().calm();
+  calm_weather();
 }
 
 void Nemesis::relent() {
-  spdlog::warn("FAULTS END");
   ease_off();
-  raging_ = false;
-  storm_.renew();
-  world_.fabric().heal_all();
-  world_.etcd().heal_all();
-  for (Computer& computer : world_.computers()) {
-    computer.resume_all();
-    computer.short_of_memory = false;
-    computer.drive().set_capacity(Drive::kAmpleBytes);
-    computer.drive().fail_next_syncs(0);
-    if (scenario_.lasting) computer.drive().hang(Drive::Hang::nothing);
-  }
-  for (SimMachine& machine : cluster_.machines()) restart_later(machine);
+  end_all();
+  if (!scenario_.lasting) return;
+  for (Computer& computer : world_.computers()) computer.drive().hang(Drive::Hang::nothing);
 }
 
 }  // namespace tidelock::sim

@@ -3,11 +3,12 @@
 #pragma once
 
 #include "hunt/clients.hpp"
+#include "hunt/outages.hpp"
 #include "hunt/tally.hpp"
 
 namespace tidelock::sim {
 
-class Nemesis {
+class Nemesis : public Outages {
  public:
   Nemesis(SimCluster& cluster, const Scenario& scenario, Referee& referee, Clients& clients, Tally& tally);
 
@@ -17,7 +18,6 @@ class Nemesis {
   // Ends every fault but the loss of machines and a hang that will end by itself, and starts no more.
   void relent();
   Generation generation_at_last_fault() const { return generation_at_last_fault_; }
-  bool is_gone(const std::string& machine) const { return gone_.contains(machine); }
 
  private:
   // Each gives what it did, or nothing if it could not.
@@ -32,35 +32,16 @@ class Nemesis {
   void strike_now_and_then();
   void back_up_now_and_then();
   bool strike(const Kind& kind);
-  void in_a_while(Task undo);
-  SimMachine& victim();
-  Computer& any_computer();
-  void restart_later(SimMachine& machine);
   std::string swap_drive(SimMachine& machine, const Drive::Image& image);
 
   std::string kill_node();
   std::string pause_node();
   std::string change_speed();
-  std::string kill_agent();
-  std::string cut_power();
-  std::string pause_computer();
-  std::string restart_everything();
   std::string lose_machine();
   std::string strand_output();
-  std::string cut_path();
-  std::string isolate();
-  std::string deafen();
-  std::string split();
-  std::string reset_connections();
-  std::string slow_down();
-  std::string jump_clock();
-  std::string stop_etcd();
-  std::string cut_from_etcd();
   std::string flip_bit();
   std::string old_disk();
   std::string empty_disk();
-  std::string fill_disk();
-  std::string fail_sync();
   std::string hang_disk();
   std::string use_up_memory();
   std::string kill_client();
@@ -70,26 +51,17 @@ class Nemesis {
   std::string drain();
   std::string rebalance();
 
-  SimCluster& cluster_;
-  World& world_;
-  Random& random_;
   const Scenario& scenario_;
   Referee& referee_;
   Clients& clients_;
   Tally& tally_;
-  Weather usual_weather_;
   std::vector<Duration> round_cost_;
   std::vector<Kind> kinds_;
   Duration mean_gap_;
-  Duration longest_fault_;
   double chance_after_plan_;
   Generation generation_at_last_fault_ = 0;
-  std::set<std::string> gone_;
   std::map<std::string, std::vector<Drive::Image>> backups_;
   Lifetime striking_;
-  Lifetime storm_;
-  bool never_undo_ = false;
-  bool raging_ = true;
 };
 
 }  // namespace tidelock::sim

@@ -105,15 +105,7 @@ class Trial {
 }  // namespace
 
 Verdict run_trial(std::uint64_t seed, bool crowded, Tally& tally, bool verbose) {
-  World world(seed);
-  const Narrator narrator(world, verbose);
-  Trial trial(world, tally);
-  try {
-    trial.run(crowded);
-  } catch (const std::exception& error) {
-    return {fmt::format("{} (at {:.3f} s)", error.what(), to_seconds(world.now())), world.trace()};
-  }
-  return {{}, world.trace()};
+  return verdict_on<Trial>(seed, tally, verbose, crowded);
 }
 
 }  // namespace tidelock::sim

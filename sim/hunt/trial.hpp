@@ -1,6 +1,7 @@
 // One seed: a random observation under random faults, then calm, in which it must finish and mend itself.
 #pragma once
 
+#include "hunt/narrator.hpp"
 #include "hunt/tally.hpp"
 
 namespace tidelock::sim {
@@ -11,6 +12,19 @@ struct Verdict {
 };
 
 // With `verbose`, it prints what every process logs, with simulated times. Otherwise it silences them.
+template <class Trial>
+Verdict verdict_on(std::uint64_t seed, Tally& tally, bool verbose, auto... settings) {
+  World world(seed);
+  const Narrator narrator(world, verbose);
+  Trial trial(world, tally);
+  try {
+    trial.run(settings...);
+  } catch (const std::exception& error) {
+    return {fmt::format("{} (at {:.3f} s)", error.what(), to_seconds(world.now())), world.trace()};
+  }
+  return {{}, world.trace()};
+}
+
 Verdict run_trial(std::uint64_t seed, bool crowded, Tally& tally, bool verbose = false);
 
 }  // namespace tidelock::sim

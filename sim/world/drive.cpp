@@ -128,6 +128,13 @@ Drive::Image Drive::snapshot() const {
   return image;
 }
 
+void Drive::plant(const std::string& path, std::string_view bytes) {
+  const auto file = std::make_shared<File>();
+  file->durable = file->visible = bytes;
+  point(names_[path], file);
+  names_[path].earlier.clear();
+}
+
 void Drive::restore(const Image& image) {
   for (auto& [path, name] : names_) point(name, nullptr);
   for (const auto& [path, bytes] : image) point(names_[path], std::make_shared<File>(File{bytes, bytes}));

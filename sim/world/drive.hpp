@@ -37,6 +37,7 @@ class Drive {
   void settle_removals();  // No power cut will bring back what has been removed so far.
   Image snapshot() const;  // Of what is durable.
   void restore(const Image& image);
+  void plant(const std::string& path, std::string_view bytes);  // For setting the scene.
   void wipe() { restore({}); }
   static constexpr std::uint64_t kAmpleBytes = std::uint64_t{1} << 40;
   void set_capacity(std::uint64_t bytes) { capacity_bytes_ = bytes; }

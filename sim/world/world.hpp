@@ -48,6 +48,7 @@ class World {
   // The process whose task is running, if any. For log lines.
   const Process* running() const { return running_; }
   std::uint64_t events() const { return events_; }
+  std::uint64_t processes_started() const { return processes_started_; }
   // Two runs that differ in any event, message or write have different traces.
   std::uint64_t trace() const { return trace_; }
   void note(std::uint64_t value) { trace_ = scramble(trace_ + value); }

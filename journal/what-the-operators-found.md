@@ -1,0 +1,56 @@
+# What the operators found
+
+The first hunt had one run, and nobody who touched it. Twelve faults got past it, all in what a person does next: submitting again, draining,
+restoring etcd. Named runs and `recover` were written to end those. This is what happened when simulated people were let loose on that new code.
+[docs/simulator.md](../docs/simulator.md#operators) has the checks.
+
+## A second kind of trial
+
+The first hunt's referee trusts one plan to say who holds what, and here the plan is the thing that gets lost. So the operators have a trial of their own. It
+counts copies on all drives by their bytes, whatever any plan says, and holds each write to etcd against what clients were told. The two share the faults that
+destroy nothing.
+
+Commands overlap, so "was this stop undone?" cannot be answered by order of asking. Each plan names its submission, and the rule became: no submission may be in
+force that had been answered before a confirmed order was asked for.
+
+## Faults of the system
+
+In the first run, `recover` never ended. With that mended, 71 of 1,200 seeds failed, then 17, and then 6 of 2,000.
+
+| what happened | why | now |
+|---|---|---|
+| `recover` began again as it finished. | The request looked at the next phase, and not at the present one. | It looks at the present one. |
+| Acknowledged rounds, deletions and whole runs were lost. | A snapshot taken while suspended was restored. The coordinator went on in the same term, so its leap seemed to include all that the disks knew. | A recovery begins a term, and so does a coordinator that finds its own past. |
+| A deposed coordinator wrote over the suspension. | A restored etcd gives out the same revisions again, so its compare-and-swap matched. | Each swap also requires a key named after its term. Readers now and then ask for the value, and not only whether it has changed. |
+| A feed went back to an earlier round, with its disks whole. | etcd was emptied, and then restored from a good snapshot. Agents that had dropped their roles were handed them again. | An agent that has left service accepts only a map from after a recovery. |
+| A reader ended at 49 with 67 saved. | A run that was done was taken to end at `--rounds`, which a resumption had lowered. | A machine must confirm the end, and the plan keeps the most that was ever asked for. |
+| A recovery brought back old options. | A stop given to the restored etcd carried them, and won as the later order. | State and options are merged apart. A resumption is confirmed only once the disks have it. |
+| Feeds stayed closed for good after two disks had been replaced. | A swapped disk stayed unheard for ever, and `forget` refused a machine that was up. | A lone one is dropped, and `forget` gives up the former disk. |
+| A run never got its redundancy back. | The merged plans listed checkpoints that had been let go long before. | One that no disk has leaves the list, once every machine has reported. |
+| An agent was sent a patch that did not fit. | Its coordinator had suspended the cluster itself, and patches to the lost maps were still on their way. | The agent dials again. |
+
+Four more came from reading the code while chasing those, and no seed was traced to them alone:
+
+- Two recoveries from one snapshot could choose the same epoch.
+- A graph could be deleted from etcd, with the last run that had it, between its upload and its submission.
+- Status showed a trim that only one disk had.
+- The latest run stayed the latest when a machine that had been away brought its tombstone.
+
+## Planted bugs
+
+Of the 17 in `sim/plant_bugs.py`, 11 were caught within 500 seeds, ten of them by seed 22. These six were not: a drain that forgets closed runs, or an ended run's
+checkpoints; never mending a closed run; confirming an order before the disks have it; reopening a feed whose end may be hidden; and taking up old roles.
+The last was a real fault, which seeds 276 and 1014 found at an earlier commit. Clients kept nearly every run open, so the trial now ends with a lull in which
+a machine is serviced, and it looks for a tombstone whenever a deletion is confirmed. The six have not been tried again since.
+
+## What is left
+
+An output that is [catching up](../src/coordinator/catch_up.hpp) when its run ends stays short until the run is resumed. Nothing is lost, and status now
+says what to do. After a recovery without two disks, its ceiling also stays high when they return, so the resumption has to go that far.
+
+Two machines that have seen nothing since the snapshot will serve it, if they are up before any that knows better. Nothing inside the cluster can tell them.
+
+## Wrong guesses
+
+I blamed the endless recovery on plan files that were merged and then offered again, and printed every merge to prove it. They were each merged once.
+I blamed frames out of order on a generation that was numbered twice, but trunks already carry the recovery's number.

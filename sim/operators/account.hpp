@@ -1,0 +1,59 @@
+// All that anybody has been told about one run's rounds. Whoever first sees a round fixes its bytes.
+#pragma once
+
+#include "operators/stock.hpp"
+
+namespace tidelock::sim {
+
+inline constexpr Round kMostRounds = 240;  // Of any run.
+
+class Account {
+ public:
+  struct Log {
+    Buffers frames = Buffers(kMostRounds);  // Empty if nobody has seen it.
+    Round confirmed = 0;
+    Round trim_ordered = 0;      // In etcd, at any time.
+    Round owed_from = kForever;  // The plan owns that it must make the output again from here.
+    Round trim_shown = 0;        // By status.
+  };
+
+  Account(RunId run, std::shared_ptr<const Graph> graph, const Catalog& catalog);
+  Account(const Account&) = delete;
+
+  RunId run() const { return run_; }
+  const std::shared_ptr<const Graph>& graph() const { return graph_; }
+  Round compared() const { return reference_.round(); }  // Rounds of output that the reference has vouched for.
+  Round first_unseen(LogId log) const;
+  bool has_rounds() const { return std::ranges::any_of(logs, &Log::confirmed); }
+  bool owes_output() const {
+    return std::ranges::any_of(logs, [](const Log& log) { return log.owed_from != kForever; });
+  }
+  std::string title(LogId log) const { return graph_->log(log).name + " of " + name; }
+
+  // `who` has been told that the round is durable, and has these bytes.
+  void confirm(LogId log, Round round, ByteView frame, const char* who);
+  // Of every confirmed round that has not been trimmed, and of a checkpoint for the input that has.
+  void check_copies(const Stock& stock, int copies, const char* check_name) const;
+
+  std::vector<Log> logs;
+  std::string name;                // As etcd last had it.
+  bool doomed = false;             // Somebody has asked for its deletion, and has not been refused.
+  bool deleted = false;            // And has been told that it is done.
+  bool stays_short = false;        // It will make no more of any output that it owes, until it is resumed.
+  bool has_tombstone = false;      // In etcd, at any time.
+  Time stop_asked_at = -kNever;    // For the last stop that has been confirmed,
+  Time submit_asked_at = -kNever;  // and the last submission.
+  Round retain = kForever;         // As etcd last had it.
+
+ private:
+  void compare(LogId log, Round round, ByteView frame, const char* who);
+  void run_reference();
+  bool can_restart(const Stock& stock, int copies, PartId part) const;
+
+  RunId run_;
+  std::shared_ptr<const Graph> graph_;
+  CutShape shape_;
+  ReferenceRun reference_;
+};
+
+}  // namespace tidelock::sim

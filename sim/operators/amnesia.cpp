@@ -1,0 +1,118 @@
+#include "operators/amnesia.hpp"
+
+#include "world/violation.hpp"
+
+namespace tidelock::sim {
+
+Amnesia::Amnesia(SimCluster& cluster, Outages& outages, Tally& tally)
+    : cluster_(cluster), world_(cluster.world()), outages_(outages), tally_(tally) {
+  world_.fabric().on_delivery = [this](const Process& from, const Process& to, Lane lane, const Message& message) {
+    if (lane != Lane::log || message.type != Acked::kType || !watches_.contains(&from)) return;
+    if (follows_the_lost_records(cluster_.machine(from.computer().name()))) return;
+    check(to.id() < watches_.at(&from).from_process, "suspended", "{} acknowledges before the recovery",
+          from.computer().name());
+  };
+  look();
+}
+
+bool Amnesia::disk_knows_better(const SimMachine& machine) const {
+  const Drive& drive = machine.computer().drive();
+  return std::ranges::any_of(drive.paths(PlanFileName::kFolder), [&](const std::string& path) {
+    const auto file = PlanFileName::parse(path.substr(path.find('/') + 1));
+    return file && drive.durable(path) && cluster_.map().history.has_lost(file->version);
+  });
+}
+
+bool Amnesia::knows_better(const SimMachine& machine) const {
+  return disk_knows_better(machine) || follows_the_lost_records(machine);
+}
+
+// A coordinator that was left running has them still, and until it notices it may hand them on.
+bool Amnesia::follows_the_lost_records(const SimMachine& machine) const {
+  return machine.running() && cluster_.map().history.has_lost(machine.map().history.now());
+}
+
+std::string Amnesia::strike() {
+  Random& random = world_.random();
+  const bool empty = snapshots_.empty() || random.chance(0.3);
+  const std::size_t age = empty ? 0 : random.any_scale(1, snapshots_.size());
+  const double restarts = static_cast<double>(random.below(3)) / 2;
+  ++strikes_;
+  lasts_ = may_suspend_ = restoring_ = true;
+  watches_.clear();
+  first_process_ = world_.processes_started() + 1;
+  cluster_.restore_etcd(empty ? Etcd::Image{} : snapshots_[snapshots_.size() - age]);
+  restoring_ = false;
+  phase_ = cluster_.map().phase;
+  for (SimMachine& machine : cluster_.machines()) {
+    if (!random.chance(restarts)) continue;
+    machine.computer().cut_power();
+    outages_.restart_later(machine);
+  }
+  hold_back_the_ignorant();
+  return fmt::format("to sequence {}, restarting {:.0f}% of the agents", cluster_.map().sequence(), 100 * restarts);
+}
+
+// Two machines that have seen nothing since the snapshot are a cluster that cannot know of any other, so nothing can be
+// promised of them. They stay off until one that does know has said so. A single one may do its worst.
+void Amnesia::hold_back_the_ignorant() {
+  has_dupe_ = false;
+  if (std::ranges::none_of(cluster_.machines(), std::bind_front(&Amnesia::knows_better, this))) return;
+  for (SimMachine& machine : cluster_.machines()) {
+    if (disk_knows_better(machine) || !std::exchange(has_dupe_, true)) continue;
+    outages_.send_away(*held_back_.emplace_back(&machine));
+  }
+}
+
+void Amnesia::on_new_map() {
+  if (restoring_) return;
+  const Phase phase = cluster_.map().phase;
+  const Phase before = std::exchange(phase_, phase);
+  if (phase == Phase::suspended && before != phase) ++tally_["suspensions"];
+  check(phase == Phase::normal || may_suspend_, "current", "a cluster whose etcd is current has left service");
+  if (phase == Phase::recovering) watches_.clear();
+  if (phase != Phase::normal || before != Phase::recovering) return;
+  const bool all_known = std::ranges::none_of(cluster_.machines(), std::bind_front(&Amnesia::knows_better, this));
+  lasts_ = may_suspend_ = !all_known;  // The snapshot may have been of a recovery that was under way.
+  ++tally_[fmt::format("recoveries without {} of the disks", cluster_.map().unheard.size())];
+}
+
+bool Amnesia::knows_all_orders() const {
+  return !lasts_ && cluster_.map().phase == Phase::normal && cluster_.map().unheard.size() < (disks_fill ? 1 : 2);
+}
+
+void Amnesia::look() {
+  world_.after(20ms, [this] { look(); });
+  if (world_.random().chance(0.1)) snapshots_.push_back(world_.etcd().snapshot());
+  if (!lasts_) return;
+  const bool anyone_knows = std::ranges::any_of(cluster_.machines(), std::bind_front(&Amnesia::knows_better, this));
+  lasts_ = anyone_knows || phase_ != Phase::normal;
+  if (!anyone_knows || phase_ == Phase::suspended) {
+    for (SimMachine* machine : std::exchange(held_back_, {})) outages_.bring_back(*machine);
+  }
+  if (!lasts_) return watches_.clear();
+  for (const SimMachine& machine : cluster_.machines()) {
+    if (machine.running() && phase_ != Phase::recovering) watch(machine);
+  }
+}
+
+// One that was left running goes on until it next hears from etcd, which is safe, since its own map is not old.
+void Amnesia::watch(const SimMachine& machine) {
+  if (follows_the_lost_records(machine)) {
+    first_process_ = std::max(first_process_, machine.agent().id() + 1);  // It is as one that was left running.
+    return void(watches_.erase(&machine.agent()));
+  }
+  const bool is_new = machine.agent().id() >= first_process_ && disk_knows_better(machine);
+  const bool is_told = machine.map().phase == Phase::suspended && machine.map().history == cluster_.map().history;
+  if (!is_new && !is_told) return;
+  const std::vector<std::string> files = machine.computer().drive().paths("runs/");
+  const Watch fresh{is_new ? 0 : world_.processes_started() + 1, files};
+  const auto [entry, began] = watches_.try_emplace(&machine.agent(), fresh);
+  tally_["agents watched until a recovery"] += began ? 1 : 0;
+  for (const std::string& file : entry->second.files) {
+    check(std::ranges::binary_search(files, file), "suspended", "{} deletes {} before the recovery",
+          machine.computer().name(), file);
+  }
+}
+
+}  // namespace tidelock::sim

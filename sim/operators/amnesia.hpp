@@ -1,0 +1,57 @@
+// Empties etcd or puts it back to any earlier snapshot, and watches what the machines that know better do then.
+#pragma once
+
+#include "hunt/outages.hpp"
+#include "hunt/tally.hpp"
+
+namespace tidelock::sim {
+
+class Amnesia {
+ public:
+  Amnesia(SimCluster& cluster, Outages& outages, Tally& tally);
+
+  std::string strike();
+  void on_new_map();
+
+  // etcd lacks something that a machine has seen, or has not been recovered since it did.
+  bool lasts() const { return lasts_; }
+  // The cluster is in service, and has not named so many disks as unheard that they could hide an order.
+  bool knows_all_orders() const;
+  // Changes whenever an answer that is on its way may have come from records that lacked something.
+  std::uint64_t strikes() const { return strikes_; }
+  // A machine that knows no better is free to follow the old records meanwhile.
+  bool may_mislead() const { return lasts_ && has_dupe_; }
+
+  bool disks_fill = false;  // An order may then be on one disk alone.
+
+ private:
+  // An agent that must neither acknowledge nor delete.
+  struct Watch {
+    std::uint64_t from_process = 0;  // Older clients may yet get what it had sent before.
+    std::vector<std::string> files;
+  };
+
+  bool disk_knows_better(const SimMachine& machine) const;
+  bool follows_the_lost_records(const SimMachine& machine) const;
+  bool knows_better(const SimMachine& machine) const;
+  void hold_back_the_ignorant();
+  void look();
+  void watch(const SimMachine& machine);
+
+  SimCluster& cluster_;
+  World& world_;
+  Outages& outages_;
+  Tally& tally_;
+  std::vector<Etcd::Image> snapshots_;
+  std::vector<SimMachine*> held_back_;
+  std::map<const Process*, Watch> watches_;
+  Phase phase_ = Phase::normal;
+  std::uint64_t strikes_ = 0;
+  std::uint64_t first_process_ = 0;  // Since the last strike.
+  bool lasts_ = false;
+  bool has_dupe_ = false;
+  bool may_suspend_ = false;
+  bool restoring_ = false;
+};
+
+}  // namespace tidelock::sim

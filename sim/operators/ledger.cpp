@@ -1,0 +1,86 @@
+#include "operators/ledger.hpp"
+
+#include "world/violation.hpp"
+
+namespace tidelock::sim {
+
+Submission& Ledger::note(Submission submission) {
+  const std::uint64_t id = submission.request.submission;
+  return submissions_[id] = std::move(submission);
+}
+
+void Ledger::judge_map(bool complete) {
+  const ClusterMap& map = cluster_.map();
+  for (const auto& [run, plan] : map.runs) {
+    Account& account =
+        accounts_.try_emplace(run, run, submissions_.at(run).graph, cluster_.workload().catalog).first->second;
+    account.name = plan.name;
+    const auto is_out_of_reach = [&plan = plan](const LogLayout& log) {
+      return log.least_sure_end() > plan.options.rounds;
+    };
+    account.stays_short = plan.ended() || std::ranges::any_of(plan.logs, is_out_of_reach);
+    check(plan.state != RunState::failed, "finishes", "{} failed: {}", plan.name, plan.failure);
+    check(plan.state != RunState::deleted || account.doomed, "never-lost", "{} was deleted unasked", plan.name);
+    account.has_tombstone |= plan.state == RunState::deleted;
+    if (plan.state == RunState::deleted) continue;
+    judge_trims(plan, account);
+    for (LogId log = 0; log < plan.logs.size() && map.is_in_force(plan); ++log) {
+      Round& owed_from = account.logs[log].owed_from;
+      if (complete) owed_from = kForever;
+      if (plan.logs[log].catching_up()) owed_from = std::min(owed_from, plan.logs[log].tail.first);
+    }
+    if (complete && map.is_in_force(plan)) judge_orders(plan, account);
+  }
+}
+
+void Ledger::judge_orders(const Plan& plan, const Account& account) const {
+  const Time submitted_by = submissions_.at(plan.submission).answered_at;
+  check(!account.deleted, "orders-last", "{} is back after its deletion", plan.name);
+  check(plan.ended() || account.stop_asked_at < submitted_by, "orders-last", "{} goes on after its stop", plan.name);
+  check(account.submit_asked_at < submitted_by, "orders-last", "{} has the options of an earlier submission",
+        plan.name);
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    check(plan.logs[log].trimmed >= account.logs[log].trim_shown, "orders-last", "a trim of {} has been undone",
+          account.title(log));
+  }
+}
+
+void Ledger::judge_trims(const Plan& plan, Account& account) const {
+  std::optional<Stock> stock;
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const Round trimmed = plan.logs[log].trimmed;
+    check(plan.logs[log].lost.empty(), "false-alarm", "{} is said to have lost rounds", account.title(log));
+    if (trimmed <= account.logs[log].trim_ordered) continue;
+    account.logs[log].trim_ordered = trimmed;
+    // The plan may have had a new submission in the very change that trimmed it under the old one.
+    const Round retain = std::min(submissions_.at(plan.submission).request.options.retain, account.retain);
+    if (!stock) stock.emplace(cluster_, plan.run, *account.graph());
+    check(retain < kMostRounds && stock->copies_of_round(log, trimmed + retain - 1, {}) > 0, "retention",
+          "{} is trimmed to {}, which leaves too little", account.title(log), trimmed);
+  }
+  account.retain = submissions_.at(plan.submission).request.options.retain;
+}
+
+void Ledger::hear_status(const Status& status, const std::vector<Account::Log>& before) {
+  for (LogId id = 0; id < status.logs.size(); ++id) {
+    Account::Log& log = accounts_.at(status.run).logs[id];
+    check(before.empty() || status.logs[id].trimmed >= before[id].trim_shown, "orders-last",
+          "status takes back a trim of {}", status.name);
+    log.confirmed = std::max(log.confirmed, status.logs[id].committed);
+    log.trim_shown = std::max(log.trim_shown, status.logs[id].trimmed);
+  }
+}
+
+void Ledger::check_copies(int copies, const char* check_name) {
+  for (const auto& [run, account] : accounts_) {
+    if (!account.doomed) account.check_copies(Stock(cluster_, run, *account.graph()), copies, check_name);
+  }
+}
+
+bool Ledger::may_have_resumed(const Account& account, Time since) const {
+  return std::ranges::any_of(submissions_, [&](const auto& entry) {
+    return entry.second.graph == account.graph() && entry.second.answered_at >= since;
+  });
+}
+
+}  // namespace tidelock::sim

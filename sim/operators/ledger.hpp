@@ -1,0 +1,39 @@
+// What operators have asked for and been told, for all runs. Each thing that is written to etcd is held against it.
+#pragma once
+
+#include "operators/account.hpp"
+
+namespace tidelock::sim {
+
+struct Submission {
+  Request request;
+  std::shared_ptr<const Graph> graph;
+  Time answered_at = kNever;
+};
+
+class Ledger {
+ public:
+  explicit Ledger(SimCluster& cluster) : cluster_(cluster) {}
+
+  std::map<RunId, Account>& accounts() { return accounts_; }
+  Submission& note(Submission submission);
+  const Submission& submission(std::uint64_t id) const { return submissions_.at(id); }
+
+  // With `complete`, no confirmed order may be missing from it.
+  void judge_map(bool complete);
+  // `before` has the logs as they were known when the question was asked. It is empty if the answer may lack orders.
+  void hear_status(const Status& status, const std::vector<Account::Log>& before);
+  void check_copies(int copies, const char* check_name);
+  // Whether a submission may have been carried out on it since then.
+  bool may_have_resumed(const Account& account, Time since) const;
+
+ private:
+  void judge_orders(const Plan& plan, const Account& account) const;
+  void judge_trims(const Plan& plan, Account& account) const;
+
+  SimCluster& cluster_;
+  std::map<std::uint64_t, Submission> submissions_;
+  std::map<RunId, Account> accounts_;  // Of every run that etcd has ever had.
+};
+
+}  // namespace tidelock::sim

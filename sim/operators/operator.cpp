@@ -1,0 +1,234 @@
+#include "operators/operator.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "client/control_call.hpp"
+#include "core/codec.hpp"
+#include "graph/graph_file.hpp"
+#include "hunt/random_graph.hpp"
+#include "world/violation.hpp"
+
+namespace tidelock::sim {
+namespace {
+constexpr std::size_t kMostRuns = 6;
+constexpr const char* kNames[] = {"dusk", "night", "dawn", "noon"};
+
+bool is_clean(const Status& status, const MachineStatus& /*machine*/) { return status.problems.empty(); }
+}  // namespace
+
+Operator::Operator(SimCluster& cluster, Ledger& ledger, Outages& outages, const Amnesia& amnesia,
+                   std::vector<Computer*> computers, Tally& tally)
+    : cluster_(cluster),
+      world_(cluster.world()),
+      random_(world_.random()),
+      ledger_(ledger),
+      outages_(outages),
+      amnesia_(amnesia),
+      computers_(std::move(computers)),
+      tally_(tally),
+      chance_of_retention_(random_.chance(0.6) ? 0.6 : 0) {
+  for (int i = 0; i < 3; ++i) {  // Few, so that runs share them.
+    const std::string text = draw_small_graph(random_, cluster.machines().size(), 32);
+    spdlog::debug("{}", text);
+    graphs_.push_back(std::make_shared<Graph>(parse_graph(text, "hunt.toml", cluster.workload().catalog)));
+  }
+  recover_when_suspended();
+}
+
+void Operator::ask(const Request& request, Answered done) {
+  const int order = request.only_reads() ? 0 : 1;
+  orders_ += order;
+  Process& client = random_.pick(computers_)->spawn("operator");
+  auto& view = client.emplace<ClusterView>(client.loop(), client.network(), client.store());
+  const auto on_answer = [=, this, &client, sound = amnesia_.knows_all_orders(),
+                          strikes = amnesia_.strikes()](const Answer& answer) {
+    client.kill();
+    if (!answer.failure.empty()) return world_.after(300ms, [=, this] { orders_ -= order, ask(request, done); });
+    orders_ -= order;
+    done(answer, sound && strikes == amnesia_.strikes());
+  };
+  const auto call = [=, &client, &view](const BlobName& graph) {
+    Request named = request;
+    named.graph = graph;
+    client.emplace<ControlCall>(view, named, on_answer);
+  };
+  if (request.verb != Verb::submit) return call({});
+  client.emplace<BlobUpload>(client.loop(), client.store(), encode(*ledger_.submission(request.submission).graph),
+                             call);
+}
+
+Account* Operator::any_run() {
+  std::vector<Account*> runs;
+  for (auto& [run, account] : ledger_.accounts()) {
+    if (!account.doomed) runs.push_back(&account);
+  }
+  return runs.empty() ? nullptr : random_.pick(runs);
+}
+
+RunOptions Operator::draw_options() {
+  RunOptions options{.rounds = random_.between(10, kMostRounds - 20)};
+  options.clock = {random_.chance(0.5) ? Pacing::elastic : Pacing::greedy,
+                   static_cast<double>(random_.between(15, 60))};
+  if (random_.chance(chance_of_retention_)) options.retain = random_.any_scale(1, 32);
+  return options;
+}
+
+void Operator::submit(const std::string& name, std::shared_ptr<const Graph> graph, const RunOptions& options) {
+  const Request request{Verb::submit, 0, random_.next() | 1, name, {}, meaning_of(*graph), options};
+  Submission& submission = ledger_.note({request, std::move(graph)});
+  const Account* holder = nullptr;  // Of the name, for sure.
+  for (const auto& [run, account] : ledger_.accounts()) {
+    if (account.name == name && account.has_rounds() && !account.doomed) holder = &account;
+  }
+  ask(request, [=, this, &submission, asked_at = world_.now()](const Answer& answer, bool sound) {
+    spdlog::warn("SUBMITTED {} as {:x}: {}", name, answer.status.run, answer.refusal);
+    submission.answered_at = world_.now();
+    if (sound && holder != nullptr && !holder->doomed && holder->name == name) {
+      const bool resumes = meaning_of(*holder->graph()) == request.meaning;
+      check(answer.status.run == (resumes ? holder->run() : 0), "names", "{} was neither resumed nor refused", name);
+    }
+    ++tally_[answer.refusal.empty() ? "submissions confirmed" : "submissions refused"];
+    if (answer.status.run == 0 || answer.status.run == request.submission)
+      return;  // Only a resumption undoes anything.
+    Account& account = ledger_.accounts().at(answer.status.run);
+    account.submit_asked_at = std::max(account.submit_asked_at, asked_at);
+  });
+}
+
+std::string Operator::submit_new() {
+  if (ledger_.accounts().size() >= kMostRuns) return {};
+  const std::string name = random_.pick(kNames);
+  const auto& graph = random_.pick(graphs_);
+  submit(name, graph, draw_options());
+  return name;
+}
+
+std::string Operator::resume() {
+  const Account* account = any_run();
+  if (account == nullptr) return {};
+  submit(account->name, account->graph(), draw_options());
+  return account->name;
+}
+
+std::string Operator::stop() {
+  Account* account = any_run();
+  if (account == nullptr) return {};
+  ask({Verb::stop, account->run()}, [=, this, asked_at = world_.now()](const Answer& answer, bool sound) {
+    spdlog::warn("STOPPED {}: {}", account->name, answer.refusal);
+    check(answer.refusal.empty() || !sound || account->doomed || !account->has_rounds(), "refusal", "{}",
+          answer.refusal);
+    if (!answer.refusal.empty()) return;
+    account->stop_asked_at = std::max(account->stop_asked_at, asked_at);
+    ++tally_["stops confirmed"];
+  });
+  return account->name;
+}
+
+std::string Operator::remove() {
+  Account* account = any_run();
+  if (account == nullptr) return {};
+  account->doomed = true;
+  ask({Verb::remove, account->run()}, [=, this](const Answer& answer, bool) {
+    spdlog::warn("DELETED {}: {}", account->name, answer.refusal);
+    account->deleted = answer.refusal.empty();
+    check(!account->deleted || amnesia_.disks_fill || has_tombstone(cluster_, account->run()), "orders-last",
+          "the deletion of {} is confirmed, and on no disk", account->name);
+    account->doomed = account->deleted || account->has_tombstone;  // An earlier try may be on some disk.
+    ++tally_[account->deleted ? "deletions confirmed" : "deletions refused"];
+  });
+  return account->name;
+}
+
+std::string Operator::ask_status() {
+  const Account* account = any_run();
+  if (account == nullptr) return {};
+  ask({Verb::status, account->run()}, [this, before = account->logs](const Answer& answer, bool sound) {
+    ledger_.hear_status(answer.status, sound ? before : std::vector<Account::Log>{});
+  });
+  return account->name;
+}
+
+std::string Operator::recover() {
+  const auto is_here = [&](const SimMachine& machine) { return !outages_.is_gone(machine.computer().name()); };
+  const auto here = std::max<std::uint64_t>(2, std::ranges::count_if(cluster_.machines(), is_here));
+  const auto machines = static_cast<std::uint32_t>(random_.chance(0.7) ? here : random_.between(2, here));
+  ++recoveries_;
+  ask({.verb = Verb::recover, .options = {.machines = machines}}, [this](const Answer&, bool sound) {
+    --recoveries_;
+    if (sound) ++tally_["recoveries of a current etcd"];
+  });
+  return fmt::format("with {} machines", machines);
+}
+
+void Operator::recover_when_suspended() {
+  if (cluster_.map().phase == Phase::suspended && recoveries_ == 0) spdlog::warn("RECOVER {}", recover());
+  world_.after(random_.any_scale(50ms, 4s), [this] { recover_when_suspended(); });
+}
+
+// Only a status that knows the machine's present process counts. A person would see to that by taking longer.
+void Operator::await_status(SimMachine& machine, std::function<bool(const Status&, const MachineStatus&)> wanted,
+                            Task then) {
+  ask({}, [=, this, &machine, strikes = amnesia_.strikes()](const Answer& answer, bool) {
+    const bool fresh = !amnesia_.lasts() && strikes == amnesia_.strikes() && answer.status.phase == Phase::normal;
+    for (const MachineStatus& each : answer.status.machines) {
+      if (!fresh || each.machine.name != machine.computer().name() || !machine.running()) continue;
+      if (each.pid == static_cast<int>(machine.agent().id()) && wanted(answer.status, each)) return then();
+    }
+    world_.after(random_.any_scale(10ms, 500ms), [=, this, &machine] { await_status(machine, wanted, then); });
+  });
+}
+
+void Operator::wipe(SimMachine& machine) {
+  spdlog::warn("WIPE {}", machine.computer().name());
+  machine.computer().cut_power();
+  machine.computer().drive().wipe();
+  wiped_.insert(machine.computer().name());
+  outages_.restart_later(machine);
+}
+
+void Operator::set_standing(SimMachine& machine, Standing standing, Task then) {
+  ask({.verb = Verb::set_standing, .machine = machine.computer().name(), .standing = standing},
+      [then = std::move(then)](const Answer&, bool) { then(); });
+}
+
+void Operator::forget(const std::string& machine) {
+  set_standing(cluster_.machine(machine), Standing::forgotten, [this] { ++tally_["wiped disks forgotten"]; });
+}
+
+std::string Operator::drain() {
+  if (std::exchange(servicing_, true)) return {};
+  SimMachine& machine = outages_.victim();
+  const auto may_go = std::make_shared<bool>();
+  const auto is_over = [may_go](const Status&, const MachineStatus& each) {
+    *may_go = each.standing == Standing::drained && each.needed_for.empty();
+    return *may_go || each.standing != Standing::drained;  // Refused, or lost with etcd.
+  };
+  set_standing(machine, Standing::drained, [=, this, &machine] {
+    await_status(machine, is_over, [=, this, &machine] {
+      if (*may_go) {
+        wipe(machine);
+        ledger_.check_copies(2, "drained");
+        ++tally_["drained machines wiped"];
+      }
+      set_standing(machine, Standing::in_service, [this] { servicing_ = false; });
+    });
+  });
+  return machine.computer().name();
+}
+
+std::string Operator::replace_disk() {
+  if (std::exchange(servicing_, true)) return {};
+  SimMachine& machine = outages_.victim();
+  await_status(machine, is_clean, [this, &machine] {
+    wipe(machine);
+    mending_ = true;
+    await_status(machine, is_clean, [this] {
+      servicing_ = mending_ = false;
+      ledger_.check_copies(2, "clean-status");
+      ++tally_["disks replaced without a drain"];
+    });
+  });
+  return machine.computer().name();
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,63 @@
+// The commands that people give. Any number may be under way at once, and each is repeated until it is done or refused.
+#pragma once
+
+#include "operators/amnesia.hpp"
+#include "operators/ledger.hpp"
+
+namespace tidelock::sim {
+
+class Operator {
+ public:
+  Operator(SimCluster& cluster, Ledger& ledger, Outages& outages, const Amnesia& amnesia,
+           std::vector<Computer*> computers, Tally& tally);
+
+  // Each gives what it did, or nothing if it could not.
+  std::string submit_new();
+  std::string resume();
+  std::string stop();
+  std::string remove();
+  std::string ask_status();
+  std::string recover();
+  // Drains a machine, and wipes it once status allows that.
+  std::string drain();
+  // Wipes one without warning, once status shows no problem.
+  std::string replace_disk();
+
+  void submit(const std::string& name, std::shared_ptr<const Graph> graph, const RunOptions& options);
+  void forget(const std::string& machine);
+  bool has_wiped(const std::string& machine) const { return wiped_.contains(machine); }
+  bool has_orders_out() const { return orders_ > 0; }
+  bool is_servicing() const { return servicing_; }
+  // Whether a disk has been wiped without warning, and status has not been clean since.
+  bool mending() const { return mending_; }
+  Account* any_run();  // That nobody has asked to delete, if there is one.
+
+ private:
+  // `sound` if the records lacked no order from the question to the answer.
+  using Answered = std::function<void(const Answer&, bool sound)>;
+
+  void ask(const Request& request, Answered done);
+  RunOptions draw_options();
+  void recover_when_suspended();
+  void await_status(SimMachine& machine, std::function<bool(const Status&, const MachineStatus&)> wanted, Task then);
+  void wipe(SimMachine& machine);
+  void set_standing(SimMachine& machine, Standing standing, Task then);
+
+  SimCluster& cluster_;
+  World& world_;
+  Random& random_;
+  Ledger& ledger_;
+  Outages& outages_;
+  const Amnesia& amnesia_;
+  std::vector<Computer*> computers_;
+  Tally& tally_;
+  std::vector<std::shared_ptr<const Graph>> graphs_;
+  std::set<std::string> wiped_;
+  double chance_of_retention_;
+  int orders_ = 0;
+  int recoveries_ = 0;      // Under way.
+  bool servicing_ = false;  // One machine at a time.
+  bool mending_ = false;
+};
+
+}  // namespace tidelock::sim

@@ -1,0 +1,197 @@
+#include "operators/reckoning.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "world/violation.hpp"
+
+namespace tidelock::sim {
+namespace {
+constexpr Duration kPatience = 120s;
+}
+
+void Reckoning::run(const Amnesia& amnesia) {
+  await("finishes", [&] { return amnesia.lasts() ? "etcd has not been recovered" : ""; });
+  await_commands();
+  await("finishes", [&] { return forget_wiped_disks(); });
+  await("finishes", [&] { return needs_resuming() ? "" : any_problem(); });
+  list_runs();
+  await("frees-room", [&] { return room_not_freed(); });
+  ++tally_[needs_resuming() ? "trials that ended with output to be made again" : "trials that ended clean"];
+  read_all();
+  resume_all();
+  kill_one_stage();
+  finish_all();
+  await("finishes", [&] { return any_problem(); });
+  for (const Account* account : kept_) check(!account->owes_output(), "stranded", "{} never caught up", account->name);
+  read_all();
+  ledger_.check_copies(2, "clean-status");
+  if (world_.random().chance(0.5)) service_a_machine();
+}
+
+// While nobody uses the runs, so that most of them are closed.
+void Reckoning::service_a_machine() {
+  world_.run_for(6s);
+  spdlog::warn("SERVICE {}", world_.random().chance(0.7) ? operator_.drain() : operator_.replace_disk());
+  await("finishes", [&] { return any_problem(); });
+  ledger_.check_copies(2, "clean-status");
+}
+
+void Reckoning::await(const char* check_name, const std::function<std::string()>& obstacle) {
+  const Time deadline = world_.now() + kPatience;
+  for (std::string why = obstacle(); !why.empty(); why = obstacle()) {
+    check(world_.now() < deadline, check_name, "{}", why);
+    world_.run_for(250ms);
+  }
+}
+
+void Reckoning::await_commands() {
+  await("finishes", [&] { return operator_.has_orders_out() ? "a command has had no answer" : ""; });
+}
+
+// Only a person can say that they will not be put back.
+std::string Reckoning::forget_wiped_disks() {
+  const ClusterMap& map = cluster_.map();
+  if (map.phase == Phase::normal && map.unheard.empty()) return {};
+  for (const auto& [id, disk] : map.unheard) {
+    const std::string& name = map.machines[id].name;
+    if (map.unheard.size() < 2 || !operator_.has_wiped(name) || disk == map.machines[id].disk) continue;
+    if (!operator_.has_orders_out()) operator_.forget(name);
+  }
+  return "disks that are back stay unheard";
+}
+
+// An output that was catching up when its run ended stays short, and status says so, until the run is resumed.
+bool Reckoning::needs_resuming() const {
+  return std::ranges::any_of(ledger_.accounts(), [](const auto& run) {
+    return !run.second.has_tombstone && run.second.stays_short && run.second.owes_output();
+  });
+}
+
+Status Reckoning::ask(const Request& request) {
+  std::optional<Status> status = cluster_.ask(request, kPatience);
+  check(status.has_value(), "finishes", "status has had no answer");
+  return std::move(status).value();
+}
+
+std::string Reckoning::any_problem() {
+  try {
+    const Status status = ask({});
+    if (!status.problems.empty()) return status.problems[0];
+    return operator_.is_servicing() ? "a machine's drain or replacement never ends" : "";
+  } catch (const BadInput& refusal) {
+    return refusal.what();  // The latest run may be being deleted.
+  }
+}
+
+// A run may be missing only if it was lost with etcd before any disk had heard of it.
+void Reckoning::list_runs() {
+  const std::vector<RunSummary> listed = ask({Verb::list}).runs;
+  std::set<std::string> names;
+  for (auto& [run, account] : ledger_.accounts()) {
+    const auto entry = std::ranges::find(listed, run, &RunSummary::run);
+    if (entry == listed.end()) {
+      check(account.doomed || !account.has_rounds(), "stranded", "{} is not listed", account.name);
+      account.doomed = true;
+      continue;
+    }
+    check(!account.deleted, "orders-last", "{} is listed after its deletion", account.name);
+    check(names.insert(account.name = entry->name).second, "names", "two runs are named {}", account.name);
+    account.doomed = false;
+    kept_.push_back(&account);
+  }
+}
+
+std::string Reckoning::room_not_freed() const {
+  for (const auto& [run, account] : ledger_.accounts()) {
+    for (const SimMachine& machine : cluster_.machines()) {
+      const std::vector<std::string> files = machine.computer().drive().paths(run_folder(run));
+      if (account.deleted && !files.empty()) return machine.computer().name() + " keeps " + files[0];
+    }
+  }
+  return {};
+}
+
+// A run that is still under way may be trimmed under its reader, which then starts again.
+void Reckoning::read_all() {
+  struct Reading {
+    Process* process = nullptr;
+    bool done = false;
+  };
+  std::map<std::pair<RunId, LogId>, Reading> readings;
+  await("stranded", [&] {
+    std::string unread;
+    for (Account* account : kept_) {
+      for (LogId log = 0; log < account->logs.size(); ++log) {
+        Reading& reading = readings[{account->run(), log}];
+        if (reading.done || account->logs[log].owed_from != kForever || account->logs[log].confirmed == 0) continue;
+        unread = account->title(log) + " cannot be read to its end";
+        if (reading.process != nullptr && reading.process->alive()) continue;
+        reading.process =
+            &traffic_.read(*account, log, account->logs[log].trim_ordered, false, [&reading] { reading.done = true; });
+      }
+    }
+    return unread;
+  });
+}
+
+void Reckoning::resume_all() {
+  spdlog::warn("RESUME all");
+  for (const Account* account : kept_) {
+    operator_.submit(account->name, account->graph(),
+                     {.rounds = kMostRounds, .clock = {Pacing::greedy}, .retain = account->retain});
+  }
+  await_commands();
+}
+
+// Those with feeds now wait for input. Nodes that have yet to go home do so first.
+void Reckoning::kill_one_stage() {
+  const auto generations = [&] {
+    std::map<RunId, Generation> running;
+    for (const auto& [run, plan] : cluster_.map().runs) {
+      if (plan.state == RunState::running) running[run] = plan.generation;
+    }
+    return running;
+  };
+  const auto is_home = [](const auto& run) {
+    return run.second.ended() || (!run.second.halted && run.second.placement == run.second.home);
+  };
+  world_.run_for(1s);
+  const auto before = generations();
+  Process* node = cluster_.node_process(0);
+  if (operator_.is_servicing() || before.size() < 2 || node == nullptr ||
+      !std::ranges::all_of(cluster_.map().runs, is_home))
+    return;
+  spdlog::warn("KILL one node");
+  node->kill();
+  world_.run_for(500ms);
+  const auto rewound =
+      std::ranges::count_if(generations(), [&](const auto& run) { return run.second != before.at(run.first); });
+  check(rewound <= 1, "apart", "the death of one stage has rewound {} runs", rewound);
+  tally_["stages killed beside another run"] += rewound;
+}
+
+void Reckoning::finish_all() {
+  std::map<std::pair<RunId, LogId>, Process*> feeders;
+  await("stranded", [&] {
+    std::string unfinished;
+    for (Account* account : kept_) {
+      for (LogId feed = 0; account->graph()->is_feed(feed); ++feed) {
+        Process*& feeder = feeders[{account->run(), feed}];
+        if (account->first_unseen(feed) == kMostRounds) continue;
+        unfinished = account->title(feed) + " takes no more";
+        if (feeder == nullptr || !feeder->alive()) feeder = &traffic_.feed(*account, feed, kMostRounds, 1ms);
+      }
+      const Plan* plan = cluster_.map().find(account->run());
+      if (plan != nullptr && !plan->ended() && unfinished.empty()) unfinished = account->name + " cannot be resumed";
+    }
+    return unfinished;
+  });
+  for (Account* account : kept_) {
+    check(account->compared() == kMostRounds, "same-bytes", "the reference has not seen all of {}", account->name);
+    for (Account::Log& log : account->logs) log.confirmed = kMostRounds;
+    ++tally_["runs resumed to their end"];
+    if (std::ranges::any_of(account->logs, &Account::Log::trim_ordered)) ++tally_["runs resumed to their end, trimmed"];
+  }
+}
+
+}  // namespace tidelock::sim

@@ -1,0 +1,31 @@
+// What the drives hold of one run, read from their durable bytes. It believes no plan and no agent.
+//
+// Of all the operators' checks, only this knows how logs and checkpoints lie on a disk.
+#pragma once
+
+#include "cluster/sim_cluster.hpp"
+
+namespace tidelock::sim {
+
+class Stock {
+ public:
+  Stock(SimCluster& cluster, RunId run, const Graph& graph);
+
+  // How many drives would have to be lost for it to be gone. An empty `frame` stands for any bytes.
+  int copies_of_round(LogId log, Round round, ByteView frame) const;
+  int copies_of_snapshot(Round cut, NodeId node) const;
+  std::set<Round> cuts() const;
+
+ private:
+  using Drives = std::uint32_t;  // A bit for each.
+
+  std::map<std::pair<LogId, Round>, std::map<std::uint32_t, Drives>> rounds_;  // By the checksum of the frame.
+  std::map<std::pair<Round, NodeId>, Drives> snapshots_;
+};
+
+bool has_tombstone(SimCluster& cluster, RunId run);  // On any drive.
+
+// Gives the drive the graph and the logs that `image` has of the run `original`, as those of the plan's run.
+void plant_copy(Drive& drive, const Drive::Image& image, RunId original, const Plan& plan);
+
+}  // namespace tidelock::sim
