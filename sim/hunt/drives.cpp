@@ -14,13 +14,7 @@ std::optional<LogFileName> log_file(const std::string& path) {
 }
 
 RecordFormat format_of(const Plan& plan, const LogFileName& file) {
-  const std::uint32_t bytes = Code{file.k}.shard_bytes(file.shard, plan.logs[file.log].frame_bytes);
-  return {plan.run, file.log, file.epoch, bytes, file.shard};
-}
-
-// How much of a frame is in one of its first k shards. The rest of that is padding.
-std::size_t own_bytes(std::size_t frame_bytes, std::size_t shard_bytes, Shard shard) {
-  return std::min(shard_bytes, frame_bytes - std::min(frame_bytes, (shard - 1) * shard_bytes));
+  return sim::format_of(plan.run, file, plan.logs[file.log].frame_bytes);
 }
 
 // The segments as far as they have not been trimmed, the tail last.
@@ -49,46 +43,27 @@ void Drives::note_synced(std::size_t machine, const std::string& path, std::uint
   }
   const RecordFormat format = format_of(cluster_.plan(), *file);
   const Round first = file->first + offset / format.record_bytes();
-  History& history = records_[{file->log, file->epoch}];
-  history.k = std::max<std::size_t>(history.k, file->k);
-  history.rounds.resize(std::max(history.rounds.size(), first + format.count(bytes)));
-  const Shard shard = file->shard;
-  const std::size_t summed = shard == kWhole || shard > file->k
-                                 ? format.frame_bytes()
-                                 : own_bytes(cluster_.plan().logs[file->log].frame_bytes, format.frame_bytes(), shard);
+  std::vector<Sighting>& seen = records_[{file->log, file->epoch}];
+  seen.resize(std::max(seen.size(), first + format.count(bytes)));
   for (Round i = 0; i < format.count(bytes); ++i) {
     if (!format.is_sound(first, bytes, i)) continue;
-    auto& [spread, sums] = history.rounds[first + i];
-    const std::uint32_t sum = checksum(format.frame(bytes, i).first(summed));
-    check(spread.on[shard] == 0 || sums[shard] == sum, "write-once", "{} has other bytes for round {}", path,
-          first + i);
-    spread.on[shard] |= 1U << machine;
-    sums[shard] = sum;
+    check(seen[first + i].add(machine, *file, cluster_.plan().logs[file->log].frame_bytes, format.frame(bytes, i)),
+          "write-once", "{} has other bytes for round {}", path, first + i);
   }
 }
 
 bool Drives::was_redundant(EpochKey key, Round round) const {
   const auto found = records_.find(key);
-  return found != records_.end() && round < found->second.rounds.size() &&
-         found->second.rounds[round].spread.survives(found->second.k, 1);
+  return found != records_.end() && round < found->second.size() && found->second[round].survives(1);
 }
 
 bool Drives::was_saved(LogId log, Round round, std::optional<ByteView> frame) const {
-  const Tail& tail = cluster_.plan().logs[log].tail;
+  const Epoch tail = cluster_.plan().logs[log].tail.epoch;
   return std::any_of(records_.lower_bound({log, 0}), records_.lower_bound({log + 1, 0}), [&](const auto& epoch) {
     if (!was_redundant(epoch.first, round)) return false;
-    const std::size_t k = epoch.second.k;
-    const auto& [spread, sums] = epoch.second.rounds[round];
+    const Sighting& seen = epoch.second[round];
     // Only a seal may settle for less than the code's quorum, when few machines are left.
-    if (epoch.first.second == tail.epoch && !spread.survives(k, k == 1 ? 1 : 2)) return false;
-    if (!frame) return true;
-    const std::size_t shard_bytes = Code{static_cast<std::uint8_t>(k)}.shard_bytes(1, frame->size());
-    for (Shard shard = 1; shard <= k; ++shard) {
-      const std::size_t own = own_bytes(frame->size(), shard_bytes, shard);
-      if (spread.on[shard] != 0 && own > 0 && sums[shard] != checksum(frame->subspan((shard - 1) * shard_bytes, own)))
-        return false;
-    }
-    return spread.on[kWhole] == 0 || sums[kWhole] == checksum(*frame);
+    return (epoch.first.second != tail || !seen.is_coded() || seen.survives(2)) && (!frame || seen.fits(*frame));
   });
 }
 
@@ -147,7 +122,7 @@ std::vector<RoundSet> Drives::held(const Losses& losses) const {
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     for (const Segment& segment : kept_segments(plan.logs[log])) {
       const auto history = records_.find({log, segment.epoch});
-      const Round end = history == records_.end() ? 0 : std::min(segment.rounds.end, history->second.rounds.size());
+      const Round end = history == records_.end() ? 0 : std::min(segment.rounds.end, history->second.size());
       for (Round round = segment.rounds.first; round < end; ++round) {
         if (spread_of(stocks, log, segment, round).survives(segment.code.k, losses(segment)))
           held[log].add({round, round + 1});
@@ -166,14 +141,14 @@ bool Drives::each_loss(const Stocks& now, const Stocks& after, const Verdict& is
     }
     for (const Segment& segment : segments) {
       const auto history = records_.find({log, segment.epoch});
-      const Round end = history == records_.end() ? 0 : std::min(segment.rounds.end, history->second.rounds.size());
+      const Round end = history == records_.end() ? 0 : std::min(segment.rounds.end, history->second.size());
       for (Round round = segment.rounds.first; round < end; ++round) {
         const Spread left = spread_of(after, log, segment, round);
         if (left.on == spread_of(now, log, segment, round).on) continue;
         Machines lost = 0;  // Now or earlier. The coordinator may believe that they have it.
         for (const auto& [machine, shard] : segment.holders) {
           const Machines bit = 1U << index_of(plan.machines[machine].name);
-          lost |= bit & history->second.rounds[round].spread.on[shard] & ~left.on[shard];
+          lost |= bit & history->second[round].spread().on[shard] & ~left.on[shard];
         }
         if (!is_safe(log, segment, round, left, lost)) return false;
       }

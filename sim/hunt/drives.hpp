@@ -4,7 +4,7 @@
 #include <set>
 
 #include "cluster/sim_cluster.hpp"
-#include "hunt/spread.hpp"
+#include "hunt/sighting.hpp"
 
 namespace tidelock::sim {
 
@@ -36,14 +36,6 @@ class Drives {
 
  private:
   using SnapshotKey = std::pair<Round, NodeId>;
-  struct Synced {
-    Spread spread;
-    std::array<std::uint32_t, Code::kWidest + 1> sums{};  // By shard.
-  };
-  struct History {
-    std::size_t k = 1;
-    std::vector<Synced> rounds;
-  };
   struct Stock {
     std::map<EpochKey, std::map<Shard, RoundSet>> records;
     std::set<SnapshotKey> snapshots;
@@ -63,7 +55,7 @@ class Drives {
   bool keeps_snapshots(const Stocks& now, const Stocks& after, bool silently) const;
 
   SimCluster& cluster_;
-  std::map<EpochKey, History> records_;
+  std::map<EpochKey, std::vector<Sighting>> records_;  // By round.
   std::map<SnapshotKey, Machines> snapshots_;
 };
 

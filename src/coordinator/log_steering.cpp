@@ -147,7 +147,7 @@ void LogSteering::begin_next_epoch(LogId log, Round first, bool abandoning) {
   LogLayout& layout = plan_.logs[log];
   Tail& tail = layout.tail;
   if (abandoning) {
-    Abandoned& old = layout.abandoned.emplace_back(Abandoned{tail.epoch, tail.ensemble, plan_.options.rounds});
+    Abandoned& old = layout.abandoned.emplace_back(Abandoned{tail.epoch, tail.ensemble, plan_.most_rounds});
     // Its members cannot say how far some later epoch has got.
     const bool hidden = !reports_.may_hide_end_of(tail).empty();
     for (Member& member : old.ensemble.members) member.disk = hidden ? 0 : member.disk;
