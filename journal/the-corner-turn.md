@@ -17,6 +17,7 @@ Now each filter bank has a port for each engine, and there is an engine for each
 **The first runs on real machines were no faster.** With 16 inputs on 16 very unequal machines, the funnel made 11,148 and 8,143 rounds/s, and direct links of bound 1,024 made 10,072 and 7,125.
 A packet there costs about 50 µs whatever its size, and each pair of machines sent 290 messages of 8 KB a second. So the relay now gathers thin links, the stages take up to 256 rounds
 in a step, and `--machines` makes every link hold 1 MB, 0.2 s or 4,096 rounds of the corner turn, whichever is least.
+On another cluster, direct links alone made 17,698 rounds/s, and 21,286 and 20,090 with gathering and the quorum log. The funnel was not run on that one.
 
 Bands differ in width by a channel, so any number of machines will do. Three more things were needed for 512 inputs on 600 machines, each found by `check`.
 
