@@ -5,7 +5,7 @@
 #include <array>
 #include <bit>
 
-#include "log/code.hpp"
+#include "core/code.hpp"
 
 namespace tidelock::sim {
 

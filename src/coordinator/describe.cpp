@@ -77,6 +77,8 @@ LogStatus describe_log(const Plan& plan, const RunReports& reports, const RunSte
   }
   entry.epoch = run.progress().logs[log].epoch;
   bool full = count_copies(plan, reports.lenient(), log, tail.as_segment(), entry);
+  const bool could_be_coded = !Code::choose(layout.is_feed, reports.workers()).is_mirror();
+  full &= tail.state != TailState::open || !tail.ensemble.code.is_mirror() || !could_be_coded;
   for (const Segment& segment : layout.sealed) full &= count_copies(plan, reports.lenient(), log, segment, entry);
 
   const auto problem = [&](const std::string& text) { problems.push_back(layout.title() + " " + text); };

@@ -45,7 +45,10 @@ Ensemble Ensembles::choose(const LogLayout& log, MachineId beside) {
 bool Ensembles::can_improve(const LogLayout& log, MachineId beside) const {
   const Ensemble& ensemble = log.tail.ensemble;
   const auto serves = [&](const Member& member) { return plan_.is_present(member) && !is_bad(member.machine); };
-  return !std::ranges::all_of(ensemble.members, serves) || Code::choose(log.is_feed, settled_).n > ensemble.code.n ||
+  // A newcomer must prove itself first, unless the log would survive one more loss with it.
+  const bool is_safer = ensemble.code.is_mirror() && !Code::choose(log.is_feed, good_).is_mirror();
+  return is_safer || !std::ranges::all_of(ensemble.members, serves) ||
+         Code::choose(log.is_feed, settled_).n > ensemble.code.n ||
          (ensemble.head().machine != beside && is_fit(beside));
 }
 

@@ -1,5 +1,6 @@
 #include "graph/traffic.hpp"
 
+#include "core/code.hpp"
 #include "graph/load.hpp"
 
 namespace tidelock {
@@ -24,8 +25,10 @@ Traffic traffic_of(const Graph& graph, std::span<const MachineId> placement, std
     const LogSpec& log = graph.log(id);
     MachineTraffic& head = traffic.machines[placement[log.node]];
     (graph.is_feed(id) ? head.bytes_in : head.bytes_out) += log.frame_bytes;
-    head.bytes_out += log.frame_bytes;
-    copied_bytes += log.frame_bytes;
+    const Code code = Code::choose(graph.is_feed(id), std::max<std::size_t>(machines, 2));
+    const double sent = (code.n - 1) * code.shard_bytes(code.shard_of(0), log.frame_bytes);
+    head.bytes_out += sent;
+    copied_bytes += sent;
   }
   for (MachineTraffic& machine : traffic.machines) machine.bytes_in += copied_bytes / static_cast<double>(machines);
   return traffic;

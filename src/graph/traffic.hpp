@@ -21,8 +21,8 @@ struct Traffic {
   std::map<std::pair<MachineId, MachineId>, double> link_bytes;  // From one machine to another.
 };
 
-// Besides the links, a machine takes in its nodes' feeds, sends out their outputs, and sends a copy of both to be
-// logged. Those copies are taken to fall evenly on all.
+// Besides the links, a machine takes in its nodes' feeds, sends out their outputs, and sends shards or copies of both
+// to be logged. Those are taken to fall evenly on all.
 Traffic traffic_of(const Graph& graph, std::span<const MachineId> placement, std::size_t machines);
 
 }  // namespace tidelock

@@ -2,8 +2,8 @@
 #pragma once
 
 #include <map>
+#include "core/code.hpp"
 #include "core/round_set.hpp"
-#include "log/code.hpp"
 
 namespace tidelock {
 

@@ -102,7 +102,7 @@ void Head::tick() {
   // If all is committed, the others are idle, and only one member is being waited for.
   if (committed_ < end_ || laggard_ || (held_up_ += kBusyPeriod) < kMostHeldUp) return;
   laggard_ = slowest();
-  laggard_ == 0 ? replica_.drop_unwritten() : links_[*laggard_ - 1].cut_off();
+  if (laggard_ != 0) links_[*laggard_ - 1].cut_off();
   on_change_();
 }
 

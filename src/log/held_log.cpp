@@ -40,6 +40,7 @@ void HeldLog::follow_layout() {
 }
 
 // A role belongs to a process, not a machine: after a restart, the disk may have gone back in time.
+// What is unwritten at a fence is still written, since others may have acknowledged it.
 void HeldLog::take_roles() {
   const Tail& tail = layout().tail;
   const std::optional<std::size_t> member = membership();
@@ -47,7 +48,6 @@ void HeldLog::take_roles() {
       member && tail.state == TailState::open && tail.ensemble.members[*member].incarnation == host_.incarnation;
   const auto fence = [&](auto& role) {
     if (!role || (has_role && role->epoch() == tail.epoch)) return;
-    role->replica().drop_unwritten();
     writers_.clear();
     role.reset();
     wake_readers();

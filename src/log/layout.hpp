@@ -8,9 +8,9 @@
 
 #include <array>
 
+#include "core/code.hpp"
 #include "core/machine.hpp"
 #include "core/round_set.hpp"
-#include "log/code.hpp"
 
 namespace tidelock {
 

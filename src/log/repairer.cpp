@@ -61,8 +61,9 @@ void Repairer::step(Key key, Job& job) {
 
   const Replica& replica = *held.replica(key.second);
   const auto again = job.life.guard([this, key, &job] { step(key, job); });
-  // What it fetched last is still on its way to the disk.
-  if (job.cursor > 0 && replica.queued_bytes() > 2 * kLogBatchBytes) {
+  // What it fetched last, or was sent before a fence, is still on its way to the disk.
+  if (job.cursor > 0 ? replica.queued_bytes() > 2 * kLogBatchBytes
+                     : !replica.idle() && replica.synced_end() < duty->segment.rounds.end) {
     return host_.access.loop.after(replica.disk_full() ? kLookPeriod : kDiskPoll, again);
   }
   const RoundSet gaps = replica.durable().missing(duty->segment.rounds.within({job.cursor, kForever}));

@@ -5,12 +5,12 @@
 #include <cmath>
 
 #include "cli/command.hpp"
+#include "core/code.hpp"
 #include "graph/best_rate.hpp"
 #include "graph/placement.hpp"
 #include "graph/skew.hpp"
 #include "graph/traffic.hpp"
 #include "linux/graph/load_graph.hpp"
-#include "log/code.hpp"
 
 namespace tidelock::cli {
 namespace {
