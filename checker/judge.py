@@ -108,7 +108,10 @@ def going_back(series):
 
 def forward(h):
     """`acked` and `saved` never go back, in status or from a feeder."""
-    yield from going_back((event, f"status of {log['name']}", count) for event, log, count in h.status_logs())
+    def unheard(event):  # Without etcd, only those disks can know the count.
+        return any("the recovery has not heard" in problem for problem in event.status["problems"])
+    yield from going_back((event, f"status of {log['name']}", count) for event, log, count in h.status_logs()
+                          if not unheard(event))
     for feeder in h.feeders:
         for before, after in itertools.pairwise([feeder.first] + [step.end for step in feeder.steps]):
             if after < before:

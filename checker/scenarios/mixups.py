@@ -3,7 +3,7 @@ import os
 import shutil
 import subprocess
 import time
-from contextlib import suppress
+from contextlib import ExitStack, suppress
 
 from scenarios.storage import await_mending
 from scenarios.story import black_out, coded, scenario
@@ -49,7 +49,10 @@ def empty_mounts(n):
     for everyone in (True, False):
         n.settle()
         machines = n.lab.machines if everyone else n.enough_to_lose(n.rng.choice(n.graph.feeds))
-        with n.recorder.undisturbed():
+        with n.recorder.undisturbed(), ExitStack() as quiet:
+            if not everyone:  # A head that is left would go on with the empty disks, and they are about to be destroyed.
+                quiet.enter_context(n.recorder.silence())
+                n.recorder.await_standstill()
             with n.killed(*machines, why="hide the disks of"):
                 for machine in machines:
                     machine.disk.put_aside()
@@ -57,6 +60,7 @@ def empty_mounts(n):
             with n.killed(*machines, why="mount the disks of"):
                 for machine in machines:
                     machine.disk.bring_back()
+            quiet.close()
             n.settle()
 
 
