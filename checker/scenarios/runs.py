@@ -168,11 +168,11 @@ def lost_etcd(n):
     """etcd is erased: under running agents, with a power cut, and while a machine is away."""
     erase = n.lab.members[0].disk.erase
     n.settle()
-    survive(n, n.killed(n.victim()))
-    rewinds = n.status()["rewinds"]
+    rewinds = n.status()["rewinds"]  # Before any failure, since nodes that go home again rewind too.
     recover(n)
     n.settle()
     n.recorder.expect("isolation", "the rewinds after recover on a current etcd", rewinds, n.status()["rewinds"])
+    survive(n, n.killed(n.victim()))
     for with_machines in (False, True):
         lose_etcd(n, erase, with_machines)
         n.settle()
