@@ -39,7 +39,7 @@ def usage(cluster):
         for task in Path(f"/proc/{pid}/task").glob("*"):
             with contextlib.suppress(OSError):
                 name = (task / "comm").read_text().strip().rstrip("0123456789")
-                kind = name if name in ("source", "sink", "relay") else "agent"
+                kind = name if name in ("source", "sink", "relay", "sockets") else "agent"
                 on_core, _, count = map(int, (task / "schedstat").read_text().split())
                 ns[kind] += on_core
                 runs[kind] += count
@@ -62,9 +62,10 @@ def main():
     parser.add_argument("--rate", default="max")
     parser.add_argument("--pacing", default="elastic")
     parser.add_argument("--rounds", type=int, default=100_000)
+    parser.add_argument("--socket-threads", help="for each agent")
     options = parser.parse_args()
     graph = corner_turn(options)
-    with Cluster(options.machines) as cluster:
+    with Cluster(options.machines, ["--socket-threads", options.socket_threads] if options.socket_threads else []) as cluster:
         run = Observation(cluster, graph, options.rounds, "--pacing", options.pacing, rate=options.rate)
         samples = []
         for share in (0.2, 0.8):

@@ -73,6 +73,30 @@ TEST_P(EitherWay, MessagesOfAllSizesArriveWholeAndInOrder) {
   EXPECT_EQ(client.connection->queued_bytes(), 0U);
 }
 
+TEST_F(Tcp, SocketThreadsCarryEachConnectionInOrderAndTellOfItsEnd) {
+  constexpr std::size_t kMessages = 200;
+  TcpNetwork threaded(loop, key, 2);
+  listener.route(Lane::frames, threaded);
+  std::list<Peer> servers;
+  threaded.serve(Lane::frames, [&](ConnectionPtr connection) {
+    EXPECT_TRUE(connection->may_write());
+    servers.emplace_back(std::move(connection));
+  });
+  std::list<Peer> clients;
+  while (clients.size() < 3) clients.emplace_back(threaded.dial(address(), Lane::frames));
+  for (std::size_t i = 0; i < kMessages; ++i) {
+    for (const Peer& client : clients) client.connection->send(1, {}, {patterned(i * kKiB, i)});
+  }
+  const auto has_all = [](const Peer& server) { return server.messages.size() == kMessages; };
+  ASSERT_TRUE(run_until(loop, [&] { return std::ranges::count_if(servers, has_all) == 3; }));
+  for (const Peer& server : servers) {
+    for (std::size_t i = 0; i < kMessages; ++i) ASSERT_TRUE(server.messages[i].body == patterned(i * kKiB, i));
+  }
+  servers.clear();
+  for (const Peer& client : clients) await_close(client);
+  await_close(Peer(threaded.dial("127.0.0.1:1", Lane::frames)));
+}
+
 TEST_P(EitherWay, AConnectionMayBeDestroyedInsideItsCallback) {
   const Peer client(network.dial(address(), Lane::log));
   Peer& server = await_accepted();

@@ -27,6 +27,7 @@ struct Options {
   std::string advertise;
   std::string http = "127.0.0.1:0";
   Bandwidth bandwidth;
+  unsigned socket_threads = 0;
   bool direct_io = false;
   bool coordinate_only = false;
   bool no_pinning = false;
@@ -67,7 +68,7 @@ int serve(const Options& options) {
   TcpNetwork network(loop, key);
   std::vector<std::string> cluster_arguments = etcd_arguments(options.etcd);
   cluster_arguments.insert(cluster_arguments.end(), {"--key", options.key_file});
-  LinuxHost host(loop, key, cluster_arguments);
+  LinuxHost host(loop, key, cluster_arguments, options.socket_threads);
   EventLoop door_loop;  // So that strangers cost the agent's loop nothing.
   Listener listener(door_loop, key, options.listen);
   if (options.encrypt) listener.demand_encryption();
@@ -115,6 +116,10 @@ Action define(CLI::App& app) {
                  "Mbit/s that its network sustains each way; slower machines are given less")
       ->type_name("N");
   app.add_option("--disk-mb", options->bandwidth.disk_mb_s, "MB/s that its disk syncs, likewise")->type_name("N");
+  app.add_option("--socket-threads", options->socket_threads,
+                 "Share the links' sockets among this many threads; for links of more than about 8 Gbit/s each way")
+      ->check(CLI::Range(0, 64))
+      ->type_name("N");
   app.add_flag("--direct-io", options->direct_io, "Write past the page cache, which is faster on some disks");
   app.add_flag("--coordinate-only", options->coordinate_only,
                "Take no nodes or logs, and be the coordinator while up; for hundreds of machines");

@@ -38,7 +38,8 @@ class ChildFeeder final : public FeederProcess {
 
 }  // namespace
 
-LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, std::vector<std::string> cluster_arguments)
+LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, std::vector<std::string> cluster_arguments,
+                     unsigned socket_threads)
     : loop_(loop),
       cluster_arguments_(std::move(cluster_arguments)),
       agent_bell_(make_bell()),
@@ -47,7 +48,7 @@ LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, std::vector<std::st
                               [this] {
                                 if (on_agent_bell) on_agent_bell();
                               })),
-      relay_network_(relay_loop_, key),
+      relay_network_(relay_loop_, key, socket_threads),
       relay_(relay_loop_, relay_network_),
       relay_watch_(watch_bell(relay_loop_, relay_bell_, [this] { relay_.on_bell(); })),
       relay_thread_(start_thread("relay", [this] { relay_loop_.run(); })) {}

@@ -13,7 +13,8 @@ namespace tidelock {
 class LinuxHost final : public Host {
  public:
   // `cluster_arguments` tell a client process how to reach the cluster.
-  LinuxHost(EventLoop& loop, const ClusterKey& key, std::vector<std::string> cluster_arguments);
+  LinuxHost(EventLoop& loop, const ClusterKey& key, std::vector<std::string> cluster_arguments,
+            unsigned socket_threads);
   ~LinuxHost() override;
 
   TcpNetwork& relay_network() { return relay_network_; }

@@ -7,23 +7,26 @@
 namespace tidelock {
 namespace {
 
-constexpr std::size_t kMaxUndeliveredBytes = 64 * kMiB;
+constexpr std::size_t kMaxUndeliveredBytes = 64 * kMiB;  // From a reader. Credits bound what a trunk brings.
 
 std::size_t weight_of(const Message& message) { return kKiB + message.head.size() + message.body.size(); }
 
 class Proxy final : public Endpoint {
  public:
-  Proxy(Loop& owner, EventLoop& side, Fd socket, const std::optional<SessionKeys>& keys) : side_(side) {
-    far_->socket = std::move(socket);
+  // `connect` runs on the side thread.
+  Proxy(Loop& owner, EventLoop& side, std::shared_ptr<char> user, bool may_write,
+        std::function<ConnectionPtr()> connect)
+      : side_(side), user_(std::move(user)), may_write_(may_write) {
     const auto arrive = life_.guard([this](const Message& message) {
       far_->undelivered_bytes -= weight_of(message);
       if (!closed()) deliver(message);
     });
     const auto end = life_.guard([this](const std::string& reason) { close(reason); });
-    side.post([&owner, &side, far = far_.get(), keys, arrive, end] {
-      far->connection = std::make_unique<TcpConnection>(side, std::move(far->socket), false, keys);
-      far->connection->on_message = [&owner, far, arrive](const Message& message) {
-        well_formed((far->undelivered_bytes += weight_of(message)) <= kMaxUndeliveredBytes, "a flood of requests");
+    side.post([&owner, far = far_.get(), may_write, connect = std::move(connect), arrive, end] {
+      far->connection = connect();
+      far->connection->on_message = [&owner, far, may_write, arrive](const Message& message) {
+        const std::size_t undelivered = far->undelivered_bytes += weight_of(message);
+        well_formed(may_write || undelivered <= kMaxUndeliveredBytes, "a flood of requests");
         owner.post(std::bind_front(arrive, message));
       };
       far->connection->on_close = [&owner, end](const std::string& reason) {
@@ -44,12 +47,11 @@ class Proxy final : public Endpoint {
     });
   }
   std::size_t queued_bytes() const override { return far_->unqueued_bytes + far_->queued_bytes; }
-  bool may_write() const override { return false; }
+  bool may_write() const override { return may_write_; }
 
  private:
   // The side thread's. Tasks run in order, and the one that release() posts keeps it alive for all before it.
   struct Far {
-    Fd socket;
     ConnectionPtr connection;
     std::atomic<std::size_t> undelivered_bytes = 0;
     std::atomic<std::size_t> unqueued_bytes = 0;
@@ -61,13 +63,25 @@ class Proxy final : public Endpoint {
   }
 
   EventLoop& side_;
+  std::shared_ptr<char> user_;
+  bool may_write_;
   std::shared_ptr<Far> far_ = std::make_shared<Far>();
 };
 
 }  // namespace
 
-ConnectionPtr SideThread::adopt_reader(Fd socket, const std::optional<SessionKeys>& keys) {
-  return std::make_unique<Proxy>(owner_, loop_, std::move(socket), keys);
+ConnectionPtr SideThread::adopt(Fd socket, bool may_write, const std::optional<SessionKeys>& keys) {
+  const auto connect = [this, socket = std::make_shared<Fd>(std::move(socket)), may_write, keys] {
+    return std::make_unique<TcpConnection>(loop_, std::move(*socket), may_write, keys);
+  };
+  return std::make_unique<Proxy>(owner_, loop_, users_, may_write, connect);
+}
+
+ConnectionPtr SideThread::dial(const ClusterKey& key, const Address& address, Lane lane) {
+  const auto connect = [this, &key, address, lane] {
+    return std::make_unique<TcpConnection>(loop_, resolver_, key, address, lane);
+  };
+  return std::make_unique<Proxy>(owner_, loop_, users_, key.may_write(), connect);
 }
 
 }  // namespace tidelock

@@ -1,26 +1,30 @@
 // A thread that does the socket work of some connections, while their messages still come and go on the owner's loop.
 // Readers are served this way, so that checksums, encryption and system calls for ten of them do not hold up the loop
-// that saves the output.
+// that saves the output. So are the relay's trunks, on a machine that moves more bytes than one core can.
 #pragma once
 
-#include "linux/keys/cipher.hpp"
 #include "linux/network/endpoint.hpp"
+#include "linux/network/handshake.hpp"
+#include "linux/network/socket.hpp"
 #include "linux/os/loop_thread.hpp"
 
 namespace tidelock {
 
 class SideThread {
  public:
-  // Must outlive its connections.
-  explicit SideThread(Loop& owner) : owner_(owner) {}
+  // Must outlive its connections, whose queued_bytes() is as of their last send.
+  SideThread(Loop& owner, const char* name) : owner_(owner), thread_(name, loop_) {}
 
-  // For a peer that has proved the read-only key. Its queued_bytes() is as of its last send.
-  ConnectionPtr adopt_reader(Fd socket, const std::optional<SessionKeys>& keys);
+  ConnectionPtr adopt(Fd socket, bool may_write, const std::optional<SessionKeys>& keys);
+  ConnectionPtr dial(const ClusterKey& key, const Address& address, Lane lane);
+  long connections() const { return users_.use_count() - 1; }
 
  private:
   Loop& owner_;
   EventLoop loop_;
-  LoopThread thread_{"readers", loop_};
+  Resolver resolver_{loop_};
+  std::shared_ptr<char> users_ = std::make_shared<char>();
+  LoopThread thread_;
 };
 
 }  // namespace tidelock

@@ -6,12 +6,19 @@
 
 namespace tidelock {
 
-TcpNetwork::TcpNetwork(EventLoop& loop, const ClusterKey& key) : loop_(loop), key_(key), resolver_(loop) {
+TcpNetwork::TcpNetwork(EventLoop& loop, const ClusterKey& key, unsigned socket_threads)
+    : loop_(loop), key_(key), resolver_(loop) {
   keep_freed_memory();
+  while (socket_threads_.size() < socket_threads) socket_threads_.emplace_back(loop, "sockets");
+}
+
+SideThread& TcpNetwork::least_used_thread() {
+  return *std::ranges::min_element(socket_threads_, {}, &SideThread::connections);
 }
 
 ConnectionPtr TcpNetwork::dial(const Address& address, Lane lane) {
   if (address != own_address_ || lane == Lane::frames || !server(lane)) {
+    if (!socket_threads_.empty()) return least_used_thread().dial(key_, address, lane);
     return std::make_unique<TcpConnection>(loop_, resolver_, key_, address, lane);
   }
   auto [near, far] = LocalConnection::make_pair(loop_);
@@ -26,10 +33,11 @@ void TcpNetwork::serve(Lane lane, std::function<void(ConnectionPtr)> accept) { s
 
 void TcpNetwork::adopt(Fd socket, Lane lane, bool may_write, const std::optional<SessionKeys>& keys) {
   loop_.post(life_.guard([this, lane, may_write, keys, socket = std::make_shared<Fd>(std::move(socket))] {
+    if (!socket_threads_.empty()) return offer(lane, least_used_thread().adopt(std::move(*socket), may_write, keys));
     if (may_write || lane != Lane::log)
       return offer(lane, std::make_unique<TcpConnection>(loop_, std::move(*socket), may_write, keys));
-    if (!readers_) readers_.emplace(loop_);
-    offer(lane, readers_->adopt_reader(std::move(*socket), keys));
+    if (!readers_) readers_.emplace(loop_, "readers");
+    offer(lane, readers_->adopt(std::move(*socket), false, keys));
   }));
 }
 

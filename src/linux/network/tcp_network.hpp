@@ -1,6 +1,8 @@
 // The Network on Linux. It dials by itself; to be dialled, route a Listener's lanes to it.
 #pragma once
 
+#include <list>
+
 #include "linux/network/handshake.hpp"
 #include "linux/network/side_thread.hpp"
 #include "linux/network/socket.hpp"
@@ -10,7 +12,8 @@ namespace tidelock {
 
 class TcpNetwork final : public Network {
  public:
-  TcpNetwork(EventLoop& loop, const ClusterKey& key);
+  // With `socket_threads`, those share out the connections' checksums, encryption and system calls.
+  TcpNetwork(EventLoop& loop, const ClusterKey& key, unsigned socket_threads = 0);
 
   ConnectionPtr dial(const Address& address, Lane lane) override;
   void serve(Lane lane, std::function<void(ConnectionPtr)> accept) override;
@@ -24,6 +27,7 @@ class TcpNetwork final : public Network {
  private:
   std::function<void(ConnectionPtr)>& server(Lane lane) { return servers_.at(static_cast<std::size_t>(lane)); }
   void offer(Lane lane, ConnectionPtr connection);
+  SideThread& least_used_thread();
 
   EventLoop& loop_;
   ClusterKey key_;
@@ -31,6 +35,7 @@ class TcpNetwork final : public Network {
   Address own_address_;
   std::array<std::function<void(ConnectionPtr)>, kLaneCount> servers_;
   std::optional<SideThread> readers_;  // From the first reader on.
+  std::list<SideThread> socket_threads_;
   Lifetime life_;
 };
 
