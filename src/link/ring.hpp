@@ -93,9 +93,9 @@ class Ring {
     counters_->reader.count = end;
   }
 
-  // Spares a sleeper the news of each frame or credit. As with its bell, it must look once more after lowering these.
+  // Spares the relay the news of each frame or credit. As with its bell, it must look once more after lowering these.
   void wake_reader_at(Round written) { want(counters_->reader, written); }
-  void wake_writer_at(Round room_end) { want(counters_->writer, room_end - std::min<Round>(room_end, place_.slots)); }
+  void wake_writer_at(Round read) { want(counters_->writer, read); }
   void notify_reader() {
     if (written() >= counters_->reader.wanted) region_->notify(place_.reader, place_.frames_reason);
   }

@@ -68,7 +68,7 @@ void Trunk::set_gathering(Gathering gathering) {
   for (End& end : ends_) {
     const Round held = end.outbound ? std::clamp<Round>(kEnoughBytes / round_bytes_, 1, end.most_held) : end.most_held;
     end.enough = end.told + (gathering == Gathering::no ? 1 : held);
-    end.outbound ? end.ring.wake_reader_at(end.enough) : end.ring.wake_writer_at(end.enough + end.ring.place().slots);
+    end.outbound ? end.ring.wake_reader_at(end.enough) : end.ring.wake_writer_at(end.enough);
   }
   if (gathering != Gathering::no) on_gathering();
 }

@@ -11,9 +11,6 @@ namespace {
 constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr Duration kLongestSleep = 200ms;  // The agent may move the schedule.
 constexpr double kMostSlack = 512;
-constexpr std::size_t kLeastRingsToGather = 16;
-constexpr Duration kGatheringPerRing = 100us;
-constexpr Duration kLongestGathering = 4ms;
 
 // Only the node writes its counters, so they need no atomic addition.
 void count(std::atomic<std::uint64_t>& counter) { counter.store(counter.load(kRelaxed) + 1, kRelaxed); }
@@ -41,7 +38,7 @@ void Node::assign(Assignment assignment, RegionPtr region, ByteView snapshot, Ti
   loans_.emplace(*region_);
   outlet_.reset();
   if (assignment_.outlet && assignment_.outlet->holds_back) outlet_.emplace(*region_, assignment_.outlet->ring);
-  round_ = published_ = goal_ = wanted_ = assignment_.cut == 0 ? 0 : assignment_.cut + setup_.cut_offset;
+  round_ = published_ = goal_ = assignment_.cut == 0 ? 0 : assignment_.cut + setup_.cut_offset;
   control_.cut_taken = assignment_.cut;
   control_.round = round_;
   control_.generation = assignment_.generation;
@@ -54,10 +51,7 @@ void Node::assign(Assignment assignment, RegionPtr region, ByteView snapshot, Ti
   gauges_.clear();
   for (const Ring& ring : inputs_) gauges_.emplace_back(Gauge::End::reader, ring.place().slots);
   for (const Ring& ring : ports_) gauges_.emplace_back(Gauge::End::writer, ring.place().slots);
-  const ClockSite surroundings = site();
-  clock_.emplace(assignment_.clock, surroundings, round_, now);
-  const bool gathers = gauges_.size() >= kLeastRingsToGather && assignment_.clock.pacing != Pacing::barrier;
-  batch_ = gathers ? std::min(surroundings.least_lead, static_cast<Round>(surroundings.slack)) / 4 : 1;
+  clock_.emplace(assignment_.clock, site(), round_, now);
   publish();
 }
 
@@ -105,7 +99,7 @@ Node::Limit Node::limit() const {
     // When a branch's outlet is full its inputs are empty too, and it is the outlet that status should name.
     const bool wins_ties = hold == Hold::port && assignment_.outlet && limit.hold == Hold::input;
     if (round < limit.round || (wins_ties && round == limit.round)) limit = {round, hold, end, limit.blockers};
-    if (round < std::max(wanted_, round_ + 1)) limit.blockers |= reason;
+    if (round <= round_) limit.blockers |= reason;
   };
   for (std::uint32_t i = 0; i < inputs_.size(); ++i) {
     note(inputs_[i].written(), Hold::input, i, inputs_[i].place().frames_reason);
@@ -144,22 +138,10 @@ void Node::tick(Time now) {
   if (possible < due) count(control_.stalled_ticks);
 }
 
-Round Node::worth_a_turn(Time now) const {
-  if (round_ < goal_ || now >= gather_until_) return round_ + 1;
-  return std::max(round_ + 1, std::min({round_ + batch_, tick_.due, assignment_.end}));
-}
-
-void Node::ask_to_be_woken() {
-  for (Ring& ring : inputs_) ring.wake_reader_at(wanted_);
-  for (std::size_t i = 0; i < ports_.size(); ++i) ports_[i].wake_writer_at(wanted_ + assignment_.ports[i].delay);
-}
-
 Round Node::begin_turn(Time now) {
   bell().waiting_for.store(kAwake, kRelaxed);
   control_.hold.store(Hold::none, kRelaxed);
   turn_began_ = now;
-  // Rings share the bell's bits, so it can ring before the batch is whole.
-  if (wanted_ > round_ + 1 && now < gather_until_ && limit().round < wanted_) return 0;
   if (round_ >= goal_) tick(now);
 
   checkpoint_if_wanted();
@@ -233,22 +215,18 @@ std::optional<Sleep> Node::end_turn(Time now) {
     clock_->note_work(round_ - published_, now - turn_began_);
     publish();
     control_.capacity.store(static_cast<float>(clock_->capacity()), kRelaxed);
-    gather_until_ = turn_began_ + std::min(kGatheringPerRing * std::ssize(gauges_), kLongestGathering);
   }
   const bool on_time = round_ >= tick_.due && round_ < assignment_.end && tick_.next > now;
-  wanted_ = on_time ? round_ + 1 : worth_a_turn(now);
   const Limit tightest = on_time ? Limit{round_, Hold::clock, 0, kClock} : limit();
-  if (tightest.round >= wanted_) return std::nullopt;
+  if (tightest.round > round_) return std::nullopt;
 
-  if (batch_ > 1 && !on_time) ask_to_be_woken();
   control_.hold.store(tightest.hold, kRelaxed);
   control_.held_by.store(tightest.end, kRelaxed);
   bell().waiting_for = tightest.blockers;
   // The agent or a neighbour may have moved before it could see the bell.
   const Reasons still = superseded() ? kAwake : on_time ? kClock : limit().blockers;
   if (bell().strike_off(~still)) return std::nullopt;
-  if (on_time) return Sleep{std::min(tick_.next, now + kLongestSleep)};
-  return Sleep{wanted_ > round_ + 1 ? gather_until_ : kNever};
+  return Sleep{on_time ? std::min(tick_.next, now + kLongestSleep) : kNever};
 }
 
 }  // namespace tidelock

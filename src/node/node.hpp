@@ -1,8 +1,5 @@
 // The round loop around one stage, in turns. Whoever drives it calls begin_turn, end_turn and perhaps sleeps; the two
 // are apart so that a simulator can let time pass between them.
-//
-// A turn looks at every ring, however few rounds it runs. So a node with many rings gathers: for a short while after a
-// turn, it waits for a whole batch of rounds, and not for the first that is possible.
 #pragma once
 
 #include <optional>
@@ -42,7 +39,7 @@ class Node {
     Round round = kForever;
     Hold hold = Hold::finished;
     std::uint32_t end = 0;
-    Reasons blockers = kAwake;  // All that keep it from the rounds that it wants.
+    Reasons blockers = kAwake;  // All that keep it from its next round.
   };
 
   void restore(ByteView snapshot);
@@ -51,8 +48,6 @@ class Node {
   Gauge& port_gauge(std::size_t port) { return gauges_[inputs_.size() + port]; }
   LinkReading read_links();
   void tick(Time now);
-  Round worth_a_turn(Time now) const;
-  void ask_to_be_woken();
   void run_rounds(Round end);
   Round unbroken_rounds(Round end) const;
   void run_unbroken(Round end);
@@ -80,10 +75,7 @@ class Node {
 
   Round round_ = 0;
   Round published_ = 0;
-  Round goal_ = 0;    // Of the present tick.
-  Round wanted_ = 0;  // It waits until the rounds below this one are all possible.
-  Round batch_ = 1;
-  Time gather_until_{};
+  Round goal_ = 0;                // Of the present tick.
   std::optional<Round> died_in_;  // Where this node's last process had got to, if there was one.
   Tick tick_;
   Time turn_began_{};

@@ -10,7 +10,7 @@ namespace tidelock::sim {
 namespace {
 
 constexpr NodeId kWidth = 18;  // Sources, and then as many sinks.
-constexpr std::uint32_t kMachines = 6;
+constexpr std::uint32_t kMachines = kWidth;
 constexpr Round kDelay = 200;
 
 // Every word that it writes is its round, counted from 1. It checks its inputs, and that it has missed no round.
@@ -85,9 +85,11 @@ TEST_F(Gathering, StepsEndAtCutsSoRewindsFindTheRightState) {
   EXPECT_TRUE(ends_as(RunState::done));
 }
 
-// The sources are slow, so their frames trickle out, and reach a sink at different times.
-TEST_F(Gathering, ANodeWithManyLinksTakesFewTurnsAndKeepsUp) {
-  cluster.workload().round_cost = [](NodeId node) { return node < kWidth ? 200us + node * 1us : 1us; };
+// The sources are slow, so their frames trickle out.
+TEST_F(Gathering, FramesComeInBatchesAndTheGraphKeepsUp) {
+  cluster.workload().round_cost = [&](NodeId node) {
+    return node < kWidth ? 200us + world.random().between(0us, 4us) : Duration(1us);
+  };
   int turns = 0;
   cluster.workload().on_turn = [&](NodeId node, const Assignment&, Round) { turns += node == kWidth ? 1 : 0; };
   start({.rounds = 10'000, .clock = {Pacing::greedy}});
