@@ -34,6 +34,7 @@ present ones. Begin with the first four.
 
 - [The baseline, and its figures](baseline.md)
 - [Nodes see only shared memory; a relay owns the sockets](relay-or-sockets-in-nodes.md)
+- [Thin links: count the messages, not the rounds](thin-links.md)
 - [Sockets and the handshake](sockets-and-the-handshake.md)
 - [One set of files for each log, with fixed-size records and no index](log-on-disk.md)
 - [Buffered or direct writes](buffered-or-direct-writes.md)
