@@ -42,6 +42,7 @@ class FileMap {
   // The file that has `round`, or else the next, or else an empty one at kForever.
   Rounds file_from(Round round) const;
   std::string path(Rounds file) const;
+  const ReplicaPlace& place() const { return place_; }
   FileSpan locate(Rounds file, Rounds rounds) const;
   // What a crash may have torn, and so all that start-up has to read of the file.
   Rounds doubtful_part(Rounds file) const;

@@ -12,6 +12,9 @@ HeldLog::HeldLog(const LogHost& host, LogId log, const FoundFiles& found) : host
 
 Replica& HeldLog::open(CopyId id, std::uint8_t k, const FileSizes& found) {
   const ReplicaPlace place{host_.access.directory.run, log_, id.first, layout().frame_bytes, id.second, k};
+  // A stray file may have claimed this epoch before it was opened, and under another code.
+  if (const Replica* stray = replica(id); stray != nullptr && stray->place().k != k && id.second != kWhole)
+    replicas_.erase(id);
   return replicas_.try_emplace(id, host_.access.loop, host_.disk, host_.tuning, place, found, [this] { on_change(); })
       .first->second;
 }

@@ -17,6 +17,7 @@ class Replica {
   Replica(Loop& loop, Disk& disk, const LogTuning& tuning, const ReplicaPlace& place, const FileSizes& found,
           Task on_change);
 
+  const ReplicaPlace& place() const { return files_.place(); }
   const RecordFormat& format() const { return format_; }
   bool loaded() const { return doubts_ == 0; }
   bool idle() const { return loaded() && !writing_ && queue_.empty(); }

@@ -4,6 +4,14 @@ namespace tidelock {
 namespace {
 constexpr Duration kTickPeriod = 500ms;
 constexpr Duration kUseMemory = 5s;
+
+// Such a file is a stray, and must not decide the size of the records in the others.
+bool contradicts(const LogFileName& name, const LogLayout& log) {
+  if (name.shard == kWhole) return false;
+  if (const Segment* segment = log.find_segment(name.epoch)) return name.k != segment->code.k;
+  return name.epoch == log.tail.epoch && log.tail.state != TailState::idle && name.k != log.tail.ensemble.code.k;
+}
+
 }  // namespace
 
 LogService::LogService(LogHost host)
@@ -18,7 +26,7 @@ LogService::LogService(LogHost host)
   std::map<LogId, FoundFiles> found;
   for (const FileInfo& file : host_.disk.list(LogFileName::folder(directory.run))) {
     const auto name = LogFileName::parse(file.name);
-    if (!name || name->log >= directory.logs.size()) continue;
+    if (!name || name->log >= directory.logs.size() || contradicts(*name, directory.logs[name->log])) continue;
     FoundCopy& copy = found[name->log][{name->epoch, name->shard}];
     copy.k = name->k;
     copy.files[name->first] = file.size;

@@ -5,6 +5,7 @@
 #include "coordinator/merge.hpp"
 #include "core/checksum.hpp"
 #include "draw.hpp"
+#include "log/erasure_coder.hpp"
 #include "small_cluster.hpp"
 #include "watch/metrics.hpp"
 #include "watch/terminal_view.hpp"
@@ -23,7 +24,7 @@ struct Samples {
 // From after a failover, so that they have sealed segments.
 const Samples& samples() {
   static const Samples kSamples = [] {
-    SmallCluster small;
+    SmallCluster small(6);
     small.world.run_for(300ms);
     small.cluster.machines()[1].computer().kill_all();
     small.world.run_for(2s);
@@ -42,7 +43,10 @@ Buffer something_like(Buffer sample, Draw& draw) {
 void use_plan(const Plan& plan, Round round) {
   for (const LogLayout& log : plan.logs) {
     const Round kept = std::max(round, log.trimmed);
-    for (const MachineId machine : log.segment_of(kept).holders) plan.holder(machine);
+    const Segment segment = log.segment_of(kept);
+    const ErasureCoder coder(plan.run, 0, segment.epoch, log.frame_bytes, segment.code);
+    for (const Holder& holder : segment.holders) plan.member(holder.machine), coder.format(holder.shard);
+    plan.can_vouch(log.tail.ensemble);
     log.lost.missing({0, round}).to_string();
   }
   for (NodeId node = 0; node < plan.placement.size(); ++node) plan.machines.at(plan.home.at(node));

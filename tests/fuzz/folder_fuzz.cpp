@@ -9,6 +9,14 @@ using namespace tidelock::fuzz;
 
 namespace {
 
+// Mostly of a log and an epoch that there are.
+LogFileName draw_log_name(Draw& draw) {
+  if (draw.below(4) == 0)
+    return {draw.make<LogId>(), draw.make<Epoch>(), draw.make<Round>(), draw.make<Shard>(), draw.make<std::uint8_t>()};
+  return {static_cast<LogId>(draw.below(2)), draw.below(3), draw.make<Round>(), static_cast<Shard>(draw.below(7)),
+          static_cast<std::uint8_t>(2 + draw.below(2))};
+}
+
 void spoil(sim::Drive::Image& files, RunId run, Draw& draw) {
   std::string& content = std::next(files.begin(), static_cast<long>(draw.below(files.size())))->second;
   const std::size_t at = draw.below(content.size() + 1);
@@ -20,7 +28,7 @@ void spoil(sim::Drive::Image& files, RunId run, Draw& draw) {
     case 4:
       files[PlanFileName{draw.ConsumeBool() ? run : draw.number(), draw.make<Position>()}.path()] = content;
       break;
-    default: files[LogFileName{draw.make<LogId>(), draw.make<Epoch>(), draw.make<Round>()}.path(run)] = content;
+    default: files[draw_log_name(draw).path(run)] = content;
   }
 }
 
@@ -29,10 +37,10 @@ void spoil(sim::Drive::Image& files, RunId run, Draw& draw) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const auto bytes = stretch(data, size);
   Draw draw(bytes.data(), bytes.size());
-  SmallCluster small;
+  SmallCluster small(draw);
   small.world.run_for(400ms);
 
-  sim::SimMachine& machine = small.cluster.machines()[draw.below(3)];
+  sim::SimMachine& machine = small.any_machine(draw);
   machine.computer().kill_all();
   sim::Drive::Image files = machine.computer().drive().snapshot();
   for (std::size_t count = 1 + draw.below(16); count > 0; --count) spoil(files, small.cluster.plan().run, draw);

@@ -52,7 +52,7 @@ void talk(Connection& connection, Lane lane, Draw& draw) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const auto bytes = stretch(data, size);
   Draw draw(bytes.data(), bytes.size());
-  SmallCluster small;
+  SmallCluster small(draw);
   small.world.run_for(250ms);
   const Plan plan = small.cluster.plan();  // A copy, since the intruder may submit another run.
   const Position position = small.cluster.map().history.now();
@@ -67,7 +67,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   for (int calls = 0; calls < 100; ++calls) {
     const auto lane = static_cast<Lane>(draw.below(5));
-    Connection& connection = intruder.own(intruder.network().dial(plan.machines[draw.below(3)].address, lane));
+    Connection& connection = intruder.own(intruder.network().dial(small.any_machine(draw).computer().address(), lane));
     connection.on_message = [](const Message& answer) { TL_ASSERT(answer.body.size() < 16 * kKiB); };
     for (std::size_t count = 1 + draw.below(4); count > 0; --count) talk(connection, lane, draw);
     small.world.run_for(draw.below(3) * 1ms);

@@ -28,11 +28,11 @@ void spoil(sim::Etcd::Image& image, const sim::Etcd::Image& older, Draw& draw) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const auto bytes = stretch(data, size);
   Draw draw(bytes.data(), bytes.size());
-  SmallCluster small;
+  SmallCluster small(draw);
   sim::Etcd& etcd = small.world.etcd();
   small.world.run_for(draw.below(400) * 1ms);
   const sim::Etcd::Image older = etcd.snapshot();
-  if (draw.ConsumeBool()) small.cluster.machines()[draw.below(3)].computer().kill_all();
+  if (draw.ConsumeBool()) small.any_machine(draw).computer().kill_all();
   small.world.run_for((100 + draw.below(1000)) * 1ms);
   if (small.cluster.plan().ended() && draw.ConsumeBool()) {
     small.cluster.submit(small_graph(), {.rounds = 1, .synthetic = 1}, 1s, "later");
@@ -54,7 +54,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
 
   small.world.run_for(2s);
-  TL_ASSERT(small.cluster.ask({.verb = Verb::recover, .options = {.machines = 3}}, 10s));
+  const auto machines = static_cast<std::uint32_t>(small.cluster.machines().size());
+  TL_ASSERT(small.cluster.ask({.verb = Verb::recover, .options = {.machines = machines}}, 10s));
   TL_ASSERT(small.read_output(10s) == kRounds);
   return 0;
 }

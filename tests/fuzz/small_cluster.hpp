@@ -6,6 +6,7 @@
 #include "client/read_client.hpp"
 #include "cluster/sim_cluster.hpp"
 #include "core/checksum.hpp"
+#include "draw.hpp"
 #include "graph/graph_file.hpp"
 
 namespace tidelock::fuzz {
@@ -52,13 +53,18 @@ struct SmallCluster {
   sim::World world{1, sim::Weather{}};
   sim::SimCluster cluster{world};
 
-  SmallCluster() {
+  // On three machines the feed is mirrored, and on five or more it is coded.
+  explicit SmallCluster(std::uint32_t machines) {
     spdlog::set_level(spdlog::level::off);
-    cluster.add_machines(3, {.log_tuning = {.file_bytes = 512, .write_bytes = 128}});
-    TL_ASSERT(
-        cluster.submit(small_graph(), {.rounds = kRounds, .clock = {.rate = 200}, .synthetic = 1, .machines = 3}));
+    cluster.add_machines(machines, {.log_tuning = {.file_bytes = 512, .write_bytes = 128}});
+    TL_ASSERT(cluster.submit(small_graph(),
+                             {.rounds = kRounds, .clock = {.rate = 200}, .synthetic = 1, .machines = machines}));
     TL_ASSERT(world.run_until([&] { return cluster.plan().generation > 0; }, world.now() + 1s));
   }
+
+  explicit SmallCluster(Draw& draw) : SmallCluster(draw.PickValueInArray({3, 3, 5, 6})) {}
+
+  sim::SimMachine& any_machine(Draw& draw) { return cluster.machines()[draw.below(cluster.machines().size())]; }
 
   // How many rounds a client gets before the time is up. Each must be right.
   Round read_output(Duration patience) {

@@ -30,7 +30,7 @@ void tamper(Lane lane, Message& message, Draw& draw) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const auto bytes = stretch(data, size);
   Draw draw(bytes.data(), bytes.size());
-  SmallCluster small;
+  SmallCluster small(draw);
   for (sim::SimMachine& machine : small.cluster.machines()) machine.on_failure = [](const std::string&) {};
 
   // Only a few kinds at a time, so that the others keep the observation going.
