@@ -46,7 +46,7 @@ void Gatherer::ask_for_shards() {
   for (Shard shard = segment_.code.n; shard > 0 && !segment_.code.is_mirror(); --shard) {
     if (shard != wanted_) unasked_.push_back(shard);  // The first k need no arithmetic.
   }
-  std::ranges::stable_partition(unasked_, [&](Shard shard) { return slow_.contains(shard); });
+  std::stable_partition(unasked_.begin(), unasked_.end(), [&](Shard shard) { return slow_.contains(shard); });
   if (unasked_.empty()) return ask_another();
   for (std::size_t i = 0; i < segment_.code.k; ++i) ask_another();
   access_.loop.after(kHedgeAfter, hedge_.guard([this] {
