@@ -60,7 +60,13 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
   for (PartId id = 0; id < parts_.size(); ++id) {
     Part& part = parts_[id];
     assess(part, plan, progress);
-    choose_retained(part, plan, plan.retained.empty() ? std::vector<Round>{} : plan.retained[id]);
+    // A recovery lists those of every plan that it has found, some of which were let go long ago.
+    std::vector<Round> recorded = plan.retained.empty() ? std::vector<Round>{} : plan.retained[id];
+    const auto is_gone = [&](Round cut) {
+      return !part.cuts.contains(cut) || part.cuts.at(cut).size() < part.nodes.size();
+    };
+    if (!recorded.empty() && reports.none_missing()) std::erase_if(recorded, is_gone);
+    choose_retained(part, plan, recorded);
     const bool measured = measure(part, plan, progress);
     const Start start = start_of(id, plan, reports);
     wants_rewind_ |= start.lacks_snapshots;
@@ -206,7 +212,8 @@ std::vector<Round> CutKeeper::kept_cuts(const Part& part) {
 
 bool CutKeeper::needs_leavers() const {
   const auto at_risk = [&](const auto& node) {
-    return std::ranges::count_if(node.second, &Copy::lasts) < enough_ && std::ranges::any_of(node.second, &Copy::leaving);
+    return std::ranges::count_if(node.second, &Copy::lasts) < enough_ &&
+           std::ranges::any_of(node.second, &Copy::leaving);
   };
   return std::ranges::any_of(parts_, [&](const Part& part) {
     std::vector<Round> cuts = kept_cuts(part);
@@ -226,7 +233,9 @@ bool CutKeeper::lacks_redundancy(const Plan& plan) const {
 }
 
 bool CutKeeper::is_on_enough_disks(const Part& part, const Copies& copies) const {
-  const auto suffice = [&](const auto& node) { return std::ranges::count(node.second, true, &Copy::durable) >= enough_; };
+  const auto suffice = [&](const auto& node) {
+    return std::ranges::count(node.second, true, &Copy::durable) >= enough_;
+  };
   return copies.size() == part.nodes.size() && std::ranges::all_of(copies, suffice);
 }
 
