@@ -1,6 +1,7 @@
 // Which machines have which shards of one round. The referee's own reckoning, apart from the system's.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <bit>
 

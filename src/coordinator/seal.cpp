@@ -59,7 +59,8 @@ class Hearing {
     });
     // The faults that can be seen use up the allowance, but a machine that is merely absent never takes the last of it.
     const std::ptrdiff_t old = std::max<std::ptrdiff_t>(1, code_.w - code_.k - absent()) - count(has_decayed);
-    const std::size_t wiped = answers_.size() - count(&Answer::same_disk);
+    // A disk whose label has decayed along with the record is one fault, and not two.
+    const std::size_t wiped = count([&](const Answer& answer) { return !answer.same_disk && !has_decayed(answer); });
     const std::size_t set_aside = std::max<std::ptrdiff_t>(old, wiped);
     return sure + unsure - std::min(unsure, set_aside) >= code_.veto();
   }

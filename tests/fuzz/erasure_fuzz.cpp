@@ -6,6 +6,17 @@
 using namespace tidelock;
 using namespace tidelock::fuzz;
 
+namespace {
+
+// One byte at most, since a fuzzer that may write a whole word soon forges the checksum.
+Buffer damage(const Buffer& records, Draw& draw) {
+  std::string text(records.text().substr(0, records.size() - draw.below(records.size() + 1)));
+  if (!text.empty()) text[draw.below(text.size())] ^= draw.ConsumeIntegral<char>();
+  return Buffer(std::move(text));
+}
+
+}  // namespace
+
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   Draw draw(data, size);
   const auto byte = [&] { return static_cast<std::uint8_t>(draw.below(Code::kWidest + 2)); };
@@ -31,7 +42,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     std::size_t member = draw.below(code.n);
     while (given.contains(code.shard_of(member))) member = (member + 1) % code.n;
     Frames& shard = shards[member];
-    if (draw.below(4) == 3) shard.records = shard.format.sound_prefix(first, draw.overwrite(shard.records));
+    if (draw.below(4) == 3) shard.records = shard.format.sound_prefix(first, damage(shard.records, draw));
     end = std::min(end, shard.end());
     given.emplace(code.shard_of(member), shard);
   }
