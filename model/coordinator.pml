@@ -33,7 +33,6 @@ hidden byte absent, wiped, restarted, reaching, sure, unsure, decayed, readable;
 
 inline count_members() {
   count(absent, true); absent = N - absent;
-  count(wiped, report.wiped);
   count(restarted, report.restarted)
 }
 
@@ -43,6 +42,7 @@ inline first_vetoed() {
     count(sure, !report.restarted && end >= report.synced_end);
     count(unsure, report.restarted && !contains(written, end));
     count(decayed, contains(report.decayed, end));
+    count(wiped, report.wiped && !contains(report.decayed, end));
     if
     :: sure + unsure - min(unsure, max(old, wiped)) >= VETO -> break
     :: else
