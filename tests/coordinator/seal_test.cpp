@@ -122,6 +122,11 @@ TEST_F(ChooseEnd, AnEmptiedDiskCannotDenyThatADecayedRoundWasAcknowledged) {
   EXPECT_EQ(choose(restarted({{100, 147}}, 0, {147, 150}), emptied()), "150..150");
 }
 
+TEST_F(ChooseEnd, ADiskWithANewLabelAndADecayedRoundIsOneFault) {
+  const Testimony relabelled{restarted({{100, 147}}, 0, {147, 150}).holding, false, false};
+  EXPECT_EQ(choose(relabelled, restarted({{100, 147}})), "100..147");
+}
+
 TEST_F(ChooseEnd, ARoundThatDecayedOnOneDiskIsCopiedFromTheOther) {
   EXPECT_EQ(choose(restarted({{100, 147}}, 0, {147, 150}), restarted({{100, 150}})), "147..150");
 }
