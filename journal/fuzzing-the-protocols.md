@@ -14,6 +14,7 @@ hand them to real agents in the simulator.
 | `recovery` | empties etcd, puts it back in time, or removes and spoils its keys | after `recover`, all of the run, with the right bytes |
 | `trunk` | any frames and credits | no ring exceeds its bound |
 | `decode` | maps and their patches, plan files and their merging, statuses, bundles | refused, or usable |
+| `erasure` | any code and frame size, with shards cut short or damaged | any k give back what is sound in all of them |
 | `archive` | any manifest under a matching seal | refused, or audited |
 
 A cluster costs about 0.1 s to set up under the sanitizers, so the first four try at most some 10 inputs a second on a core,
@@ -35,6 +36,10 @@ With named runs, `folder` found two more within a second each. A recovery waited
 machine had stopped offering it. And a stray file, named as an output's rounds from 2³¹ on, was believed for its size, since start-up
 reads only a file's end. That counted as evidence of input, so the feed showed two billion rounds as acknowledged and could not be
 sealed. A file with nothing sound at its end is now read whole.
+
+The clusters now have three, five or six machines, so that feeds are coded too. `folder` then found that a seal counted one disk as two
+faults, when its label and its last records were both damaged, and so reported rounds as lost that had never been acknowledged.
+The first `erasure` failed after 21 s for no fault of the coder: libFuzzer watches comparisons, and had forged a record's CRC. It now changes one byte at most.
 
 **Found by reading**, while writing the targets, and open to the read-only key: a request could name one large piece
 thousands of times; fetches could pile up reads without waiting for answers; and nested lists could each claim as many items
