@@ -13,8 +13,8 @@ namespace tidelock {
 
 using Address = std::string;  // "host:port"
 
-// What a connection is for. An agent serves all lanes on its one port.
-enum class Lane : std::uint8_t { control, log, checkpoint, frames, echo };
+// What a connection is for. An agent serves all lanes on its one port. A stripe is part of a wide connection.
+enum class Lane : std::uint8_t { control, log, checkpoint, frames, echo, stripe };
 
 inline constexpr std::size_t kMaxMessageBytes = 80 * kMiB;  // Head and body together.
 
@@ -48,6 +48,8 @@ class Network {
  public:
   virtual ~Network() = default;
   virtual ConnectionPtr dial(const Address& address, Lane lane) = 0;
+  // For a flow so heavy that it needs more than one connection's share of a busy network.
+  virtual ConnectionPtr dial_wide(const Address& address, Lane lane) { return dial(address, lane); }
   // Connections for a lane that nobody serves are closed. An empty function stops serving.
   virtual void serve(Lane lane, std::function<void(ConnectionPtr)> accept) = 0;
 };

@@ -24,6 +24,7 @@ struct Peer {
 struct Tcp : testing::Test {
   Tcp() {
     listener.route(Lane::log, network);
+    listener.route(Lane::stripe, network);
     network.serve(Lane::log, [this](ConnectionPtr connection) { accepted.emplace_back(std::move(connection)); });
   }
   Address address() const { return "127.0.0.1:" + std::to_string(listener.port()); }
@@ -49,14 +50,19 @@ struct Tcp : testing::Test {
   std::list<Peer> accepted;
 };
 
-// The same promises hold over a socket and in memory.
-struct EitherWay : Tcp, testing::WithParamInterface<bool> {
-  EitherWay() { network.set_own_address(GetParam() ? address() : ""); }
+// The same promises hold over a socket, over several, and in memory.
+enum class Way { socket, striped, in_memory };
+struct EitherWay : Tcp, testing::WithParamInterface<Way> {
+  EitherWay() { network.set_own_address(GetParam() == Way::in_memory ? address() : ""); }
+  ConnectionPtr dial(Lane lane) {
+    if (GetParam() == Way::striped) return StripedConnection::dial(loop, network, address(), lane);
+    return network.dial(address(), lane);
+  }
 };
-INSTANTIATE_TEST_SUITE_P(InMemory, EitherWay, testing::Bool());
+INSTANTIATE_TEST_SUITE_P(Ways, EitherWay, testing::Values(Way::socket, Way::striped, Way::in_memory));
 
 TEST_P(EitherWay, MessagesOfAllSizesArriveWholeAndInOrder) {
-  const Peer client(network.dial(address(), Lane::log));
+  const Peer client(dial(Lane::log));
   std::vector<std::size_t> sizes(3000, 40);
   sizes.insert(sizes.begin() + 1500, {0, 1, 4096, 65'536, 7, 131'072, 131'072, 9 * kMiB, 0, 3});
   for (std::size_t i = 0; i < sizes.size(); ++i) {
@@ -98,7 +104,7 @@ TEST_F(Tcp, SocketThreadsCarryEachConnectionInOrderAndTellOfItsEnd) {
 }
 
 TEST_P(EitherWay, AConnectionMayBeDestroyedInsideItsCallback) {
-  const Peer client(network.dial(address(), Lane::log));
+  const Peer client(dial(Lane::log));
   Peer& server = await_accepted();
   int calls = 0;
   server.connection->on_message = [&](const Message&) {
@@ -114,7 +120,7 @@ TEST_P(EitherWay, AConnectionMayBeDestroyedInsideItsCallback) {
 }
 
 TEST_P(EitherWay, ACallbackMayReplaceItself) {
-  const Peer client(network.dial(address(), Lane::log));
+  const Peer client(dial(Lane::log));
   Connection& server = *await_accepted().connection;
   std::string calls;
   server.on_message = [&](const Message&) {
@@ -126,7 +132,7 @@ TEST_P(EitherWay, ACallbackMayReplaceItself) {
 }
 
 TEST_P(EitherWay, AMalformedMessageClosesBothEnds) {
-  const Peer client(network.dial(address(), Lane::log));
+  const Peer client(dial(Lane::log));
   const Peer& server = await_accepted();
   server.connection->on_message = [](const Message&) { throw Malformed("nonsense"); };
   client.connection->send(1, {}, {});
@@ -136,8 +142,8 @@ TEST_P(EitherWay, AMalformedMessageClosesBothEnds) {
 
 TEST_P(EitherWay, ALaneThatNobodyServesIsClosed) {
   network.serve(Lane::log, {});
-  EXPECT_FALSE(is_refusal(await_close(Peer(network.dial(address(), Lane::log)))));
-  EXPECT_FALSE(is_refusal(await_close(Peer(network.dial(address(), Lane::control)))));
+  EXPECT_FALSE(is_refusal(await_close(Peer(dial(Lane::log)))));
+  EXPECT_FALSE(is_refusal(await_close(Peer(dial(Lane::control)))));
 }
 
 TEST_F(Tcp, ADialToOneselfCopiesNothing) {

@@ -134,7 +134,7 @@ TEST(Handshake, OneReaderCannotPoseAsAnAgentToAnother) {
 }
 
 TEST(Handshake, AReadOnlyKeyOpensNoLaneThatIsForAgents) {
-  for (const Lane lane : {Lane::frames, Lane::echo}) {
+  for (const Lane lane : {Lane::frames, Lane::echo, Lane::stripe}) {
     EXPECT_TRUE(judge(key_of('a'), {}, respond(key_of('a'), {}, lane)));
     EXPECT_FALSE(judge(key_of('a'), {}, respond(key_of('a').read_only(), {}, lane)));
   }

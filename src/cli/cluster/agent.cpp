@@ -72,7 +72,9 @@ int serve(const Options& options) {
   EventLoop door_loop;  // So that strangers cost the agent's loop nothing.
   Listener listener(door_loop, key, options.listen);
   if (options.encrypt) listener.demand_encryption();
-  for (const Lane lane : {Lane::control, Lane::log, Lane::checkpoint, Lane::echo}) listener.route(lane, network);
+  for (const Lane lane : {Lane::control, Lane::log, Lane::checkpoint, Lane::echo, Lane::stripe}) {
+    listener.route(lane, network);
+  }
   listener.route(Lane::frames, host.relay_network());
 
   const Address address = advertised(options, listener.port());

@@ -7,8 +7,9 @@
 namespace tidelock {
 
 TcpNetwork::TcpNetwork(EventLoop& loop, const ClusterKey& key, unsigned socket_threads)
-    : loop_(loop), key_(key), resolver_(loop) {
+    : loop_(loop), key_(key), resolver_(loop), joiner_(loop, std::bind_front(&TcpNetwork::offer, this)) {
   keep_freed_memory();
+  server(Lane::stripe) = std::bind_front(&StripeJoiner::adopt, &joiner_);
   while (socket_threads_.size() < socket_threads) socket_threads_.emplace_back(loop, "sockets");
 }
 
@@ -27,6 +28,12 @@ ConnectionPtr TcpNetwork::dial(const Address& address, Lane lane) {
     offer(lane, std::move(*far));
   }));
   return std::move(near);
+}
+
+ConnectionPtr TcpNetwork::dial_wide(const Address& address, Lane lane) {
+  const auto name = HostPort::parse(address);
+  if (address == own_address_ || !name || is_loopback(name->host) || !key_.may_write()) return dial(address, lane);
+  return StripedConnection::dial(loop_, *this, address, lane);
 }
 
 void TcpNetwork::serve(Lane lane, std::function<void(ConnectionPtr)> accept) { server(lane) = std::move(accept); }

@@ -6,6 +6,7 @@
 #include "linux/network/handshake.hpp"
 #include "linux/network/side_thread.hpp"
 #include "linux/network/socket.hpp"
+#include "linux/network/striped_connection.hpp"
 #include "linux/os/event_loop.hpp"
 
 namespace tidelock {
@@ -16,6 +17,7 @@ class TcpNetwork final : public Network {
   TcpNetwork(EventLoop& loop, const ClusterKey& key, unsigned socket_threads = 0);
 
   ConnectionPtr dial(const Address& address, Lane lane) override;
+  ConnectionPtr dial_wide(const Address& address, Lane lane) override;
   void serve(Lane lane, std::function<void(ConnectionPtr)> accept) override;
 
   // Dials to this address stay in memory if this network serves their lane, and that is not Lane::frames.
@@ -36,6 +38,7 @@ class TcpNetwork final : public Network {
   std::array<std::function<void(ConnectionPtr)>, kLaneCount> servers_;
   std::optional<SideThread> readers_;  // From the first reader on.
   std::list<SideThread> socket_threads_;
+  StripeJoiner joiner_;
   Lifetime life_;
 };
 
