@@ -24,3 +24,49 @@ The difference is the size of the packets. Without the funnel a machine sent 10,
 sent about 290 messages a second, of 8 KB.
 
 The agent's one loop, which carries both the logs' bytes and the heartbeats, took 0.13 to 0.24 of a core, and no machine was taken for dead. It was not the limit.
+
+## 3. The quorum log and gathered links
+
+On a second cluster, whose machines sent 2.1 to 4.4 Gbit/s, the new log and trunks that gather gave 21,286 rounds/s, against 17,698 without them. A trunk's messages grew to 34 KB, and a machine sent
+16,000 packets a second for 2.26 Gbit/s, where it had sent 21,000 for 1.7. Minutes later the same build gave 13,262, while one machine had 1.6 cores taken from it. The log
+does not wait for a slow member, but a feed's head and its filter bank are still on one machine.
+
+| cores on a machine, at 21,286 | |
+|---|---|
+| the tunnel, and the kernel's workers | 1.64 |
+| the agent's loop: sockets, checksums and coding | 0.35 |
+| writing and syncing shards | 0.29 |
+| filter bank and engine | 0.25 |
+| relay | 0.10 |
+| the antenna's client | 0.06 |
+
+## 4. Wrong guesses
+
+All in alternation with the unchanged build, 5 s each. None stands out from the noise, so none was kept.
+
+| guess | test | rounds/s | unchanged |
+|---|---|---|---|
+| a thousand syncs a second get in the network's way | logs in memory | 13,847; 13,281 | 17,780; 15,840 |
+| batches are too small | gather 12 ms or 1 MB, not 8 ms or 512 KB | 19,881; 15,842; 17,356; 18,280 | 17,780; 15,840; 18,161; 19,211 |
+| the links are too short | bound 4,096, not 2,048 | 18,307; 19,247 | 17,705; 19,416 |
+| slow machines have too much | [declare their bandwidth](placement.md#machines-that-differ) | 20,090 | 21,286 |
+
+With one antenna and one engine to a machine, placement has little to share out. It moved three engines off slower machines, and no feed.
+
+## 5. One antenna, one socket
+
+To be rid of the worst machine we took 23, and kept the 16 that did best. They sent 2.7 to 4.4 Gbit/s, and the rate stayed at 17,000 to 19,000. In each run one or two feeds waited
+half a second for acknowledgements, and the rest 50 ms. `ss` showed those feeds' sockets with 3 MB queued. The tunnel drops packets, and the round trip under load was 14 ms, so a window of 16 packets carried
+0.55 Gbit/s, where an antenna needs 0.66. We had spread every flow thin but the first.
+
+| | rounds/s |
+|---|---|
+| BBR, as these machines have it | 18,161; 19,211; 15,693 |
+| cubic | 19,614; 19,849; 18,412; but 15,786 and 19,375 against 17,780 and 15,840 on the unchosen machines |
+| reno | 13,274 |
+| later, one socket | 16,943; 17,369; 17,519 |
+| in turn with that, **four sockets** | 17,705; 19,416; 20,179 |
+| four sockets and cubic | 16,436 |
+
+A writer's messages now take turns over four sockets (`linux/network/striped_connection`). That gained 4 to 15% flat out, and nothing in latency at 15,000 rounds/s. We left the choice of congestion control to the site.
+The bytes still cross one pair of machines. To avoid that the client would have to send shards to the members itself, and so be the head of the log.
