@@ -70,3 +70,25 @@ half a second for acknowledgements, and the rest 50 ms. `ss` showed those feeds'
 
 A writer's messages now take turns over four sockets (`linux/network/striped_connection`). That gained 4 to 15% flat out, and nothing in latency at 15,000 rounds/s. We left the choice of congestion control to the site.
 The bytes still cross one pair of machines. To avoid that the client would have to send shards to the members itself, and so be the head of the log.
+
+## 6. A slow machine that keeps its nodes
+
+On 16 machines taken as they came, one run held 19,000 rounds/s until the log set the slowest machine aside, and a steady 9,000 after. That machine's feed had been given a head elsewhere, but its input node and
+filter bank had stayed. So the slowest machine now had to fetch the whole feed, a megabyte at a time over one socket. The other two runs of that series gave 11,917 and 16,129.
+To set a machine aside helps only if its nodes go too. This was at 5516430.
+
+## 7. Sixty-four machines: packets again
+
+The rate was 9,679, 10,487 and 11,294, against 3,533 for 20a0f04. A machine sent 16,500 packets a second for 1.1 Gbit/s, as many as for twice that on 16 machines. Its 63 trunks made
+more than half of them, with messages of 13 KB. Letting trunks gather for 60 ms and not 20 gave 11,790 and 12,718, but saved only a tenth of the packets, so something else ends most of the gathering. We did not find what, and left the 20.
+
+Asked for 20,000, the same cluster saved only 8,580. Input is acknowledged however far the graph lags, as it must be, and the logs then take the network from the corner turn.
+
+At 8,000 rounds/s it kept up for five minutes. Once in that time a machine was taken for dead, and was back 0.2 s later. Its log shows nothing. Agents' loops were at 0.26 of a core, so we suspect its host
+or its tunnel before the loop, but did not show that.
+
+## What is left
+
+- Move the nodes off a machine that is much slower than the rest. In most runs the feeds that waited longest were those of one or two machines.
+- On many machines, let groups of engines take turns, by long blocks of rounds, so that a filter bank talks to a few at a time, in full packets.
+- None of this was measured on network cards. A tunnel charges by the packet, and takes more of a machine than Tidelock does.
