@@ -76,4 +76,7 @@ which works from the promises, found them all.
 On three or four machines, a feed whose head has died waits if another member is absent, or has restarted and so may have an old disk. With pairs, a power cut that one machine did not return from
 closed only that machine's feeds; with 2 of 3 on three machines it closes all, until the machine is back or the operator runs `tidelock seal`.
 
+Setting a slow machine aside moves its feed's head, and not its nodes. If its network is what is slow, it must then fetch that feed, and one run on real machines went from
+19,000 rounds/s to 9,000. That is not mended yet.
+
 The antenna still sends its whole feed to one head, so one pair of machines must carry it, though no one disk need. Coding in the client would lift that, at the price of trusting clients with the seal.
