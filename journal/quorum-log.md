@@ -67,8 +67,10 @@ mostly the reason for the seal. But the head knows what it acknowledged, so its 
 - Input survived two losses, and the checkpoint that stood in for trimmed input did not, so the run could never go on. Such checkpoints now go to three disks.
 - A fence threw away what a lagging member had not yet written. Under a pair that was never acknowledged. Under a quorum it may be the last copy.
 - A feed stayed mirrored for some seconds after a fifth machine joined, and status did not say so.
+- A head followed its node home at once, three seconds after a machine came back. If etcd failed during that seal, a healthy feed stayed closed until etcd returned.
+  The window is still there, as in every seal, but this optional one now waits until the coordinator has had etcd for ten seconds without a break.
 
-The simulator found none of the last four. It skipped any fault that the disks of the moment could not survive, which is circular. The [checker](../checker/PROMISES.md),
+The simulator found none of the last five. It skipped any fault that the disks of the moment could not survive, which is circular. The [checker](../checker/PROMISES.md),
 which works from the promises, found them all.
 
 ## What is worse than with pairs

@@ -232,6 +232,7 @@ void Coordinator::pulse() {
   ++store_calls_;
   holder_.refresh(life_.guard([this](bool answered) {
     --store_calls_;
+    if (!has_store()) state_.detector.note_store_was_away();
     if (answered) store_heard_at_ = loop_.now();
   }));
 }

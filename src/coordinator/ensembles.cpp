@@ -47,9 +47,10 @@ bool Ensembles::can_improve(const LogLayout& log, MachineId beside) const {
   const auto serves = [&](const Member& member) { return plan_.is_present(member) && !is_bad(member.machine); };
   // A newcomer must prove itself first, unless the log would survive one more loss with it.
   const bool is_safer = ensemble.code.is_mirror() && !Code::choose(log.is_feed, good_).is_mirror();
-  return is_safer || !std::ranges::all_of(ensemble.members, serves) ||
-         Code::choose(log.is_feed, settled_).n > ensemble.code.n ||
-         (ensemble.head().machine != beside && is_fit(beside));
+  // The log stays closed if etcd fails during the seal, which is likeliest soon after other trouble.
+  const bool follows_node = ensemble.head().machine != beside && is_fit(beside) && reports_.is_calm();
+  return is_safer || follows_node || !std::ranges::all_of(ensemble.members, serves) ||
+         Code::choose(log.is_feed, settled_).n > ensemble.code.n;
 }
 
 MachineId Ensembles::pick_helper(const std::vector<MachineId>& taken, double bytes) {

@@ -7,6 +7,7 @@ constexpr Duration kMostPatience = 8s;
 constexpr Duration kPatienceHalfLife = 10s;
 constexpr Duration kTimeToGiveWay = 2500ms;  // Enough for any machine's turn to take over.
 constexpr Duration kSettlingTime = 3s;
+constexpr Duration kCalmTime = 10s;
 constexpr Duration kFullDiskMemory = 3s;
 
 // A report may be equally late in a cluster of any size.
@@ -203,6 +204,8 @@ const Report* FailureDetector::last_words(const std::string& name) const {
 bool FailureDetector::short_of_disk(MachineId id) const {
   return by_id_[id] != nullptr && by_id_[id]->full_at && loop_.now() - *by_id_[id]->full_at < kFullDiskMemory;
 }
+
+bool FailureDetector::is_calm() const { return loop_.now() - calm_since_ >= kCalmTime; }
 
 bool FailureDetector::settled(MachineId id) const {
   return by_id_[id] != nullptr && loop_.now() - by_id_[id]->up_since >= kSettlingTime;

@@ -49,6 +49,9 @@ class FailureDetector {
   const Report* last_words(const std::string& name) const;
   bool short_of_disk(MachineId id) const;
   bool settled(MachineId id) const;  // Up for long enough to be given its old work back.
+  // Whether this coordinator has had etcd without a break for so long that it may start what it could leave undone.
+  bool is_calm() const;
+  void note_store_was_away() { calm_since_ = loop_.now(); }
 
  private:
   struct Member {
@@ -77,6 +80,7 @@ class FailureDetector {
   Time patience_changed_at_;
   Time roll_call_ends_;  // Until then, machines that have not called yet may still be looking for this coordinator.
   Time updated_at_;
+  Time calm_since_ = loop_.now();
   std::map<std::string, Member> members_;
   std::vector<const Member*> by_id_;  // Those alive.
   std::optional<Time> outnumbered_since_;
