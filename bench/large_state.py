@@ -1,40 +1,51 @@
 #!/usr/bin/env python3
-"""What checkpoints of a 200 MB state cost: stalls of the node and of the agents, memory, disk, and recovery."""
+"""What three nodes with 200 MB of state each cost: stalls of a node and of the agents, memory, disk, and recovery."""
 import argparse
 import contextlib
+import itertools
 import mmap
 import multiprocessing
 import os
+import random
 import signal
 import socket
+import threading
 import time
 from pathlib import Path
 
-from harness import Cluster, Graph, Observation, longest_gap
+from harness import SEED, Cluster, Graph, Observation, longest_gap
 
 ROUND_IN_CONTROL_BLOCK = slice(64, 72)  # See src/node/control_block.hpp.
 
-GRAPH = """
-name = "large"
-node = [{{ name = "dish", stage = "noise", params = {{ seed = 1 }}, machine = "m0" }},
-        {{ name = "large", stage = "mix", params = {{ seed = 2, pages = {pages} }}, machine = "m1" }},
-        {{ name = "last", stage = "mix", params = {{ seed = 3 }}, machine = "m2" }}]
-link = [{{ from = "dish", to = "large" }}, {{ from = "large", to = "last" }}]
-output = [{{ name = "out", from = "last" }}]
-"""
+LARGE = "abc"
+
+
+def chain(options):
+    """The small nodes at its ends are on m0, which is never struck. The large ones take the other machines in turn."""
+    nodes = [("dish", "noise", f"seed = {SEED}", 0)]
+    nodes += [(name, "mix", f"seed = {SEED + i}, pages = {options.pages}, work = {options.work}", (i + 1) % options.machines)
+              for i, name in enumerate(LARGE)]
+    nodes += [("last", "mix", "seed = 3", 0)]
+    text = "".join(f'[[node]]\nname = "{name}"\nstage = "{stage}"\nparams = {{ {params} }}\nmachine = "m{machine}"\n'
+                   for name, stage, params, machine in nodes)
+    text += "".join(f'[[link]]\nfrom = "{a[0]}"\nto = "{b[0]}"\n' for a, b in itertools.pairwise(nodes))
+    return Graph(text + '[[output]]\nname = "out"\nfrom = "last"\n')
+
+
+def watch_rounds(pid, wanted):
+    """The changes of the round in a node's control block, as a timeline, for as long as `wanted` holds."""
+    control = next(fd for fd in Path(f"/proc/{pid}/fd").iterdir() if "control" in os.readlink(fd))
+    with open(control, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as memory:
+        last = None
+        while wanted():
+            if (round_ := int.from_bytes(memory[ROUND_IN_CONTROL_BLOCK], "little")) != last:
+                yield time.monotonic(), (last := round_)
+            time.sleep(0.0005)
 
 
 def longest_node_stall(pid, seconds):
-    """Watches the round in the node's control block."""
-    control = next(fd for fd in Path(f"/proc/{pid}/fd").iterdir() if "control" in os.readlink(fd))
-    with open(control, "rb") as file, mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ) as memory:
-        longest, last, since, end = 0, None, 0, time.monotonic() + seconds
-        while (now := time.monotonic()) < end:
-            if (round_ := memory[ROUND_IN_CONTROL_BLOCK]) != last:
-                last, since = round_, time.monotonic()
-            longest = max(longest, now - since)
-            time.sleep(0.0002)
-    return longest
+    end = time.monotonic() + seconds
+    return longest_gap(list(watch_rounds(pid, lambda: time.monotonic() < end)))
 
 
 def longest_agent_stall(address, seconds):
@@ -82,33 +93,79 @@ def measure_calm(cluster, run, pool, options):
     status = cluster.status()
     pool.close()
     pool.join()
-    print(f"longest stall: node {node.get() * 1e3:.0f} ms, agents m0 to m2 {[round(s * 1e3) for s in agents.get()]} ms, "
+    print(f"longest stall: node {node.get() * 1e3:.0f} ms, agents {[round(s * 1e3) for s in agents.get()]} ms, "
           f"saved output {longest_gap(run.reader.arrivals, start) * 1e3:.0f} ms; {status['rewinds']} rewinds")
     print(f"most on one machine: {memory / 1e6:.0f} MB in its agent, {disk / 1e6:.0f} MB of checkpoint files; "
           f"the checkpoint is {(status['nodes'][1]['round'] - status['checkpoint']) / options.rate:.1f} s old")
 
 
+def phases(timeline):
+    """Of the last rewind in a node's timeline: how long it stood still, how far it went back, and how long it replayed."""
+    drops = [i for i in range(1, len(timeline)) if timeline[i][1] < timeline[i - 1][1]]
+    if not drops:
+        return "no rewind"
+    stopped_at, front = timeline[drops[-1] - 1]
+    replay = timeline[drops[-1]:]
+    moving_at = next(at for at, round_ in replay if round_ > replay[0][1] + 100)
+    back_at = next(at for at, round_ in replay if round_ > front)
+    return (f"{(moving_at - stopped_at) * 1e3:4.0f} ms to restore, "
+            f"{(back_at - moving_at) * 1e3:4.0f} ms to replay {front - replay[0][1]} rounds")
+
+
+def measure_recovery(cluster, run, options, what, fault):
+    timeline, done = [], threading.Event()
+    rounds = watch_rounds(cluster.status()["nodes"][-1]["pid"], lambda: not done.is_set())
+    watcher = threading.Thread(target=timeline.extend, args=(rounds,), daemon=True)
+    watcher.start()
+    time.sleep(random.uniform(0.1, 1.1))
+    start = time.monotonic()
+    fault()
+    time.sleep(options.apart_s)
+    run.reader.wait_for(run.reader.seen() + 1)
+    done.set()
+    watcher.join()
+    gap = longest_gap(run.reader.arrivals, start)
+    print(f"{what:16} output paused for {gap * 1e3:4.0f} ms: {phases(timeline)}", flush=True)
+    return gap
+
+
 def measure_recoveries(cluster, run, options):
-    faults = {"node": lambda: os.kill(large_node(cluster)["pid"], signal.SIGKILL), "machine": lambda: cluster.kill("m1")}
-    for what, fault in faults.items():
-        start = time.monotonic()
-        fault()
-        run.reader.wait_for(run.reader.seen() + 4 * options.rate)
-        print(f"its {what} killed: output paused for {longest_gap(run.reader.arrivals, start) * 1e3:.0f} ms")
+    def kill_node():
+        os.kill(cluster.status()["nodes"][random.randint(1, len(LARGE))]["pid"], signal.SIGKILL)
+
+    def replace(name):
+        if name in cluster.groups:
+            cluster.kill(name)
+        cluster.start(name)
+
+    gaps = []
+    for _ in range(options.repeats):
+        one, other = random.sample(cluster.machines[1:], 2)
+        for what, fault in [("node killed", kill_node),
+                            ("machine killed", lambda: cluster.kill(one)), ("it returns", lambda: replace(one)),
+                            ("machine frozen", lambda: cluster.signal(other, signal.SIGSTOP)), ("it restarts", lambda: replace(other))]:
+            gaps.append(measure_recovery(cluster, run, options, what, fault))
+    return max(gaps)
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--pages", type=int, default=50_000)
-    parser.add_argument("--rate", type=int, default=5_000)
-    parser.add_argument("--seconds", type=int, default=12, help="of the calm part")
+    parser.add_argument("--work", type=int, default=0, help="of each large node, which slows a replay")
+    parser.add_argument("--machines", type=int, default=4, choices=range(3, 10))
+    parser.add_argument("--rate", type=int, default=20_000)
+    parser.add_argument("--seconds", type=int, default=6, help="of the calm part")
+    parser.add_argument("--apart-s", type=float, default=5, help="between faults")
+    parser.add_argument("--repeats", type=int, default=1)
     options = parser.parse_args()
-    with multiprocessing.Pool(4) as pool, Cluster(3) as cluster:
-        run = Observation(cluster, Graph(GRAPH.format(pages=options.pages)), (options.seconds + 11) * options.rate, rate=options.rate)
-        run.reader.wait_for(options.rate)
+    random.seed(SEED)
+    seconds = 4 + options.seconds + options.repeats * 5 * (options.apart_s + 1.1)
+    with multiprocessing.Pool(options.machines + 1) as pool, Cluster(options.machines) as cluster:
+        run = Observation(cluster, chain(options), int(seconds * options.rate), rate=options.rate)
+        run.reader.wait_for(2 * options.rate)
         measure_calm(cluster, run, pool, options)
-        measure_recoveries(cluster, run, options)
-        print(f"every byte is right, after {run.finish().status['rewinds']} rewinds")
+        worst = measure_recoveries(cluster, run, options)
+        print(f"every byte is right, after {run.finish().status['rewinds']} rewinds; the longest pause was {worst * 1e3:.0f} ms")
 
 
 if __name__ == "__main__":
