@@ -112,8 +112,8 @@ void Runner::obey(const RunDirective& directive, Incarnation coordinator) {
   if (feeder_.crashed()) feeder_.follow(plan_, *graph_, access_.self);
   if (directive.cuts.size() != shape_.parts) return;
   cuts_ = directive.cuts;
-  checkpoints_.drop([&](const Snapshot& snapshot) {
-    return snapshot.node >= shape_.part.size() || !cuts_[shape_.part[snapshot.node]].keeps(snapshot.cut);
+  checkpoints_.drop([&](const Snapshot& snapshot, bool on_disk) {
+    return snapshot.node >= shape_.part.size() || !cuts_[shape_.part[snapshot.node]].keeps(snapshot.cut, on_disk);
   });
   for (const auto& [part, nodes] : nodes_) {
     for (const NodeId node : nodes) want_next_cut(node);
@@ -142,9 +142,6 @@ void Runner::keep_schedule(Duration age, Incarnation coordinator) {
 void Runner::keep(const Snapshot& snapshot) {
   checkpoints_.add(snapshot);
   want_next_cut(snapshot.node);
-  const std::vector<NodeId>& nodes = nodes_[shape_.part[snapshot.node]];
-  const auto stored = [&](NodeId node) { return checkpoints_.find(snapshot.cut, node) != nullptr; };
-  if (std::ranges::all_of(nodes, stored)) checkpoints_.persist(snapshot.cut, nodes);
 }
 
 void Runner::output_refused(LogId log, const Refused& refused) {

@@ -1,4 +1,4 @@
-// Carries out the coordinator's orders to have snapshots on this machine's disk.
+// Carries out the coordinator's orders to have snapshots in this machine's memory, or on its disk.
 #pragma once
 
 #include "checkpoint/exchange.hpp"
@@ -24,7 +24,7 @@ class SnapshotReplicator {
       std::vector<NodeId> missing = order.nodes;
       std::erase_if(missing, [&](NodeId node) { return checkpoints_.find(order.cut, node) != nullptr; });
       if (!missing.empty()) fetch({order.cut, order.source}, missing);
-      if (may_write) checkpoints_.persist(order.cut, order.nodes);
+      if (order.on_disk && may_write) checkpoints_.persist(order.cut, order.nodes);
     }
   }
 
@@ -33,11 +33,10 @@ class SnapshotReplicator {
 
   void fetch(Key key, const std::vector<NodeId>& nodes) {
     if (key.second >= plan_.machines.size()) return;  // It has only just joined.
-    const auto done = [this, key, nodes](const std::optional<std::vector<Snapshot>>& snapshots) {
+    const auto done = [this, key](const std::optional<std::vector<Snapshot>>& snapshots) {
       requests_.erase(key);
       if (!snapshots) return;
       for (const Snapshot& snapshot : *snapshots) checkpoints_.add(snapshot);
-      checkpoints_.persist(key.first, nodes);
       on_arrival_();
     };
     requests_.try_emplace(key, loop_, network_, plan_.machines[key.second].address, plan_.run, key.first, nodes, done);

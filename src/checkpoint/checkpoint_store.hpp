@@ -37,7 +37,7 @@ class CheckpointStore {
   // Writes those of them that are not on disk yet, as one file. If the disk is full, ask again later.
   void persist(Round cut, const std::vector<NodeId>& nodes);
   // Drops the snapshots for which `obsolete` holds, and the files that had no others.
-  void drop(const std::function<bool(const Snapshot&)>& obsolete);
+  void drop(const std::function<bool(const Snapshot&, bool on_disk)>& obsolete);
 
  private:
   enum class OnDisk : std::uint8_t { no, writing, yes };

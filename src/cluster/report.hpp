@@ -116,21 +116,28 @@ struct PlanOffer {
   TL_FIELDS(file, graph)
 };
 
-// Have these snapshots on disk.
+// Have these snapshots in memory, and perhaps on disk.
 struct SnapshotOrder {
   Round cut = 0;
   MachineId source = 0;
   std::vector<NodeId> nodes;
-  TL_FIELDS(cut, source, nodes)
+  bool on_disk = false;
+  TL_FIELDS(cut, source, nodes, on_disk)
 };
 
 struct CutDirective {
   std::vector<Round> take;  // In order.
   Round keep_from = 0;
   std::vector<Round> retained;  // Earlier cuts to keep all the same, in order.
-  TL_FIELDS(take, keep_from, retained)
+  Round held = 0;               // Those between `keep_from` and this have been overtaken,
+  Round saving = 0;             // but for this one.
+  TL_FIELDS(take, keep_from, retained, held, saving)
 
-  bool keeps(Round cut) const { return cut >= keep_from || std::ranges::binary_search(retained, cut); }
+  // What is on disk goes only once a later cut is safe. A new coordinator may not yet know that it is all there is.
+  bool keeps(Round cut, bool on_disk) const {
+    if (cut == keep_from || cut == saving || std::ranges::binary_search(retained, cut)) return true;
+    return cut > keep_from && (on_disk || cut >= held);
+  }
 };
 
 // Delete this copy: the machines that are to hold the segment have just said that they have all of it.

@@ -6,6 +6,8 @@ namespace tidelock {
 namespace {
 
 constexpr Duration kShortestPeriod = 150ms;  // A rewind goes back about this far.
+constexpr double kSavedBytesPerS = 50e6;     // What one node's checkpoints may cost a disk.
+constexpr std::ptrdiff_t kCopiesInMemory = 2;
 constexpr Round kRetainedPerWindow = 3;
 constexpr std::size_t kMostRetained = 5;  // Trimming may lag far behind a short retention.
 
@@ -46,7 +48,7 @@ CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
       depth = std::max(depth, shape_.offset[node]);
       state_bytes = std::max<std::size_t>(state_bytes, graph_->nodes[node].state_bytes);
     }
-    parts_.push_back({std::move(nodes), CutSchedule(depth, state_bytes, kShortestPeriod * (1 + shape_.parts / 8))});
+    parts_.push_back({std::move(nodes), CutSchedule(depth, state_bytes, kShortestPeriod * (1 + shape_.parts / 8)), from_seconds(static_cast<double>(state_bytes) / kSavedBytesPerS)});
   }
   for (LogId log = 0; log < graph_->log_count(); ++log) parts_[shape_.part[graph_->log(log).node]].logs.push_back(log);
 }
@@ -71,28 +73,32 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     const Start start = start_of(id, plan, reports);
     wants_rewind_ |= start.lacks_snapshots;
     part.directive.keep_from = start.restoring && !plan.ended() ? std::min(part.safe, start.cut) : part.safe;
+    part.directive.held = start.restoring && !plan.ended() ? std::min(part.held, start.cut) : part.held;
     if (plan.state != RunState::running) {
       part.directive.take.clear();
-      for (const Round cut : kept_cuts(part)) order(part, cut, plan, reports, buddies);
-      order(part, part.usable.value_or(0), plan, reports, buddies);
+      for (const Round cut : kept_cuts(part)) order(part, cut, Medium::disk, plan, reports, buddies);
+      order(part, part.usable.value_or(0), Medium::disk, plan, reports, buddies);
       continue;
     }
+    choose_saving(part);
     CutSchedule& schedule = part.schedule;
     if (measured && !start.restoring && !plan.halted) {
       // No node will reach a cut before its start. The start's own snapshots may still need their second copies.
-      schedule.finish_before(std::max(part.safe + 1, start.cut));
+      schedule.finish_before(std::max(part.held + 1, start.cut));
       schedule.abandon(start.missed);
-      schedule.name_next(loop_.now(), 3 * plan.report_period(), part.safe);
+      schedule.name_next(loop_.now(), 3 * plan.report_period(), part.held);
       part.directive.take = schedule.under_way();
     }
     // A machine has come back with a checkpoint that saves replaying all the way from an old one. Until the rate
     // is known, the last generation's last cut would pass for one, and each rewind would lead to the next.
     const Round worth_a_rewind = std::max(start.cut, schedule.front() + schedule.rounds_in(4 * schedule.period()));
     wants_rewind_ |= schedule.on_track() && !start.restoring && part.usable > worth_a_rewind;
-    std::set wanted{start.restoring ? start.cut : 0, part.usable.value_or(0), part.safe};
-    wanted.insert(part.directive.take.begin(), part.directive.take.end());
-    wanted.insert(part.directive.retained.begin(), part.directive.retained.end());
-    for (const Round cut : wanted) order(part, cut, plan, reports, buddies);
+    std::map<Round, Medium> wanted;
+    for (const Round cut : {start.restoring ? start.cut : 0, part.usable.value_or(0)}) wanted[cut] = Medium::memory;
+    for (const Round cut : part.directive.take) wanted[cut] = Medium::memory;
+    for (const Round cut : part.directive.retained) wanted[cut] = Medium::disk;
+    for (const Round cut : {part.safe, part.directive.saving}) wanted[cut] = Medium::disk;
+    for (const auto [cut, medium] : wanted) order(part, cut, medium, plan, reports, buddies);
   }
 }
 
@@ -136,12 +142,24 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
     });
   };
   part.usable = logs_allow(0) ? std::optional<Round>(0) : std::nullopt;
-  part.safe = 0;
+  part.held = part.safe = 0;
+  const auto has_spare = [](const auto& node) { return std::ssize(node.second) >= kCopiesInMemory; };
   for (const auto& [cut, copies] : part.cuts) {
     if (copies.size() < part.nodes.size() || !logs_allow(cut)) continue;
     part.usable = cut;
+    if (std::ranges::all_of(copies, has_spare)) part.held = cut;
     if (is_on_enough_disks(part, copies)) part.safe = cut;
   }
+}
+
+void CutKeeper::choose_saving(Part& part) const {
+  Round& saving = part.directive.saving;
+  const bool is_whole = part.cuts.contains(saving) && part.cuts.at(saving).size() == part.nodes.size();
+  if (is_whole && saving > part.safe && saving <= part.usable) return;
+  saving = 0;
+  if (part.held == part.safe || loop_.now() < part.save_at) return;
+  saving = part.held;
+  part.save_at = loop_.now() + part.save_period;
 }
 
 // A log that has been trimmed can be run again only from a checkpoint, and the latest leaves nothing to run. So a few
@@ -180,27 +198,37 @@ bool CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) 
 
 // A snapshot belongs on its node's machine, while there is one, and on its buddies in turn. If its own disk is full,
 // the next one stands in.
-void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const RunReports& reports,
+void CutKeeper::order(const Part& part, Round cut, Medium medium, const Plan& plan, const RunReports& reports,
                       const std::vector<MachineId>& buddies) {
   const auto found = part.cuts.find(cut);
   if (found == part.cuts.end()) return;
   const bool complete = found->second.size() == part.nodes.size();
+  const bool on_disk = medium == Medium::disk;
+  const std::ptrdiff_t enough = on_disk ? enough_ : kCopiesInMemory;
   for (const auto& [node, copies] : found->second) {
     const auto durable = std::ranges::count(copies, true, &Copy::durable);
-    if (durable == 0 && !complete) continue;  // Its machine is still gathering the bundle.
-    const bool has_enough = std::ranges::count_if(copies, &Copy::lasts) >= enough_;
+    if (durable == 0 && !complete) continue;  // So that a machine's snapshots travel together.
+    const bool has_enough = std::ranges::count_if(copies, on_disk ? &Copy::lasts : &Copy::stays) >= enough;
     MachineId machine = plan.placement[node];
     if (plan.ended() && !reports.takes_work(machine)) machine = buddies[machine];
     if (machine == kNoMachine || (plan.ended() && has_enough)) continue;
-    const std::ptrdiff_t keepers = has_enough ? 1 : enough_ + (reports.short_of_disk(machine) ? 1 : 0);
+    const std::ptrdiff_t keepers = has_enough ? 1 : enough + (on_disk && reports.short_of_disk(machine) ? 1 : 0);
     MachineId keeper = machine;
     for (std::ptrdiff_t i = 0; i < keepers && keeper != kNoMachine; ++i, keeper = buddies[keeper]) {
       const auto own = std::ranges::find(copies, keeper, &Copy::machine);
-      if (own != copies.end() && own->durable) continue;
-      std::vector<NodeId>& nodes = orders_[{keeper, cut, copies[0].machine}];
+      if (own != copies.end() && (own->durable || !on_disk)) continue;
+      std::vector<NodeId>& nodes = orders_[{keeper, cut, copies[0].machine, medium}];
       if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
     }
   }
+}
+
+std::vector<MachineId> CutKeeper::sources(NodeId node) const {
+  const Part& part = parts_[shape_.part[node]];
+  std::vector<MachineId> machines;
+  if (part.usable.value_or(0) == 0) return machines;
+  for (const Copy& copy : part.cuts.at(*part.usable).at(node)) machines.push_back(copy.machine);
+  return machines;
 }
 
 std::vector<Round> CutKeeper::kept_cuts(const Part& part) {
@@ -269,10 +297,10 @@ std::vector<CutDirective> CutKeeper::directives() const {
 
 std::vector<SnapshotOrder> CutKeeper::orders(MachineId machine) const {
   std::vector<SnapshotOrder> orders;
-  for (auto order = orders_.lower_bound({machine, 0, 0}); order != orders_.end(); ++order) {
-    const auto [keeper, cut, source] = order->first;
+  for (auto order = orders_.lower_bound({machine, 0, 0, Medium::memory}); order != orders_.end(); ++order) {
+    const auto [keeper, cut, source, medium] = order->first;
     if (keeper != machine) break;
-    orders.push_back({cut, source, order->second});
+    orders.push_back({cut, source, order->second, medium == Medium::disk});
   }
   return orders;
 }

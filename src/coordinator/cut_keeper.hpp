@@ -1,5 +1,9 @@
 // Asks for checkpoints, gets each snapshot onto enough machines, and knows which cut a rewind can start from.
 //
+// A cut is held once two machines have each snapshot in memory, which is all that a rewind after one failure needs.
+// One at a time of those is then saved, and is safe once it is on enough disks. So a slow disk delays trimming, but
+// does not lengthen a replay. See journal/large-states.md.
+//
 // What the machines report having is the truth. The plan only lists the old checkpoints that are to be kept.
 #pragma once
 
@@ -22,6 +26,8 @@ class CutKeeper {
   Round safe(PartId part) const { return parts_[part].safe; }
   // The same, or an earlier one that nodes are still going back to.
   Round needed_from(PartId part) const { return parts_[part].directive.keep_from; }
+  // The machines that have the node's snapshot at the usable cut.
+  std::vector<MachineId> sources(NodeId node) const;
   // Whether some part should start afresh: it waits for snapshots that nobody has, or is behind a usable cut.
   bool wants_rewind() const { return wants_rewind_; }
   // Whether some cut that is kept would not be on enough disks without the machines that are leaving.
@@ -36,20 +42,25 @@ class CutKeeper {
   std::vector<SnapshotOrder> orders(MachineId machine) const;
 
  private:
+  enum class Medium : std::uint8_t { memory, disk };
   struct Copy {
     MachineId machine = 0;
     bool durable = false;
     bool leaving = false;
+    bool stays() const { return !leaving; }
     bool lasts() const { return durable && !leaving; }
   };
   using Copies = std::map<NodeId, std::vector<Copy>>;
   struct Part {
     std::vector<NodeId> nodes;
     CutSchedule schedule;
+    Duration save_period{};
     std::vector<LogId> logs;
     std::map<Round, Copies> cuts;  // As reported.
     std::optional<Round> usable;
+    Round held = 0;
     Round safe = 0;
+    Time save_at{};
     CutDirective directive;
   };
 
@@ -64,11 +75,12 @@ class CutKeeper {
   Start start_of(PartId id, const Plan& plan, const RunReports& reports) const;
   void gather(const Plan& plan, const RunReports& reports);
   void assess(Part& part, const Plan& plan, const Progress& progress) const;
+  void choose_saving(Part& part) const;
   static void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded);
   bool is_on_enough_disks(const Part& part, const Copies& copies) const;
   static std::vector<Round> kept_cuts(const Part& part);
   bool measure(Part& part, const Plan& plan, const Progress& progress) const;
-  void order(const Part& part, Round cut, const Plan& plan, const RunReports& reports,
+  void order(const Part& part, Round cut, Medium medium, const Plan& plan, const RunReports& reports,
              const std::vector<MachineId>& buddies);
 
   Loop& loop_;
@@ -77,7 +89,8 @@ class CutKeeper {
   std::vector<Part> parts_;
   std::ptrdiff_t enough_ = 2;  // Copies of a snapshot.
   bool wants_rewind_ = false;
-  std::map<std::tuple<MachineId, Round, MachineId>, std::vector<NodeId>> orders_;  // By keeper, cut and source.
+  // By keeper, cut and source.
+  std::map<std::tuple<MachineId, Round, MachineId, Medium>, std::vector<NodeId>> orders_;
 };
 
 }  // namespace tidelock

@@ -5,7 +5,7 @@
 namespace tidelock {
 namespace {
 
-constexpr double kStateBytesPerS = 200e6;  // What one node's checkpoints may cost its machine's disk.
+constexpr double kStateBytesPerS = 200e6;  // The slowest copying of a snapshot that is given an equal rest.
 constexpr Round kMostUnderWay = 8;
 constexpr std::size_t kStateBytesUnderWay = 16 * kMiB;  // Of one node, unless a single snapshot is larger.
 constexpr Round kLeastLead = 8;
@@ -17,7 +17,8 @@ constexpr Duration kRateWindow = 100ms;
 CutSchedule::CutSchedule(Round depth, std::size_t state_bytes, Duration shortest_period)
     : depth_(depth),
       most_under_way_(std::clamp<Round>(kStateBytesUnderWay / (state_bytes + 1), 1, kMostUnderWay)),
-      period_(std::max(shortest_period, from_seconds(static_cast<double>(state_bytes) / kStateBytesPerS))) {}
+      shortest_period_(shortest_period),
+      longest_period_(std::max(shortest_period, from_seconds(static_cast<double>(state_bytes) / kStateBytesPerS))) {}
 
 Round CutSchedule::rounds_in(Duration time) const {
   return static_cast<Round>(std::min(rate_ * to_seconds(time), 1e15));
@@ -35,7 +36,9 @@ void CutSchedule::note_front(Time now, Round front) {
 }
 
 void CutSchedule::finish_before(Round cut) {
-  if (std::erase_if(under_way_, [&](Round each) { return each < cut; }) > 0) misses_ = 0;
+  if (std::erase_if(under_way_, [&](Round each) { return each < cut; }) == 0) return;
+  misses_ = 0;
+  last_took_ = front_ - std::min(front_, cut + depth_);
 }
 
 void CutSchedule::abandon(const std::vector<Round>& missed) {
@@ -43,10 +46,12 @@ void CutSchedule::abandon(const std::vector<Round>& missed) {
   if (std::erase_if(under_way_, was_missed) > 0) misses_ = std::min(misses_ + 1, kMostMisses);
 }
 
-void CutSchedule::name_next(Time now, Duration notice, Round safe) {
-  const Duration ahead = std::max(period_, notice);
-  const Round lead = std::max(kLeastLead << misses_, rounds_in(ahead));
-  const Round next = std::max(front_, safe) + lead + lead * misses_ / 2;
+void CutSchedule::name_next(Time now, Duration notice, Round held) {
+  const Duration ahead = std::max(shortest_period_, notice);
+  // After copying a large state, the machines rest for as long as that took.
+  const Round rest = std::min(last_took_, rounds_in(longest_period_));
+  const Round lead = std::max({kLeastLead << misses_, rounds_in(ahead), rest});
+  const Round next = std::max(front_, held) + lead + lead * misses_ / 2;
   // A cut that was named during a burst, such as a replay, can be minutes away at the present rate.
   if (now - named_at_ >= 2 * ahead) std::erase_if(under_way_, [&](Round cut) { return cut > next + lead; });
 

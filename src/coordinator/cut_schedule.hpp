@@ -2,7 +2,7 @@
 //
 // A cut must lie far enough ahead that every node hears of it before getting there. It is then not an instant: the
 // deepest node reaches it a whole path's delay after the sources do. So in a deep graph several are under way at once,
-// evenly spaced. Their number is limited, so memory is bounded and a slow disk just makes checkpoints rarer.
+// evenly spaced. Their number is limited, so memory is bounded and a slow network just makes checkpoints rarer.
 #pragma once
 
 #include <optional>
@@ -18,7 +18,7 @@ class CutSchedule {
   CutSchedule(Round depth, std::size_t state_bytes, Duration shortest_period);
 
   const std::vector<Round>& under_way() const { return under_way_; }  // In order.
-  Duration period() const { return period_; }
+  Duration period() const { return longest_period_; }
   Round front() const { return front_; }
   Round rounds_in(Duration time) const;
 
@@ -34,13 +34,15 @@ class CutSchedule {
   void finish_before(Round cut);
   // Some nodes heard of these too late.
   void abandon(const std::vector<Round>& missed);
-  // `notice` is how long the nodes may take to hear of a cut. It must lie beyond `safe`.
-  void name_next(Time now, Duration notice, Round safe);
+  // `notice` is how long the nodes may take to hear of a cut. It must lie beyond `held`.
+  void name_next(Time now, Duration notice, Round held);
 
  private:
   Round depth_;
   Round most_under_way_;
-  Duration period_;
+  Duration shortest_period_;
+  Duration longest_period_;
+  Round last_took_ = 0;  // From when the last cut had crossed the graph until it was held.
   std::vector<Round> under_way_;
   Time named_at_{};
   int misses_ = 0;

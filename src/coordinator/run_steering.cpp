@@ -138,6 +138,16 @@ std::vector<MachineId> RunSteering::placement_now(Plan& plan, const RunReports& 
   return keep;
 }
 
+// A node with a large state that has lost its machine goes where its snapshot is, if there is a core for it.
+void RunSteering::seat_by_snapshots(std::vector<MachineId>& placement, const Plan& plan, const RunReports& reports) const {
+  for (NodeId node = 0; node < placement.size(); ++node) {
+    if (placement[node] != kNoMachine || graph_->nodes[node].state_bytes < kLargeStateBytes) continue;
+    for (const MachineId id : cuts_.sources(node)) {
+      if (reports.takes_work(id) && std::ranges::count(placement, id) < plan.machines[id].cores) placement[node] = id;
+    }
+  }
+}
+
 void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) const {
   std::vector<MachineId> placement = placement_now(plan, reports);
   if (!plan.halted && !cuts_.wants_rewind() && placement == plan.placement) return;
@@ -148,6 +158,7 @@ void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) const 
     if (!cuts_.usable(part)) return;
     cuts.push_back(*cuts_.usable(part));
   }
+  seat_by_snapshots(placement, plan, reports);
   if (std::ranges::count(placement, kNoMachine) > 0) placement = place(*graph_, candidates(plan, reports), placement);
 
   plan.processes = progress_.processes;

@@ -30,6 +30,7 @@ class RunSteering {
   void start(Plan& plan, const RunReports& reports) const;
   void heed_reports(Plan& plan, const RunReports& reports) const;
   std::vector<MachineId> placement_now(Plan& plan, const RunReports& reports) const;
+  void seat_by_snapshots(std::vector<MachineId>& placement, const Plan& plan, const RunReports& reports) const;
   void rewind_if_needed(Plan& plan, const RunReports& reports) const;
   Round round_now(const Plan& plan, NodeId node) const;
   bool trim(Plan& plan, const RunReports& reports);

@@ -14,6 +14,7 @@ namespace tidelock {
 inline constexpr std::size_t kMaxFrameBytes = 64 * kMiB;
 inline constexpr std::uint32_t kMaxBound = 1 << 24;
 inline constexpr std::size_t kMostRoundsInAStep = 1024;  // Whatever the stage offers to take.
+inline constexpr std::size_t kLargeStateBytes = 16 * kMiB;  // Moving it takes long enough to show in a rewind.
 
 struct NodeSpec {
   std::string name;

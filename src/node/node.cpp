@@ -28,6 +28,10 @@ Node::Node(NodeSetup setup, const StageType& type, SharedMemory& control, Checkp
   if (control_.generation != 0) died_in_ = control_.round;
 }
 
+void Node::prepare() {
+  if (!stage_) stage_ = type_.make({setup_.spec.params, setup_.input_bytes, setup_.port_bytes});
+}
+
 void Node::assign(Assignment assignment, RegionPtr region, ByteView snapshot, Time now) {
   assignment_ = std::move(assignment);
   region_ = std::move(region);
@@ -43,10 +47,8 @@ void Node::assign(Assignment assignment, RegionPtr region, ByteView snapshot, Ti
   control_.round = round_;
   control_.generation = assignment_.generation;
 
-  if (!stage_ || assignment_.cut == 0) {
-    stage_.reset();
-    stage_ = type_.make({setup_.spec.params, setup_.input_bytes, setup_.port_bytes});
-  }
+  if (std::exchange(stage_is_used_, true) && assignment_.cut == 0) stage_.reset();
+  prepare();
   if (assignment_.cut != 0) restore(snapshot);
   gauges_.clear();
   for (const Ring& ring : inputs_) gauges_.emplace_back(Gauge::End::reader, ring.place().slots);

@@ -23,6 +23,8 @@ class Node {
 
   Node(NodeSetup setup, const StageType& type, SharedMemory& control, Checkpointer checkpointer);
 
+  // Makes the stage, which can be done while the snapshot is still on its way.
+  void prepare();
   // Starts a generation from its cut. Both a first start and a rewind.
   void assign(Assignment assignment, RegionPtr region, ByteView snapshot, Time now);
   bool superseded() const { return region_->header().superseded.load(); }
@@ -61,6 +63,7 @@ class Node {
   Fingerprints* fingerprints_;
   Checkpointer checkpointer_;
   std::unique_ptr<Stage> stage_;
+  bool stage_is_used_ = false;
 
   Assignment assignment_;
   RegionPtr region_;

@@ -113,6 +113,7 @@ void run_generation(Node& node, MappedRegion& region) {
   MappedControlBlock control{Fd(kControlBlockFd)};
   const Node::Checkpointer checkpointer = std::bind_front(checkpoint, setup.spec.name);
   Node node(std::move(setup), *type, control, checkpointer);
+  node.prepare();
   for (;;) {
     const auto region = std::make_shared<MappedRegion>(expect_packet(Packet::Kind::region).memory,
                                                        MappedRegion::LoopBells{kAgentBellFd, kRelayBellFd});

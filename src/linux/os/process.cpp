@@ -16,6 +16,7 @@ namespace {
 struct Launch {
   const ProcessOptions& options;
   std::vector<char*> argv;
+  std::vector<char*> environment;
   std::vector<int> fds;  // Each one's position is its number in the child.
   pid_t parent;
   int report;  // A pipe for errno. A successful exec closes it.
@@ -44,7 +45,7 @@ void become_child(Launch& launch) {
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
-  execvp(launch.options.program != nullptr ? launch.options.program : launch.argv[0], launch.argv.data());
+  execvpe(launch.options.program != nullptr ? launch.options.program : launch.argv[0], launch.argv.data(), launch.environment.data());
 }
 
 // This is what posix_spawn does, which however has no way to ask for a signal on the parent's death.
@@ -69,6 +70,9 @@ pid_t spawn(const ProcessOptions& options) {
   Launch launch{.options = options, .parent = getpid(), .report = report.writing.get()};
   for (const std::string& word : options.argv) launch.argv.push_back(const_cast<char*>(word.c_str()));
   launch.argv.push_back(nullptr);
+  for (const std::string& setting : options.environment) launch.environment.push_back(const_cast<char*>(setting.c_str()));
+  for (char** setting = environ; *setting != nullptr; ++setting) launch.environment.push_back(*setting);
+  launch.environment.push_back(nullptr);
   launch.fds = {options.input >= 0 ? options.input : nothing.get(), log ? log.get() : STDOUT_FILENO,
                 log ? log.get() : STDERR_FILENO};
   if (options.output >= 0) launch.fds[STDOUT_FILENO] = options.output;
