@@ -98,7 +98,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     for (const Round cut : part.directive.take) wanted[cut] = Medium::memory;
     for (const Round cut : part.directive.retained) wanted[cut] = Medium::disk;
     for (const Round cut : {part.safe, part.directive.saving}) wanted[cut] = Medium::disk;
-    for (const auto [cut, medium] : wanted) order(part, cut, medium, plan, reports, buddies);
+    for (const auto& [cut, medium] : wanted) order(part, cut, medium, plan, reports, buddies);
   }
 }
 
