@@ -49,6 +49,9 @@ Scenario Scenario::draw(Random& random, const Catalog& catalog, bool crowded) {
   if (random.chance(0.5)) scenario.tuning.backlog_bytes = record_bytes * random.any_scale(8, 256);
   if (random.chance(0.5)) scenario.tuning.memory_bytes = record_bytes * random.any_scale(1, 256);
   scenario.tuning.scrub_pause = random.between(40ms, 100ms) * (large_frames ? 4 : 1);
+  // Only by their own word, which is what the coordinator goes by.
+  const double share_large = random.chance(0.15) ? 0.5 : 0;
+  for (NodeSpec& node : scenario.graph.nodes) node.state_bytes += random.chance(share_large) ? 40 * kMiB : 0;
   return scenario;
 }
 

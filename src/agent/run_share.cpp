@@ -9,7 +9,7 @@ RunShare::RunShare(const Context& context, Plan plan, MachineId self)
       logs_({access_, context.disk, context.incarnation, context.log_tuning, context.on_news, context.latencies}),
       checkpoints_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
       snapshots_(context.loop, plan_.run, checkpoints_),
-      replicator_(context.loop, context.network, plan_, checkpoints_, [this] { run_nodes(); }) {}
+      replicator_(context.loop, context.network, plan_, self, checkpoints_, [this] { run_nodes(); }) {}
 
 void RunShare::follow(const Plan& plan, std::shared_ptr<const Graph> graph) {
   if (graph == graph_ && plan.version == plan_.version && plan.machines == plan_.machines) return;

@@ -8,8 +8,8 @@ namespace tidelock {
 
 class SnapshotReplicator {
  public:
-  SnapshotReplicator(Loop& loop, Network& network, const Plan& plan, CheckpointStore& checkpoints, Task on_arrival)
-      : loop_(loop), network_(network), plan_(plan), checkpoints_(checkpoints), on_arrival_(std::move(on_arrival)) {}
+  SnapshotReplicator(Loop& loop, Network& network, const Plan& plan, MachineId self, CheckpointStore& checkpoints, Task on_arrival)
+      : loop_(loop), network_(network), plan_(plan), self_(self), checkpoints_(checkpoints), on_arrival_(std::move(on_arrival)) {}
 
   // Orders are repeated until they are met, so one that fails is simply forgotten.
   void obey(const std::vector<SnapshotOrder>& orders) {
@@ -20,16 +20,25 @@ class SnapshotReplicator {
     });
     const bool may_write = !checkpoints_.disk_full() || loop_.now() >= retry_disk_at_;
     if (may_write) retry_disk_at_ = loop_.now() + kFullDiskRetry;
+    const bool nodes_wait = std::ranges::any_of(orders, std::bind_front(&SnapshotReplicator::is_for_restoring, this));
     for (const SnapshotOrder& order : orders) {
       std::vector<NodeId> missing = order.nodes;
       std::erase_if(missing, [&](NodeId node) { return checkpoints_.find(order.cut, node) != nullptr; });
-      if (!missing.empty()) fetch({order.cut, order.source}, missing);
+      if (!missing.empty() && (!nodes_wait || is_for_restoring(order))) fetch({order.cut, order.source}, missing);
       if (order.on_disk && may_write) checkpoints_.persist(order.cut, order.nodes);
     }
   }
 
  private:
   using Key = std::pair<Round, MachineId>;
+
+  // Such a fetch has the network to itself.
+  bool is_for_restoring(const SnapshotOrder& order) const {
+    return !plan_.halted && std::ranges::count(plan_.cuts, order.cut) > 0 &&
+           std::ranges::any_of(order.nodes, [&](NodeId node) {
+             return node < plan_.placement.size() && plan_.placement[node] == self_ && checkpoints_.find(order.cut, node) == nullptr;
+           });
+  }
 
   void fetch(Key key, const std::vector<NodeId>& nodes) {
     if (key.second >= plan_.machines.size()) return;  // It has only just joined.
@@ -45,6 +54,7 @@ class SnapshotReplicator {
   Loop& loop_;
   Network& network_;
   const Plan& plan_;
+  MachineId self_;
   CheckpointStore& checkpoints_;
   Task on_arrival_;
   std::map<Key, SnapshotRequest> requests_;

@@ -84,7 +84,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     CutSchedule& schedule = part.schedule;
     if (measured && !start.restoring && !plan.halted) {
       // No node will reach a cut before its start. The start's own snapshots may still need their second copies.
-      schedule.finish_before(std::max(part.held + 1, start.cut));
+      schedule.finish_before(loop_.now(), std::max(part.held + 1, start.cut));
       schedule.abandon(start.missed);
       schedule.name_next(loop_.now(), 3 * plan.report_period(), part.held);
       part.directive.take = schedule.under_way();
@@ -197,7 +197,7 @@ bool CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) 
 }
 
 // A snapshot belongs on its node's machine, while there is one, and on its buddies in turn. If its own disk is full,
-// the next one stands in.
+// the next one stands in. A large one whose node is away from home goes there, so as to be there before the node.
 void CutKeeper::order(const Part& part, Round cut, Medium medium, const Plan& plan, const RunReports& reports,
                       const std::vector<MachineId>& buddies) {
   const auto found = part.cuts.find(cut);
@@ -212,14 +212,20 @@ void CutKeeper::order(const Part& part, Round cut, Medium medium, const Plan& pl
     MachineId machine = plan.placement[node];
     if (plan.ended() && !reports.takes_work(machine)) machine = buddies[machine];
     if (machine == kNoMachine || (plan.ended() && has_enough)) continue;
-    const std::ptrdiff_t keepers = has_enough ? 1 : enough + (on_disk && reports.short_of_disk(machine) ? 1 : 0);
-    MachineId keeper = machine;
-    for (std::ptrdiff_t i = 0; i < keepers && keeper != kNoMachine; ++i, keeper = buddies[keeper]) {
+    const auto ask = [&, node = node, &copies = copies](MachineId keeper) {
       const auto own = std::ranges::find(copies, keeper, &Copy::machine);
-      if (own != copies.end() && (own->durable || !on_disk)) continue;
+      if (own != copies.end() && (own->durable || !on_disk)) return;
       std::vector<NodeId>& nodes = orders_[{keeper, cut, copies[0].machine, medium}];
       if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+    };
+    const MachineId home = plan.home[node];
+    if (!on_disk && graph_->nodes[node].has_large_state() && home != machine && reports.takes_work(home)) {
+      for (const MachineId keeper : {machine, home}) ask(keeper);
+      continue;
     }
+    const std::ptrdiff_t keepers = has_enough ? 1 : enough + (on_disk && reports.short_of_disk(machine) ? 1 : 0);
+    MachineId keeper = machine;
+    for (std::ptrdiff_t i = 0; i < keepers && keeper != kNoMachine; ++i, keeper = buddies[keeper]) ask(keeper);
   }
 }
 

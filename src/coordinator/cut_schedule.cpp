@@ -1,6 +1,7 @@
 #include "coordinator/cut_schedule.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidelock {
 namespace {
@@ -26,6 +27,8 @@ Round CutSchedule::rounds_in(Duration time) const {
 
 void CutSchedule::note_front(Time now, Round front) {
   front_ = front;
+  const bool has_crossed = !under_way_.empty() && front >= under_way_.front() + depth_;
+  crossed_at_ = has_crossed ? std::min(crossed_at_, now) : kNever;
   if (sample_) {
     const auto [then, front_then] = *sample_;
     if (now - then < kRateWindow) return;
@@ -35,10 +38,12 @@ void CutSchedule::note_front(Time now, Round front) {
   sample_ = {now, front};
 }
 
-void CutSchedule::finish_before(Round cut) {
+// After copying a large state, the machines rest for as long as that took.
+void CutSchedule::finish_before(Time now, Round cut) {
   if (std::erase_if(under_way_, [&](Round each) { return each < cut; }) == 0) return;
   misses_ = 0;
-  last_took_ = front_ - std::min(front_, cut + depth_);
+  const Duration took = now - std::min(now, std::exchange(crossed_at_, kNever));
+  rest_until_ = now + std::min(took, longest_period_) - shortest_period_;
 }
 
 void CutSchedule::abandon(const std::vector<Round>& missed) {
@@ -47,10 +52,9 @@ void CutSchedule::abandon(const std::vector<Round>& missed) {
 }
 
 void CutSchedule::name_next(Time now, Duration notice, Round held) {
+  if (now < rest_until_) return;
   const Duration ahead = std::max(shortest_period_, notice);
-  // After copying a large state, the machines rest for as long as that took.
-  const Round rest = std::min(last_took_, rounds_in(longest_period_));
-  const Round lead = std::max({kLeastLead << misses_, rounds_in(ahead), rest});
+  const Round lead = std::max(kLeastLead << misses_, rounds_in(ahead));
   const Round next = std::max(front_, held) + lead + lead * misses_ / 2;
   // A cut that was named during a burst, such as a replay, can be minutes away at the present rate.
   if (now - named_at_ >= 2 * ahead) std::erase_if(under_way_, [&](Round cut) { return cut > next + lead; });

@@ -31,7 +31,7 @@ class CutSchedule {
   }
   // Whether the rate has been measured since then.
   bool on_track() const { return on_track_; }
-  void finish_before(Round cut);
+  void finish_before(Time now, Round cut);
   // Some nodes heard of these too late.
   void abandon(const std::vector<Round>& missed);
   // `notice` is how long the nodes may take to hear of a cut. It must lie beyond `held`.
@@ -42,9 +42,10 @@ class CutSchedule {
   Round most_under_way_;
   Duration shortest_period_;
   Duration longest_period_;
-  Round last_took_ = 0;  // From when the last cut had crossed the graph until it was held.
   std::vector<Round> under_way_;
   Time named_at_{};
+  Time crossed_at_ = kNever;  // When the oldest of them had been taken by every node.
+  Time rest_until_{};
   int misses_ = 0;
   Round front_ = 0;
   std::optional<std::pair<Time, Round>> sample_;  // Of the front.

@@ -124,24 +124,34 @@ void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
 }
 
 // Nodes stay where they are, or go home once home has been up for a while. The rest have lost their machine.
+// A large state goes home ahead of its node, and the others wait for that, or there would be two rewinds.
 std::vector<MachineId> RunSteering::placement_now(Plan& plan, const RunReports& reports) const {
   std::vector<MachineId> keep = plan.placement;
+  std::vector<NodeId> homeward;
   for (NodeId node = 0; node < keep.size(); ++node) {
     const std::string& pin = graph_->nodes[node].machine;
     if (!pin.empty() && plan.machines[plan.home[node]].name != pin && plan.find_machine(pin) != kNoMachine) {
       plan.home[node] = plan.find_machine(pin);
     }
     const MachineId home = plan.home[node];
-    if (reports.takes_work(home) && (reports.settled(home) || plan.halted)) keep[node] = home;
     if (!plan.machines[keep[node]].up || reports.is_leaving(keep[node])) keep[node] = kNoMachine;
+    if (keep[node] != home && reports.takes_work(home) && (reports.settled(home) || plan.halted)) homeward.push_back(node);
   }
+  const auto awaits_state = [&](NodeId node) {
+    if (keep[node] == kNoMachine || !graph_->nodes[node].has_large_state()) return false;
+    const std::vector<MachineId> sources = cuts_.sources(node);
+    return !sources.empty() && std::ranges::count(sources, plan.home[node]) == 0;
+  };
+  const bool rewinds_anyway = plan.halted || keep != plan.placement;
+  if (std::erase_if(homeward, awaits_state) > 0 && !rewinds_anyway) return keep;
+  for (const NodeId node : homeward) keep[node] = plan.home[node];
   return keep;
 }
 
 // A node with a large state that has lost its machine goes where its snapshot is, if there is a core for it.
 void RunSteering::seat_by_snapshots(std::vector<MachineId>& placement, const Plan& plan, const RunReports& reports) const {
   for (NodeId node = 0; node < placement.size(); ++node) {
-    if (placement[node] != kNoMachine || graph_->nodes[node].state_bytes < kLargeStateBytes) continue;
+    if (placement[node] != kNoMachine || !graph_->nodes[node].has_large_state()) continue;
     for (const MachineId id : cuts_.sources(node)) {
       if (reports.takes_work(id) && std::ranges::count(placement, id) < plan.machines[id].cores) placement[node] = id;
     }

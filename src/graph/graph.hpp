@@ -14,7 +14,6 @@ namespace tidelock {
 inline constexpr std::size_t kMaxFrameBytes = 64 * kMiB;
 inline constexpr std::uint32_t kMaxBound = 1 << 24;
 inline constexpr std::size_t kMostRoundsInAStep = 1024;  // Whatever the stage offers to take.
-inline constexpr std::size_t kLargeStateBytes = 16 * kMiB;  // Moving it takes long enough to show in a rewind.
 
 struct NodeSpec {
   std::string name;
@@ -29,6 +28,8 @@ struct NodeSpec {
   std::uint64_t state_bytes = 0;
   TL_FIELDS(name, stage, params, machine, inputs, links, outputs, from_plugin, round_ns, state_bytes)
 
+  // Moving it takes long enough to show in a rewind.
+  bool has_large_state() const { return state_bytes >= 16 * kMiB; }
   // Of an `input` node: the cluster itself keeps it fed.
   bool is_attended() const { return params.contains("attended") && params.at("attended") == Value(true); }
 };

@@ -13,14 +13,14 @@ namespace {
 
 // With huge pages a large state is made four times as fast, and restored twice as fast.
 std::vector<std::string> environment_for(const NodeSpec& node) {
-  if (node.state_bytes < kLargeStateBytes) return {};
+  if (!node.has_large_state()) return {};
   return {"GLIBC_TUNABLES=glibc.malloc.hugetlb=1"};
 }
 
 }  // namespace
 
-ChildNode::ChildNode(EventLoop& loop, const NodeSetup& setup, int control, MappedRegion::LoopBells bells)
-    : node_(setup.id) {
+ChildNode::ChildNode(EventLoop& loop, const NodeSetup& setup, int control, MappedRegion::LoopBells bells, MappedSnapshots& large_snapshots)
+    : node_(setup.id), large_snapshots_(large_snapshots) {
   std::array<int, 2> ends{};
   or_fail(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "make a socket");
   channel_ = Fd(ends[0]);

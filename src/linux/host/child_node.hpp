@@ -8,9 +8,12 @@
 
 namespace tidelock {
 
+// Those that came in shared memory, so that a rewind can hand one back without a copy, also to a new process.
+using MappedSnapshots = std::vector<std::weak_ptr<Mapping>>;
+
 class ChildNode final : public NodeProcess {
  public:
-  ChildNode(EventLoop& loop, const NodeSetup& setup, int control, MappedRegion::LoopBells bells);
+  ChildNode(EventLoop& loop, const NodeSetup& setup, int control, MappedRegion::LoopBells bells, MappedSnapshots& large_snapshots);
 
   int pid() const override { return process_->pid(); }
   bool frozen() const override;
@@ -21,11 +24,11 @@ class ChildNode final : public NodeProcess {
   void exited(ExitStatus status);
 
   NodeId node_;
+  MappedSnapshots& large_snapshots_;
   Fd channel_;
   Watch watch_;
   std::unique_ptr<Process> process_;
   std::optional<NodeExit> last_words_;
-  std::vector<std::weak_ptr<Mapping>> large_snapshots_;  // So that a rewind can hand one back without a copy.
 };
 
 }  // namespace tidelock

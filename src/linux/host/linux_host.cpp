@@ -4,7 +4,6 @@
 
 #include <future>
 
-#include "linux/host/child_node.hpp"
 #include "linux/host/mapped_control_block.hpp"
 #include "linux/os/limits.hpp"
 #include "linux/os/thread.hpp"
@@ -80,10 +79,10 @@ std::shared_ptr<SharedMemory> LinuxHost::make_control_block(std::size_t bytes) {
 
 std::unique_ptr<NodeProcess> LinuxHost::start_node(const NodeSetup& setup,
                                                    const std::shared_ptr<SharedMemory>& control) {
-  if (setup.spec.state_bytes >= kLargeStateBytes)
+  if (setup.spec.has_large_state())
     require_memory(setup.spec.state_bytes);  // Asking is slow, for many small ones.
   return std::make_unique<ChildNode>(loop_, setup, static_cast<const MappedControlBlock&>(*control).fd(),
-                                     MappedRegion::LoopBells{agent_bell_.get(), relay_bell_.get()});
+                                     MappedRegion::LoopBells{agent_bell_.get(), relay_bell_.get()}, large_snapshots_);
 }
 
 std::unique_ptr<FeederProcess> LinuxHost::start_feeder(RunId run, const std::vector<LogId>& feeds) {

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "link/relay.hpp"
+#include "linux/host/child_node.hpp"
 #include "linux/network/tcp_network.hpp"
 #include "linux/os/event_loop.hpp"
 #include "node/host.hpp"
@@ -29,6 +30,7 @@ class LinuxHost final : public Host {
  private:
   EventLoop& loop_;
   std::vector<std::string> cluster_arguments_;
+  MappedSnapshots large_snapshots_;
   Fd agent_bell_;
   Fd relay_bell_;
   Watch agent_watch_;
