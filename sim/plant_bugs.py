@@ -37,6 +37,10 @@ BUGS = {
         "coordinator/survey.cpp", "copy != nullptr && copy->covers(rounds)", "copy != nullptr"),
     "never restore the last shard": (
         "coordinator/survey.cpp", "Code::kMirrors : code.n;", "Code::kMirrors : code.n - 1;"),
+    "mirror a feed that could be coded": (
+        "coordinator/ensembles.cpp", "Code::choose(log.is_feed, good_ >= 2", "Code::choose(false, good_ >= 2"),
+    "code a feed no wider than seven": (
+        "core/code.hpp", "machines >= 5 ? kWidest :", "machines >= 5 ? 7 :"),
     "decode with the wrong row": (
         "log/erasure_coder.cpp", "inverse.begin() + (shard - 1) * k, inverse.begin() + shard * k",
         "inverse.begin(), inverse.begin() + k"),
@@ -62,6 +66,10 @@ BUGS = {
         "coordinator/cut_keeper.cpp", "progress.committed(log) >= round", "true"),
     "call a cut safe with one copy": (
         "coordinator/cut_keeper.cpp", "&Copy::durable) >= enough_", "&Copy::durable) >= 1"),
+    "let go of the cut that is being saved": (
+        "cluster/report.hpp", " || cut == saving", ""),
+    "let go of an overtaken cut that is on disk": (
+        "cluster/report.hpp", "(on_disk || cut >= held)", "cut >= held"),
     "restore a link's frames one slot late": (
         "node/node.cpp", "std::memcpy(ports_[port].slot(frame), snapshot", "std::memcpy(ports_[port].slot(frame + 1), snapshot"),
     "take frames from an old generation": (
@@ -121,7 +129,7 @@ OPERATORS_BUGS = {
     "confirm an order before the disks have it": (
         "coordinator/request_handler.cpp", "return done_if(saves.enough());", "return done_if(true);"),
     "a machine that was away keeps a deleted run": (
-        "coordinator/recovery.cpp", "working_set_.want(held, kWhileNeeded);", ""),
+        "coordinator/recovery.cpp", "working_set_.want(held, kWhileNeeded);", "{}"),
     "a recovery ignores tombstones": (
         "coordinator/merge.cpp", "if (plan.state == RunState::deleted || other.state == RunState::deleted)",
         "if (plan.state != RunState::deleted && other.state == RunState::deleted) return;\n"

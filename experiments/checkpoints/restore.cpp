@@ -63,7 +63,8 @@ void compare(bool huge) {
       copy(saved);
       munmap(saved, kBytes);
     };
-    report(name, huge, [&] { checkpoint_and_run(state); }, from_mapping);
+    report(
+        name, huge, [&] { checkpoint_and_run(state); }, from_mapping);
   };
   const auto all = [&](const char* saved) { std::memcpy(state, saved, kBytes); };
   const auto changed = [&](const char* saved) {

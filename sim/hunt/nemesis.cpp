@@ -105,6 +105,7 @@ bool Nemesis::strike(const Kind& kind) {
   if (what.empty()) return false;
   spdlog::warn("FAULT {}: {}", kind.name, what);
   ++tally_[std::string("fault: ") + kind.name];
+  has_struck_ = true;
   generation_at_last_fault_ = cluster_.plan().generation;
   return true;
 }

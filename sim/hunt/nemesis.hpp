@@ -17,6 +17,7 @@ class Nemesis : public Outages {
   void ease_off();
   // Ends every fault but the loss of machines and a hang that will end by itself, and starts no more.
   void relent();
+  bool has_struck() const { return has_struck_; }
   Generation generation_at_last_fault() const { return generation_at_last_fault_; }
 
  private:
@@ -60,6 +61,7 @@ class Nemesis : public Outages {
   std::vector<Kind> kinds_;
   Duration mean_gap_;
   double chance_after_plan_;
+  bool has_struck_ = false;
   Generation generation_at_last_fault_ = 0;
   std::map<std::string, std::vector<Drive::Image>> backups_;
   Lifetime striking_;

@@ -38,6 +38,19 @@ void PlanJudge::judge_catching_up(const LogLayout& before, const LogLayout& layo
   if (layout.least_sure_end() < before.least_sure_end() && !scenario_.erasure) referee_.check_nothing_lost();
 }
 
+void PlanJudge::judge_codes() const {
+  const std::size_t machines = scenario_.options.machines;
+  if (machines < 5 || !std::ranges::all_of(plan().machines, &Machine::up)) return;
+  const std::size_t shards = std::min<std::size_t>(machines, 10);
+  for (const LogLayout& layout : plan().logs) {
+    if (!layout.is_feed || layout.tail.state != TailState::open || layout.tail.epoch != Tail{}.epoch) continue;
+    const Code code = layout.tail.ensemble.code;
+    check(code.n == shards && code.k == shards - 3, "coded", "{} is coded {} of {} on {} machines", layout.title(),
+          code.k, code.n, machines);
+    ++tally_[fmt::format("plans with a feed coded {} of {}", code.k, code.n)];
+  }
+}
+
 // When two disks are lost, these marks are all that says how much was on them.
 void PlanJudge::judge_progress(const Progress& progress) {
   marks_.resize(std::max(marks_.size(), progress.logs.size()));

@@ -12,6 +12,8 @@ class PlanJudge {
       : cluster_(cluster), scenario_(scenario), referee_(referee), tally_(tally) {}
 
   void judge_plan(const Plan& before);
+  // Until the first fault, nothing excuses a feed that is spread less widely than the documents promise.
+  void judge_codes() const;
   void judge_progress(const Progress& progress);
 
  private:

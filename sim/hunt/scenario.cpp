@@ -24,6 +24,7 @@ Scenario Scenario::draw(Random& random, const Catalog& catalog, bool crowded) {
   const bool large_frames = random.chance(0.01);
   const std::uint64_t most_frame_bytes = large_frames ? (crowded ? 64 : 256) * kKiB : 128;
   options.machines = static_cast<std::uint32_t>(random.chance(0.15) ? 2 : random.between(3, 7));
+  if (!crowded && random.chance(0.02)) options.machines = static_cast<std::uint32_t>(random.between(10, 12));
   options.rounds = large_frames ? random.between(10, 30) : random.between(60, 500);
   const auto draw_graph = crowded ? draw_crowded_graph : draw_small_graph;
   scenario.graph = parse_graph(draw_graph(random, options.machines, most_frame_bytes), "hunt.toml", catalog);

@@ -66,6 +66,7 @@ class Trial {
     narrate(cluster_.map(), before, plan());
     if (nemesis_) nemesis_->on_new_plan();
     judge_->judge_plan(before);
+    if (!nemesis_ || !nemesis_->has_struck()) judge_->judge_codes();
     const Generation rewinds = nemesis_ ? plan().generation - nemesis_->generation_at_last_fault() : 0;
     check(rewinds <= kMostRewinds, "settles", "{} rewinds since the last fault", rewinds);
   }

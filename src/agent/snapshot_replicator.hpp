@@ -8,8 +8,14 @@ namespace tidelock {
 
 class SnapshotReplicator {
  public:
-  SnapshotReplicator(Loop& loop, Network& network, const Plan& plan, MachineId self, CheckpointStore& checkpoints, Task on_arrival)
-      : loop_(loop), network_(network), plan_(plan), self_(self), checkpoints_(checkpoints), on_arrival_(std::move(on_arrival)) {}
+  SnapshotReplicator(Loop& loop, Network& network, const Plan& plan, MachineId self, CheckpointStore& checkpoints,
+                     Task on_arrival)
+      : loop_(loop),
+        network_(network),
+        plan_(plan),
+        self_(self),
+        checkpoints_(checkpoints),
+        on_arrival_(std::move(on_arrival)) {}
 
   // Orders are repeated until they are met, so one that fails is simply forgotten.
   void obey(const std::vector<SnapshotOrder>& orders) {
@@ -36,7 +42,8 @@ class SnapshotReplicator {
   bool is_for_restoring(const SnapshotOrder& order) const {
     return !plan_.halted && std::ranges::count(plan_.cuts, order.cut) > 0 &&
            std::ranges::any_of(order.nodes, [&](NodeId node) {
-             return node < plan_.placement.size() && plan_.placement[node] == self_ && checkpoints_.find(order.cut, node) == nullptr;
+             return node < plan_.placement.size() && plan_.placement[node] == self_ &&
+                    checkpoints_.find(order.cut, node) == nullptr;
            });
   }
 

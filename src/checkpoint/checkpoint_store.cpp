@@ -100,7 +100,8 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
 }
 
 void CheckpointStore::drop(const std::function<bool(const Snapshot&, bool on_disk)>& obsolete) {
-  std::erase_if(snapshots_, [&](const auto& entry) { return obsolete(entry.second.snapshot, entry.second.on_disk != OnDisk::no); });
+  std::erase_if(snapshots_,
+                [&](const auto& entry) { return obsolete(entry.second.snapshot, entry.second.on_disk != OnDisk::no); });
   std::erase_if(files_, [&](const auto& file) {
     if (std::ranges::any_of(file.second.keys, [&](const Key& key) { return snapshots_.contains(key); })) return false;
     disk_.remove(file.first);

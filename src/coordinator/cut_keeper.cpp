@@ -48,7 +48,8 @@ CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
       depth = std::max(depth, shape_.offset[node]);
       state_bytes = std::max<std::size_t>(state_bytes, graph_->nodes[node].state_bytes);
     }
-    parts_.push_back({std::move(nodes), CutSchedule(depth, state_bytes, kShortestPeriod * (1 + shape_.parts / 8)), from_seconds(static_cast<double>(state_bytes) / kSavedBytesPerS)});
+    parts_.push_back({std::move(nodes), CutSchedule(depth, state_bytes, kShortestPeriod * (1 + shape_.parts / 8)),
+                      from_seconds(static_cast<double>(state_bytes) / kSavedBytesPerS)});
   }
   for (LogId log = 0; log < graph_->log_count(); ++log) parts_[shape_.part[graph_->log(log).node]].logs.push_back(log);
 }

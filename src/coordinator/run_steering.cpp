@@ -135,7 +135,8 @@ std::vector<MachineId> RunSteering::placement_now(Plan& plan, const RunReports& 
     }
     const MachineId home = plan.home[node];
     if (!plan.machines[keep[node]].up || reports.is_leaving(keep[node])) keep[node] = kNoMachine;
-    if (keep[node] != home && reports.takes_work(home) && (reports.settled(home) || plan.halted)) homeward.push_back(node);
+    if (keep[node] != home && reports.takes_work(home) && (reports.settled(home) || plan.halted))
+      homeward.push_back(node);
   }
   const auto awaits_state = [&](NodeId node) {
     if (keep[node] == kNoMachine || !graph_->nodes[node].has_large_state()) return false;
@@ -149,7 +150,8 @@ std::vector<MachineId> RunSteering::placement_now(Plan& plan, const RunReports& 
 }
 
 // A node with a large state that has lost its machine goes where its snapshot is, if there is a core for it.
-void RunSteering::seat_by_snapshots(std::vector<MachineId>& placement, const Plan& plan, const RunReports& reports) const {
+void RunSteering::seat_by_snapshots(std::vector<MachineId>& placement, const Plan& plan,
+                                    const RunReports& reports) const {
   for (NodeId node = 0; node < placement.size(); ++node) {
     if (placement[node] != kNoMachine || !graph_->nodes[node].has_large_state()) continue;
     for (const MachineId id : cuts_.sources(node)) {

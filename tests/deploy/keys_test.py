@@ -2,6 +2,7 @@
 import base64
 import json
 import os
+import signal
 import unittest
 import urllib.request
 
@@ -15,7 +16,7 @@ WANT_PIECES, CHUNK = 1, 2
 
 
 def call_etcd(url, verb, **fields):
-    request = {name: base64.b64encode(value).decode() for name, value in fields.items()}
+    request = {name: base64.b64encode(value).decode() if isinstance(value, bytes) else value for name, value in fields.items()}
     with urllib.request.urlopen(f"{url}/v3/kv/{verb}", json.dumps(request).encode()) as reply:
         return json.load(reply)
 LIST = 6
@@ -117,6 +118,31 @@ class WithoutTheRecords(unittest.TestCase):
             for reader in run.readers:
                 reader.check()
             self.assertEqual([cluster.groups[name].poll() for name in cluster.machines], [None] * 3)
+
+    def test_the_first_record_put_back_after_a_deletion_is_not_obeyed(self):
+        """It is the one old value whose signature still fits, since a new key counts its writes from 1 again."""
+        for restart in (False, True):
+            with self.subTest(restart=restart), Cluster(3) as cluster:
+                key = b"/tidelock/cluster"
+                created = call_etcd(cluster.etcd, "range", key=key)["kvs"][0]["create_revision"]
+                first = base64.b64decode(call_etcd(cluster.etcd, "range", key=key, revision=created)["kvs"][0]["value"])
+                graph = small_graph()
+                Observation(cluster, graph, 1000 * RATE, rate=RATE).reader.wait_for(RATE)
+                deposed = cluster.status()["coordinator"]  # So that the record's term is over too.
+                cluster.kill(deposed)
+                cluster.start(deposed)
+                eventually(lambda: not cluster.status()["problems"])
+                before = cluster.status()
+                for name in cluster.machines:  # So that none sees the key absent.
+                    cluster.kill(name) if restart else cluster.signal(name, signal.SIGSTOP)
+                call_etcd(cluster.etcd, "deleterange", key=key)
+                call_etcd(cluster.etcd, "put", key=key, value=first)
+                for name in cluster.machines:
+                    cluster.start(name) if restart else cluster.signal(name, signal.SIGCONT)
+                eventually(lambda: cluster.status()["needs_recovery"])
+                cluster.call("recover", "--machines", 3)
+                self.assertEqual(cluster.status()["run"], before["run"])
+                Reader(cluster, graph, "science", before["outputs"][0]["saved"] + RATE).check()
 
 
 if __name__ == "__main__":

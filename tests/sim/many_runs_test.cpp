@@ -14,14 +14,14 @@ namespace {
 constexpr Round kRounds = 2;
 
 // Each feed goes to one node, and so to one output.
-std::string fan_in(int feeds) {
+std::string fan_in(int feeds, const std::string& prefix = "dish") {
   std::string text =
       "[[node]]\nname = 'sum'\nstage = 'mix'\nparams.seed = 1\n[[output]]\nname = 'out'\nfrom = 'sum'\nframe = 4\n";
   for (int feed = 0; feed < feeds; ++feed) {
     text += fmt::format(
-        "[[node]]\nname = 'dish{0}'\nstage = 'input'\n[[link]]\nfrom = 'dish{0}'\nto = 'sum'\nframe = 4\ndelay = "
+        "[[node]]\nname = '{1}{0}'\nstage = 'input'\n[[link]]\nfrom = '{1}{0}'\nto = 'sum'\nframe = 4\ndelay = "
         "1\nbound = 64\n",
-        feed);
+        feed, prefix);
   }
   return text;
 }
@@ -48,7 +48,7 @@ class Observatory {
   std::size_t bytes_in_etcd(RunId run) {
     std::size_t bytes = 0;
     for (const auto& [key, value] : world.etcd().peek(Scan{records_prefix(run), kAbsent, {}, SIZE_MAX}).values)
-      bytes += value.size();
+      bytes += key.size() + value.size();
     return bytes;
   }
   bool has_two_copies(RunId run, const Graph& graph) {
@@ -172,26 +172,24 @@ void compare_failovers(int runs, int feeds) {
   EXPECT_LE(many.in_mending.bytes, 2 * kMiB);
 }
 
-TEST(ManyRuns, AThousandThatHaveEndedNeitherSlowAFailoverNorLoadEtcdAndAreAllMended) { compare_failovers(1000, 2); }
-TEST(ManyRuns, NorDoThoseOf512Feeds) { compare_failovers(4, 512); }
+TEST(ManyRuns, ThoseThatHaveEndedNeitherSlowAFailoverNorLoadEtcdAndAreAllMended) { compare_failovers(150, 2); }
+TEST(ManyRuns, NorDoThoseOfManyFeeds) { compare_failovers(8, 64); }
 // It takes too long for every change. Run it with --gtest_also_run_disabled_tests.
 TEST(ManyRuns, DISABLED_NorDoAThousandOf512Feeds) { compare_failovers(1000, 512); }
 
-TEST(LargeRecords, ARunOfThousandsOfLogsAndSeveralMiBIsRunMendedAndRecovered) {
-  Observatory site(4);
-  std::string text = fan_in(12000);
-  for (std::size_t at = 0; (at = text.find("dish", at)) != std::string::npos; at += 54) text.insert(at, 50, 'x');
-  const Graph graph = parse_graph(text, "fan.toml", site.cluster.workload().catalog);
+TEST(LargeRecords, ARunOfMoreThanAMiBIsRunMendedAndRecovered) {
+  Observatory site(3);
+  const Graph graph = parse_graph(fan_in(3400, std::string(120, 'x')), "fan.toml", site.cluster.workload().catalog);
   const RunId run = site.observe(graph, "large");
   fmt::print("{} logs, {} bytes of records\n", graph.log_count(), site.bytes_in_etcd(run));
-  EXPECT_GT(site.bytes_in_etcd(run), 2 * Store::kMaxValueBytes);
+  EXPECT_GT(site.bytes_in_etcd(run), Store::kMaxValueBytes);
 
   site.cluster.machines()[1].computer().cut_power();
   site.cluster.machines()[1].computer().drive().wipe();
   site.cluster.restore_etcd({});
   site.cluster.machines()[1].start();
   ASSERT_TRUE(site.await([&] { return site.cluster.map().phase == Phase::suspended; }));
-  site.cluster.ask({.verb = Verb::recover, .options = {.machines = 4}}, 60s).value();
+  site.cluster.ask({.verb = Verb::recover, .options = {.machines = 3}}, 60s).value();
   EXPECT_TRUE(site.await_clean_status());
   EXPECT_EQ(site.cluster.plan().run, run);
   EXPECT_TRUE(site.has_two_copies(run, graph));

@@ -19,7 +19,8 @@ std::vector<std::string> environment_for(const NodeSpec& node) {
 
 }  // namespace
 
-ChildNode::ChildNode(EventLoop& loop, const NodeSetup& setup, int control, MappedRegion::LoopBells bells, MappedSnapshots& large_snapshots)
+ChildNode::ChildNode(EventLoop& loop, const NodeSetup& setup, int control, MappedRegion::LoopBells bells,
+                     MappedSnapshots& large_snapshots)
     : node_(setup.id), large_snapshots_(large_snapshots) {
   std::array<int, 2> ends{};
   or_fail(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "make a socket");
@@ -31,7 +32,7 @@ ChildNode::ChildNode(EventLoop& loop, const NodeSetup& setup, int control, Mappe
   process_ = std::make_unique<Process>(loop,
                                        ProcessOptions{.argv = {self_exe(), "node", setup.spec.name},
                                                       .program = kRunningProgram,
-.environment = environment_for(setup.spec),
+                                                      .environment = environment_for(setup.spec),
                                                       .fds = {theirs.get(), control, bells[0], bells[1]}},
                                        [this](ExitStatus status) { exited(status); });
   watch_ = loop.watch(channel_.get(), EPOLLIN, [this](std::uint32_t events) {

@@ -13,7 +13,8 @@ using MappedSnapshots = std::vector<std::weak_ptr<Mapping>>;
 
 class ChildNode final : public NodeProcess {
  public:
-  ChildNode(EventLoop& loop, const NodeSetup& setup, int control, MappedRegion::LoopBells bells, MappedSnapshots& large_snapshots);
+  ChildNode(EventLoop& loop, const NodeSetup& setup, int control, MappedRegion::LoopBells bells,
+            MappedSnapshots& large_snapshots);
 
   int pid() const override { return process_->pid(); }
   bool frozen() const override;

@@ -79,8 +79,7 @@ std::shared_ptr<SharedMemory> LinuxHost::make_control_block(std::size_t bytes) {
 
 std::unique_ptr<NodeProcess> LinuxHost::start_node(const NodeSetup& setup,
                                                    const std::shared_ptr<SharedMemory>& control) {
-  if (setup.spec.has_large_state())
-    require_memory(setup.spec.state_bytes);  // Asking is slow, for many small ones.
+  if (setup.spec.has_large_state()) require_memory(setup.spec.state_bytes);  // Asking is slow, for many small ones.
   return std::make_unique<ChildNode>(loop_, setup, static_cast<const MappedControlBlock&>(*control).fd(),
                                      MappedRegion::LoopBells{agent_bell_.get(), relay_bell_.get()}, large_snapshots_);
 }

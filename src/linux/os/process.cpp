@@ -45,7 +45,8 @@ void become_child(Launch& launch) {
   sigset_t none;
   sigemptyset(&none);
   sigprocmask(SIG_SETMASK, &none, nullptr);
-  execvpe(launch.options.program != nullptr ? launch.options.program : launch.argv[0], launch.argv.data(), launch.environment.data());
+  execvpe(launch.options.program != nullptr ? launch.options.program : launch.argv[0], launch.argv.data(),
+          launch.environment.data());
 }
 
 // This is what posix_spawn does, which however has no way to ask for a signal on the parent's death.
@@ -70,7 +71,8 @@ pid_t spawn(const ProcessOptions& options) {
   Launch launch{.options = options, .parent = getpid(), .report = report.writing.get()};
   for (const std::string& word : options.argv) launch.argv.push_back(const_cast<char*>(word.c_str()));
   launch.argv.push_back(nullptr);
-  for (const std::string& setting : options.environment) launch.environment.push_back(const_cast<char*>(setting.c_str()));
+  for (const std::string& setting : options.environment)
+    launch.environment.push_back(const_cast<char*>(setting.c_str()));
   for (char** setting = environ; *setting != nullptr; ++setting) launch.environment.push_back(*setting);
   launch.environment.push_back(nullptr);
   launch.fds = {options.input >= 0 ? options.input : nothing.get(), log ? log.get() : STDOUT_FILENO,

@@ -16,15 +16,15 @@ std::string self_exe();
 inline constexpr const char* kRunningProgram = "/proc/self/exe";
 
 struct ProcessOptions {
-  std::vector<std::string> argv;  // A first word with no slash is sought in PATH.
-  const char* program = nullptr;  // What to run, if not that first word.
+  std::vector<std::string> argv;         // A first word with no slash is sought in PATH.
+  const char* program = nullptr;         // What to run, if not that first word.
   std::vector<std::string> environment;  // As NAME=value, ahead of ours.
-  std::vector<int> fds;           // The child gets these as 3, 4, ..., and no others. The caller keeps its own.
-  int input = -1;                 // Standard input; /dev/null if not given.
-  int output = -1;                // Standard output, if it is not to go where standard error goes.
-  std::filesystem::path log;      // Standard output and error are appended to it; ours if not given.
-  std::filesystem::path folder;   // Its working directory; ours if not given.
-  bool own_group = false;         // It leads a new process group, which is killed when it ends.
+  std::vector<int> fds;                  // The child gets these as 3, 4, ..., and no others. The caller keeps its own.
+  int input = -1;                        // Standard input; /dev/null if not given.
+  int output = -1;                       // Standard output, if it is not to go where standard error goes.
+  std::filesystem::path log;             // Standard output and error are appended to it; ours if not given.
+  std::filesystem::path folder;          // Its working directory; ours if not given.
+  bool own_group = false;                // It leads a new process group, which is killed when it ends.
 };
 
 struct ExitStatus {
