@@ -59,8 +59,9 @@ void MapFollower::weigh(StoredMap found, Position asked_at) {
 
 void MapFollower::suspend(const StoredMap& found) {
   if (std::exchange(suspending_, true)) return;
-  spdlog::error("etcd {}; nothing is acknowledged or deleted until `tidelock recover`",
-                found.damaged ? "has lost some of its records" : "is empty, or older than what this machine has seen");
+  spdlog::error(
+      "etcd {}; nothing is acknowledged or deleted until `tidelock recover`",
+      found.damaged ? "has lost some of a run's records" : "is empty, or older than what this machine has seen");
   Proposal next{found};
   next.phase = Phase::suspended;
   if (found.damaged) next.history.disown(loop_.random());

@@ -79,16 +79,13 @@ Difference stamp(const ClusterMap& base, Proposal& next) {
 }  // namespace
 
 void MapStore::load(const StoredMap& known, Loaded done) {
-  const auto refused = std::exchange(refused_, {});
-  const Revision asked = ++loads_ % kLoadsPerFullRead == 0 || refused ? kAbsent : known.revision;
-  store_.get(kClusterKey, asked, life_.guard([this, &known, asked, refused, done](const std::optional<Stored>& stored) {
+  const Revision asked = ++loads_ % kLoadsPerFullRead == 0 ? kAbsent : known.revision;
+  store_.get(kClusterKey, asked, life_.guard([this, &known, asked, done](const std::optional<Stored>& stored) {
     if (!stored) return done(std::nullopt);
     if (stored->revision == asked && asked != kAbsent)
       return done(known.revision == asked ? std::optional(known) : std::nullopt);
     if (stored->revision == kAbsent) return done(StoredMap{});
     StoredMap map{{decode_record(stored->value)}, stored->revision};
-    // The record is as that swap expected, so the key of its term has gone, and no swap would ever succeed.
-    map.damaged = refused == std::pair(map.history.now(), map.revision);
     for (const auto& [run, digest] : map.open) {
       if (known.open.contains(run) && known.open.at(run) == digest) map.runs[run] = known.runs.at(run);
     }
@@ -133,30 +130,26 @@ void MapStore::commit(const StoredMap& base, Proposal next, Committed done) {
   last.record = encode<ClusterRecord>(next);
   for (const auto& [key, change] : difference.together) last.changes.push_back(change);
   for (Transaction& each : transactions) {
-    if (!base.history.terms.empty() && !base.damaged)
-      each.changes.push_back({Change::Kind::require, term_key(base.history)});
+    if (!base.history.terms.empty()) each.changes.push_back({Change::Kind::require, term_key(base.history)});
   }
   // Any that do not fit go when their run does.
   for (const std::string& key : difference.unused) {
     if (last.changes.size() < Store::kMostChanges) last.changes.push_back({Change::Kind::remove, key});
   }
-  write(std::move(transactions), base.history.now(), base.revision,
-        [next = std::move(next), done = std::move(done)](Revision revision) {
-          done(revision == kAbsent ? std::nullopt : std::optional(StoredMap{next, revision}), next.entries);
-        });
+  write(std::move(transactions), base.revision, [next = std::move(next), done = std::move(done)](Revision revision) {
+    done(revision == kAbsent ? std::nullopt : std::optional(StoredMap{next, revision}), next.entries);
+  });
 }
 
 // Gives kAbsent if it failed.
-void MapStore::write(std::deque<Transaction> rest, Position base, Revision expected,
-                     std::function<void(Revision)> done) {
+void MapStore::write(std::deque<Transaction> rest, Revision expected, std::function<void(Revision)> done) {
   Transaction first = std::move(rest.front());
   rest.pop_front();
   store_.commit(
       kClusterKey, first.record, expected, std::move(first.changes),
-      life_.guard([=, this, rest = std::move(rest), done = std::move(done)](PutResult result, Revision revision) {
-        if (result == PutResult::conflict) refused_ = {base, expected};
+      life_.guard([this, rest = std::move(rest), done = std::move(done)](PutResult result, Revision revision) {
         if (result != PutResult::ok) return done(kAbsent);
-        rest.empty() ? done(revision) : write(rest, base, revision, done);
+        rest.empty() ? done(revision) : write(rest, revision, done);
       }));
 }
 

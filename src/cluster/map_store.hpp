@@ -9,7 +9,7 @@ namespace tidelock {
 
 struct StoredMap : ClusterMap {
   Revision revision = kAbsent;  // Of the cluster's record, which the next change must expect.
-  bool damaged = false;         // etcd lacks the key of its term, or records of some open run, which is left out.
+  bool damaged = false;         // etcd lacks records of some open run, which is left out.
 };
 
 // The next map, and what goes with it.
@@ -40,13 +40,11 @@ class MapStore {
   using Loaded = std::function<void(std::optional<StoredMap>)>;
 
   void load_runs(StoredMap map, const Loaded& done);
-  void write(std::deque<Transaction> rest, Position base, Revision expected, std::function<void(Revision)> done);
+  void write(std::deque<Transaction> rest, Revision expected, std::function<void(Revision)> done);
 
   Store& store_;
   std::map<RunId, PlanLoader> loaders_;
   std::uint64_t loads_ = 0;
-  std::optional<std::pair<Position, Revision>>
-      refused_;  // What a swap expected that has conflicted since the last load.
   Lifetime life_;
 };
 
