@@ -57,6 +57,14 @@ void Operator::ask(const Request& request, Answered done) {
                              call);
 }
 
+std::vector<RunId> Operator::running() const {
+  std::vector<RunId> runs;
+  for (const auto& [run, plan] : cluster_.map().runs) {
+    if (plan.state == RunState::running && !ledger_.accounts().at(run).doomed) runs.push_back(run);
+  }
+  return runs;
+}
+
 Account* Operator::any_run() {
   std::vector<Account*> runs;
   for (auto& [run, account] : ledger_.accounts()) {
@@ -113,7 +121,12 @@ std::string Operator::resume() {
 std::string Operator::stop() {
   Account* account = any_run();
   if (account == nullptr) return {};
-  ask({Verb::stop, account->run()}, [=, this, asked_at = world_.now()](const Answer& answer, bool sound) {
+  stop(*account);
+  return account->name;
+}
+
+void Operator::stop(Account& of) {
+  ask({Verb::stop, of.run()}, [this, account = &of, asked_at = world_.now()](const Answer& answer, bool sound) {
     spdlog::warn("STOPPED {}: {}", account->name, answer.refusal);
     check(answer.refusal.empty() || !sound || account->doomed || !account->has_rounds(), "refusal", "{}",
           answer.refusal);
@@ -121,7 +134,6 @@ std::string Operator::stop() {
     account->stop_asked_at = std::max(account->stop_asked_at, asked_at);
     ++tally_["stops confirmed"];
   });
-  return account->name;
 }
 
 std::string Operator::remove() {

@@ -24,12 +24,14 @@ class Operator {
   std::string replace_disk();
 
   void submit(const std::string& name, std::shared_ptr<const Graph> graph, const RunOptions& options);
+  void stop(Account& account);
   void forget(const std::string& machine);
   bool has_wiped(const std::string& machine) const { return wiped_.contains(machine); }
   bool has_orders_out() const { return orders_ > 0; }
   bool is_servicing() const { return servicing_; }
   // Whether a disk has been wiped without warning, and status has not been clean since.
   bool mending() const { return mending_; }
+  std::vector<RunId> running() const;
   Account* any_run();  // That nobody has asked to delete, if there is one.
 
  private:

@@ -31,6 +31,8 @@ void Reckoning::run(const Amnesia& amnesia) {
 // While nobody uses the runs, so that most of them are closed.
 void Reckoning::service_a_machine() {
   world_.run_for(6s);
+  // As if the states were large, so that the checkpoints are the last to be moved.
+  if (world_.random().chance(0.5)) world_.weather().lane_delay[Lane::checkpoint] = 500ms;
   spdlog::warn("SERVICE {}", world_.random().chance(0.7) ? operator_.drain() : operator_.replace_disk());
   await("finishes", [&] { return any_problem(); });
   ledger_.check_copies(2, "clean-status");

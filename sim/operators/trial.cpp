@@ -70,6 +70,7 @@ class Trial {
     return {{"submit", 1, [this] { return operator_.submit_new(); }},
             {"resume", 0.8, [this] { return operator_.resume(); }},
             {"stop", 0.9, [this] { return operator_.stop(); }},
+            {"stop under a follower", 0.3, [this] { return stop_under_a_follower(); }},
             {"delete", 0.6, [this] { return operator_.remove(); }},
             {"status", 0.7, [this] { return operator_.ask_status(); }},
             {"recover", 0.3, [this] { return operator_.recover(); }}};
@@ -82,6 +83,7 @@ class Trial {
   std::vector<Stream::Kind> upheavals() {
     return {{"lose etcd", 0.75, [this] { return amnesia_.strike(); }},
             {"a long absence", 0.6, [this] { return send_away(); }},
+            {"a change of shift", 0.25, [this] { return change_shift(); }},
             {"drain", 0.4, [this] { return operator_.drain(); }},
             {"replace a disk", 0.3, [this] { return operator_.replace_disk(); }}};
   }
@@ -144,15 +146,53 @@ class Trial {
     std::string names;
     for (std::uint64_t count = random_.between(1, 2); count > 0 && away_.size() + 2 < cluster_.machines().size();
          --count) {
-      SimMachine* machine = away_.emplace_back(&outages_.victim());
-      outages_.send_away(*machine);
-      names += machine->computer().name() + " ";
-      world_.after(random_.between(2s, 15s), storm_.guard([this, machine] {
-        away_.erase(std::ranges::find(away_, machine));
-        outages_.bring_back(*machine);
-      }));
+      SimMachine& machine = outages_.victim();
+      send_away(machine, random_.between(2s, 15s));
+      names += machine.computer().name() + " ";
     }
     return names;
+  }
+
+  void send_away(SimMachine& machine, Duration absence) {
+    outages_.send_away(*away_.emplace_back(&machine));
+    world_.after(absence, storm_.guard([this, &machine] {
+      away_.erase(std::ranges::find(away_, &machine));
+      outages_.bring_back(machine);
+    }));
+  }
+
+  // Two machines miss some of the night. When they return the others leave, and etcd is lost.
+  std::string change_shift() {
+    if (!away_.empty() || cluster_.machines().size() < 4) return {};
+    const std::size_t first = random_.below(cluster_.machines().size() - 1);
+    const auto leave = [this, first](bool the_two, Duration absence) {
+      for (std::size_t i = 0; i < cluster_.machines().size(); ++i) {
+        if ((i == first || i == first + 1) == the_two) send_away(cluster_.machines()[i], absence);
+      }
+    };
+    const Duration shift = random_.between(2s, 4s);
+    leave(true, shift);
+    world_.after(shift - 1ms, storm_.guard([this, leave] {
+      leave(false, random_.between(5s, 10s));
+      spdlog::warn("ACT lose etcd: {}", amnesia_.strike());
+    }));
+    return fmt::format("m{} and the next", first);
+  }
+
+  // Clients hear of it before the agents do, which are still saving frames.
+  std::string stop_under_a_follower() {
+    const std::vector<RunId> running = operator_.running();
+    if (running.empty()) return {};
+    Account& account = ledger_.accounts().at(random_.pick(running));
+    const LogId log = account.graph()->log_of_output(0);
+    Process& follower = traffic_.read(account, log, account.logs[log].confirmed, true);
+    world_.weather().lane_delay[Lane::control] = random_.between(50ms, 200ms);
+    world_.after(300ms, storm_.guard([this, &account] { operator_.stop(account); }));
+    world_.after(1500ms, [this, &follower] {
+      world_.weather().lane_delay.erase(Lane::control);
+      follower.kill();
+    });
+    return account.name;
   }
 
   // Some things happen on the heels of a change, when a command or a recovery is half done.

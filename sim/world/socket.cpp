@@ -70,6 +70,7 @@ void Socket::enqueue(Packet packet) {
   const Duration on_wire(packet.size() * 1'000'000'000 / weather.bytes_per_second);
   wire_busy_until_ = std::max(wire_busy_until_, world_.now()) + on_wire;
   packet.arrival = wire_busy_until_ + weather.network.draw(world_.random());
+  if (weather.lane_delay.contains(lane_)) packet.arrival += weather.lane_delay.at(lane_);
   inbox_.push_back(std::move(packet));
   await_next();
 }

@@ -1,6 +1,9 @@
 // How the hardware behaves in one run, apart from the faults that a scenario injects by hand.
 #pragma once
 
+#include <map>
+
+#include "core/network.hpp"
 #include "world/random.hpp"
 
 namespace tidelock::sim {
@@ -21,6 +24,7 @@ struct Weather {
   std::size_t socket_buffer_bytes = 64 * kKiB;   // On their way without counting as queued.
   double reset_chance = 0;                       // For each message.
   Duration longest_connection_timeout = 10s;     // A blocked connection lasts between a tenth of this and all of it.
+  std::map<Lane, Duration> lane_delay;           // More, for one kind of connection.
 
   Latency disk{100us, 200us};  // Of each step: a read, a write, a sync.
   std::size_t sector_bytes = 64;
