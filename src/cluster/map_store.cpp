@@ -79,13 +79,15 @@ Difference stamp(const ClusterMap& base, Proposal& next) {
 }  // namespace
 
 void MapStore::load(const StoredMap& known, Loaded done) {
-  const Revision asked = ++loads_ % kLoadsPerFullRead == 0 ? kAbsent : known.revision;
-  store_.get(kClusterKey, asked, life_.guard([this, &known, asked, done](const std::optional<Stored>& stored) {
+  const auto refused = std::exchange(refused_, std::nullopt);
+  const Revision asked = ++loads_ % kLoadsPerFullRead == 0 || refused ? kAbsent : known.revision;
+  store_.get(kClusterKey, asked, life_.guard([this, &known, asked, refused, done](const std::optional<Stored>& stored) {
     if (!stored) return done(std::nullopt);
     if (stored->revision == asked && asked != kAbsent)
       return done(known.revision == asked ? std::optional(known) : std::nullopt);
     if (stored->revision == kAbsent) return done(StoredMap{});
     StoredMap map{{decode_record(stored->value)}, stored->revision};
+    if (refused == std::pair(map.revision, map.history.now())) lacks_term_key_ = map.history.now();
     for (const auto& [run, digest] : map.open) {
       if (known.open.contains(run) && known.open.at(run) == digest) map.runs[run] = known.runs.at(run);
     }
@@ -113,7 +115,10 @@ void MapStore::load_runs(StoredMap map, const Loaded& done) {
 
 void MapStore::commit(const StoredMap& base, Proposal next, Committed done) {
   check_sequel(base, next);
-  const Difference difference = stamp(base, next);
+  Difference difference = stamp(base, next);
+  const bool lacks_term_key = std::exchange(lacks_term_key_, std::nullopt) == base.history.now();
+  if (const std::string key = term_key(next.history); lacks_term_key)
+    difference.together[key] = {Change::Kind::put, key};
   // All but the last write the record as it is, so that none can land once another has taken over.
   std::deque<Transaction> transactions(1);
   std::size_t bytes = 0;
@@ -130,26 +135,28 @@ void MapStore::commit(const StoredMap& base, Proposal next, Committed done) {
   last.record = encode<ClusterRecord>(next);
   for (const auto& [key, change] : difference.together) last.changes.push_back(change);
   for (Transaction& each : transactions) {
-    if (!base.history.terms.empty()) each.changes.push_back({Change::Kind::require, term_key(base.history)});
+    if (!base.history.terms.empty() && !lacks_term_key)
+      each.changes.push_back({Change::Kind::require, term_key(base.history)});
   }
   // Any that do not fit go when their run does.
   for (const std::string& key : difference.unused) {
     if (last.changes.size() < Store::kMostChanges) last.changes.push_back({Change::Kind::remove, key});
   }
-  write(std::move(transactions), base.revision, [next = std::move(next), done = std::move(done)](Revision revision) {
-    done(revision == kAbsent ? std::nullopt : std::optional(StoredMap{next, revision}), next.entries);
-  });
+  write(std::move(transactions), base.revision,
+        [this, from = std::pair(base.revision, base.history.now()), next = std::move(next), done = std::move(done)](
+            PutResult result, Revision revision) {
+          if (result == PutResult::conflict) refused_ = from;
+          done(result == PutResult::ok ? std::optional(StoredMap{next, revision}) : std::nullopt, next.entries);
+        });
 }
 
-// Gives kAbsent if it failed.
-void MapStore::write(std::deque<Transaction> rest, Revision expected, std::function<void(Revision)> done) {
+void MapStore::write(std::deque<Transaction> rest, Revision expected, Store::Written done) {
   Transaction first = std::move(rest.front());
   rest.pop_front();
   store_.commit(
       kClusterKey, first.record, expected, std::move(first.changes),
       life_.guard([this, rest = std::move(rest), done = std::move(done)](PutResult result, Revision revision) {
-        if (result != PutResult::ok) return done(kAbsent);
-        rest.empty() ? done(revision) : write(rest, revision, done);
+        result != PutResult::ok || rest.empty() ? done(result, revision) : write(rest, revision, done);
       }));
 }
 

@@ -40,11 +40,14 @@ class MapStore {
   using Loaded = std::function<void(std::optional<StoredMap>)>;
 
   void load_runs(StoredMap map, const Loaded& done);
-  void write(std::deque<Transaction> rest, Revision expected, std::function<void(Revision)> done);
+  void write(std::deque<Transaction> rest, Revision expected, Store::Written done);
 
   Store& store_;
   std::map<RunId, PlanLoader> loaders_;
   std::uint64_t loads_ = 0;
+  // The base of a commit that was refused. If etcd then turns out to have that very record, the term's key has gone.
+  std::optional<std::pair<Revision, Position>> refused_;
+  std::optional<Position> lacks_term_key_;
   Lifetime life_;
 };
 

@@ -1,6 +1,7 @@
 // Faults whose right outcome is more than "the run finishes", which is all that the random hunt asks.
 #include <gmock/gmock.h>
 
+#include "cluster/records.hpp"
 #include "cluster/sim_cluster.hpp"
 #include "core/checked_file.hpp"
 #include "graph/graph_file.hpp"
@@ -296,6 +297,16 @@ TEST_F(Failover, AGraphThatCannotStartForWantOfMemoryFails) {
   world.run_for(500ms);
   EXPECT_EQ(cluster.plan().state, RunState::failed);
   EXPECT_EQ(cluster.plan().failure, "machine m1: out of memory");
+}
+
+TEST_F(Failover, GoesOnThoughSomebodyHasDeletedTheTermsKeyFromEtcd) {
+  start(4);
+  Etcd::Image image = world.etcd().snapshot();
+  ASSERT_EQ(image.keys.erase(term_key(cluster.map().history)), 1U);
+  world.etcd().restore(image);
+  computer(2).kill_all();
+  world.run_for(4s);
+  expect_only_down(computer(2));
 }
 
 TEST_F(Failover, AHealthyGraphRunsOnWithoutEtcd) {
