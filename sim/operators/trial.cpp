@@ -35,7 +35,7 @@ class Trial {
     for (Computer& computer : world_.computers()) computer.kill_all();
   }
 
-  void run() {
+  void run(bool shifts) {
     cluster_.on_new_plan = [this](const Plan&) { on_new_map(); };
     world_.fabric().on_malformed = [](const Process& receiver, const Malformed& error) {
       check(error.what() == std::string("an untimely request"), "protocol", "{} was sent {}", receiver.name(),
@@ -45,7 +45,7 @@ class Trial {
     operator_.submit_new();
     begin(commands(), random_.any_scale(200ms, 3s));
     begin(clients(), random_.any_scale(100ms, 500ms));
-    begin(upheavals(), random_.any_scale(1s, 8s));
+    begin(upheavals(shifts), random_.any_scale(1s, 8s));
     begin(faults(), random_.any_scale(300ms, 6s));
     look_now_and_then();
     world_.run_for(random_.between(5s, 25s));
@@ -80,10 +80,10 @@ class Trial {
     return {{"feed", 1, [this] { return start_client(true); }}, {"read", 0.8, [this] { return start_client(false); }}};
   }
 
-  std::vector<Stream::Kind> upheavals() {
+  std::vector<Stream::Kind> upheavals(bool shifts) {
     return {{"lose etcd", 0.75, [this] { return amnesia_.strike(); }},
             {"a long absence", 0.6, [this] { return send_away(); }},
-            {"a change of shift", 0.25, [this] { return change_shift(); }},
+            {"a change of shift", shifts ? 0.25 : 0, [this] { return change_shift(); }},
             {"drain", 0.4, [this] { return operator_.drain(); }},
             {"replace a disk", 0.3, [this] { return operator_.replace_disk(); }}};
   }
@@ -231,8 +231,8 @@ class Trial {
 
 }  // namespace
 
-Verdict run_operators_trial(std::uint64_t seed, Tally& tally, bool verbose) {
-  return verdict_on<Trial>(seed, tally, verbose);
+Verdict run_operators_trial(std::uint64_t seed, bool shifts, Tally& tally, bool verbose) {
+  return verdict_on<Trial>(seed, tally, verbose, shifts);
 }
 
 }  // namespace tidelock::sim

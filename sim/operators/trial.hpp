@@ -6,6 +6,6 @@
 
 namespace tidelock::sim {
 
-Verdict run_operators_trial(std::uint64_t seed, Tally& tally, bool verbose = false);
+Verdict run_operators_trial(std::uint64_t seed, bool shifts, Tally& tally, bool verbose = false);
 
 }  // namespace tidelock::sim
