@@ -52,3 +52,16 @@ Naming a version by its position means that each is sent once.
 
 Epochs and sequence numbers then leap to the time in microseconds, or 2^32 past the highest seen if that is more. "One more than the highest seen" would
 not fence a machine that took part in an earlier recovery which these missed.
+
+## When only some keys have gone
+
+The recovery fuzzer deletes a few keys, or puts old values back. With a run's entry gone from the index, no client could find the run by
+its name, and yet `recover` said that etcd was current. It acted only on damage that an agent had happened upon, and an agent has the open runs in memory and
+the graphs on its disk. Even a recovery wrote only what had changed, so it put back neither the entry of an open run nor a graph.
+
+- *Rebuild on every `recover`.* It is the simplest, but halts a healthy observation, and `tidelock run` calls it at every start.
+- *Have the coordinator mend each kind of key in the background.* That is a mechanism for each kind, and a steady load, for what only a careless hand does.
+- **Have `recover` look.** It reads each run as a client would ([record_check.hpp](../src/coordinator/record_check.hpp)): two or three calls for each. A miss counts only if the
+  cluster's record was the same before and after, so a run that changes meanwhile raises no alarm. Any miss leads to the one full recovery, and that now writes all of each run anew.
+
+It does not see a closed run whose entry and records have all been put back together, since they agree with each other.

@@ -44,7 +44,7 @@ void ClusterView::choose(RunChoice choice) {
 void ClusterView::check_run_exists() const {
   if (deleted_) throw Failure("run " + choice_.name + " has been deleted");
   if (loader_ && loader_->damaged() && plan_.run == 0) {
-    throw Failure("etcd has lost that run's records; restart an agent, and `tidelock recover` rebuilds them");
+    throw Failure("etcd has lost that run's records; `tidelock recover` rebuilds them");
   }
 }
 

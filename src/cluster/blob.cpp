@@ -23,6 +23,12 @@ void find_blob(Store& store, const BlobName& name, std::function<void(std::optio
   });
 }
 
+bool is_whole(const BlobName& name, const std::map<std::string, Buffer>& chunks) {
+  Buffers in_order;
+  while (chunks.contains(key_of(name, in_order.size()))) in_order.push_back(chunks.at(key_of(name, in_order.size())));
+  return sha256(Buffer::join(in_order).view()) == name.sha256;
+}
+
 BlobUpload::BlobUpload(Loop& loop, Store& store, Buffer blob, std::function<void(BlobName)> done)
     : loop_(loop),
       store_(store),

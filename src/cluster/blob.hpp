@@ -20,6 +20,9 @@ inline std::string blob_prefix(const BlobName& name) { return "blobs/" + name.sh
 // Whether etcd has it, or nothing if there was no answer.
 void find_blob(Store& store, const BlobName& name, std::function<void(std::optional<bool>)> done);
 
+// Whether those keys and values make it up.
+bool is_whole(const BlobName& name, const std::map<std::string, Buffer>& chunks);
+
 // Keeps trying until it is done or destroyed.
 class BlobUpload {
  public:

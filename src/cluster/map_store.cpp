@@ -31,13 +31,14 @@ struct Difference {
 
   void remove(const std::string& key, Change::Kind kind) { together.try_emplace(key, Change{kind, key}); }
 
-  RecordHash replace(const Plan* before, const Plan& after) {
+  RecordHash replace(const Plan* before, const Plan& after, bool rewrite) {
     Records old;
     Records fresh;
     if (before != nullptr) to_records(*before, old);
     RecordHash digest = to_records(after, fresh);
     for (const auto& [key, value] : old) {
-      if (fresh.erase(key) == 0) unused.push_back(key);
+      if (!fresh.contains(key)) unused.push_back(key);
+      if (!rewrite) fresh.erase(key);
     }
     added.merge(fresh);
     return digest;
@@ -57,8 +58,10 @@ Difference stamp(const ClusterMap& base, Proposal& next) {
         before != nullptr ? before->fields() == plan.fields() && !members_changed : next.open.contains(run);
     if (unchanged) continue;
     plan.version = next.history.now();
-    next.open[run] = difference.replace(before, plan);
-    if (before != nullptr && IndexEntry::of(*before) == IndexEntry::of(plan)) continue;
+    // A recovery does not take it that etcd still has what it was given.
+    const bool rewrite = before == nullptr || before->fenced_at != plan.fenced_at;
+    next.open[run] = difference.replace(before, plan, rewrite);
+    if (!rewrite && IndexEntry::of(*before) == IndexEntry::of(plan)) continue;
     if (before != nullptr) difference.remove(IndexEntry::of(*before).key(), Change::Kind::remove);
     next.entries.push_back(IndexEntry::of(plan));
   }

@@ -7,6 +7,7 @@ namespace tidelock {
 namespace {
 constexpr Duration kOfferPatience = 3s;
 constexpr Duration kWhileNeeded = 200ms;
+constexpr Duration kCheckLinger = 1s;
 constexpr Sequence kLeap = Sequence{1} << 32;
 
 // Absent machines may have counted further, but not faster than one change in a microsecond. If the clock is no help,
@@ -26,6 +27,12 @@ bool Recovery::all_heard(const ClusterMap& map) const {
   return !inquiry_;
 }
 
+RecordCheck::Verdict Recovery::check_records(const ClusterMap& map) {
+  if (!check_) check_.emplace(loop_, store_, map, index_.undeleted(map));
+  check_wanted_at_ = loop_.now();
+  return check_->verdict();
+}
+
 bool Recovery::apply(const Request& request, const ClusterMap& map, Proposal& next) {
   Sequence newest = map.sequence();
   std::size_t present = 0;
@@ -35,10 +42,14 @@ bool Recovery::apply(const Request& request, const ClusterMap& map, Proposal& ne
     if (report != nullptr) newest = std::max(newest, report->newest_unmerged);
   }
   if (present < request.options.machines || !index_.ready() || map.phase == Phase::recovering) return false;
-  const bool damaged = !working_set_.damaged().empty() || !unlisted_.empty();
-  if (map.phase == Phase::normal && !damaged) return all_heard(map);
+  bool damaged = !working_set_.damaged().empty() || !unlisted_.empty();
+  if (map.phase == Phase::normal && !damaged) {
+    const RecordCheck::Verdict verdict = check_records(map);
+    if (verdict == RecordCheck::Verdict::pending) return false;
+    if (verdict == RecordCheck::Verdict::sound) return all_heard(map) && (check_.reset(), true);
+    damaged = true;
+  }
   if (damaged) next.history.disown(loop_.random());  // Then every plan on every disk is heard.
-  unlisted_.clear();
   // The sequences that are leapt over may have been used in this very term, if the snapshot was taken while suspended.
   if (!damaged) next.history.begin_term(loop_.random());
   next.leap_to = next.history.recovered_at = beyond(newest, loop_);
@@ -48,7 +59,11 @@ bool Recovery::apply(const Request& request, const ClusterMap& map, Proposal& ne
 }
 
 void Recovery::steer(const ClusterMap& map, Proposal& next) {
+  if (map.phase != Phase::normal || loop_.now() - check_wanted_at_ > kCheckLinger) check_.reset();
+  if (map.phase != Phase::recovering) graphs_written_.reset();
   if (map.phase == Phase::suspended) return;
+  if (map.phase == Phase::recovering) unlisted_.clear();
+  if (map.phase == Phase::recovering && !graphs_written_) graphs_written_.emplace();
   for (const auto& [run, plan] : map.runs) {
     if (plan.fenced_at != map.history.recovered_at) fence(next.runs.at(run), map.history.recovered_at);
   }
@@ -82,10 +97,10 @@ void Recovery::note_holdings(const ClusterMap& map, Proposal& next) {
       if (map.runs.contains(name.run)) working_set_.want(name.run, kWhileNeeded);
     }
     const RunId held = report->also_holds;
-    if (held == 0 || map.runs.contains(held) || map.phase != Phase::normal) continue;
+    if (held == 0 || map.phase != Phase::normal) continue;
     if (index_.find(held) == nullptr) {
       unlisted_.insert(held);
-    } else if (index_.find(held)->state == RunState::deleted) {
+    } else if (index_.find(held)->state == RunState::deleted && !map.runs.contains(held)) {
       working_set_.want(held, kWhileNeeded);
     }
   }
@@ -118,18 +133,28 @@ std::optional<PlanFileName> Recovery::wanted_from(MachineId machine) const {
   return inquiry_ && !inquiry_->file && inquiry_->machine == machine ? std::optional(inquiry_->name) : std::nullopt;
 }
 
+// That a run is listed does not show that etcd has its graph, once etcd is known to have lost something.
+bool Recovery::needs_graph(const Plan& offered) const {
+  const IndexEntry* listed = index_.find(offered.run);
+  if (offered.state == RunState::deleted || (listed != nullptr && listed->state == RunState::deleted)) return false;
+  return listed == nullptr || (graphs_written_ && !graphs_written_->contains(offered.graph.sha256));
+}
+
 void Recovery::hear(const PlanOffer& offer) {
   std::optional<PlanFile> file = decode_plan_file(offer.file);
   if (!file || !inquiry_ || inquiry_->file || PlanFileName::of(file->plan) != inquiry_->name) return;
-  const bool needs_graph = !inquiry_->name.deleted && index_.find(file->plan.run) == nullptr;
+  const bool wants_graph = needs_graph(file->plan);
   // Another machine may have the graph. If none has, the plan is taken all the same when this one's turn comes again.
-  if (needs_graph && offer.graph.empty() && passed_over_.emplace(file->plan.run, inquiry_->machine).second) {
+  if (wants_graph && offer.graph.empty() && passed_over_.emplace(file->plan.run, inquiry_->machine).second) {
     return inquiry_.reset();
   }
   inquiry_->file = std::move(file);
-  inquiry_->uploaded = !needs_graph || offer.graph.empty();
-  if (!inquiry_->uploaded)
-    inquiry_->upload.emplace(loop_, store_, offer.graph, [this](const BlobName&) { inquiry_->uploaded = true; });
+  inquiry_->uploaded = !wants_graph || offer.graph.empty();
+  if (inquiry_->uploaded) return;
+  inquiry_->upload.emplace(loop_, store_, offer.graph, [this](const BlobName& name) {
+    inquiry_->uploaded = true;
+    if (graphs_written_) graphs_written_->insert(name.sha256);
+  });
 }
 
 // It is done again in every step until etcd has it.

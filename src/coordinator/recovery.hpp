@@ -7,6 +7,7 @@
 
 #include "cluster/request.hpp"
 #include "coordinator/failure_detector.hpp"
+#include "coordinator/record_check.hpp"
 #include "coordinator/working_set.hpp"
 
 namespace tidelock {
@@ -40,9 +41,11 @@ class Recovery {
   };
 
   bool all_heard(const ClusterMap& map) const;
+  RecordCheck::Verdict check_records(const ClusterMap& map);
   void note_holdings(const ClusterMap& map, Proposal& next);
   bool is_withdrawn(const Inquiry& inquiry) const;
   void choose(const ClusterMap& map);
+  bool needs_graph(const Plan& offered) const;
   void take_in(const ClusterMap& map, Proposal& next);
   void take_members(const ClusterRecord& then, Proposal& next);
 
@@ -55,6 +58,9 @@ class Recovery {
   std::set<std::pair<RunId, MachineId>> passed_over_;  // They did not answer, or had no graph to give.
   Sequence members_from_ = 0;                          // The latest file that the machines' disks are known from.
   std::set<RunId> unlisted_;
+  std::optional<RecordCheck> check_;  // It outlasts a request, since a client that has waited for a while asks anew.
+  Time check_wanted_at_{};
+  std::optional<std::set<std::string>> graphs_written_;  // While recovering, by their hashes.
 };
 
 }  // namespace tidelock

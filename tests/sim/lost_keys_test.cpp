@@ -1,0 +1,122 @@
+// etcd loses one key of a run, and keeps the rest. After `recover`, a client finds all that it needs.
+#include <gmock/gmock.h>
+
+#include "client/read_client.hpp"
+#include "cluster/sim_cluster.hpp"
+#include "graph/graph_file.hpp"
+#include "hunt/narrator.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+constexpr const char* kGraph = R"(
+name = "dusk"
+defaults = { frame = 8 }
+node = [{ name = "dish", stage = "input" }, { name = "sum", stage = "mix", params = { seed = 1 } }]
+link = [{ from = "dish", to = "sum" }]
+output = [{ name = "out", from = "sum" }]
+)";
+constexpr Round kRounds = 50;
+
+struct Dusk {
+  World world{1, Weather{}};
+  Narrator narrator{world, false};
+  SimCluster cluster{world};
+  Etcd::Image at_start;
+  RunId run = 0;
+
+  explicit Dusk(bool closed) {
+    cluster.add_machines(3);
+    const Graph graph = parse_graph(kGraph, "dusk.toml", cluster.workload().catalog);
+    const RunOptions options{.rounds = kRounds, .synthetic = 1, .machines = 3};
+    run = cluster.submit(graph, options).value().run;
+    at_start = world.etcd().snapshot();
+    world.run_for(1s);
+    if (!closed) return;
+    cluster.submit(graph, options, 1s, "later");
+    EXPECT_TRUE(world.run_until([&] { return !cluster.map().open.contains(run); }, world.now() + 10s));
+  }
+
+  void put_in_etcd(const Etcd::Image& image, bool restart) {
+    world.etcd().on_write = nullptr;  // The simulator's own view of the map takes the records to be sound.
+    world.etcd().restore(image);
+    for (SimMachine& machine : cluster.machines()) {
+      if (restart) machine.computer().kill_all();
+      machine.start();
+    }
+    world.run_for(500ms);
+  }
+
+  // Whether it changed anything.
+  bool recover() {
+    const auto recovered_at = [&] { return decode_record(world.etcd().peek(kClusterKey).value).history.recovered_at; };
+    const Sequence before = recovered_at();
+    EXPECT_TRUE(cluster.ask({.verb = Verb::recover, .options = {.machines = 3}}, 10s));
+    return recovered_at() != before;
+  }
+
+  bool can_be_read() {
+    Process& client = world.add_computer("reader").spawn("read");
+    auto& view = client.emplace<ClusterView>(client.loop(), client.network(), client.store(), RunChoice{"dusk"});
+    auto& graphs = client.emplace<GraphCache>(client.loop(), client.store(), [] {});
+    const auto has_graph = [&] { return view.plan().run == run && graphs.get(view.plan().graph) != nullptr; };
+    if (!world.run_until(has_graph, world.now() + 1s)) return false;
+    bool has_last = false;
+    client.emplace<ReadClient>(view, 1, Rounds{kRounds - 1, kRounds}, true)
+        .next([&](const std::optional<Frames>& frames) { has_last = frames.has_value(); });
+    world.run_until([&] { return has_last; }, world.now() + 5s);
+    client.kill();
+    return has_last;
+  }
+};
+
+// Whether the run has been closed, and whether the agents are restarted.
+struct LostKeys : testing::TestWithParam<std::tuple<bool, bool>> {
+  Dusk dusk{std::get<0>(GetParam())};
+  Etcd::Image image = dusk.world.etcd().snapshot();
+
+  void lose(const std::string& prefix) {
+    ASSERT_GT(std::erase_if(image.keys, [&](const auto& key) { return key.first.starts_with(prefix); }), 0U);
+  }
+  void expect_recovery() {
+    dusk.put_in_etcd(image, std::get<1>(GetParam()));
+    EXPECT_TRUE(dusk.recover());
+    EXPECT_TRUE(dusk.can_be_read());
+    EXPECT_FALSE(dusk.recover());
+  }
+};
+
+TEST_P(LostKeys, RecoverPutsBackAnEntryInTheIndex) {
+  lose(IndexEntry::key_of("dusk"));
+  expect_recovery();
+}
+
+TEST_P(LostKeys, RecoverPutsBackTheLogsRecords) {
+  lose(records_prefix(dusk.run) + "log-");
+  expect_recovery();
+}
+
+TEST_P(LostKeys, RecoverPutsBackTheGraph) {
+  lose("blobs/");
+  expect_recovery();
+}
+
+TEST_P(LostKeys, RecoverPutsBackAllOfThoseAtOnce) {
+  for (const char* prefix : {kIndexPrefix, "runs/", "blobs/"}) lose(prefix);
+  expect_recovery();
+}
+
+INSTANTIATE_TEST_SUITE_P(ClosedAndRestarted, LostKeys, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST(OldKeys, RecoverReplacesAnEntryFromBeforeItsRunWasClosed) {
+  Dusk dusk(true);
+  Etcd::Image image = dusk.world.etcd().snapshot();
+  const std::string key = IndexEntry::key_of("dusk");
+  image.keys.at(key) = {++image.revision, dusk.at_start.keys.at(key).value};
+  dusk.put_in_etcd(image, false);
+  EXPECT_TRUE(dusk.recover());
+  EXPECT_TRUE(dusk.can_be_read());
+}
+
+}  // namespace
+}  // namespace tidelock::sim
