@@ -34,10 +34,11 @@ Drives::Drives(SimCluster& cluster) : cluster_(cluster) {
 }
 
 void Drives::note_synced(std::size_t machine, const std::string& path, std::uint64_t offset, std::size_t size) {
-  const Buffer bytes = borrow(cluster_.machines()[machine].computer().drive().durable(path)->substr(offset, size));
+  const std::string_view all = *cluster_.machines()[machine].computer().drive().durable(path);
+  const Buffer bytes = borrow(all.substr(offset, size));
   const auto file = log_file(path);
   if (!file) {
-    for (const Snapshot& snapshot : open_bundle(cluster_.plan().run, bytes))
+    for (const Snapshot& snapshot : open_bundle(cluster_.plan().run, borrow(all)))
       snapshots_[{snapshot.cut, snapshot.node}] |= 1U << machine;
     return;
   }

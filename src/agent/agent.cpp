@@ -20,6 +20,7 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                self_.incarnation,
                config_.log_tuning,
                std::make_shared<CommitLatencies>(),
+               std::make_shared<Throttle>(loop),
                [this] { session_->report_now(); }},
       follower_(loop, store, self_),
       graphs_(loop, disk, store, [this] { follow_runs(); }),
@@ -32,7 +33,8 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                        [this](RunId run, ConnectionPtr connection, const Message& first) {
                          if (RunShare* share = share_of(run)) share->snapshots().adopt(std::move(connection), first);
                        }),
-      scrubs_(loop, config_.log_tuning.scrub_pause, [this] { scrub(); }) {
+      scrubs_(loop, config_.log_tuning.scrub_pause, [this] { scrub(); }),
+      adjustments_(loop, Throttle::kPeriod, [this] { adjust_throttle(); }) {
   host.on_agent_bell = life_.guard([this] {
     for (auto& [run, share] : shares_) share.pump();
   });
@@ -103,8 +105,28 @@ void Agent::obey(const Directive& directive) {
   });
 }
 
-// The open runs take turns, so that the scrub costs the same however many there are.
+void Agent::adjust_throttle() {
+  const CommitLatencies then = std::exchange(latencies_then_, latencies());
+  Strain worst{std::max(latencies().feeds.mean_since(then.feeds), latencies().outputs.mean_since(then.outputs))};
+  for (auto& [run, share] : shares_) {
+    const Strain strain = share.strain();
+    worst = {std::max(worst.latency, strain.latency), std::max(worst.shortfall, strain.shortfall)};
+  }
+  Throttle& throttle = *context_.throttle;
+  throttle.spend(context_.disk.pace_removals(throttle.bytes_per_s()));
+  throttle.adjust(worst);
+}
+
 void Agent::scrub() {
+  if (std::exchange(scrub_waits_, true)) return;
+  context_.throttle->when_allowed(life_.guard([this] {
+    scrub_waits_ = false;
+    scrub_next_run();
+  }));
+}
+
+// The open runs take turns, so that the scrub costs the same however many there are.
+void Agent::scrub_next_run() {
   if (shares_.empty()) return;
   auto share = shares_.upper_bound(scrubbed_last_);
   if (share == shares_.end()) share = shares_.begin();

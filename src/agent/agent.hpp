@@ -34,6 +34,8 @@ class Agent {
   void follow_runs();
   void obey(const Directive& directive);
   void scrub();
+  void scrub_next_run();
+  void adjust_throttle();
   RunShare* share_of(RunId run) { return shares_.contains(run) ? &shares_.at(run) : nullptr; }
   Report make_report();
 
@@ -53,7 +55,10 @@ class Agent {
   RunId scrubbed_last_ = 0;
   std::optional<PlanFileName> offered_;
   Time offer_again_at_{};
+  bool scrub_waits_ = false;
+  CommitLatencies latencies_then_;  // At the last adjustment.
   Ticker scrubs_;
+  Ticker adjustments_;
   Lifetime life_;
 };
 

@@ -5,9 +5,10 @@ namespace tidelock {
 RunShare::RunShare(const Context& context, Plan plan, MachineId self)
     : context_(context),
       plan_(std::move(plan)),
-      access_{context.loop, context.network, plan_, self},
-      logs_({access_, context.disk, context.incarnation, context.log_tuning, context.on_news, context.latencies}),
-      checkpoints_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
+      access_{context.loop, context.network, plan_, self, true},
+      logs_({access_, context.disk, context.incarnation, context.log_tuning, context.on_news, context.latencies,
+             context.throttle}),
+      checkpoints_(context.loop, context.disk, *context.throttle, plan_.run, [this] { run_nodes(); }),
       snapshots_(context.loop, plan_.run, checkpoints_),
       replicator_(context.loop, context.network, plan_, self, checkpoints_, [this] { run_nodes(); }) {}
 
@@ -43,6 +44,8 @@ void RunShare::obey(const RunDirective& directive, Incarnation coordinator) {
 void RunShare::pump() {
   if (runner_) runner_->pump();
 }
+
+Strain RunShare::strain() { return {logs_.write_latency(), runner_ ? runner_->shortfall() : 0}; }
 
 std::optional<RunReport> RunShare::report() {
   if (!runner_) return std::nullopt;

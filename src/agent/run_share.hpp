@@ -19,6 +19,7 @@ class RunShare {
     Incarnation incarnation = 0;
     LogTuning log_tuning;
     std::shared_ptr<CommitLatencies> latencies;
+    std::shared_ptr<Throttle> throttle;
     Task on_news;  // The coordinator should hear at once.
   };
 
@@ -32,6 +33,7 @@ class RunShare {
   void follow(const Plan& plan, std::shared_ptr<const Graph> graph);
   void obey(const RunDirective& directive, Incarnation coordinator);
   void pump();
+  Strain strain();  // Since it was last asked.
 
   // Nothing until it has looked at what its disk holds.
   std::optional<RunReport> report();

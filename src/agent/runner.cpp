@@ -8,6 +8,7 @@
 namespace tidelock {
 namespace {
 constexpr Duration kClockDriftPerDirective = 10us;
+constexpr Duration kOnTime = 20ms;
 constexpr Duration kShortagePause = 1s;
 
 // Who may be to blame for what `node` wrote: the nearest plugins' nodes, if any lead to it.
@@ -172,6 +173,17 @@ void Runner::fall_short(std::string reason) {
     broken_ = std::max(broken_, generation);
     on_news_();
   }));
+}
+
+double Runner::shortfall() {
+  const double rate = plan_.options.clock.rate;
+  const Time now = access_.loop.now();
+  const Round round = supervisor_.slowest_round();
+  const auto [then, round_then] = std::exchange(last_paced_, {now, round});
+  if (!data_path_ || rate == 0 || schedule_.origin > now || round >= plan_.options.rounds || now == then) return 0;
+  if (to_seconds(now - schedule_.origin - kOnTime) * rate <= static_cast<double>(round)) return 0;
+  const auto done = static_cast<double>(round - std::min(round, round_then));
+  return std::max(0.0, 1 - done / (rate * to_seconds(now - then)));
 }
 
 void Runner::note_counters() {

@@ -18,6 +18,8 @@ class Runner {
   void obey(const RunDirective& directive, Incarnation coordinator);
   void pump();
   void report(RunReport& report);
+  // The share of its scheduled rate that the run has missed since this was last asked, if it is behind.
+  double shortfall();
 
  private:
   // When round 0 was due, on this machine's clock.
@@ -59,6 +61,7 @@ class Runner {
   std::map<LogId, Round> fetched_;      // Likewise, since the failure that makes it evidence also ends the generation.
   std::vector<CutDirective> cuts_;
   Schedule schedule_;
+  std::pair<Time, Round> last_paced_;
   Feeder feeder_;
   Lifetime life_;
 };

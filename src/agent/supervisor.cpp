@@ -150,6 +150,12 @@ bool Supervisor::missed(NodeId node, Generation generation, Round cut) const {
   return control.generation == generation && control.round > shape_.round_at(node, cut) && control.cut_taken != cut;
 }
 
+Round Supervisor::slowest_round() const {
+  Round slowest = kForever;
+  for (const auto& [node, member] : members_) slowest = std::min(slowest, member.control().round.load());
+  return slowest;
+}
+
 std::vector<NodeReport> Supervisor::report() {
   std::vector<NodeReport> reports;
   reports.reserve(members_.size());

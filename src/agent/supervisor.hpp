@@ -19,6 +19,7 @@ class Supervisor {
   void want_cut(NodeId node, Round cut);
   // Whether the node is past the cut in this generation, and did not take it.
   bool missed(NodeId node, Generation generation, Round cut) const;
+  Round slowest_round() const;  // kForever if it has no node.
   std::vector<NodeReport> report();
 
   std::function<void(Snapshot)> on_snapshot;

@@ -5,12 +5,13 @@
 namespace tidelock {
 namespace {
 constexpr Duration kFullDiskMemory = 1s;
+constexpr std::size_t kPieceBytes = 4 * kMiB;
 constexpr Duration kScrubPause = 2s;
 constexpr double kScrubBytesPerS = 2e6;
 }  // namespace
 
-CheckpointStore::CheckpointStore(Loop& loop, Disk& disk, RunId run, Task on_change)
-    : loop_(loop), disk_(disk), run_(run), folder_(folder(run)), on_change_(std::move(on_change)) {
+CheckpointStore::CheckpointStore(Loop& loop, Disk& disk, Throttle& throttle, RunId run, Task on_change)
+    : loop_(loop), disk_(disk), throttle_(throttle), run_(run), folder_(folder(run)), on_change_(std::move(on_change)) {
   for (const FileInfo& file : disk.list(folder_)) {
     ++unread_files_;
     const std::string path = folder_ + "/" + file.name;
@@ -89,13 +90,24 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
   // A name is never used twice, so a torn file can only be one that nobody had counted on.
   const std::string path = fmt::format("{}/{}-{:016x}.cut", folder_, cut, loop_.random());
   const Buffers bundle = make_bundle(run_, snapshots);
-  disk_.write(path, 0, bundle, life_.guard([this, path, keys, bytes = Buffer::total_size(bundle)](DiskResult result) {
+  write(path, bundle, 0, [this, path, keys, bytes = Buffer::total_size(bundle)](DiskResult result) {
     const bool full = result == DiskResult::full;
     full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
     mark(keys, full ? OnDisk::no : OnDisk::yes);
     if (full) return disk_.remove(path);
     files_[path] = {keys, bytes};
     on_change_();
+  });
+}
+
+// A large one goes in pieces, as background work. Synced all at once, it would hold up the logs' syncs.
+void CheckpointStore::write(const std::string& path, Buffers rest, std::uint64_t offset, const Disk::Done& done) {
+  const Buffers piece = Buffer::slice_of(rest, 0, kPieceBytes);
+  rest = Buffer::slice_of(rest, kPieceBytes);
+  if (offset > 0) throttle_.spend(Buffer::total_size(piece));
+  disk_.write(path, offset, piece, life_.guard([=, this](DiskResult result) {
+    if (result != DiskResult::ok || rest.empty()) return done(result);
+    throttle_.when_allowed(life_.guard([=, this] { write(path, rest, offset + kPieceBytes, done); }));
   }));
 }
 

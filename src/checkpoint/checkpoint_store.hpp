@@ -6,7 +6,7 @@
 
 #include "checkpoint/bundle.hpp"
 #include "core/disk.hpp"
-#include "core/loop.hpp"
+#include "core/throttle.hpp"
 
 namespace tidelock {
 
@@ -21,7 +21,7 @@ struct StoredCut {
 class CheckpointStore {
  public:
   // `on_change` runs when it has loaded, and when snapshots have become durable.
-  CheckpointStore(Loop& loop, Disk& disk, RunId run, Task on_change);
+  CheckpointStore(Loop& loop, Disk& disk, Throttle& throttle, RunId run, Task on_change);
 
   static std::string folder(RunId run) { return run_folder(run) + "/checkpoints"; }
 
@@ -51,11 +51,13 @@ class CheckpointStore {
     std::size_t bytes = 0;
   };
 
+  void write(const std::string& path, Buffers rest, std::uint64_t offset, const Disk::Done& done);
   void scrub_next();
   void mark(const std::vector<Key>& keys, OnDisk on_disk);
 
   Loop& loop_;
   Disk& disk_;
+  Throttle& throttle_;
   RunId run_;
   std::string folder_;
   Task on_change_;

@@ -42,6 +42,16 @@ class Buffer {
       for (const Buffer& part : parts) next = std::ranges::copy(part.view(), next).out;
     });
   }
+  // At most `count` bytes of them all, from `offset` on.
+  static std::vector<Buffer> slice_of(std::span<const Buffer> parts, std::size_t offset, std::size_t count = SIZE_MAX) {
+    std::vector<Buffer> slices;
+    for (const Buffer& part : parts) {
+      if (count == 0) break;
+      if (offset < part.size()) count -= slices.emplace_back(part.slice(offset, count)).size();
+      offset -= std::min(offset, part.size());
+    }
+    return slices;
+  }
   static std::size_t total_size(std::span<const Buffer> parts) {
     std::size_t size = 0;
     for (const Buffer& part : parts) size += part.size();

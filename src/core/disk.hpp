@@ -3,6 +3,7 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -61,6 +62,9 @@ class Disk {
   virtual void remove(const std::string& path) = 0;
   // The same for all below it, once what is under way there has ended. Nothing may be written there again.
   virtual void remove_folder(const std::string& folder) = 0;
+  // Room is freed as fast as it is being used, and beyond that at no more than this rate, if one is given. Says how
+  // many bytes have been freed beyond that since it was last called.
+  virtual std::uint64_t pace_removals(std::optional<double> /*bytes_per_s*/) { return 0; }
 
   virtual std::uint64_t free_bytes() = 0;  // A recent figure.
   // The age of the oldest operation that the medium has been given and has not finished. Time in a queue is left out.

@@ -13,6 +13,7 @@ Fetcher::Fetcher(LogAccess access) : access_(access) {}
 void Fetcher::fetch(const Fetch& request, std::vector<MachineId> sources, Done done, Code code) {
   TL_ASSERT(!busy());
   request_ = request;
+  request_.urgent = access_.urgent;
   code_ = code;
   done_ = std::move(done);
   next_held_ = kForever;

@@ -13,6 +13,7 @@ struct LogAccess {
   Network& network;
   const Directory& directory;
   MachineId self = kNoMachine;  // Whose copies are nearest.
+  bool urgent = false;          // A live run waits for what it reads.
 };
 
 class Fetcher {

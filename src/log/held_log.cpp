@@ -191,8 +191,12 @@ bool HeldLog::disk_full() const {
   return std::ranges::any_of(replicas_, [](const auto& entry) { return entry.second.disk_full(); });
 }
 
-bool HeldLog::behind() const {
-  return std::ranges::any_of(replicas_, [](const auto& entry) { return entry.second.behind(); });
+Duration HeldLog::write_latency() const { return tail_replica() != nullptr ? tail_replica()->write_latency() : 0ns; }
+
+bool HeldLog::is_fresh(Round round) const {
+  constexpr std::size_t kFreshBytes = 128 * kMiB;
+  const Round end = std::max(layout().tail.first, synced_end_.second);
+  return layout().tail.state != TailState::idle && round + kFreshBytes / layout().frame_bytes >= end;
 }
 
 }  // namespace tidelock

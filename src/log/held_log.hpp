@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "core/throttle.hpp"
 #include "log/append_session.hpp"
 #include "log/follower.hpp"
 #include "log/holding.hpp"
@@ -25,6 +26,7 @@ struct LogHost {
   LogTuning tuning;
   Task on_news;  // The coordinator is waiting for something that has just happened.
   std::shared_ptr<CommitLatencies> latencies = std::make_shared<CommitLatencies>();
+  std::shared_ptr<Throttle> throttle = std::make_shared<Throttle>(access.loop);
   std::vector<SavedLog> saved;  // By log.
 };
 
@@ -68,7 +70,9 @@ class HeldLog {
   std::vector<Duty> duties() const;
   Holding holding() const;
   bool disk_full() const;
-  bool behind() const;
+  Duration write_latency() const;  // Of the tail, while it has a role there.
+  // Whether a reader of this round is keeping up with a log that is being written.
+  bool is_fresh(Round round) const;
 
  private:
   const LogLayout& layout() const { return host_.access.directory.logs[log_]; }

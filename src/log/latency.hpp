@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <array>
+#include <numeric>
 
 #include "core/types.hpp"
 
@@ -17,6 +18,11 @@ struct LatencyHistogram {
   void add(Duration latency, std::uint64_t count) {
     frames[std::ranges::lower_bound(kBounds, latency) - kBounds.begin()] += count;
     sum_s += to_seconds(latency) * static_cast<double>(count);
+  }
+  // Zero if there have been none.
+  Duration mean_since(const LatencyHistogram& then) const {
+    const auto count = std::reduce(frames.begin(), frames.end()) - std::reduce(then.frames.begin(), then.frames.end());
+    return count == 0 ? 0ns : from_seconds((sum_s - then.sum_s) / static_cast<double>(count));
   }
 };
 

@@ -72,7 +72,8 @@ struct Fetch {
   // Asks the head for committed rounds only, and to wait a while for some. Otherwise the reader vouches for `rounds`.
   bool follow = false;
   Shard shard = kWhole;
-  TL_FIELDS(run, log, epoch, rounds, follow, shard)
+  bool urgent = false;  // Otherwise old rounds are read with what the holder's live runs leave over.
+  TL_FIELDS(run, log, epoch, rounds, follow, shard, urgent)
 };
 
 // Holder to reader. The body is records from the first round asked for; perhaps none.

@@ -6,7 +6,7 @@ namespace tidelock {
 namespace {
 constexpr Duration kLookPeriod = 100ms;
 constexpr Duration kDiskPoll = 1ms;
-constexpr std::size_t kBackgroundJobs = 2;  // Leaves most of the disk and the network to the observation.
+constexpr std::size_t kBackgroundJobs = 2;
 }  // namespace
 
 Repairer::Repairer(const LogHost& host, HeldLogs& logs)
@@ -30,7 +30,10 @@ void Repairer::look() {
       const Replica* replica = held.replica(duty.id());
       if (!replica->loaded() || replica->durable().covers(duty.segment.rounds)) continue;
       const Key key{log, duty.id()};
-      Job& job = jobs_.try_emplace(key, host_.access, log).first->second;
+      if (jobs_.contains(key) && jobs_.at(key).urgent != duty.urgent) jobs_.erase(key);
+      LogAccess access = host_.access;
+      access.urgent = duty.urgent;
+      Job& job = jobs_.try_emplace(key, access, log).first->second;
       job.needed = true;
       if (job.active) continue;
       if (duty.urgent) {
@@ -72,15 +75,21 @@ void Repairer::step(Key key, Job& job) {
     return host_.access.loop.after(kDiskPoll, again);
   }
 
-  Segment segment = duty->segment;
-  std::erase(segment.holders, Holder{host_.access.self, duty->shard});
-  const Rounds gap = gaps.runs().front();
-  job.gatherer.gather(segment, gap, duty->shard, [this, key, &job, gap](const Frames& frames, Round next_held) {
-    Replica* replica = logs_.at(key.first).replica(key.second);
-    if (replica != nullptr) replica->store(frames.first, frames.records);
-    job.cursor = frames.records.empty() ? std::min(gap.end, next_held) : frames.end();
-    step(key, job);
-  });
+  fetch(key, job, *duty, gaps.runs().front());
+}
+
+void Repairer::fetch(Key key, Job& job, const Duty& duty, Rounds gap) {
+  Segment segment = duty.segment;
+  std::erase(segment.holders, Holder{host_.access.self, duty.shard});
+  job.gatherer.gather(
+      segment, gap, duty.shard, [this, key, &job, gap, k = segment.code.k](const Frames& frames, Round next_held) {
+        Replica* replica = logs_.at(key.first).replica(key.second);
+        if (replica != nullptr) replica->store(frames.first, frames.records);
+        job.cursor = frames.records.empty() ? std::min(gap.end, next_held) : frames.end();
+        if (job.urgent) return step(key, job);
+        host_.throttle->spend(frames.records.size() * k);  // To make one shard, it may have been sent k.
+        host_.throttle->when_allowed(job.life.guard([this, key, &job] { step(key, job); }));
+      });
 }
 
 }  // namespace tidelock

@@ -17,7 +17,8 @@ class Repairer {
  private:
   using Key = std::pair<LogId, CopyId>;
   struct Job {
-    Job(LogAccess access, LogId log) : gatherer(access, log) {}
+    Job(LogAccess access, LogId log) : urgent(access.urgent), gatherer(access, log) {}
+    bool urgent;
     Gatherer gatherer;
     Round cursor = 0;  // Moves past gaps that nobody could fill, so that they do not hide those after them.
     Time resume_at{};
@@ -27,6 +28,7 @@ class Repairer {
   };
 
   void step(Key key, Job& job);
+  void fetch(Key key, Job& job, const Duty& duty, Rounds gap);
   void rest(Job& job);
 
   const LogHost& host_;

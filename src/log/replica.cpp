@@ -5,6 +5,7 @@
 namespace tidelock {
 namespace {
 constexpr Duration kFullDiskPause = 200ms;
+constexpr Duration kLatencyMemory = 500ms;
 constexpr std::size_t kCachedBytes = 32 * kMiB;  // Enough for a replay from the latest checkpoint.
 constexpr std::size_t kEvictionBytes = 8 * kMiB;
 }  // namespace
@@ -131,6 +132,12 @@ std::size_t Replica::queued_bytes() const {
   return bytes;
 }
 
+Duration Replica::write_latency() const {
+  const Duration age = loop_.now() - write_began_at_;
+  if (writing_ && !disk_full_) return std::max(write_took_, age);
+  return age < kLatencyMemory ? write_took_ : 0ns;
+}
+
 void Replica::write_next() {
   if (writing_ || queue_.empty() || !loaded() || held_) return;
   const Round first = queue_.front().first;
@@ -141,6 +148,7 @@ void Replica::write_next() {
   const Rounds rounds{first, first + Buffer::total_size(parts) / format_.record_bytes()};
   const FileSpan span = files_.locate(file, rounds);
   writing_ = file.first;
+  write_began_at_ = loop_.now();
   disk_.write(span.path, span.offset, parts,
               life_.guard([this, file, rounds, parts](DiskResult result) { wrote(file, rounds, parts, result); }));
 }
@@ -148,6 +156,7 @@ void Replica::write_next() {
 void Replica::flag(Rounds file) {
   const FileSpan span = files_.locate(file, file);
   writing_ = file.first;
+  write_began_at_ = loop_.now();
   disk_.write(span.path, span.size, {Buffer(std::string(1, '\0'))}, life_.guard([this, file](DiskResult result) {
     if (finish_write(result)) files_.note_flagged(file);
     write_next();
@@ -189,6 +198,7 @@ void Replica::wrote(Rounds file, Rounds rounds, const Buffers& parts, DiskResult
     queue_.push_front({rounds.first, format_, Buffer::join(parts)});
     return on_change_();
   }
+  write_took_ += (loop_.now() - write_began_at_ - write_took_) / 8;
   files_.note_written(file, rounds.end);
   durable_.add(rounds);
   decayed_.remove(rounds);

@@ -36,8 +36,8 @@ class Replica {
   void hold(bool held, bool for_room);
   void drop_unwritten() { queue_.clear(); }
   std::size_t queued_bytes() const;
-  // Whether records come faster than the disk takes them.
-  bool behind() const { return queued_bytes() >= 4 * kLogBatchBytes; }
+  // How long the last few writes took, or the present one has. Zero if there has been none for a while.
+  Duration write_latency() const;
   // As much from the start of `wanted` as one read can give.
   Rounds readable(Rounds wanted) const;
   // Gives sound records from `wanted.first` on: perhaps fewer, perhaps none. Damage that it meets leaves durable().
@@ -83,6 +83,8 @@ class Replica {
   std::deque<Frames> queue_;  // Grows while a write is syncing, which is what makes a group commit.
   bool looking_again_ = false;
   std::optional<Round> writing_;  // To the file that starts there, or waiting to try it again.
+  Time write_began_at_ = -kNever;
+  Duration write_took_{};  // On average.
   bool disk_full_ = false;
   bool held_ = false;
   bool held_for_room_ = false;

@@ -8,14 +8,14 @@ namespace tidelock {
 
 class Scrubber {
  public:
-  explicit Scrubber(HeldLogs& logs) : logs_(logs) {}
+  Scrubber(HeldLogs& logs, Throttle& throttle) : logs_(logs), throttle_(throttle) {}
 
   bool has_read_all() const { return passes_begun_ > 1; }
 
   // One turn. Reading is all it takes: a replica forgets what is damaged, and the repairer fetches it again.
   void read_next() {
     if (turns_owed_ > 0) return void(--turns_owed_);
-    if (!reading_.expired() || gives_way()) return;
+    if (!reading_.expired()) return;
     update_passes();
     const auto unread = [](const auto& pass) { return !pass.second.empty(); };
     auto next = std::find_if(passes_.upper_bound(last_), passes_.end(), unread);
@@ -34,12 +34,12 @@ class Scrubber {
     left.first = batch.end;
     const auto read = std::make_shared<Rounds>(batch);
     reading_ = read;
+    throttle_.spend(batch.count() * replica.format().record_bytes());
     replica.scrub(batch, [read] {});
   }
 
  private:
   using Key = std::pair<LogId, CopyId>;
-  static constexpr int kMostTurnsGiven = 9;
 
   // A segment that has been read waits until all the others have, or a long one would get no more reads than each of
   // many short ones. Its end is fixed when its pass begins, so one that is growing holds nobody up for ever.
@@ -57,17 +57,10 @@ class Scrubber {
     passes_ = std::move(passes);
   }
 
-  // While the disk is what holds the observation back, only one turn in several is taken.
-  bool gives_way() {
-    const bool behind = std::ranges::any_of(logs_, [](const auto& entry) { return entry.second.behind(); });
-    turns_given_ = behind && turns_given_ < kMostTurnsGiven ? turns_given_ + 1 : 0;
-    return turns_given_ > 0;
-  }
-
   HeldLogs& logs_;
+  Throttle& throttle_;
   std::map<Key, Rounds> passes_;  // What is left of each segment's present pass.
   Key last_;
-  int turns_given_ = 0;
   std::size_t turns_owed_ = 0;
   std::weak_ptr<Rounds> reading_;  // Until the read ends, even if its replica has gone and no callback runs.
   std::uint64_t passes_begun_ = 0;

@@ -17,7 +17,7 @@ bool contradicts(const LogFileName& name, const LogLayout& log) {
 LogService::LogService(LogHost host)
     : host_(std::move(host)),
       repairer_(host_, logs_),
-      scrubber_(logs_),
+      scrubber_(logs_, *host_.throttle),
       ticker_(host_.access.loop, kTickPeriod, [this] {
         for (auto& [log, held] : logs_) held.tick();
       }) {
@@ -109,7 +109,7 @@ void LogService::Session::reply(const Fetched& answer, Buffers records) {
   send(*connection, answer, std::move(records));
 }
 
-void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
+void LogService::serve(Session& session, const Fetch& request, bool may_wait, bool has_turn) {
   in_use_until_ = host_.access.loop.now() + kUseMemory;
   if (const Directory& directory = host_.access.directory;
       request.run == directory.run && request.log < directory.logs.size()) {
@@ -140,6 +140,13 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
   Buffers recent = head != nullptr ? head->recent(rounds) : Buffers{};
   if (replica == nullptr || (!recent.empty() && (request.follow || spectator)))
     return session.reply(answer, std::move(recent));
+  const Rounds batch = replica->readable(rounds);
+  if (!batch.empty() && !(request.urgent && !spectator) && !held->is_fresh(batch.first)) {
+    if (!has_turn)
+      return host_.throttle->when_allowed(
+          session.request.guard([this, &session, request] { serve(session, request, false, true); }));
+    host_.throttle->spend(batch.count() * replica->format().record_bytes());
+  }
   // A repairer gets what is on the disk, so that damage to one copy has the others looked at. If those are damaged
   // too, memory may have the last copy.
   replica->read(rounds, session.request.guard([&session, answer, recent](const Buffer& records) {
@@ -153,6 +160,12 @@ std::vector<Holding> LogService::holdings() const {
     if (!held.empty()) holdings.push_back(held.holding());
   }
   return holdings;
+}
+
+Duration LogService::write_latency() const {
+  Duration worst{};
+  for (const auto& [log, held] : logs_) worst = std::max(worst, held.write_latency());
+  return worst;
 }
 
 bool LogService::disk_full() const {

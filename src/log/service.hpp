@@ -21,6 +21,7 @@ class LogService {
 
   std::vector<Holding> holdings() const;
   bool disk_full() const;
+  Duration write_latency() const;  // The worst among its open tails.
   bool scrubbed() const { return scrubber_.has_read_all(); }
   bool in_use() const { return host_.access.loop.now() < in_use_until_; }
 
@@ -37,7 +38,7 @@ class LogService {
   HeldLog* find(RunId run, LogId log);
   void receive(Session& session, const Message& message);
   void lead_to_head(Session& session, const Detour& detour);
-  void serve(Session& session, const Fetch& request, bool may_wait);
+  void serve(Session& session, const Fetch& request, bool may_wait, bool has_turn = false);
 
   LogHost host_;
   HeldLogs logs_;

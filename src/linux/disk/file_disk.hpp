@@ -26,6 +26,7 @@ class FileDisk final : public Disk {
   void replace(const std::string& path, Buffers bytes, Done done) override;
   void remove(const std::string& path) override;
   void remove_folder(const std::string& folder) override;
+  std::uint64_t pace_removals(std::optional<double> bytes_per_s) override { return removal_pace_.limit(bytes_per_s); }
   std::uint64_t free_bytes() override;
   Duration longest_wait() override { return std::max(readers_.longest_at_work(), writers_.longest_at_work()); }
 

@@ -21,23 +21,14 @@ bool write_blocks(const Fd& file, std::uint64_t offset, const Buffers& bytes) {
   std::byte* const bounce = memory.get() + -reinterpret_cast<std::uintptr_t>(memory.get()) % kBlockBytes;
   for (std::size_t done = 0; done < size; done += kMaxBounceBytes) {
     std::byte* end = bounce;
-    for (const Buffer& part : slice_of(bytes, done, kMaxBounceBytes)) end = std::copy_n(part.data(), part.size(), end);
+    for (const Buffer& part : Buffer::slice_of(bytes, done, kMaxBounceBytes))
+      end = std::copy_n(part.data(), part.size(), end);
     if (!write_all(file, offset + done, {Buffer(nullptr, {bounce, end})})) return false;
   }
   return true;
 }
 
 }  // namespace
-
-Buffers slice_of(const Buffers& parts, std::size_t offset, std::size_t count) {
-  Buffers slices;
-  for (const Buffer& part : parts) {
-    if (count == 0) break;
-    if (offset < part.size()) count -= slices.emplace_back(part.slice(offset, count)).size();
-    offset -= std::min(offset, part.size());
-  }
-  return slices;
-}
 
 Buffer read_up_to(const Fd& file, std::uint64_t offset, std::size_t size, int flags) {
   std::size_t filled = 0;
@@ -81,11 +72,11 @@ bool write_direct(const Fd& file, std::uint64_t offset, const Buffers& bytes) {
   if (size < kMinDirectBytes) return write_all(file, offset, bytes);
   const std::size_t first = -offset % kBlockBytes;
   const std::size_t last = size - (offset + size) % kBlockBytes;
-  if (!write_all(file, offset, slice_of(bytes, 0, first))) return false;
+  if (!write_all(file, offset, Buffer::slice_of(bytes, 0, first))) return false;
   fcntl(file.get(), F_SETFL, O_DIRECT);
-  const bool written = write_blocks(file, offset + first, slice_of(bytes, first, last - first));
+  const bool written = write_blocks(file, offset + first, Buffer::slice_of(bytes, first, last - first));
   fcntl(file.get(), F_SETFL, 0);
-  return written && write_all(file, offset + last, slice_of(bytes, last));
+  return written && write_all(file, offset + last, Buffer::slice_of(bytes, last));
 }
 
 }  // namespace tidelock

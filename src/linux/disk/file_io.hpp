@@ -8,9 +8,6 @@
 
 namespace tidelock {
 
-// At most `count` bytes from `offset` on, as if the parts were one.
-Buffers slice_of(const Buffers& parts, std::size_t offset, std::size_t count = SIZE_MAX);
-
 // `flags` are preadv2's.
 Buffer read_up_to(const Fd& file, std::uint64_t offset, std::size_t size, int flags);
 // Gives fewer bytes if the file is shorter, missing or unreadable: for where another copy may do instead.

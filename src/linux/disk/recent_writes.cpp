@@ -30,7 +30,7 @@ std::optional<Buffer> RecentWrites::read(const std::string& path, std::uint64_t 
   Buffers found;
   for (auto next = extents_.upper_bound({path, offset}); size > 0; ++next) {
     if (next == extents_.end() || next->first.first != path || next->second.offset > offset) return {};
-    for (const Buffer& part : slice_of(next->second.bytes, offset - next->second.offset, size)) {
+    for (const Buffer& part : Buffer::slice_of(next->second.bytes, offset - next->second.offset, size)) {
       found.push_back(part);
       offset += part.size();
       size -= part.size();

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <atomic>
+#include <optional>
 #include <thread>
 
 #include "core/types.hpp"
@@ -21,22 +22,31 @@ class RemovalPace {
     std::uint64_t allowed = 0;
   };
 
-  // Any thread may call these three.
+  // Any thread may call these four.
   Ticket ask() const { return {Clock::now(), allowed_}; }
   void note_written(std::uint64_t bytes) { allowed_ += bytes + bytes / 8; }
   // The removals asked for so far no longer wait.
   void hurry() { hurried_at_ = Clock::now(); }
+  // See Disk::pace_removals.
+  std::uint64_t limit(std::optional<double> bytes_per_s) {
+    seconds_per_byte_ = bytes_per_s ? 1 / *bytes_per_s : 0;
+    return unpaid_.exchange(0);
+  }
 
   // One thread calls it, before each step. With little being written it goes on all the same, and the sooner the longer
   // ago the removal was asked for. Says whether writes had paid for the step.
   bool await_turn(std::uint64_t bytes, const Ticket& ticket) {
     if (ticket.asked_at <= hurried_at_.load()) return false;
     const Clock::time_point now = Clock::now();
-    const auto patience = kLongestPause - (now - ticket.asked_at) / (kMostLag / kLongestPause);
+    const auto is_patient = [&] {
+      const Duration limited = std::min(kLongestLimit, from_seconds(seconds_per_byte_ * static_cast<double>(bytes)));
+      const Duration patience = kLongestPause - (now - ticket.asked_at) / (kMostLag / kLongestPause);
+      return Clock::now() < now + std::max(patience, limited) && ticket.asked_at > hurried_at_.load();
+    };
     freed_ = std::max(freed_, ticket.allowed);
     const auto paid = [&] { return freed_ <= allowed_ + kStepBytes; };
-    while (!paid() && Clock::now() < now + patience) std::this_thread::sleep_for(kPoll);
-    if (!paid()) return false;  // No debt builds up.
+    while (!paid() && is_patient()) std::this_thread::sleep_for(kPoll);
+    if (!paid()) return unpaid_ += bytes, false;  // No debt builds up.
     freed_ += bytes;
     return true;
   }
@@ -44,10 +54,13 @@ class RemovalPace {
  private:
   static constexpr Duration kPoll = 2ms;
   static constexpr Duration kLongestPause = 25ms;
+  static constexpr Duration kLongestLimit = 1s;
   static constexpr Duration kMostLag = 30s;
 
   std::atomic<std::uint64_t> allowed_ = 0;
   std::atomic<Clock::time_point> hurried_at_{};
+  std::atomic<double> seconds_per_byte_ = 0;
+  std::atomic<std::uint64_t> unpaid_ = 0;
   std::uint64_t freed_ = 0;
 };
 
