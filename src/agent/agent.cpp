@@ -43,7 +43,7 @@ void Agent::join(DiskId disk) {
   self_.disk = disk;
   plans_.emplace(context_.loop, context_.disk, map(), graphs_).on_saved = [this](const Plan& plan, bool durable) {
     RunShare* share = share_of(plan.run);
-    if (share != nullptr && share->plan().fenced_at == plan.fenced_at) share->logs().note_saved(plan, durable);
+    if (share != nullptr && share->plan().fenced_at == plan.fenced_at) share->note_saved(plan, durable);
     session_->report_now();
   };
   follower_.disk_knows_more = [this](const History& history) { return plans_->knows_more_than(history); };
@@ -82,8 +82,8 @@ void Agent::follow_runs() {
   for (const auto& [run, plan] : map().runs) {
     if (self == kNoMachine || !plan.has_started() || !map().is_in_force(plan) || !plans_->may_obey(plan)) continue;
     const auto [share, is_new] = shares_.try_emplace(run, context_, plan, self);
-    if (is_new && plans_->has_saved(plan)) share->second.logs().note_saved(plan, true);
-    share->second.follow(plan, graphs_.find(run));
+    if (is_new && plans_->has_saved(plan)) share->second.note_saved(plan, true);
+    share->second.follow(plan, map(), graphs_.find(run));
   }
   prober_.follow_map(graphs_, self);
 }

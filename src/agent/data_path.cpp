@@ -6,24 +6,38 @@ constexpr std::size_t kOutputMemoryBytes = 256 * kMiB;  // Not yet saved, for al
 constexpr Duration kTendPeriod = 20ms;
 }  // namespace
 
-DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, Wiring wiring, Round end,
-                   const OnRefused& on_refused)
+DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan& plan, const Lenders& lenders, Wiring wiring, const Listener& listener)
     : host_(host), wiring_(std::move(wiring)), region_(host.make_region(wiring_.region_bytes)) {
   wiring_.prepare(*region_);
   if (wiring_.scheduler.cores > 0) tender_.emplace(access.loop, kTendPeriod, [this] { region_->tend(); });
   const auto outputs = std::ranges::count_if(wiring_.logs, [&](const auto& log) { return !graph.is_feed(log.first); });
   for (const auto& [log, placed] : wiring_.logs) {
     const Ring ring(*region_, placed.ring);
-    if (graph.is_feed(log)) {
-      feeds_.try_emplace(log, access, log, ring, region_->bell(kAgentBell), end);
+    if (plan.logs[log].borrowed) {
+      borrow(access, graph, plan, lenders, log, listener);
+    } else if (graph.is_feed(log)) {
+      feeds_.try_emplace(log, access, log, ring, region_->bell(kAgentBell), plan.options.rounds);
     } else {
       outputs_.emplace_back(access, log, ring, kOutputMemoryBytes / outputs,
-                            [on_refused, log = log](const Refused& refused) { on_refused(log, refused); });
+                            std::bind_front(listener.on_refused, log));
     }
   }
   wiring_.relay.region = region_;
   host.start_relay(wiring_.relay);
   pump();
+}
+
+void DataPath::borrow(LogAccess access, const Graph& graph, const Plan& plan, const Lenders& lenders, LogId log, const Listener& listener) {
+  const Rerun& rerun = plan.options.rerun.value();
+  const Plan& lender = lenders.at(graph.is_feed(log) ? rerun.feeds : rerun.source);
+  const LogAccess lent{access.loop, access.network, lender, access.self};
+  const LogId theirs = lender.find_same_log(plan.logs[log]).value();
+  const Ring ring(*region_, wiring_.logs.at(log).ring);
+  const Round end = plan.end_of(graph.log(log).node);
+  if (graph.is_feed(log)) return void(feeds_.try_emplace(log, lent, theirs, ring, region_->bell(kAgentBell), end, end));
+  // The rounds between the checkpoint and the span are compared too, if they are still there.
+  const Round first = lender.logs[theirs].keeps({ring.read(), rerun.span.first}) ? 0 : rerun.span.first;
+  comparisons_.try_emplace(log, lent, theirs, ring, Rounds{first, end}, std::bind_front(listener.on_difference, log));
 }
 
 DataPath::~DataPath() {
@@ -35,12 +49,18 @@ void DataPath::pump() {
   region_->bell(kAgentBell).waiting_for = kOnlyOutput;
   for (auto& [log, feed] : feeds_) feed.pump();
   for (OutputPump& output : outputs_) output.pump();
+  for (auto& [log, comparison] : comparisons_) comparison.pump();
 }
 
 void DataPath::set_schedule_origin(Time origin) {
   const Time before(region_->header().schedule_origin_ns.exchange(origin.count()));
   if (before - origin < 10ms) return;
   for (const auto& [node, assignment] : wiring_.nodes) region_->notify(assignment.bell, kClock);
+}
+
+void DataPath::set_ceiling(Round cut) {
+  if (region_->header().ceiling.exchange(cut) >= cut) return;
+  for (const auto& [node, assignment] : wiring_.nodes) region_->notify(assignment.bell, kGate);
 }
 
 std::vector<LinkReport> DataPath::links() const {
@@ -56,6 +76,12 @@ std::vector<LinkReport> DataPath::links() const {
 std::map<LogId, Round> DataPath::fetched() const {
   std::map<LogId, Round> ends;
   for (const auto& [log, feed] : feeds_) ends[log] = feed.fetched_end();
+  return ends;
+}
+
+std::map<LogId, Round> DataPath::compared() const {
+  std::map<LogId, Round> ends;
+  for (const auto& [log, comparison] : comparisons_) ends[log] = comparison.compared_end();
   return ends;
 }
 

@@ -10,10 +10,17 @@
 
 namespace tidelock {
 
+// The plans of the runs that a re-run reads from, by run. They are updated in place.
+using Lenders = std::map<RunId, Plan>;
+
 class DataPath {
  public:
-  using OnRefused = std::function<void(LogId, const Refused&)>;
-  DataPath(LogAccess access, Host& host, const Graph& graph, Wiring wiring, Round end, const OnRefused& on_refused);
+  struct Listener {
+    std::function<void(LogId, const Refused&)> on_refused;
+    std::function<void(LogId, Round)> on_difference;
+  };
+  DataPath(LogAccess access, Host& host, const Graph& graph, const Plan& plan, const Lenders& lenders, Wiring wiring,
+           const Listener& listener);
   ~DataPath();
 
   Generation generation() const { return wiring_.relay.generation; }
@@ -22,15 +29,20 @@ class DataPath {
   // Moves frames between the rings and the logs. Call it when the agent's bell rings.
   void pump();
   void set_schedule_origin(Time origin);
+  void set_ceiling(Round cut);
   std::vector<LinkReport> links() const;
   std::map<LogId, Round> fetched() const;
+  std::map<LogId, Round> compared() const;
 
  private:
+  void borrow(LogAccess access, const Graph& graph, const Plan& plan, const Lenders& lenders, LogId log, const Listener& listener);
+
   Host& host_;
   Wiring wiring_;
   RegionPtr region_;
   std::map<LogId, FeedPump> feeds_;
   std::list<OutputPump> outputs_;
+  std::map<LogId, ComparingPump> comparisons_;
   std::optional<Ticker> tender_;
 };
 

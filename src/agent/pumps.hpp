@@ -9,23 +9,41 @@
 
 namespace tidelock {
 
+// Reads a log ahead of its user, so that a trip to the log is never between a node and its next frame.
+class ReadAhead {
+ public:
+  // The log is known to have the rounds before `committed`. `on_frames` runs when more have come.
+  ReadAhead(LogAccess access, LogId log, Rounds rounds, Round committed, Task on_frames);
+
+  bool empty() const { return fetched_.empty(); }
+  Round end() const { return unread_.first; }
+  ByteView front() const { return fetched_.front().at(next_); }
+  void pop();
+  void top_up();
+
+ private:
+  Loop& loop_;
+  LogReader reader_;
+  Rounds unread_;
+  Round next_;
+  std::deque<Frames> fetched_;
+  Task on_frames_;
+  Lifetime retry_;
+};
+
 class FeedPump {
  public:
-  FeedPump(LogAccess access, LogId log, Ring ring, Bell& bell, Round end);
+  FeedPump(LogAccess access, LogId log, Ring ring, Bell& bell, Round end, Round committed = 0);
+
   void pump();
-  Round fetched_end() const { return fetched_end_; }
+  Round fetched_end() const { return frames_.end(); }
 
  private:
   void fill_ring();
 
-  Loop& loop_;
   Ring ring_;
   Bell& bell_;
-  Round end_;
-  LogReader reader_;
-  std::deque<Frames> fetched_;  // Read ahead, so that a trip to the log is never between a node and its next frame.
-  Round fetched_end_;
-  Lifetime retry_;
+  ReadAhead frames_;
 };
 
 class OutputPump {
@@ -37,6 +55,22 @@ class OutputPump {
  private:
   Ring ring_;
   LogWriter writer_;
+};
+
+// Takes an OutputPump's place in an audit, and compares the frames with those that were saved.
+class ComparingPump {
+ public:
+  // Frames before `rounds` are passed over. `on_difference` runs for the first that differs.
+  ComparingPump(LogAccess access, LogId log, Ring ring, Rounds rounds, std::function<void(Round)> on_difference);
+
+  void pump();
+  Round compared_end() const { return ring_.read(); }
+
+ private:
+  Ring ring_;
+  Rounds rounds_;
+  std::function<void(Round)> on_difference_;
+  ReadAhead saved_;
 };
 
 }  // namespace tidelock

@@ -8,14 +8,16 @@ RunShare::RunShare(const Context& context, Plan plan, MachineId self)
       access_{context.loop, context.network, plan_, self},
       logs_({access_, context.disk, context.incarnation, context.log_tuning, context.on_news, context.latencies}),
       checkpoints_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
-      snapshots_(context.loop, plan_.run, checkpoints_),
-      replicator_(context.loop, context.network, plan_, checkpoints_, [this] { run_nodes(); }) {}
+      stretches_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
+      snapshots_(context.loop, plan_.run, plan_.stride, checkpoints_, stretches_),
+      replicator_(context.loop, context.network, plan_, checkpoints_, stretches_, [this] { run_nodes(); }) {}
 
-void RunShare::follow(const Plan& plan, std::shared_ptr<const Graph> graph) {
+void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<const Graph> graph) {
+  if (plan.options.rerun) follow_lenders(map);
   if (graph == graph_ && plan.version == plan_.version && plan.machines == plan_.machines) return;
   // What runs here refers to machines, logs and nodes by number.
   well_formed(plan.machines.size() >= plan_.machines.size() && plan.logs.size() == plan_.logs.size() &&
-                  plan.graph == plan_.graph,
+                  plan.graph == plan_.graph && plan.stride == plan_.stride,
               "a plan that does not follow from the last");
   if (graph) check_plan(plan, *graph);
   plan_ = plan;
@@ -24,10 +26,28 @@ void RunShare::follow(const Plan& plan, std::shared_ptr<const Graph> graph) {
   run_nodes();
 }
 
+void RunShare::follow_lenders(const ClusterMap& map) {
+  const Rerun rerun = plan_.options.rerun.value_or(Rerun{});
+  const std::size_t known = lenders_.size();
+  for (const RunId run : {rerun.source, rerun.feeds}) {
+    const Plan* lender = map.find(run);
+    if (lender == nullptr || !map.is_in_force(*lender) || !lender->has_started()) continue;
+    Plan& copy = lenders_[run];
+    well_formed(!copy.has_started() || copy.logs.size() == lender->logs.size(), "a plan that does not follow from the last");
+    if (copy.version != lender->version || copy.machines != lender->machines) copy = *lender;
+  }
+  if (lenders_.size() > known && runner_) context_.loop.post(life_.guard([this] { run_nodes(); }));
+}
+
+void RunShare::note_saved(const Plan& version, bool durable) {
+  logs_.note_saved(version, durable);
+  if (version.has_started()) stretches_wanted_ = version.stretches_wanted();
+}
+
 void RunShare::run_nodes() {
-  if (!graph_ || !checkpoints_.loaded()) return;
+  if (!graph_ || !checkpoints_.loaded() || !stretches_.loaded()) return;
   if (!runner_) {
-    runner_ = std::make_unique<Runner>(access_, context_.host, plan_, graph_, checkpoints_, context_.on_news);
+    runner_ = std::make_unique<Runner>(access_, context_.host, plan_, lenders_, graph_, checkpoints_, stretches_, context_.on_news);
     context_.on_news();
   }
   runner_->follow_plan();
@@ -36,7 +56,8 @@ void RunShare::run_nodes() {
 void RunShare::obey(const RunDirective& directive, Incarnation coordinator) {
   if (!runner_) return;
   runner_->obey(directive, coordinator);
-  replicator_.obey(directive.orders);
+  replicator_.obey(directive);
+  if (stretches_wanted_) stretches_.keep_only(*stretches_wanted_);
   for (const auto [log, epoch, shard] : directive.releases) logs_.release(log, {epoch, shard});
 }
 
@@ -49,6 +70,7 @@ std::optional<RunReport> RunShare::report() {
   RunReport report{.holdings = logs_.holdings(), .checkpoints = checkpoints_.inventory()};
   report.in_use = logs_.in_use();
   report.scrubbed = logs_.scrubbed();
+  report.stretches = stretches_.inventory();
   runner_->report(report);
   return report;
 }

@@ -29,7 +29,9 @@ class RunShare {
   SnapshotServer& snapshots() { return snapshots_; }
 
   // `graph` is null until it has been loaded. Throws Malformed if the plan does not follow from the last.
-  void follow(const Plan& plan, std::shared_ptr<const Graph> graph);
+  void follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<const Graph> graph);
+  // That version of the plan is on the disk, or would be if there were room.
+  void note_saved(const Plan& version, bool durable);
   void obey(const RunDirective& directive, Incarnation coordinator);
   void pump();
 
@@ -39,16 +41,21 @@ class RunShare {
 
  private:
   void run_nodes();
+  void follow_lenders(const ClusterMap& map);
 
   const Context& context_;
   Plan plan_;  // All below refer to it, so it is updated in place.
+  Lenders lenders_;
   std::shared_ptr<const Graph> graph_;
   LogAccess access_;
   LogService logs_;
   CheckpointStore checkpoints_;
+  StretchStore stretches_;
+  std::optional<RoundSet> stretches_wanted_;
   SnapshotServer snapshots_;
   SnapshotReplicator replicator_;
   std::unique_ptr<Runner> runner_;
+  Lifetime life_;
 };
 
 }  // namespace tidelock

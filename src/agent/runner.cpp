@@ -29,18 +29,20 @@ std::string suspects(const Graph& graph, NodeId node) {
 
 }  // namespace
 
-Runner::Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<const Graph> graph,
-               CheckpointStore& checkpoints, Task on_news)
+Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& lenders, std::shared_ptr<const Graph> graph,
+               CheckpointStore& checkpoints, StretchStore& stretches, Task on_news)
     : access_(access),
       host_(host),
       plan_(plan),
+      lenders_(lenders),
       graph_(std::move(graph)),
       shape_(cut_shape(*graph_)),
       checkpoints_(checkpoints),
       on_news_(std::move(on_news)),
-      supervisor_(access.loop, host, graph_, shape_),
+      supervisor_(access.loop, host, graph_, shape_, plan),
+      recorder_(stretches),
       feeder_(access.loop, host) {
-  supervisor_.on_snapshot = [this](const Snapshot& snapshot) { keep(snapshot); };
+  supervisor_.on_snapshot = [this](const Snapshot& snapshot) { is_record_key(snapshot.cut) ? record(snapshot) : keep(snapshot); };
   supervisor_.on_failure = [this](std::string reason) { fail(std::move(reason)); };
   supervisor_.on_shortage = [this](std::string reason) { fall_short(std::move(reason)); };
   supervisor_.on_broken = [this](Generation generation) {
@@ -54,6 +56,7 @@ void Runner::follow_plan() {
   if (data_path_ && (!running || plan_.halted || data_path_->generation() != plan_.generation)) end_generation();
   if (!running) {
     supervisor_.dismiss();
+    record_the_end();
     feeder_.stop();
     shortage_.clear();
     return;
@@ -71,36 +74,88 @@ void Runner::follow_plan() {
 void Runner::end_generation() {
   note_counters();
   data_path_.reset();
+  auditor_.reset();
 }
 
 // Processes start while the snapshots are still on their way.
 void Runner::employ() {
   employed_for_ = plan_.generation;
   shortage_.clear();
-  nodes_.clear();
+  const auto before = std::exchange(nodes_, {});
   std::vector<NodeId> mine;
   for (NodeId node = 0; node < plan_.placement.size(); ++node) {
     if (plan_.placement[node] == access_.self) mine.push_back(node);
   }
   supervisor_.employ(mine, plan_.processes);
   for (const NodeId node : mine) nodes_[shape_.part[node]].push_back(node);
+  if (nodes_ != before) recorder_.flush();
   feeder_.follow(plan_, *graph_, access_.self);
 }
 
 void Runner::begin_generation() {
   for (const auto& [part, nodes] : nodes_) {
     const Round cut = plan_.cuts[part];
-    if (cut != 0 && checkpoints_.find(cut, nodes).size() < nodes.size()) return;
+    if (cut != plan_.blank_cut() && checkpoints_.find(cut, nodes).size() < nodes.size()) return;
   }
-  data_path_ = std::make_unique<DataPath>(access_, host_, *graph_, Wiring(*graph_, shape_, plan_, access_.self),
-                                          plan_.options.rounds,
-                                          [this](LogId log, const Refused& refused) { output_refused(log, refused); });
+  if (!has_lenders()) return;
+  if (plan_.is_audit()) auditor_.emplace(access_.loop, access_.network, plan_, access_.self, findings_, on_news_);
+  const DataPath::Listener listener{
+      [this](LogId log, const Refused& refused) { output_refused(log, refused); },
+      [this](LogId log, Round round) { findings_.add({round, Divergence::Kind::output, graph_->log(log).node}); }};
+  data_path_ = std::make_unique<DataPath>(access_, host_, *graph_, plan_, lenders_, Wiring(*graph_, shape_, plan_, access_.self), listener);
   if (schedule_.origin_unix_ns == plan_.origin_unix_ns) data_path_->set_schedule_origin(schedule_.origin);
   for (const auto& [node, assignment] : data_path_->assignments()) {
     const Snapshot* snapshot = checkpoints_.find(assignment.cut, node);
     supervisor_.assign(node, assignment, data_path_->region(), snapshot != nullptr ? snapshot->bytes : Buffer{});
+    const Round first = shape_.round_at(node, assignment.cut);
+    if (auditor_) auditor_->watch(node, supervisor_.stretches_of(node), first);
+    // A run that begins at a checkpoint keeps that too, to be audited from.
+    if (snapshot != nullptr && plan_.generation == 1 && assignment.cut % plan_.stride == 0)
+      record(make_record(assignment.cut / plan_.stride, node, begin_record({first, first}, {}), snapshot->bytes.view()));
   }
   started_ = plan_.generation;
+}
+
+bool Runner::has_lenders() const {
+  return std::ranges::all_of(plan_.logs, [&](const LogLayout& log) {
+    if (!log.borrowed) return true;
+    const auto lender = lenders_.find(log.is_feed ? plan_.options.rerun->feeds : plan_.options.rerun->source);
+    return lender != lenders_.end() && lender->second.find_same_log(log);
+  });
+}
+
+void Runner::record(const Snapshot& record) {
+  if (auditor_) auditor_->add(record, true);
+  if (!plan_.is_audit()) recorder_.add(record, nodes_[shape_.part[record.node]]);
+}
+
+void Runner::record_the_end() {
+  if (plan_.is_audit() || std::exchange(end_recorded_, started_) == started_) return;
+  for (const auto& [part, nodes] : nodes_) {
+    for (const NodeId node : nodes) {
+      if (supervisor_.round_of(node, 1)) record(supervisor_.unfinished_record(node, unfinished_stretch(plan_.generation)));
+    }
+  }
+  recorder_.flush();
+}
+
+void Runner::go_on_auditing(const RunDirective& directive) {
+  for (const auto& [node, round] : auditor_->reach()) {
+    if (round < plan_.end_of(node) && supervisor_.round_of(node, started_) == plan_.end_of(node))
+      auditor_->add(supervisor_.unfinished_record(node, kUnfinished), false);
+  }
+  if (directive.shelves) auditor_->fetch_originals(*directive.shelves);
+}
+
+// The audit will not go back before the rounds that are reported, so first the plan must have what was found in them.
+void Runner::report_audit(RunReport& report) const {
+  report.findings = findings_;
+  if (!auditor_ || !data_path_ || !plan_.findings.includes(findings_)) return;
+  report.audited = auditor_->reach();
+  for (const auto& [log, end] : data_path_->compared()) {
+    Round& round = report.audited.at(graph_->log(log).node);
+    round = std::min(round, end);
+  }
 }
 
 void Runner::pump() {
@@ -110,6 +165,8 @@ void Runner::pump() {
 void Runner::obey(const RunDirective& directive, Incarnation coordinator) {
   if (directive.schedule_age_ns) keep_schedule(Duration(*directive.schedule_age_ns), coordinator);
   if (feeder_.crashed()) feeder_.follow(plan_, *graph_, access_.self);
+  if (data_path_) data_path_->set_ceiling(std::min(directive.ceiling, kForever));
+  if (auditor_) go_on_auditing(directive);
   if (directive.cuts.size() != shape_.parts) return;
   cuts_ = directive.cuts;
   checkpoints_.drop([&](const Snapshot& snapshot) {
@@ -197,6 +254,7 @@ void Runner::report(RunReport& report) {
   if (data_path_) note_counters();
   for (const auto& [id, link] : links_) report.links.push_back(link);
   report.fetched = fetched_;
+  report_audit(report);
   if (!data_path_ || cuts_.empty()) return;
   for (const auto& [part, nodes] : nodes_) {
     for (const Round cut : cuts_[part].take) {

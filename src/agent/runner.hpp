@@ -4,14 +4,16 @@
 #include "agent/data_path.hpp"
 #include "agent/feeder.hpp"
 #include "agent/supervisor.hpp"
+#include "agent/auditor.hpp"
+#include "agent/recorder.hpp"
 
 namespace tidelock {
 
 class Runner {
  public:
   // `on_news` runs when the coordinator should hear at once.
-  Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<const Graph> graph,
-         CheckpointStore& checkpoints, Task on_news);
+  Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& lenders, std::shared_ptr<const Graph> graph,
+         CheckpointStore& checkpoints, StretchStore& stretches, Task on_news);
 
   // Does whatever the plan and the checkpoint store now allow.
   void follow_plan();
@@ -33,6 +35,11 @@ class Runner {
   void keep_schedule(Duration age, Incarnation coordinator);
   void want_next_cut(NodeId node);
   void keep(const Snapshot& snapshot);
+  bool has_lenders() const;
+  void record(const Snapshot& record);
+  void record_the_end();
+  void go_on_auditing(const RunDirective& directive);
+  void report_audit(RunReport& report) const;
   void output_refused(LogId log, const Refused& refused);
   void note_counters();
   void fail(std::string reason);
@@ -41,6 +48,7 @@ class Runner {
   LogAccess access_;
   Host& host_;
   const Plan& plan_;
+  const Lenders& lenders_;
   std::shared_ptr<const Graph> graph_;
   CutShape shape_;
   CheckpointStore& checkpoints_;
@@ -50,6 +58,10 @@ class Runner {
   Generation employed_for_ = 0;
   std::map<PartId, std::vector<NodeId>> nodes_;
   std::unique_ptr<DataPath> data_path_;
+  Recorder recorder_;
+  Findings findings_;
+  std::optional<Auditor> auditor_;  // For each generation of an audit.
+  Generation end_recorded_ = 0;
   Generation started_ = 0;  // The last that began here,
   Generation broken_ = 0;   // and the last that cannot go on without a rewind.
   std::string shortage_;    // What the generation that it was last employed for could not get.

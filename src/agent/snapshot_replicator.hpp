@@ -1,54 +1,49 @@
-// Carries out the coordinator's orders to have snapshots on this machine's disk.
+// Carries out the coordinator's orders to have snapshots, and records of stretches, on this machine's disk.
 #pragma once
 
-#include "checkpoint/exchange.hpp"
-#include "cluster/report.hpp"
+#include "agent/snapshot_fetches.hpp"
 
 namespace tidelock {
 
 class SnapshotReplicator {
  public:
-  SnapshotReplicator(Loop& loop, Network& network, const Plan& plan, CheckpointStore& checkpoints, Task on_arrival)
-      : loop_(loop), network_(network), plan_(plan), checkpoints_(checkpoints), on_arrival_(std::move(on_arrival)) {}
+  SnapshotReplicator(Loop& loop, Network& network, const Plan& plan, CheckpointStore& checkpoints,
+                     StretchStore& stretches, Task on_arrival)
+      : loop_(loop),
+        checkpoints_(checkpoints),
+        stretches_(stretches),
+        on_arrival_(std::move(on_arrival)),
+        fetches_(loop, network, plan, std::bind_front(&SnapshotReplicator::take, this)) {}
 
-  // Orders are repeated until they are met, so one that fails is simply forgotten.
-  void obey(const std::vector<SnapshotOrder>& orders) {
-    std::erase_if(requests_, [&](const auto& request) {
-      return std::ranges::none_of(orders, [&](const SnapshotOrder& order) {
-        return Key{order.cut, order.source} == request.first;
-      });
-    });
+  void obey(const RunDirective& directive) {
     const bool may_write = !checkpoints_.disk_full() || loop_.now() >= retry_disk_at_;
     if (may_write) retry_disk_at_ = loop_.now() + kFullDiskRetry;
-    for (const SnapshotOrder& order : orders) {
-      std::vector<NodeId> missing = order.nodes;
-      std::erase_if(missing, [&](NodeId node) { return checkpoints_.find(order.cut, node) != nullptr; });
-      if (!missing.empty()) fetch({order.cut, order.source}, missing);
+    std::vector<SnapshotOrder> missing;
+    for (const SnapshotOrder& order : directive.orders) {
+      std::erase_if(missing.emplace_back(order).nodes, [&](NodeId node) { return checkpoints_.find(order.cut, node) != nullptr; });
       if (may_write) checkpoints_.persist(order.cut, order.nodes);
     }
+    for (const SnapshotOrder& order : directive.record_orders) {
+      std::erase_if(missing.emplace_back(order).nodes, [&](NodeId node) { return stretches_.has(stretch_of(order.cut), node); });
+    }
+    fetches_.want(missing);
   }
 
  private:
-  using Key = std::pair<Round, MachineId>;
-
-  void fetch(Key key, const std::vector<NodeId>& nodes) {
-    if (key.second >= plan_.machines.size()) return;  // It has only just joined.
-    const auto done = [this, key, nodes](const std::optional<std::vector<Snapshot>>& snapshots) {
-      requests_.erase(key);
-      if (!snapshots) return;
-      for (const Snapshot& snapshot : *snapshots) checkpoints_.add(snapshot);
-      checkpoints_.persist(key.first, nodes);
-      on_arrival_();
-    };
-    requests_.try_emplace(key, loop_, network_, plan_.machines[key.second].address, plan_.run, key.first, nodes, done);
+  void take(const SnapshotOrder& order, std::optional<std::vector<Snapshot>> snapshots) {
+    if (!snapshots) return;
+    std::erase_if(*snapshots, [&](const Snapshot& snapshot) { return snapshot.cut != order.cut; });
+    if (is_record_key(order.cut)) return stretches_.add(std::move(*snapshots));
+    for (const Snapshot& snapshot : *snapshots) checkpoints_.add(snapshot);
+    checkpoints_.persist(order.cut, order.nodes);
+    on_arrival_();
   }
 
   Loop& loop_;
-  Network& network_;
-  const Plan& plan_;
   CheckpointStore& checkpoints_;
+  StretchStore& stretches_;
   Task on_arrival_;
-  std::map<Key, SnapshotRequest> requests_;
+  SnapshotFetches fetches_;
   Time retry_disk_at_{};
 };
 

@@ -21,8 +21,8 @@ bool is_audited(const Graph& graph, NodeId node) {
 
 }  // namespace
 
-Supervisor::Supervisor(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape)
-    : loop_(loop), host_(host), graph_(std::move(graph)), shape_(shape), ticker_(loop, kFrozenCheckPeriod, [this] {
+Supervisor::Supervisor(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape, const Plan& plan)
+    : loop_(loop), host_(host), graph_(std::move(graph)), shape_(shape), stride_(plan.stride), yields_(plan.options.rerun.has_value()), ticker_(loop, kFrozenCheckPeriod, [this] {
         replace_frozen();
       }) {}
 
@@ -30,8 +30,8 @@ void Supervisor::employ(const std::vector<NodeId>& nodes, const std::vector<std:
   std::erase_if(members_, [&](const auto& member) { return !std::ranges::binary_search(nodes, member.first); });
   for (const NodeId node : nodes) {
     if (!members_.contains(node)) {
-      auto memory =
-          host_.make_control_block(control_block_bytes(is_audited(*graph_, node)));  // First, since it may throw.
+      const std::size_t bytes = control_block_bytes(is_audited(*graph_, node)) + FingerprintRing::bytes(stretches_of(node));
+      auto memory = host_.make_control_block(bytes);  // First, since it may throw.
       members_[node].memory = std::move(memory);
     }
     Member& member = members_.at(node);
@@ -59,6 +59,7 @@ NodeSetup Supervisor::setup_for(NodeId node) const {
   if (setup.spec.from_plugin) setup.plugins = graph_->plugins;
   setup.cut_offset = shape_.offset[node];
   setup.audited = is_audited(*graph_, node);
+  std::tie(setup.stride, setup.yields) = std::tie(stride_, yields_);
   for (const LinkId link : setup.spec.inputs) {
     const NodeSpec& writer = graph_->nodes[graph_->links[link].from];
     if (writer.from_plugin && std::ranges::count(setup.writers, writer.name) == 0) setup.writers.push_back(writer.name);
@@ -148,6 +149,17 @@ void Supervisor::want_cut(NodeId node, Round cut) { members_.at(node).control().
 bool Supervisor::missed(NodeId node, Generation generation, Round cut) const {
   const ControlBlock& control = members_.at(node).control();
   return control.generation == generation && control.round > shape_.round_at(node, cut) && control.cut_taken != cut;
+}
+
+std::optional<Round> Supervisor::round_of(NodeId node, Generation generation) const {
+  const ControlBlock& control = members_.at(node).control();
+  return control.generation >= generation ? std::optional(control.round.load()) : std::nullopt;
+}
+
+Snapshot Supervisor::unfinished_record(NodeId node, StretchId id) const {
+  const Member& member = members_.at(node);
+  const FingerprintRing ring(*member.memory, is_audited(*graph_, node), stretches_of(node));
+  return make_record(id, node, ring.begin_record(stretches_of(node).containing(member.control().round)));
 }
 
 std::vector<NodeReport> Supervisor::report() {

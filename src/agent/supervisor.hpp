@@ -4,12 +4,13 @@
 #include "clock/speedometer.hpp"
 #include "cluster/report.hpp"
 #include "node/host.hpp"
+#include "node/fingerprint_ring.hpp"
 
 namespace tidelock {
 
 class Supervisor {
  public:
-  Supervisor(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape);
+  Supervisor(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape, const Plan& plan);
 
   // Exactly these nodes run here from now on. `processes` is the plan's count of those that each has had.
   void employ(const std::vector<NodeId>& nodes, const std::vector<std::uint32_t>& processes);
@@ -20,6 +21,11 @@ class Supervisor {
   // Whether the node is past the cut in this generation, and did not take it.
   bool missed(NodeId node, Generation generation, Round cut) const;
   std::vector<NodeReport> report();
+  // Nothing unless the node is in that generation or a later one.
+  std::optional<Round> round_of(NodeId node, Generation generation) const;
+  // The record of the stretch that it is in, under that id.
+  Snapshot unfinished_record(NodeId node, StretchId id) const;
+  Stretches stretches_of(NodeId node) const { return {stride_, shape_.offset[node]}; }
 
   std::function<void(Snapshot)> on_snapshot;
   std::function<void(Generation)> on_broken;
@@ -72,6 +78,8 @@ class Supervisor {
   Host& host_;
   std::shared_ptr<const Graph> graph_;
   const CutShape& shape_;
+  Round stride_;
+  bool yields_;
   std::map<NodeId, Member> members_;
   bool starting_ = false;
   Ticker ticker_;

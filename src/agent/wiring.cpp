@@ -78,7 +78,7 @@ void let_borrow(RingPlace& ring, std::uint32_t frames_held, LoanPlace& loans) {
 }
 
 // Makes the branch run on demand, and lets the links inside it borrow.
-void wire_branch(const Graph& graph, const CutShape& shape, const Branch& branch, Wiring& wiring) {
+void wire_branch(const Graph& graph, const CutShape& shape, const Plan& plan, const Branch& branch, Wiring& wiring) {
   const NodeSpec& root = graph.nodes[branch.root];
   RingPlace& outlet =
       (root.links.empty() ? wiring.logs[graph.log_of_output(root.outputs[0])] : wiring.links[root.links[0]]).ring;
@@ -87,7 +87,9 @@ void wire_branch(const Graph& graph, const CutShape& shape, const Branch& branch
   outlet.branch_bells = outlet.writer - first;
 
   for (const auto& [node, lag] : branch.lags) {
-    wiring.nodes[node].outlet = {outlet, graph.nodes[node].inputs.empty(), lag};
+    // In a re-run the outlet's reader may end first, and would then hold a source back for good.
+    const bool is_let_through = root.links.empty() || plan.end_of(node) <= plan.end_of(graph.links[root.links[0]].to);
+    wiring.nodes[node].outlet = {outlet, graph.nodes[node].inputs.empty() && is_let_through, lag};
     wiring.nodes[node].clock.pacing = Pacing::greedy;  // The clock of the outlet's reader paces the whole branch.
     for (const LinkId id : graph.nodes[node].inputs) {
       let_borrow(wiring.links[id].ring, shape.frames_held(graph.links[id]), wiring.loans);
@@ -139,17 +141,19 @@ void add_barrier_peers(const Plan& plan, RelayJob& relay) {
 
 Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self)
     : relay{.run = plan.run, .era = plan.fenced_at, .generation = plan.generation, .self = self} {
+  if (plan.options.rerun) ceiling = 0;  // Until the coordinator says how far it may go.
   const Crowding crowding(graph, plan, self);
   for (const NodeId node : depth_first_order(graph)) {  // The order in which the scheduler wants the bells.
     if (plan.placement[node] != self) continue;
-    nodes[node] = {plan.generation, plan.cuts[shape.part[node]], plan.options.rounds, plan.options.clock,
+    nodes[node] = {plan.generation, plan.cuts[shape.part[node]], plan.end_of(node), plan.options.clock,
                    kFirstNodeBell + relay.node_count++};
     nodes[node].nodes_per_core = crowding.nodes_per_core;
+    nodes[node].blank = nodes[node].cut == plan.blank_cut();
   }
   add_rings(graph, shape, plan, *this);
   for (const auto& [node, assignment] : nodes) name_reasons(graph, node, *this);
   lay_out_region(crowding, *this);
-  for (const Branch& branch : crowding.branches) wire_branch(graph, shape, branch, *this);
+  for (const Branch& branch : crowding.branches) wire_branch(graph, shape, plan, branch, *this);
   region_bytes = loans.buffers_offset + loans.buffer_bytes * Loans::kBuffersPerCore * scheduler.cores;
 
   // The rings are final, and can be copied to those who use them.
@@ -162,6 +166,7 @@ void Wiring::prepare(Region& region) const {
   region.header().scheduler = scheduler;
   region.header().loans = loans;
   region.header().schedule_origin_ns = kNever.count();
+  region.header().ceiling = ceiling;
   for (const auto* rings : {&links, &logs}) {
     for (const auto& [id, placed] : *rings) Ring(region, placed.ring).start_at(placed.read);
   }

@@ -18,6 +18,7 @@ struct Wiring {
   void prepare(Region& region) const;
 
   std::size_t region_bytes = 0;
+  Round ceiling = kForever;
   SchedulerPlace scheduler;
   LoanPlace loans;
   std::map<LinkId, Placed> links;

@@ -7,7 +7,12 @@ namespace {
 
 constexpr Duration kPatience = 3s;
 
-}  // namespace
+Snapshot snapshot_in(const Snapshot& record, Round cut) {
+  const Buffer bytes = open_record(record).snapshot;
+  return {cut, record.node, checksum(bytes.view()), bytes};
+}
+
+}  // namespace  // namespace
 
 void SnapshotServer::adopt(ConnectionPtr connection, const Message& first) {
   Session& session = sessions_.add(std::move(connection));
@@ -32,8 +37,18 @@ void SnapshotServer::serve(Session& session, const Message& message) const {
   std::ranges::sort(request.nodes);
   request.nodes.erase(std::unique(request.nodes.begin(), request.nodes.end()), request.nodes.end());
   const bool idle = (!session.answer || session.answer->finished()) && session.connection->queued_bytes() == 0;
-  well_formed(request.run == run_ && checkpoints_.loaded() && idle, "an untimely request");
-  session.answer.emplace(loop_, *session.connection, run_, checkpoints_.find(request.cut, request.nodes));
+  well_formed(request.run == run_ && checkpoints_.loaded() && stretches_.loaded() && idle && !session.reading, "an untimely request");
+  const Round cut = request.cut;
+  const std::vector<Snapshot> at_hand = checkpoints_.find(cut, request.nodes);
+  std::erase_if(request.nodes, [&](NodeId node) { return checkpoints_.find(cut, node) != nullptr; });
+  if (!is_record_key(cut) && cut % stride_ != 0) request.nodes.clear();
+  session.reading = true;
+  const auto answer = [this, &session, cut, snapshots = at_hand](const std::vector<Snapshot>& records) mutable {
+    for (const Snapshot& record : records) snapshots.push_back(is_record_key(cut) ? record : snapshot_in(record, cut));
+    session.reading = false;
+    session.answer.emplace(loop_, *session.connection, run_, snapshots);
+  };
+  stretches_.read(is_record_key(cut) ? stretch_of(cut) : cut / stride_, request.nodes, session.life.guard(answer));
 }
 
 SnapshotRequest::SnapshotRequest(Loop& loop, Network& network, const Address& source, RunId run, Round cut,

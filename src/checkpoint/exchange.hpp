@@ -5,6 +5,7 @@
 #include "checkpoint/checkpoint_store.hpp"
 #include "checkpoint/transfer.hpp"
 #include "core/sessions.hpp"
+#include "checkpoint/stretch_store.hpp"
 
 namespace tidelock {
 
@@ -16,11 +17,11 @@ struct WantSnapshots {
   TL_FIELDS(run, cut, nodes)
 };
 
-// Answers requests, with what is in this machine's checkpoint store.
+// Answers requests, with what is in this machine's stores. A cut that ends a stretch is found in that stretch's record.
 class SnapshotServer {
  public:
-  SnapshotServer(Loop& loop, RunId run, CheckpointStore& checkpoints)
-      : loop_(loop), run_(run), checkpoints_(checkpoints) {}
+  SnapshotServer(Loop& loop, RunId run, Round stride, CheckpointStore& checkpoints, StretchStore& stretches)
+      : loop_(loop), run_(run), stride_(stride), checkpoints_(checkpoints), stretches_(stretches) {}
 
   void adopt(ConnectionPtr connection, const Message& first);
 
@@ -29,13 +30,17 @@ class SnapshotServer {
     ConnectionPtr connection;
     std::optional<BundleSender> answer;
     BundleReceiver gift;
+    bool reading = false;
+    Lifetime life;
   };
   void accept_gift(Session& session, const Message& chunk);
   void serve(Session& session, const Message& message) const;
 
   Loop& loop_;
   RunId run_;
+  Round stride_;
   CheckpointStore& checkpoints_;
+  StretchStore& stretches_;
   Sessions<Session> sessions_;
 };
 

@@ -5,16 +5,18 @@
 namespace tidelock {
 namespace {
 
-// The segments run from the trimmed rounds to the tail, with no gap, in rising epochs.
+// The segments have every round that is kept, up to the tail, in rising epochs.
 void check_chain(const LogLayout& log) {
   for (std::size_t i = 0; i < log.sealed.size(); ++i) {
     const Segment& segment = log.sealed[i];
     const bool last = i + 1 == log.sealed.size();
     TL_ASSERT(!segment.rounds.empty() && segment.holders.size() >= 2);
-    TL_ASSERT(segment.rounds.end == (last ? log.tail.first : log.sealed[i + 1].rounds.first));
+    const Rounds gap{segment.rounds.end, last ? log.tail.first : log.sealed[i + 1].rounds.first};
+    TL_ASSERT(gap.first <= gap.end && log.kept(gap).empty());
     TL_ASSERT(segment.epoch < (last ? log.tail.epoch : log.sealed[i + 1].epoch));
   }
-  TL_ASSERT((log.sealed.empty() ? log.tail.first : log.sealed.front().rounds.first) <= log.trimmed);
+  TL_ASSERT(log.kept({0, log.sealed.empty() ? log.tail.first : log.sealed.front().rounds.first}).empty());
+  TL_ASSERT(log.pinned.end() <= log.trimmed && (!log.borrowed || log.tail.state == TailState::idle));
   const std::vector<MachineId> members = log.tail.ensemble.machines();
   TL_ASSERT(members.size() >= 2 && std::set(members.begin(), members.end()).size() == log.tail.ensemble.code.n);
   TL_ASSERT(log.is_feed || log.tail.ensemble.code.is_mirror());
@@ -24,6 +26,7 @@ void check_chain(const LogLayout& log) {
 void check_sequel(const LogLayout& before, const LogLayout& after) {
   TL_ASSERT(after.trimmed >= before.trimmed && after.tail.epoch >= before.tail.epoch);
   TL_ASSERT(after.tail.first >= before.tail.first);
+  TL_ASSERT(before.kept({0, kForever}).covers(after.pinned));
   // An epoch is opened once, for one ensemble.
   if (after.tail.epoch == before.tail.epoch && before.tail.state != TailState::idle) {
     TL_ASSERT(after.tail.first == before.tail.first && after.tail.ensemble.holders() == before.tail.ensemble.holders());
@@ -32,7 +35,7 @@ void check_sequel(const LogLayout& before, const LogLayout& after) {
   }
   // A sealed segment stays as it is until it has been trimmed.
   for (const Segment& segment : before.sealed) {
-    if (segment.rounds.end <= after.trimmed) continue;
+    if (after.kept(segment.rounds).empty()) continue;
     const Segment* now = after.find_segment(segment.epoch);
     TL_ASSERT(now != nullptr && now->rounds == segment.rounds && now->code == segment.code);
   }

@@ -5,6 +5,7 @@
 #include "core/checksum.hpp"
 #include "core/codec.hpp"
 #include "graph/cut.hpp"
+#include "checkpoint/stretch_record.hpp"
 
 namespace tidelock {
 
@@ -13,6 +14,23 @@ Plan Plan::tombstone() const {
   rest.fenced_at = fenced_at;
   rest.merged = merged;
   return rest;
+}
+
+std::optional<Round> Plan::blank_cut() const {
+  if (!options.rerun) return 0;
+  return options.rerun->blank ? std::optional(options.rerun->cut) : std::nullopt;
+}
+
+RoundSet Plan::stretches_wanted() const {
+  const auto first_from = [&](Round round) { return std::min((round + stride - 1) / stride, kUnfinished); };
+  RoundSet wanted;
+  if (options.rerun) wanted.add({0, kUnfinished});
+  wanted.add({unfinished_stretch(generation), kForever});
+  for (const LogLayout& log : logs) {
+    wanted.add({first_from(log.trimmed), kUnfinished});
+    for (const Rounds run : log.pinned.runs()) wanted.add({first_from(run.first), first_from(run.end)});
+  }
+  return wanted;
 }
 
 std::string name_of_run(const std::string& name, const Graph& graph) {
@@ -40,6 +58,7 @@ void check_plan(const Plan& plan) {
   };
   well_formed(known(plan.placement) && known(plan.home), "a plan that puts a node on no machine");
   well_formed(plan.home.size() == plan.placement.size(), "a plan with a node that has no home");
+  well_formed(plan.stride > 0 && plan.stride <= kLongestStride, "a plan with an absurd stride");
   for (const LogLayout& log : plan.logs) {
     well_formed(log.frame_bytes > 0 && log.frame_bytes <= kMaxFrameBytes, "a plan with an absurd frame size");
     const auto is_placed = [&](const Segment& segment) {
@@ -64,6 +83,7 @@ void check_plan(const Plan& plan, const Graph& graph) {
   if (plan.generation > 0 || !plan.halted) {
     fits &= plan.processes.size() == nodes && plan.cuts.size() == cut_shape(graph).parts;
   }
+  fits &= !plan.options.rerun || plan.options.rerun->ends.size() == nodes;
   fits &= plan.retained.empty() || plan.retained.size() == cut_shape(graph).parts;
   fits &= plan.processes.size() <= nodes && std::ranges::all_of(plan.cuts, [](Round cut) { return cut < kForever; });
   for (LogId log = 0; fits && log < plan.logs.size(); ++log) {

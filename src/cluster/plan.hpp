@@ -10,6 +10,8 @@
 #include "cluster/history.hpp"
 #include "link/relay_job.hpp"
 #include "log/layout.hpp"
+#include "cluster/rerun.hpp"
+#include "graph/stretch.hpp"
 
 namespace tidelock {
 
@@ -28,7 +30,9 @@ struct RunOptions {
   Round retain = kForever;                 // How many of the latest rounds each log keeps, at least.
   std::uint32_t machines = 2;              // To wait for before starting.
   std::optional<Replay> replay;
-  TL_FIELDS(rounds, clock, synthetic, retain, machines, replay)
+  Round stride = 0;  // Between the checkpoints that are kept, unless the cluster is to choose.
+  std::optional<Rerun> rerun;
+  TL_FIELDS(rounds, clock, synthetic, retain, machines, replay, stride, rerun)
   bool operator==(const RunOptions&) const = default;
 };
 
@@ -58,12 +62,23 @@ struct Plan : Directory {
   Sequence fenced_at = 0;        // The last recovery that it has been through. Until then nobody obeys it.
   std::vector<Position> merged;  // Versions from the disks that recoveries have taken into it.
 
+
+  Round stride = kLongestStride;    // Fixed when it starts.
+  std::map<std::string, Pin> pins;  // By name.
+  Sequence pinned_at = 0;           // When they last changed.
+  Findings findings;                // An audit's.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, rebalance,
-            fenced_at, merged)
+            fenced_at, merged, stride, pins, pinned_at, findings)
   bool operator==(const Plan&) const = default;
 
   bool has_started() const { return !placement.empty(); }
+  bool is_audit() const { return options.rerun && options.rerun->audit; }
+  Round end_of(NodeId node) const { return options.rerun ? options.rerun->ends.at(node) : options.rounds; }
+  // The cut that it can start from without a checkpoint, if there is one.
+  std::optional<Round> blank_cut() const;
+  // Those whose records are worth keeping, since some log still has the rounds at their ends.
+  RoundSet stretches_wanted() const;
   Duration report_period() const { return tidelock::report_period(machines); }
   void enter(RunState next) {
     state = next;

@@ -7,6 +7,7 @@
 #include "graph/cut.hpp"
 #include "log/holding.hpp"
 #include "node/control_block.hpp"
+#include "checkpoint/stretch_store.hpp"
 
 namespace tidelock {
 
@@ -64,8 +65,11 @@ struct RunReport {
   ScheduleReport schedule;
   bool in_use = false;    // Somebody has read from it lately.
   bool scrubbed = false;  // All of it, since it was opened.
+  std::vector<StoredStretches> stretches;
+  Findings findings;                // In an audit.
+  std::map<NodeId, Round> audited;  // The plan has all that there is to find before these rounds.
   TL_FIELDS(started, broken, shortage, failure, submission, nodes, links, holdings, checkpoints, missed_cuts, fetched,
-            schedule, in_use, scrubbed)
+            schedule, in_use, scrubbed, stretches, findings, audited)
 
   const Holding* holding(LogId log) const {
     const auto found = std::ranges::lower_bound(holdings, log, {}, &Holding::log);
@@ -121,7 +125,19 @@ struct SnapshotOrder {
   Round cut = 0;
   MachineId source = 0;
   std::vector<NodeId> nodes;
-  TL_FIELDS(cut, source, nodes)
+  bool lent = false;  // That machine has them for the run that this one repeats.
+  TL_FIELDS(cut, source, nodes, lent)
+};
+
+// Where some records of stretches are.
+struct Shelf : StoredStretches {
+  MachineId machine = 0;
+  TL_FIELDS(nodes, stretches, machine)
+  bool operator==(const Shelf&) const = default;
+
+  bool has(StretchId id, NodeId node) const {
+    return stretches.covers({id, id + 1}) && std::ranges::binary_search(nodes, node);
+  }
 };
 
 struct CutDirective {
@@ -147,7 +163,10 @@ struct RunDirective {
   std::vector<CutDirective> cuts;  // By part.
   std::vector<SnapshotOrder> orders;
   std::vector<Release> releases;
-  TL_FIELDS(schedule_age_ns, cuts, orders, releases)
+  std::vector<SnapshotOrder> record_orders;
+  Round ceiling = kForever;                   // The cut that a re-run may go up to.
+  std::optional<std::vector<Shelf>> shelves;  // For an audit: its source's records of this machine's nodes.
+  TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves)
   void check() const { well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule"); }
 };
 

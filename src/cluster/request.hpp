@@ -16,6 +16,8 @@ enum class Verb : std::uint8_t {
   remove,  // The command `delete`.
   recover,
   open,  // Somebody wants to read a run that has ended, or to append to its feed.
+  pin,
+  unpin,
 };
 
 struct Request {
@@ -33,10 +35,12 @@ struct Request {
   Epoch epoch = 0;
   std::string machine;
   Standing standing = Standing::in_service;
-  TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing)
+  Rounds span;  // Of a pin, which goes by `name`.
+  bool leased = false;
+  TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing, span, leased)
 
   bool is_about_a_run() const {
-    return verb == Verb::status || verb == Verb::stop || verb == Verb::seal || verb == Verb::remove;
+    return verb == Verb::status || verb == Verb::stop || verb == Verb::seal || verb == Verb::remove || verb == Verb::pin || verb == Verb::unpin;
   }
   bool only_reads() const { return verb == Verb::status || verb == Verb::list || (verb == Verb::open && !log); }
 };

@@ -54,6 +54,26 @@ Json to_json(const std::optional<Holdback>& holdback) {
   return {{"kind", holdback->kind}, {"name", holdback->name}, {"reason", holdback->reason}};
 }
 
+Json to_json(const std::map<std::string, Pin>& pins) {
+  Json list = Json::array();
+  for (const auto& [name, pin] : pins) {
+    list.push_back({{"name", name}, {"from", pin.span.first}, {"to", pin.span.end}, {"checkpoint", pin.cut ? Json(*pin.cut) : Json()}});
+  }
+  return list;
+}
+
+Json rerun_of(const Status& status) {
+  const std::optional<Rerun>& rerun = status.options.rerun;
+  if (!rerun) return nullptr;
+  const std::optional<Divergence>& first = status.findings.first;
+  return {{"of", rerun->source_name},
+          {"audit", rerun->audit},
+          {"from", rerun->span.first},
+          {"to", rerun->span.end},
+          {"checkpoint", rerun->blank ? Json() : Json(rerun->cut)},
+          {"difference", first ? Json{{"node", status.nodes.at(first->node).name}, {"round", first->round}} : Json()}};
+}
+
 Json to_json(const Status& status, const NodeStatus& node) {
   const NodeReport& report = node.report;
   return {{"name", node.name},
@@ -74,6 +94,7 @@ Json to_json(const Status& status, const LogStatus& log) {
           {"machines", names_of(status, log.machines)},
           {"open", log.open},
           {"first", log.trimmed},
+          {"pinned", to_json(log.pinned)},
           {"one_copy", to_json(log.one_copy)},
           {"no_copy", to_json(log.no_copy)}};
 }
@@ -90,10 +111,12 @@ void Status::check() const {
     well_formed(log.machines.size() >= 2, "a log on fewer than two machines");
     for (const MachineId id : log.machines) well_formed(id < machines.size(), "a log on no machine");
   }
+  well_formed(!findings.first || findings.first->node < nodes.size(), "a difference in no node");
   for (const auto& event : events) well_formed(event.kind <= decltype(event.kind)::recovery, "an unknown event");
 }
 
 Round Status::progress() const {
+  if (options.rerun && options.rerun->audit) return std::min(audited, options.rounds);
   Round least = kForever;
   for (const LogStatus& log : logs) least = std::min(least, log.is_feed ? kForever : log.committed);
   if (least != kForever) return least;
@@ -156,6 +179,10 @@ std::string to_json(const Status& status) {
             {"unix_ms", status.unix_ms},
             {"needs_recovery", status.phase != Phase::normal},
             {"open_runs", list_of(status.runs)},
+            {"checkpoint_every", status.kept.stride},
+            {"kept_checkpoints", status.kept.stretches.count()},
+            {"pins", to_json(status.pins)},
+            {"rerun", rerun_of(status)},
             {"history_bytes", 0}};  // A frame that has been read is never kept: a replay computes it again.
   for (const char* list : {"machines", "nodes", "links", "inputs", "outputs", "events"}) json[list] = Json::array();
   for (const auto& [machine, pid, free_bytes, standing, needed_for, page] : status.machines) {
@@ -186,6 +213,15 @@ std::string to_json(const Status& status) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
+std::string describe(const Status& status, const Divergence& difference) {
+  const std::string& node = status.nodes.at(difference.node).name;
+  switch (difference.kind) {
+    case Divergence::Kind::output: return fmt::format("an output of node {} first differs in round {}", node, difference.round);
+    case Divergence::Kind::state: return fmt::format("node {} has another state after round {}", node, difference.round);
+    default: return fmt::format("node {} is the first to differ, in round {}", node, difference.round);
+  }
+}
+
 std::string headline(const Status& status) {
   if (status.phase != Phase::normal) return "the cluster waits to be recovered from its disks";
   if (status.run == 0) return "no graph has been submitted";
@@ -214,6 +250,14 @@ std::string to_text(const Status& status) {
     if (each.standing != Standing::drained) continue;
     text += fmt::format("machine {} is {}{}\n", each.machine.name,
                         each.needed_for.empty() ? "drained" : "draining, and still needed for ", each.needed_for);
+  }
+  if (const auto& rerun = status.options.rerun) {
+    text += fmt::format("{} rounds {} up to {} of run {}\n", rerun->audit ? "audits" : "replays", rerun->span.first,
+                        rerun->span.end, rerun->source_name);
+  }
+  if (status.findings.first) text += fmt::format("different: {}\n", describe(status, *status.findings.first));
+  for (const auto& [name, pin] : status.pins) {
+    text += fmt::format("pin {} keeps rounds {} up to {}\n", name, pin.span.first, pin.span.end);
   }
   for (const RunSummary& run : status.others_under_way()) {
     text += fmt::format("run {} is {}\n", run.name, word_for(run.state));

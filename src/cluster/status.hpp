@@ -42,12 +42,15 @@ struct LogStatus {
   RoundSet no_copy;
   std::uint32_t one_copy_segments = 0;
   Epoch epoch = 0;  // In which `committed` was reached.
-  TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments, epoch)
+  RoundSet pinned;  // Before `trimmed`.
+  TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments, epoch, pinned)
+
+  bool keeps(Rounds rounds) const { return pinned.covers(rounds.within({0, trimmed})); }
 };
 
 // What keeps a graph from running faster.
 struct Holdback {
-  std::string kind;  // node, link, feed, output or machine.
+  std::string kind;  // node, link, feed, output, machine or run.
   std::string name;
   std::string reason;  // The rest of a sentence that starts with those two.
   TL_FIELDS(kind, name, reason)
@@ -87,8 +90,12 @@ struct Status {
   std::vector<RunSummary> runs;       // Oldest first: those that are open, or for Verb::list all.
   bool on_disks = false;              // The run has ended, its outputs are sealed, and the disks say so.
   std::uint32_t others_in_doubt = 0;  // Other runs that may lack redundancy.
+  KeptCheckpoints kept;
+  std::map<std::string, Pin> pins;
+  Findings findings;
+  Round audited = 0;  // The least round that an audit has compared any node up to.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
-            nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt)
+            nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt, kept, pins, findings, audited)
 
   void check() const;
 
@@ -108,6 +115,8 @@ std::string to_text(const std::vector<RunSummary>& runs);
 
 std::string to_json(const Status& status);
 std::string to_text(const Status& status);
+// Such as "node sum is the first to differ, in round 7".
+std::string describe(const Status& status, const Divergence& difference);
 // The first two lines of that.
 std::string headline(const Status& status);
 std::string head_count(const Status& status);

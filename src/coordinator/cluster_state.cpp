@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include "coordinator/describe.hpp"
+#include "coordinator/reruns.hpp"
 
 namespace tidelock {
 namespace {
@@ -55,6 +56,17 @@ std::vector<RunSummary> list_runs(const ClusterState& state, const ClusterMap& m
 }
 
 }  // namespace
+
+Ties ClusterState::ties_of(const Plan& plan, const ClusterMap& map) const {
+  Ties ties{held_rounds(plan, map)};
+  if (!plan.options.rerun) return ties;
+  const auto in_force = [&](RunId run) { return map.find(run) != nullptr && map.is_in_force(*map.find(run)) ? map.find(run) : nullptr; };
+  ties.feeds = in_force(plan.options.rerun->feeds);
+  ties.source = in_force(plan.options.rerun->source);
+  const OpenRun* source = find(plan.options.rerun->source);
+  if (source != nullptr && source->steering() != nullptr) ties.stretches = &source->steering()->stretches();
+  return ties;
+}
 
 Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) const {
   const Plan* plan = map.find(run);

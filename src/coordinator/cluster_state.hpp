@@ -26,6 +26,7 @@ struct ClusterState {
 
   OpenRun* find(RunId run) { return runs.contains(run) ? &runs.at(run) : nullptr; }
   const OpenRun* find(RunId run) const { return runs.contains(run) ? &runs.at(run) : nullptr; }
+  Ties ties_of(const Plan& plan, const ClusterMap& map) const;
   // Of the machines, and of that run if it is open. With `all_runs` it lists the closed ones too.
   Status status(const ClusterMap& map, RunId run, bool all_runs) const;
 };

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 #include "coordinator/describe.hpp"
 #include "core/wire.hpp"
+#include "coordinator/pins.hpp"
 
 namespace tidelock {
 namespace {
@@ -10,6 +11,7 @@ constexpr Duration kPulsePeriod = 100ms;
 constexpr Duration kStorePatience = 2s;
 constexpr Duration kProposalRetry = 50ms;
 constexpr Duration kWarmUp = 3s;
+constexpr Duration kLenderLinger = 5s;  // How long a run stays open after a re-run of it.
 }  // namespace
 
 Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
@@ -143,9 +145,25 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
   for (auto& [id, run] : state_.runs) {
     const Plan& plan = map().runs.at(id);
     run.steer(plan, next.runs.at(id), graphs_.find(id), RunReports(state_.detector, next, id),
-              state_.detector.calling_roll());
+              state_.detector.calling_roll(), state_.ties_of(plan, next));
+    for (const std::string& name : run.lapsed_pins(plan)) unpin(name, map().sequence() + 1, next.runs.at(id));
     if (const RunSteering* steering = run.steering())
       state_.history.note_progress(plan, steering->graph(), steering->progress());
+  }
+  pace_reruns();
+}
+
+void Coordinator::pace_reruns() {
+  std::optional<Duration> excess;
+  for (const auto& [id, run] : state_.runs) {
+    const Plan& plan = map().runs.at(id);
+    if (!plan.options.rerun && !plan.ended()) excess = std::max(excess.value_or(0ms), run.excess_lateness());
+  }
+  for (auto& [id, run] : state_.runs) {
+    const Plan& plan = map().runs.at(id);
+    if (!plan.options.rerun || plan.ended()) continue;
+    run.set_pace(plan, excess);
+    for (const RunId lender : {plan.options.rerun->source, plan.options.rerun->feeds}) state_.working_set.want(lender, kLenderLinger);
   }
 }
 
@@ -156,7 +174,8 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
     const MachineId machine = seen.find_machine(session.machine->name);
     Directive directive{map().history.now(), has_store(), {}, state_.recovery.wanted_from(machine)};
     for (const auto& [run, open] : state_.runs) {
-      directive.runs[run] = open.directive_for(machine, map().runs.at(run), RunReports(state_.detector, map(), run));
+      const Plan& plan = map().runs.at(run);
+      directive.runs[run] = open.directive_for(machine, plan, RunReports(state_.detector, map(), run), state_.ties_of(plan, map()));
     }
     send(*session.connection, directive);
   }

@@ -36,6 +36,7 @@ class Coordinator {
   void step_soon();
   void step();
   void steer_runs(Proposal& next, const std::vector<MachineId>& lost);
+  void pace_reruns();
   void direct_agents(const ClusterMap& seen);
   void serve_clients(Proposal& next);
   bool can_describe(RunId run, const ClusterMap& seen) const;

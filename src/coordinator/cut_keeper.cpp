@@ -9,7 +9,8 @@ constexpr Duration kShortestPeriod = 150ms;  // A rewind goes back about this fa
 constexpr Round kRetainedPerWindow = 3;
 constexpr std::size_t kMostRetained = 5;  // Trimming may lag far behind a short retention.
 
-// For each machine, the next one that can keep a second copy.
+}  // namespace
+
 std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports) {
   const auto count = static_cast<MachineId>(plan.machines.size());
   std::vector<MachineId> buddies(count, kNoMachine);
@@ -30,10 +31,8 @@ std::ptrdiff_t copies_wanted(const Plan& plan, const RunReports& reports) {
   std::size_t roomy = 0;
   for (MachineId id = 0; id < plan.machines.size(); ++id) roomy += reports.takes_work(id) && !reports.short_of_disk(id);
   const Code code = Code::choose(trims, roomy);
-  return code.w - code.k + 1;
+  return plan.is_audit() ? 1 : code.w - code.k + 1;
 }
-
-}  // namespace
 
 CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
     : loop_(loop), graph_(std::move(graph)), shape_(cut_shape(*graph_)) {
@@ -51,8 +50,9 @@ CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
   for (LogId log = 0; log < graph_->log_count(); ++log) parts_[shape_.part[graph_->log(log).node]].logs.push_back(log);
 }
 
-void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progress& progress) {
+void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progress& progress, const std::vector<Shelf>& lent) {
   gather(plan, reports);
+  if (plan.options.rerun && !plan.ended()) borrow(plan, progress, lent);
   enough_ = copies_wanted(plan, reports);
   const std::vector<MachineId> buddies = buddies_of(plan, reports);
   orders_.clear();
@@ -71,6 +71,10 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     const Start start = start_of(id, plan, reports);
     wants_rewind_ |= start.lacks_snapshots;
     part.directive.keep_from = start.restoring && !plan.ended() ? std::min(part.safe, start.cut) : part.safe;
+    if (plan.is_audit()) {  // It takes no checkpoints, since its source has one for every stretch.
+      if (start.restoring && !plan.ended()) order(part, start.cut, plan, reports, buddies);
+      continue;
+    }
     if (plan.state != RunState::running) {
       part.directive.take.clear();
       for (const Round cut : kept_cuts(part)) order(part, cut, plan, reports, buddies);
@@ -104,7 +108,7 @@ CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const RunRepor
     const RunReport* report = reports.latest(plan.placement[node]);
     if (report == nullptr || report->started != plan.generation) {
       start.restoring = true;
-      const bool has_snapshot = start.cut == 0 || (snapshots != part.cuts.end() && snapshots->second.contains(node));
+      const bool has_snapshot = start.cut == plan.blank_cut() || (snapshots != part.cuts.end() && snapshots->second.contains(node));
       start.lacks_snapshots |= report != nullptr && !has_snapshot;
     } else if (const auto miss = report->missed_cuts.find(id); miss != report->missed_cuts.end()) {
       start.missed.insert(start.missed.end(), miss->second.begin(), miss->second.end());
@@ -127,6 +131,23 @@ void CutKeeper::gather(const Plan& plan, const RunReports& reports) {
   }
 }
 
+// A replay needs only its first. An audit goes back to the last stretch that it has compared in full.
+void CutKeeper::borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& lent) {
+  std::set<Round> cuts{plan.options.rerun->cut};
+  if (plan.is_audit()) {
+    cuts.insert(plan.cuts.begin(), plan.cuts.end());
+    cuts.insert(std::max(*cuts.begin(), progress.audited_cut(shape_) / plan.stride * plan.stride));
+  }
+  for (const Round cut : cuts) {
+    for (const Shelf& shelf : lent) {
+      if (cut == plan.blank_cut() || !shelf.stretches.covers({cut / plan.stride, cut / plan.stride + 1})) continue;
+      for (const NodeId node : shelf.nodes) {
+        if (node < shape_.part.size()) parts_[shape_.part[node]].cuts[cut][node].push_back({.machine = shelf.machine, .lent = true});
+      }
+    }
+  }
+}
+
 void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) const {
   // From the cut on, every feed must still be there. Up to it, every output must be saved, for it is not made again.
   const auto logs_allow = [&](Round cut) {
@@ -135,7 +156,8 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
       return graph_->is_feed(log) ? plan.logs[log].trimmed <= round : progress.committed(log) >= round;
     });
   };
-  part.usable = logs_allow(0) ? std::optional<Round>(0) : std::nullopt;
+  part.usable = plan.blank_cut();
+  if (part.usable && !logs_allow(*part.usable)) part.usable.reset();
   part.safe = 0;
   for (const auto& [cut, copies] : part.cuts) {
     if (copies.size() < part.nodes.size() || !logs_allow(cut)) continue;
@@ -151,7 +173,7 @@ void CutKeeper::choose_retained(Part& part, const Plan& plan, const std::vector<
   retained.clear();
   Round next = 0;
   for (const LogId log : part.logs) next = std::max(next, plan.logs[log].trimmed);
-  if (plan.options.retain == kForever && next == 0) return;
+  if (plan.options.rerun || (plan.options.retain == kForever && next == 0)) return;
   const Round spacing = plan.options.retain / kRetainedPerWindow + 1;
   std::set<Round> candidates(recorded.begin(), recorded.end());
   for (const auto& [cut, copies] : part.cuts) {
@@ -197,7 +219,7 @@ void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const RunRe
     for (std::ptrdiff_t i = 0; i < keepers && keeper != kNoMachine; ++i, keeper = buddies[keeper]) {
       const auto own = std::ranges::find(copies, keeper, &Copy::machine);
       if (own != copies.end() && own->durable) continue;
-      std::vector<NodeId>& nodes = orders_[{keeper, cut, copies[0].machine}];
+      std::vector<NodeId>& nodes = orders_[{keeper, cut, copies[0].machine, copies[0].lent}];
       if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
     }
   }
@@ -223,6 +245,7 @@ bool CutKeeper::needs_leavers() const {
 }
 
 bool CutKeeper::lacks_redundancy(const Plan& plan) const {
+  if (plan.options.rerun) return false;  // It can start again from its source.
   return std::ranges::any_of(parts_, [&](const Part& part) {
     const bool trimmed = std::ranges::any_of(part.logs, [&](LogId log) { return plan.logs[log].trimmed > 0; });
     const auto exposed = [&](Round cut) {
@@ -269,10 +292,10 @@ std::vector<CutDirective> CutKeeper::directives() const {
 
 std::vector<SnapshotOrder> CutKeeper::orders(MachineId machine) const {
   std::vector<SnapshotOrder> orders;
-  for (auto order = orders_.lower_bound({machine, 0, 0}); order != orders_.end(); ++order) {
-    const auto [keeper, cut, source] = order->first;
+  for (auto order = orders_.lower_bound({machine, 0, 0, false}); order != orders_.end(); ++order) {
+    const auto [keeper, cut, source, lent] = order->first;
     if (keeper != machine) break;
-    orders.push_back({cut, source, order->second});
+    orders.push_back({cut, source, order->second, lent});
   }
   return orders;
 }

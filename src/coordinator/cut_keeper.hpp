@@ -9,12 +9,17 @@
 
 namespace tidelock {
 
+// For each machine, the next one that can keep a second copy of a snapshot; and how many copies one is to have.
+std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports);
+std::ptrdiff_t copies_wanted(const Plan& plan, const RunReports& reports);
+
 class CutKeeper {
  public:
   CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph);
   const CutShape& shape() const { return shape_; }
 
-  void update(const Plan& plan, const RunReports& reports, const Progress& progress);
+  // A re-run can also start from some of the checkpoints that its source keeps, which are `lent`.
+  void update(const Plan& plan, const RunReports& reports, const Progress& progress, const std::vector<Shelf>& lent = {});
 
   // The latest cut that the part could start from now. Nothing if even its start has been trimmed away.
   std::optional<Round> usable(PartId part) const { return parts_[part].usable; }
@@ -40,6 +45,7 @@ class CutKeeper {
     MachineId machine = 0;
     bool durable = false;
     bool leaving = false;
+    bool lent = false;
     bool lasts() const { return durable && !leaving; }
   };
   using Copies = std::map<NodeId, std::vector<Copy>>;
@@ -63,6 +69,7 @@ class CutKeeper {
 
   Start start_of(PartId id, const Plan& plan, const RunReports& reports) const;
   void gather(const Plan& plan, const RunReports& reports);
+  void borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& lent);
   void assess(Part& part, const Plan& plan, const Progress& progress) const;
   static void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded);
   bool is_on_enough_disks(const Part& part, const Copies& copies) const;
@@ -77,7 +84,8 @@ class CutKeeper {
   std::vector<Part> parts_;
   std::ptrdiff_t enough_ = 2;  // Copies of a snapshot.
   bool wants_rewind_ = false;
-  std::map<std::tuple<MachineId, Round, MachineId>, std::vector<NodeId>> orders_;  // By keeper, cut and source.
+  // By keeper, cut, source, and whether that lends them.
+  std::map<std::tuple<MachineId, Round, MachineId, bool>, std::vector<NodeId>> orders_;
 };
 
 }  // namespace tidelock

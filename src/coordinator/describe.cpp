@@ -11,8 +11,9 @@ namespace {
 
 // Says whether it has its full redundancy.
 bool count_copies(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment, LogStatus& status) {
-  const Rounds kept = segment.rounds.within({status.trimmed, status.committed});
-  Survey survey(plan, reports, log, segment, kept);
+  const Rounds committed = segment.rounds.within({0, status.committed});
+  const RoundSet kept = plan.logs[log].kept(committed);
+  Survey survey(plan, reports, log, segment, committed);
   if (survey.is_full() || kept.empty()) return true;
   // The members of an open tail are sent all that is committed, even if a report is a moment older.
   const bool is_open = segment.rounds.end == kForever && plan.logs[log].tail.state == TailState::open;
@@ -76,6 +77,11 @@ LogStatus describe_log(const Plan& plan, const RunReports& reports, const RunSte
     for (const Holder& holder : layout.sealed.back().holders) entry.machines.push_back(holder.machine);
   }
   entry.epoch = run.progress().logs[log].epoch;
+  entry.pinned = layout.pinned;
+  if (layout.borrowed) {
+    if (layout.is_feed) entry.committed = plan.end_of(entry.node);
+    return entry;
+  }
   bool full = count_copies(plan, reports.lenient(), log, tail.as_segment(), entry);
   const bool could_be_coded = !Code::choose(layout.is_feed, reports.workers()).is_mirror();
   full &= tail.state != TailState::open || !tail.ensemble.code.is_mirror() || !could_be_coded;
@@ -103,14 +109,23 @@ LogStatus describe_log(const Plan& plan, const RunReports& reports, const RunSte
 }
 
 // Of all that it takes to resume the run, beyond its logs.
-void describe_the_rest(const Plan& plan, const RunReports& reports, const CutKeeper& cuts,
+void describe_the_rest(const Plan& plan, const RunReports& reports, const RunSteering& run,
                        std::vector<std::string>& problems) {
+  const CutKeeper& cuts = run.cuts();
   bool usable = true;
   for (PartId part = 0; part < cuts.shape().parts; ++part) usable &= cuts.usable(part).has_value();
-  if (!usable && (plan.halted || plan.ended())) {
+  if (!usable && plan.options.rerun) {
+    if (plan.halted && !plan.ended()) problems.emplace_back("no machine that is up has the checkpoint that it starts from");
+  } else if (!usable && (plan.halted || plan.ended())) {
     problems.emplace_back("no machine that is up has a checkpoint, and the input before it has been trimmed");
   } else if (cuts.lacks_redundancy(plan)) {
     problems.emplace_back("a checkpoint that stands in for trimmed input is not on enough disks");
+  }
+  for (const auto& [name, pin] : plan.pins) {
+    const StretchId id = pin.cut.value_or(0) / plan.stride;
+    const auto has_passed = [&](const LogLayout& log) { return log.trimmed > pin.cut; };
+    if (pin.cut && pin.cut != plan.blank_cut() && std::ranges::any_of(plan.logs, has_passed) && !run.stretches().safe().covers({id, id + 1}))
+      problems.push_back(fmt::format("the checkpoint of pin {} is not on enough disks", name));
   }
   if (reports.saves(1).done < 2) problems.emplace_back("the run's graph and plan are not on two disks");
 }
@@ -163,7 +178,13 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
     status.logs.push_back(describe_log(plan, reports, steering, log, status.problems));
     status.logs.back().trimmed = run.trimmed(plan, log);
   }
-  describe_the_rest(plan, reports, cuts, status.problems);
+  describe_the_rest(plan, reports, steering, status.problems);
+  std::tie(status.kept, status.pins, status.findings) = std::tuple(steering.kept(plan), plan.pins, plan.findings);
+  status.audited = kForever;
+  for (NodeId node = 0; node < steering.progress().audited.size(); ++node) {
+    const Round round = std::max(steering.progress().audited[node], plan.options.rerun->cut);
+    if (round < plan.end_of(node)) status.audited = std::min(status.audited, round);
+  }
   status.held_back_by = find_holdback(steering.graph(), cuts.shape(), status, plan.report_period());
   status.cuts = cuts.directives();
   status.checkpoint = kForever;
@@ -180,7 +201,7 @@ std::uint64_t bytes_of(const Plan& plan, const OpenRun* run) {
     const auto add = [&](const Segment& segment) {
       for (const Holder& holder : segment.holders) {
         const RecordFormat format(plan.run, log, 0, segment.code.shard_bytes(holder.shard, layout.frame_bytes));
-        bytes += segment.rounds.within({layout.trimmed, end}).count() * format.record_bytes();
+        bytes += layout.kept(segment.rounds.within({0, end})).count() * format.record_bytes();
       }
     };
     std::ranges::for_each(layout.sealed, add);
@@ -205,7 +226,7 @@ bool is_redundant(const Plan& plan, const RunReports& reports, const OpenRun* ru
   if (run == nullptr || run->steering() == nullptr) return false;
   std::vector<std::string> problems;
   for (LogId log = 0; log < plan.logs.size(); ++log) describe_log(plan, reports, *run->steering(), log, problems);
-  describe_the_rest(plan, reports, run->steering()->cuts(), problems);
+  describe_the_rest(plan, reports, *run->steering(), problems);
   return problems.empty();
 }
 
@@ -227,11 +248,18 @@ Checkup examine(const Plan& plan, const RunReports& reports, const OpenRun* run)
     checkup.in_use |= report->in_use;
     checkup.sound &= releases_for(id, plan, reports).empty();
     checkup.progress += report->checkpoints.size();
+    for (const StoredStretches& stored : report->stretches) checkup.progress += stored.nodes.size() * stored.stretches.count();
     for (const Holding& holding : report->holdings) {
       for (const EpochCopy& copy : holding.copies) checkup.progress += copy.rounds.count();
     }
   }
-  if (run != nullptr && run->steering() != nullptr) checkup.holders.merge(run->steering()->cuts().holders());
+  if (run != nullptr && run->steering() != nullptr) {
+    checkup.holders.merge(run->steering()->cuts().holders());
+    checkup.holders.merge(run->steering()->stretches().holders());
+    checkup.sound &= !run->steering()->stretches().is_mending();
+  }
+  // A lease runs out only while the run is open.
+  checkup.in_use |= std::ranges::any_of(plan.pins, [](const auto& pin) { return pin.second.leased; });
   const auto stays = [&](MachineId id) { return !reports.is_retired(id); };
   checkup.sound &=
       is_redundant(plan, reports, run) && reports.all_current() && std::ranges::all_of(checkup.holders, stays);

@@ -30,9 +30,8 @@ void LogSteering::create_all() {
 
 void LogSteering::steer(LogId log, bool wanted, Remedy remedy) {
   LogLayout& layout = plan_.logs[log];
-  std::erase_if(layout.sealed, [&](const Segment& segment) { return segment.rounds.end <= layout.trimmed; });
-  layout.lost.remove({0, layout.trimmed});
-  layout.suspect.remove({0, layout.trimmed});
+  std::erase_if(layout.sealed, [&](const Segment& segment) { return layout.kept(segment.rounds).empty(); });
+  for (RoundSet* rounds : {&layout.lost, &layout.suspect}) *rounds = rounds->within(layout.kept({0, kForever}));
   for (Segment& segment : layout.sealed) segments_.steer(log, segment);
 
   if (layout.tail.state == TailState::idle) return wake(log, wanted, remedy);
@@ -138,7 +137,7 @@ void LogSteering::keep_spare(LogId log) {
   Tail& tail = plan_.logs[log].tail;
   const Survey survey(plan_, reports_, log, tail.as_segment(), {tail.first, tail.spared_end});
   tail.spared_end = std::max(tail.spared_end, survey.coverage.readable().end());
-  if (tail.spared_end <= std::max(tail.first, plan_.logs[log].trimmed) || reports_.calling_roll()) return;
+  if (plan_.logs[log].kept({tail.first, tail.spared_end}).empty() || reports_.calling_roll()) return;
   std::ranges::copy(segments_.recruit(log, tail.as_segment(), survey), std::back_inserter(tail.helpers));
 }
 

@@ -29,7 +29,7 @@ void merge(LogLayout& log, LogLayout other) {
     unite(log.tail.helpers, other.tail.helpers);
     log.tail.spared_end = std::max(log.tail.spared_end, other.tail.spared_end);
   }
-  log.trimmed = std::max(log.trimmed, other.trimmed);
+  log.trim(other.trimmed, other.kept({0, kForever}));
   // Which of the two lists is the later cannot be told. Repair soon finds who really has the rounds.
   for (Segment& segment : log.sealed) {
     if (const Segment* same = other.find_segment(segment.epoch)) unite(segment.holders, same->holders);
@@ -85,9 +85,11 @@ void merge(Plan& plan, const Plan& other) {
     plan.halted = true;
   }
   plan.most_rounds = std::max(plan.most_rounds, other.most_rounds);
+  if (other.pinned_at > plan.pinned_at) std::tie(plan.pins, plan.pinned_at) = std::tie(other.pins, other.pinned_at);
+  plan.findings.add(other.findings);
   if (other.has_started() && (!plan.has_started() || other.generation > plan.generation)) {
     std::tie(plan.generation, plan.placement, plan.home) = std::tie(other.generation, other.placement, other.home);
-    std::tie(plan.cuts, plan.processes) = std::tie(other.cuts, other.processes);
+    std::tie(plan.cuts, plan.processes, plan.stride) = std::tie(other.cuts, other.processes, other.stride);
     plan.halted = true;
   }
   if (plan.has_started() && plan.state == RunState::starting) plan.state = RunState::running;

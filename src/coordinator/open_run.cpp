@@ -1,20 +1,27 @@
 #include "coordinator/open_run.hpp"
 
 #include "coordinator/survey.hpp"
+#include "coordinator/reruns.hpp"
 
 namespace tidelock {
 namespace {
 constexpr Duration kProgressPeriod = 1s;
+constexpr Duration kLease = 60s;
 
 void keep_to_graph(RunReport& report, const Graph& graph) {
   for (const NodeReport& node : report.nodes) well_formed(node.node < graph.nodes.size(), "an unknown node");
   for (const LinkReport& link : report.links) well_formed(link.link < graph.links.size(), "an unknown link");
   for (const Holding& holding : report.holdings) well_formed(holding.log < graph.log_count(), "an unknown log");
   for (const auto& [feed, end] : report.fetched) well_formed(graph.is_feed(feed) && end < kForever, "an unknown feed");
+  well_formed(!report.findings.first || report.findings.first->node < graph.nodes.size(), "a difference in no node");
   // A stray snapshot is not the agent's doing, and it will drop it when it gets the answer to this.
   std::erase_if(report.checkpoints, [](const StoredCut& stored) { return stored.cut >= kForever; });
   for (StoredCut& cut : report.checkpoints)
     std::erase_if(cut.nodes, [&](NodeId id) { return id >= graph.nodes.size(); });
+  for (StoredStretches& stored : report.stretches) {
+    std::erase_if(stored.nodes, [&](NodeId id) { return id >= graph.nodes.size(); });
+    well_formed(std::ranges::is_sorted(stored.nodes), "nodes out of order");
+  }
 }
 
 }  // namespace
@@ -29,29 +36,60 @@ void OpenRun::hear(Report& report, const Graph* graph) {
 }
 
 void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> graph, const RunReports& reports,
-                    bool calling_roll) {
+                    bool calling_roll, const Ties& ties) {
   if (!steering_ && graph && note_.inherited()) {
     steering_ = std::make_unique<RunSteering>(loop_, std::move(graph), *note_.inherited());
   }
-  if (steering_) steering_->steer(next, reports);
+  if (steering_) steering_->steer(next, reports, ties);
   schedule_.update(plan, calling_roll, steering_ ? steering_->progress().front() : 0);
+  if (steering_ && plan.state == RunState::running && !plan.options.rerun)
+    lateness_.update(loop_.now(), plan, steering_->graph(), steering_->progress(), schedule_age());
   if (plan.has_started() && loop_.now() - note_.saved_at() >= kProgressPeriod) save_progress([] {});
   if (!reports.saves(plan.version.sequence).enough()) return;
   trimmed_.clear();
   for (const LogLayout& log : plan.logs) trimmed_.push_back(log.trimmed);
 }
 
+void OpenRun::set_pace(const Plan& plan, std::optional<Duration> excess) {
+  if (!steering_ || plan.state != RunState::running || plan.halted) return;
+  Round front = std::ranges::min(plan.cuts);
+  for (const NodeReport& node : steering_->progress().nodes) {
+    const Round offset = steering_->cuts().shape().offset[node.node];
+    if (node.generation == plan.generation) front = std::max(front, node.round - std::min(node.round, offset));
+  }
+  pace_.update(loop_.now(), front, plan.stride, excess);
+}
+
+std::vector<std::string> OpenRun::lapsed_pins(const Plan& plan) {
+  std::erase_if(leased_at_, [&](const auto& lease) { return loop_.now() - lease.second > kLease && !plan.pins.contains(lease.first); });
+  std::vector<std::string> lapsed;
+  for (const auto& [name, pin] : plan.pins) {
+    if (pin.leased && loop_.now() - leased_at_.try_emplace(name, loop_.now()).first->second > kLease) lapsed.push_back(name);
+  }
+  return lapsed;
+}
+
 void OpenRun::save_progress(Task done) {
   steering_ && steering_->progress().run != 0 ? note_.save(steering_->progress(), std::move(done)) : done();
 }
 
-RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const RunReports& reports) const {
+RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const RunReports& reports, const Ties& ties) const {
   RunDirective directive;
   if (const auto age = schedule_.age()) directive.schedule_age_ns = age->count();
+  if (plan.options.rerun) directive.ceiling = pace_.ceiling();
   if (!steering_ || !plan.has_started()) return directive;
   directive.cuts = steering_->cuts().directives();
   directive.orders = steering_->cuts().orders(machine);
   directive.releases = releases_for(machine, plan, reports);
+  directive.record_orders = steering_->stretches().orders(machine);
+  if (!plan.is_audit() || plan.ended()) return directive;
+  const Round most = audit_ceiling(plan, steering_->graph(), steering_->cuts().shape(), steering_->progress());
+  directive.ceiling = std::min(directive.ceiling, most);
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < plan.placement.size(); ++node) {
+    if (plan.placement[node] == machine) nodes.push_back(node);
+  }
+  if (ties.stretches != nullptr && ties.stretches->ready()) directive.shelves = ties.stretches->shelves_of(nodes);
   return directive;
 }
 

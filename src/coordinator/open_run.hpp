@@ -4,6 +4,7 @@
 #include "coordinator/progress_note.hpp"
 #include "coordinator/run_steering.hpp"
 #include "coordinator/schedule.hpp"
+#include "coordinator/rerun_pace.hpp"
 
 namespace tidelock {
 
@@ -15,8 +16,14 @@ class OpenRun {
   void hear(Report& report, const Graph* graph);
   // Changes `next`, in which the failure detector has just updated `plan`. `graph` is null until it has been loaded.
   void steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> graph, const RunReports& reports,
-             bool calling_roll);
-  RunDirective directive_for(MachineId machine, const Plan& plan, const RunReports& reports) const;
+             bool calling_roll, const Ties& ties);
+  // For a re-run. `excess` is the worst lateness among the live runs, if there are any.
+  void set_pace(const Plan& plan, std::optional<Duration> excess);
+  Duration excess_lateness() const { return lateness_.excess(); }
+  void renew_lease(const std::string& pin) { leased_at_[pin] = loop_.now(); }
+  // Gives the pins whose leases have run out.
+  std::vector<std::string> lapsed_pins(const Plan& plan);
+  RunDirective directive_for(MachineId machine, const Plan& plan, const RunReports& reports, const Ties& ties) const;
   // `done` runs once etcd has the counts that status gives.
   void save_progress(Task done);
 
@@ -36,6 +43,9 @@ class OpenRun {
   Time opened_at_;
   ProgressNote note_;
   Schedule schedule_;
+  Lateness lateness_;
+  RerunPace pace_;
+  std::map<std::string, Time> leased_at_;  // By pin.
   std::unique_ptr<RunSteering> steering_;
   std::vector<Round> trimmed_;  // By log.
 };

@@ -18,7 +18,7 @@ bool is_mending(const Plan& plan, MachineId machine, const Report& report) {
   for (LogId id = 0; id < plan.logs.size(); ++id) {
     const LogLayout& log = plan.logs[id];
     const Holding* holding = share == nullptr ? nullptr : share->holding(id);
-    const auto lacks = [&](const Segment& segment, Rounds rounds) {
+    const auto lacks = [&](const Segment& segment, const RoundSet& rounds) {
       return std::ranges::any_of(segment.holders, [&](const Holder& holder) {
         if (holder.machine != machine || rounds.empty()) return false;
         const RoundSet* copy = holding == nullptr ? nullptr : holding->copy_of(segment.epoch, holder.shard);
@@ -26,9 +26,9 @@ bool is_mending(const Plan& plan, MachineId machine, const Report& report) {
       });
     };
     for (const Segment& segment : log.sealed) {
-      if (lacks(segment, segment.rounds.within({log.trimmed, kForever}))) return true;
+      if (lacks(segment, log.kept(segment.rounds))) return true;
     }
-    if (log.tail.state == TailState::copying && lacks(log.tail.as_segment(), log.tail.copy)) return true;
+    if (log.tail.state == TailState::copying && lacks(log.tail.as_segment(), log.kept(log.tail.copy))) return true;
   }
   return false;
 }

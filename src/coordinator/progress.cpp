@@ -10,6 +10,7 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
   processes.resize(graph.nodes.size());
   furthest.resize(graph.nodes.size());
   nodes.resize(graph.nodes.size());
+  audited.resize(plan.is_audit() ? graph.nodes.size() : 0);
 
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const Tail& tail = plan.logs[log].tail;
@@ -27,6 +28,9 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
       furthest[node.node] = std::max(furthest[node.node], node.round);
       if (plan.placement.at(node.node) == machine) nodes[node.node] = node;
     }
+    for (const auto& [node, round] : report->audited) {
+      if (node < audited.size()) audited[node] = std::max(audited[node], round);
+    }
     for (const LinkReport& link : report->links) {
       peaks.at(link.link) = std::max(peaks.at(link.link), link.peak);
       if (plan.placement.at(graph.links[link.link].from) == machine) occupancies[link.link] = link.occupancy;
@@ -36,6 +40,16 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
       logs.at(holding.log).committed = std::max(logs.at(holding.log).committed, holding.committed);
     }
   }
+  // To an audit, comparing an output is what saving it is to any other run.
+  for (LogId log = graph.feeds.size(); plan.is_audit() && log < plan.logs.size(); ++log)
+    logs[log].committed = std::max(logs[log].committed, audited[graph.log(log).node]);
+}
+
+Round Progress::audited_cut(const CutShape& shape) const {
+  Round cut = kForever;
+  for (NodeId node = 0; node < audited.size(); ++node)
+    cut = std::min(cut, audited[node] - std::min(audited[node], shape.offset[node]));
+  return cut;
 }
 
 void Progress::raise_to(const Progress& other) {
@@ -53,6 +67,7 @@ void Progress::raise_to(const Progress& other) {
   raise(peaks, other.peaks);
   raise(processes, other.processes);
   raise(furthest, other.furthest);
+  raise(audited, other.audited);
 }
 
 }  // namespace tidelock

@@ -22,7 +22,8 @@ struct Progress {
   std::vector<std::uint32_t> peaks;      // By link.
   std::vector<std::uint32_t> processes;  // By node.
   std::vector<Round> furthest;           // By node.
-  TL_FIELDS(run, logs, peaks, processes, furthest)
+  std::vector<Round> audited;            // By node, in an audit: the plan has all that there is to find before.
+  TL_FIELDS(run, logs, peaks, processes, furthest, audited)
 
   // Not stored: the latest figures, kept for when their machine no longer gives any.
   std::vector<NodeReport> nodes;
@@ -32,6 +33,7 @@ struct Progress {
   void raise_to(const Progress& other);  // Wherever that is of the same run, and further on.
   Round front() const { return furthest.empty() ? 0 : std::ranges::max(furthest); }
   Round committed(LogId log) const { return logs[log].committed; }
+  Round audited_cut(const CutShape& shape) const;  // The latest that every node has been compared up to.
 };
 
 }  // namespace tidelock

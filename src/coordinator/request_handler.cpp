@@ -1,6 +1,8 @@
 #include "coordinator/request_handler.hpp"
 
 #include "coordinator/run_requests.hpp"
+#include "coordinator/pins.hpp"
+#include "coordinator/reruns.hpp"
 
 namespace tidelock {
 namespace {
@@ -41,7 +43,8 @@ Outcome RequestHandler::try_once(const ClusterMap& map, Proposal& next) {
   if (request_.run == 0) request_.run = map.latest;
   if (verb == Verb::list) return done_if(state_.index.ready());
   if (verb == Verb::set_standing) return apply_standing(map, next);
-  if (request_.run == 0) return verb == Verb::remove ? refused_if("the cluster has no run") : Outcome{Result::done};
+  const bool needs_run = verb == Verb::remove || verb == Verb::pin || verb == Verb::unpin;
+  if (request_.run == 0) return needs_run ? refused_if("the cluster has no run") : Outcome{Result::done};
   if (verb == Verb::remove && !state_.index.ready()) return {};
   const Plan* plan = map.find(request_.run);
   if (plan != nullptr) return map.is_in_force(*plan) ? apply_to_run(*plan, map, next) : Outcome{};
@@ -53,7 +56,7 @@ Outcome RequestHandler::try_once(const ClusterMap& map, Proposal& next) {
 Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Proposal& next) {
   if (request_.verb == Verb::remove) {
     if (plan.state == RunState::deleted) return await_disks(plan, map);
-    Outcome outcome = refused_if(remove(next.runs.at(plan.run)));
+    Outcome outcome = refused_if(remove(next.runs.at(plan.run), next));
     if (outcome.kind == Result::pending && next.latest == plan.run) next.latest = state_.index.submitted_last(next);
     return outcome;
   }
@@ -63,8 +66,9 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
     stop(next.runs.at(plan.run));
     return {};
   }
-  const OpenRun* run = state_.find(plan.run);
+  OpenRun* run = state_.find(plan.run);
   if (run == nullptr || run->steering() == nullptr) return {};
+  if (request_.verb == Verb::pin || request_.verb == Verb::unpin) return apply_pin(plan, *run, map, next);
   if (request_.log >= plan.logs.size()) return refused_if("the run has no such log");
   if (request_.verb == Verb::seal && request_.log) run->steering()->force_seal(*request_.log, request_.epoch);
   if (request_.verb == Verb::open && request_.log) run->steering()->open_feed(*request_.log);
@@ -77,6 +81,7 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   if (named == 0) {
     const bool was_used = state_.index.find(request_.submission) != nullptr;
     if (was_used) return refused_if("that run has been deleted since it was submitted");
+    if (const auto held_up = vet_rerun(next)) return *held_up;
     return graph_seen_in_ == map.history.now() ? refused_if(submit(request_, 0, next)) : look_for_graph(map);
   }
   request_.run = named;
@@ -86,7 +91,39 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   if (plan->submission == request_.submission && named == request_.submission) return {Result::done};
   // A resumption may lengthen the retention, and a recovery must not go back to trimming.
   if (plan->submission == request_.submission || carried_out_) return await_disks(*plan, map);
+  if (plan->options.rerun && request_.options.rerun) request_.options.rerun->cut = plan->options.rerun->cut;
+  if (const auto held_up = vet_rerun(next)) return *held_up;
   return refused_if(submit(request_, named, next));
+}
+
+// Nothing if it may be submitted. From that very map on, what it needs is held.
+std::optional<Outcome> RequestHandler::vet_rerun(const ClusterMap& next) {
+  const std::optional<Rerun>& rerun = request_.options.rerun;
+  if (!rerun) return std::nullopt;
+  for (const RunId lender : {rerun->source, rerun->feeds}) {
+    state_.working_set.want(lender, kLinger);
+    if (state_.working_set.damaged().contains(lender)) return kDamaged;
+    if (next.find(lender) != nullptr && next.is_in_force(*next.find(lender))) continue;
+    return refused_if(next.find(lender) == nullptr && state_.index.find(lender) == nullptr ? "the cluster has no such run" : "");
+  }
+  const std::string refusal = why_rerun_is_refused(*rerun, next);
+  return refusal.empty() ? std::nullopt : std::optional(refused_if(refusal));
+}
+
+Outcome RequestHandler::apply_pin(const Plan& plan, OpenRun& run, const ClusterMap& map, Proposal& next) {
+  const auto present = plan.pins.find(request_.name);
+  if (request_.verb == Verb::unpin) {
+    if (present == plan.pins.end() || carried_out_) return await_disks(plan, map);
+    unpin(request_.name, map.sequence() + 1, next.runs.at(plan.run));
+    return {};
+  }
+  run.renew_lease(request_.name);
+  if ((present != plan.pins.end() && present->second.span == request_.span.within({0, kForever})) || carried_out_)
+    return await_disks(plan, map);
+  if (!plan.has_started()) return refused_if(plan.ended() ? "that run ended before it had started" : "");
+  // Until then it is not known which checkpoints there are.
+  if (!run.steering()->stretches().ready() || next.runs.at(plan.run).state == RunState::deleted) return {};
+  return refused_if(pin(request_, run.steering()->kept(plan), map.sequence() + 1, next.runs.at(plan.run)));
 }
 
 // Since it was uploaded, the last run that had the same graph may have been deleted, or etcd restored. Both change the

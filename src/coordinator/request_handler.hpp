@@ -29,6 +29,8 @@ class RequestHandler {
   Outcome try_once(const ClusterMap& map, Proposal& next);
   Outcome apply_to_run(const Plan& plan, const ClusterMap& map, Proposal& next);
   Outcome apply_submit(const ClusterMap& map, Proposal& next);
+  Outcome apply_pin(const Plan& plan, OpenRun& run, const ClusterMap& map, Proposal& next);
+  std::optional<Outcome> vet_rerun(const ClusterMap& next);
   Outcome look_for_graph(const ClusterMap& map);
   Outcome apply_standing(const ClusterMap& map, Proposal& next);
   Outcome apply_rebalance(const ClusterMap& map, Proposal& next);

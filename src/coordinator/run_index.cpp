@@ -55,7 +55,8 @@ RunId RunIndex::find(const std::string& name, const ClusterMap& map) const {
 }
 
 RunId RunIndex::submitted_last(const ClusterMap& map) const {
-  const std::vector<IndexEntry> all = undeleted(map);
+  std::vector<IndexEntry> all = undeleted(map);
+  std::erase_if(all, std::mem_fn(&IndexEntry::is_rerun));
   return all.empty() ? 0 : std::ranges::max(all, {}, &IndexEntry::submitted_at).run;
 }
 

@@ -1,13 +1,17 @@
 #include "coordinator/run_requests.hpp"
 
 #include <fmt/format.h>
+#include "coordinator/reruns.hpp"
 
 namespace tidelock {
 namespace {
 
 std::string why_not_resumed(const Request& request, const Plan& plan) {
-  const bool same_feeds =
-      plan.options.synthetic == request.options.synthetic && plan.options.replay == request.options.replay;
+  const auto purpose = [](const RunOptions& options) {
+    const Rerun rerun = options.rerun.value_or(Rerun{});
+    return std::tuple(options.synthetic, options.replay, rerun.source, rerun.audit, rerun.span);
+  };
+  const bool same_feeds = purpose(plan.options) == purpose(request.options);
   if (plan.meaning == request.meaning && same_feeds) return {};
   return fmt::format("there is already a run named {}, of {}; choose another with --name, or delete that one",
                      plan.name, plan.meaning == request.meaning ? "this graph with other feeds" : "another graph");
@@ -40,9 +44,10 @@ std::string submit(const Request& request, RunId named, ClusterMap& map) {
   plan.enter(plan.has_started() ? RunState::running : RunState::starting);
   plan.submission = request.submission;
   plan.submitted_at = map.sequence() + 1;
-  plan.options = request.options;
+  // A re-run keeps the start that it had, whatever checkpoints its source has by now.
+  if (!plan.options.rerun) plan.options = request.options;
   plan.most_rounds = std::max(plan.most_rounds, request.options.rounds);
-  map.latest = plan.run;
+  if (!plan.options.rerun) map.latest = plan.run;  // Or the clients of a live run would turn to it.
   return {};
 }
 
@@ -50,8 +55,14 @@ void stop(Plan& plan) {
   if (!plan.ended()) plan.enter(RunState::stopped);
 }
 
-std::string remove(Plan& plan) {
-  if (!plan.ended()) return fmt::format("run {0} is under way; end it with `tidelock stop --run {0}` first", plan.name);
+std::string remove(Plan& plan, const ClusterMap& map) {
+  if (!plan.ended() && !plan.is_audit())  // That has nothing to lose.
+    return fmt::format("run {0} is under way; end it with `tidelock stop --run {0}` first", plan.name);
+  if (const Plan* other = borrower_of(plan.run, map))
+    return fmt::format("run {} is in use by run {}; wait for that, or stop it", plan.name, other->name);
+  if (!plan.pins.empty()) {
+    return fmt::format("run {0} is pinned; `tidelock unpin --run {0} {1}` lets it go", plan.name, plan.pins.begin()->first);
+  }
   plan = plan.tombstone();
   return {};
 }

@@ -3,6 +3,7 @@
 #include "coordinator/catch_up.hpp"
 #include "coordinator/evidence.hpp"
 #include "graph/placement.hpp"
+#include "coordinator/reruns.hpp"
 
 namespace tidelock {
 namespace {
@@ -30,13 +31,20 @@ std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports) {
 RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress)
     : loop_(loop), graph_(std::move(graph)), progress_(std::move(progress)), cuts_(loop, graph_) {}
 
-void RunSteering::steer(Plan& plan, const RunReports& reports) {
+void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties) {
+  if (plan.options.rerun && !plan.ended()) {
+    if (std::string reason = why_rerun_fails(plan, *graph_, ties); !reason.empty()) {
+      plan.enter(RunState::failed);
+      plan.failure = std::move(reason);
+    }
+  }
   if (plan.state == RunState::starting && reports.alive() >= plan.options.machines && reports.workers() >= 2)
     start(plan, reports);
   if (!plan.has_started()) return;
   progress_.update(plan, *graph_, reports);
   weigh_evidence(plan, *graph_, cuts_.shape(), reports, progress_);
-  cuts_.update(plan, reports, progress_);
+  cuts_.update(plan, reports, progress_, ties.stretches != nullptr ? ties.stretches->shelves() : std::vector<Shelf>{});
+  stretches_.update(plan, reports);
   if (reports.workers() < 2) return;  // Nothing can be saved on one machine.
 
   follow_catch_up(plan, *graph_, reports, progress_);
@@ -44,13 +52,18 @@ void RunSteering::steer(Plan& plan, const RunReports& reports) {
   if (plan.state == RunState::running && finished(plan)) plan.enter(RunState::done);
   if (plan.state == RunState::running) rewind_if_needed(plan, reports);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
-  if (plan.ended() ? reports.all_in() : trim(plan, reports)) plan.retained = cuts_.retained();
+  if (plan.ended() ? reports.all_in() : trim(plan, reports, ties.held)) plan.retained = cuts_.retained();
+  for (LogLayout& log : plan.logs) log.pinned = log.pinned.within(ties.held);
   const std::set<MachineId> slow = slow_machines(plan, reports);
   LogSteering logs(plan, *graph_, reports, progress_, slow);
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     std::erase_if(plan.logs[log].abandoned, [&](const Abandoned& tail) { return forced_.contains({log, tail.epoch}); });
     logs.steer(log, is_wanted(plan, reports, log), remedy_for(plan, log));
   }
+}
+
+KeptCheckpoints RunSteering::kept(const Plan& plan) const {
+  return {plan.stride, cuts_.shape().depth(), stretches_.complete(), plan.blank_cut()};
 }
 
 std::set<MachineId> RunSteering::slow_machines(const Plan& plan, const RunReports& reports) {
@@ -67,6 +80,7 @@ std::set<MachineId> RunSteering::slow_machines(const Plan& plan, const RunReport
 }
 
 bool RunSteering::is_wanted(const Plan& plan, const RunReports& reports, LogId log) const {
+  if (plan.logs[log].borrowed) return false;
   if (!plan.ended() || !graph_->is_feed(log)) return !plan.ended();
   if (asked_at_.contains(log) && loop_.now() - asked_at_.at(log) < kWriterGrace) return true;
   const Tail& tail = plan.logs[log].tail;
@@ -87,9 +101,12 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
 
 void RunSteering::start(Plan& plan, const RunReports& reports) const {
   const std::vector<Candidate> machines = candidates(plan, reports);
-  plan.placement = plan.home = place(*graph_, machines, {});
+  plan.placement = plan.home = place_beside_others(*graph_, machines, plan.options.rerun ? plan.options.rerun->seat : 0);
+  plan.stride = std::min(plan.options.stride, kLongestStride);
+  if (plan.stride == 0) plan.stride = choose_stride(*graph_, plan.options.clock.rate, plan.options.retain);
   LogSteering(plan, *graph_, reports, progress_, {}).create_all();
   plan.enter(RunState::running);
+  if (plan.options.rerun) borrow_logs(plan, *graph_, cuts_.shape());
   if (!plan.options.replay) return;
 
   // As far as the logs are concerned, the rounds before a replay's checkpoint have been trimmed.
@@ -112,6 +129,7 @@ void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
     const RunReport* report = reports.latest(id);
     if (report == nullptr) continue;
     plan.halted |= report->broken == plan.generation;
+    plan.findings.add(report->findings);
     if (!report->failure.empty() && report->submission == plan.submission) {
       plan.enter(RunState::failed);
       plan.failure = report->failure;
@@ -173,7 +191,7 @@ Round RunSteering::round_now(const Plan& plan, NodeId node) const {
 // Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says.
 // So does input that its node has yet to read, or that its writer may yet resend, to be compared.
 // Says whether it has trimmed anything.
-bool RunSteering::trim(Plan& plan, const RunReports& reports) {
+bool RunSteering::trim(Plan& plan, const RunReports& reports, const RoundSet& held) {
   if (plan.options.retain == kForever) return false;
   bool any = false;
   if (loop_.now() >= trim_turn_ends_) {
@@ -194,12 +212,13 @@ bool RunSteering::trim(Plan& plan, const RunReports& reports) {
     }
     unwanted = std::min(unwanted, cuts_.needed_from(part));
     any |= unwanted > plan.logs[log].trimmed;
-    plan.logs[log].trimmed = std::max(plan.logs[log].trimmed, unwanted);
+    plan.logs[log].trim(unwanted, held);
   }
   return any;
 }
 
 bool RunSteering::finished(const Plan& plan) {
+  if (plan.is_audit()) return has_verdict(plan, progress_);
   const Round end = plan.options.rounds;
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     if (!plan.logs[log].is_feed && progress_.committed(log) < end) return saved_at_.reset(), false;

@@ -7,15 +7,25 @@
 
 #include "coordinator/cut_keeper.hpp"
 #include "coordinator/log_steering.hpp"
+#include "coordinator/stretch_keeper.hpp"
 
 namespace tidelock {
+
+// How other runs bear on one.
+struct Ties {
+  RoundSet held;  // Its rounds that pins and re-runs need.
+  // For a re-run, once its lenders are being steered.
+  const Plan* feeds = nullptr;
+  const StretchKeeper* stretches = nullptr;
+  const Plan* source = nullptr;
+};
 
 class RunSteering {
  public:
   RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress);
 
   // Changes `plan`, which the failure detector has just updated.
-  void steer(Plan& plan, const RunReports& reports);
+  void steer(Plan& plan, const RunReports& reports, const Ties& ties);
   // Spreads the graph afresh over the machines that take work, of which there must be one.
   void rebalance(Plan& plan, const RunReports& reports) const;
   // Somebody wants to append to it, which they may even if the run has ended.
@@ -25,6 +35,8 @@ class RunSteering {
   const Graph& graph() const { return *graph_; }
   const Progress& progress() const { return progress_; }
   const CutKeeper& cuts() const { return cuts_; }
+  const StretchKeeper& stretches() const { return stretches_; }
+  KeptCheckpoints kept(const Plan& plan) const;
 
  private:
   void start(Plan& plan, const RunReports& reports) const;
@@ -32,7 +44,7 @@ class RunSteering {
   std::vector<MachineId> placement_now(Plan& plan, const RunReports& reports) const;
   void rewind_if_needed(Plan& plan, const RunReports& reports) const;
   Round round_now(const Plan& plan, NodeId node) const;
-  bool trim(Plan& plan, const RunReports& reports);
+  bool trim(Plan& plan, const RunReports& reports, const RoundSet& held);
   std::set<MachineId> slow_machines(const Plan& plan, const RunReports& reports);
   bool is_wanted(const Plan& plan, const RunReports& reports, LogId log) const;
   Remedy remedy_for(const Plan& plan, LogId log);
@@ -42,6 +54,7 @@ class RunSteering {
   std::shared_ptr<const Graph> graph_;
   Progress progress_;
   CutKeeper cuts_;
+  StretchKeeper stretches_;
   std::set<std::pair<LogId, Epoch>> forced_;
   std::map<LogId, Time> closed_since_;
   std::map<LogId, Time> asked_at_;

@@ -11,7 +11,7 @@ bool SegmentSteering::awaited(const std::vector<Holder>& holders) const {
 void SegmentSteering::steer(LogId log, Segment& segment) {
   if (awaited(segment.holders) || reports_.calling_roll()) return;
   const Survey survey(plan_, reports_, log, segment, segment.rounds);
-  const Rounds kept = segment.rounds.within({plan_.logs[log].trimmed, kForever});
+  const RoundSet kept = plan_.logs[log].kept(segment.rounds);
   if (!survey.is_full()) {
     // A former holder is listed again if it has kept some of what cannot be read without it.
     const RoundSet missing = survey.coverage.readable().missing(kept);
@@ -20,7 +20,7 @@ void SegmentSteering::steer(LogId log, Segment& segment) {
       if (std::ranges::any_of(missing.runs(), helps)) return segment.holders.push_back(stray);
     }
   }
-  note_losses(log, kept, survey);
+  note_losses(log, segment.rounds, survey);
   const std::vector<Holder> recruits = recruit(log, segment, survey);
   std::erase_if(segment.holders, [&](const Holder& holder) { return is_needless(holder, survey); });
   segment.holders.insert(segment.holders.end(), recruits.begin(), recruits.end());
@@ -75,7 +75,7 @@ std::vector<Holder> SegmentSteering::recruit(LogId log, const Segment& segment, 
 void SegmentSteering::note_losses(LogId log, Rounds rounds, const Survey& survey) {
   LogLayout& layout = plan_.logs[log];
   if (survey.is_full() && layout.lost.empty() && layout.suspect.empty()) return;
-  const Rounds kept = rounds.within({layout.trimmed, kForever});
+  const RoundSet kept = layout.kept(rounds);
   const RoundSet readable = survey.coverage.readable();
   // Reports are from different moments: one holder may have been mended just before another was damaged.
   const RoundSet missing = survey.all_answered ? readable.missing(kept) : RoundSet{};
@@ -85,7 +85,7 @@ void SegmentSteering::note_losses(LogId log, Rounds rounds, const Survey& survey
   if (!layout.suspect.empty()) layout.suspect.remove(kept);
   for (const Rounds run : missing.runs()) layout.suspect.add(layout.lost.missing(run));
   if (layout.lost.empty()) return;
-  for (const Rounds found : readable.runs()) layout.lost.remove(found.within(kept));
+  layout.lost.remove(readable.within(kept));
 }
 
 }  // namespace tidelock

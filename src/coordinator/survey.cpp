@@ -14,7 +14,7 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
   wants_wholes = code.is_mirror() || reports.workers() < code.w;
   most = wants_wholes ? Code::kMirrors : code.n;
   wanted = std::clamp<std::size_t>(reports.workers(), 2, most);
-  rounds = rounds.within({plan.logs[log].trimmed, kForever});
+  const RoundSet kept = plan.logs[log].kept(rounds);
 
   std::vector<Holder> fetching;
   for (const Holder& holder : segment.holders) {
@@ -22,7 +22,7 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
     all_answered &= copy != nullptr;
     if (copy != nullptr) coverage.add(holder.shard, *copy);
     if (reports.is_leaving(holder.machine) || !is_wanted_kind(holder)) continue;
-    if (copy != nullptr && copy->covers(rounds)) {
+    if (copy != nullptr && copy->covers(kept)) {
       if (!repeats(holder, complete) && complete.size() < most) complete.push_back(holder);
     } else if (plan.machines[holder.machine].up && !reports.short_of_disk(holder.machine)) {
       fetching.push_back(holder);

@@ -1,4 +1,5 @@
 #include "coordinator/working_set.hpp"
+#include "coordinator/reruns.hpp"
 
 namespace tidelock {
 namespace {
@@ -48,7 +49,7 @@ void WorkingSet::update(const ClusterMap& map, Proposal& next, const std::functi
   for (const auto& [run, opening] : opening_) wanted.insert(run);
   for (const RunId run : wanted) {
     const IndexEntry* entry = index_.find(run);
-    const bool has_room = next.runs.size() < kMostOpen || run == next.latest;
+    const bool has_room = next.runs.size() < kMostOpen || run == next.latest || borrower_of(run, next) != nullptr;
     if (entry != nullptr && !next.runs.contains(run) && !damaged_.contains(run) && has_room) open(*entry, next);
   }
 

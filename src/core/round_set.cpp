@@ -31,6 +31,10 @@ void RoundSet::remove(Rounds rounds) {
   runs_ = std::move(left);
 }
 
+void RoundSet::remove(const RoundSet& other) {
+  for (const Rounds run : other.runs_) remove(run);
+}
+
 Round RoundSet::reach(Round round) const {
   const auto run = std::ranges::upper_bound(runs_, round, {}, &Rounds::end);
   return run != runs_.end() && run->first <= round ? run->end : round;
@@ -47,6 +51,28 @@ RoundSet RoundSet::missing(Rounds wanted) const {
   gaps.add(wanted);
   for (const Rounds run : runs_) gaps.remove(run);
   return gaps;
+}
+
+bool RoundSet::covers(const RoundSet& other) const {
+  return std::ranges::all_of(other.runs_, [&](Rounds run) { return covers(run); });
+}
+
+RoundSet RoundSet::missing(const RoundSet& wanted) const {
+  RoundSet gaps;
+  for (const Rounds run : wanted.runs_) gaps.add(missing(run));
+  return gaps;
+}
+
+RoundSet RoundSet::within(Rounds rounds) const {
+  RoundSet common;
+  for (const Rounds run : runs_) common.add(run.within(rounds));
+  return common;
+}
+
+RoundSet RoundSet::within(const RoundSet& other) const {
+  RoundSet common;
+  for (const Rounds run : other.runs_) common.add(within(run));
+  return common;
 }
 
 void RoundSet::check() const {

@@ -28,6 +28,7 @@ class RoundSet {
   void add(Rounds rounds);
   void add(const RoundSet& other);
   void remove(Rounds rounds);
+  void remove(const RoundSet& other);
 
   // The first round from `round` on that is not in the set.
   Round reach(Round round) const;
@@ -36,6 +37,10 @@ class RoundSet {
   bool covers(Rounds rounds) const { return reach(rounds.first) >= rounds.end || rounds.empty(); }
   bool overlaps(Rounds rounds) const { return next(rounds.first) < rounds.end; }
   RoundSet missing(Rounds wanted) const;
+  bool covers(const RoundSet& other) const;
+  RoundSet missing(const RoundSet& wanted) const;
+  RoundSet within(Rounds rounds) const;
+  RoundSet within(const RoundSet& other) const;
 
   bool empty() const { return runs_.empty(); }
   Round count() const {

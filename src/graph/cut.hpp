@@ -6,6 +6,7 @@
 #pragma once
 
 #include "graph/graph.hpp"
+#include <algorithm>
 
 namespace tidelock {
 
@@ -18,6 +19,7 @@ struct CutShape {
 
   // Cut 0 is the start of the run, which needs no checkpoint.
   Round round_at(NodeId node, Round cut) const { return cut == 0 ? 0 : cut + offset[node]; }
+  Round depth() const { return std::ranges::max(offset); }
   // How many frames the link holds at any cut but 0.
   std::uint32_t frames_held(const LinkSpec& link) const {
     return static_cast<std::uint32_t>(offset[link.from] + link.delay - offset[link.to]);

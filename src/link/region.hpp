@@ -29,7 +29,7 @@ using Reasons = std::uint32_t;
 inline constexpr Reasons kAwake = 0;
 inline constexpr Reasons kAnything = ~kAwake;
 inline constexpr Reasons kClock = 1;
-inline constexpr Reasons kGate = 2;  // The barrier, or a branch's outlet.
+inline constexpr Reasons kGate = 2;  // The barrier, a branch's outlet, or the ceiling.
 // The agent waits for one of these. An output's frames are kAnything to it, and so wake it from both.
 inline constexpr Reasons kOnlyOutput = 1;
 inline constexpr Reasons kRoomForInput = 2;
@@ -79,6 +79,7 @@ struct alignas(kCacheLine) RegionHeader {
   std::atomic<bool> superseded;
   std::atomic<std::int64_t> schedule_origin_ns;  // On this machine's clock.
   std::atomic<Round> gate;                       // Under barrier pacing, rounds below it may run.
+  std::atomic<Round> ceiling;                    // A cut that a re-run may not pass for now.
   SchedulerPlace scheduler;
   LoanPlace loans;
 };

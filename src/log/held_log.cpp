@@ -82,7 +82,7 @@ void HeldLog::trim() {
     const bool needed = std::ranges::count(mine, id, &Duty::id) > 0;
     if (!needed) replica.drop_unwritten();
     TL_ASSERT(saved().trimmed <= layout().trimmed);
-    replica.trim(saved().trimmed);
+    replica.trim(saved().trimmed, saved().pinned);
     entry = !needed && replica.idle() && !replica.has_files() ? replicas_.erase(entry) : std::next(entry);
   }
 }
@@ -93,8 +93,9 @@ std::vector<Duty> HeldLog::duties() const {
     if (holder.machine != host_.access.self ||
         std::ranges::count(duties, CopyId{segment.epoch, holder.shard}, &Duty::id) > 0)
       return;
-    segment.rounds = rounds.within({layout().trimmed, kForever});
-    duties.push_back({std::move(segment), holder.shard, urgent});
+    const RoundSet kept = layout().kept(rounds);
+    segment.rounds = {kept.next(0), rounds.end};
+    duties.push_back({std::move(segment), holder.shard, urgent, kept});
   };
   for (const Segment& segment : layout().sealed) {
     for (const Holder& holder : segment.holders) {

@@ -14,6 +14,7 @@ namespace tidelock {
 struct SavedLog {
   Tail tail{.state = TailState::idle};
   Round trimmed = 0;
+  RoundSet pinned;
   bool disk_full = false;  // A later plan did not fit.
 };
 
@@ -41,6 +42,7 @@ struct Duty {
   Segment segment;
   Shard shard = kWhole;
   bool urgent = false;  // The log is closed until enough machines have them.
+  RoundSet kept;        // Those of the segment's rounds that have not been trimmed.
 
   CopyId id() const { return {segment.epoch, shard}; }
 };

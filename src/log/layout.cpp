@@ -25,6 +25,18 @@ Segment Tail::as_segment() const {
   return segment;
 }
 
+RoundSet LogLayout::kept(Rounds rounds) const {
+  RoundSet left = pinned.within(rounds);
+  left.add(rounds.within({trimmed, kForever}));
+  return left;
+}
+
+void LogLayout::trim(Round end, const RoundSet& held) {
+  end = std::max(end, trimmed);
+  pinned = kept({0, end}).within(held);
+  trimmed = end;
+}
+
 bool LogLayout::is_held_by(MachineId id) const {
   return tail.as_segment().is_held_by(id) ||
          std::ranges::any_of(sealed, [&](const Segment& each) { return each.is_held_by(id); });
@@ -36,7 +48,7 @@ const Segment* LogLayout::find_segment(Epoch epoch) const {
 }
 
 Segment LogLayout::segment_of(Round round) const {
-  TL_ASSERT(round >= trimmed);
+  TL_ASSERT(keeps({round, round + 1}));
   for (const Segment& segment : sealed) {
     if (round < segment.rounds.end) return segment;
   }
@@ -60,11 +72,20 @@ LogId Directory::find_log(const std::string& name, bool is_feed) const {
   std::vector<std::string> names;
   for (LogId log = 0; log < logs.size(); ++log) {
     if (logs[log].is_feed != is_feed) continue;
+    if (logs[log].name == name && logs[log].borrowed)
+      throw BadInput(logs[log].title() + " belongs to the run that this one repeats; see `tidelock status`");
     if (logs[log].name == name) return log;
     names.push_back(logs[log].name);
   }
   throw BadInput(
       fmt::format("the graph has no {} '{}'; {}", is_feed ? "input node" : "output", name, suggest(name, names)));
+}
+
+std::optional<LogId> Directory::find_same_log(const LogLayout& other) const {
+  const auto found = std::ranges::find_if(logs, [&](const LogLayout& log) {
+    return !log.borrowed && log.is_feed == other.is_feed && log.name == other.name && log.frame_bytes == other.frame_bytes;
+  });
+  return found == logs.end() ? std::nullopt : std::optional<LogId>(found - logs.begin());
 }
 
 bool Directory::any_up(const std::vector<Holder>& holders) const {

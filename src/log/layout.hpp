@@ -11,6 +11,7 @@
 #include "core/code.hpp"
 #include "core/machine.hpp"
 #include "core/round_set.hpp"
+#include <optional>
 
 namespace tidelock {
 
@@ -112,9 +113,15 @@ struct LogLayout {
   Tail tail;
   RoundSet suspect;  // Rounds that seem lost. They are, if the holders still lack them once they have seen this.
   std::vector<Abandoned> abandoned;  // Until the log has caught up with them.
-  TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect, abandoned)
+  RoundSet pinned;                   // Before `trimmed`, and kept all the same. A round that leaves it is gone.
+  bool borrowed = false;             // A re-run reads it from another run, and it stays idle and empty here.
+  TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect, abandoned, pinned, borrowed)
   bool operator==(const LogLayout&) const = default;
 
+  RoundSet kept(Rounds rounds) const;  // Those of them that have not been trimmed.
+  bool keeps(Rounds rounds) const { return pinned.covers(rounds.within({0, trimmed})); }
+  // Moves `trimmed` on to `end`, if that is further, and gives up all before it that is not `held`.
+  void trim(Round end, const RoundSet& held);
   bool catching_up() const { return !abandoned.empty(); }
   // An end below this may be short of rounds that somebody has been given.
   Round least_sure_end() const;
@@ -141,6 +148,8 @@ struct Directory {
   Member member(MachineId id) const { return {id, machines[id].incarnation, machines[id].disk}; }
   MachineId find_machine(const std::string& name) const { return tidelock::find_machine(machines, name); }
   LogId find_log(const std::string& name, bool is_feed) const;  // Throws BadInput.
+  // The one with the same name and frames as another run's, unless it is only borrowed here too.
+  std::optional<LogId> find_same_log(const LogLayout& other) const;
   bool any_up(const std::vector<Holder>& holders) const;
   // Whether it is up, and still the process that was chosen.
   bool is_present(const Member& then) const { return machines[then.machine].up && member(then.machine) == then; }

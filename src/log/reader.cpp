@@ -9,7 +9,7 @@ constexpr std::size_t kMostAsked = 4;
 }  // namespace
 
 std::optional<std::string> LogReader::obstacle(Round round) const {
-  if (round < layout().trimmed) {
+  if (!layout().keeps({round, round + 1})) {
     return fmt::format("{} starts at round {}: earlier rounds were trimmed", layout().title(), layout().trimmed);
   }
   if (layout().lost.covers({round, round + 1})) {
@@ -36,7 +36,8 @@ void LogReader::attempt() {
   if (segment.holders.empty()) return access_.loop.after(kRetry, life_.guard([this] { attempt(); }));  // It is idle.
   const Round end = follow ? kForever : std::min(committed_, segment.rounds.end);
   // A head may still have lost rounds in memory. Whether a reader stops at them must not depend on that.
-  const Rounds rounds = wanted_.within({segment.rounds.first, std::min(end, layout().lost.next(wanted_.first))});
+  const Round kept_end = layout().kept(wanted_).reach(wanted_.first);
+  const Rounds rounds = wanted_.within({segment.rounds.first, std::min({end, kept_end, layout().lost.next(wanted_.first)})});
   const auto take = [this](const Frames& frames, Duration pause) {
     if (!frames.records.empty()) return std::exchange(done_, nullptr)(frames);
     access_.loop.after(pause, life_.guard([this] { attempt(); }));

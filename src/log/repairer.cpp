@@ -28,7 +28,7 @@ void Repairer::look() {
   for (auto& [log, held] : logs_) {
     for (const Duty& duty : held.duties()) {
       const Replica* replica = held.replica(duty.id());
-      if (!replica->loaded() || replica->durable().covers(duty.segment.rounds)) continue;
+      if (!replica->loaded() || replica->durable().covers(duty.kept)) continue;
       const Key key{log, duty.id()};
       Job& job = jobs_.try_emplace(key, host_.access, log).first->second;
       job.needed = true;
@@ -66,7 +66,7 @@ void Repairer::step(Key key, Job& job) {
                      : !replica.idle() && replica.synced_end() < duty->segment.rounds.end) {
     return host_.access.loop.after(replica.disk_full() ? kLookPeriod : kDiskPoll, again);
   }
-  const RoundSet gaps = replica.durable().missing(duty->segment.rounds.within({job.cursor, kForever}));
+  const RoundSet gaps = replica.durable().missing(duty->kept.within(Rounds{job.cursor, kForever}));
   if (gaps.empty()) {
     if (!duty->urgent || replica.idle()) return rest(job);
     return host_.access.loop.after(kDiskPoll, again);

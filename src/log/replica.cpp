@@ -208,10 +208,11 @@ void Replica::evict_behind(Round round) {
   }
 }
 
-void Replica::trim(Round round) {
+void Replica::trim(Round round, const RoundSet& pinned) {
   TL_ASSERT(round < kForever || idle());
   for (const Rounds file : files_.files_with({0, round + 1})) {
     if (file.end > round || !loaded() || writing_ == file.first) return;
+    if (pinned.overlaps(file)) continue;
     disk_.remove(files_.path(file));
     durable_.remove(file);
     files_.forget(file);

@@ -52,8 +52,8 @@ class Replica {
   void evict_behind(Round round);
   // Takes back those of these rounds that read as sound after all, since a disk can fail a read and pass the next.
   void look_again(Rounds rounds);
-  // Deletes the files that hold nothing from `round` on.
-  void trim(Round round);
+  // Deletes the files that hold nothing from `round` on, and nothing that is pinned.
+  void trim(Round round, const RoundSet& pinned = {});
 
  private:
   enum class Source { cache_or_medium, medium };

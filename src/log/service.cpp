@@ -44,6 +44,7 @@ void LogService::adopt(ConnectionPtr connection, const Message& first) {
 void LogService::note_saved(const Directory& version, bool durable) {
   for (LogId log = 0; log < std::min(version.logs.size(), host_.saved.size()); ++log) {
     host_.saved[log].trimmed = version.logs[log].trimmed;
+    host_.saved[log].pinned = version.logs[log].pinned;
     host_.saved[log].disk_full = !durable;
     if (durable) host_.saved[log].tail = version.logs[log].tail;
   }

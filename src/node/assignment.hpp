@@ -4,6 +4,7 @@
 #include "clock/settings.hpp"
 #include "graph/graph.hpp"
 #include "link/relay_job.hpp"
+#include "graph/stretch.hpp"
 
 namespace tidelock {
 
@@ -19,7 +20,11 @@ struct NodeSetup {
   // in case its own record is lost with its machine.
   bool audited = false;
   std::vector<std::string> writers;  // Those of its inputs that come from plugins.
-  TL_FIELDS(id, spec, input_bytes, port_bytes, plugins, cut_offset, audited, writers)
+  Round stride = kLongestStride;
+  bool yields = false;  // It belongs to a re-run, and should get the processor after the nodes of live runs.
+  TL_FIELDS(id, spec, input_bytes, port_bytes, plugins, cut_offset, audited, writers, stride, yields)
+
+  Stretches stretches() const { return {stride, cut_offset}; }
 };
 
 // An input or a port.
@@ -50,7 +55,8 @@ struct Assignment {
   std::vector<RingEnd> ports;
   double nodes_per_core = 0;
   std::optional<Outlet> outlet;
-  TL_FIELDS(generation, cut, end, clock, bell, inputs, ports, nodes_per_core, outlet)
+  bool blank = false;  // There is no snapshot, though the cut is not 0: the stage starts new, and its links with zeros.
+  TL_FIELDS(generation, cut, end, clock, bell, inputs, ports, nodes_per_core, outlet, blank)
 
   // The nodes that the scheduler keeps on one core with this one.
   Bells branch() const {

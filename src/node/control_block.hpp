@@ -9,7 +9,7 @@
 namespace tidelock {
 
 // Why a node is not running just now.
-enum class Hold : std::uint8_t { none, clock, input, port, barrier, finished, outlet };
+enum class Hold : std::uint8_t { none, clock, input, port, barrier, finished, outlet, ceiling };
 
 struct ControlBlock {
   // Written by the agent.
@@ -18,6 +18,7 @@ struct ControlBlock {
   // Written by the node.
   alignas(kCacheLine) std::atomic<Round> round;  // The one that it is in, or will run next.
   std::atomic<Round> cut_taken;
+  std::atomic<Round> fingerprinted_from;
   std::atomic<std::uint64_t> ticks;
   std::atomic<std::uint64_t> stalled_ticks;
   std::atomic<std::uint32_t> generation;  // In which `round` counts.

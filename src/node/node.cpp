@@ -22,6 +22,7 @@ Node::Node(NodeSetup setup, const StageType& type, SharedMemory& control, Checkp
       type_(type),
       control_(control.at<ControlBlock>(0)),
       fingerprints_(setup_.audited ? &control.at<Fingerprints>(sizeof(ControlBlock)) : nullptr),
+      written_(control, setup_.audited, setup_.stretches()),
       checkpointer_(std::move(checkpointer)) {
   for (const std::size_t size : setup_.input_bytes) input_frames_.push_back({nullptr, size});
   for (const std::size_t size : setup_.port_bytes) port_frames_.push_back({nullptr, size});
@@ -39,15 +40,17 @@ void Node::assign(Assignment assignment, RegionPtr region, ByteView snapshot, Ti
   outlet_.reset();
   if (assignment_.outlet && assignment_.outlet->holds_back) outlet_.emplace(*region_, assignment_.outlet->ring);
   round_ = published_ = goal_ = assignment_.cut == 0 ? 0 : assignment_.cut + setup_.cut_offset;
+  stretch_end_ = setup_.stretches().end_of(setup_.stretches().containing(round_));
+  written_.restart_at(round_);
   control_.cut_taken = assignment_.cut;
-  control_.round = round_;
   control_.generation = assignment_.generation;
 
-  if (!stage_ || assignment_.cut == 0) {
+  const bool blank = assignment_.cut == 0 || assignment_.blank;
+  if (!stage_ || blank) {
     stage_.reset();
     stage_ = type_.make({setup_.spec.params, setup_.input_bytes, setup_.port_bytes});
   }
-  if (assignment_.cut != 0) restore(snapshot);
+  if (!blank) restore(snapshot);
   gauges_.clear();
   for (const Ring& ring : inputs_) gauges_.emplace_back(Gauge::End::reader, ring.place().slots);
   for (const Ring& ring : ports_) gauges_.emplace_back(Gauge::End::writer, ring.place().slots);
@@ -67,19 +70,27 @@ void Node::restore(ByteView snapshot) {
   if (!restore_state(*stage_, snapshot)) throw Failure("the stage's state() lists other fields than when it was saved");
 }
 
-// The frames that a link holds at the cut are the last that this node wrote, so they are still in their slots.
 void Node::checkpoint_if_wanted() {
+  if (round_ == stretch_end_) {
+    const StretchId id = setup_.stretches().containing(round_ - 1);
+    stretch_end_ += setup_.stride;
+    checkpoint(record_key(id), written_.begin_record(id));
+  }
   const Round cut = control_.cut_wanted.load(kRelaxed);
   if (cut == 0 || round_ != cut + setup_.cut_offset || control_.cut_taken.load(kRelaxed) == cut) return;
   control_.cut_taken = cut;
-  std::vector<std::byte> frames;
+  checkpoint(cut, {});
+}
+
+// The frames that a link holds at the cut are the last that this node wrote, so they are still in their slots.
+void Node::checkpoint(Round cut, std::vector<std::byte> bytes) {
   for (std::size_t port = 0; port < ports_.size(); ++port) {
     const RingEnd& end = assignment_.ports[port];
     for (Round frame = round_ + end.delay - end.held; frame < round_ + end.delay; ++frame) {
-      frames.insert(frames.end(), ports_[port].slot(frame), ports_[port].slot(frame) + end.ring.frame_bytes);
+      bytes.insert(bytes.end(), ports_[port].slot(frame), ports_[port].slot(frame) + end.ring.frame_bytes);
     }
   }
-  checkpointer_(cut, frames, *stage_);
+  checkpointer_(cut, bytes, *stage_);
 }
 
 ClockSite Node::site() const {
@@ -108,8 +119,10 @@ Node::Limit Node::limit() const {
     note(ports_[i].room_end() - assignment_.ports[i].delay, Hold::port, i, ports_[i].place().room_reason);
   }
   if (assignment_.clock.pacing == Pacing::barrier) note(region_->header().gate.load(), Hold::barrier, 0, kGate);
+  const Round ceiling = region_->header().ceiling.load() + setup_.cut_offset;
+  note(ceiling, Hold::ceiling, 0, kGate);
   // Towards the end of the run the outlet stops moving, and every node still has to get there.
-  if (const Round room_end = outlet_ ? outlet_->room_end() : kForever; room_end < assignment_.end) {
+  if (const Round room_end = outlet_ ? outlet_->room_end() : kForever; room_end < std::min(assignment_.end, ceiling)) {
     note(room_end - std::min(room_end, assignment_.outlet->lag), Hold::outlet, 0, kGate);
   }
   limit.round = std::max(limit.round, round_);
@@ -177,6 +190,7 @@ void Node::run_unbroken(Round end) {
     const Step step{round_, input_frames_, port_frames_, type_.most_rounds > 1 ? next_step_rounds(end) : 1};
     stage_->step(step);
     if (fingerprints_ != nullptr) audit(setup_, *fingerprints_, step);
+    written_.add(step);
     control_.round.store(round_ += step.rounds, std::memory_order_release);
     checkpoint_if_wanted();
     for (InputFrame& frame : input_frames_) frame = frame.later(step.rounds);
@@ -190,6 +204,7 @@ Round Node::next_step_rounds(Round end) const {
   const Round most = std::min<Round>(type_.most_rounds, kMostRoundsInAStep);
   const Round cut = control_.cut_wanted.load(kRelaxed) + setup_.cut_offset;
   if (cut > round_) end = std::min(end, cut);
+  end = std::min(end, stretch_end_);
   if (died_in_ && round_ < *died_in_ + most) end = std::min(end, std::max(*died_in_, round_ + 1));
   return std::min(end - round_, most);
 }

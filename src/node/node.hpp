@@ -8,6 +8,7 @@
 #include "link/loans.hpp"
 #include "node/assignment.hpp"
 #include "node/control_block.hpp"
+#include "node/fingerprint_ring.hpp"
 
 namespace tidelock {
 
@@ -19,6 +20,7 @@ struct Sleep {
 class Node {
  public:
   // Makes a snapshot of the frames and the stage's state, and gives it to the agent. Both change once this returns.
+  // A stretch's record is made in the same way.
   using Checkpointer = std::function<void(Round cut, ByteView frames, Stage& stage)>;
 
   Node(NodeSetup setup, const StageType& type, SharedMemory& control, Checkpointer checkpointer);
@@ -53,12 +55,14 @@ class Node {
   void run_unbroken(Round end);
   Round next_step_rounds(Round end) const;
   void checkpoint_if_wanted();
+  void checkpoint(Round cut, std::vector<std::byte> bytes);
   void publish();
 
   NodeSetup setup_;
   const StageType& type_;
   ControlBlock& control_;
   Fingerprints* fingerprints_;
+  FingerprintRing written_;
   Checkpointer checkpointer_;
   std::unique_ptr<Stage> stage_;
 
@@ -75,6 +79,7 @@ class Node {
 
   Round round_ = 0;
   Round published_ = 0;
+  Round stretch_end_ = 0;
   Round goal_ = 0;                // Of the present tick.
   std::optional<Round> died_in_;  // Where this node's last process had got to, if there was one.
   Tick tick_;

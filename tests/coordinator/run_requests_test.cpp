@@ -82,9 +82,9 @@ TEST_F(RunRequests, StoppingDoesNotHideAFailure) {
 }
 
 TEST_F(RunRequests, OnlyARunThatHasEndedIsDeletedAndItsIdIsNotUsedAgain) {
-  EXPECT_THAT(remove(plan()), HasSubstr("under way"));
+  EXPECT_THAT(remove(plan(), map), HasSubstr("under way"));
   stop(plan());
-  EXPECT_EQ(remove(plan()), "");
+  EXPECT_EQ(remove(plan(), map), "");
   EXPECT_THAT(submit(request(1, "a"), 0, map), HasSubstr("deleted"));
   EXPECT_EQ(plan().state, RunState::deleted);
 }

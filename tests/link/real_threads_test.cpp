@@ -40,7 +40,7 @@ Plan all_on_one_machine(const Graph& graph, double rate) {
 void run_node(const Graph& graph, NodeId id, const Assignment& assignment, const MappedRegion& agents_view) {
   const Catalog catalog = built_in_stages();
   const Setup shape = setup_of(graph, id);
-  sim::HeapMemory<SharedMemory> control(control_block_bytes(false));
+  sim::HeapMemory<SharedMemory> control(control_block_bytes(false) + FingerprintRing::bytes({kLongestStride}));
   Node node({id, graph.nodes[id], shape.input_bytes, shape.port_bytes}, *catalog.find(graph.nodes[id].stage), control,
             {});
   const auto region = std::make_shared<MappedRegion>(agents_view);

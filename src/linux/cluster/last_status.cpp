@@ -26,7 +26,9 @@ Status status_from_folders(const std::string& dir, const Plan& plan) {
     const LogLayout& layout = plan.logs[log];
     status.logs.push_back({layout.name, layout.is_feed, graph.log(log).node, StoredLog(dir, plan, log).end(),
                            layout.trimmed, true, layout.tail.ensemble.machines()});
+    status.logs.back().pinned = layout.pinned;
   }
+  status.pins = plan.pins;
   return status;
 }
 

@@ -150,11 +150,11 @@ std::optional<Frames> StoredLog::decode(const Segment& segment, Rounds wanted) c
 }
 
 Frames StoredLog::read(Rounds wanted) const {
-  if (wanted.first < layout_.trimmed) {
+  if (!layout_.keeps({wanted.first, wanted.first + 1})) {
     throw Failure(fmt::format("{} starts at round {}: earlier rounds were trimmed", layout_.title(), layout_.trimmed));
   }
   const Segment segment = layout_.segment_of(wanted.first);
-  wanted = wanted.within(segment.rounds);
+  wanted = wanted.within(segment.rounds).within({0, layout_.kept(wanted).reach(wanted.first)});
   if (const auto frames = decode(segment, wanted)) return *frames;
   Rounds gap{wanted.first, wanted.first + 1};
   while (gap.end < wanted.end && !decode(segment, {gap.end, gap.end + 1})) ++gap.end;

@@ -26,6 +26,7 @@ namespace {
 constexpr std::size_t kForkAboveBytes = 2 * kMiB;  // Copying more than this takes longer than a fork.
 constexpr std::size_t kCopyBytes = 256 * kKiB;     // Stays in the cache.
 constexpr Duration kShortSlice = 200us;
+constexpr int kYieldingNiceness = 10;  // A tenth of the weight of a live node.
 
 Packet expect_packet(Packet::Kind kind) {
   auto packet = receive_packet(kChannelFd);
@@ -104,6 +105,7 @@ void run_generation(Node& node, MappedRegion& region) {
   auto setup = decode<NodeSetup>(payload_of(first));
   prctl(PR_SET_NAME, setup.spec.name.c_str());
   prctl(PR_SET_TIMERSLACK, 10'000);
+  if (setup.yields) setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kYieldingNiceness);
   std::signal(SIGCHLD, reap_copies);
 
   Catalog catalog = built_in_stages();

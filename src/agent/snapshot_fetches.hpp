@@ -1,0 +1,42 @@
+// The requests for snapshots that one machine has under way. Whoever wants some says so again and again, so a request
+// that fails is simply forgotten.
+#pragma once
+
+#include "checkpoint/exchange.hpp"
+#include "cluster/report.hpp"
+
+namespace tidelock {
+
+class SnapshotFetches {
+ public:
+  using Done = std::function<void(const SnapshotOrder&, std::optional<std::vector<Snapshot>>)>;
+  SnapshotFetches(Loop& loop, Network& network, const Plan& plan, Done done)
+      : loop_(loop), network_(network), plan_(plan), done_(std::move(done)) {}
+
+  // Gives up on all but these.
+  void want(const std::vector<SnapshotOrder>& orders) {
+    std::erase_if(requests_, [&](const auto& request) { return std::ranges::count(orders, request.first, key_of) == 0; });
+    for (const SnapshotOrder& order : orders) {
+      // A machine that the plan lacks has only just joined.
+      if (order.nodes.empty() || order.source >= plan_.machines.size() || (order.lent && !plan_.options.rerun)) continue;
+      const auto done = [this, order](std::optional<std::vector<Snapshot>> snapshots) {
+        requests_.erase(key_of(order));
+        done_(order, std::move(snapshots));
+      };
+      requests_.try_emplace(key_of(order), loop_, network_, plan_.machines[order.source].address,
+                            order.lent ? plan_.options.rerun->source : plan_.run, order.cut, order.nodes, done);
+    }
+  }
+
+ private:
+  using Key = std::tuple<Round, MachineId, bool>;
+  static Key key_of(const SnapshotOrder& order) { return {order.cut, order.source, order.lent}; }
+
+  Loop& loop_;
+  Network& network_;
+  const Plan& plan_;
+  Done done_;
+  std::map<Key, SnapshotRequest> requests_;
+};
+
+}  // namespace tidelock

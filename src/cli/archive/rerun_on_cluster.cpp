@@ -1,0 +1,183 @@
+#include "cli/archive/rerun_on_cluster.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+#include "cli/common/any_cluster.hpp"
+#include "cli/common/watch_run.hpp"
+#include "client/rerun_planner.hpp"
+#include "linux/cluster/last_status.hpp"
+#include "linux/graph/load_graph.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+constexpr Duration kPatience = 300s;
+constexpr Duration kProgressPeriod = 500ms;
+
+
+bool is_under_way(const Status& status) { return status.state < RunState::done; }
+
+// It waits out a recovery, during which status says nothing true of a run.
+Status status_of(ClientSession& session, RunId run) {
+  for (bool told = false;; session.run_for(kProgressPeriod)) {
+    Status status = session.ask({.run = run}, kNever);
+    if (status.phase == Phase::normal) return status;
+    if (!std::exchange(told, true)) fmt::print(stderr, "{}\n", kNeedsRecovery);
+  }
+}
+
+void replace_plugin(Graph& graph, const std::string& file) {
+  const auto file_name = [](const Plugin& plugin) { return std::filesystem::path(plugin.name).filename(); };
+  const auto plugin = std::ranges::find(graph.plugins, std::filesystem::path(file).filename(), file_name);
+  if (plugin == graph.plugins.end()) throw BadInput(fmt::format("the run has no plugin with the file name of {}", file));
+  plugin->code = Buffer(read_file(file));
+  plugin->sha256 = sha256(plugin->code.view());
+}
+
+// A run that is to be repeated, and the graph to do that with.
+class Rerunner {
+ public:
+  Rerunner(ClientSession& session, const ClusterRerun& options, bool audit) : session_(session) {
+    if (session.ask({}).phase != Phase::normal) throw Failure(kNeedsRecovery);
+    session.await_observation();
+    graph_ = original_.graph = session.graph();
+    source_ = session.view().plan().run;
+    const auto [from, to] = options.span.resolve(session.view().plan(), graph_);
+    wish_ = {audit, from, to, options.at_once};
+    if (!options.graph.empty()) graph_ = load_graph(options.graph).graph;
+    for (const std::string& file : options.plugins) replace_plugin(graph_, file);
+  }
+
+  // Adds the requests before it submits them, so that the caller can withdraw them whatever happens.
+  void submit(const std::function<std::string(std::size_t piece)>& name_of, std::vector<Request>& requests) {
+    // If no first round was given, trimming may overtake the one that is chosen.
+    for (int tries = wish_.from ? 1 : 3; requests.empty(); --tries) {
+      original_.feeds = original_.status = status_of(session_, source_);
+      if (const auto& rerun = original_.status.options.rerun) original_.feeds = status_of(session_, rerun->feeds);
+      for (const RunOptions& options : plan_reruns(original_, graph_, wish_))
+        requests.push_back(session_.prepare(graph_, name_of(requests.size()), options, kPatience));
+      try {
+        for (Request& request : requests) request.run = session_.submit(graph_, request, kPatience).run;
+      } catch (const BadInput&) {
+        if (tries == 1 || requests[0].run != 0) throw;
+        requests.clear();
+      }
+    }
+  }
+
+  bool has_other_code() const { return meaning_of(graph_) != meaning_of(original_.graph); }
+
+ private:
+  ClientSession& session_;
+  RunId source_ = 0;
+  Original original_;
+  Graph graph_;
+  RerunWish wish_;
+};
+
+// The pieces of an audit, which last no longer than this does.
+class Audit {
+ public:
+  explicit Audit(ClientSession& session) : session_(session) {}
+
+  std::vector<Request>& requests() { return requests_; }
+
+  // Until all are done, or all up to the first that differs. Throws Failure.
+  void watch() {
+    ProgressLine progress;
+    pieces_.resize(requests_.size());
+    for (Time shown_at = session_.loop().now();; session_.run_for(20ms)) {
+      for (std::size_t i = 0; i < pieces_.size(); ++i) {
+        if (is_under_way(pieces_[i])) pieces_[i] = status_of(session_, requests_[i].run);
+      }
+      const auto decides = std::ranges::find_if(pieces_, [](const Status& piece) { return piece.state != RunState::done || piece.findings.first; });
+      if (decides == pieces_.end()) return;
+      if (decides->state == RunState::done) return pieces_.resize(decides - pieces_.begin() + 1);
+      if (decides->state == RunState::stopped) throw Failure("somebody has stopped the audit");
+      if (decides->state == RunState::failed) throw Failure(decides->failure);
+      if (session_.loop().now() < shown_at + kProgressPeriod) continue;
+      progress.show(as_one(*decides), shown_at = session_.loop().now());
+    }
+  }
+
+  int report(bool other_code) const {
+    const Status& last = pieces_.back();
+    const Rerun& first = *pieces_[0].options.rerun;
+    fmt::print("{}\n", last.findings.first ? "different: " + describe(last, *last.findings.first) : "identical");
+    fmt::print("rounds {} up to {} of run {}, from {}{}\n", first.span.first, requests_.back().options.rounds, first.source_name,
+               first.blank ? "its start" : fmt::format("its checkpoint at round {}, which was trusted", first.cut),
+               other_code ? ", with other code for a plugin" : "");
+    RoundSet unrecorded;
+    for (const Status& piece : pieces_) unrecorded.add(piece.findings.unrecorded);
+    unrecorded = unrecorded.within(Rounds{0, last.findings.first ? last.findings.first->round : kForever});
+    if (!unrecorded.empty())
+      fmt::print("some nodes have no fingerprints of rounds {}, and are judged there by what follows from them\n", unrecorded.to_string());
+    return last.findings.first ? 1 : 0;
+  }
+
+  void withdraw() {
+    for (const Request& request : requests_) {
+      try {
+        session_.ask({.verb = Verb::remove, .run = request.run != 0 ? request.run : request.submission});
+      } catch (const BadInput&) {  // It was never submitted.
+      }
+    }
+  }
+
+ private:
+  // For the progress line: as though the pieces were done one after another.
+  Status as_one(Status status) const {
+    status.name = "audit of " + status.options.rerun->source_name;
+    status.options.rounds = status.audited = requests_.back().options.rounds;
+    for (const Status& piece : pieces_) status.audited -= piece.options.rounds - std::max(piece.progress(), piece.options.rerun->span.first);
+    return status;
+  }
+
+  ClientSession& session_;
+  std::vector<Request> requests_;
+  std::vector<Status> pieces_;
+};
+
+}  // namespace
+
+int audit_on_cluster(const ClusterRerun& options) {
+  AnyCluster cluster(options.cluster);
+  ClientSession& session = cluster.ready_session();
+  Rerunner rerunner(session, options, true);
+  const std::string name = fmt::format("audit-{:08x}", session.loop().random() >> 32);
+  for (const int signal : {SIGINT, SIGTERM}) session.loop().on_signal(signal, [] { throw Failure("interrupted"); });
+  Audit audit(session);
+  int code = 1;
+  try {
+    rerunner.submit([&](std::size_t piece) { return fmt::format("{}-{}", name, piece + 1); }, audit.requests());
+    audit.watch();
+    code = audit.report(rerunner.has_other_code());
+    std::fflush(stdout);
+  } catch (const std::exception&) {
+    audit.withdraw();
+    throw;
+  }
+  audit.withdraw();
+  return code;
+}
+
+int replay_on_cluster(const ClusterRerun& options) {
+  if (options.name.empty()) throw BadInput("a replay is a new run; give it a --name");
+  AnyCluster cluster(options.cluster);
+  ClientSession& session = cluster.ready_session();
+  std::vector<Request> requests;
+  Rerunner(session, options, false).submit([&](std::size_t) { return options.name; }, requests);
+  Status status = status_of(session, requests[0].run);
+  watch_run(session, status);
+  if (cluster.was_stopped()) save_last_status(options.cluster.dir, status);
+  if (status.state == RunState::failed) throw Failure(status.failure);
+  if (status.state != RunState::done) throw Failure("somebody has stopped the replay; the same command resumes it");
+  const Rerun& rerun = *status.options.rerun;
+  fmt::print(stderr, "{}: rounds {} up to {}, from {} at round {}\n", status.name, rerun.span.first, rerun.span.end,
+             rerun.blank ? "new stages" : "the checkpoint of " + rerun.source_name, rerun.cut);
+  return 0;
+}
+
+}  // namespace tidelock::cli

@@ -1,0 +1,23 @@
+// `audit` and `replay` of a run on its own cluster. They submit runs that read its logs, and watch them; no frame comes
+// here.
+#pragma once
+
+#include "cli/common/cluster_options.hpp"
+#include "cli/common/span_options.hpp"
+
+namespace tidelock::cli {
+
+struct ClusterRerun {
+  ClusterOptions cluster;
+  SpanOptions span;
+  std::vector<std::string> plugins;  // Each replaces the run's plugin of the same file name.
+  std::uint32_t at_once = 0;         // For an audit.
+  std::string name;                  // For a replay,
+  std::string graph;                 // and this too.
+};
+
+// Both return the exit code.
+int audit_on_cluster(const ClusterRerun& options);
+int replay_on_cluster(const ClusterRerun& options);
+
+}  // namespace tidelock::cli

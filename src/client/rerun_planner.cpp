@@ -1,0 +1,156 @@
+#include "client/rerun_planner.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "graph/load.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr std::uint32_t kMostAtOnce = 8;
+constexpr Round kLeastStretches = 3;  // In a piece, or starting its processes would take longer than its rounds.
+
+std::string meaning_but_for_code(Graph graph) {
+  graph.plugins.clear();
+  graph.rate = 0;
+  for (NodeSpec& node : graph.nodes) node.machine.clear();
+  return meaning_of(std::move(graph));
+}
+
+// How many copies of the graph the machines have cores for, when each goes at the pace of its slowest node.
+std::uint32_t room_for(const Graph& graph, const Status& status) {
+  const auto is_under_way = [](const RunSummary& run) { return run.state < RunState::done; };
+  if (std::ranges::any_of(status.runs, is_under_way)) return 1;
+  double cores = 0;
+  std::set<std::uint64_t> core_sets;
+  for (const MachineStatus& each : status.machines) {
+    const Machine& machine = each.machine;
+    const bool works = machine.up && each.standing == Standing::in_service;
+    if (works && (machine.core_set == 0 || core_sets.insert(machine.core_set).second)) cores += machine.cores;
+  }
+  double all_ns = 0;
+  double most_ns = 0;
+  for (const Load& load : loads_apart(graph)) all_ns += load.work_ns, most_ns = std::max(most_ns, load.work_ns);
+  return static_cast<std::uint32_t>(std::clamp<double>(std::ceil(cores * most_ns / all_ns), 1, kMostAtOnce));
+}
+
+class Planner {
+ public:
+  Planner(const Original& original, const Graph& graph, bool audit)
+      : source_(original.status),
+        lender_(original.feeds),
+        graph_(graph),
+        shape_(cut_shape(graph)),
+        kept_(source_.kept),
+        audit_(audit),
+        fits_(meaning_but_for_code(graph) == meaning_but_for_code(original.graph)),
+        feed_ends_(graph.nodes.size(), kForever) {
+    TL_ASSERT(fits_ || !audit);
+    if (source_.options.rerun && source_.options.rerun->audit) throw BadInput("run " + source_.name + " is an audit, and saves nothing");
+    if (source_.logs.empty()) throw BadInput("run " + source_.name + " has not started");
+    const auto is_same = [](const LogSpec& one, const LogSpec& other) { return one.name == other.name && one.frame_bytes == other.frame_bytes; };
+    if (!std::ranges::is_permutation(graph.feeds, original.graph.feeds, is_same))
+      throw BadInput("the graph must have the same input nodes as run " + source_.name + ", with frames of the same sizes");
+    for (const LogStatus& log : lender_.logs) {
+      const auto feed = std::ranges::find(graph.feeds, log.name, &LogSpec::name);
+      if (log.is_feed && feed != graph.feeds.end()) feed_ends_[feed->node] = log.committed;
+    }
+    if (!fits_) kept_.depth = shape_.depth();
+  }
+
+  Rounds span(const RerunWish& wish) const {
+    const Round saved = std::min(source_.progress(), audit_ ? kForever : computable());
+    const Rounds span{wish.from ? *wish.from : earliest(), wish.to.value_or(saved)};
+    if (const Round most = audit_ ? saved : computable(); span.end > most)
+      throw BadInput(fmt::format("run {} has {} only up to round {}", source_.name, audit_ ? "been saved" : "input", most));
+    if (span.empty()) throw BadInput(fmt::format("run {} has no rounds from {} up to {}", source_.name, span.first, span.end));
+    return span;
+  }
+
+  // Each piece goes on from the checkpoint in which the one before must end.
+  std::vector<Rounds> divide(Rounds span, std::uint32_t most, Round least_stretches) const {
+    const Rounds inner{(span.first + kept_.stride - 1) / kept_.stride, (span.end - std::min(span.end, kept_.depth + 1)) / kept_.stride};
+    const Round count = std::clamp<Round>((inner.count() + 1) / least_stretches, 1, most);
+    std::vector<Rounds> pieces{span};
+    for (Round i = 1; i < count; ++i) {
+      const StretchId id = kept_.stretches.next(inner.first + (inner.count() + 1) * i / count);
+      if (id > inner.end || id * kept_.stride <= pieces.back().first) continue;
+      pieces.back().end = id * kept_.stride;
+      pieces.push_back({kept_.first_round(id * kept_.stride), span.end});
+    }
+    return pieces;
+  }
+
+  RunOptions options(Rounds span) const {
+    const std::optional<Round> cut = fits_ ? kept_.before(span.first) : span.first - std::min(span.first, kept_.depth);
+    if (!cut || !keeps(lender_, true, {*cut, span.end}) || (audit_ && !keeps(source_, false, span)))
+      throw BadInput(fmt::format("run {} can be run again from round {} on, or within a pin; {}", source_.name, earliest(),
+                                 "before that it has been trimmed, or has no checkpoint on the machines that are up"));
+    Rerun rerun{source_.run, source_.name, lender_.run, audit_, span, *cut, !fits_ || cut == kept_.blank};
+    // An audit goes on to the end of the stretch, to see that it arrives at the checkpoint there.
+    std::vector<Round> stops = feed_ends_;
+    for (NodeId node = 0; node < stops.size(); ++node) {
+      const Round wanted = std::min(kept_.after(span.end) + shape_.offset[node], source_.progress());
+      stops[node] = std::min(stops[node], audit_ ? wanted : span.end);
+    }
+    rerun.ends = resting_rounds(graph_, stops);
+    rerun.held = audit_ ? kept_.held(*cut, span.end) : Rounds{*cut, span.end};
+    return {.rounds = span.end, .clock = {.pacing = Pacing::greedy}, .stride = fits_ ? kept_.stride : 0, .rerun = rerun};
+  }
+
+ private:
+  static bool keeps(const Status& status, bool feeds, Rounds rounds) {
+    return std::ranges::all_of(status.logs, [&](const LogStatus& log) { return log.is_feed != feeds || log.keeps(rounds); });
+  }
+
+  static Round trimmed(const Status& status, bool feeds) {
+    Round most = 0;
+    for (const LogStatus& log : status.logs) most = std::max(most, log.is_feed == feeds ? log.trimmed : 0);
+    return most;
+  }
+
+  Round earliest() const {
+    const Round input = trimmed(lender_, true);
+    const std::optional<Round> cut = fits_ ? kept_.from(input) : input;
+    if (!cut) throw BadInput("run " + source_.name + " has been trimmed, and has no checkpoint in what is left");
+    const bool outputs_matter = audit_ || source_.options.rerun;
+    return std::max(kept_.first_round(*cut), outputs_matter ? trimmed(source_, false) : 0);
+  }
+
+  // How far every output can get on the input that there is.
+  Round computable() const {
+    const std::vector<Round> ends = resting_rounds(graph_, feed_ends_);
+    Round least = kForever;
+    for (const LogSpec& output : graph_.outputs) least = std::min(least, ends[output.node]);
+    return least;
+  }
+
+  const Status& source_;
+  const Status& lender_;
+  const Graph& graph_;
+  CutShape shape_;
+  KeptCheckpoints kept_;
+  bool audit_;
+  bool fits_;  // The source's checkpoints do.
+  std::vector<Round> feed_ends_;  // By node.
+};
+
+}  // namespace
+
+std::vector<RunOptions> plan_reruns(const Original& original, const Graph& graph, const RerunWish& wish) {
+  const Planner planner(original, graph, wish.audit);
+  const Rounds span = planner.span(wish);
+  if (!wish.audit) return {planner.options(span)};
+  const std::vector<Rounds> pieces = wish.at_once > 0 ? planner.divide(span, wish.at_once, 1)
+                                                      : planner.divide(span, room_for(graph, original.status), kLeastStretches);
+  std::vector<RunOptions> runs;
+  for (const Rounds piece : pieces) {
+    const std::size_t seat = runs.size() * original.status.machines.size() / pieces.size();
+    runs.emplace_back(planner.options(piece)).rerun->seat = seat;
+  }
+  return runs;
+}
+
+}  // namespace tidelock

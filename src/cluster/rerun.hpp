@@ -1,0 +1,91 @@
+// Pins, audits and replays, as data. A re-run is a run like any other, but for three things: its feeds are another
+// run's logs, it starts from another run's checkpoint, and it gives way to live runs. A replay saves its outputs. An
+// audit saves nothing, and compares instead.
+#pragma once
+
+#include <optional>
+
+#include "core/codec.hpp"
+#include "core/machine.hpp"
+#include "core/round_set.hpp"
+
+namespace tidelock {
+
+// Rounds of a run that retention leaves alone.
+struct Pin {
+  Rounds span;               // As asked for.
+  Rounds held;               // From the checkpoint before it to the one after.
+  std::optional<Round> cut;  // That first one, unless it had been trimmed.
+  bool leased = false;       // It lapses unless it is asked for again and again.
+  TL_FIELDS(span, held, cut, leased)
+  bool operator==(const Pin&) const = default;
+};
+
+struct Rerun {
+  RunId source = 0;  // Whose checkpoint it starts from, and an audit compares with.
+  std::string source_name;
+  RunId feeds = 0;  // The same, unless that is itself a replay.
+  bool audit = false;
+  Rounds span;  // Of the outputs.
+  Round cut = 0;
+  bool blank = true;        // It starts there with new stages, and needs no checkpoint.
+  std::vector<Round> ends;  // By node. The source has acknowledged all the input that they take.
+  Rounds held;              // Of the source's rounds, while it is under way.
+  std::uint32_t seat = 0;   // How many machines along its nodes are placed, to be clear of others that run beside it.
+  TL_FIELDS(source, source_name, feeds, audit, span, cut, blank, ends, held, seat)
+  bool operator==(const Rerun&) const = default;
+  void check() const { well_formed(cut < kForever && span.end <= kForever && (blank || cut > 0), "an absurd re-run"); }
+};
+
+struct Divergence {
+  // In the order in which they show within a round.
+  enum class Kind : std::uint8_t {
+    frames,  // The node wrote other bytes.
+    output,  // One of its outputs has other bytes.
+    state,   // Its snapshot after that round differs.
+  };
+  Round round = 0;
+  Kind kind = Kind::frames;
+  NodeId node = 0;
+  TL_FIELDS(round, kind, node)
+  auto operator<=>(const Divergence&) const = default;
+};
+
+// What an audit has found so far.
+struct Findings {
+  // A frame takes at least a round to reach another node, so the node that differs first had the same inputs as before.
+  std::optional<Divergence> first;
+  RoundSet unrecorded;  // Rounds for which some node's fingerprints could not be had.
+  TL_FIELDS(first, unrecorded)
+  bool operator==(const Findings&) const = default;
+
+  void add(const Divergence& difference) { first = std::min(first.value_or(difference), difference); }
+  void add(const Findings& other) {
+    if (other.first) add(*other.first);
+    unrecorded.add(other.unrecorded);
+  }
+  bool includes(const Findings& other) const {
+    return (!other.first || (first && *first <= *other.first)) && unrecorded.covers(other.unrecorded);
+  }
+};
+
+// The checkpoints that a run keeps.
+struct KeptCheckpoints {
+  Round stride = 1;
+  Round depth = 0;                 // How far beyond a cut the deepest node is at it.
+  RoundSet stretches;              // Those whose ends every node has a record of, on a machine that is up.
+  std::optional<Round> blank = 0;  // The cut at which the run began, unless that took a checkpoint.
+  TL_FIELDS(stride, depth, stretches, blank)
+  void check() const { well_formed(stride > 0, "a stride of nothing"); }
+
+  // The first round that every node runs, from that cut on.
+  Round first_round(Round cut) const { return cut == 0 ? 0 : cut + depth; }
+  // The latest cut from which every node runs `round`, and the earliest that is not before `cut`.
+  std::optional<Round> before(Round round) const;
+  std::optional<Round> from(Round cut) const;
+  // The cut that ends the last stretch of a span, and all that a run must keep to go from one cut to that.
+  Round after(Round end) const { return std::min(kForever, (end + stride - 1) / stride * stride); }
+  Rounds held(Round cut, Round end) const { return {cut, std::min(kForever, after(end) + depth + 1)}; }
+};
+
+}  // namespace tidelock

@@ -1,0 +1,36 @@
+// A live run comes first. Its nodes get the processor before a re-run's, but disks, the network and the agents know no
+// such order. So, as LEDBAT does for a background transfer, a re-run goes faster until it sees the live runs' delay
+// rise above what it is without any queue, and then gives way.
+#pragma once
+
+#include "coordinator/progress.hpp"
+
+namespace tidelock {
+
+// How much later a live run's output is than it need be.
+class Lateness {
+ public:
+  void update(Time now, const Plan& plan, const Graph& graph, const Progress& progress, Duration schedule_age);
+  Duration excess() const { return excess_; }
+
+ private:
+  Time updated_at_{};
+  Duration least_backlog_ = kNever;  // From a round's input being acknowledged to its output being saved,
+  Duration least_wait_ = kNever;     // and from its being due to that acknowledgement.
+  Duration excess_{};
+};
+
+class RerunPace {
+ public:
+  // `front` is the furthest cut that any of its nodes has reached. `excess` is nothing unless a live run is under way.
+  void update(Time now, Round front, Round stride, std::optional<Duration> excess);
+  Round ceiling() const { return ceiling_; }
+
+ private:
+  Time updated_at_{};
+  double rate_ = 0;  // Rounds a second; 0 while nothing holds it back.
+  double allowed_ = 0;
+  Round ceiling_ = 0;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,105 @@
+#include "coordinator/reruns.hpp"
+
+#include <fmt/format.h>
+
+namespace tidelock {
+namespace {
+
+constexpr Round kMostStretchesAhead = 16;
+constexpr std::uint64_t kBytesAhead = 64 * kMiB;  // Of one node's records.
+
+bool borrows_from(const Plan& plan, RunId run) {
+  const std::optional<Rerun>& rerun = plan.options.rerun;
+  return rerun && !plan.ended() && (rerun->source == run || rerun->feeds == run);
+}
+
+// Why the lender's feeds, or else its outputs, cannot give those rounds.
+std::string obstacle(const Plan& lender, bool feeds, Rounds rounds) {
+  if (lender.state == RunState::deleted) return fmt::format("run {} has been deleted", lender.name);
+  for (const LogLayout& log : lender.logs) {
+    if (log.is_feed != feeds) continue;
+    if (log.borrowed) return fmt::format("run {} does not have {}", lender.name, log.title());
+    if (!log.keeps(rounds)) return fmt::format("{} starts at round {}: earlier rounds were trimmed", log.title(), log.trimmed);
+    if (log.lost.overlaps(rounds)) return fmt::format("{} has lost every copy of rounds {}", log.title(), log.lost.to_string());
+  }
+  return {};
+}
+
+std::string obstacle(const Rerun& rerun, const Plan& source, const Plan& feeds) {
+  const Round end = rerun.ends.empty() ? 0 : std::ranges::max(rerun.ends);
+  const std::string reason = obstacle(feeds, true, {rerun.cut, end});
+  return reason.empty() ? obstacle(source, false, {rerun.span.first, rerun.audit ? end : 0}) : reason;
+}
+
+}  // namespace
+
+RoundSet held_rounds(const Plan& plan, const ClusterMap& map) {
+  RoundSet held;
+  for (const auto& [name, pin] : plan.pins) held.add(pin.held);
+  for (const auto& [run, other] : map.runs) {
+    if (borrows_from(other, plan.run)) held.add(other.options.rerun->held);
+  }
+  return held;
+}
+
+const Plan* borrower_of(RunId run, const ClusterMap& map) {
+  const auto found = std::ranges::find_if(map.runs, [&](const auto& other) { return borrows_from(other.second, run); });
+  return found == map.runs.end() ? nullptr : &found->second;
+}
+
+std::string why_rerun_is_refused(const Rerun& rerun, const ClusterMap& map) {
+  return obstacle(rerun, map.runs.at(rerun.source), map.runs.at(rerun.feeds));
+}
+
+std::string why_rerun_fails(const Plan& plan, const Graph& graph, const Ties& ties) {
+  const Rerun& rerun = *plan.options.rerun;
+  if (rerun.ends.size() != graph.nodes.size()) return "the re-run was planned for another graph";
+  if (ties.source == nullptr || ties.feeds == nullptr) return {};
+  if (std::string reason = obstacle(rerun, *ties.source, *ties.feeds); !reason.empty()) return reason;
+  for (const LogLayout& log : plan.logs) {
+    const Plan& lender = log.is_feed ? *ties.feeds : *ties.source;
+    if (log.borrowed && !lender.find_same_log(log)) return fmt::format("run {} has no {} with frames of that size", lender.name, log.title());
+  }
+  return {};
+}
+
+std::vector<MachineId> place_beside_others(const Graph& graph, std::vector<Candidate> machines, std::size_t seat) {
+  seat %= machines.size();
+  std::ranges::rotate(machines, machines.begin() + static_cast<std::ptrdiff_t>(seat));
+  std::vector<MachineId> placement = place(graph, machines, {});
+  for (MachineId& machine : placement) machine = (machine + seat) % machines.size();
+  return placement;
+}
+
+void borrow_logs(Plan& plan, const Graph& graph, const CutShape& shape) {
+  const Rerun& rerun = *plan.options.rerun;
+  for (LogId id = 0; id < plan.logs.size(); ++id) {
+    LogLayout& log = plan.logs[id];
+    log.borrowed = log.is_feed || rerun.audit;
+    const Round first = shape.round_at(graph.log(id).node, rerun.cut);
+    log.trimmed = log.tail.first = log.borrowed ? first : std::max(first, rerun.span.first);
+  }
+}
+
+bool has_verdict(const Plan& plan, const Progress& progress) {
+  const Round far_enough = plan.findings.first ? plan.findings.first->round + 1 : kForever;
+  for (NodeId node = 0; node < progress.audited.size(); ++node) {
+    if (progress.audited[node] < std::min(plan.end_of(node), far_enough)) return false;
+  }
+  return true;
+}
+
+Round audit_ceiling(const Plan& plan, const Graph& graph, const CutShape& shape, const Progress& progress) {
+  Round least = kForever;
+  std::uint64_t record_bytes = 1;
+  for (NodeId node = 0; node < progress.audited.size(); ++node) {
+    const Round round = progress.audited[node];
+    if (round < plan.end_of(node)) least = std::min(least, round - std::min(round, shape.offset[node]));
+    record_bytes = std::max(record_bytes, graph.nodes[node].state_bytes + 4 * plan.stride);
+  }
+  const Round stretches = std::clamp<Round>(kBytesAhead / record_bytes, 2, kMostStretchesAhead);
+  // The sources must be able to run on while the deepest node reaches the end of a stretch.
+  return std::min(kForever, std::max(least, plan.options.rerun->cut) + stretches * plan.stride + shape.depth());
+}
+
+}  // namespace tidelock

@@ -1,0 +1,28 @@
+// What sets a re-run's steering apart from any other run's, and what it asks of the runs that lend to it.
+#pragma once
+
+#include "coordinator/run_steering.hpp"
+#include "graph/placement.hpp"
+
+namespace tidelock {
+
+// The rounds of a run that its pins, and the re-runs that are under way, need.
+RoundSet held_rounds(const Plan& plan, const ClusterMap& map);
+// One of those re-runs, or null.
+const Plan* borrower_of(RunId run, const ClusterMap& map);
+
+// Each gives the reason, or nothing. The first is asked at its submission, for which its lenders must be open.
+std::string why_rerun_is_refused(const Rerun& rerun, const ClusterMap& map);
+std::string why_rerun_fails(const Plan& plan, const Graph& graph, const Ties& ties);
+
+// As place(), but as though the machines were listed from `seat` on.
+std::vector<MachineId> place_beside_others(const Graph& graph, std::vector<Candidate> machines, std::size_t seat);
+// Makes the logs of a re-run that has just started begin where it does.
+void borrow_logs(Plan& plan, const Graph& graph, const CutShape& shape);
+
+// Whether an audit has compared every node to its end, or up to the first difference.
+bool has_verdict(const Plan& plan, const Progress& progress);
+// The cut that an audit's nodes may go up to. Their records wait in memory until they have been compared.
+Round audit_ceiling(const Plan& plan, const Graph& graph, const CutShape& shape, const Progress& progress);
+
+}  // namespace tidelock
