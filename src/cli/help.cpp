@@ -42,7 +42,6 @@ constexpr Example kExamples[] = {
     {"receive", "tidelock receive --dir night m000h --format spead --listen 239.10.0.1:7148 --first-sample 0"},
     {"recover", "tidelock recover --etcd http://etcd0:2379 --key key --machines 600"},
     {"pin", "tidelock pin --etcd http://etcd0:2379 --key key --from 2027-03-01T14:07:31 --to 2027-03-01T14:07:33"},
-    {"unpin", "tidelock unpin --etcd http://etcd0:2379 --key key --run dusk burst"},
     {"reference", "tidelock reference graph.toml --rounds 1000 --output out | sha256sum"},
     {"replay", "tidelock replay archive --dir again"},
     {"replay", "tidelock replay --etcd http://etcd0:2379 --key key --run dusk --name finer --graph finer.toml"},
@@ -58,6 +57,7 @@ constexpr Example kExamples[] = {
     {"submit", "tidelock submit graph.toml --etcd http://etcd0:2379 --key key --machines 600 --name dusk"},
     {"trace", "tidelock trace --dir night --seconds 10 > clocks.jsonl"},
     {"unpack", "tidelock unpack --format spead --pcap digitiser.pcap --polarisation 1 --wide > samples.bin"},
+    {"unpin", "tidelock unpin --etcd http://etcd0:2379 --key key --run dusk burst"},
     {"vdif", "tidelock vdif graph.toml --thread 1 < recording.vdif > frames.bin"},
     {"verify-stage", "tidelock verify-stage graph.toml --stage moving_average"},
 };

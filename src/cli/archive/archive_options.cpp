@@ -33,10 +33,8 @@ Plugin choose_plugin(OpenArchive& open, const std::string& name, std::vector<std
 }  // namespace
 
 void ArchiveOptions::add_to(CLI::App& app) {
-  app.add_option("folder", folder, "The archive")->required();
-  app.add_option("--from", from, "Start at the last checkpoint at or before this round")
-      ->type_name("R")
-      ->check(is_round());
+  app.add_option("folder", folder, "The archive; without one, a run is repeated on its own cluster");
+  span.add_to(app);
   app.add_flag("--other-code", other_code, "Go on even if this tidelock's built-in stages are not the archive's");
   app.add_option("--plugin", plugins, "Run this instead of the archive's plugin of the same file name")
       ->type_name("FILE")
@@ -46,7 +44,7 @@ void ArchiveOptions::add_to(CLI::App& app) {
 OpenArchive::OpenArchive(const ArchiveOptions& options)
     : folder(options.folder),
       archive(folder),
-      start(options.from ? checkpoint_before(archive.manifest(), *options.from) : archive.manifest().checkpoints[0]),
+      start(!options.span.from.empty() ? checkpoint_before(archive.manifest(), parse_round(options.span.from, {}, {}, false)) : archive.manifest().checkpoints[0]),
       loaded{.catalog = built_in_stages()} {
   archive.check_everything();
   std::vector<std::string> given = options.plugins;

@@ -6,13 +6,14 @@
 #include "archive/audit.hpp"
 #include "linux/disk/archive_folder.hpp"
 #include "linux/graph/load_graph.hpp"
+#include "cli/common/span_options.hpp"
 
 namespace tidelock::cli {
 
 // Must stay where it is from add_to() until the options are parsed.
 struct ArchiveOptions {
   std::string folder;
-  std::optional<Round> from;
+  SpanOptions span;
   bool other_code = false;
   std::vector<std::string> plugins;
 

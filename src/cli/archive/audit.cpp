@@ -1,5 +1,6 @@
 #include "cli/archive/archive_options.hpp"
 #include "cli/command.hpp"
+#include "cli/archive/rerun_on_cluster.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -7,8 +8,14 @@ namespace {
 Action define(CLI::App& app) {
   const auto options = std::make_shared<ArchiveOptions>();
   options->add_to(app);
+  const auto rerun = std::make_shared<ClusterRerun>();
+  rerun->cluster.add_to(app);
+  app.add_option("--at-once", rerun->at_once, "How many pieces of a run to audit side by side (default: as there is room)")
+      ->check(CLI::Range(1, 16));
+  for (const char* option : {"--dir", "--etcd", "--run", "--at-once"}) app.get_option(option)->excludes("folder");
   app.footer("Exits with 0 if identical, 1 if different, and 2 if the archive or the stages' code has changed.");
-  return [options] {
+  return [options, rerun] {
+    if (options->folder.empty()) return audit_on_cluster(rerun->with(*options));
     const OpenArchive open(*options);
     const Graph& graph = open.loaded.graph;
     archive::Rerun rerun(open.archive, graph, open.loaded.catalog, open.start, all_cores(graph));
@@ -17,7 +24,7 @@ Action define(CLI::App& app) {
 }
 
 const Command kCommand(Group::archive, "audit",
-                       "Run an archive again here, and name the first node and round that differ", define);
+                       "Repeat a run or an archive, and name the first node and round that differ", define);
 
 }  // namespace
 }  // namespace tidelock::cli

@@ -10,6 +10,7 @@
 #include "linux/cluster/last_status.hpp"
 #include "linux/cluster/local_cluster.hpp"
 #include "linux/cluster/saved_observation.hpp"
+#include "cli/archive/rerun_on_cluster.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -18,6 +19,8 @@ struct Options {
   ArchiveOptions archive;
   ClusterOptions cluster;
   std::optional<std::uint32_t> machines;
+  std::string name;
+  std::string graph;
 };
 
 // For a cluster whose outputs nobody asked to keep.
@@ -96,11 +99,16 @@ Action define(CLI::App& app) {
   app.get_option("--dir")->description("A new folder for a cluster on this machine, to keep the outputs in");
   app.add_option("--machines", options->machines, "How many machines to play (default: 3), or agents to wait for")
       ->check(CLI::Range(2, 10'000));
-  app.footer("Without --etcd it starts a cluster here. At the end it compares the outputs with the archive.");
-  return [options] { return replay_and_compare(*options); };
+  app.add_option("--name", options->name, "The new run that saves the outputs")->type_name("NEW")->excludes("folder");
+  app.add_option("--graph", options->graph, "Put the run's input through this graph instead")->type_name("FILE")->excludes("folder");
+  app.footer("For an archive, it starts a cluster here unless there is --etcd, and at the end compares the outputs.");
+  return [options] {
+    if (!options->archive.folder.empty()) return replay_and_compare(*options);
+    return replay_on_cluster(ClusterRerun{.cluster = options->cluster, .name = options->name, .graph = options->graph}.with(options->archive));
+  };
 }
 
-const Command kCommand(Group::archive, "replay", "Run an archive again on a cluster, as fast as it goes", define);
+const Command kCommand(Group::archive, "replay", "Repeat a run or an archive on a cluster, and save the outputs", define);
 
 }  // namespace
 }  // namespace tidelock::cli

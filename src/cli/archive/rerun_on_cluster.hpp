@@ -4,6 +4,7 @@
 
 #include "cli/common/cluster_options.hpp"
 #include "cli/common/span_options.hpp"
+#include "cli/archive/archive_options.hpp"
 
 namespace tidelock::cli {
 
@@ -14,6 +15,12 @@ struct ClusterRerun {
   std::uint32_t at_once = 0;         // For an audit.
   std::string name;                  // For a replay,
   std::string graph;                 // and this too.
+
+  // With the options that both forms of the commands have.
+  ClusterRerun with(const ArchiveOptions& shared) const {
+    if (shared.other_code) throw BadInput("--other-code is for archives; a cluster runs the stages that its agents have");
+    return {cluster, shared.span, shared.plugins, at_once, name, graph};
+  }
 };
 
 // Both return the exit code.
