@@ -34,7 +34,7 @@ BUGS = {
     "report before fencing": (
         "log/held_log.cpp", "member && tail.state == TailState::open &&", "member &&"),
     "forget a holder too soon": (
-        "coordinator/survey.cpp", "copy != nullptr && copy->covers(rounds)", "copy != nullptr"),
+        "coordinator/survey.cpp", "copy != nullptr && copy->covers(kept)", "copy != nullptr"),
     "never restore the last shard": (
         "coordinator/survey.cpp", "Code::kMirrors : code.n;", "Code::kMirrors : code.n - 1;"),
     "decode with the wrong row": (
@@ -131,7 +131,8 @@ OPERATORS_BUGS = {
     "a recovery keeps etcd's epochs": (
         "coordinator/merge.cpp", "if (age(other.tail) > age(log.tail)) std::swap(log, other);", ""),
     "a recovery forgets a trim": (
-        "coordinator/merge.cpp", "std::max(log.trimmed, other.trimmed)", "std::min(log.trimmed, other.trimmed)"),
+        "coordinator/merge.cpp", "log.trim(other.trimmed, other.kept({0, kForever}));",
+        "log.trimmed = std::min(log.trimmed, other.trimmed), log.pinned = {};"),
     "reopen a feed whose end absent machines may hide": (
         "coordinator/run_reports.cpp", "unheard.size() >= 2 &&", "false &&"),
     "recover a current etcd": (

@@ -12,6 +12,7 @@ import signal
 import sys
 from pathlib import Path
 
+import audit
 import check
 import network
 import trial
@@ -28,6 +29,19 @@ def add_site_options(parser, name):
     parser.add_argument("--port", type=int, default=7400, help="the first of about six for each host")
 
 
+def add_trial_options(command, name):
+    command.add_argument("graph", type=Path)
+    add_site_options(command, name)
+    command.add_argument("--key", required=True, help="the same file of 32 bytes or more on every host")
+    command.add_argument("--tidelock", default=ROOT / "build/tidelock")
+    command.add_argument("--seconds", type=float, default=15)
+    command.add_argument("--warm-up", type=float, default=4, help="seconds before those, which are not counted")
+    command.add_argument("--seed", type=int, default=1, help="of the antennas' noise")
+    command.add_argument("--agent", default="", metavar="OPTIONS", help="more for each agent, as --agent=--direct-io")
+    command.add_argument("--declare", metavar="NAME", help="tell each agent what `network` measured under that name")
+    command.add_argument("--submit", default="", metavar="OPTIONS", help="more for submit")
+
+
 def main():
     parser = argparse.ArgumentParser(prog="campaign", description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     commands = parser.add_subparsers(required=True)
@@ -38,19 +52,16 @@ def main():
     command.set_defaults(action=network.measure)
 
     command = commands.add_parser("trial", help="one run of a graph, on a fresh cluster")
-    command.add_argument("graph", type=Path)
-    add_site_options(command, "trial")
-    command.add_argument("--key", required=True, help="the same file of 32 bytes or more on every host")
-    command.add_argument("--tidelock", default=ROOT / "build/tidelock")
+    add_trial_options(command, "trial")
     command.add_argument("--rate", default="max", help="of the antennas, in rounds/s")
-    command.add_argument("--seconds", type=float, default=15)
-    command.add_argument("--warm-up", type=float, default=4, help="seconds before those, which are not counted")
     command.add_argument("--retain", type=int, default=100_000)
-    command.add_argument("--seed", type=int, default=1, help="of the antennas' noise")
-    command.add_argument("--agent", default="", metavar="OPTIONS", help="more for each agent, as --agent=--direct-io")
-    command.add_argument("--declare", metavar="NAME", help="tell each agent what `network` measured under that name")
-    command.add_argument("--submit", default="", metavar="OPTIONS", help="more for submit")
     command.set_defaults(action=trial.run)
+
+    command = commands.add_parser("audit", help="one run flat out, and then audits of it, on a fresh cluster")
+    add_trial_options(command, "audit")
+    command.add_argument("--at-once", default="auto", metavar="N,N,...", help="the whole is audited in each of these numbers of pieces")
+    command.add_argument("--live", default="alone,beside", metavar="NAME,...", help="runs at half the rate; all but `alone` have an audit beside them")
+    command.set_defaults(action=audit.run, retain=2**62)
 
     command = commands.add_parser("check", help="compare every byte that trials read with what their graph must give")
     command.add_argument("results", nargs="+", type=Path)

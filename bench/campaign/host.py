@@ -47,12 +47,12 @@ class Host(contextlib.ExitStack):
     def post(self, key, value):
         self._insist("put", key, value=encode(json.dumps(value)))
 
-    def wait_for(self, key):
-        return json.loads(base64.b64decode(self._insist("range", key, wanted="kvs")["kvs"][0]["value"]))
+    def wait_for(self, key, patience_s=PATIENCE_S):
+        return json.loads(base64.b64decode(self._insist("range", key, wanted="kvs", patience_s=patience_s)["kvs"][0]["value"]))
 
-    def _insist(self, verb, key, wanted="header", **fields):
+    def _insist(self, verb, key, wanted="header", patience_s=PATIENCE_S, **fields):
         body = json.dumps({"key": encode(f"campaign/{self.options.name}/{key}"), **fields}).encode()
-        deadline = time.monotonic() + PATIENCE_S
+        deadline = time.monotonic() + patience_s
         while time.monotonic() < deadline:
             try:
                 with urllib.request.urlopen(f"{self.etcd}/v3/kv/{verb}", body, timeout=5) as reply:

@@ -21,8 +21,8 @@ LEAD_ROUNDS = 12_000
 class Schedule:
     """When the antennas have each round."""
 
-    def __init__(self, options, start):
-        self.rate = None if options.rate == "max" else float(options.rate)
+    def __init__(self, options, rate, start):
+        self.rate = None if rate == "max" else float(rate)
         self.start, self.counted_from = start, start + options.warm_up
         self.end = self.counted_from + options.seconds
         self.read = 0
@@ -51,8 +51,8 @@ class Trial(Host):
     def tidelock(self, *words):
         return [self.options.tidelock, *map(str, words), "--etcd", self.etcd, "--key", self.options.key]
 
-    def status(self):
-        return json.loads(subprocess.check_output(self.tidelock("status", "--json")))
+    def status(self, *options):
+        return json.loads(subprocess.check_output(self.tidelock("status", "--json", *options)))
 
     def start_agent(self, *options):
         return self.start("agent", self.tidelock("agent", "--name", f"m{self.me}", "--dir", self.dir / "agent", *options,
@@ -63,45 +63,61 @@ class Trial(Host):
             return []
         return ["--network-mbit", json.loads((self.options.out / f"{self.options.declare}-{self.me}.json").read_text())]
 
+    def start_own_agent(self):
+        return self.start_agent(*self.options.agent.split(), *self.declared())
+
     def take_part(self):
+        self.send_antennas("night", self.start_own_agent())
+        self.wait_for("over")
+
+    def send_antennas(self, run, agent, **patience):
         pool_fd = os.memfd_create("noise")
         os.write(pool_fd, noise.pool(self.options.seed))
-        agent = self.start_agent(*self.options.agent.split(), *self.declared())
-        orders = self.wait_for("start")
-        schedule = Schedule(self.options, orders["at"])
-        threading.Thread(target=schedule.follow_reader, args=[self.port(self.me, 1)], daemon=True).start()
+        orders = self.wait_for(f"{run}/start", **patience)
+        schedule = Schedule(self.options, orders["rate"], orders["at"])
+        if not schedule.rate:
+            threading.Thread(target=schedule.follow_reader, args=[self.port(self.me, 1)], daemon=True).start()
         antennas = [Antenna(self.start("feed", self.tidelock("feed", name), stdin=subprocess.PIPE, stdout=subprocess.PIPE),
                             name, self.feeds[name], pool_fd, schedule)
                     for name, sender in orders["senders"].items() if sender == self.me]
         spent = usage.watch(schedule.counted_from, schedule.end, agent.pid)
         sleep_until(schedule.end + 1)
         waits = [wait for antenna in antennas for wait in antenna.all_waits_ms()]
-        self.post(f"figures/{self.me}", spent | {"waits_ms": waits})
-        self.wait_for("over")
+        self.post(f"{run}/figures/{self.me}", spent | {"waits_ms": waits})
 
     def lead(self):
         self.start_agent("--coordinate-only")
-        subprocess.run(self.tidelock("submit", self.options.graph, "--machines", len(self.hosts), "--rate", self.options.rate,
+        result, _ = self.observe("night", self.options.rate)
+        self.save(result)
+        print(report.describe(result), flush=True)
+        self.finish()
+
+    def finish(self):
+        self.post("over", True)
+        time.sleep(1)  # For the others to hear of it.
+
+    def observe(self, run, rate, on_end=lambda: None):
+        """Gives the figures, and the reader that got least."""
+        subprocess.run(self.tidelock("submit", self.options.graph, "--name", run, "--machines", len(self.hosts), "--rate", rate,
                                      "--retain", self.options.retain, "--wait", 30, *self.options.submit.split()), check=True)
         senders = choose_senders(self.status(), self.machines)
-        schedule = Schedule(self.options, time.time() + 1.5)
-        self.post("start", {"at": schedule.start, "senders": senders})
+        schedule = Schedule(self.options, rate, time.time() + 1.5)
+        self.post(f"{run}/start", {"at": schedule.start, "rate": rate, "senders": senders})
         readers = {name: Reader(self.start("read", self.tidelock("read", name, "--follow"), stdout=subprocess.PIPE, bufsize=0), size)
                    for name, size in self.outputs.items()}
         self.tell_progress(readers.values(), schedule.end)
+        on_end()
         status = self.status()
-        machines = [self.wait_for(f"figures/{machine}") for machine in self.machines]
-        self.post("over", True)
+        machines = [self.wait_for(f"{run}/figures/{machine}") for machine in self.machines]
         slowest = min(readers.values(), key=Reader.rounds)
         seconds = [schedule.counted_from + second for second in range(int(self.options.seconds))] + [schedule.end]
         result = {"name": self.options.name, "graph": self.graph, "seed": self.options.seed, "rate": schedule.rate,
+                  "started_at": schedule.start,
                   "timeline": [(at - schedule.start, slowest.rounds_at(at)) for at in seconds],
                   "longest_gap_s": max(reader.longest_gap(schedule.counted_from, schedule.end) for reader in readers.values()),
                   "senders": senders, "machines": machines, "status": status,
                   "digests": {name: list(reader.digests) for name, reader in readers.items()}}
-        self.save(result)
-        print(report.describe(result), flush=True)
-        time.sleep(1)  # For the others to hear that it is over.
+        return result, slowest
 
     def tell_progress(self, readers, until):
         addresses = [(socket.gethostbyname(self.hosts[machine]), self.port(machine, 1)) for machine in self.machines]

@@ -6,10 +6,10 @@ from pathlib import Path
 from ._native import BadInput, Failure
 
 
-def succeed(*command):
-    """Its standard output. Exit code 2 raises BadInput, and any other Failure."""
+def succeed(*command, unless=None):
+    """Its standard output. Exit code 2 raises BadInput, and any other Failure, unless the output starts as `unless` does."""
     done = subprocess.run(command, capture_output=True)
-    if done.returncode != 0:
+    if done.returncode != 0 and not (unless and done.stdout.startswith(unless)):
         raise (BadInput if done.returncode == 2 else Failure)(done.stderr.decode().strip())
     return done.stdout
 

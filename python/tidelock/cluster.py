@@ -1,7 +1,10 @@
 """Clusters. Every call that waits lets other threads run, and Ctrl-C ends it."""
+import contextlib
+import datetime
 import json
 import math
 import os
+import re
 import threading
 import time
 
@@ -20,6 +23,29 @@ def connect(dir=None, *, etcd=(), key=None, etcd_ca="", etcd_cert="", etcd_cert_
     access = _native.EtcdAccess(etcd.split(",") if isinstance(etcd, str) else list(etcd))
     access.ca, access.cert, access.cert_key, access.login = map(os.fspath, (etcd_ca, etcd_cert, etcd_cert_key, etcd_login))
     return Cluster(dir, access, key)
+
+
+def flags(options):
+    def text(value):
+        if not isinstance(value, datetime.datetime):
+            return value
+        return (value.astimezone(datetime.timezone.utc) if value.tzinfo else value).strftime("%Y-%m-%dT%H:%M:%S.%f")
+    return [f"--{option}={text(value)}" for option, value in options.items() if value is not None]
+
+
+class Verdict:
+    """What `tidelock audit` says. It is true if the run is identical; otherwise `node` and `round` are the first to differ."""
+
+    def __init__(self, text):
+        self.text = text
+        found = re.match(r"different: .*?node (\S+) .* round (\d+)", text)
+        self.node, self.round = (found[1], int(found[2])) if found else (None, None)
+
+    def __bool__(self):
+        return self.text.startswith("identical")
+
+    def __str__(self):
+        return self.text
 
 
 class Cluster:
@@ -78,6 +104,23 @@ class Cluster:
     def recover(self, machines, *, timeout=3600):
         """Waits for so many agents, and rebuilds etcd from their disks if it needs that. Returns what was found, as text."""
         return self._command("recover", f"--machines={machines}", f"--wait={timeout}")
+
+    def pin(self, start, stop, *, name=None, run=None):
+        """Keeps a span whatever the retention, and returns the pin's name. Here and below, an end is a round or a datetime."""
+        return self._command("pin", *flags({"from": start, "to": stop, "name": name, "run": run})).strip()
+
+    def unpin(self, name, *, run=None):
+        self._command("unpin", name, *flags({"run": run}))
+
+    def audit(self, start=None, stop=None, *, plugins=(), run=None):
+        """Runs a span again where it lies, and returns a Verdict."""
+        words = flags({"from": start, "to": stop, "run": run}) + [f"--plugin={plugin}" for plugin in plugins]
+        return Verdict(succeed(program(), "audit", *words, *self._options, unless=b"different").decode())
+
+    def replay(self, name, start=None, stop=None, *, graph=None, run=None):
+        """Saves a span's outputs as the new run `name`, through another Graph or graph file if one is given."""
+        with graph_file(graph) if graph is not None else contextlib.nullcontext() as path:
+            self._command("replay", *flags({"name": name, "from": start, "to": stop, "graph": path, "run": run}))
 
     def open_feed(self, node, start=0, *, run=None):
         return Feed(self._of(run).feeder(node, start))

@@ -33,7 +33,8 @@ std::optional<SnapshotOrder> Auditor::locate(Key key, const std::vector<Shelf>& 
     for (const Shelf& shelf : shelves) {
       if (shelf.has(id, node)) holders.insert(shelf.machine == self_ ? holders.begin() : holders.end(), shelf.machine);
     }
-    if (!holders.empty()) return SnapshotOrder{record_key(id), holders[waiting_.at(key).tries % holders.size()], {node}, true};
+    if (!holders.empty())
+      return SnapshotOrder{record_key(id), holders[waiting_.at(key).tries % holders.size()], {node}, true};
   }
   return std::nullopt;
 }
@@ -48,9 +49,8 @@ void Auditor::fetch_originals(const std::vector<Shelf>& shelves) {
       continue;
     }
     entry++->second.asked_for = stretch_of(order->cut);
-    const auto same = std::ranges::find_if(orders, [&](const SnapshotOrder& other) {
-      return other.cut == order->cut && other.source == order->source;
-    });
+    const auto same = std::ranges::find_if(
+        orders, [&](const SnapshotOrder& other) { return other.cut == order->cut && other.source == order->source; });
     same == orders.end() ? orders.push_back(*order) : same->nodes.push_back(order->nodes[0]);
   }
   fetches_.want(orders);
@@ -82,7 +82,8 @@ void Auditor::compare(Key key, const Waiting& mine, const std::optional<StretchR
   if (!original) return;
   const Rounds both = rounds.within(original->rounds);
   for (Round round = both.first; round < both.end; ++round) {
-    if (mine.record.fingerprint(round) != original->fingerprint(round)) return findings_.add({round, Divergence::Kind::frames, node});
+    if (mine.record.fingerprint(round) != original->fingerprint(round))
+      return findings_.add({round, Divergence::Kind::frames, node});
   }
   if (mine.finished && mine.asked_for == stretch && mine.record.snapshot != original->snapshot)
     findings_.add({rounds.end - 1, Divergence::Kind::state, node});

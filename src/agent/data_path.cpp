@@ -6,7 +6,8 @@ constexpr std::size_t kOutputMemoryBytes = 256 * kMiB;  // Not yet saved, for al
 constexpr Duration kTendPeriod = 20ms;
 }  // namespace
 
-DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan& plan, const Lenders& lenders, Wiring wiring, const Listener& listener)
+DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan& plan, const Lenders& lenders,
+                   Wiring wiring, const Listener& listener)
     : host_(host), wiring_(std::move(wiring)), region_(host.make_region(wiring_.region_bytes)) {
   wiring_.prepare(*region_);
   if (wiring_.scheduler.cores > 0) tender_.emplace(access.loop, kTendPeriod, [this] { region_->tend(); });
@@ -18,8 +19,7 @@ DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan&
     } else if (graph.is_feed(log)) {
       feeds_.try_emplace(log, access, log, ring, region_->bell(kAgentBell), plan.options.rounds);
     } else {
-      outputs_.emplace_back(access, log, ring, kOutputMemoryBytes / outputs,
-                            std::bind_front(listener.on_refused, log));
+      outputs_.emplace_back(access, log, ring, kOutputMemoryBytes / outputs, std::bind_front(listener.on_refused, log));
     }
   }
   wiring_.relay.region = region_;
@@ -27,7 +27,8 @@ DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan&
   pump();
 }
 
-void DataPath::borrow(LogAccess access, const Graph& graph, const Plan& plan, const Lenders& lenders, LogId log, const Listener& listener) {
+void DataPath::borrow(LogAccess access, const Graph& graph, const Plan& plan, const Lenders& lenders, LogId log,
+                      const Listener& listener) {
   const Rerun& rerun = plan.options.rerun.value();
   const Plan& lender = lenders.at(graph.is_feed(log) ? rerun.feeds : rerun.source);
   const LogAccess lent{access.loop, access.network, lender, access.self};

@@ -35,7 +35,8 @@ class DataPath {
   std::map<LogId, Round> compared() const;
 
  private:
-  void borrow(LogAccess access, const Graph& graph, const Plan& plan, const Lenders& lenders, LogId log, const Listener& listener);
+  void borrow(LogAccess access, const Graph& graph, const Plan& plan, const Lenders& lenders, LogId log,
+              const Listener& listener);
 
   Host& host_;
   Wiring wiring_;

@@ -15,7 +15,8 @@ class Feeder {
     std::vector<LogId> feeds;
     for (LogId log = 0; graph.is_feed(log); ++log) {
       const NodeId node = graph.log(log).node;
-      const bool fed_here = plan.options.synthetic || (graph.nodes[node].is_attended() && !plan.options.replay && !plan.options.rerun);
+      const bool fed_here =
+          plan.options.synthetic || (graph.nodes[node].is_attended() && !plan.options.replay && !plan.options.rerun);
       if (fed_here && plan.placement[node] == self) feeds.push_back(log);
     }
     const bool same_job = process_ && plan.submission == submission_ && feeds == feeds_;

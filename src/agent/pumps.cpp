@@ -69,7 +69,8 @@ void OutputPump::pump() {
   }
 }
 
-ComparingPump::ComparingPump(LogAccess access, LogId log, Ring ring, Rounds rounds, std::function<void(Round)> on_difference)
+ComparingPump::ComparingPump(LogAccess access, LogId log, Ring ring, Rounds rounds,
+                             std::function<void(Round)> on_difference)
     : ring_(ring),
       rounds_(rounds.within({ring.read(), kForever})),
       on_difference_(std::move(on_difference)),

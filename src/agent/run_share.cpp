@@ -33,7 +33,8 @@ void RunShare::follow_lenders(const ClusterMap& map) {
     const Plan* lender = map.find(run);
     if (lender == nullptr || !map.is_in_force(*lender) || !lender->has_started()) continue;
     Plan& copy = lenders_[run];
-    well_formed(!copy.has_started() || copy.logs.size() == lender->logs.size(), "a plan that does not follow from the last");
+    well_formed(!copy.has_started() || copy.logs.size() == lender->logs.size(),
+                "a plan that does not follow from the last");
     if (copy.version != lender->version || copy.machines != lender->machines) copy = *lender;
   }
   if (lenders_.size() > known && runner_) context_.loop.post(life_.guard([this] { run_nodes(); }));
@@ -47,7 +48,8 @@ void RunShare::note_saved(const Plan& version, bool durable) {
 void RunShare::run_nodes() {
   if (!graph_ || !checkpoints_.loaded() || !stretches_.loaded()) return;
   if (!runner_) {
-    runner_ = std::make_unique<Runner>(access_, context_.host, plan_, lenders_, graph_, checkpoints_, stretches_, context_.on_news);
+    runner_ = std::make_unique<Runner>(access_, context_.host, plan_, lenders_, graph_, checkpoints_, stretches_,
+                                       context_.on_news);
     context_.on_news();
   }
   runner_->follow_plan();

@@ -29,8 +29,8 @@ std::string suspects(const Graph& graph, NodeId node) {
 
 }  // namespace
 
-Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& lenders, std::shared_ptr<const Graph> graph,
-               CheckpointStore& checkpoints, StretchStore& stretches, Task on_news)
+Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& lenders,
+               std::shared_ptr<const Graph> graph, CheckpointStore& checkpoints, StretchStore& stretches, Task on_news)
     : access_(access),
       host_(host),
       plan_(plan),
@@ -42,7 +42,9 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& le
       supervisor_(access.loop, host, graph_, shape_, plan),
       recorder_(stretches),
       feeder_(access.loop, host) {
-  supervisor_.on_snapshot = [this](const Snapshot& snapshot) { is_record_key(snapshot.cut) ? record(snapshot) : keep(snapshot); };
+  supervisor_.on_snapshot = [this](const Snapshot& snapshot) {
+    is_record_key(snapshot.cut) ? record(snapshot) : keep(snapshot);
+  };
   supervisor_.on_failure = [this](std::string reason) { fail(std::move(reason)); };
   supervisor_.on_shortage = [this](std::string reason) { fall_short(std::move(reason)); };
   supervisor_.on_broken = [this](Generation generation) {
@@ -99,10 +101,12 @@ void Runner::begin_generation() {
   }
   if (!has_lenders()) return;
   if (plan_.is_audit()) auditor_.emplace(access_.loop, access_.network, plan_, access_.self, findings_, on_news_);
-  const DataPath::Listener listener{
-      [this](LogId log, const Refused& refused) { output_refused(log, refused); },
-      [this](LogId log, Round round) { findings_.add({round, Divergence::Kind::output, graph_->log(log).node}); }};
-  data_path_ = std::make_unique<DataPath>(access_, host_, *graph_, plan_, lenders_, Wiring(*graph_, shape_, plan_, access_.self), listener);
+  const DataPath::Listener listener{[this](LogId log, const Refused& refused) { output_refused(log, refused); },
+                                    [this](LogId log, Round round) {
+                                      findings_.add({round, Divergence::Kind::output, graph_->log(log).node});
+                                    }};
+  data_path_ = std::make_unique<DataPath>(access_, host_, *graph_, plan_, lenders_,
+                                          Wiring(*graph_, shape_, plan_, access_.self), listener);
   if (schedule_.origin_unix_ns == plan_.origin_unix_ns) data_path_->set_schedule_origin(schedule_.origin);
   for (const auto& [node, assignment] : data_path_->assignments()) {
     const Snapshot* snapshot = checkpoints_.find(assignment.cut, node);
@@ -111,7 +115,8 @@ void Runner::begin_generation() {
     if (auditor_) auditor_->watch(node, supervisor_.stretches_of(node), first);
     // A run that begins at a checkpoint keeps that too, to be audited from.
     if (snapshot != nullptr && plan_.generation == 1 && assignment.cut % plan_.stride == 0)
-      record(make_record(assignment.cut / plan_.stride, node, begin_record({first, first}, {}), snapshot->bytes.view()));
+      record(
+          make_record(assignment.cut / plan_.stride, node, begin_record({first, first}, {}), snapshot->bytes.view()));
   }
   started_ = plan_.generation;
 }
@@ -133,7 +138,8 @@ void Runner::record_the_end() {
   if (plan_.is_audit() || std::exchange(end_recorded_, started_) == started_) return;
   for (const auto& [part, nodes] : nodes_) {
     for (const NodeId node : nodes) {
-      if (supervisor_.round_of(node, 1)) record(supervisor_.unfinished_record(node, unfinished_stretch(plan_.generation)));
+      if (supervisor_.round_of(node, 1))
+        record(supervisor_.unfinished_record(node, unfinished_stretch(plan_.generation)));
     }
   }
   recorder_.flush();

@@ -1,11 +1,11 @@
 // Runs this machine's nodes of one run, generation after generation, and gathers their checkpoints.
 #pragma once
 
+#include "agent/auditor.hpp"
 #include "agent/data_path.hpp"
 #include "agent/feeder.hpp"
-#include "agent/supervisor.hpp"
-#include "agent/auditor.hpp"
 #include "agent/recorder.hpp"
+#include "agent/supervisor.hpp"
 
 namespace tidelock {
 

@@ -15,10 +15,12 @@ class SnapshotFetches {
 
   // Gives up on all but these.
   void want(const std::vector<SnapshotOrder>& orders) {
-    std::erase_if(requests_, [&](const auto& request) { return std::ranges::count(orders, request.first, key_of) == 0; });
+    std::erase_if(requests_,
+                  [&](const auto& request) { return std::ranges::count(orders, request.first, key_of) == 0; });
     for (const SnapshotOrder& order : orders) {
       // A machine that the plan lacks has only just joined.
-      if (order.nodes.empty() || order.source >= plan_.machines.size() || (order.lent && !plan_.options.rerun)) continue;
+      if (order.nodes.empty() || order.source >= plan_.machines.size() || (order.lent && !plan_.options.rerun))
+        continue;
       const auto done = [this, order](std::optional<std::vector<Snapshot>> snapshots) {
         requests_.erase(key_of(order));
         done_(order, std::move(snapshots));

@@ -20,11 +20,13 @@ class SnapshotReplicator {
     if (may_write) retry_disk_at_ = loop_.now() + kFullDiskRetry;
     std::vector<SnapshotOrder> missing;
     for (const SnapshotOrder& order : directive.orders) {
-      std::erase_if(missing.emplace_back(order).nodes, [&](NodeId node) { return checkpoints_.find(order.cut, node) != nullptr; });
+      std::erase_if(missing.emplace_back(order).nodes,
+                    [&](NodeId node) { return checkpoints_.find(order.cut, node) != nullptr; });
       if (may_write) checkpoints_.persist(order.cut, order.nodes);
     }
     for (const SnapshotOrder& order : directive.record_orders) {
-      std::erase_if(missing.emplace_back(order).nodes, [&](NodeId node) { return stretches_.has(stretch_of(order.cut), node); });
+      std::erase_if(missing.emplace_back(order).nodes,
+                    [&](NodeId node) { return stretches_.has(stretch_of(order.cut), node); });
     }
     fetches_.want(missing);
   }

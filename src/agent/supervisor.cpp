@@ -21,16 +21,22 @@ bool is_audited(const Graph& graph, NodeId node) {
 
 }  // namespace
 
-Supervisor::Supervisor(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape, const Plan& plan)
-    : loop_(loop), host_(host), graph_(std::move(graph)), shape_(shape), stride_(plan.stride), yields_(plan.options.rerun.has_value()), ticker_(loop, kFrozenCheckPeriod, [this] {
-        replace_frozen();
-      }) {}
+Supervisor::Supervisor(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape,
+                       const Plan& plan)
+    : loop_(loop),
+      host_(host),
+      graph_(std::move(graph)),
+      shape_(shape),
+      stride_(plan.stride),
+      yields_(plan.options.rerun.has_value()),
+      ticker_(loop, kFrozenCheckPeriod, [this] { replace_frozen(); }) {}
 
 void Supervisor::employ(const std::vector<NodeId>& nodes, const std::vector<std::uint32_t>& processes) {
   std::erase_if(members_, [&](const auto& member) { return !std::ranges::binary_search(nodes, member.first); });
   for (const NodeId node : nodes) {
     if (!members_.contains(node)) {
-      const std::size_t bytes = control_block_bytes(is_audited(*graph_, node)) + FingerprintRing::bytes(stretches_of(node));
+      const std::size_t bytes =
+          control_block_bytes(is_audited(*graph_, node)) + FingerprintRing::bytes(stretches_of(node));
       auto memory = host_.make_control_block(bytes);  // First, since it may throw.
       members_[node].memory = std::move(memory);
     }

@@ -3,8 +3,8 @@
 
 #include "clock/speedometer.hpp"
 #include "cluster/report.hpp"
-#include "node/host.hpp"
 #include "node/fingerprint_ring.hpp"
+#include "node/host.hpp"
 
 namespace tidelock {
 

@@ -12,7 +12,7 @@ Snapshot snapshot_in(const Snapshot& record, Round cut) {
   return {cut, record.node, checksum(bytes.view()), bytes};
 }
 
-}  // namespace  // namespace
+}  // namespace
 
 void SnapshotServer::adopt(ConnectionPtr connection, const Message& first) {
   Session& session = sessions_.add(std::move(connection));
@@ -37,7 +37,8 @@ void SnapshotServer::serve(Session& session, const Message& message) const {
   std::ranges::sort(request.nodes);
   request.nodes.erase(std::unique(request.nodes.begin(), request.nodes.end()), request.nodes.end());
   const bool idle = (!session.answer || session.answer->finished()) && session.connection->queued_bytes() == 0;
-  well_formed(request.run == run_ && checkpoints_.loaded() && stretches_.loaded() && idle && !session.reading, "an untimely request");
+  well_formed(request.run == run_ && checkpoints_.loaded() && stretches_.loaded() && idle && !session.reading,
+              "an untimely request");
   const Round cut = request.cut;
   const std::vector<Snapshot> at_hand = checkpoints_.find(cut, request.nodes);
   std::erase_if(request.nodes, [&](NodeId node) { return checkpoints_.find(cut, node) != nullptr; });

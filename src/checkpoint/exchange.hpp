@@ -3,9 +3,9 @@
 #pragma once
 
 #include "checkpoint/checkpoint_store.hpp"
+#include "checkpoint/stretch_store.hpp"
 #include "checkpoint/transfer.hpp"
 #include "core/sessions.hpp"
-#include "checkpoint/stretch_store.hpp"
 
 namespace tidelock {
 

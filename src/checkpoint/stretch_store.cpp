@@ -114,10 +114,12 @@ void StretchStore::read_file(File file, bool afresh, std::function<void(std::vec
     }
     done(std::move(records));
   });
-  afresh ? disk_.read_afresh(path(file), 0, sizes_.at(file), inspect) : disk_.read(path(file), 0, sizes_.at(file), inspect);
+  afresh ? disk_.read_afresh(path(file), 0, sizes_.at(file), inspect)
+         : disk_.read(path(file), 0, sizes_.at(file), inspect);
 }
 
-void StretchStore::read(StretchId id, const std::vector<NodeId>& nodes, std::function<void(std::vector<Snapshot>)> done) {
+void StretchStore::read(StretchId id, const std::vector<NodeId>& nodes,
+                        std::function<void(std::vector<Snapshot>)> done) {
   struct Reading {
     std::set<NodeId> wanted;
     std::vector<Snapshot> found;
@@ -145,7 +147,8 @@ void StretchStore::keep_only(const RoundSet& stretches) {
   const RoundSet unwanted = stretches.missing({0, kForever});
   for (const Rounds run : unwanted.runs()) {
     auto file = sizes_.lower_bound({run.first, 0});
-    for (; file != sizes_.end() && file->first.first < run.end; file = sizes_.erase(file)) disk_.remove(path(file->first));
+    for (; file != sizes_.end() && file->first.first < run.end; file = sizes_.erase(file))
+      disk_.remove(path(file->first));
   }
   for (auto& [node, sound] : sound_) sound.remove(unwanted);
 }

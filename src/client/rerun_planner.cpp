@@ -48,11 +48,15 @@ class Planner {
         fits_(meaning_but_for_code(graph) == meaning_but_for_code(original.graph)),
         feed_ends_(graph.nodes.size(), kForever) {
     TL_ASSERT(fits_ || !audit);
-    if (source_.options.rerun && source_.options.rerun->audit) throw BadInput("run " + source_.name + " is an audit, and saves nothing");
+    if (source_.options.rerun && source_.options.rerun->audit)
+      throw BadInput("run " + source_.name + " is an audit, and saves nothing");
     if (source_.logs.empty()) throw BadInput("run " + source_.name + " has not started");
-    const auto is_same = [](const LogSpec& one, const LogSpec& other) { return one.name == other.name && one.frame_bytes == other.frame_bytes; };
+    const auto is_same = [](const LogSpec& one, const LogSpec& other) {
+      return one.name == other.name && one.frame_bytes == other.frame_bytes;
+    };
     if (!std::ranges::is_permutation(graph.feeds, original.graph.feeds, is_same))
-      throw BadInput("the graph must have the same input nodes as run " + source_.name + ", with frames of the same sizes");
+      throw BadInput("the graph must have the same input nodes as run " + source_.name +
+                     ", with frames of the same sizes");
     for (const LogStatus& log : lender_.logs) {
       const auto feed = std::ranges::find(graph.feeds, log.name, &LogSpec::name);
       if (log.is_feed && feed != graph.feeds.end()) feed_ends_[feed->node] = log.committed;
@@ -64,14 +68,17 @@ class Planner {
     const Round saved = std::min(source_.progress(), audit_ ? kForever : computable());
     const Rounds span{wish.from ? *wish.from : earliest(), wish.to.value_or(saved)};
     if (const Round most = audit_ ? saved : computable(); span.end > most)
-      throw BadInput(fmt::format("run {} has {} only up to round {}", source_.name, audit_ ? "been saved" : "input", most));
-    if (span.empty()) throw BadInput(fmt::format("run {} has no rounds from {} up to {}", source_.name, span.first, span.end));
+      throw BadInput(
+          fmt::format("run {} has {} only up to round {}", source_.name, audit_ ? "been saved" : "input", most));
+    if (span.empty())
+      throw BadInput(fmt::format("run {} has no rounds from {} up to {}", source_.name, span.first, span.end));
     return span;
   }
 
   // Each piece goes on from the checkpoint in which the one before must end.
   std::vector<Rounds> divide(Rounds span, std::uint32_t most, Round least_stretches) const {
-    const Rounds inner{(span.first + kept_.stride - 1) / kept_.stride, (span.end - std::min(span.end, kept_.depth + 1)) / kept_.stride};
+    const Rounds inner{(span.first + kept_.stride - 1) / kept_.stride,
+                       (span.end - std::min(span.end, kept_.depth + 1)) / kept_.stride};
     const Round count = std::clamp<Round>((inner.count() + 1) / least_stretches, 1, most);
     std::vector<Rounds> pieces{span};
     for (Round i = 1; i < count; ++i) {
@@ -86,7 +93,8 @@ class Planner {
   RunOptions options(Rounds span) const {
     const std::optional<Round> cut = fits_ ? kept_.before(span.first) : span.first - std::min(span.first, kept_.depth);
     if (!cut || !keeps(lender_, true, {*cut, span.end}) || (audit_ && !keeps(source_, false, span)))
-      throw BadInput(fmt::format("run {} can be run again from round {} on, or within a pin; {}", source_.name, earliest(),
+      throw BadInput(fmt::format("run {} can be run again from round {} on, or within a pin; {}", source_.name,
+                                 earliest(),
                                  "before that it has been trimmed, or has no checkpoint on the machines that are up"));
     Rerun rerun{source_.run, source_.name, lender_.run, audit_, span, *cut, !fits_ || cut == kept_.blank};
     // An audit goes on to the end of the stretch, to see that it arrives at the checkpoint there.
@@ -97,12 +105,14 @@ class Planner {
     }
     rerun.ends = resting_rounds(graph_, stops);
     rerun.held = audit_ ? kept_.held(*cut, span.end) : Rounds{*cut, span.end};
-    return {.rounds = span.end, .clock = {.pacing = Pacing::greedy}, .stride = fits_ ? kept_.stride : 0, .rerun = rerun};
+    return {
+        .rounds = span.end, .clock = {.pacing = Pacing::greedy}, .stride = fits_ ? kept_.stride : 0, .rerun = rerun};
   }
 
  private:
   static bool keeps(const Status& status, bool feeds, Rounds rounds) {
-    return std::ranges::all_of(status.logs, [&](const LogStatus& log) { return log.is_feed != feeds || log.keeps(rounds); });
+    return std::ranges::all_of(status.logs,
+                               [&](const LogStatus& log) { return log.is_feed != feeds || log.keeps(rounds); });
   }
 
   static Round trimmed(const Status& status, bool feeds) {
@@ -133,7 +143,7 @@ class Planner {
   CutShape shape_;
   KeptCheckpoints kept_;
   bool audit_;
-  bool fits_;  // The source's checkpoints do.
+  bool fits_;                     // The source's checkpoints do.
   std::vector<Round> feed_ends_;  // By node.
 };
 
@@ -143,8 +153,9 @@ std::vector<RunOptions> plan_reruns(const Original& original, const Graph& graph
   const Planner planner(original, graph, wish.audit);
   const Rounds span = planner.span(wish);
   if (!wish.audit) return {planner.options(span)};
-  const std::vector<Rounds> pieces = wish.at_once > 0 ? planner.divide(span, wish.at_once, 1)
-                                                      : planner.divide(span, room_for(graph, original.status), kLeastStretches);
+  const std::vector<Rounds> pieces = wish.at_once > 0
+                                         ? planner.divide(span, wish.at_once, 1)
+                                         : planner.divide(span, room_for(graph, original.status), kLeastStretches);
   std::vector<RunOptions> runs;
   for (const Rounds piece : pieces) {
     const std::size_t seat = runs.size() * original.status.machines.size() / pieces.size();

@@ -25,7 +25,9 @@ struct IndexEntry {
   TL_FIELDS(run, name, state, submitted_at, graph, is_rerun, digest, bytes, holders, sound, checked_at, scrubbed_at)
   bool operator==(const IndexEntry&) const = default;
 
-  static IndexEntry of(const Plan& plan) { return {plan.run, plan.name, plan.state, plan.submitted_at, plan.graph, plan.options.rerun.has_value()}; }
+  static IndexEntry of(const Plan& plan) {
+    return {plan.run, plan.name, plan.state, plan.submitted_at, plan.graph, plan.options.rerun.has_value()};
+  }
   static std::string key_of(const std::string& name) { return kIndexPrefix + name; }
   // A deleted run gives up its name, but stays listed for ever. No name has a dot.
   static std::string key_of_deleted(RunId run) { return key_of("." + std::to_string(run)); }

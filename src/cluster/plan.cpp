@@ -2,10 +2,10 @@
 
 #include <fmt/format.h>
 
+#include "checkpoint/stretch_record.hpp"
 #include "core/checksum.hpp"
 #include "core/codec.hpp"
 #include "graph/cut.hpp"
-#include "checkpoint/stretch_record.hpp"
 
 namespace tidelock {
 

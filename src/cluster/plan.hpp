@@ -8,10 +8,10 @@
 #include "clock/settings.hpp"
 #include "cluster/blob.hpp"
 #include "cluster/history.hpp"
-#include "link/relay_job.hpp"
-#include "log/layout.hpp"
 #include "cluster/rerun.hpp"
 #include "graph/stretch.hpp"
+#include "link/relay_job.hpp"
+#include "log/layout.hpp"
 
 namespace tidelock {
 
@@ -61,7 +61,6 @@ struct Plan : Directory {
 
   Sequence fenced_at = 0;        // The last recovery that it has been through. Until then nobody obeys it.
   std::vector<Position> merged;  // Versions from the disks that recoveries have taken into it.
-
 
   Round stride = kLongestStride;    // Fixed when it starts.
   std::map<std::string, Pin> pins;  // By name.

@@ -3,11 +3,11 @@
 #pragma once
 
 #include "checkpoint/checkpoint_store.hpp"
+#include "checkpoint/stretch_store.hpp"
 #include "cluster/plan_file.hpp"
 #include "graph/cut.hpp"
 #include "log/holding.hpp"
 #include "node/control_block.hpp"
-#include "checkpoint/stretch_store.hpp"
 
 namespace tidelock {
 

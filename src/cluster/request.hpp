@@ -40,7 +40,8 @@ struct Request {
   TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing, span, leased)
 
   bool is_about_a_run() const {
-    return verb == Verb::status || verb == Verb::stop || verb == Verb::seal || verb == Verb::remove || verb == Verb::pin || verb == Verb::unpin;
+    return verb == Verb::status || verb == Verb::stop || verb == Verb::seal || verb == Verb::remove ||
+           verb == Verb::pin || verb == Verb::unpin;
   }
   bool only_reads() const { return verb == Verb::status || verb == Verb::list || (verb == Verb::open && !log); }
 };

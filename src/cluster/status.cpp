@@ -57,7 +57,10 @@ Json to_json(const std::optional<Holdback>& holdback) {
 Json to_json(const std::map<std::string, Pin>& pins) {
   Json list = Json::array();
   for (const auto& [name, pin] : pins) {
-    list.push_back({{"name", name}, {"from", pin.span.first}, {"to", pin.span.end}, {"checkpoint", pin.cut ? Json(*pin.cut) : Json()}});
+    list.push_back({{"name", name},
+                    {"from", pin.span.first},
+                    {"to", pin.span.end},
+                    {"checkpoint", pin.cut ? Json(*pin.cut) : Json()}});
   }
   return list;
 }
@@ -216,8 +219,10 @@ std::string to_json(const Status& status) {
 std::string describe(const Status& status, const Divergence& difference) {
   const std::string& node = status.nodes.at(difference.node).name;
   switch (difference.kind) {
-    case Divergence::Kind::output: return fmt::format("an output of node {} first differs in round {}", node, difference.round);
-    case Divergence::Kind::state: return fmt::format("node {} has another state after round {}", node, difference.round);
+    case Divergence::Kind::output:
+      return fmt::format("an output of node {} first differs in round {}", node, difference.round);
+    case Divergence::Kind::state:
+      return fmt::format("node {} has another state after round {}", node, difference.round);
     default: return fmt::format("node {} is the first to differ, in round {}", node, difference.round);
   }
 }

@@ -43,7 +43,8 @@ struct LogStatus {
   std::uint32_t one_copy_segments = 0;
   Epoch epoch = 0;  // In which `committed` was reached.
   RoundSet pinned;  // Before `trimmed`.
-  TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments, epoch, pinned)
+  TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments, epoch,
+            pinned)
 
   bool keeps(Rounds rounds) const { return pinned.covers(rounds.within({0, trimmed})); }
 };
@@ -95,7 +96,8 @@ struct Status {
   Findings findings;
   Round audited = 0;  // The least round that an audit has compared any node up to.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
-            nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt, kept, pins, findings, audited)
+            nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt,
+            kept, pins, findings, audited)
 
   void check() const;
 

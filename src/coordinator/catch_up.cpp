@@ -8,7 +8,8 @@ std::vector<Round> ceilings_from_input(const Plan& plan, const Graph& graph, con
   std::vector<Round> stops(graph.nodes.size(), kForever);
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     const Tail& tail = plan.logs[feed].tail;
-    if (tail.is_final()) stops[graph.log(feed).node] = plan.logs[feed].borrowed ? plan.end_of(graph.log(feed).node) : tail.first;
+    if (tail.is_final())
+      stops[graph.log(feed).node] = plan.logs[feed].borrowed ? plan.end_of(graph.log(feed).node) : tail.first;
     const Holding* head = reports.holding(tail.head(), feed);
     if (tail.state != TailState::open || head == nullptr || !plan.is_present(tail.ensemble.head())) continue;
     stops[graph.log(feed).node] = std::max(tail.first, head->committed);

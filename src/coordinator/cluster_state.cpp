@@ -60,7 +60,9 @@ std::vector<RunSummary> list_runs(const ClusterState& state, const ClusterMap& m
 Ties ClusterState::ties_of(const Plan& plan, const ClusterMap& map) const {
   Ties ties{held_rounds(plan, map)};
   if (!plan.options.rerun) return ties;
-  const auto in_force = [&](RunId run) { return map.find(run) != nullptr && map.is_in_force(*map.find(run)) ? map.find(run) : nullptr; };
+  const auto in_force = [&](RunId run) {
+    return map.find(run) != nullptr && map.is_in_force(*map.find(run)) ? map.find(run) : nullptr;
+  };
   ties.feeds = in_force(plan.options.rerun->feeds);
   ties.source = in_force(plan.options.rerun->source);
   const OpenRun* source = find(plan.options.rerun->source);

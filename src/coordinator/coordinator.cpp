@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 #include "coordinator/describe.hpp"
-#include "core/wire.hpp"
 #include "coordinator/pins.hpp"
+#include "core/wire.hpp"
 
 namespace tidelock {
 namespace {
@@ -163,7 +163,8 @@ void Coordinator::pace_reruns() {
     const Plan& plan = map().runs.at(id);
     if (!plan.options.rerun || plan.ended()) continue;
     run.set_pace(plan, excess);
-    for (const RunId lender : {plan.options.rerun->source, plan.options.rerun->feeds}) state_.working_set.want(lender, kLenderLinger);
+    for (const RunId lender : {plan.options.rerun->source, plan.options.rerun->feeds})
+      state_.working_set.want(lender, kLenderLinger);
   }
 }
 
@@ -175,7 +176,8 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
     Directive directive{map().history.now(), has_store(), {}, state_.recovery.wanted_from(machine)};
     for (const auto& [run, open] : state_.runs) {
       const Plan& plan = map().runs.at(run);
-      directive.runs[run] = open.directive_for(machine, plan, RunReports(state_.detector, map(), run), state_.ties_of(plan, map()));
+      directive.runs[run] =
+          open.directive_for(machine, plan, RunReports(state_.detector, map(), run), state_.ties_of(plan, map()));
     }
     send(*session.connection, directive);
   }

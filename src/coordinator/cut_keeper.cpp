@@ -50,7 +50,8 @@ CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
   for (LogId log = 0; log < graph_->log_count(); ++log) parts_[shape_.part[graph_->log(log).node]].logs.push_back(log);
 }
 
-void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progress& progress, const std::vector<Shelf>& lent) {
+void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progress& progress,
+                       const std::vector<Shelf>& lent) {
   gather(plan, reports);
   if (plan.options.rerun && !plan.ended()) borrow(plan, progress, lent);
   enough_ = copies_wanted(plan, reports);
@@ -108,7 +109,8 @@ CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const RunRepor
     const RunReport* report = reports.latest(plan.placement[node]);
     if (report == nullptr || report->started != plan.generation) {
       start.restoring = true;
-      const bool has_snapshot = start.cut == plan.blank_cut() || (snapshots != part.cuts.end() && snapshots->second.contains(node));
+      const bool has_snapshot =
+          start.cut == plan.blank_cut() || (snapshots != part.cuts.end() && snapshots->second.contains(node));
       start.lacks_snapshots |= report != nullptr && !has_snapshot;
     } else if (const auto miss = report->missed_cuts.find(id); miss != report->missed_cuts.end()) {
       start.missed.insert(start.missed.end(), miss->second.begin(), miss->second.end());
@@ -142,7 +144,8 @@ void CutKeeper::borrow(const Plan& plan, const Progress& progress, const std::ve
     for (const Shelf& shelf : lent) {
       if (cut == plan.blank_cut() || !shelf.stretches.covers({cut / plan.stride, cut / plan.stride + 1})) continue;
       for (const NodeId node : shelf.nodes) {
-        if (node < shape_.part.size()) parts_[shape_.part[node]].cuts[cut][node].push_back({.machine = shelf.machine, .lent = true});
+        if (node < shape_.part.size())
+          parts_[shape_.part[node]].cuts[cut][node].push_back({.machine = shelf.machine, .lent = true});
       }
     }
   }

@@ -19,7 +19,8 @@ class CutKeeper {
   const CutShape& shape() const { return shape_; }
 
   // A re-run can also start from some of the checkpoints that its source keeps, which are `lent`.
-  void update(const Plan& plan, const RunReports& reports, const Progress& progress, const std::vector<Shelf>& lent = {});
+  void update(const Plan& plan, const RunReports& reports, const Progress& progress,
+              const std::vector<Shelf>& lent = {});
 
   // The latest cut that the part could start from now. Nothing if even its start has been trimmed away.
   std::optional<Round> usable(PartId part) const { return parts_[part].usable; }

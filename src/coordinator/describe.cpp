@@ -115,7 +115,8 @@ void describe_the_rest(const Plan& plan, const RunReports& reports, const RunSte
   bool usable = true;
   for (PartId part = 0; part < cuts.shape().parts; ++part) usable &= cuts.usable(part).has_value();
   if (!usable && plan.options.rerun) {
-    if (plan.halted && !plan.ended()) problems.emplace_back("no machine that is up has the checkpoint that it starts from");
+    if (plan.halted && !plan.ended())
+      problems.emplace_back("no machine that is up has the checkpoint that it starts from");
   } else if (!usable && (plan.halted || plan.ended())) {
     problems.emplace_back("no machine that is up has a checkpoint, and the input before it has been trimmed");
   } else if (cuts.lacks_redundancy(plan)) {
@@ -124,7 +125,8 @@ void describe_the_rest(const Plan& plan, const RunReports& reports, const RunSte
   for (const auto& [name, pin] : plan.pins) {
     const StretchId id = pin.cut.value_or(0) / plan.stride;
     const auto has_passed = [&](const LogLayout& log) { return log.trimmed > pin.cut; };
-    if (pin.cut && pin.cut != plan.blank_cut() && std::ranges::any_of(plan.logs, has_passed) && !run.stretches().safe().covers({id, id + 1}))
+    if (pin.cut && pin.cut != plan.blank_cut() && std::ranges::any_of(plan.logs, has_passed) &&
+        !run.stretches().safe().covers({id, id + 1}))
       problems.push_back(fmt::format("the checkpoint of pin {} is not on enough disks", name));
   }
   if (reports.saves(1).done < 2) problems.emplace_back("the run's graph and plan are not on two disks");
@@ -248,7 +250,8 @@ Checkup examine(const Plan& plan, const RunReports& reports, const OpenRun* run)
     checkup.in_use |= report->in_use;
     checkup.sound &= releases_for(id, plan, reports).empty();
     checkup.progress += report->checkpoints.size();
-    for (const StoredStretches& stored : report->stretches) checkup.progress += stored.nodes.size() * stored.stretches.count();
+    for (const StoredStretches& stored : report->stretches)
+      checkup.progress += stored.nodes.size() * stored.stretches.count();
     for (const Holding& holding : report->holdings) {
       for (const EpochCopy& copy : holding.copies) checkup.progress += copy.rounds.count();
     }

@@ -27,7 +27,8 @@ class Inquiry {
     if (report(last_).round >= status_.options.rounds) return {};
     if (auto found = absent_node()) return found;
     const auto gives_way = [&](NodeId node) { return report(node).hold == Hold::ceiling; };
-    if (std::ranges::any_of(nodes_, gives_way)) return Holdback{"run", status_.name, "gives way to live runs, or waits to be compared"};
+    if (std::ranges::any_of(nodes_, gives_way))
+      return Holdback{"run", status_.name, "gives way to live runs, or waits to be compared"};
     if (on_schedule()) return {};
     if (auto found = slow_output()) return found;
     if (auto found = late_feed()) return found;

@@ -1,7 +1,7 @@
 #include "coordinator/open_run.hpp"
 
-#include "coordinator/survey.hpp"
 #include "coordinator/reruns.hpp"
+#include "coordinator/survey.hpp"
 
 namespace tidelock {
 namespace {
@@ -61,10 +61,13 @@ void OpenRun::set_pace(const Plan& plan, std::optional<Duration> excess) {
 }
 
 std::vector<std::string> OpenRun::lapsed_pins(const Plan& plan) {
-  std::erase_if(leased_at_, [&](const auto& lease) { return loop_.now() - lease.second > kLease && !plan.pins.contains(lease.first); });
+  std::erase_if(leased_at_, [&](const auto& lease) {
+    return loop_.now() - lease.second > kLease && !plan.pins.contains(lease.first);
+  });
   std::vector<std::string> lapsed;
   for (const auto& [name, pin] : plan.pins) {
-    if (pin.leased && loop_.now() - leased_at_.try_emplace(name, loop_.now()).first->second > kLease) lapsed.push_back(name);
+    if (pin.leased && loop_.now() - leased_at_.try_emplace(name, loop_.now()).first->second > kLease)
+      lapsed.push_back(name);
   }
   return lapsed;
 }
@@ -73,7 +76,8 @@ void OpenRun::save_progress(Task done) {
   steering_ && steering_->progress().run != 0 ? note_.save(steering_->progress(), std::move(done)) : done();
 }
 
-RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const RunReports& reports, const Ties& ties) const {
+RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const RunReports& reports,
+                                    const Ties& ties) const {
   RunDirective directive;
   if (const auto age = schedule_.age()) directive.schedule_age_ns = age->count();
   if (plan.options.rerun) directive.ceiling = pace_.ceiling();

@@ -2,9 +2,9 @@
 #pragma once
 
 #include "coordinator/progress_note.hpp"
+#include "coordinator/rerun_pace.hpp"
 #include "coordinator/run_steering.hpp"
 #include "coordinator/schedule.hpp"
-#include "coordinator/rerun_pace.hpp"
 
 namespace tidelock {
 

@@ -32,7 +32,8 @@ std::string pin(const Request& request, const KeptCheckpoints& kept, Sequence se
   // Input without its checkpoint is still worth keeping.
   std::optional<Round> cut = foreseen.before(span.first);
   if (cut && first_to_lack(plan, {*cut, span.end}, true) != nullptr) cut.reset();
-  plan.pins[request.name] = {span, kept.held(cut.value_or(span.first - std::min(span.first, kept.depth)), span.end), cut, request.leased};
+  plan.pins[request.name] = {span, kept.held(cut.value_or(span.first - std::min(span.first, kept.depth)), span.end),
+                             cut, request.leased};
   plan.pinned_at = sequence;
   return {};
 }

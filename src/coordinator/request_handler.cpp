@@ -1,8 +1,8 @@
 #include "coordinator/request_handler.hpp"
 
-#include "coordinator/run_requests.hpp"
 #include "coordinator/pins.hpp"
 #include "coordinator/reruns.hpp"
+#include "coordinator/run_requests.hpp"
 
 namespace tidelock {
 namespace {
@@ -104,7 +104,8 @@ std::optional<Outcome> RequestHandler::vet_rerun(const ClusterMap& next) {
     state_.working_set.want(lender, kLinger);
     if (state_.working_set.damaged().contains(lender)) return kDamaged;
     if (next.find(lender) != nullptr && next.is_in_force(*next.find(lender))) continue;
-    return refused_if(next.find(lender) == nullptr && state_.index.find(lender) == nullptr ? "the cluster has no such run" : "");
+    return refused_if(
+        next.find(lender) == nullptr && state_.index.find(lender) == nullptr ? "the cluster has no such run" : "");
   }
   const std::string refusal = why_rerun_is_refused(*rerun, next);
   return refusal.empty() ? std::nullopt : std::optional(refused_if(refusal));

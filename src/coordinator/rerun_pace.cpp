@@ -5,9 +5,9 @@
 namespace tidelock {
 namespace {
 
-constexpr int kForgetting = 200;            // A least delay rises by so small a part of the time that passes.
+constexpr int kForgetting = 200;             // A least delay rises by so small a part of the time that passes.
 constexpr Duration kLongestBacklog = 100ms;  // That is taken for normal.
-constexpr Duration kOffSchedule = 1s;        // Re-runs gave way long before, so feeds that are so late have their own reasons.
+constexpr Duration kFeedPatience = 2s;       // Feeds that stay late while re-runs give way have reasons of their own.
 
 constexpr Duration kTarget = 40ms;
 constexpr Duration kDoubling = 600ms;  // The pace doubles in this time with no excess,
@@ -40,8 +40,16 @@ void Lateness::update(Time now, const Plan& plan, const Graph& graph, const Prog
   }
   least_backlog_ = std::min(least_backlog_, kLongestBacklog);
   excess_ = above_least(from_seconds(std::max(0.0, fed - saved) / rate), least_backlog_, elapsed);
-  const Duration wait = from_seconds((due - fed) / rate);
-  if (scheduled_rate > 0 && wait < kOffSchedule) excess_ += above_least(wait, least_wait_, elapsed);
+  if (scheduled_rate > 0) excess_ += excess_wait(now, from_seconds((due - fed) / rate), elapsed);
+}
+
+// For a while after feeds have been found late by themselves, whatever they do is taken for normal.
+Duration Lateness::excess_wait(Time now, Duration wait, Duration elapsed) {
+  if (now - feeds_on_time_at_ > kFeedPatience) feeds_on_time_at_ = now + kFeedPatience;
+  if (now < feeds_on_time_at_) least_wait_ = wait;
+  const Duration excess = above_least(wait, least_wait_, elapsed);
+  if (excess < kTarget) feeds_on_time_at_ = std::max(feeds_on_time_at_, now);
+  return excess;
 }
 
 void RerunPace::update(Time now, Round front, Round stride, std::optional<Duration> excess) {

@@ -14,7 +14,10 @@ class Lateness {
   Duration excess() const { return excess_; }
 
  private:
+  Duration excess_wait(Time now, Duration wait, Duration elapsed);
+
   Time updated_at_{};
+  Time feeds_on_time_at_ = -kNever;
   Duration least_backlog_ = kNever;  // From a round's input being acknowledged to its output being saved,
   Duration least_wait_ = kNever;     // and from its being due to that acknowledgement.
   Duration excess_{};

@@ -19,8 +19,10 @@ std::string obstacle(const Plan& lender, bool feeds, Rounds rounds) {
   for (const LogLayout& log : lender.logs) {
     if (log.is_feed != feeds) continue;
     if (log.borrowed) return fmt::format("run {} does not have {}", lender.name, log.title());
-    if (!log.keeps(rounds)) return fmt::format("{} starts at round {}: earlier rounds were trimmed", log.title(), log.trimmed);
-    if (log.lost.overlaps(rounds)) return fmt::format("{} has lost every copy of rounds {}", log.title(), log.lost.to_string());
+    if (!log.keeps(rounds))
+      return fmt::format("{} starts at round {}: earlier rounds were trimmed", log.title(), log.trimmed);
+    if (log.lost.overlaps(rounds))
+      return fmt::format("{} has lost every copy of rounds {}", log.title(), log.lost.to_string());
   }
   return {};
 }
@@ -58,7 +60,8 @@ std::string why_rerun_fails(const Plan& plan, const Graph& graph, const Ties& ti
   if (std::string reason = obstacle(rerun, *ties.source, *ties.feeds); !reason.empty()) return reason;
   for (const LogLayout& log : plan.logs) {
     const Plan& lender = log.is_feed ? *ties.feeds : *ties.source;
-    if (log.borrowed && !lender.find_same_log(log)) return fmt::format("run {} has no {} with frames of that size", lender.name, log.title());
+    if (log.borrowed && !lender.find_same_log(log))
+      return fmt::format("run {} has no {} with frames of that size", lender.name, log.title());
   }
   return {};
 }

@@ -61,7 +61,8 @@ std::string remove(Plan& plan, const ClusterMap& map) {
   if (const Plan* other = borrower_of(plan.run, map))
     return fmt::format("run {} is in use by run {}; wait for that, or stop it", plan.name, other->name);
   if (!plan.pins.empty()) {
-    return fmt::format("run {0} is pinned; `tidelock unpin --run {0} {1}` lets it go", plan.name, plan.pins.begin()->first);
+    return fmt::format("run {0} is pinned; `tidelock unpin --run {0} {1}` lets it go", plan.name,
+                       plan.pins.begin()->first);
   }
   plan = plan.tombstone();
   return {};

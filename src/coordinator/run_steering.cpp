@@ -2,8 +2,8 @@
 
 #include "coordinator/catch_up.hpp"
 #include "coordinator/evidence.hpp"
-#include "graph/placement.hpp"
 #include "coordinator/reruns.hpp"
+#include "graph/placement.hpp"
 
 namespace tidelock {
 namespace {
@@ -101,7 +101,8 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
 
 void RunSteering::start(Plan& plan, const RunReports& reports) const {
   const std::vector<Candidate> machines = candidates(plan, reports);
-  plan.placement = plan.home = place_beside_others(*graph_, machines, plan.options.rerun ? plan.options.rerun->seat : 0);
+  plan.placement = plan.home =
+      place_beside_others(*graph_, machines, plan.options.rerun ? plan.options.rerun->seat : 0);
   plan.stride = std::min(plan.options.stride, kLongestStride);
   if (plan.stride == 0) plan.stride = choose_stride(*graph_, plan.options.clock.rate, plan.options.retain);
   LogSteering(plan, *graph_, reports, progress_, {}).create_all();

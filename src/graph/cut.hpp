@@ -5,8 +5,8 @@
 // So cut c is instead where the graph would come to rest if its sources stopped at round c: most links are then empty.
 #pragma once
 
-#include "graph/graph.hpp"
 #include <algorithm>
+#include "graph/graph.hpp"
 
 namespace tidelock {
 

@@ -8,7 +8,7 @@ namespace {
 constexpr double kLeastRoundNs = 1000;
 constexpr double kPerWindow = 3;
 constexpr double kMostPerSecond = 4;
-constexpr double kShareOfLogs = 0.05;    // What checkpoints may take, of the room that the logs do,
+constexpr double kShareOfLogs = 0.05;   // What checkpoints may take, of the room that the logs do,
 constexpr double kFreeBytesPerS = 4e6;  // beyond this.
 
 double checkpoint_bytes(const Graph& graph) {

@@ -21,7 +21,8 @@ struct Stretches {
 };
 
 // About a second's worth at `rate`, which is 0 without a schedule. It is longer if the checkpoints would otherwise come
-// too thick and fast, or take much room beside the logs, and shorter if few would be among the rounds that are retained.
+// too thick and fast, or take much room beside the logs, and shorter if few would be among the rounds that are
+// retained.
 Round choose_stride(const Graph& graph, double rate, Round retain);
 
 }  // namespace tidelock

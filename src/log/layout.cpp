@@ -83,7 +83,8 @@ LogId Directory::find_log(const std::string& name, bool is_feed) const {
 
 std::optional<LogId> Directory::find_same_log(const LogLayout& other) const {
   const auto found = std::ranges::find_if(logs, [&](const LogLayout& log) {
-    return !log.borrowed && log.is_feed == other.is_feed && log.name == other.name && log.frame_bytes == other.frame_bytes;
+    return !log.borrowed && log.is_feed == other.is_feed && log.name == other.name &&
+           log.frame_bytes == other.frame_bytes;
   });
   return found == logs.end() ? std::nullopt : std::optional<LogId>(found - logs.begin());
 }

@@ -8,10 +8,10 @@
 
 #include <array>
 
+#include <optional>
 #include "core/code.hpp"
 #include "core/machine.hpp"
 #include "core/round_set.hpp"
-#include <optional>
 
 namespace tidelock {
 

@@ -37,7 +37,8 @@ void LogReader::attempt() {
   const Round end = follow ? kForever : std::min(committed_, segment.rounds.end);
   // A head may still have lost rounds in memory. Whether a reader stops at them must not depend on that.
   const Round kept_end = layout().kept(wanted_).reach(wanted_.first);
-  const Rounds rounds = wanted_.within({segment.rounds.first, std::min({end, kept_end, layout().lost.next(wanted_.first)})});
+  const Rounds rounds =
+      wanted_.within({segment.rounds.first, std::min({end, kept_end, layout().lost.next(wanted_.first)})});
   const auto take = [this](const Frames& frames, Duration pause) {
     if (!frames.records.empty()) return std::exchange(done_, nullptr)(frames);
     access_.loop.after(pause, life_.guard([this] { attempt(); }));

@@ -22,7 +22,9 @@ class LogReader {
   // Lets it read that far even while the log has no head.
   void note_committed(Round end) { committed_ = std::max(committed_, end); }
   // Whether much more than one batch is known to have been committed since that round.
-  bool is_behind(Round round) const { return (committed_ - std::min(committed_, round)) * layout().frame_bytes > 8 * kLogBatchBytes; }
+  bool is_behind(Round round) const {
+    return (committed_ - std::min(committed_, round)) * layout().frame_bytes > 8 * kLogBatchBytes;
+  }
 
   // Why `round` can never be read, or nothing.
   std::optional<std::string> obstacle(Round round) const;

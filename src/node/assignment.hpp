@@ -3,8 +3,8 @@
 
 #include "clock/settings.hpp"
 #include "graph/graph.hpp"
-#include "link/relay_job.hpp"
 #include "graph/stretch.hpp"
+#include "link/relay_job.hpp"
 
 namespace tidelock {
 

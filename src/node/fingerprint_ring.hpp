@@ -43,7 +43,8 @@ class FingerprintRing {
     std::vector<std::uint32_t> sums(rounds.count());
     const std::size_t slot = rounds.first % ring_.size();
     const std::size_t before_wrap = std::min(sums.size(), ring_.size() - slot);
-    std::ranges::copy(ring_.first(sums.size() - before_wrap), std::ranges::copy(ring_.subspan(slot, before_wrap), sums.begin()).out);
+    std::ranges::copy(ring_.first(sums.size() - before_wrap),
+                      std::ranges::copy(ring_.subspan(slot, before_wrap), sums.begin()).out);
     // If this is the agent, the node may have gone on meanwhile.
     const Round sure = std::clamp(known().first, rounds.first, rounds.end);
     return tidelock::begin_record({sure, rounds.end}, std::span(sums).subspan(sure - rounds.first));

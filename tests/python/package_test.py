@@ -48,6 +48,19 @@ class Package(unittest.TestCase):
         printed = subprocess.check_output([sys.executable, example], cwd=self.folder, env=environment, text=True)
         self.assertRegex(printed, "(?s)node smooth died.*all 6000 rounds are right")
 
+    def test_a_span_is_pinned_audited_and_replayed_through_another_graph(self):
+        cluster = self.start(chain("input"), rounds=300, rate="max")
+        cluster.feed("dish", frames(300))
+        cluster.wait()
+        self.assertEqual(cluster.pin(100, 200), "100-200")
+        verdict = cluster.audit(100, 200)
+        self.assertEqual((bool(verdict), verdict.node), (True, None))
+        tap = tidelock.Graph("tap")
+        tap.output("raw", tap.node("dish", "input"))
+        cluster.replay("again", 100, 200, graph=tap)
+        np.testing.assert_array_equal(cluster.read("raw", 100, run="again"), frames(300)[100:200])
+        cluster.unpin("100-200")
+
     def test_a_mistake_in_a_graph_is_quoted_with_its_remedy(self):
         graph = chain("noise", seed=1)
         graph.check()

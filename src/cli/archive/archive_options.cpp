@@ -44,7 +44,9 @@ void ArchiveOptions::add_to(CLI::App& app) {
 OpenArchive::OpenArchive(const ArchiveOptions& options)
     : folder(options.folder),
       archive(folder),
-      start(!options.span.from.empty() ? checkpoint_before(archive.manifest(), parse_round(options.span.from, {}, {}, false)) : archive.manifest().checkpoints[0]),
+      start(!options.span.from.empty()
+                ? checkpoint_before(archive.manifest(), parse_round(options.span.from, {}, {}, false))
+                : archive.manifest().checkpoints[0]),
       loaded{.catalog = built_in_stages()} {
   archive.check_everything();
   std::vector<std::string> given = options.plugins;

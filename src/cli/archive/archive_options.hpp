@@ -4,9 +4,9 @@
 #include <CLI/CLI.hpp>
 
 #include "archive/audit.hpp"
+#include "cli/common/span_options.hpp"
 #include "linux/disk/archive_folder.hpp"
 #include "linux/graph/load_graph.hpp"
-#include "cli/common/span_options.hpp"
 
 namespace tidelock::cli {
 

@@ -1,6 +1,6 @@
 #include "cli/archive/archive_options.hpp"
-#include "cli/command.hpp"
 #include "cli/archive/rerun_on_cluster.hpp"
+#include "cli/command.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -10,7 +10,8 @@ Action define(CLI::App& app) {
   options->add_to(app);
   const auto rerun = std::make_shared<ClusterRerun>();
   rerun->cluster.add_to(app);
-  app.add_option("--at-once", rerun->at_once, "How many pieces of a run to audit side by side (default: as there is room)")
+  app.add_option("--at-once", rerun->at_once,
+                 "How many pieces of a run to audit side by side (default: as there is room)")
       ->check(CLI::Range(1, 16));
   for (const char* option : {"--dir", "--etcd", "--run", "--at-once"}) app.get_option(option)->excludes("folder");
   app.footer("Exits with 0 if identical, 1 if different, and 2 if the archive or the stages' code has changed.");

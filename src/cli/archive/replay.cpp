@@ -3,6 +3,7 @@
 
 #include "archive/seeder.hpp"
 #include "cli/archive/archive_options.hpp"
+#include "cli/archive/rerun_on_cluster.hpp"
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
 #include "cli/common/watch_run.hpp"
@@ -10,7 +11,6 @@
 #include "linux/cluster/last_status.hpp"
 #include "linux/cluster/local_cluster.hpp"
 #include "linux/cluster/saved_observation.hpp"
-#include "cli/archive/rerun_on_cluster.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -100,15 +100,20 @@ Action define(CLI::App& app) {
   app.add_option("--machines", options->machines, "How many machines to play (default: 3), or agents to wait for")
       ->check(CLI::Range(2, 10'000));
   app.add_option("--name", options->name, "The new run that saves the outputs")->type_name("NEW")->excludes("folder");
-  app.add_option("--graph", options->graph, "Put the run's input through this graph instead")->type_name("FILE")->excludes("folder");
+  app.add_option("--graph", options->graph, "Put the run's input through this graph instead")
+      ->type_name("FILE")
+      ->excludes("folder");
   app.footer("For an archive, it starts a cluster here unless there is --etcd, and at the end compares the outputs.");
   return [options] {
     if (!options->archive.folder.empty()) return replay_and_compare(*options);
-    return replay_on_cluster(ClusterRerun{.cluster = options->cluster, .name = options->name, .graph = options->graph}.with(options->archive));
+    return replay_on_cluster(
+        ClusterRerun{.cluster = options->cluster, .name = options->name, .graph = options->graph}.with(
+            options->archive));
   };
 }
 
-const Command kCommand(Group::archive, "replay", "Repeat a run or an archive on a cluster, and save the outputs", define);
+const Command kCommand(Group::archive, "replay", "Repeat a run or an archive on a cluster, and save the outputs",
+                       define);
 
 }  // namespace
 }  // namespace tidelock::cli

@@ -16,7 +16,6 @@ namespace {
 constexpr Duration kPatience = 300s;
 constexpr Duration kProgressPeriod = 500ms;
 
-
 bool is_under_way(const Status& status) { return status.state < RunState::done; }
 
 // It waits out a recovery, during which status says nothing true of a run.
@@ -31,7 +30,8 @@ Status status_of(ClientSession& session, RunId run) {
 void replace_plugin(Graph& graph, const std::string& file) {
   const auto file_name = [](const Plugin& plugin) { return std::filesystem::path(plugin.name).filename(); };
   const auto plugin = std::ranges::find(graph.plugins, std::filesystem::path(file).filename(), file_name);
-  if (plugin == graph.plugins.end()) throw BadInput(fmt::format("the run has no plugin with the file name of {}", file));
+  if (plugin == graph.plugins.end())
+    throw BadInput(fmt::format("the run has no plugin with the file name of {}", file));
   plugin->code = Buffer(read_file(file));
   plugin->sha256 = sha256(plugin->code.view());
 }
@@ -92,7 +92,8 @@ class Audit {
       for (std::size_t i = 0; i < pieces_.size(); ++i) {
         if (is_under_way(pieces_[i])) pieces_[i] = status_of(session_, requests_[i].run);
       }
-      const auto decides = std::ranges::find_if(pieces_, [](const Status& piece) { return piece.state != RunState::done || piece.findings.first; });
+      const auto decides = std::ranges::find_if(
+          pieces_, [](const Status& piece) { return piece.state != RunState::done || piece.findings.first; });
       if (decides == pieces_.end()) return;
       if (decides->state == RunState::done) return pieces_.resize(decides - pieces_.begin() + 1);
       if (decides->state == RunState::stopped) throw Failure("somebody has stopped the audit");
@@ -106,14 +107,16 @@ class Audit {
     const Status& last = pieces_.back();
     const Rerun& first = *pieces_[0].options.rerun;
     fmt::print("{}\n", last.findings.first ? "different: " + describe(last, *last.findings.first) : "identical");
-    fmt::print("rounds {} up to {} of run {}, from {}{}\n", first.span.first, requests_.back().options.rounds, first.source_name,
+    fmt::print("rounds {} up to {} of run {}, from {}{}\n", first.span.first, requests_.back().options.rounds,
+               first.source_name,
                first.blank ? "its start" : fmt::format("its checkpoint at round {}, which was trusted", first.cut),
                other_code ? ", with other code for a plugin" : "");
     RoundSet unrecorded;
     for (const Status& piece : pieces_) unrecorded.add(piece.findings.unrecorded);
     unrecorded = unrecorded.within(Rounds{0, last.findings.first ? last.findings.first->round : kForever});
     if (!unrecorded.empty())
-      fmt::print("some nodes have no fingerprints of rounds {}, and are judged there by what follows from them\n", unrecorded.to_string());
+      fmt::print("some nodes have no fingerprints of rounds {}, and are judged there by what follows from them\n",
+                 unrecorded.to_string());
     return last.findings.first ? 1 : 0;
   }
 
@@ -131,7 +134,8 @@ class Audit {
   Status as_one(Status status) const {
     status.name = "audit of " + status.options.rerun->source_name;
     status.options.rounds = status.audited = requests_.back().options.rounds;
-    for (const Status& piece : pieces_) status.audited -= piece.options.rounds - std::max(piece.progress(), piece.options.rerun->span.first);
+    for (const Status& piece : pieces_)
+      status.audited -= piece.options.rounds - std::max(piece.progress(), piece.options.rerun->span.first);
     return status;
   }
 

@@ -2,9 +2,9 @@
 // here.
 #pragma once
 
+#include "cli/archive/archive_options.hpp"
 #include "cli/common/cluster_options.hpp"
 #include "cli/common/span_options.hpp"
-#include "cli/archive/archive_options.hpp"
 
 namespace tidelock::cli {
 
@@ -18,7 +18,8 @@ struct ClusterRerun {
 
   // With the options that both forms of the commands have.
   ClusterRerun with(const ArchiveOptions& shared) const {
-    if (shared.other_code) throw BadInput("--other-code is for archives; a cluster runs the stages that its agents have");
+    if (shared.other_code)
+      throw BadInput("--other-code is for archives; a cluster runs the stages that its agents have");
     return {cluster, shared.span, shared.plugins, at_once, name, graph};
   }
 };

@@ -33,7 +33,8 @@ struct RunFlags {
                    "Delete all but the latest N rounds of input and output (default: keep all)")
         ->type_name("N")
         ->check(is_round());
-    app.add_option("--checkpoint-every", options.stride, "Keep a checkpoint for audits every N rounds (default: about 1 s)")
+    app.add_option("--checkpoint-every", options.stride,
+                   "Keep a checkpoint for audits every N rounds (default: about 1 s)")
         ->type_name("N")
         ->check(CLI::Range(Round{1}, kLongestStride));
   }

@@ -38,7 +38,8 @@ Timeline timeline_of(const Plan& plan, const Graph& graph) {
   }
   if (plan.options.clock.rate > 0 && plan.origin_unix_ns != 0 && plan.submission == plan.run)
     return {Duration(plan.origin_unix_ns), plan.options.clock.rate};
-  throw BadInput(fmt::format("run {} has not kept to one schedule, and its graph has no `start`; give rounds instead of times", plan.name));
+  throw BadInput(fmt::format(
+      "run {} has not kept to one schedule, and its graph has no `start`; give rounds instead of times", plan.name));
 }
 
 }  // namespace
@@ -48,7 +49,8 @@ Round parse_round(const std::string& text, const Plan& plan, const Graph& graph,
   const auto [end, error] = std::from_chars(text.data(), text.data() + text.size(), round);
   if (error == std::errc() && end == text.data() + text.size() && round <= kForever) return round;
   const std::optional<Duration> time = parse_utc(text);
-  if (!time) throw BadInput(fmt::format("'{}' is neither a round nor a time in UTC, such as 2027-03-01T14:00:02.5", text));
+  if (!time)
+    throw BadInput(fmt::format("'{}' is neither a round nor a time in UTC, such as 2027-03-01T14:00:02.5", text));
   const Timeline timeline = timeline_of(plan, graph);
   if (*time < timeline.origin) throw BadInput(fmt::format("{} is before run {} began", text, plan.name));
   constexpr double kRoundingError = 1e-4;

@@ -21,7 +21,8 @@ int pin(const Options& options) {
   session.await_observation();
   const auto [from, to] = options.span.resolve(session.view().plan(), session.graph());
   const Rounds span{from.value_or(0), to.value_or(0)};
-  const std::string name = name_of_run(options.name.empty() ? fmt::format("{}-{}", span.first, span.end) : options.name, {});
+  const std::string name =
+      name_of_run(options.name.empty() ? fmt::format("{}-{}", span.first, span.end) : options.name, {});
   const Status status = session.ask({.verb = Verb::pin, .name = name, .span = span});
   if (!status.pins.contains(name)) throw Failure("somebody has removed the pin already");
   const std::optional<Round> cut = status.pins.at(name).cut;

@@ -1,0 +1,136 @@
+"""A run is audited, replayed and pinned where it lies."""
+# Cores: 1
+import datetime
+import os
+import re
+import signal
+import subprocess
+import unittest
+
+from nights import FRAME, GRAPH, Nights
+from support import ROOT, eventually, named, program
+
+# `suspect` has no output, and what it writes is stirred into the state of the node after it.
+SUSPECT = """
+name = "suspect"
+plugins = ["sum.so"]
+defaults = { frame = 64 }
+node = [{ name = "dish", stage = "input" }, { name = "suspect", stage = "sum" }, { name = "last", stage = "mix", params = { seed = 2 } }]
+link = [{ from = "dish", to = "suspect" }, { from = "suspect", to = "last" }]
+output = [{ name = "out", from = "last" }]
+"""
+
+
+class Reruns(Nights):
+    def setUp(self):
+        self.start(3)
+
+    def observe_synthetic(self, rounds, *options, graph=None):
+        self.call("submit", graph or self.graph, "--name", "night", "--rounds", rounds, "--rate", "max", "--synthetic", 1,
+                  "--checkpoint-every", 1000, *options)
+        eventually(lambda: self.status()["state"] == "done" and self.status()["kept_checkpoints"] >= (rounds - 100) // 1000)
+
+    def audit(self, *options, run="night"):
+        return self.call("audit", "--run", run, *options).decode().splitlines()
+
+    def build_plugin(self, folder, *flags):
+        (self.root / folder).mkdir(exist_ok=True)
+        subprocess.run(["c++", "-std=c++20", "-shared", "-fPIC", f"-I{ROOT}/include", *flags, "-o", self.root / folder / "sum.so",
+                        ROOT / "tests/cli/faulty_stages.cpp"], check=True)
+        return self.root / folder / "sum.so"
+
+    def test_a_span_is_audited_and_replayed_from_the_checkpoint_before_it(self):
+        self.observe_synthetic(9500)
+        self.assertEqual(self.audit("--at-once", 3), ["identical", "rounds 0 up to 9500 of run night, from its start"])
+        span = "--from", 7100, "--to", 7300
+        self.assertEqual(self.audit(*span)[1], "rounds 7100 up to 7300 of run night, from its checkpoint at round 7000, which was trusted")
+        self.assert_refused(self.attempt("audit", "--to", 9501), "only up to round 9500")
+
+        self.call("replay", "--name", "slice", *span)
+        self.assertTrue(self.call("read", "--run", "slice", "out", "--from", 7100) == self.reference(7300)[7100 * FRAME:])
+        self.assertEqual(self.audit(run="slice")[0], "identical")
+        self.assert_refused(self.attempt("read", "--run", "slice", "--feed", "dish"), "belongs to the run")
+        self.assert_refused(self.attempt("replay", "--name", "slice"), "already a run named slice")
+
+        (self.root / "other.toml").write_text(GRAPH.replace("seed = 1", "seed = 2, pages = 3").replace('"sum" }]\noutput', '"sum", delay = 3 }]\noutput'))
+        self.call("replay", "--name", "other", "--to", 2000, "--graph", self.root / "other.toml")
+        self.assertTrue(self.call("read", "--run", "other", "out") == self.reference(2000, graph="other.toml"))
+        self.call("replay", "--name", "late", *span, "--graph", self.root / "other.toml")
+        self.assertEqual(self.audit(run="late")[0], "identical")
+        (self.root / "unfit.toml").write_text(GRAPH.replace("dish", "horn"))
+        self.assert_refused(self.attempt("replay", "--name", "unfit", "--graph", self.root / "unfit.toml"), "same input nodes")
+
+        self.assertEqual(self.status()["name"], "night")
+        self.assertEqual(set(self.states()), {"night", "slice", "other", "late"})
+        self.call("delete", "--run", "night")
+        self.assertEqual(len(self.call("read", "--run", "other", "out")), 2000 * FRAME)
+
+    def test_a_plugin_that_differs_in_one_round_is_named_with_that_round(self):
+        self.build_plugin(".")
+        (self.root / "suspect.toml").write_text(SUSPECT)
+        self.observe_synthetic(5500, graph=self.root / "suspect.toml")
+        self.cut_power()
+        self.power_on(*self.cluster.machines)
+        # The last is in the unfinished stretch, and so late that no output shows it.
+        for planted in (2345, 5499):
+            plugin = self.build_plugin(str(planted), f"-DOFF_BY_ONE_AT={planted}")
+            done = self.attempt("audit", "--plugin", plugin, "--at-once", 2)
+            self.assertEqual((done.returncode, done.stdout.decode().splitlines()[:1]),
+                             (1, [f"different: node suspect is the first to differ, in round {planted}"]), done.stderr)
+        self.assertEqual(self.audit("--plugin", plugin, "--to", 4000)[0], "identical")
+
+    def test_an_audit_holds_its_run_and_survives_a_lost_machine(self):
+        self.graph.write_text(GRAPH.replace("seed = 1", "seed = 1, work = 300"))
+        self.observe_synthetic(6000)
+        # It goes slowly at first, beside a live run.
+        self.call("submit", self.root / "tapped.toml", "--name", "live", "--rate", 100, "--synthetic", 2)
+        audit = subprocess.Popen([program.PROGRAM, "audit", "--run", "night", *self.cluster.address], stdout=subprocess.PIPE)
+        self.addCleanup(audit.kill)
+        name = eventually(lambda: next((name for name in self.states() if name.startswith("audit")), None))
+        node = eventually(lambda: [node for node in self.status("--run", name)["nodes"] if node["name"] == "sum" and node["pid"]])[0]
+        os.kill(node["pid"], signal.SIGSTOP)
+        self.assertEqual(self.status("--run", name)["rerun"]["of"], "night")
+        self.assert_refused(self.attempt("delete", "--run", "night"), "in use by run audit")
+        self.destroy(node["machine"])
+        self.call("stop", "--run", "live")
+        self.assertEqual(audit.communicate(timeout=90)[0].splitlines()[0], b"identical")
+        self.assertEqual(set(self.states()), {"night", "live"})
+
+    def test_a_pinned_span_outlasts_retention_and_every_disk(self):
+        began = datetime.datetime.now(datetime.timezone.utc)
+        self.call("submit", self.graph, "--name", "night", "--retain", 500, "--checkpoint-every", 400)
+        self.feed(0, 1500)
+        eventually(lambda: self.status()["kept_checkpoints"])
+        self.assertEqual(self.call("pin", "--from", 1300, "--to", 1700, "--name", "burst"), b"burst\n")
+        self.assertEqual(self.status()["pins"], [{"name": "burst", "from": 1300, "to": 1700, "checkpoint": 1200}])
+        later = [(began + datetime.timedelta(seconds=seconds)).strftime("%Y-%m-%dT%H:%M:%S.%fZ") for seconds in (600, 600.5)]
+        first, end = map(int, re.findall(r"\d+", self.call("pin", "--from", later[0], "--to", later[1]).decode()))
+        self.assertTrue(1_000_000 < first <= 1_200_000 and end - first in (1000, 1001), (first, end))
+        self.call("unpin", f"{first}-{end}")
+
+        self.feed(1500, 5999)
+        self.feed(5999, 6000)
+        eventually(lambda: all(log["first"] > 4000 for log in self.status()["inputs"] + self.status()["outputs"]))
+        self.call("stop")
+        for machine in self.cluster.machines:
+            self.await_redundancy()
+            self.destroy(machine)
+            self.cluster.start(machine)
+            eventually(lambda: named(self.status()["machines"], machine)["pid"] == self.cluster.groups[machine].pid)
+        self.await_redundancy()
+
+        span = "--from", 1300, "--to", 1700
+        self.assertTrue(self.call("read", "out", *span) == self.reference(1700)[1300 * FRAME:])
+        self.assertEqual(self.audit(*span), ["identical", "rounds 1300 up to 1700 of run night, from its checkpoint at round 1200, which was trusted"])
+        self.assertEqual(self.audit()[0], "identical")
+        self.assert_refused(self.attempt("read", "out", "--from", 1300, "--to", 3000), "trimmed", 1)
+        self.assert_refused(self.attempt("audit", "--from", 3000, "--to", 3100), "trimmed")
+        self.assert_refused(self.attempt("pin", "--from", 3000, "--to", 3100), "trimmed")
+        self.assert_refused(self.attempt("delete", "--run", "night"), "pinned")
+        self.call("unpin", "burst")
+        eventually(lambda: not self.status()["outputs"][0]["pinned"])
+        self.assert_refused(self.attempt("read", "out", *span), "trimmed", 1)
+
+
+if __name__ == "__main__":
+    unittest.main()
