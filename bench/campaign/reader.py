@@ -1,4 +1,5 @@
 """Follows an output: when its rounds came, and a digest of every block of them, for `check`."""
+import bisect
 import hashlib
 import threading
 import time
@@ -33,7 +34,7 @@ class Reader(threading.Thread):
         return self.arrivals[-1][1]
 
     def rounds_at(self, when):
-        return max((rounds for at, rounds in self.arrivals if at <= when), default=0)
+        return self.arrivals[max(0, bisect.bisect(self.arrivals, when, key=lambda arrival: arrival[0]) - 1)][1]
 
     def longest_gap(self, start, end):
         times = [start, *(at for at, _ in self.arrivals if start < at < end), end]
