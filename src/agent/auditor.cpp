@@ -77,16 +77,17 @@ void Auditor::compare(Key key, const Waiting& mine, const std::optional<StretchR
   const auto [stretch, node] = key;
   const Rounds rounds = mine.record.rounds;
   nodes_.at(node).compared.add(rounds);
-  // A record that ends earlier is of a node that was stopped there, and has never run the rest.
-  findings_.unrecorded.add(rounds.within({0, original ? original->rounds.first : kForever}));
+  RoundSet recorded;
+  if (original) recorded.add(original->rounds);
+  findings_.unrecorded.add(recorded.missing(rounds));
   if (!original) return;
   const Rounds both = rounds.within(original->rounds);
   for (Round round = both.first; round < both.end; ++round) {
     if (mine.record.fingerprint(round) != original->fingerprint(round))
-      return findings_.add({round, Divergence::Kind::frames, node});
+      return findings_.add({round, Discrepancy::Kind::frames, node});
   }
   if (mine.finished && mine.asked_for == stretch && mine.record.snapshot != original->snapshot)
-    findings_.add({rounds.end - 1, Divergence::Kind::state, node});
+    findings_.add({rounds.end - 1, Discrepancy::Kind::state, node});
 }
 
 std::map<NodeId, Round> Auditor::reach() const {

@@ -103,7 +103,7 @@ void Runner::begin_generation() {
   if (plan_.is_audit()) auditor_.emplace(access_.loop, access_.network, plan_, access_.self, findings_, on_news_);
   const DataPath::Listener listener{[this](LogId log, const Refused& refused) { output_refused(log, refused); },
                                     [this](LogId log, Round round) {
-                                      findings_.add({round, Divergence::Kind::output, graph_->log(log).node});
+                                      findings_.add({round, Discrepancy::Kind::output, graph_->log(log).node});
                                     }};
   data_path_ = std::make_unique<DataPath>(access_, host_, *graph_, plan_, lenders_,
                                           Wiring(*graph_, shape_, plan_, access_.self), listener);

@@ -37,7 +37,7 @@ struct Rerun {
   void check() const { well_formed(cut < kForever && span.end <= kForever && (blank || cut > 0), "an absurd re-run"); }
 };
 
-struct Divergence {
+struct Discrepancy {
   // In the order in which they show within a round.
   enum class Kind : std::uint8_t {
     frames,  // The node wrote other bytes.
@@ -48,18 +48,18 @@ struct Divergence {
   Kind kind = Kind::frames;
   NodeId node = 0;
   TL_FIELDS(round, kind, node)
-  auto operator<=>(const Divergence&) const = default;
+  auto operator<=>(const Discrepancy&) const = default;
 };
 
 // What an audit has found so far.
 struct Findings {
   // A frame takes at least a round to reach another node, so the node that differs first had the same inputs as before.
-  std::optional<Divergence> first;
+  std::optional<Discrepancy> first;
   RoundSet unrecorded;  // Rounds for which some node's fingerprints could not be had.
   TL_FIELDS(first, unrecorded)
   bool operator==(const Findings&) const = default;
 
-  void add(const Divergence& difference) { first = std::min(first.value_or(difference), difference); }
+  void add(const Discrepancy& difference) { first = std::min(first.value_or(difference), difference); }
   void add(const Findings& other) {
     if (other.first) add(*other.first);
     unrecorded.add(other.unrecorded);

@@ -68,7 +68,7 @@ Json to_json(const std::map<std::string, Pin>& pins) {
 Json rerun_of(const Status& status) {
   const std::optional<Rerun>& rerun = status.options.rerun;
   if (!rerun) return nullptr;
-  const std::optional<Divergence>& first = status.findings.first;
+  const std::optional<Discrepancy>& first = status.findings.first;
   return {{"of", rerun->source_name},
           {"audit", rerun->audit},
           {"from", rerun->span.first},
@@ -216,12 +216,12 @@ std::string to_json(const Status& status) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
-std::string describe(const Status& status, const Divergence& difference) {
+std::string describe(const Status& status, const Discrepancy& difference) {
   const std::string& node = status.nodes.at(difference.node).name;
   switch (difference.kind) {
-    case Divergence::Kind::output:
+    case Discrepancy::Kind::output:
       return fmt::format("an output of node {} first differs in round {}", node, difference.round);
-    case Divergence::Kind::state:
+    case Discrepancy::Kind::state:
       return fmt::format("node {} has another state after round {}", node, difference.round);
     default: return fmt::format("node {} is the first to differ, in round {}", node, difference.round);
   }

@@ -118,7 +118,7 @@ std::string to_text(const std::vector<RunSummary>& runs);
 std::string to_json(const Status& status);
 std::string to_text(const Status& status);
 // Such as "node sum is the first to differ, in round 7".
-std::string describe(const Status& status, const Divergence& difference);
+std::string describe(const Status& status, const Discrepancy& difference);
 // The first two lines of that.
 std::string headline(const Status& status);
 std::string head_count(const Status& status);

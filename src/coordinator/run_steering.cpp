@@ -1,5 +1,6 @@
 #include "coordinator/run_steering.hpp"
 
+#include <fmt/format.h>
 #include "coordinator/catch_up.hpp"
 #include "coordinator/evidence.hpp"
 #include "coordinator/reruns.hpp"
@@ -12,6 +13,7 @@ constexpr Duration kTrimPeriod = 2s;
 constexpr Duration kHolderGrace = 1s;  // Holders that are merely restarting are back by then.
 constexpr Duration kWriterGrace = 2s;  // For one that has asked for a feed to be opened, to connect.
 constexpr Duration kSlowMemory = 30s;
+constexpr Duration kStartPatience = 10s;
 constexpr std::size_t kMachinesPerSlowOne = 16;  // If more seem slow, that is overload, and fewer would make it worse.
 constexpr Duration kStragglerGrace = 300ms;      // For nodes on which the last saved round did not depend.
 
@@ -51,6 +53,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
   if (plan.state == RunState::running) heed_reports(plan, reports);
   if (plan.state == RunState::running && finished(plan)) plan.enter(RunState::done);
   if (plan.state == RunState::running) rewind_if_needed(plan, reports);
+  if (plan.options.rerun) fail_without_a_start(plan, reports, ties);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
   if (plan.ended() ? reports.all_in() : trim(plan, reports, ties.held)) plan.retained = cuts_.retained();
   for (LogLayout& log : plan.logs) log.pinned = log.pinned.within(ties.held);
@@ -60,6 +63,20 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
     std::erase_if(plan.logs[log].abandoned, [&](const Abandoned& tail) { return forced_.contains({log, tail.epoch}); });
     logs.steer(log, is_wanted(plan, reports, log), remedy_for(plan, log));
   }
+}
+
+// A re-run waits for machines that are away, but not for a checkpoint that no disk has.
+void RunSteering::fail_without_a_start(Plan& plan, const RunReports& reports, const Ties& ties) {
+  bool has_start = true;
+  for (PartId part = 0; part < cuts_.shape().parts; ++part) has_start &= cuts_.usable(part).has_value();
+  const bool may_turn_up = ties.stretches == nullptr || !ties.stretches->ready() || !reports.none_missing();
+  if (has_start || may_turn_up || plan.ended() || !(plan.halted || cuts_.wants_rewind()))
+    return void(startless_since_.reset());
+  if (!startless_since_) startless_since_ = loop_.now();
+  if (loop_.now() - *startless_since_ < kStartPatience) return;
+  plan.enter(RunState::failed);
+  plan.failure = fmt::format("no disk has the checkpoint at round {} any more; try again from an earlier one",
+                             plan.options.rerun->cut);
 }
 
 KeptCheckpoints RunSteering::kept(const Plan& plan) const {

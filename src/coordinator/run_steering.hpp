@@ -49,6 +49,7 @@ class RunSteering {
   bool is_wanted(const Plan& plan, const RunReports& reports, LogId log) const;
   Remedy remedy_for(const Plan& plan, LogId log);
   bool finished(const Plan& plan);
+  void fail_without_a_start(Plan& plan, const RunReports& reports, const Ties& ties);
 
   Loop& loop_;
   std::shared_ptr<const Graph> graph_;
@@ -62,6 +63,7 @@ class RunSteering {
   Time trim_turn_ends_ = -kNever;
   std::vector<Round> trimmed_before_turn_;  // By log.
   std::optional<Time> saved_at_;
+  std::optional<Time> startless_since_;
 };
 
 }  // namespace tidelock
