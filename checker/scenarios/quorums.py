@@ -12,23 +12,18 @@ from scenarios.story import coded, scenario
 SLOW_MS = 1500  # For a sync. It is not yet taken for a hung disk.
 
 
-def two_of(n):
+def two_of(n, but=None):
     """Mostly a feed's head, and mostly the coordinator."""
     likely = [n.holders(n.rng.choice(n.graph.feeds))[0], n.coordinator()]
     order = [machine for machine in likely if n.rng.random() < 0.7] + n.rng.sample(n.workers(), len(n.workers()))
-    return list(dict.fromkeys(order))[:2]
+    return [machine for machine in dict.fromkeys(order) if machine is not but][:2]
 
 
 @contextmanager
-def one_lagging(n, in_the_dark=False):
-    """So that the newest rounds are on no more disks than it takes to acknowledge them. Yields two of those.
-
-    If a power cut is to take the laggard's memory too, no output has both, since it is promised only one loss."""
-    outputs = [set(n.holders(output)) for output in n.graph.outputs] * in_the_dark
-    pair = two_of(n)
-    while any(set(pair) <= holders for holders in outputs):
-        pair = two_of(n)
-    laggard = n.rng.choice([machine for machine in n.holders(n.rng.choice(n.graph.feeds)) if machine not in pair])
+def one_lagging(n):
+    """So that the newest rounds are on no more disks than it takes to acknowledge them. Yields two of those."""
+    laggard = n.rng.choice(n.holders(n.rng.choice(n.graph.feeds)))
+    pair = two_of(n, but=laggard)
     with n.slow_disk(laggard, SLOW_MS):
         time.sleep(n.rng.uniform(0.3, 1.2))
         yield pair
@@ -90,7 +85,7 @@ def two_bad_disks(n):
                 machine.disk.take_copy()
             n.flows()
             with ExitStack() as stack:
-                with one_lagging(n, in_the_dark=everything) as pair:
+                with one_lagging(n) as pair:
                     stack.enter_context(n.powerless(*(n.lab.machines + n.lab.members if everything else pair)))
                 if everything:
                     n.audit("after a power cut", n.graph.feeds, len(n.lab.machines))
@@ -107,7 +102,7 @@ def lost_in_the_dark(n):
     for count in (1, 2):
         n.settle()
         with ExitStack() as stack:
-            with one_lagging(n, in_the_dark=True) as pair:
+            with one_lagging(n) as pair:
                 stack.enter_context(n.powerless(*n.lab.machines, *n.lab.members))
             n.audit("after a power cut", n.graph.feeds, len(n.lab.machines))
             n.announce(f"lose {names(pair[:count])} for good")

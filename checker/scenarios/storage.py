@@ -2,7 +2,7 @@
 import time
 
 from disks import flip_bit
-from faults import MIRRORS, entry, names
+from faults import MARGIN_ROUNDS, MIRRORS, entry, names
 from scenarios.story import black_out, coded, outlast, scenario, survive
 
 
@@ -249,13 +249,17 @@ def not_put_back(n, log, frames):
 @coded()
 @scenario(ends="lossy")
 def every_copy(n):
-    """Under running agents the rounds may be mended. Then the next are damaged too, when no memory can have them."""
+    """Under running agents the rounds may be mended. Then the next are damaged too, when no memory can have them.
+
+    Output is lost only beyond the lost input. What comes before that must be computed again."""
     n.settle()
     n.flows()
+    n.flows()
+    feed, output = n.rng.choice(n.graph.feeds), n.rng.choice(list(n.graph.outputs))
     lost, beyond = {}, {}
     with n.recorder.undisturbed():
-        for log in (n.rng.choice(n.graph.feeds), n.rng.choice(list(n.graph.outputs))):
-            first = n.rng.randrange(1, 100)
+        for log in (feed, output):
+            first = n.rng.randrange(1, 100) + (log == output) * 2 * MARGIN_ROUNDS
             beyond[log] = first + n.rng.randint(1, 20)
             with n.frozen(*n.lab.machines):  # Or one copy might be mended before the other is damaged.
                 frames = destroy(n, log, first, beyond[log])
@@ -267,7 +271,10 @@ def every_copy(n):
             for log, first in beyond.items():
                 lost[log] = lost[log] or destroy(n, log, first, first + n.rng.randint(1, 20))
             n.audit("after mending or loss")
+            early = destroy(n, output, 0, min(lost[feed]))
         n.flows()
+        n.recorder.read(output, "into the loss")
+        await_mending(n, {output: early})
         for log, frames in lost.items():
             expect_named(n, log, frames)
         n.flows()

@@ -127,7 +127,9 @@ class SimNode::Driver {
   void checkpoint(Round cut, ByteView frames, Stage& stage) {
     std::vector<std::byte> bytes(frames.begin(), frames.end());
     save_state(stage, [&](ByteView more) { bytes.insert(bytes.end(), more.begin(), more.end()); });
-    on_snapshot({cut, id_, checksum(bytes), Buffer::copy_of(bytes)});
+    Snapshot snapshot{cut, id_, checksum(bytes), Buffer::copy_of(bytes)};
+    if (workload_.on_snapshot) workload_.on_snapshot(snapshot);
+    on_snapshot(snapshot);
   }
 
   Process& process_;

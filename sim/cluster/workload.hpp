@@ -1,6 +1,7 @@
 // What all the simulated machines of a cluster share: the stages, how long their rounds take, and who is watching.
 #pragma once
 
+#include "checkpoint/snapshot.hpp"
 #include "graph/catalog.hpp"
 #include "graph/reference_run.hpp"
 #include "node/assignment.hpp"
@@ -20,6 +21,8 @@ struct Workload {
 
   // An input node has read this frame of its feed.
   std::function<void(NodeId, Round, ByteView frame)> on_input;
+  // A node is about to hand this to its agent, which keeps the same memory.
+  std::function<void(Snapshot&)> on_snapshot;
   // The node has run all rounds below `round` in this generation.
   std::function<void(NodeId, const Assignment&, Round round)> on_turn;
 };

@@ -34,7 +34,7 @@ void add_peers(const Graph& graph, const Plan& plan, MachineId self, std::set<Ma
       for (const Holder& other : holders) join(holder.machine, other.machine);
     }
   }
-  if (plan.state != RunState::running) return;
+  if (!plan.computes()) return;
   for (const LinkSpec& link : graph.links) join(plan.placement[link.from], plan.placement[link.to]);
   if (plan.options.clock.pacing == Pacing::barrier && std::ranges::count(plan.placement, self) > 0) {
     join(self, std::ranges::min(plan.placement));

@@ -41,14 +41,18 @@ void FeedPump::pump() {
 
 OutputPump::OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes,
                        std::function<void(const Refused&)> on_refused)
-    : ring_(ring), writer_(access, log, ring.read(), window_bytes) {
+    : ring_(ring),
+      end_(access.directory.ended() ? access.directory.logs[log].owed_end : kForever),
+      writer_(access, log, ring.read(), window_bytes) {
   writer_.on_acked = [this](const Acked&) { pump(); };
   writer_.on_refused = std::move(on_refused);
 }
 
 void OutputPump::pump() {
   const std::size_t frame_bytes = ring_.place().frame_bytes;
-  while (const Round count = std::min(ring_.written() - writer_.end(), writer_.room())) {
+  while (writer_.end() < end_) {
+    const Round count = std::min(std::min(ring_.written(), end_) - writer_.end(), writer_.room());
+    if (count == 0) return;
     writer_.push(Buffer::build(count * frame_bytes, [&](std::span<std::byte> frames) {
       for (Round i = 0; i < count; ++i)
         std::memcpy(&frames[i * frame_bytes], ring_.slot(writer_.end() + i), frame_bytes);
@@ -56,6 +60,8 @@ void OutputPump::pump() {
     ring_.publish_read(writer_.end());
     ring_.notify_writer();
   }
+  ring_.publish_read(ring_.written());
+  ring_.notify_writer();
 }
 
 }  // namespace tidelock

@@ -36,6 +36,7 @@ class OutputPump {
 
  private:
   Ring ring_;
+  Round end_;  // An output of a run that has ended gets only what it is owed.
   LogWriter writer_;
 };
 

@@ -8,6 +8,7 @@ RunShare::RunShare(const Context& context, Plan plan, MachineId self)
       access_{context.loop, context.network, plan_, self},
       logs_({access_, context.disk, context.incarnation, context.log_tuning, context.on_news, context.latencies}),
       checkpoints_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
+      counters_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
       snapshots_(context.loop, plan_.run, checkpoints_),
       replicator_(context.loop, context.network, plan_, checkpoints_, [this] { run_nodes(); }) {}
 
@@ -25,7 +26,7 @@ void RunShare::follow(const Plan& plan, std::shared_ptr<const Graph> graph) {
 }
 
 void RunShare::run_nodes() {
-  if (!graph_ || !checkpoints_.loaded()) return;
+  if (!graph_ || !checkpoints_.loaded() || !counters_.loaded()) return;
   if (!runner_) {
     runner_ = std::make_unique<Runner>(access_, context_.host, plan_, graph_, checkpoints_, context_.on_news);
     context_.on_news();
@@ -49,7 +50,9 @@ std::optional<RunReport> RunShare::report() {
   RunReport report{.holdings = logs_.holdings(), .checkpoints = checkpoints_.inventory()};
   report.in_use = logs_.in_use();
   report.scrubbed = logs_.scrubbed();
+  report.spoiled = checkpoints_.spoiled_nodes();
   runner_->report(report);
+  counters_.reconcile(report);
   return report;
 }
 

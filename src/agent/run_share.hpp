@@ -1,6 +1,7 @@
 // What one machine holds and runs of one open run.
 #pragma once
 
+#include "agent/counter_file.hpp"
 #include "agent/runner.hpp"
 #include "agent/snapshot_replicator.hpp"
 #include "checkpoint/exchange.hpp"
@@ -46,6 +47,7 @@ class RunShare {
   LogAccess access_;
   LogService logs_;
   CheckpointStore checkpoints_;
+  CounterFile counters_;
   SnapshotServer snapshots_;
   SnapshotReplicator replicator_;
   std::unique_ptr<Runner> runner_;

@@ -50,8 +50,9 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<c
 }
 
 void Runner::follow_plan() {
-  const bool running = plan_.state == RunState::running;
+  const bool running = plan_.computes();
   if (data_path_ && (!running || plan_.halted || data_path_->generation() != plan_.generation)) end_generation();
+  if (plan_.ended()) feeder_.stop();
   if (!running) {
     supervisor_.dismiss();
     feeder_.stop();
@@ -84,7 +85,7 @@ void Runner::employ() {
   }
   supervisor_.employ(mine, plan_.processes);
   for (const NodeId node : mine) nodes_[shape_.part[node]].push_back(node);
-  feeder_.follow(plan_, *graph_, access_.self);
+  if (!plan_.ended()) feeder_.follow(plan_, *graph_, access_.self);
 }
 
 void Runner::begin_generation() {
@@ -93,7 +94,7 @@ void Runner::begin_generation() {
     if (cut != 0 && checkpoints_.find(cut, nodes).size() < nodes.size()) return;
   }
   data_path_ = std::make_unique<DataPath>(access_, host_, *graph_, Wiring(*graph_, shape_, plan_, access_.self),
-                                          plan_.options.rounds,
+                                          plan_.last_round(),
                                           [this](LogId log, const Refused& refused) { output_refused(log, refused); });
   if (schedule_.origin_unix_ns == plan_.origin_unix_ns) data_path_->set_schedule_origin(schedule_.origin);
   for (const auto& [node, assignment] : data_path_->assignments()) {
@@ -120,13 +121,17 @@ void Runner::obey(const RunDirective& directive, Incarnation coordinator) {
   }
 }
 
+bool Runner::has_missed(NodeId node, Round cut) const {
+  return checkpoints_.find(cut, node) == nullptr &&
+         (supervisor_.missed(node, started_, cut) || checkpoints_.is_spoiled(cut, node));
+}
+
 // A node knows of one cut at a time.
 void Runner::want_next_cut(NodeId node) {
   if (cuts_.empty()) return;
   const std::vector<Round>& take = cuts_[shape_.part[node]].take;
-  const auto next = std::ranges::find_if(take, [&](Round cut) {
-    return checkpoints_.find(cut, node) == nullptr && !supervisor_.missed(node, started_, cut);
-  });
+  const auto next = std::ranges::find_if(
+      take, [&](Round cut) { return checkpoints_.find(cut, node) == nullptr && !has_missed(node, cut); });
   supervisor_.want_cut(node, next == take.end() ? 0 : *next);
 }
 
@@ -141,6 +146,7 @@ void Runner::keep_schedule(Duration age, Incarnation coordinator) {
 
 void Runner::keep(const Snapshot& snapshot) {
   checkpoints_.add(snapshot);
+  checkpoints_.verify(snapshot.cut, snapshot.node);
   want_next_cut(snapshot.node);
   const std::vector<NodeId>& nodes = nodes_[shape_.part[snapshot.node]];
   const auto stored = [&](NodeId node) { return checkpoints_.find(snapshot.cut, node) != nullptr; };
@@ -200,9 +206,7 @@ void Runner::report(RunReport& report) {
   if (!data_path_ || cuts_.empty()) return;
   for (const auto& [part, nodes] : nodes_) {
     for (const Round cut : cuts_[part].take) {
-      const auto missed = [&](NodeId node) {
-        return supervisor_.missed(node, started_, cut) && !checkpoints_.find(cut, node);
-      };
+      const auto missed = [&](NodeId node) { return has_missed(node, cut); };
       if (std::ranges::any_of(nodes, missed)) report.missed_cuts[part].push_back(cut);
     }
   }

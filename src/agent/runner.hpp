@@ -31,6 +31,7 @@ class Runner {
   void employ();
   void begin_generation();
   void keep_schedule(Duration age, Incarnation coordinator);
+  bool has_missed(NodeId node, Round cut) const;
   void want_next_cut(NodeId node);
   void keep(const Snapshot& snapshot);
   void output_refused(LogId log, const Refused& refused);

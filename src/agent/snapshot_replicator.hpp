@@ -1,6 +1,8 @@
 // Carries out the coordinator's orders to have snapshots on this machine's disk.
 #pragma once
 
+#include <set>
+
 #include "checkpoint/exchange.hpp"
 #include "cluster/report.hpp"
 
@@ -13,11 +15,13 @@ class SnapshotReplicator {
 
   // Orders are repeated until they are met, so one that fails is simply forgotten.
   void obey(const std::vector<SnapshotOrder>& orders) {
-    std::erase_if(requests_, [&](const auto& request) {
+    const auto is_over = [&](Key key) {
       return std::ranges::none_of(orders, [&](const SnapshotOrder& order) {
-        return Key{order.cut, order.source} == request.first;
+        return Key{order.cut, order.source} == key;
       });
-    });
+    };
+    std::erase_if(requests_, [&](const auto& request) { return is_over(request.first); });
+    std::erase_if(came_short_, is_over);
     const bool may_write = !checkpoints_.disk_full() || loop_.now() >= retry_disk_at_;
     if (may_write) retry_disk_at_ = loop_.now() + kFullDiskRetry;
     for (const SnapshotOrder& order : orders) {
@@ -36,11 +40,13 @@ class SnapshotReplicator {
     const auto done = [this, key, nodes](const std::optional<std::vector<Snapshot>>& snapshots) {
       requests_.erase(key);
       if (!snapshots) return;
+      if (snapshots->size() < nodes.size()) came_short_.insert(key);
       for (const Snapshot& snapshot : *snapshots) checkpoints_.add(snapshot);
       checkpoints_.persist(key.first, nodes);
       on_arrival_();
     };
-    requests_.try_emplace(key, loop_, network_, plan_.machines[key.second].address, plan_.run, key.first, nodes, done);
+    requests_.try_emplace(key, loop_, network_, plan_.machines[key.second].address, plan_.run, key.first, nodes, done,
+                          came_short_.contains(key));
   }
 
   Loop& loop_;
@@ -49,6 +55,7 @@ class SnapshotReplicator {
   CheckpointStore& checkpoints_;
   Task on_arrival_;
   std::map<Key, SnapshotRequest> requests_;
+  std::set<Key> came_short_;
   Time retry_disk_at_{};
 };
 

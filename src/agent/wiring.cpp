@@ -121,7 +121,7 @@ void give_rings_to_relay(const Graph& graph, const Plan& plan, Wiring& wiring) {
     const MachineId peer = plan.placement[wiring.nodes.contains(link.from) ? link.to : link.from];
     if (peer == wiring.relay.self) continue;
     const std::uint32_t lead = wiring.nodes.contains(link.from) ? link.delay : link.bound - link.delay;
-    wiring.relay.crossings.push_back({id, peer, placed.ring, plan.options.clock.pacing == Pacing::barrier ? 0 : lead});
+    wiring.relay.crossings.push_back({id, peer, placed.ring, plan.clock().pacing == Pacing::barrier ? 0 : lead});
     wiring.relay.peers[peer] = plan.machines[peer].address;
   }
 }
@@ -142,7 +142,7 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
   const Crowding crowding(graph, plan, self);
   for (const NodeId node : depth_first_order(graph)) {  // The order in which the scheduler wants the bells.
     if (plan.placement[node] != self) continue;
-    nodes[node] = {plan.generation, plan.cuts[shape.part[node]], plan.options.rounds, plan.options.clock,
+    nodes[node] = {plan.generation, plan.cuts[shape.part[node]], plan.last_round(), plan.clock(),
                    kFirstNodeBell + relay.node_count++};
     nodes[node].nodes_per_core = crowding.nodes_per_core;
   }
@@ -155,7 +155,7 @@ Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, Mach
   // The rings are final, and can be copied to those who use them.
   give_rings_to_nodes(graph, shape, *this);
   give_rings_to_relay(graph, plan, *this);
-  if (plan.options.clock.pacing == Pacing::barrier && !nodes.empty()) add_barrier_peers(plan, relay);
+  if (plan.clock().pacing == Pacing::barrier && !nodes.empty()) add_barrier_peers(plan, relay);
 }
 
 void Wiring::prepare(Region& region) const {

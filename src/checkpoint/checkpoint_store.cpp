@@ -1,12 +1,14 @@
 #include "checkpoint/checkpoint_store.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 namespace tidelock {
 namespace {
 constexpr Duration kFullDiskMemory = 1s;
 constexpr Duration kScrubPause = 2s;
 constexpr double kScrubBytesPerS = 2e6;
+constexpr std::size_t kVerifiedBytes = 4 * kMiB;  // In one turn of the loop.
 }  // namespace
 
 CheckpointStore::CheckpointStore(Loop& loop, Disk& disk, RunId run, Task on_change)
@@ -44,7 +46,38 @@ void CheckpointStore::scrub_next() {
         files_.at(path).keys.emplace_back(snapshot.cut, snapshot.node);
     }
     mark(damaged, OnDisk::no);
+    for (const auto& [cut, node] : damaged) verify(cut, node);
   }));
+}
+
+void CheckpointStore::add(const Snapshot& snapshot) {
+  snapshots_.try_emplace({snapshot.cut, snapshot.node}, Kept{snapshot});
+  if (!is_spoiled(snapshot.cut + 1, snapshot.node)) spoiled_.erase(snapshot.node);
+}
+
+void CheckpointStore::verify(Round cut, NodeId node) {
+  const auto found = snapshots_.find({cut, node});
+  if (found != snapshots_.end() && !std::exchange(found->second.verifying, true)) verify_from(found->first, 0, ~0U);
+}
+
+void CheckpointStore::verify_from(Key key, std::size_t offset, std::uint32_t sum) {
+  const auto found = snapshots_.find(key);
+  if (found == snapshots_.end()) return;
+  const Snapshot& snapshot = found->second.snapshot;
+  sum = checksum(snapshot.bytes.slice(offset, kVerifiedBytes).view(), sum);
+  if (offset += kVerifiedBytes; offset < snapshot.bytes.size())
+    return loop_.after(0ms, life_.guard([=, this] { verify_from(key, offset, sum); }));
+  found->second.verifying = false;
+  if (sum == snapshot.sum) return;
+  spdlog::warn("the snapshot of node {} at cut {} does not match its checksum", key.second, key.first);
+  spoiled_[key.second] = std::max(spoiled_[key.second], key.first);
+  snapshots_.erase(found);
+}
+
+std::vector<NodeId> CheckpointStore::spoiled_nodes() const {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, cut] : spoiled_) nodes.push_back(node);
+  return nodes;
 }
 
 const Snapshot* CheckpointStore::find(Round cut, NodeId node) const {
@@ -101,6 +134,7 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
 
 void CheckpointStore::drop(const std::function<bool(const Snapshot&)>& obsolete) {
   std::erase_if(snapshots_, [&](const auto& entry) { return obsolete(entry.second.snapshot); });
+  std::erase_if(spoiled_, [&](const auto& entry) { return obsolete({entry.second, entry.first}); });
   std::erase_if(files_, [&](const auto& file) {
     if (std::ranges::any_of(file.second.keys, [&](const Key& key) { return snapshots_.contains(key); })) return false;
     disk_.remove(file.first);

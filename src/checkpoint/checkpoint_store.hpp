@@ -33,7 +33,13 @@ class CheckpointStore {
   std::vector<Snapshot> find(Round cut, const std::vector<NodeId>& nodes) const;
   std::vector<StoredCut> inventory() const;
 
-  void add(const Snapshot& snapshot) { snapshots_.try_emplace({snapshot.cut, snapshot.node}, Kept{snapshot}); }
+  // Whether it has thrown away that node's snapshot of this cut or a later one, and has had none since.
+  bool is_spoiled(Round cut, NodeId node) const { return spoiled_.contains(node) && cut <= spoiled_.at(node); }
+  std::vector<NodeId> spoiled_nodes() const;
+
+  void add(const Snapshot& snapshot);
+  // Throws it away if it does not match its checksum. No other machine would take it, so its cut would never be safe.
+  void verify(Round cut, NodeId node);
   // Writes those of them that are not on disk yet, as one file. If the disk is full, ask again later.
   void persist(Round cut, const std::vector<NodeId>& nodes);
   // Drops the snapshots for which `obsolete` holds, and the files that had no others.
@@ -44,6 +50,7 @@ class CheckpointStore {
   struct Kept {
     Snapshot snapshot;
     OnDisk on_disk = OnDisk::no;
+    bool verifying = false;
   };
   using Key = std::pair<Round, NodeId>;
   struct File {
@@ -51,6 +58,7 @@ class CheckpointStore {
     std::size_t bytes = 0;
   };
 
+  void verify_from(Key key, std::size_t offset, std::uint32_t sum);
   void scrub_next();
   void mark(const std::vector<Key>& keys, OnDisk on_disk);
 
@@ -60,6 +68,7 @@ class CheckpointStore {
   std::string folder_;
   Task on_change_;
   std::map<Key, Kept> snapshots_;
+  std::map<NodeId, Round> spoiled_;
   std::map<std::string, File> files_;
   std::string scrubbed_last_;
   std::size_t unread_files_ = 0;

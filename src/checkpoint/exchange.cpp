@@ -33,11 +33,13 @@ void SnapshotServer::serve(Session& session, const Message& message) const {
   request.nodes.erase(std::unique(request.nodes.begin(), request.nodes.end()), request.nodes.end());
   const bool idle = (!session.answer || session.answer->finished()) && session.connection->queued_bytes() == 0;
   well_formed(request.run == run_ && checkpoints_.loaded() && idle, "an untimely request");
+  for (const NodeId node : request.again ? request.nodes : std::vector<NodeId>{})
+    checkpoints_.verify(request.cut, node);
   session.answer.emplace(loop_, *session.connection, run_, checkpoints_.find(request.cut, request.nodes));
 }
 
 SnapshotRequest::SnapshotRequest(Loop& loop, Network& network, const Address& source, RunId run, Round cut,
-                                 const std::vector<NodeId>& nodes, Done done)
+                                 const std::vector<NodeId>& nodes, Done done, bool again)
     : run_(run),
       done_(std::move(done)),
       connection_(network.dial(source, Lane::checkpoint)),
@@ -46,7 +48,7 @@ SnapshotRequest::SnapshotRequest(Loop& loop, Network& network, const Address& so
       }) {
   connection_->on_message = [this](const Message& message) { receive(message); };
   connection_->on_close = [this](const std::string&) { finish(std::nullopt); };
-  send(*connection_, WantSnapshots{run, cut, nodes});
+  send(*connection_, WantSnapshots{run, cut, nodes, again});
 }
 
 void SnapshotRequest::receive(const Message& message) {

@@ -13,7 +13,8 @@ struct WantSnapshots {
   RunId run = 0;
   Round cut = 0;
   std::vector<NodeId> nodes;
-  TL_FIELDS(run, cut, nodes)
+  bool again = false;  // The last answer lacked some of them, or had them damaged.
+  TL_FIELDS(run, cut, nodes, again)
 };
 
 // Answers requests, with what is in this machine's checkpoint store.
@@ -45,7 +46,7 @@ class SnapshotRequest {
   // `done` gets the snapshots that the source had, or nothing if it could not be asked.
   using Done = std::function<void(std::optional<std::vector<Snapshot>>)>;
   SnapshotRequest(Loop& loop, Network& network, const Address& source, RunId run, Round cut,
-                  const std::vector<NodeId>& nodes, Done done);
+                  const std::vector<NodeId>& nodes, Done done, bool again = false);
 
  private:
   void receive(const Message& message);

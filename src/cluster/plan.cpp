@@ -15,6 +15,12 @@ Plan Plan::tombstone() const {
   return rest;
 }
 
+ClockSettings Plan::clock() const {
+  ClockSettings clock = options.clock;
+  if (ended()) std::tie(clock.rate, clock.pacing) = std::pair(0, Pacing::greedy);
+  return clock;
+}
+
 std::string name_of_run(const std::string& name, const Graph& graph) {
   constexpr std::size_t kLongestName = 200;
   const auto is_odd = [](unsigned char letter) { return std::isalnum(letter) == 0 && letter != '_' && letter != '-'; };
@@ -64,6 +70,7 @@ void check_plan(const Plan& plan, const Graph& graph) {
   if (plan.generation > 0 || !plan.halted) {
     fits &= plan.processes.size() == nodes && plan.cuts.size() == cut_shape(graph).parts;
   }
+  fits &= plan.peaks.empty() || plan.peaks.rbegin()->first < graph.links.size();
   fits &= plan.retained.empty() || plan.retained.size() == cut_shape(graph).parts;
   fits &= plan.processes.size() <= nodes && std::ranges::all_of(plan.cuts, [](Round cut) { return cut < kForever; });
   for (LogId log = 0; fits && log < plan.logs.size(); ++log) {

@@ -52,14 +52,16 @@ struct Plan : Directory {
   std::vector<std::vector<Round>> retained;  // By part: older checkpoints, kept since their input has been trimmed.
   std::vector<MachineId> placement;          // By node.
   std::vector<MachineId> home;               // By node: where it runs when all is well.
-  std::vector<std::uint32_t> processes;      // By node: how many it had had when the generation began.
-  std::uint64_t rebalance = 0;               // The request that chose the homes, so that a repeat of it does nothing.
+  std::vector<std::uint32_t> processes;  // By node: how many it had had when the generation began, or the run ended.
+  std::map<LinkId, std::uint32_t>
+      peaks;                    // Those whose machines may lose them: of links that have moved, and all at the end.
+  std::uint64_t rebalance = 0;  // The request that chose the homes, so that a repeat of it does nothing.
 
   Sequence fenced_at = 0;        // The last recovery that it has been through. Until then nobody obeys it.
   std::vector<Position> merged;  // Versions from the disks that recoveries have taken into it.
 
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
-            orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, rebalance,
+            orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, merged)
   bool operator==(const Plan&) const = default;
 
@@ -68,7 +70,11 @@ struct Plan : Directory {
   void enter(RunState next) {
     state = next;
     orders = std::max(orders, fenced_at) + 1;
+    for (LogLayout& log : logs) log.owed_end = 0;
   }
+  // What the nodes are told. Those of a run that has ended have no schedule to keep.
+  Round last_round() const { return ended() ? owed_end() : options.rounds; }
+  ClockSettings clock() const;
   // All that is left of a run that has been deleted.
   Plan tombstone() const;
 };

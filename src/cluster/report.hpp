@@ -57,15 +57,17 @@ struct RunReport {
   std::uint64_t submission = 0;  // Under which it failed.
   std::vector<NodeReport> nodes;
   std::vector<LinkReport> links;
-  std::vector<Holding> holdings;  // By log.
+  std::map<NodeId, std::uint32_t> former_processes;  // Counts from its disk that `nodes` does not reach.
+  std::vector<NodeId> spoiled;                       // Their last snapshots here did not match their checksums.
+  std::vector<Holding> holdings;                     // By log.
   std::vector<StoredCut> checkpoints;
   std::map<PartId, std::vector<Round>> missed_cuts;  // Asked for when a node was already past them.
   std::map<LogId, Round> fetched;  // By feed: how much has been read for its node, and so was committed.
   ScheduleReport schedule;
   bool in_use = false;    // Somebody has read from it lately.
   bool scrubbed = false;  // All of it, since it was opened.
-  TL_FIELDS(started, broken, shortage, failure, submission, nodes, links, holdings, checkpoints, missed_cuts, fetched,
-            schedule, in_use, scrubbed)
+  TL_FIELDS(started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled, holdings,
+            checkpoints, missed_cuts, fetched, schedule, in_use, scrubbed)
 
   const Holding* holding(LogId log) const {
     const auto found = std::ranges::lower_bound(holdings, log, {}, &Holding::log);

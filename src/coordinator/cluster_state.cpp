@@ -81,7 +81,7 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
   std::tie(status.options, status.generation) = std::tie(plan->options, plan->generation);
   const RunReports reports(detector, map, run);
   if (find(run) != nullptr) describe_run(*plan, reports, *find(run), status);
-  if (plan->ended() && std::ranges::any_of(plan->logs, &LogLayout::catching_up)) {
+  if (!plan->computes() && std::ranges::any_of(plan->logs, &LogLayout::catching_up)) {
     status.problems.emplace_back("the run ended before its outputs had caught up; submit it again to finish that");
   }
   const auto is_sealed = [](const LogLayout& log) { return log.is_feed || log.tail.state == TailState::idle; };

@@ -138,7 +138,7 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
     const auto runs_nodes = [&plan = plan](MachineId machine) {
       return std::ranges::count(plan.placement, machine) > 0;
     };
-    plan.halted |= !plan.ended() && std::ranges::any_of(lost, runs_nodes);
+    plan.halted |= plan.computes() && std::ranges::any_of(lost, runs_nodes);
   }
   for (auto& [id, run] : state_.runs) {
     const Plan& plan = map().runs.at(id);
@@ -179,7 +179,8 @@ bool Coordinator::can_describe(RunId run, const ClusterMap& seen) const {
 }
 
 // A status is never behind an acknowledgement that came before the question, since it waits for the next reports. Nor
-// is it ever behind an earlier status, even another coordinator's, since its counts go to etcd before it goes out.
+// is it ever behind an earlier status, even another coordinator's, since its counts go to etcd before it goes out, and
+// it is made afresh if etcd had more.
 void Coordinator::serve_clients(Proposal& next) {
   using Kind = RequestHandler::Outcome::Kind;
   std::map<std::pair<RunId, bool>, std::vector<Session*>> served;
@@ -198,15 +199,20 @@ void Coordinator::serve_clients(Proposal& next) {
   for (const auto& [question, sessions] : served) {
     Status status = state_.status(map(), question.first, question.second);
     status.unix_ms = loop_.unix_time() / 1ms;
-    std::vector<Task> answers;
+    const Request again{.verb = question.second ? Verb::list : Verb::status, .run = question.first};
+    std::vector<std::function<void(bool)>> answers;
     for (const Buffer bytes = encode(Answer{{}, std::move(status)}); Session * session : sessions) {
-      answers.emplace_back(
-          session->life.guard([to = session->connection.get(), bytes] { to->send(Answer::kType, bytes, {}); }));
+      answers.emplace_back(session->life.guard([this, session, bytes, again](bool outdated) {
+        if (!outdated) return session->connection->send(Answer::kType, bytes, {});
+        if (!session->request) session->request.emplace(loop_, state_, again);
+      }));
       session->request.reset();
     }
-    const Task send_all = [answers] { std::ranges::for_each(answers, &Task::operator()); };
+    const auto send_all = [answers](bool outdated) {
+      for (const auto& answer : answers) answer(outdated);
+    };
     OpenRun* run = state_.find(question.first);
-    run != nullptr&& has_store() ? run->save_progress(send_all) : send_all();
+    run != nullptr&& has_store() ? run->save_progress(map().runs.at(question.first), send_all) : send_all(false);
   }
 }
 

@@ -70,11 +70,13 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     const bool measured = measure(part, plan, progress);
     const Start start = start_of(id, plan, reports);
     wants_rewind_ |= start.lacks_snapshots;
-    part.directive.keep_from = start.restoring && !plan.ended() ? std::min(part.safe, start.cut) : part.safe;
+    part.directive.keep_from = start.restoring && plan.computes() ? std::min(part.safe, start.cut) : part.safe;
+    part.directive.keep_from = std::min(part.directive.keep_from, part.best_start.value_or(kForever));
     if (plan.state != RunState::running) {
       part.directive.take.clear();
       for (const Round cut : kept_cuts(part)) order(part, cut, plan, reports, buddies);
       order(part, part.usable.value_or(0), plan, reports, buddies);
+      if (plan.computes() && start.restoring) order(part, start.cut, plan, reports, buddies);
       continue;
     }
     CutSchedule& schedule = part.schedule;
@@ -88,7 +90,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     // A machine has come back with a checkpoint that saves replaying all the way from an old one. Until the rate
     // is known, the last generation's last cut would pass for one, and each rewind would lead to the next.
     const Round worth_a_rewind = std::max(start.cut, schedule.front() + schedule.rounds_in(4 * schedule.period()));
-    wants_rewind_ |= schedule.on_track() && !start.restoring && part.usable > worth_a_rewind;
+    wants_rewind_ |= schedule.on_track() && !start.restoring && part.best_start > worth_a_rewind;
     std::set wanted{start.restoring ? start.cut : 0, part.usable.value_or(0), part.safe};
     wanted.insert(part.directive.take.begin(), part.directive.take.end());
     wanted.insert(part.directive.retained.begin(), part.directive.retained.end());
@@ -135,12 +137,19 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
       return graph_->is_feed(log) ? plan.logs[log].trimmed <= round : progress.committed(log) >= round;
     });
   };
-  part.usable = logs_allow(0) ? std::optional<Round>(0) : std::nullopt;
+  part.starts.assign(logs_allow(0) ? 1 : 0, 0);
   part.safe = 0;
   for (const auto& [cut, copies] : part.cuts) {
     if (copies.size() < part.nodes.size() || !logs_allow(cut)) continue;
-    part.usable = cut;
+    part.starts.push_back(cut);
     if (is_on_enough_disks(part, copies)) part.safe = cut;
+  }
+  part.best_start = part.usable = part.starts.empty() ? std::nullopt : std::optional(part.starts.back());
+  for (const Round cut : part.starts) {
+    const auto is_ahead = [&](LogId log) {
+      return shape_.round_at(graph_->log(log).node, cut) <= plan.logs[log].recompute.next(0);
+    };
+    if (std::ranges::all_of(part.logs, is_ahead)) part.best_start = cut;
   }
 }
 
@@ -190,8 +199,8 @@ void CutKeeper::order(const Part& part, Round cut, const Plan& plan, const RunRe
     if (durable == 0 && !complete) continue;  // Its machine is still gathering the bundle.
     const bool has_enough = std::ranges::count_if(copies, &Copy::lasts) >= enough_;
     MachineId machine = plan.placement[node];
-    if (plan.ended() && !reports.takes_work(machine)) machine = buddies[machine];
-    if (machine == kNoMachine || (plan.ended() && has_enough)) continue;
+    if (!plan.computes() && !reports.takes_work(machine)) machine = buddies[machine];
+    if (machine == kNoMachine || (!plan.computes() && has_enough)) continue;
     const std::ptrdiff_t keepers = has_enough ? 1 : enough_ + (reports.short_of_disk(machine) ? 1 : 0);
     MachineId keeper = machine;
     for (std::ptrdiff_t i = 0; i < keepers && keeper != kNoMachine; ++i, keeper = buddies[keeper]) {

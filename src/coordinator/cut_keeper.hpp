@@ -18,6 +18,10 @@ class CutKeeper {
 
   // The latest cut that the part could start from now. Nothing if even its start has been trimmed away.
   std::optional<Round> usable(PartId part) const { return parts_[part].usable; }
+  // All of them, in order.
+  const std::vector<Round>& starts(PartId part) const { return parts_[part].starts; }
+  // The one that a rewind goes to: the latest from which it passes all output that is to be computed again.
+  std::optional<Round> best_start(PartId part) const { return parts_[part].best_start; }
   // The latest that is on enough disks. Nothing before it will be needed again.
   Round safe(PartId part) const { return parts_[part].safe; }
   // The same, or an earlier one that nodes are still going back to.
@@ -49,6 +53,8 @@ class CutKeeper {
     std::vector<LogId> logs;
     std::map<Round, Copies> cuts;  // As reported.
     std::optional<Round> usable;
+    std::vector<Round> starts;
+    std::optional<Round> best_start;
     Round safe = 0;
     CutDirective directive;
   };

@@ -84,6 +84,8 @@ LogStatus describe_log(const Plan& plan, const RunReports& reports, const RunSte
   const auto problem = [&](const std::string& text) { problems.push_back(layout.title() + " " + text); };
   if (!layout.lost.empty()) {
     problem("has lost every copy of rounds " + layout.lost.to_string());
+  } else if (!layout.recompute.empty()) {
+    problem("has no copy of rounds " + layout.recompute.to_string() + ", and they are being computed again");
   } else if (!entry.no_copy.empty()) {
     problem("has no copy of rounds " + entry.no_copy.to_string() + " on any machine that is up");
   } else if (!entry.one_copy.empty()) {
@@ -100,6 +102,17 @@ LogStatus describe_log(const Plan& plan, const RunReports& reports, const RunSte
   const bool routine = plan.ended() && plan.is_present(tail.ensemble.head());
   if (const std::string why = why_closed(plan, reports, log, entry); !why.empty() && !routine) problem(why);
   return entry;
+}
+
+// Whether it has fewer copies or shards than it would if every machine in service were up. No repair can help that.
+bool is_short_of_machines(const Plan& plan, const RunReports& reports, LogId log, std::size_t in_service) {
+  const LogLayout& layout = plan.logs[log];
+  const auto is_short = [&](const Segment& segment) {
+    const std::size_t most = segment.code.is_mirror() ? Code::kMirrors : segment.code.n;
+    return reports.workers() < std::min(most, in_service);
+  };
+  return std::ranges::any_of(layout.sealed, is_short) ||
+         (layout.tail.state != TailState::idle && is_short(layout.tail.as_segment()));
 }
 
 // Of all that it takes to resume the run, beyond its logs.
@@ -159,11 +172,26 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   const RunSteering& steering = *run.steering();
   const CutKeeper& cuts = steering.cuts();
   describe_nodes(plan, reports, steering, status);
+  const std::size_t in_service = std::ranges::count_if(status.machines, [](const MachineStatus& each) {
+    return each.machine.cores > 0 && each.standing == Standing::in_service;
+  });
   for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const std::size_t said = status.problems.size();
     status.logs.push_back(describe_log(plan, reports, steering, log, status.problems));
+    if (status.problems.size() == said && is_short_of_machines(plan, reports, log, in_service)) {
+      status.problems.push_back(fmt::format("{} has less redundancy than usual, since only {} of {} machines are up",
+                                            plan.logs[log].title(), reports.workers(), in_service));
+    }
     status.logs.back().trimmed = run.trimmed(plan, log);
   }
   describe_the_rest(plan, reports, cuts, status.problems);
+  for (MachineId id = 0; id < plan.machines.size() && !plan.ended(); ++id) {
+    if (reports.latest(id) == nullptr || reports.latest(id)->spoiled.empty()) continue;
+    status.problems.push_back(
+        fmt::format("the last snapshot of node {} was damaged in the memory of machine {}; checkpoints and trimming "
+                    "wait for a sound one",
+                    steering.graph().nodes[reports.latest(id)->spoiled.front()].name, plan.machines[id].name));
+  }
   status.held_back_by = find_holdback(steering.graph(), cuts.shape(), status, plan.report_period());
   status.cuts = cuts.directives();
   status.checkpoint = kForever;

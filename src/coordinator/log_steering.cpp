@@ -33,6 +33,7 @@ void LogSteering::steer(LogId log, bool wanted, Remedy remedy) {
   std::erase_if(layout.sealed, [&](const Segment& segment) { return segment.rounds.end <= layout.trimmed; });
   layout.lost.remove({0, layout.trimmed});
   layout.suspect.remove({0, layout.trimmed});
+  layout.recompute.remove({0, layout.trimmed});
   for (Segment& segment : layout.sealed) segments_.steer(log, segment);
 
   if (layout.tail.state == TailState::idle) return wake(log, wanted, remedy);
@@ -54,7 +55,11 @@ void LogSteering::watch(LogId log, bool wanted) {
     if (holding == nullptr) return;
     only_on_disks.end = std::min({only_on_disks.end, holding->synced_end, holding->in_memory_from});
   }
-  segments_.note_losses(log, only_on_disks, Survey(plan_, reports_, log, tail.as_segment(), only_on_disks));
+  const Survey survey(plan_, reports_, log, tail.as_segment(), only_on_disks);
+  if (plan_.logs[log].is_feed) return segments_.note_losses(log, only_on_disks, survey);
+  // Only a sealed segment's rounds are computed again.
+  const Rounds kept = only_on_disks.within({plan_.logs[log].trimmed, kForever});
+  if (survey.all_answered && !survey.coverage.readable().covers(kept)) tail.state = TailState::sealing;
 }
 
 void LogSteering::wake(LogId log, bool wanted, Remedy remedy) {

@@ -14,7 +14,7 @@ std::string needed_by(const Plan& plan, MachineId machine, const RunReports& rep
   if (!plan.has_started()) return {};
   if (run == nullptr || !reports.all_in()) return "work that is still being counted";
   if (run->cuts().needs_leavers() && run->cuts().holders().contains(machine)) return "checkpoints";
-  if (plan.ended()) return {};
+  if (!plan.computes()) return {};
   for (NodeId node = 0; node < plan.placement.size(); ++node) {
     if (plan.placement[node] == machine) return "node " + run->graph().nodes[node].name;
   }

@@ -87,9 +87,13 @@ void merge(Plan& plan, const Plan& other) {
   plan.most_rounds = std::max(plan.most_rounds, other.most_rounds);
   if (other.has_started() && (!plan.has_started() || other.generation > plan.generation)) {
     std::tie(plan.generation, plan.placement, plan.home) = std::tie(other.generation, other.placement, other.home);
-    std::tie(plan.cuts, plan.processes) = std::tie(other.cuts, other.processes);
+    plan.cuts = other.cuts;
     plan.halted = true;
   }
+  plan.processes.resize(std::max(plan.processes.size(), other.processes.size()));
+  for (NodeId node = 0; node < other.processes.size(); ++node)
+    plan.processes[node] = std::max(plan.processes[node], other.processes[node]);
+  for (const auto& [link, peak] : other.peaks) plan.peaks[link] = std::max(plan.peaks[link], peak);
   if (plan.has_started() && plan.state == RunState::starting) plan.state = RunState::running;
   plan.retained.resize(std::max(plan.retained.size(), other.retained.size()));
   for (std::size_t part = 0; part < other.retained.size(); ++part) {

@@ -11,6 +11,8 @@ void keep_to_graph(RunReport& report, const Graph& graph) {
   for (const LinkReport& link : report.links) well_formed(link.link < graph.links.size(), "an unknown link");
   for (const Holding& holding : report.holdings) well_formed(holding.log < graph.log_count(), "an unknown log");
   for (const auto& [feed, end] : report.fetched) well_formed(graph.is_feed(feed) && end < kForever, "an unknown feed");
+  std::erase_if(report.former_processes, [&](const auto& count) { return count.first >= graph.nodes.size(); });
+  std::erase_if(report.spoiled, [&](NodeId id) { return id >= graph.nodes.size(); });
   // A stray snapshot is not the agent's doing, and it will drop it when it gets the answer to this.
   std::erase_if(report.checkpoints, [](const StoredCut& stored) { return stored.cut >= kForever; });
   for (StoredCut& cut : report.checkpoints)
@@ -35,14 +37,23 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
   }
   if (steering_) steering_->steer(next, reports);
   schedule_.update(plan, calling_roll, steering_ ? steering_->progress().front() : 0);
-  if (plan.has_started() && loop_.now() - note_.saved_at() >= kProgressPeriod) save_progress([] {});
+  if (has_counts() && loop_.now() - note_.saved_at() >= kProgressPeriod) note_.save(steering_->progress());
   if (!reports.saves(plan.version.sequence).enough()) return;
   trimmed_.clear();
   for (const LogLayout& log : plan.logs) trimmed_.push_back(log.trimmed);
 }
 
-void OpenRun::save_progress(Task done) {
-  steering_ && steering_->progress().run != 0 ? note_.save(steering_->progress(), std::move(done)) : done();
+void OpenRun::save_progress(const Plan& plan, std::function<void(bool outdated)> done) {
+  if (!has_counts()) return done(false);
+  const bool is_recovering =
+      std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.tail.recovered != Recovered::no; });
+  note_.save(steering_->progress(),
+             [this, is_recovering, given = steering_->progress(), done = std::move(done)]() mutable {
+               steering_->learn(note_.stored());
+               // A later epoch shows that this coordinator has been deposed, unless it is one that a recovery has not
+               // heard of.
+               done(given.learn(note_.stored()) || (!is_recovering && given.lacks_epochs_of(note_.stored())));
+             });
 }
 
 RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const RunReports& reports) const {

@@ -17,8 +17,8 @@ class OpenRun {
   void steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> graph, const RunReports& reports,
              bool calling_roll);
   RunDirective directive_for(MachineId machine, const Plan& plan, const RunReports& reports) const;
-  // `done` runs once etcd has the counts that status gives.
-  void save_progress(Task done);
+  // `done` runs once etcd has the counts that status gives now. They are `outdated` if it had more.
+  void save_progress(const Plan& plan, std::function<void(bool outdated)> done);
 
   // Null until the graph and the last coordinator's counts have been loaded.
   RunSteering* steering() const { return steering_.get(); }
@@ -31,6 +31,8 @@ class OpenRun {
   }
 
  private:
+  bool has_counts() const { return steering_ && steering_->progress().run != 0; }
+
   Loop& loop_;
   RunId run_;
   Time opened_at_;

@@ -67,7 +67,7 @@ void Partitions::update(const ClusterMap& map, const std::vector<const Report*>&
     for (const auto& [run, plan] : map.runs) {
       awaited |= is_awaited_by_a_seal(plan, id);
       mending |= is_mending(plan, id, *reports[id]);
-      if (!plan.ended()) nodes += std::ranges::count(plan.placement, id);
+      if (plan.computes()) nodes += std::ranges::count(plan.placement, id);
     }
     return std::tuple(-std::max(partitions_of[id], 1), machine.up, !seems_deaf(id),
                       machine.name == map.coordinator.name, awaited, !mending, nodes);

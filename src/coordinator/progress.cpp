@@ -19,6 +19,7 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
   for (NodeId node = 0; node < plan.processes.size(); ++node) {
     processes[node] = std::max(processes[node], plan.processes[node]);
   }
+  for (const auto& [link, peak] : plan.peaks) peaks.at(link) = std::max(peaks.at(link), peak);
   for (MachineId machine = 0; machine < plan.machines.size(); ++machine) {
     const RunReport* report = reports.latest(machine);
     if (report == nullptr) continue;
@@ -27,6 +28,7 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
       furthest[node.node] = std::max(furthest[node.node], node.round);
       if (plan.placement.at(node.node) == machine) nodes[node.node] = node;
     }
+    for (const auto& [node, count] : report->former_processes) processes.at(node) = std::max(processes.at(node), count);
     for (const LinkReport& link : report->links) {
       peaks.at(link.link) = std::max(peaks.at(link.link), link.peak);
       if (plan.placement.at(graph.links[link.link].from) == machine) occupancies[link.link] = link.occupancy;
@@ -36,6 +38,29 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
       logs.at(holding.log).committed = std::max(logs.at(holding.log).committed, holding.committed);
     }
   }
+}
+
+bool Progress::learn(const Progress& shown) {
+  if (shown.run != run) return false;
+  bool is_news = false;
+  const auto raise = [&](auto& mine, auto theirs) {
+    is_news |= theirs > mine;
+    mine = std::max(mine, theirs);
+  };
+  for (LogId log = 0; log < std::min(logs.size(), shown.logs.size()); ++log) {
+    const Mark& theirs = shown.logs[log];
+    if (theirs.epoch == logs[log].epoch) raise(logs[log].committed, theirs.committed);
+    if (theirs.most() > logs[log].most()) raise(logs[log].most_before, theirs.most());
+  }
+  for (std::size_t i = 0; i < std::min(peaks.size(), shown.peaks.size()); ++i) raise(peaks[i], shown.peaks[i]);
+  for (std::size_t i = 0; i < std::min(processes.size(), shown.processes.size()); ++i)
+    raise(processes[i], shown.processes[i]);
+  return is_news;
+}
+
+bool Progress::lacks_epochs_of(const Progress& other) const {
+  return other.run == run && other.logs.size() == logs.size() &&
+         !std::ranges::equal(logs, other.logs, std::greater_equal(), &Mark::epoch, &Mark::epoch);
 }
 
 void Progress::raise_to(const Progress& other) {

@@ -30,6 +30,9 @@ struct Progress {
 
   void update(const Plan& plan, const Graph& graph, const RunReports& reports);
   void raise_to(const Progress& other);  // Wherever that is of the same run, and further on.
+  // Takes in what another coordinator has shown. Says whether that was more than this would show.
+  bool learn(const Progress& shown);
+  bool lacks_epochs_of(const Progress& other) const;
   Round front() const { return furthest.empty() ? 0 : std::ranges::max(furthest); }
   Round committed(LogId log) const { return logs[log].committed; }
 };

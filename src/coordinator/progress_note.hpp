@@ -14,11 +14,12 @@ class ProgressNote {
   ProgressNote(Loop& loop, Store& store, RunId run) : loop_(loop), store_(store), key_(progress_key(run)) { load(); }
 
   const std::optional<Progress>& inherited() const { return inherited_; }  // Nothing until etcd has answered.
+  const Progress& stored() const { return stored_; }
   Time saved_at() const { return saved_at_; }
 
-  // `done` runs once etcd has this or something later, or has failed to answer. One write is under way at a time.
-  void save(
-      const Progress& progress, Task done = [] {}) {
+  // `done` runs once etcd has this or something later, and stored() is what it has; or once it has failed to answer.
+  // Without `done`, etcd is not asked unless there is something to write. One write is under way at a time.
+  void save(const Progress& progress, Task done = {}) {
     saved_at_ = loop_.now();
     next_ = progress;
     waiting_.push_back(std::move(done));
@@ -44,13 +45,23 @@ class ProgressNote {
     if (waiting_.empty() || std::exchange(writing_, true)) return;
     next_.raise_to(stored_);
     const Buffer value = encode(next_);
-    if (value == encode(stored_)) return finish(waiting_.size());
+    if (value == encode(stored_)) {
+      return std::ranges::any_of(waiting_, &Task::operator bool) ? look(waiting_.size()) : finish(waiting_.size());
+    }
     store_.put(key_, value, revision_,
                life_.guard([this, value, served = waiting_.size()](PutResult result, Revision revision) {
                  if (result == PutResult::conflict) return reload(served);
                  if (result == PutResult::ok) take({revision, value});
                  finish(served);
                }));
+  }
+
+  // Another coordinator may have written more.
+  void look(std::size_t served) {
+    store_.get(key_, kAbsent, life_.guard([this, served](const std::optional<Stored>& stored) {
+      if (stored && stored->revision != kAbsent) take(*stored);
+      finish(served);
+    }));
   }
 
   void reload(std::size_t served) {
@@ -66,7 +77,7 @@ class ProgressNote {
     for (; served > 0; --served) {
       const Task done = std::move(waiting_.front());
       waiting_.pop_front();
-      done();
+      if (done) done();
     }
     writing_ = false;
     write();

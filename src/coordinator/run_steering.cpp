@@ -25,10 +25,18 @@ std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports) {
   return machines;
 }
 
+bool recomputes(const Plan& plan) {
+  return std::ranges::any_of(plan.logs, [](const LogLayout& log) { return !log.recompute.empty(); });
+}
+
 }  // namespace
 
 RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress)
-    : loop_(loop), graph_(std::move(graph)), progress_(std::move(progress)), cuts_(loop, graph_) {}
+    : loop_(loop),
+      graph_(std::move(graph)),
+      progress_(std::move(progress)),
+      cuts_(loop, graph_),
+      recomputation_(loop, graph_) {}
 
 void RunSteering::steer(Plan& plan, const RunReports& reports) {
   if (plan.state == RunState::starting && reports.alive() >= plan.options.machines && reports.workers() >= 2)
@@ -40,11 +48,16 @@ void RunSteering::steer(Plan& plan, const RunReports& reports) {
   if (reports.workers() < 2) return;  // Nothing can be saved on one machine.
 
   follow_catch_up(plan, *graph_, reports, progress_);
-  if (plan.state == RunState::running) heed_reports(plan, reports);
+  if (plan.computes()) heed_reports(plan, reports);
   if (plan.state == RunState::running && finished(plan)) plan.enter(RunState::done);
-  if (plan.state == RunState::running) rewind_if_needed(plan, reports);
+  if (plan.computes()) rewind_if_needed(plan, reports);
+  recomputation_.steer(plan, reports, progress_, cuts_);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
   if (plan.ended() ? reports.all_in() : trim(plan, reports)) plan.retained = cuts_.retained();
+  if (!plan.computes() && plan.generation > 0 && reports.all_current()) {
+    for (LinkId link = 0; link < graph_->links.size(); ++link) plan.peaks[link] = progress_.peaks[link];
+    plan.processes = progress_.processes;
+  }
   const std::set<MachineId> slow = slow_machines(plan, reports);
   LogSteering logs(plan, *graph_, reports, progress_, slow);
   for (LogId log = 0; log < plan.logs.size(); ++log) {
@@ -67,7 +80,7 @@ std::set<MachineId> RunSteering::slow_machines(const Plan& plan, const RunReport
 }
 
 bool RunSteering::is_wanted(const Plan& plan, const RunReports& reports, LogId log) const {
-  if (!plan.ended() || !graph_->is_feed(log)) return !plan.ended();
+  if (!plan.ended() || !graph_->is_feed(log)) return !plan.ended() || plan.logs[log].owed_end > 0;
   if (asked_at_.contains(log) && loop_.now() - asked_at_.at(log) < kWriterGrace) return true;
   const Tail& tail = plan.logs[log].tail;
   const Holding* head = reports.holding(tail.head(), log);
@@ -80,9 +93,13 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
   if (tail.state == TailState::open || tail.is_final()) return closed_since_.erase(log), Remedy::wait;
   const Time closed_since = closed_since_.try_emplace(log, loop_.now()).first->second;
   if (loop_.now() - closed_since < kHolderGrace) return Remedy::wait;
-  const bool can_replay = plan.state == RunState::running && cuts_.usable(cuts_.shape().part[graph_->log(log).node]);
+  if (graph_->is_feed(log)) return Remedy::spare;
+  // After a recovery, the outputs of every run that has ended may be in doubt, and only those disks can settle it.
+  const bool would_run = !plan.ended() || (tail.recovered == Recovered::no && plan.state != RunState::failed &&
+                                           recomputation_.is_fed(log));
+  const bool can_replay = would_run && cuts_.usable(cuts_.shape().part[graph_->log(log).node]);
   const bool complete = progress_.committed(log) >= plan.most_rounds;
-  return !graph_->is_feed(log) && (can_replay || complete) ? Remedy::catch_up : Remedy::spare;
+  return can_replay || complete ? Remedy::catch_up : Remedy::spare;
 }
 
 void RunSteering::start(Plan& plan, const RunReports& reports) const {
@@ -143,13 +160,19 @@ void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) const 
   if (!plan.halted && !cuts_.wants_rewind() && placement == plan.placement) return;
   // A machine that has not spoken yet may have the best cut, or may be dead too.
   if (!reports.all_in()) return;
+  if (recomputes(plan) && !reports.all_current()) return;  // A head that has not heard would let the frames go by.
   std::vector<Round> cuts;
   for (PartId part = 0; part < cuts_.shape().parts; ++part) {
-    if (!cuts_.usable(part)) return;
-    cuts.push_back(*cuts_.usable(part));
+    if (!cuts_.best_start(part)) return;
+    cuts.push_back(*cuts_.best_start(part));
   }
   if (std::ranges::count(placement, kNoMachine) > 0) placement = place(*graph_, candidates(plan, reports), placement);
 
+  for (LinkId link = 0; link < graph_->links.size() && plan.generation > 0; ++link) {
+    const NodeId writer = graph_->links[link].from;
+    const MachineId before = plan.placement[writer];
+    if (before != placement[writer] || !reports.settled(before)) plan.peaks[link] = progress_.peaks[link];
+  }
   plan.processes = progress_.processes;
   for (std::uint32_t& count : plan.processes) count = std::max(count, std::min(plan.generation, 1U));
   plan.placement = std::move(placement);
@@ -201,6 +224,7 @@ bool RunSteering::trim(Plan& plan, const RunReports& reports) {
 
 bool RunSteering::finished(const Plan& plan) {
   const Round end = plan.options.rounds;
+  if (recomputes(plan)) return false;
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     if (!plan.logs[log].is_feed && progress_.committed(log) < end) return saved_at_.reset(), false;
   }

@@ -7,6 +7,7 @@
 
 #include "coordinator/cut_keeper.hpp"
 #include "coordinator/log_steering.hpp"
+#include "coordinator/recomputation.hpp"
 
 namespace tidelock {
 
@@ -21,6 +22,7 @@ class RunSteering {
   // Somebody wants to append to it, which they may even if the run has ended.
   void open_feed(LogId log) { asked_at_[log] = loop_.now(); }
   void force_seal(LogId log, Epoch epoch) { forced_.emplace(log, epoch); }
+  void learn(const Progress& shown) { progress_.learn(shown); }
 
   const Graph& graph() const { return *graph_; }
   const Progress& progress() const { return progress_; }
@@ -42,6 +44,7 @@ class RunSteering {
   std::shared_ptr<const Graph> graph_;
   Progress progress_;
   CutKeeper cuts_;
+  Recomputation recomputation_;
   std::set<std::pair<LogId, Epoch>> forced_;
   std::map<LogId, Time> closed_since_;
   std::map<LogId, Time> asked_at_;

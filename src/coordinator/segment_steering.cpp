@@ -21,6 +21,10 @@ void SegmentSteering::steer(LogId log, Segment& segment) {
     }
   }
   note_losses(log, kept, survey);
+  // Rounds that are computed again come to the head first.
+  const Tail& tail = plan_.logs[log].tail;
+  if (plan_.logs[log].recompute.overlaps(kept) && tail.state == TailState::open && !segment.is_held_by(tail.head()))
+    return segment.holders.push_back({tail.head(), kWhole});
   const std::vector<Holder> recruits = recruit(log, segment, survey);
   std::erase_if(segment.holders, [&](const Holder& holder) { return is_needless(holder, survey); });
   segment.holders.insert(segment.holders.end(), recruits.begin(), recruits.end());
@@ -78,7 +82,9 @@ void SegmentSteering::note_losses(LogId log, Rounds rounds, const Survey& survey
   const Rounds kept = rounds.within({layout.trimmed, kForever});
   const RoundSet readable = survey.coverage.readable();
   // Reports are from different moments: one holder may have been mended just before another was damaged.
-  const RoundSet missing = survey.all_answered ? readable.missing(kept) : RoundSet{};
+  RoundSet missing = survey.all_answered ? readable.missing(kept) : RoundSet{};
+  for (const Rounds run : layout.recompute.runs()) missing.remove(run);
+  if (!layout.is_feed && !reports_.all_in()) return;  // Some machine may have a checkpoint to compute them from.
   for (const Rounds run : missing.runs()) {
     for (const Rounds suspect : layout.suspect.runs()) layout.lost.add(run.within(suspect));
   }

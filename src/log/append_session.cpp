@@ -10,11 +10,12 @@ constexpr Duration kComparePatience = 1s;
 }
 
 AppendSession::AppendSession(LogAccess access, LogId log, Head& head, const Round& furthest_read,
-                             ConnectionPtr connection, const Message& first)
+                             ConnectionPtr connection, const Message& first, OwnCopy own_copy)
     : access_(access),
       log_(log),
       head_(head),
       furthest_read_(furthest_read),
+      own_copy_(std::move(own_copy)),
       connection_(std::move(connection)),
       next_(expect<Append>(first).first),
       received_(next_) {
@@ -57,7 +58,9 @@ void AppendSession::advance() {
 // Works through the waiting frames whose rounds the log has. True if a frame for a new round is next.
 bool AppendSession::settle_known_rounds() {
   while (next_ < std::min(received_, head_.end())) {
-    const Round end = std::min(received_, head_.committed());
+    if (layout().recompute.next(next_) == next_ && next_ >= layout().trimmed) return restore(), false;
+    const Round end =
+        std::min({received_, head_.committed(), layout().recompute.next(std::max(next_, layout().trimmed))});
     if (next_ >= end) return false;  // Someone else sent it, and it is about to be committed.
     if (next_ < layout().trimmed && layout().is_feed) return refuse(Refusal::trimmed, layout().trimmed), false;
     if (next_ < layout().trimmed) {
@@ -84,6 +87,27 @@ bool AppendSession::settle_known_rounds() {
     return false;
   }
   return !waiting_.empty();
+}
+
+// They are not acknowledged until the plan shows that they can be read again, so the writer keeps them for a new head.
+void AppendSession::restore() {
+  reader_.reset();
+  Round first = next_;
+  for (const Buffer& frames : waiting_) {
+    const std::size_t frame_bytes = layout().frame_bytes;
+    const Round end = first + frames.size() / frame_bytes;
+    while ((restored_end_ = std::max(restored_end_, first)) < end) {
+      const Round round = layout().recompute.next(restored_end_);
+      if (round >= end) break;
+      const Segment segment = layout().segment_of(round);
+      Replica* copy = own_copy_(segment.epoch);
+      if (copy == nullptr) return;
+      restored_end_ = std::min({end, segment.rounds.end, layout().recompute.reach(round)});
+      const Buffer part = frames.slice((round - first) * frame_bytes, (restored_end_ - round) * frame_bytes);
+      copy->store(round, copy->format().make(round, part.view(), round));
+    }
+    first = end;
+  }
 }
 
 void AppendSession::compare(const Frames& logged) {

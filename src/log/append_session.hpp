@@ -1,5 +1,6 @@
 // One writer's connection to a head. Frames for new rounds are appended; frames for rounds that the log has already are
 // compared with it. That one rule makes resending harmless, keeps input write-once, and checks every replayed output.
+// The exception is output that is being computed again, since there is nothing left to compare it with.
 #pragma once
 
 #include <deque>
@@ -11,8 +12,10 @@ namespace tidelock {
 
 class AppendSession {
  public:
+  // This machine's copy of a sealed segment, or null if it is not a holder.
+  using OwnCopy = std::function<Replica*(Epoch)>;
   AppendSession(LogAccess access, LogId log, Head& head, const Round& furthest_read, ConnectionPtr connection,
-                const Message& first);
+                const Message& first, OwnCopy own_copy = {});
 
   bool closed() const { return connection_ == nullptr; }
   // Goes on with whatever waited for a commit.
@@ -24,6 +27,7 @@ class AppendSession {
   const LogLayout& layout() const { return access_.directory.logs[log_]; }
   void receive(const Message& message);
   bool settle_known_rounds();
+  void restore();
   void compare(const Frames& logged);
   void consume(Round count);
   void acknowledge();
@@ -33,10 +37,12 @@ class AppendSession {
   LogId log_;
   Head& head_;
   const Round& furthest_read_;
+  OwnCopy own_copy_;
   ConnectionPtr connection_;
   std::deque<Buffer> waiting_;  // Frames from `next_` up to `received_`.
   Round next_;
   Round received_;
+  Round restored_end_ = 0;
   std::unique_ptr<LogReader> reader_;
   Time asked_at_{};
   std::optional<Acked> last_ack_;

@@ -7,6 +7,7 @@ HeldLog::HeldLog(const LogHost& host, LogId log, const FoundFiles& found) : host
     Replica& replica = open(id, copy.k, copy.files);
     // Damage is forgotten at a restart, and a loss must not be called off on the word of a file's size.
     for (const Rounds lost : layout().lost.runs()) replica.doubt(lost);
+    for (const Rounds lost : layout().recompute.runs()) replica.doubt(lost);
   }
 }
 
@@ -156,7 +157,11 @@ void HeldLog::tick() {
 
 void HeldLog::adopt_writer(ConnectionPtr connection, const Message& first) {
   if (!head_ || head_->epoch() < expect<Append>(first).epoch) return;
-  writers_.emplace_back(host_.access, log_, *head_, furthest_read_, std::move(connection), first);
+  const auto own_copy = [this](Epoch epoch) {
+    const Segment* segment = layout().find_segment(epoch);
+    return segment != nullptr && segment->is_held_by(host_.access.self) ? replica({epoch, kWhole}) : nullptr;
+  };
+  writers_.emplace_back(host_.access, log_, *head_, furthest_read_, std::move(connection), first, own_copy);
 }
 
 void HeldLog::adopt_head(ConnectionPtr connection, const Message& first) {

@@ -49,6 +49,10 @@ Round LogLayout::least_sure_end() const {
 
 std::string LogLayout::title() const { return (is_feed ? "feed " : "output ") + name; }
 
+Round Directory::owed_end() const {
+  return logs.empty() ? 0 : std::ranges::max_element(logs, {}, &LogLayout::owed_end)->owed_end;
+}
+
 bool Directory::is_at_rest() const {
   return ended() && std::ranges::all_of(logs, [&](const LogLayout& log) {
            const auto may_be_alive = [&](const Member& then) { return member(then.machine) == then; };

@@ -112,7 +112,9 @@ struct LogLayout {
   Tail tail;
   RoundSet suspect;  // Rounds that seem lost. They are, if the holders still lack them once they have seen this.
   std::vector<Abandoned> abandoned;  // Until the log has caught up with them.
-  TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect, abandoned)
+  RoundSet recompute;                // Sealed rounds of an output that no machine can give, and a replay will.
+  Round owed_end = 0;                // Once the run has ended: its nodes must still make the output up to here.
+  TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect, abandoned, recompute, owed_end)
   bool operator==(const LogLayout&) const = default;
 
   bool catching_up() const { return !abandoned.empty(); }
@@ -136,6 +138,9 @@ struct Directory {
   bool operator==(const Directory&) const = default;
 
   bool ended() const { return state >= RunState::done; }
+  // How far the nodes of a run that has ended must still go, to mend its outputs.
+  Round owed_end() const;
+  bool computes() const { return state == RunState::running || (ended() && owed_end() > 0); }
   // It has ended, and no process has a role in its logs, so nothing is lost if the agents put it out of their minds.
   bool is_at_rest() const;
   Member member(MachineId id) const { return {id, machines[id].incarnation, machines[id].disk}; }

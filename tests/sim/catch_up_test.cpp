@@ -10,9 +10,6 @@
 namespace tidelock::sim {
 namespace {
 
-using testing::Contains;
-using testing::HasSubstr;
-
 constexpr Round kDelay = 32;
 constexpr const char* kGraph = R"(
 name = "pair"
@@ -82,7 +79,7 @@ TEST_F(CatchUp, AnOutputWhoseMachinesAreGoneIsMadeAgainAsFarAsItsInputGoes) {
   world.run_for(5s);
   EXPECT_EQ(saved(), 2000 + kDelay);
   EXPECT_TRUE(read_ends_at(2000 + kDelay));
-  EXPECT_THAT(cluster.status()->problems, Contains(HasSubstr("has no copy of rounds 0 to")));
+  EXPECT_TRUE(cluster.status()->logs.back().no_copy.empty());
 }
 
 TEST_F(CatchUp, ARestartedHolderHandsOnWhatItHasWithoutItsPartner) {

@@ -1,0 +1,30 @@
+// Saved output that no machine can give any more is not lost while its input and an earlier checkpoint are left. The
+// plan lists those rounds, the graph goes back to that checkpoint, and the log's head puts the frames that come out
+// into their old segment. Then the graph leaps forward to its latest checkpoint.
+//
+// A run that has ended is mended in the same way, with nodes that run only as far as it takes.
+// journal/computing-output-again.md has the reasons.
+#pragma once
+
+#include "coordinator/cut_keeper.hpp"
+
+namespace tidelock {
+
+class Recomputation {
+ public:
+  Recomputation(Loop& loop, std::shared_ptr<const Graph> graph) : loop_(loop), graph_(std::move(graph)) {}
+
+  // Says in `plan` what is to be computed again, and halts the generation if that will not get there.
+  void steer(Plan& plan, const RunReports& reports, const Progress& progress, const CutKeeper& cuts);
+  // Whether some input holds this output back. Otherwise, to catch up with its ceiling is to undo a `stop`.
+  bool is_fed(LogId log) const;
+
+ private:
+  RoundSet overdue(const Plan& plan, LogId log, const RoundSet& missing, const RunReports& reports, Round from);
+
+  Loop& loop_;
+  std::shared_ptr<const Graph> graph_;
+  std::map<LogId, Time> missing_since_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,136 @@
+// Saved output that has lost every copy, while its input is still there.
+#include "small_run.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using testing::Contains;
+using testing::IsEmpty;
+
+struct Recomputation : SmallRun {
+  // A little at a time, so that there are checkpoints.
+  void trickle(Rounds rounds) {
+    for (Round round = rounds.first; round < rounds.end; round += 100, world.run_for(100ms))
+      ASSERT_TRUE(feed({round, round + 100}));
+    world.run_for(1s);
+  }
+  void damage_every_copy(LogId id, Round round) {
+    const std::size_t record_bytes = RecordFormat(0, id, 0, kFrameBytes).record_bytes();
+    for (SimMachine& each : cluster.machines()) {
+      Drive& drive = each.computer().drive();
+      const std::string path = LogFileName{id, 0, 0}.path(cluster.plan().run);
+      if (drive.visible(path)) drive.flip_bit(path, 8 * round * record_bytes);
+    }
+  }
+  // So that no head has the rounds in its memory.
+  void restart_all() {
+    cut_all_power();
+    start_all();
+    world.run_for(10s);
+  }
+};
+
+TEST_F(Recomputation, RoundsThatOnlyTwoOldDisksHadSyncedComeBack) {
+  start(7);
+  trickle({0, 1000});
+  std::map<SimMachine*, Drive::Image> old;
+  for (const std::size_t place : {0, 1})
+    old[&member(kOutput, place)] = member(kOutput, place).computer().drive().snapshot();
+  Drive& laggard = member(kOutput, 2).computer().drive();
+  laggard.hang(Drive::Hang::writes);
+  trickle({1000, 2000});
+  const std::string saved = read(kOutput);
+  ASSERT_EQ(saved.size(), (2000 + kDelay) * kFrameBytes);
+  ASSERT_EQ(status().logs[kOutput].committed, 2000 + kDelay);
+
+  cut_all_power();
+  laggard.hang(Drive::Hang::nothing);
+  for (const auto& [holder, image] : old) holder->computer().drive().restore(image);
+  cluster.on_new_plan = [this](const Plan&) { EXPECT_TRUE(log(kOutput).lost.empty()); };
+  start_all();
+  world.run_for(10s);
+  EXPECT_EQ(read(kOutput), saved);
+  EXPECT_THAT(status().problems, IsEmpty());
+}
+
+TEST_F(Recomputation, TheGraphLeapsToItsLatestCheckpointOnceAnEarlyRoundIsMended) {
+  start(3);
+  trickle({0, 5000});
+  const std::string saved = read(kOutput);
+  damage_every_copy(kOutput, 100);
+  cluster.workload().round_cost = [](NodeId) { return 1ms; };
+  Round replayed = 0;
+  cluster.workload().on_input = [&](NodeId, Round, ByteView) { ++replayed; };
+  restart_all();
+  EXPECT_EQ(read(kOutput), saved);
+  world.run_for(10s);
+  EXPECT_LT(replayed, 2000U);
+  EXPECT_THAT(status().problems, IsEmpty());
+}
+
+TEST_F(Recomputation, ARunThatHasEndedIsMendedAndStaysAsItEnded) {
+  start(3);
+  trickle({0, 2000});
+  cluster.ask({.verb = Verb::stop}, 1s);
+  world.run_for(1s);
+  const std::string saved = read(kOutput);
+  ASSERT_TRUE(feed({2000, 3000}));
+  damage_every_copy(kOutput, 1500);
+  restart_all();
+  EXPECT_EQ(read(kOutput), saved);
+  world.run_for(5s);
+  EXPECT_THAT(status().problems, IsEmpty());
+  EXPECT_EQ(status().state, RunState::stopped);
+  EXPECT_EQ(cluster.node_process(kMixer), nullptr);
+}
+
+TEST_F(Recomputation, WithRetentionItStartsFromACheckpointThatWasKept) {
+  start(3, {.retain = 3000});
+  trickle({0, 6000});
+  world.run_for(5s);
+  ASSERT_GT(log(kFeed).trimmed, 0U);
+  const std::string saved = read(kOutput);
+  damage_every_copy(kOutput, 5000);
+  restart_all();
+  EXPECT_EQ(read(kOutput), saved);
+}
+
+TEST_F(Recomputation, RoundsWhoseInputIsLostTooAreNamedAndTheRunGoesOn) {
+  start(3);
+  trickle({0, 2000});
+  damage_every_copy(kFeed, 500);
+  damage_every_copy(kOutput, 100);
+  damage_every_copy(kOutput, 1000);
+  restart_all();
+  trickle({2000, 3000});
+  EXPECT_THAT(status().problems, Contains("output out has lost every copy of rounds 1000"));
+  EXPECT_EQ(status().logs[kOutput].committed, 3000 + kDelay);
+}
+
+TEST_F(Recomputation, RoundsOnMachinesThatStayAwayComeBack) {
+  start(7);
+  trickle({0, 2000});
+  const std::string saved = read(kOutput);
+  for (const std::size_t place : {0, 1, 2}) member(kOutput, place).computer().cut_power();
+  world.run_for(15s);
+  EXPECT_EQ(read(kOutput), saved);
+}
+
+TEST_F(Recomputation, AnOutputThatIsCatchingUpWhenItsRunIsStoppedStillCatchesUp) {
+  start(7);
+  trickle({0, 2000});
+  const std::string saved = read(kOutput);
+  cluster.workload().round_cost = [](NodeId) { return 1min; };
+  ASSERT_TRUE(feed({2000, 3000}));
+  for (const std::size_t place : {0, 1, 2}) member(kOutput, place).computer().cut_power();
+  world.run_for(3s);
+  ASSERT_TRUE(log(kOutput).catching_up());
+  cluster.ask({.verb = Verb::stop}, 5s);
+  cluster.workload().round_cost = [](NodeId) { return 10us; };
+  world.run_for(3min);
+  EXPECT_FALSE(log(kOutput).catching_up());
+  EXPECT_EQ(read(kOutput).substr(0, saved.size()), saved);
+}
+
+}  // namespace
+}  // namespace tidelock::sim
