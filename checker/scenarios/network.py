@@ -83,7 +83,8 @@ def stranded_repairer(n):
         empty = sources.pop(place)
         frames = n.take_stock(feed, range(0, n.journal.durable[feed], 50))
         def admitted(status):
-            return any(feed in problem for problem in in_want(status))
+            short_of_machines = [problem for problem in status["problems"] if "two copies of its three" in problem]
+            return any(feed in problem for problem in in_want(status) + short_of_machines)
         coordinator = n.coordinator()
         with n.cut(sources, [m for m in n.lab.machines if m is empty or (place and m is not coordinator)]):
             with n.killed(empty, why="erase the disk of"):

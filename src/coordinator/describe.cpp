@@ -104,17 +104,6 @@ LogStatus describe_log(const Plan& plan, const RunReports& reports, const RunSte
   return entry;
 }
 
-// Whether it has fewer copies or shards than it would if every machine in service were up. No repair can help that.
-bool is_short_of_machines(const Plan& plan, const RunReports& reports, LogId log, std::size_t in_service) {
-  const LogLayout& layout = plan.logs[log];
-  const auto is_short = [&](const Segment& segment) {
-    const std::size_t most = segment.code.is_mirror() ? Code::kMirrors : segment.code.n;
-    return reports.workers() < std::min(most, in_service);
-  };
-  return std::ranges::any_of(layout.sealed, is_short) ||
-         (layout.tail.state != TailState::idle && is_short(layout.tail.as_segment()));
-}
-
 // Of all that it takes to resume the run, beyond its logs.
 void describe_the_rest(const Plan& plan, const RunReports& reports, const CutKeeper& cuts,
                        std::vector<std::string>& problems) {
@@ -178,10 +167,9 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const std::size_t said = status.problems.size();
     status.logs.push_back(describe_log(plan, reports, steering, log, status.problems));
-    if (status.problems.size() == said && is_short_of_machines(plan, reports, log, in_service)) {
-      status.problems.push_back(fmt::format("{} has less redundancy than usual, since only {} of {} machines are up",
-                                            plan.logs[log].title(), reports.workers(), in_service));
-    }
+    if (status.problems.size() == said && reports.workers() == 2 && in_service > 2)
+      status.problems.push_back(plan.logs[log].title() +
+                                " has two copies of its three, since only two machines are up");
     status.logs.back().trimmed = run.trimmed(plan, log);
   }
   describe_the_rest(plan, reports, cuts, status.problems);

@@ -53,11 +53,13 @@ std::vector<RoundSet> missing_input(const Plan& plan, const Graph& graph, const 
 }
 
 // The rounds that a node would run in a replay from that cut.
-Rounds reach_of(const Graph& graph, const CutShape& shape, const std::vector<RoundSet>& gaps, NodeId node, Round cut) {
+Rounds reach_of(const Plan& plan, const Graph& graph, const CutShape& shape, const std::vector<RoundSet>& gaps,
+                NodeId node, Round cut) {
   std::vector<Round> stops(graph.nodes.size(), kForever);
   for (LogId feed = 0; feed < gaps.size(); ++feed)
     stops[graph.log(feed).node] = gaps[feed].next(shape.round_at(graph.log(feed).node, cut));
-  return {shape.round_at(node, cut), resting_rounds(graph, stops)[node]};
+  const bool in_step = plan.clock().pacing == Pacing::barrier;
+  return {shape.round_at(node, cut), in_step ? std::ranges::min(stops) : resting_rounds(graph, stops)[node]};
 }
 
 bool feeds_are_known(const Plan& plan) {
@@ -82,7 +84,7 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
     const NodeId node = graph_->log(log).node;
     const PartId part = cuts.shape().part[node];
     if (gaps.empty()) gaps = missing_input(plan, *graph_, reports.lenient(), progress);
-    const auto reach_from = [&](Round cut) { return reach_of(*graph_, cuts.shape(), gaps, node, cut); };
+    const auto reach_from = [&](Round cut) { return reach_of(plan, *graph_, cuts.shape(), gaps, node, cut); };
     RoundSet within_reach;
     Round from = 0;
     for (const Round cut : cuts.starts(part)) {
@@ -115,6 +117,8 @@ RoundSet Recomputation::overdue(const Plan& plan, LogId log, const RoundSet& mis
                                 Round from) {
   if (missing.empty()) return {};
   const LogLayout& layout = plan.logs[log];
+  if (layout.catching_up() && layout.least_sure_end() < kForever && !plan.ended())
+    missing_since_.erase(log);  // New output comes first.
   const Time since = missing_since_.try_emplace(log, loop_.now()).first->second;
   const double rate = plan.ended() ? 0 : plan.options.clock.rate;
   const double replay_s = rate > 0 ? static_cast<double>(missing.end() - from) / rate : 0;

@@ -72,7 +72,7 @@ TEST_F(Counts, AFeedWithTwoCopiesOfThreeIsNamedThoughNoMachineIsLeftForTheThird)
   feed({0, 1000});
   member(kFeed, 2).computer().cut_power();
   world.run_for(5s);
-  EXPECT_THAT(status().problems, Contains(HasSubstr("feed dish has less redundancy")));
+  EXPECT_THAT(status().problems, Contains(HasSubstr("feed dish has two copies of its three")));
 }
 
 }  // namespace

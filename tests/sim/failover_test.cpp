@@ -322,7 +322,7 @@ TEST_F(Failover, AHealthyGraphRunsOnWithoutEtcd) {
   EXPECT_EQ(cluster.plan().generation, 1);
 }
 
-TEST_F(Failover, AnOutputWhoseTwoDisksComeBackEmptyGoesOnAndSaysWhatIsMissing) {
+TEST_F(Failover, AnOutputWhoseTwoDisksComeBackEmptyGoesOnAndIsComputedAgain) {
   start(4);
   const Round saved = status().logs[0].committed;
   for (const Member& holder : std::vector(cluster.plan().logs[0].tail.ensemble.members)) {
@@ -334,8 +334,9 @@ TEST_F(Failover, AnOutputWhoseTwoDisksComeBackEmptyGoesOnAndSaysWhatIsMissing) {
   world.run_for(20s);
   const LogStatus log = status().logs[0];
   EXPECT_TRUE(cluster.plan().logs[0].catching_up());  // Empty disks cannot show how far it had got.
-  EXPECT_TRUE(log.no_copy.covers({0, saved}));
-  EXPECT_TRUE(cluster.plan().logs[0].lost.covers({0, saved}));
+  EXPECT_GT(log.committed, saved);
+  EXPECT_TRUE(log.no_copy.empty());
+  EXPECT_TRUE(cluster.plan().logs[0].lost.empty());
   expect_on_schedule();
 }
 
