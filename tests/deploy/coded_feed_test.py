@@ -33,8 +33,13 @@ class CodedFeed(Nights):
         return int([*said, *feed.stdout][-1].split()[1])
 
     def await_rebuilding_without(self, machines):
-        expected = sorted(f"machine {machine} is down" for machine in machines)
-        eventually(lambda: sorted(self.status()["problems"]) == expected)
+        def is_rebuilt(status):
+            expected = [f"machine {machine} is down" for machine in machines]
+            if len(status["machines"]) - len(machines) == 2:
+                expected += [f"{log} has two copies of its three, since only two machines are up"
+                             for log in ("feed dish", "output out")]
+            return sorted(status["problems"]) == sorted(expected)
+        eventually(lambda: is_rebuilt(self.status()))
 
     def outlive_every_disk(self, machines):
         cluster = self.start(machines)
