@@ -9,6 +9,7 @@ RunShare::RunShare(const Context& context, Plan plan, MachineId self)
       logs_({access_, context.disk, context.incarnation, context.log_tuning, context.on_news, context.latencies}),
       checkpoints_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
       stretches_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
+      counters_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
       snapshots_(context.loop, plan_.run, plan_.stride, checkpoints_, stretches_),
       replicator_(context.loop, context.network, plan_, checkpoints_, stretches_, [this] { run_nodes(); }) {}
 
@@ -46,7 +47,7 @@ void RunShare::note_saved(const Plan& version, bool durable) {
 }
 
 void RunShare::run_nodes() {
-  if (!graph_ || !checkpoints_.loaded() || !stretches_.loaded()) return;
+  if (!graph_ || !checkpoints_.loaded() || !stretches_.loaded() || !counters_.loaded()) return;
   if (!runner_) {
     runner_ = std::make_unique<Runner>(access_, context_.host, plan_, lenders_, graph_, checkpoints_, stretches_,
                                        context_.on_news);
@@ -73,7 +74,9 @@ std::optional<RunReport> RunShare::report() {
   report.in_use = logs_.in_use();
   report.scrubbed = logs_.scrubbed();
   report.stretches = stretches_.inventory();
+  report.spoiled = checkpoints_.spoiled_nodes();
   runner_->report(report);
+  counters_.reconcile(report);
   return report;
 }
 

@@ -54,11 +54,12 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& le
 }
 
 void Runner::follow_plan() {
-  const bool running = plan_.state == RunState::running;
+  const bool running = plan_.computes();
   if (data_path_ && (!running || plan_.halted || data_path_->generation() != plan_.generation)) end_generation();
+  if (plan_.ended()) feeder_.stop();
+  if (plan_.ended() && std::exchange(has_end_to_record_, false)) record_the_end();
   if (!running) {
     supervisor_.dismiss();
-    record_the_end();
     feeder_.stop();
     shortage_.clear();
     return;
@@ -91,7 +92,7 @@ void Runner::employ() {
   supervisor_.employ(mine, plan_.processes);
   for (const NodeId node : mine) nodes_[shape_.part[node]].push_back(node);
   if (nodes_ != before) recorder_.flush();
-  feeder_.follow(plan_, *graph_, access_.self);
+  if (!plan_.ended()) feeder_.follow(plan_, *graph_, access_.self);
 }
 
 void Runner::begin_generation() {
@@ -119,6 +120,7 @@ void Runner::begin_generation() {
           make_record(assignment.cut / plan_.stride, node, begin_record({first, first}, {}), snapshot->bytes.view()));
   }
   started_ = plan_.generation;
+  has_end_to_record_ = !plan_.ended() && !plan_.is_audit();
 }
 
 bool Runner::has_lenders() const {
@@ -135,11 +137,9 @@ void Runner::record(const Snapshot& record) {
 }
 
 void Runner::record_the_end() {
-  if (plan_.is_audit() || std::exchange(end_recorded_, started_) == started_) return;
   for (const auto& [part, nodes] : nodes_) {
     for (const NodeId node : nodes) {
-      if (supervisor_.round_of(node, 1))
-        record(supervisor_.unfinished_record(node, unfinished_stretch(plan_.generation)));
+      if (supervisor_.round_of(node, 1)) record(supervisor_.unfinished_record(node, unfinished_stretch(started_)));
     }
   }
   recorder_.flush();
@@ -183,13 +183,17 @@ void Runner::obey(const RunDirective& directive, Incarnation coordinator) {
   }
 }
 
+bool Runner::has_missed(NodeId node, Round cut) const {
+  return checkpoints_.find(cut, node) == nullptr &&
+         (supervisor_.missed(node, started_, cut) || checkpoints_.is_spoiled(cut, node));
+}
+
 // A node knows of one cut at a time.
 void Runner::want_next_cut(NodeId node) {
   if (cuts_.empty()) return;
   const std::vector<Round>& take = cuts_[shape_.part[node]].take;
-  const auto next = std::ranges::find_if(take, [&](Round cut) {
-    return checkpoints_.find(cut, node) == nullptr && !supervisor_.missed(node, started_, cut);
-  });
+  const auto next = std::ranges::find_if(
+      take, [&](Round cut) { return checkpoints_.find(cut, node) == nullptr && !has_missed(node, cut); });
   supervisor_.want_cut(node, next == take.end() ? 0 : *next);
 }
 
@@ -204,6 +208,7 @@ void Runner::keep_schedule(Duration age, Incarnation coordinator) {
 
 void Runner::keep(const Snapshot& snapshot) {
   checkpoints_.add(snapshot);
+  checkpoints_.verify(snapshot.cut, snapshot.node);
   want_next_cut(snapshot.node);
   const std::vector<NodeId>& nodes = nodes_[shape_.part[snapshot.node]];
   const auto stored = [&](NodeId node) { return checkpoints_.find(snapshot.cut, node) != nullptr; };
@@ -264,9 +269,7 @@ void Runner::report(RunReport& report) {
   if (!data_path_ || cuts_.empty()) return;
   for (const auto& [part, nodes] : nodes_) {
     for (const Round cut : cuts_[part].take) {
-      const auto missed = [&](NodeId node) {
-        return supervisor_.missed(node, started_, cut) && !checkpoints_.find(cut, node);
-      };
+      const auto missed = [&](NodeId node) { return has_missed(node, cut); };
       if (std::ranges::any_of(nodes, missed)) report.missed_cuts[part].push_back(cut);
     }
   }
