@@ -9,8 +9,9 @@ FileMap::FileMap(const ReplicaPlace& place, const RecordFormat& format, const Lo
       records_per_write_(format.fit(tuning.write_bytes)) {
   // A power cut can bring back a deleted file. It must not hide the rest of one that it lies within.
   for (const auto& [first, bytes] : found) {
-    if (bytes % record_bytes_ != 0) flagged_.insert(first);
     const Round end = first + bytes / record_bytes_;
+    if (end >= kForever) continue;  // No log gets so far, and a RoundSet could not tell that those rounds are unsound.
+    if (bytes % record_bytes_ != 0) flagged_.insert(first);
     if (!files_.empty()) {
       Round& end_before = files_.rbegin()->second;
       if (first < end_before && end <= end_before) continue;

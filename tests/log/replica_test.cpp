@@ -176,6 +176,18 @@ TEST(Replica, ClaimsNothingOfAFileThatIsNotWhatItsNameSays) {
   EXPECT_EQ(holder.durable(), "0 to 6");
 }
 
+TEST(Replica, ClaimsNothingOfAFileThatWouldEndBeyondTheLastRound) {
+  Holder holder;
+  holder.store({0, 7});
+  holder.computer.kill_all();
+  const auto path = [](Round first) { return LogFileName{kPlace.log, kPlace.epoch, first}.path(kPlace.run); };
+  auto files = holder.drive.snapshot();
+  files[path(kForever - 1)] = files.at(path(0));
+  holder.drive.restore(files);
+  holder.start();
+  EXPECT_EQ(holder.durable(), "0 to 6");
+}
+
 TEST(Replica, TrimsOnlyFilesThatHoldNothingLater) {
   Holder holder;
   holder.store({0, 35});
