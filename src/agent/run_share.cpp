@@ -17,6 +17,9 @@ void RunShare::follow(const Plan& plan, std::shared_ptr<const Graph> graph) {
   well_formed(plan.machines.size() >= plan_.machines.size() && plan.logs.size() == plan_.logs.size() &&
                   plan.graph == plan_.graph,
               "a plan that does not follow from the last");
+  // The files of what was trimmed may have gone.
+  well_formed(std::ranges::equal(plan.logs, plan_.logs, std::greater_equal(), &LogLayout::trimmed, &LogLayout::trimmed),
+              "a plan that does not follow from the last, since it takes back a trim");
   if (graph) check_plan(plan, *graph);
   plan_ = plan;
   graph_ = std::move(graph);

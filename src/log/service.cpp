@@ -43,7 +43,8 @@ void LogService::adopt(ConnectionPtr connection, const Message& first) {
 
 void LogService::note_saved(const Directory& version, bool durable) {
   for (LogId log = 0; log < std::min(version.logs.size(), host_.saved.size()); ++log) {
-    host_.saved[log].trimmed = version.logs[log].trimmed;
+    // It may be of a version that was not followed here.
+    host_.saved[log].trimmed = std::min(version.logs[log].trimmed, host_.access.directory.logs[log].trimmed);
     host_.saved[log].disk_full = !durable;
     if (durable) host_.saved[log].tail = version.logs[log].tail;
   }

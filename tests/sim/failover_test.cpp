@@ -1,6 +1,7 @@
 // Faults whose right outcome is more than "the run finishes", which is all that the random hunt asks.
 #include <gmock/gmock.h>
 
+#include "cluster/patch.hpp"
 #include "cluster/records.hpp"
 #include "cluster/sim_cluster.hpp"
 #include "core/checked_file.hpp"
@@ -307,6 +308,27 @@ TEST_F(Failover, GoesOnThoughSomebodyHasDeletedTheTermsKeyFromEtcd) {
   computer(2).kill_all();
   world.run_for(4s);
   expect_only_down(computer(2));
+}
+
+TEST_F(Failover, AnAgentRefusesAPlanThatTakesBackATrim) {
+  start(4);
+  Sequence forged_at = 0;
+  world.fabric().tamper = [&](Lane lane, Message& message) {
+    if (lane != Lane::control || message.type != MapUpdate::kType) return;
+    auto update = decode<MapUpdate>(message.head);
+    ClusterMap map = cluster.map();
+    if (forged_at == 0) forged_at = map.sequence();
+    if (map.sequence() == forged_at) map.runs.at(map.latest).logs[0].trimmed = 1;
+    update.base = 0;
+    message = {message.type, encode(update), make_patch({}, encode_map(map))};
+  };
+  std::string complaint;
+  world.fabric().on_malformed = [&](const Process&, const Malformed& error) { complaint = error.what(); };
+  for (const std::size_t machine : {3, 2}) {
+    computer(machine).kill_all();
+    world.run_until([&] { return !complaint.empty(); }, world.now() + 1s);
+  }
+  EXPECT_THAT(complaint, HasSubstr("a plan that does not follow"));
 }
 
 TEST_F(Failover, AHealthyGraphRunsOnWithoutEtcd) {
