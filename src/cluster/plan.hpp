@@ -8,6 +8,8 @@
 #include "clock/settings.hpp"
 #include "cluster/blob.hpp"
 #include "cluster/history.hpp"
+#include "cluster/rerun.hpp"
+#include "graph/stretch.hpp"
 #include "link/relay_job.hpp"
 #include "log/layout.hpp"
 
@@ -28,7 +30,9 @@ struct RunOptions {
   Round retain = kForever;                 // How many of the latest rounds each log keeps, at least.
   std::uint32_t machines = 2;              // To wait for before starting.
   std::optional<Replay> replay;
-  TL_FIELDS(rounds, clock, synthetic, retain, machines, replay)
+  Round stride = 0;  // Between the checkpoints that are kept, unless the cluster is to choose.
+  std::optional<Rerun> rerun;
+  TL_FIELDS(rounds, clock, synthetic, retain, machines, replay, stride, rerun)
   bool operator==(const RunOptions&) const = default;
 };
 
@@ -52,23 +56,39 @@ struct Plan : Directory {
   std::vector<std::vector<Round>> retained;  // By part: older checkpoints, kept since their input has been trimmed.
   std::vector<MachineId> placement;          // By node.
   std::vector<MachineId> home;               // By node: where it runs when all is well.
-  std::vector<std::uint32_t> processes;      // By node: how many it had had when the generation began.
-  std::uint64_t rebalance = 0;               // The request that chose the homes, so that a repeat of it does nothing.
+  std::vector<std::uint32_t> processes;  // By node: how many it had had when the generation began, or the run ended.
+  std::map<LinkId, std::uint32_t>
+      peaks;                    // Those whose machines may lose them: of links that have moved, and all at the end.
+  std::uint64_t rebalance = 0;  // The request that chose the homes, so that a repeat of it does nothing.
 
   Sequence fenced_at = 0;        // The last recovery that it has been through. Until then nobody obeys it.
   std::vector<Position> merged;  // Versions from the disks that recoveries have taken into it.
 
+  Round stride = kLongestStride;    // Fixed when it starts.
+  std::map<std::string, Pin> pins;  // By name.
+  Sequence pinned_at = 0;           // When they last changed.
+  Findings findings;                // An audit's.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
-            orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, rebalance,
-            fenced_at, merged)
+            orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
+            fenced_at, merged, stride, pins, pinned_at, findings)
   bool operator==(const Plan&) const = default;
 
   bool has_started() const { return !placement.empty(); }
+  bool is_audit() const { return options.rerun && options.rerun->audit; }
+  Round end_of(NodeId node) const { return options.rerun ? options.rerun->ends.at(node) : last_round(); }
+  // The cut that it can start from without a checkpoint, if there is one.
+  std::optional<Round> blank_cut() const;
+  // Those whose records are worth keeping, since some log still has the rounds at their ends.
+  RoundSet stretches_wanted() const;
   Duration report_period() const { return tidelock::report_period(machines); }
   void enter(RunState next) {
     state = next;
     orders = std::max(orders, fenced_at) + 1;
+    for (LogLayout& log : logs) log.owed_end = 0;
   }
+  // What the nodes are told. Those of a run that has ended have no schedule to keep.
+  Round last_round() const { return ended() ? owed_end() : options.rounds; }
+  ClockSettings clock() const;
   // All that is left of a run that has been deleted.
   Plan tombstone() const;
 };

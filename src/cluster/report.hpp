@@ -3,6 +3,7 @@
 #pragma once
 
 #include "checkpoint/checkpoint_store.hpp"
+#include "checkpoint/stretch_store.hpp"
 #include "cluster/plan_file.hpp"
 #include "graph/cut.hpp"
 #include "log/holding.hpp"
@@ -57,15 +58,20 @@ struct RunReport {
   std::uint64_t submission = 0;  // Under which it failed.
   std::vector<NodeReport> nodes;
   std::vector<LinkReport> links;
-  std::vector<Holding> holdings;  // By log.
+  std::map<NodeId, std::uint32_t> former_processes;  // Counts from its disk that `nodes` does not reach.
+  std::vector<NodeId> spoiled;                       // Their last snapshots here did not match their checksums.
+  std::vector<Holding> holdings;                     // By log.
   std::vector<StoredCut> checkpoints;
   std::map<PartId, std::vector<Round>> missed_cuts;  // Asked for when a node was already past them.
   std::map<LogId, Round> fetched;  // By feed: how much has been read for its node, and so was committed.
   ScheduleReport schedule;
   bool in_use = false;    // Somebody has read from it lately.
   bool scrubbed = false;  // All of it, since it was opened.
-  TL_FIELDS(started, broken, shortage, failure, submission, nodes, links, holdings, checkpoints, missed_cuts, fetched,
-            schedule, in_use, scrubbed)
+  std::vector<StoredStretches> stretches;
+  Findings findings;                // In an audit.
+  std::map<NodeId, Round> audited;  // The plan has all that there is to find before these rounds.
+  TL_FIELDS(started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled, holdings,
+            checkpoints, missed_cuts, fetched, schedule, in_use, scrubbed, stretches, findings, audited)
 
   const Holding* holding(LogId log) const {
     const auto found = std::ranges::lower_bound(holdings, log, {}, &Holding::log);
@@ -122,8 +128,20 @@ struct SnapshotOrder {
   Round cut = 0;
   MachineId source = 0;
   std::vector<NodeId> nodes;
+  bool lent = false;  // That machine has them for the run that this one repeats.
   bool on_disk = false;
-  TL_FIELDS(cut, source, nodes, on_disk)
+  TL_FIELDS(cut, source, nodes, lent, on_disk)
+};
+
+// Where some records of stretches are.
+struct Shelf : StoredStretches {
+  MachineId machine = 0;
+  TL_FIELDS(nodes, stretches, machine)
+  bool operator==(const Shelf&) const = default;
+
+  bool has(StretchId id, NodeId node) const {
+    return stretches.covers({id, id + 1}) && std::ranges::binary_search(nodes, node);
+  }
 };
 
 struct CutDirective {
@@ -155,7 +173,10 @@ struct RunDirective {
   std::vector<CutDirective> cuts;  // By part.
   std::vector<SnapshotOrder> orders;
   std::vector<Release> releases;
-  TL_FIELDS(schedule_age_ns, cuts, orders, releases)
+  std::vector<SnapshotOrder> record_orders;
+  Round ceiling = kForever;                   // The cut that a re-run may go up to.
+  std::optional<std::vector<Shelf>> shelves;  // For an audit: its source's records of this machine's nodes.
+  TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves)
   void check() const { well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule"); }
 };
 

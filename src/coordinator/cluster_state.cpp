@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 #include "coordinator/describe.hpp"
+#include "coordinator/reruns.hpp"
 
 namespace tidelock {
 namespace {
@@ -56,6 +57,19 @@ std::vector<RunSummary> list_runs(const ClusterState& state, const ClusterMap& m
 
 }  // namespace
 
+Ties ClusterState::ties_of(const Plan& plan, const ClusterMap& map) const {
+  Ties ties{held_rounds(plan, map)};
+  if (!plan.options.rerun) return ties;
+  const auto in_force = [&](RunId run) {
+    return map.find(run) != nullptr && map.is_in_force(*map.find(run)) ? map.find(run) : nullptr;
+  };
+  ties.feeds = in_force(plan.options.rerun->feeds);
+  ties.source = in_force(plan.options.rerun->source);
+  const OpenRun* source = find(plan.options.rerun->source);
+  if (source != nullptr && source->steering() != nullptr) ties.stretches = &source->steering()->stretches();
+  return ties;
+}
+
 Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) const {
   const Plan* plan = map.find(run);
   Status status{.run = plan == nullptr ? 0 : run,
@@ -81,7 +95,7 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
   std::tie(status.options, status.generation) = std::tie(plan->options, plan->generation);
   const RunReports reports(detector, map, run);
   if (find(run) != nullptr) describe_run(*plan, reports, *find(run), status);
-  if (plan->ended() && std::ranges::any_of(plan->logs, &LogLayout::catching_up)) {
+  if (!plan->computes() && std::ranges::any_of(plan->logs, &LogLayout::catching_up)) {
     status.problems.emplace_back("the run ended before its outputs had caught up; submit it again to finish that");
   }
   const auto is_sealed = [](const LogLayout& log) { return log.is_feed || log.tail.state == TailState::idle; };

@@ -7,24 +7,38 @@
 
 #include "coordinator/cut_keeper.hpp"
 #include "coordinator/log_steering.hpp"
+#include "coordinator/recomputation.hpp"
+#include "coordinator/stretch_keeper.hpp"
 
 namespace tidelock {
+
+// How other runs bear on one.
+struct Ties {
+  RoundSet held;  // Its rounds that pins and re-runs need.
+  // For a re-run, once its lenders are being steered.
+  const Plan* feeds = nullptr;
+  const StretchKeeper* stretches = nullptr;
+  const Plan* source = nullptr;
+};
 
 class RunSteering {
  public:
   RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress);
 
   // Changes `plan`, which the failure detector has just updated.
-  void steer(Plan& plan, const RunReports& reports);
+  void steer(Plan& plan, const RunReports& reports, const Ties& ties);
   // Spreads the graph afresh over the machines that take work, of which there must be one.
   void rebalance(Plan& plan, const RunReports& reports) const;
   // Somebody wants to append to it, which they may even if the run has ended.
   void open_feed(LogId log) { asked_at_[log] = loop_.now(); }
   void force_seal(LogId log, Epoch epoch) { forced_.emplace(log, epoch); }
+  void learn(const Progress& shown) { progress_.learn(shown); }
 
   const Graph& graph() const { return *graph_; }
   const Progress& progress() const { return progress_; }
   const CutKeeper& cuts() const { return cuts_; }
+  const StretchKeeper& stretches() const { return stretches_; }
+  KeptCheckpoints kept(const Plan& plan) const;
 
  private:
   void start(Plan& plan, const RunReports& reports) const;
@@ -33,16 +47,19 @@ class RunSteering {
   void seat_by_snapshots(std::vector<MachineId>& placement, const Plan& plan, const RunReports& reports) const;
   void rewind_if_needed(Plan& plan, const RunReports& reports) const;
   Round round_now(const Plan& plan, NodeId node) const;
-  bool trim(Plan& plan, const RunReports& reports);
+  bool trim(Plan& plan, const RunReports& reports, const RoundSet& held);
   std::set<MachineId> slow_machines(const Plan& plan, const RunReports& reports);
   bool is_wanted(const Plan& plan, const RunReports& reports, LogId log) const;
   Remedy remedy_for(const Plan& plan, LogId log);
   bool finished(const Plan& plan);
+  void fail_without_a_start(Plan& plan, const RunReports& reports, const Ties& ties);
 
   Loop& loop_;
   std::shared_ptr<const Graph> graph_;
   Progress progress_;
   CutKeeper cuts_;
+  StretchKeeper stretches_;
+  Recomputation recomputation_;
   std::set<std::pair<LogId, Epoch>> forced_;
   std::map<LogId, Time> closed_since_;
   std::map<LogId, Time> asked_at_;
@@ -50,6 +67,7 @@ class RunSteering {
   Time trim_turn_ends_ = -kNever;
   std::vector<Round> trimmed_before_turn_;  // By log.
   std::optional<Time> saved_at_;
+  std::optional<Time> startless_since_;
 };
 
 }  // namespace tidelock

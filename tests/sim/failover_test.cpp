@@ -1,6 +1,7 @@
 // Faults whose right outcome is more than "the run finishes", which is all that the random hunt asks.
 #include <gmock/gmock.h>
 
+#include "cluster/patch.hpp"
 #include "cluster/records.hpp"
 #include "cluster/sim_cluster.hpp"
 #include "core/checked_file.hpp"
@@ -309,6 +310,27 @@ TEST_F(Failover, GoesOnThoughSomebodyHasDeletedTheTermsKeyFromEtcd) {
   expect_only_down(computer(2));
 }
 
+TEST_F(Failover, AnAgentRefusesAPlanThatTakesBackATrim) {
+  start(4);
+  Sequence forged_at = 0;
+  world.fabric().tamper = [&](Lane lane, Message& message) {
+    if (lane != Lane::control || message.type != MapUpdate::kType) return;
+    auto update = decode<MapUpdate>(message.head);
+    ClusterMap map = cluster.map();
+    if (forged_at == 0) forged_at = map.sequence();
+    if (map.sequence() == forged_at) map.runs.at(map.latest).logs[0].trimmed = 1;
+    update.base = 0;
+    message = {message.type, encode(update), make_patch({}, encode_map(map))};
+  };
+  std::string complaint;
+  world.fabric().on_malformed = [&](const Process&, const Malformed& error) { complaint = error.what(); };
+  for (const std::size_t machine : {3, 2}) {
+    computer(machine).kill_all();
+    world.run_until([&] { return !complaint.empty(); }, world.now() + 1s);
+  }
+  EXPECT_THAT(complaint, HasSubstr("a plan that does not follow"));
+}
+
 TEST_F(Failover, AHealthyGraphRunsOnWithoutEtcd) {
   start(3);
   world.etcd().set_up(false);
@@ -322,7 +344,7 @@ TEST_F(Failover, AHealthyGraphRunsOnWithoutEtcd) {
   EXPECT_EQ(cluster.plan().generation, 1);
 }
 
-TEST_F(Failover, AnOutputWhoseTwoDisksComeBackEmptyGoesOnAndSaysWhatIsMissing) {
+TEST_F(Failover, AnOutputWhoseTwoDisksComeBackEmptyGoesOnAndIsComputedAgain) {
   start(4);
   const Round saved = status().logs[0].committed;
   for (const Member& holder : std::vector(cluster.plan().logs[0].tail.ensemble.members)) {
@@ -334,8 +356,9 @@ TEST_F(Failover, AnOutputWhoseTwoDisksComeBackEmptyGoesOnAndSaysWhatIsMissing) {
   world.run_for(20s);
   const LogStatus log = status().logs[0];
   EXPECT_TRUE(cluster.plan().logs[0].catching_up());  // Empty disks cannot show how far it had got.
-  EXPECT_TRUE(log.no_copy.covers({0, saved}));
-  EXPECT_TRUE(cluster.plan().logs[0].lost.covers({0, saved}));
+  EXPECT_GT(log.committed, saved);
+  EXPECT_TRUE(log.no_copy.empty());
+  EXPECT_TRUE(cluster.plan().logs[0].lost.empty());
   expect_on_schedule();
 }
 
