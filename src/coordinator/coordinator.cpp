@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include "coordinator/describe.hpp"
+#include "coordinator/pins.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
@@ -10,6 +11,7 @@ constexpr Duration kPulsePeriod = 100ms;
 constexpr Duration kStorePatience = 2s;
 constexpr Duration kProposalRetry = 50ms;
 constexpr Duration kWarmUp = 3s;
+constexpr Duration kLenderLinger = 5s;  // How long a run stays open after a re-run of it.
 }  // namespace
 
 Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
@@ -138,14 +140,31 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
     const auto runs_nodes = [&plan = plan](MachineId machine) {
       return std::ranges::count(plan.placement, machine) > 0;
     };
-    plan.halted |= !plan.ended() && std::ranges::any_of(lost, runs_nodes);
+    plan.halted |= plan.computes() && std::ranges::any_of(lost, runs_nodes);
   }
   for (auto& [id, run] : state_.runs) {
     const Plan& plan = map().runs.at(id);
     run.steer(plan, next.runs.at(id), graphs_.find(id), RunReports(state_.detector, next, id),
-              state_.detector.calling_roll());
+              state_.detector.calling_roll(), state_.ties_of(plan, next));
+    for (const std::string& name : run.lapsed_pins(plan)) unpin(name, map().sequence() + 1, next.runs.at(id));
     if (const RunSteering* steering = run.steering())
       state_.history.note_progress(plan, steering->graph(), steering->progress());
+  }
+  pace_reruns();
+}
+
+void Coordinator::pace_reruns() {
+  std::optional<Duration> excess;
+  for (const auto& [id, run] : state_.runs) {
+    const Plan& plan = map().runs.at(id);
+    if (!plan.options.rerun && !plan.ended()) excess = std::max(excess.value_or(0ms), run.excess_lateness());
+  }
+  for (auto& [id, run] : state_.runs) {
+    const Plan& plan = map().runs.at(id);
+    if (!plan.options.rerun || plan.ended()) continue;
+    run.set_pace(plan, excess);
+    for (const RunId lender : {plan.options.rerun->source, plan.options.rerun->feeds})
+      state_.working_set.want(lender, kLenderLinger);
   }
 }
 
@@ -156,7 +175,9 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
     const MachineId machine = seen.find_machine(session.machine->name);
     Directive directive{map().history.now(), has_store(), {}, state_.recovery.wanted_from(machine)};
     for (const auto& [run, open] : state_.runs) {
-      directive.runs[run] = open.directive_for(machine, map().runs.at(run), RunReports(state_.detector, map(), run));
+      const Plan& plan = map().runs.at(run);
+      directive.runs[run] =
+          open.directive_for(machine, plan, RunReports(state_.detector, map(), run), state_.ties_of(plan, map()));
     }
     send(*session.connection, directive);
   }
@@ -179,7 +200,8 @@ bool Coordinator::can_describe(RunId run, const ClusterMap& seen) const {
 }
 
 // A status is never behind an acknowledgement that came before the question, since it waits for the next reports. Nor
-// is it ever behind an earlier status, even another coordinator's, since its counts go to etcd before it goes out.
+// is it ever behind an earlier status, even another coordinator's, since its counts go to etcd before it goes out, and
+// it is made afresh if etcd had more.
 void Coordinator::serve_clients(Proposal& next) {
   using Kind = RequestHandler::Outcome::Kind;
   std::map<std::pair<RunId, bool>, std::vector<Session*>> served;
@@ -198,15 +220,20 @@ void Coordinator::serve_clients(Proposal& next) {
   for (const auto& [question, sessions] : served) {
     Status status = state_.status(map(), question.first, question.second);
     status.unix_ms = loop_.unix_time() / 1ms;
-    std::vector<Task> answers;
+    const Request again{.verb = question.second ? Verb::list : Verb::status, .run = question.first};
+    std::vector<std::function<void(bool)>> answers;
     for (const Buffer bytes = encode(Answer{{}, std::move(status)}); Session * session : sessions) {
-      answers.emplace_back(
-          session->life.guard([to = session->connection.get(), bytes] { to->send(Answer::kType, bytes, {}); }));
+      answers.emplace_back(session->life.guard([this, session, bytes, again](bool outdated) {
+        if (!outdated) return session->connection->send(Answer::kType, bytes, {});
+        if (!session->request) session->request.emplace(loop_, state_, again);
+      }));
       session->request.reset();
     }
-    const Task send_all = [answers] { std::ranges::for_each(answers, &Task::operator()); };
+    const auto send_all = [answers](bool outdated) {
+      for (const auto& answer : answers) answer(outdated);
+    };
     OpenRun* run = state_.find(question.first);
-    run != nullptr&& has_store() ? run->save_progress(send_all) : send_all();
+    run != nullptr&& has_store() ? run->save_progress(map().runs.at(question.first), send_all) : send_all(false);
   }
 }
 

@@ -11,7 +11,8 @@ constexpr std::ptrdiff_t kCopiesInMemory = 2;
 constexpr Round kRetainedPerWindow = 3;
 constexpr std::size_t kMostRetained = 5;  // Trimming may lag far behind a short retention.
 
-// For each machine, the next one that can keep a second copy.
+}  // namespace
+
 std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports) {
   const auto count = static_cast<MachineId>(plan.machines.size());
   std::vector<MachineId> buddies(count, kNoMachine);
@@ -32,10 +33,8 @@ std::ptrdiff_t copies_wanted(const Plan& plan, const RunReports& reports) {
   std::size_t roomy = 0;
   for (MachineId id = 0; id < plan.machines.size(); ++id) roomy += reports.takes_work(id) && !reports.short_of_disk(id);
   const Code code = Code::choose(trims, roomy);
-  return code.w - code.k + 1;
+  return plan.is_audit() ? 1 : code.w - code.k + 1;
 }
-
-}  // namespace
 
 CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
     : loop_(loop), graph_(std::move(graph)), shape_(cut_shape(*graph_)) {
@@ -54,8 +53,10 @@ CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
   for (LogId log = 0; log < graph_->log_count(); ++log) parts_[shape_.part[graph_->log(log).node]].logs.push_back(log);
 }
 
-void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progress& progress) {
+void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progress& progress,
+                       const std::vector<Shelf>& lent) {
   gather(plan, reports);
+  if (plan.options.rerun && !plan.ended()) borrow(plan, progress, lent);
   enough_ = copies_wanted(plan, reports);
   const std::vector<MachineId> buddies = buddies_of(plan, reports);
   orders_.clear();
@@ -73,12 +74,18 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     const bool measured = measure(part, plan, progress);
     const Start start = start_of(id, plan, reports);
     wants_rewind_ |= start.lacks_snapshots;
-    part.directive.keep_from = start.restoring && !plan.ended() ? std::min(part.safe, start.cut) : part.safe;
-    part.directive.held = start.restoring && !plan.ended() ? std::min(part.held, start.cut) : part.held;
+    part.directive.keep_from = start.restoring && plan.computes() ? std::min(part.safe, start.cut) : part.safe;
+    part.directive.keep_from = std::min(part.directive.keep_from, part.best_start.value_or(kForever));
+    part.directive.held = start.restoring && plan.computes() ? std::min(part.held, start.cut) : part.held;
+    if (plan.is_audit()) {  // It takes no checkpoints, since its source has one for every stretch.
+      if (start.restoring && !plan.ended()) order(part, start.cut, Medium::memory, plan, reports, buddies);
+      continue;
+    }
     if (plan.state != RunState::running) {
       part.directive.take.clear();
       for (const Round cut : kept_cuts(part)) order(part, cut, Medium::disk, plan, reports, buddies);
       order(part, part.usable.value_or(0), Medium::disk, plan, reports, buddies);
+      if (plan.computes() && start.restoring) order(part, start.cut, Medium::disk, plan, reports, buddies);
       continue;
     }
     choose_saving(part);
@@ -93,7 +100,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     // A machine has come back with a checkpoint that saves replaying all the way from an old one. Until the rate
     // is known, the last generation's last cut would pass for one, and each rewind would lead to the next.
     const Round worth_a_rewind = std::max(start.cut, schedule.front() + schedule.rounds_in(4 * schedule.period()));
-    wants_rewind_ |= schedule.on_track() && !start.restoring && part.usable > worth_a_rewind;
+    wants_rewind_ |= schedule.on_track() && !start.restoring && part.best_start > worth_a_rewind;
     std::map<Round, Medium> wanted;
     for (const Round cut : {start.restoring ? start.cut : 0, part.usable.value_or(0)}) wanted[cut] = Medium::memory;
     for (const Round cut : part.directive.take) wanted[cut] = Medium::memory;
@@ -111,7 +118,8 @@ CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const RunRepor
     const RunReport* report = reports.latest(plan.placement[node]);
     if (report == nullptr || report->started != plan.generation) {
       start.restoring = true;
-      const bool has_snapshot = start.cut == 0 || (snapshots != part.cuts.end() && snapshots->second.contains(node));
+      const bool has_snapshot =
+          start.cut == plan.blank_cut() || (snapshots != part.cuts.end() && snapshots->second.contains(node));
       start.lacks_snapshots |= report != nullptr && !has_snapshot;
     } else if (const auto miss = report->missed_cuts.find(id); miss != report->missed_cuts.end()) {
       start.missed.insert(start.missed.end(), miss->second.begin(), miss->second.end());
@@ -134,6 +142,24 @@ void CutKeeper::gather(const Plan& plan, const RunReports& reports) {
   }
 }
 
+// A replay needs only its first. An audit goes back to the last stretch that it has compared in full.
+void CutKeeper::borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& lent) {
+  std::set<Round> cuts{plan.options.rerun->cut};
+  if (plan.is_audit()) {
+    cuts.insert(plan.cuts.begin(), plan.cuts.end());
+    cuts.insert(std::max(*cuts.begin(), progress.audited_cut(shape_) / plan.stride * plan.stride));
+  }
+  for (const Round cut : cuts) {
+    for (const Shelf& shelf : lent) {
+      if (cut == plan.blank_cut() || !shelf.stretches.covers({cut / plan.stride, cut / plan.stride + 1})) continue;
+      for (const NodeId node : shelf.nodes) {
+        if (node < shape_.part.size())
+          parts_[shape_.part[node]].cuts[cut][node].push_back({.machine = shelf.machine, .lent = true});
+      }
+    }
+  }
+}
+
 void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) const {
   // From the cut on, every feed must still be there. Up to it, every output must be saved, for it is not made again.
   const auto logs_allow = [&](Round cut) {
@@ -142,14 +168,25 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
       return graph_->is_feed(log) ? plan.logs[log].trimmed <= round : progress.committed(log) >= round;
     });
   };
-  part.usable = logs_allow(0) ? std::optional<Round>(0) : std::nullopt;
+  part.starts.clear();
+  if (const std::optional<Round> blank = plan.blank_cut(); blank && logs_allow(*blank)) part.starts.push_back(*blank);
   part.held = part.safe = 0;
-  const auto has_spare = [](const auto& node) { return std::ssize(node.second) >= kCopiesInMemory; };
+  const auto has_spare = [](const auto& node) {
+    return std::ranges::count(node.second, false, &Copy::lent) >= kCopiesInMemory;
+  };
   for (const auto& [cut, copies] : part.cuts) {
     if (copies.size() < part.nodes.size() || !logs_allow(cut)) continue;
-    part.usable = cut;
+    part.starts.push_back(cut);
     if (std::ranges::all_of(copies, has_spare)) part.held = cut;
     if (is_on_enough_disks(part, copies)) part.safe = cut;
+  }
+  if (plan.options.rerun && plan.ended()) part.starts.clear();  // Its input is no longer held for it.
+  part.best_start = part.usable = part.starts.empty() ? std::nullopt : std::optional(part.starts.back());
+  for (const Round cut : part.starts) {
+    const auto is_ahead = [&](LogId log) {
+      return shape_.round_at(graph_->log(log).node, cut) <= plan.logs[log].recompute.next(0);
+    };
+    if (std::ranges::all_of(part.logs, is_ahead)) part.best_start = cut;
   }
 }
 
@@ -158,7 +195,7 @@ void CutKeeper::choose_saving(Part& part) const {
   const bool is_whole = part.cuts.contains(saving) && part.cuts.at(saving).size() == part.nodes.size();
   if (is_whole && saving > part.safe && saving <= part.usable) return;
   saving = 0;
-  if (part.held == part.safe || loop_.now() < part.save_at) return;
+  if (part.held <= part.safe || loop_.now() < part.save_at) return;
   saving = part.held;
   part.save_at = loop_.now() + part.save_period;
 }
@@ -170,7 +207,7 @@ void CutKeeper::choose_retained(Part& part, const Plan& plan, const std::vector<
   retained.clear();
   Round next = 0;
   for (const LogId log : part.logs) next = std::max(next, plan.logs[log].trimmed);
-  if (plan.options.retain == kForever && next == 0) return;
+  if (plan.options.rerun || (plan.options.retain == kForever && next == 0)) return;
   const Round spacing = plan.options.retain / kRetainedPerWindow + 1;
   std::set<Round> candidates(recorded.begin(), recorded.end());
   for (const auto& [cut, copies] : part.cuts) {
@@ -211,12 +248,12 @@ void CutKeeper::order(const Part& part, Round cut, Medium medium, const Plan& pl
     if (durable == 0 && !complete) continue;  // So that a machine's snapshots travel together.
     const bool has_enough = std::ranges::count_if(copies, on_disk ? &Copy::lasts : &Copy::stays) >= enough;
     MachineId machine = plan.placement[node];
-    if (plan.ended() && !reports.takes_work(machine)) machine = buddies[machine];
-    if (machine == kNoMachine || (plan.ended() && has_enough)) continue;
+    if (!plan.computes() && !reports.takes_work(machine)) machine = buddies[machine];
+    if (machine == kNoMachine || (!plan.computes() && has_enough)) continue;
     const auto ask = [&, node = node, &copies = copies](MachineId keeper) {
       const auto own = std::ranges::find(copies, keeper, &Copy::machine);
       if (own != copies.end() && (own->durable || !on_disk)) return;
-      std::vector<NodeId>& nodes = orders_[{keeper, cut, copies[0].machine, medium}];
+      std::vector<NodeId>& nodes = orders_[{keeper, cut, copies[0].machine, copies[0].lent, medium}];
       if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
     };
     const MachineId home = plan.home[node];
@@ -233,8 +270,9 @@ void CutKeeper::order(const Part& part, Round cut, Medium medium, const Plan& pl
 std::vector<MachineId> CutKeeper::sources(NodeId node) const {
   const Part& part = parts_[shape_.part[node]];
   std::vector<MachineId> machines;
-  if (part.usable.value_or(0) == 0) return machines;
-  for (const Copy& copy : part.cuts.at(*part.usable).at(node)) machines.push_back(copy.machine);
+  const auto cut = part.cuts.find(part.usable.value_or(0));
+  if (cut == part.cuts.end() || !cut->second.contains(node)) return machines;
+  for (const Copy& copy : cut->second.at(node)) machines.push_back(copy.machine);
   return machines;
 }
 
@@ -258,6 +296,7 @@ bool CutKeeper::needs_leavers() const {
 }
 
 bool CutKeeper::lacks_redundancy(const Plan& plan) const {
+  if (plan.options.rerun) return false;  // It can start again from its source.
   return std::ranges::any_of(parts_, [&](const Part& part) {
     const bool trimmed = std::ranges::any_of(part.logs, [&](LogId log) { return plan.logs[log].trimmed > 0; });
     const auto exposed = [&](Round cut) {
@@ -304,10 +343,10 @@ std::vector<CutDirective> CutKeeper::directives() const {
 
 std::vector<SnapshotOrder> CutKeeper::orders(MachineId machine) const {
   std::vector<SnapshotOrder> orders;
-  for (auto order = orders_.lower_bound({machine, 0, 0, Medium::memory}); order != orders_.end(); ++order) {
-    const auto [keeper, cut, source, medium] = order->first;
+  for (auto order = orders_.lower_bound({machine, 0, 0, false, Medium::memory}); order != orders_.end(); ++order) {
+    const auto [keeper, cut, source, lent, medium] = order->first;
     if (keeper != machine) break;
-    orders.push_back({cut, source, order->second, medium == Medium::disk});
+    orders.push_back({cut, source, order->second, lent, medium == Medium::disk});
   }
   return orders;
 }

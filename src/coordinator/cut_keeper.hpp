@@ -13,15 +13,25 @@
 
 namespace tidelock {
 
+// For each machine, the next one that can keep a second copy of a snapshot; and how many copies one is to have.
+std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports);
+std::ptrdiff_t copies_wanted(const Plan& plan, const RunReports& reports);
+
 class CutKeeper {
  public:
   CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph);
   const CutShape& shape() const { return shape_; }
 
-  void update(const Plan& plan, const RunReports& reports, const Progress& progress);
+  // A re-run can also start from some of the checkpoints that its source keeps, which are `lent`.
+  void update(const Plan& plan, const RunReports& reports, const Progress& progress,
+              const std::vector<Shelf>& lent = {});
 
   // The latest cut that the part could start from now. Nothing if even its start has been trimmed away.
   std::optional<Round> usable(PartId part) const { return parts_[part].usable; }
+  // All of them, in order.
+  const std::vector<Round>& starts(PartId part) const { return parts_[part].starts; }
+  // The one that a rewind goes to: the latest from which it passes all output that is to be computed again.
+  std::optional<Round> best_start(PartId part) const { return parts_[part].best_start; }
   // The latest that is on enough disks. Nothing before it will be needed again.
   Round safe(PartId part) const { return parts_[part].safe; }
   // The same, or an earlier one that nodes are still going back to.
@@ -47,7 +57,8 @@ class CutKeeper {
     MachineId machine = 0;
     bool durable = false;
     bool leaving = false;
-    bool stays() const { return !leaving; }
+    bool lent = false;
+    bool stays() const { return !leaving && !lent; }
     bool lasts() const { return durable && !leaving; }
   };
   using Copies = std::map<NodeId, std::vector<Copy>>;
@@ -58,6 +69,8 @@ class CutKeeper {
     std::vector<LogId> logs;
     std::map<Round, Copies> cuts;  // As reported.
     std::optional<Round> usable;
+    std::vector<Round> starts;
+    std::optional<Round> best_start;
     Round held = 0;
     Round safe = 0;
     Time save_at{};
@@ -74,6 +87,7 @@ class CutKeeper {
 
   Start start_of(PartId id, const Plan& plan, const RunReports& reports) const;
   void gather(const Plan& plan, const RunReports& reports);
+  void borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& lent);
   void assess(Part& part, const Plan& plan, const Progress& progress) const;
   void choose_saving(Part& part) const;
   static void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded);
@@ -89,8 +103,8 @@ class CutKeeper {
   std::vector<Part> parts_;
   std::ptrdiff_t enough_ = 2;  // Copies of a snapshot.
   bool wants_rewind_ = false;
-  // By keeper, cut and source.
-  std::map<std::tuple<MachineId, Round, MachineId, Medium>, std::vector<NodeId>> orders_;
+  // By keeper, cut, source, whether that lends them, and medium.
+  std::map<std::tuple<MachineId, Round, MachineId, bool, Medium>, std::vector<NodeId>> orders_;
 };
 
 }  // namespace tidelock

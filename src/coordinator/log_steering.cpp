@@ -30,9 +30,9 @@ void LogSteering::create_all() {
 
 void LogSteering::steer(LogId log, bool wanted, Remedy remedy) {
   LogLayout& layout = plan_.logs[log];
-  std::erase_if(layout.sealed, [&](const Segment& segment) { return segment.rounds.end <= layout.trimmed; });
-  layout.lost.remove({0, layout.trimmed});
-  layout.suspect.remove({0, layout.trimmed});
+  std::erase_if(layout.sealed, [&](const Segment& segment) { return layout.kept(segment.rounds).empty(); });
+  for (RoundSet* rounds : {&layout.lost, &layout.suspect}) *rounds = rounds->within(layout.kept({0, kForever}));
+  layout.recompute.remove({0, layout.trimmed});
   for (Segment& segment : layout.sealed) segments_.steer(log, segment);
 
   if (layout.tail.state == TailState::idle) return wake(log, wanted, remedy);
@@ -54,7 +54,11 @@ void LogSteering::watch(LogId log, bool wanted) {
     if (holding == nullptr) return;
     only_on_disks.end = std::min({only_on_disks.end, holding->synced_end, holding->in_memory_from});
   }
-  segments_.note_losses(log, only_on_disks, Survey(plan_, reports_, log, tail.as_segment(), only_on_disks));
+  const Survey survey(plan_, reports_, log, tail.as_segment(), only_on_disks);
+  if (plan_.logs[log].is_feed) return segments_.note_losses(log, only_on_disks, survey);
+  // Only a sealed segment's rounds are computed again.
+  const RoundSet kept = plan_.logs[log].kept(only_on_disks);
+  if (survey.all_answered && !survey.coverage.readable().covers(kept)) tail.state = TailState::sealing;
 }
 
 void LogSteering::wake(LogId log, bool wanted, Remedy remedy) {
@@ -138,7 +142,7 @@ void LogSteering::keep_spare(LogId log) {
   Tail& tail = plan_.logs[log].tail;
   const Survey survey(plan_, reports_, log, tail.as_segment(), {tail.first, tail.spared_end});
   tail.spared_end = std::max(tail.spared_end, survey.coverage.readable().end());
-  if (tail.spared_end <= std::max(tail.first, plan_.logs[log].trimmed) || reports_.calling_roll()) return;
+  if (plan_.logs[log].kept({tail.first, tail.spared_end}).empty() || reports_.calling_roll()) return;
   std::ranges::copy(segments_.recruit(log, tail.as_segment(), survey), std::back_inserter(tail.helpers));
 }
 

@@ -29,7 +29,7 @@ void merge(LogLayout& log, LogLayout other) {
     unite(log.tail.helpers, other.tail.helpers);
     log.tail.spared_end = std::max(log.tail.spared_end, other.tail.spared_end);
   }
-  log.trimmed = std::max(log.trimmed, other.trimmed);
+  log.trim(other.trimmed, other.kept({0, kForever}));
   // Which of the two lists is the later cannot be told. Repair soon finds who really has the rounds.
   for (Segment& segment : log.sealed) {
     if (const Segment* same = other.find_segment(segment.epoch)) unite(segment.holders, same->holders);
@@ -85,11 +85,17 @@ void merge(Plan& plan, const Plan& other) {
     plan.halted = true;
   }
   plan.most_rounds = std::max(plan.most_rounds, other.most_rounds);
+  if (other.pinned_at > plan.pinned_at) std::tie(plan.pins, plan.pinned_at) = std::tie(other.pins, other.pinned_at);
+  plan.findings.add(other.findings);
   if (other.has_started() && (!plan.has_started() || other.generation > plan.generation)) {
     std::tie(plan.generation, plan.placement, plan.home) = std::tie(other.generation, other.placement, other.home);
-    std::tie(plan.cuts, plan.processes) = std::tie(other.cuts, other.processes);
+    std::tie(plan.cuts, plan.stride) = std::tie(other.cuts, other.stride);
     plan.halted = true;
   }
+  plan.processes.resize(std::max(plan.processes.size(), other.processes.size()));
+  for (NodeId node = 0; node < other.processes.size(); ++node)
+    plan.processes[node] = std::max(plan.processes[node], other.processes[node]);
+  for (const auto& [link, peak] : other.peaks) plan.peaks[link] = std::max(plan.peaks[link], peak);
   if (plan.has_started() && plan.state == RunState::starting) plan.state = RunState::running;
   plan.retained.resize(std::max(plan.retained.size(), other.retained.size()));
   for (std::size_t part = 0; part < other.retained.size(); ++part) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "coordinator/progress_note.hpp"
+#include "coordinator/rerun_pace.hpp"
 #include "coordinator/run_steering.hpp"
 #include "coordinator/schedule.hpp"
 
@@ -15,10 +16,16 @@ class OpenRun {
   void hear(Report& report, const Graph* graph);
   // Changes `next`, in which the failure detector has just updated `plan`. `graph` is null until it has been loaded.
   void steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> graph, const RunReports& reports,
-             bool calling_roll);
-  RunDirective directive_for(MachineId machine, const Plan& plan, const RunReports& reports) const;
-  // `done` runs once etcd has the counts that status gives.
-  void save_progress(Task done);
+             bool calling_roll, const Ties& ties);
+  // For a re-run. `excess` is the worst lateness among the live runs, if there are any.
+  void set_pace(const Plan& plan, std::optional<Duration> excess);
+  Duration excess_lateness() const { return lateness_.excess(); }
+  void renew_lease(const std::string& pin) { leased_at_[pin] = loop_.now(); }
+  // Gives the pins whose leases have run out.
+  std::vector<std::string> lapsed_pins(const Plan& plan);
+  RunDirective directive_for(MachineId machine, const Plan& plan, const RunReports& reports, const Ties& ties) const;
+  // `done` runs once etcd has the counts that status gives now. They are `outdated` if it had more.
+  void save_progress(const Plan& plan, std::function<void(bool outdated)> done);
 
   // Null until the graph and the last coordinator's counts have been loaded.
   RunSteering* steering() const { return steering_.get(); }
@@ -31,11 +38,16 @@ class OpenRun {
   }
 
  private:
+  bool has_counts() const { return steering_ && steering_->progress().run != 0; }
+
   Loop& loop_;
   RunId run_;
   Time opened_at_;
   ProgressNote note_;
   Schedule schedule_;
+  Lateness lateness_;
+  RerunPace pace_;
+  std::map<std::string, Time> leased_at_;  // By pin.
   std::unique_ptr<RunSteering> steering_;
   std::vector<Round> trimmed_;  // By log.
 };

@@ -22,7 +22,8 @@ struct Progress {
   std::vector<std::uint32_t> peaks;      // By link.
   std::vector<std::uint32_t> processes;  // By node.
   std::vector<Round> furthest;           // By node.
-  TL_FIELDS(run, logs, peaks, processes, furthest)
+  std::vector<Round> audited;            // By node, in an audit: the plan has all that there is to find before.
+  TL_FIELDS(run, logs, peaks, processes, furthest, audited)
 
   // Not stored: the latest figures, kept for when their machine no longer gives any.
   std::vector<NodeReport> nodes;
@@ -30,8 +31,12 @@ struct Progress {
 
   void update(const Plan& plan, const Graph& graph, const RunReports& reports);
   void raise_to(const Progress& other);  // Wherever that is of the same run, and further on.
+  // Takes in what another coordinator has shown. Says whether that was more than this would show.
+  bool learn(const Progress& shown);
+  bool lacks_epochs_of(const Progress& other) const;
   Round front() const { return furthest.empty() ? 0 : std::ranges::max(furthest); }
   Round committed(LogId log) const { return logs[log].committed; }
+  Round audited_cut(const CutShape& shape) const;  // The latest that every node has been compared up to.
 };
 
 }  // namespace tidelock

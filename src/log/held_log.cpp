@@ -7,6 +7,7 @@ HeldLog::HeldLog(const LogHost& host, LogId log, const FoundFiles& found) : host
     Replica& replica = open(id, copy.k, copy.files);
     // Damage is forgotten at a restart, and a loss must not be called off on the word of a file's size.
     for (const Rounds lost : layout().lost.runs()) replica.doubt(lost);
+    for (const Rounds lost : layout().recompute.runs()) replica.doubt(lost);
   }
 }
 
@@ -82,7 +83,7 @@ void HeldLog::trim() {
     const bool needed = std::ranges::count(mine, id, &Duty::id) > 0;
     if (!needed) replica.drop_unwritten();
     TL_ASSERT(saved().trimmed <= layout().trimmed);
-    replica.trim(saved().trimmed);
+    replica.trim(saved().trimmed, saved().pinned);
     entry = !needed && replica.idle() && !replica.has_files() ? replicas_.erase(entry) : std::next(entry);
   }
 }
@@ -93,8 +94,9 @@ std::vector<Duty> HeldLog::duties() const {
     if (holder.machine != host_.access.self ||
         std::ranges::count(duties, CopyId{segment.epoch, holder.shard}, &Duty::id) > 0)
       return;
-    segment.rounds = rounds.within({layout().trimmed, kForever});
-    duties.push_back({std::move(segment), holder.shard, urgent});
+    const RoundSet kept = layout().kept(rounds);
+    segment.rounds = {kept.next(0), rounds.end};
+    duties.push_back({std::move(segment), holder.shard, urgent, kept});
   };
   for (const Segment& segment : layout().sealed) {
     for (const Holder& holder : segment.holders) {
@@ -156,7 +158,11 @@ void HeldLog::tick() {
 
 void HeldLog::adopt_writer(ConnectionPtr connection, const Message& first) {
   if (!head_ || head_->epoch() < expect<Append>(first).epoch) return;
-  writers_.emplace_back(host_.access, log_, *head_, furthest_read_, std::move(connection), first);
+  const auto own_copy = [this](Epoch epoch) {
+    const Segment* segment = layout().find_segment(epoch);
+    return segment != nullptr && segment->is_held_by(host_.access.self) ? replica({epoch, kWhole}) : nullptr;
+  };
+  writers_.emplace_back(host_.access, log_, *head_, furthest_read_, std::move(connection), first, own_copy);
 }
 
 void HeldLog::adopt_head(ConnectionPtr connection, const Message& first) {

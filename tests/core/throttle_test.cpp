@@ -1,0 +1,80 @@
+#include "core/throttle.hpp"
+
+#include <gtest/gtest.h>
+
+#include "world/world.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+// Background work that would take all that it can, beside a live run whose strain depends on how much that is.
+struct Throttled : testing::Test {
+  Throttled() { work(); }
+  ~Throttled() override { process.kill(); }
+
+  void work() {
+    throttle.when_allowed([this] {
+      throttle.spend(kMiB);
+      ++done_mib;
+      process.after(1ms, [this] { work(); });
+    });
+  }
+  // In MiB/s, once it has settled.
+  double rate_under(const std::function<Strain(double mib_per_s)>& strain) {
+    double total = 0;
+    for (int period = 0; period < 200; ++period) {
+      done_mib = 0;
+      world.run_for(Throttle::kPeriod);
+      throttle.adjust(strain(done_mib / to_seconds(Throttle::kPeriod)));
+      total += period < 100 ? 0 : done_mib;
+    }
+    return total / to_seconds(100 * Throttle::kPeriod);
+  }
+
+  World world{1, Weather{}};
+  Process& process = world.add_computer("m0").spawn("agent");
+  Throttle throttle{process.loop()};
+  double done_mib = 0;
+};
+
+TEST_F(Throttled, WithNoLiveRunItHasNoLimit) {
+  EXPECT_GT(rate_under([](double) { return Strain{}; }), 900);
+}
+
+TEST_F(Throttled, ItKeepsBelowTheRateAtWhichCommitsSlowDown) {
+  throttle.adjust({3ms});
+  const double rate = rate_under([](double used) { return Strain{used > 100 ? 50ms : 3ms}; });
+  EXPECT_GT(rate, 50);
+  EXPECT_LT(rate, 100);
+}
+
+TEST_F(Throttled, ItKeepsBelowTheRateAtWhichARunFallsBehind) {
+  throttle.adjust({3ms});
+  const double rate = rate_under([](double used) { return Strain{3ms, used > 100 ? 0.3 : 0}; });
+  EXPECT_GT(rate, 50);
+  EXPECT_LT(rate, 100);
+}
+
+TEST_F(Throttled, TroubleThatItDoesNotCauseSoonStopsHoldingItBack) {
+  throttle.adjust({3ms});
+  EXPECT_GT(rate_under([](double) { return Strain{80ms, 1}; }), 900);
+}
+
+TEST_F(Throttled, ItNeverStarves) {
+  Duration latency = 3ms;
+  const double rate = rate_under([&](double) { return Strain{latency = latency * 9 / 8 + 1ms}; });
+  EXPECT_GT(rate, 3.5);
+}
+
+TEST_F(Throttled, NobodyWaitsLongHoweverManyAreAhead) {
+  throttle.adjust({3ms});
+  int served = 0;
+  for (int i = 0; i < 1000; ++i) throttle.when_allowed([&] { throttle.spend(kMiB), ++served; });
+  world.run_for(Throttle::kLongestWait / 2);
+  EXPECT_LT(served, 20);
+  world.run_for(Throttle::kLongestWait);
+  EXPECT_EQ(served, 1000);
+}
+
+}  // namespace
+}  // namespace tidelock::sim
