@@ -76,7 +76,7 @@ def main():
         work = {"nothing": lambda: time.sleep(options.seconds) or 0,
                 "four readers": lambda: read_old(cluster, options),
                 "a repair": lambda: change_in(lambda: bytes_held(cluster, run_id, others), lambda: cluster.spawn("drain", "m3", stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL), options.seconds),
-                "a deletion": lambda: change_in(lambda: bytes_held(cluster, run_id, cluster.machines), lambda: cluster.call("delete", "--run", "old", "--yes"), options.seconds)}
+                "a deletion": lambda: change_in(lambda: bytes_held(cluster, run_id, cluster.machines), lambda: cluster.call("delete", "--run", "old"), options.seconds)}
         spells = []
         for name, act in work.items():
             start = time.monotonic()

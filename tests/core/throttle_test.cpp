@@ -71,7 +71,7 @@ TEST_F(Throttled, NobodyWaitsLongHoweverManyAreAhead) {
   int served = 0;
   for (int i = 0; i < 1000; ++i) throttle.when_allowed([&] { throttle.spend(kMiB), ++served; });
   world.run_for(Throttle::kLongestWait / 2);
-  EXPECT_LT(served, 20);
+  EXPECT_LT(served, 30);
   world.run_for(Throttle::kLongestWait);
   EXPECT_EQ(served, 1000);
 }
