@@ -42,6 +42,28 @@ etcd allows 128 operations and 1.5 MiB in a transaction. A power cut changes all
 Transactions nest, and the 128 is for each level, so up to 4,000 changes go in one. A log's older segments are in pages of 512 epochs.
 A client asks only for keys written since it last looked.
 
+## A thousand runs of 512 feeds
+
+`tests/sim/many_runs_test.cpp` observes one run on five simulated machines, and copies its records and files under new ids. Beside those, a live run has
+a reader. Then the coordinator's machine is lost for good, with its disk. At 3023a05, one seed, in simulated time:
+
+| ended runs | gap in the output | etcd at rest | in the 2 s of the failover | while mending | until all is mended |
+|---|---|---|---|---|---|
+| none | 500 ms | 23 calls, 0.3 kB/s | 60 calls, 32 kB/s | 66 calls, 26 kB/s | under 1 s |
+| 1,000 of 2 feeds | 502 ms | 23 calls, 0.5 kB/s | 71 calls, 85 kB/s | 59 calls, 26 kB/s | 251 s |
+| 1,000 of 512 feeds | 506 ms | 23 calls, 0.3 kB/s | 74 calls, 434 kB/s | 43 calls, 271 kB/s | 1,258 s |
+
+Calls are for each second. The failover's window ends after the first ended run has been opened to be mended, which is what the extra bytes are.
+Each run has only two rounds, so the last column is bookkeeping alone: 1.3 s a run. The simulator charges nothing for the coordinator's own
+processor time, so this shows that no failover *waits* for the past, and not what the past costs to compute.
+
+The full size takes an hour of one core, nearly all of it in encoding reports of 513 logs, so the tests have 150 runs of 2 feeds and 8 of 64. For the rest:
+
+    build/tidelock_tests --gtest_also_run_disabled_tests --gtest_filter='ManyRuns.*'
+
+Before the quorum log, four runs of 512 feeds had broken the test's limit on calls in a failover. With it they make 65 against a limit of 90, and
+`kFailoverGrace` is as it was. The earlier excess was not traced.
+
 ## A wrong guess
 
 Each request is applied to every proposal until etcd's map shows it. We let that go on until the answer had been sent.

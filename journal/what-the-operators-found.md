@@ -41,7 +41,38 @@ Four more came from reading the code while chasing those, and no seed was traced
 Of the 17 in `sim/plant_bugs.py`, 11 were caught within 500 seeds, ten of them by seed 22. These six were not: a drain that forgets closed runs, or an ended run's
 checkpoints; never mending a closed run; confirming an order before the disks have it; reopening a feed whose end may be hidden; and taking up old roles.
 The last was a real fault, which seeds 276 and 1014 found at an earlier commit. Clients kept nearly every run open, so the trial now ends with a lull in which
-a machine is serviced, and it looks for a tombstone whenever a deletion is confirmed. The six have not been tried again since.
+a machine is serviced, and it looks for a tombstone whenever a deletion is confirmed.
+
+At 3023a05, the first run since the quorum log, all 40 bugs of the other two kinds were caught, by seed 343 at the latest. So were 14 of these 17,
+among them four of the six. The trial was then given what the other three need:
+
+| bug | why it was missed | what the trial does now |
+|---|---|---|
+| A drain forgets an ended run's checkpoints. | They are tiny, and always moved before the logs. | The checkpoint lane may be half a second slow while a machine is serviced. |
+| A follower ends at a stop's last frames. | The agents fence a log before any client hears of the stop. | A stop under a follower, with the control lane slow. |
+| A feed is reopened though absent machines may hide its end. | Some machine that was present nearly always knew the last epoch. | A change of shift; see below. |
+
+PLANTED
+
+More seeds also found two faults of the system:
+
+| what happened | why | now |
+|---|---|---|
+| A machine kept a deleted run's graph for ever. | It had left after saving the graph and before saving the plan, and it mentions only the runs whose plans it has. | It mentions the others too. |
+| `recover` waited for ever. | After a restore the cluster's record had the revision that the client already knew, so it kept calling a former coordinator. | Clients too read the whole record now and then. |
+
+## A change of shift
+
+With `--shifts`, two machines are away for some seconds. As they return, all the others leave and etcd is lost, so the recovery hears only disks that
+are behind. Five of the first 1,000 seeds failed, and **none of them has been mended**. What their traces suggest:
+
+| seed | check | likely cause |
+|---|---|---|
+| 320 | `readable` | A submission that was never answered was sent again after the recovery. It made the run anew under the same id, with feeds that opened at round 0, though the absent machines held acknowledged rounds of it. |
+| 288 | `stranded` | A trimmed run stayed halted, with no checkpoint to start from, after two machines had been drained and wiped. |
+| 7, 586, 977 | `orders-last` | An order was missing while only one disk was named as unheard. In 7 the other had been wiped, and in 586 the recovery had never heard of it. |
+
+The numbers hold only for the tree in which they were found, so hunt for new ones.
 
 ## What is left
 
