@@ -52,7 +52,9 @@ among them four of the six. The trial was then given what the other three need:
 | A follower ends at a stop's last frames. | The agents fence a log before any client hears of the stop. | A stop under a follower, with the control lane slow. |
 | A feed is reopened though absent machines may hide its end. | Some machine that was present nearly always knew the last epoch. | A change of shift; see below. |
 
-PLANTED
+At e10b4b7 the follower's bug is caught by seed 322. With `--shifts`, the reopened feed fails nine more of 600 seeds than the sound code does, most by refusing
+a client that resends what had been acknowledged; `sim/plant_bugs.py` cannot use that option until its seeds all pass. **The drain's bug is still missed** in 1,000 seeds,
+and it is not harmless.
 
 More seeds also found two faults of the system:
 
@@ -64,7 +66,7 @@ More seeds also found two faults of the system:
 ## A change of shift
 
 With `--shifts`, two machines are away for some seconds. As they return, all the others leave and etcd is lost, so the recovery hears only disks that
-are behind. Five of the first 1,000 seeds failed, and **none of them has been mended**. What their traces suggest:
+are behind. Five of the first 1,000 seeds failed, and 3 of 600 at e10b4b7 (7, 141 and 356), and **none of them has been mended**. What their traces suggest:
 
 | seed | check | likely cause |
 |---|---|---|

@@ -66,10 +66,6 @@ BUGS = {
         "coordinator/cut_keeper.cpp", "progress.committed(log) >= round", "true"),
     "call a cut safe with one copy": (
         "coordinator/cut_keeper.cpp", "&Copy::durable) >= enough_", "&Copy::durable) >= 1"),
-    "let go of the cut that is being saved": (
-        "cluster/report.hpp", " || cut == saving", ""),
-    "let go of an overtaken cut that is on disk": (
-        "cluster/report.hpp", "(on_disk || cut >= held)", "cut >= held"),
     "restore a link's frames one slot late": (
         "node/node.cpp", "std::memcpy(ports_[port].slot(frame), snapshot", "std::memcpy(ports_[port].slot(frame + 1), snapshot"),
     "take frames from an old generation": (

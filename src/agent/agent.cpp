@@ -6,7 +6,8 @@
 namespace tidelock {
 namespace {
 constexpr Duration kOfferPause = 1s;  // Before a plan that is still wanted is read and sent again.
-}
+constexpr std::uint64_t kTurnsPerScrubUnderStrain = 10;
+}  // namespace
 
 Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host, AgentConfig config)
     : store_(store),
@@ -118,6 +119,8 @@ void Agent::adjust_throttle() {
 }
 
 void Agent::scrub() {
+  // It alone would fit within the least rate, and is the work that can best wait.
+  if (context_.throttle->is_at_least_rate() && ++scrub_turns_ % kTurnsPerScrubUnderStrain != 0) return;
   if (std::exchange(scrub_waits_, true)) return;
   context_.throttle->when_allowed(life_.guard([this] {
     scrub_waits_ = false;

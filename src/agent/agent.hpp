@@ -55,6 +55,7 @@ class Agent {
   RunId scrubbed_last_ = 0;
   std::optional<PlanFileName> offered_;
   Time offer_again_at_{};
+  std::uint64_t scrub_turns_ = 0;
   bool scrub_waits_ = false;
   CommitLatencies latencies_then_;  // At the last adjustment.
   Ticker scrubs_;

@@ -251,7 +251,7 @@ void CutKeeper::order(const Part& part, Round cut, Medium medium, const Plan& pl
     if (!plan.computes() && !reports.takes_work(machine)) machine = buddies[machine];
     if (machine == kNoMachine || (!plan.computes() && has_enough)) continue;
     const auto ask = [&, node = node, &copies = copies](MachineId keeper) {
-      const auto own = std::ranges::find(copies, keeper, &Copy::machine);
+      const auto own = std::ranges::find_if(copies, [&](const Copy& copy) { return copy.machine == keeper && !copy.lent; });
       if (own != copies.end() && (own->durable || !on_disk)) return;
       std::vector<NodeId>& nodes = orders_[{keeper, cut, copies[0].machine, copies[0].lent, medium}];
       if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);

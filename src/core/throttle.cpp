@@ -6,7 +6,7 @@
 namespace tidelock {
 namespace {
 
-constexpr double kFirstBytesPerS = 32 * kMiB;  // For work that begins after a lull.
+constexpr double kFirstBytesPerS = 64 * kMiB;  // For work that begins after a lull.
 constexpr double kGrowth = 1.25;
 constexpr Duration kBurst = 10ms;
 constexpr Duration kLongestPause = 20ms;  // The rate may rise meanwhile.

@@ -22,7 +22,7 @@ struct Strain {
 class Throttle {
  public:
   static constexpr Duration kPeriod = 200ms;
-  static constexpr double kLeastBytesPerS = 4 * kMiB;
+  static constexpr double kLeastBytesPerS = 16 * kMiB;
   static constexpr Duration kLongestWait = 1s;  // Well within the patience of whoever asked.
 
   explicit Throttle(Loop& loop) : loop_(loop), refilled_at_(loop.now()), adjusted_at_(loop.now()) {}
@@ -34,6 +34,7 @@ class Throttle {
   void adjust(const Strain& strain);
 
   std::optional<double> bytes_per_s() const { return rate_; }  // Nothing while there is no limit.
+  bool is_at_least_rate() const { return rate_ == kLeastBytesPerS; }
 
  private:
   struct Waiter {

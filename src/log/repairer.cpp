@@ -82,7 +82,7 @@ void Repairer::fetch(Key key, Job& job, const Duty& duty, Rounds gap) {
   Segment segment = duty.segment;
   std::erase(segment.holders, Holder{host_.access.self, duty.shard});
   job.gatherer.gather(
-      segment, gap, duty.shard, [this, key, &job, gap, k = segment.code.k](const Frames& frames, Round next_held) {
+      segment, gap, duty.shard, [this, key, &job, gap, k = duty.shard == kWhole ? 1 : segment.code.k](const Frames& frames, Round next_held) {
         Replica* replica = logs_.at(key.first).replica(key.second);
         if (replica != nullptr) replica->store(frames.first, frames.records);
         job.cursor = frames.records.empty() ? std::min(gap.end, next_held) : frames.end();

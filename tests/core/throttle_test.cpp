@@ -63,7 +63,7 @@ TEST_F(Throttled, TroubleThatItDoesNotCauseSoonStopsHoldingItBack) {
 TEST_F(Throttled, ItNeverStarves) {
   Duration latency = 3ms;
   const double rate = rate_under([&](double) { return Strain{latency = latency * 9 / 8 + 1ms}; });
-  EXPECT_GT(rate, 3.5);
+  EXPECT_GT(rate, 14);
 }
 
 TEST_F(Throttled, NobodyWaitsLongHoweverManyAreAhead) {
@@ -71,7 +71,7 @@ TEST_F(Throttled, NobodyWaitsLongHoweverManyAreAhead) {
   int served = 0;
   for (int i = 0; i < 1000; ++i) throttle.when_allowed([&] { throttle.spend(kMiB), ++served; });
   world.run_for(Throttle::kLongestWait / 2);
-  EXPECT_LT(served, 30);
+  EXPECT_LT(served, 60);
   world.run_for(Throttle::kLongestWait);
   EXPECT_EQ(served, 1000);
 }
