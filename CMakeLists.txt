@@ -55,7 +55,6 @@ target_compile_definitions(tidelock_protocols PUBLIC MSGPACK_NO_BOOST)
 target_link_libraries(tidelock_protocols PUBLIC fmt::fmt spdlog::spdlog OpenSSL::Crypto isal zstd tidelock_stages)
 
 include(cmake/page.cmake)
-include(cmake/stage_code.cmake)
 
 file(GLOB_RECURSE linux_sources CONFIGURE_DEPENDS src/linux/*.cpp)
 add_library(tidelock_linux STATIC ${linux_sources})
@@ -63,6 +62,7 @@ find_package(PkgConfig REQUIRED)
 pkg_check_modules(httplib REQUIRED IMPORTED_TARGET GLOBAL cpp-httplib)
 target_link_libraries(tidelock_linux PUBLIC tidelock_protocols Threads::Threads PkgConfig::httplib)
 target_compile_definitions(tidelock_linux INTERFACE TIDELOCK_VERSION="${PROJECT_VERSION}")
+include(cmake/stage_code.cmake)
 
 file(GLOB_RECURSE cli_sources CONFIGURE_DEPENDS src/cli/*.cpp)
 add_executable(tidelock ${cli_sources})

@@ -35,7 +35,8 @@ class Journal:
         series = json.loads((archive / "manifest.json").read_text())["series"]
         for feed in self.graph.feeds:
             path, name = f"inputs/{feed}.frames", f"archive{next(self.ids)}.crc"
-            (self.folder / name).write_bytes(digests((archive / path).read_bytes(), self.graph.frame_bytes[feed]))
+            frames = b"".join(piece.read_bytes() for piece in sorted(archive.glob(f"inputs/{feed}/*.frames")))
+            (self.folder / name).write_bytes(digests(frames, self.graph.frame_bytes[feed]))
             self.note("archive", log=feed, first=series[path]["first"], digests=name)
         outputs = [series[f"outputs/{output}.frames"] for output in self.graph.outputs]
         return range(max(each["first"] for each in outputs), min(each["end"] for each in outputs))

@@ -3,6 +3,7 @@ file(GLOB_RECURSE stage_sources CONFIGURE_DEPENDS stages/*.cpp)
 target_sources(tidelock_stages PRIVATE ${stage_sources})
 target_include_directories(tidelock_stages PUBLIC ${PROJECT_SOURCE_DIR})
 target_compile_definitions(tidelock_protocols PRIVATE TIDELOCK_RADIO)
+embed_stages(radio radio/stages/radio.hpp)
 
 file(GLOB library_sources CONFIGURE_DEPENDS correlator/*.cpp vdif/*.cpp packets/*.cpp)
 add_library(tidelock_radio STATIC ${library_sources})

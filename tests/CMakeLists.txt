@@ -30,7 +30,8 @@ function(add_script_tests prefix)
       message(FATAL_ERROR "${script} should have at most one line like \"# Cores: 2\", not: ${stated}")
     endif()
     set_tests_properties(${prefix}${script} PROPERTIES
-                         LABELS script PROCESSORS ${cores} ENVIRONMENT TIDELOCK_BUILD=${CMAKE_BINARY_DIR})
+                         LABELS script PROCESSORS ${cores}
+                         ENVIRONMENT "TIDELOCK_BUILD=${CMAKE_BINARY_DIR};XDG_CONFIG_HOME=${CMAKE_BINARY_DIR}/config")
   endforeach()
 endfunction()
 add_script_tests("")

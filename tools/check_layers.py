@@ -9,7 +9,7 @@ from pathlib import Path
 
 LAYERS = "core graph clock link log checkpoint node cluster coordinator agent client watch archive linux cli".split()
 # The same rule holds among the folders inside these two.
-SUBLAYERS = {"linux": "os keys disk network etcd graph host cluster".split(),
+SUBLAYERS = {"linux": "os keys disk network etcd graph host cluster archive".split(),
              "cli": "common graph cluster archive observe".split()}
 MAY_USE_THE_SYSTEM = {"linux", "cli"}
 # The folders of radio/ keep to an order too. Its stages are like any others, and the rest stand on the runtime.

@@ -57,6 +57,7 @@ NodeSetup Supervisor::setup_for(NodeId node) const {
   Setup shape = setup_of(*graph_, node);
   NodeSetup setup{node, graph_->nodes[node], std::move(shape.input_bytes), std::move(shape.port_bytes)};
   if (setup.spec.from_plugin) setup.plugins = graph_->plugins;
+  if (!setup.spec.from_plugin) setup.built_in = graph_->built_in;
   setup.cut_offset = shape_.offset[node];
   setup.audited = is_audited(*graph_, node);
   for (const LinkId link : setup.spec.inputs) {

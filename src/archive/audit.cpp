@@ -9,8 +9,6 @@
 namespace tidelock::archive {
 namespace {
 
-constexpr std::size_t kSumBytes = sizeof(std::uint32_t);
-
 std::uint32_t sum_in(ByteView record, std::size_t index) {
   std::uint32_t sum = 0;
   std::memcpy(&sum, &record[index * kSumBytes], kSumBytes);
@@ -32,12 +30,11 @@ class OutputCheck {
   Verdict take(Round round, ByteView frame) {
     if (checksum(frame) != sum_in(sums_.at(round), 0))
       return Difference{output_.node, {round, round + 1}, output_.name};
-    const std::uint64_t index = frames_.series().block_of(round);
-    const Rounds block = frames_.series().block(index);
+    const Rounds block = frames_.series().block_around(round);
     block_.insert(block_.end(), frame.begin(), frame.end());
     if (round + 1 < block.end) return std::nullopt;
     // A re-run from the middle may begin inside a block.
-    const bool same = block_.size() < block.count() * frame.size() || sha256(block_) == frames_.hash_of(index);
+    const bool same = block_.size() < block.count() * frame.size() || sha256(block_) == frames_.hash_around(round);
     block_.clear();
     return same ? Verdict() : Difference{output_.node, block, output_.name};
   }
@@ -49,13 +46,42 @@ class OutputCheck {
   std::vector<std::byte> block_;
 };
 
-// `look` sees each round before its outputs are compared.
-Verdict compare(const Archive& archive, const Graph& graph, Rerun& rerun, const std::function<Verdict(Round)>& look) {
+// Takes the snapshots of a re-run, as they come.
+class StateCheck {
+ public:
+  StateCheck(const Archive& archive, const Graph& graph, Rerun& rerun) : archive_(archive), graph_(graph) {
+    for (const Checkpoint& checkpoint : archive.manifest().checkpoints) {
+      if (rerun.want_cut(checkpoint.round())) ahead_[checkpoint.round()] = &checkpoint;
+    }
+  }
+
+  Verdict take(const Snapshot& snapshot) {
+    auto [recorded, is_new] = recorded_.try_emplace(snapshot.cut);
+    if (is_new) {
+      for (const Snapshot& each : snapshots_of(archive_, graph_, *ahead_.at(snapshot.cut)))
+        recorded->second[each.node] = each.bytes;
+    }
+    const auto own = recorded->second.extract(snapshot.node);
+    if (recorded->second.empty()) recorded_.erase(recorded);
+    if (own && own.mapped() == snapshot.bytes) return std::nullopt;
+    return Difference{snapshot.node, {snapshot.cut, snapshot.cut + 1}, "", true};
+  }
+
+ private:
+  const Archive& archive_;
+  const Graph& graph_;
+  std::map<Round, const Checkpoint*> ahead_;
+  std::map<Round, std::map<NodeId, Buffer>> recorded_;  // Of the cuts that some nodes have passed.
+};
+
+// `look` sees each round before its outputs are compared, and `take` each snapshot after them.
+Verdict compare(const Archive& archive, const Graph& graph, Rerun& rerun, const std::function<Verdict(Round)>& look,
+                const std::function<Verdict(const Snapshot&)>& take) {
   std::vector<OutputCheck> checks;
   checks.reserve(graph.outputs.size());
   for (const LogSpec& output : graph.outputs) {
     checks.emplace_back(archive, output);
-    if (rerun.rounds_of(output.node).end < archive.manifest().rounds) {
+    if (rerun.rounds_of(output.node).end < rerun.end()) {
       throw BadInput(fmt::format("the archive lacks some of the input that output {} was made from", output.name));
     }
   }
@@ -68,6 +94,9 @@ Verdict compare(const Archive& archive, const Graph& graph, Rerun& rerun, const 
         if (Verdict verdict = checks[output].take(round, rerun.output(output, round))) return verdict;
       }
     }
+    for (const Snapshot& snapshot : rerun.take_snapshots()) {
+      if (Verdict verdict = take(snapshot)) return verdict;
+    }
   }
   return std::nullopt;
 }
@@ -75,36 +104,40 @@ Verdict compare(const Archive& archive, const Graph& graph, Rerun& rerun, const 
 }  // namespace
 
 std::string describe(const Graph& graph, const Difference& difference) {
-  const auto& [node, rounds, output] = difference;
+  const auto& [node, rounds, output, in_state] = difference;
   const std::string when = rounds.count() == 1 ? fmt::format("round {}", rounds.first)
                                                : fmt::format("one of rounds {} to {}", rounds.first, rounds.end - 1);
+  if (in_state) return fmt::format("node {} has another state at the checkpoint of {}", graph.nodes[node].name, when);
   if (output.empty()) return fmt::format("node {} is the first to differ, in {}", graph.nodes[node].name, when);
   return fmt::format("output {} of node {} first differs in {}", output, graph.nodes[node].name, when);
 }
 
-Verdict audit(const Archive& archive, const Graph& graph, Rerun& rerun) {
+Verdict audit(const Archive& archive, const Graph& graph, Rerun& rerun, bool states) {
   std::optional<SeriesReader> trace;
   if (archive.manifest().series.contains(kTracePath))
     trace.emplace(archive, kTracePath, graph.nodes.size() * kSumBytes);
-  return compare(archive, graph, rerun, [&](Round round) -> Verdict {
+  const auto look = [&](Round round) -> Verdict {
     for (NodeId node = 0; trace && node < graph.nodes.size(); ++node) {
       if (rerun.rounds_of(node).contains(round) && rerun.sum(node, round) != sum_in(trace->at(round), node)) {
         return Difference{node, {round, round + 1}};
       }
     }
     return std::nullopt;
-  });
+  };
+  std::optional<StateCheck> checkpoints;
+  if (states) checkpoints.emplace(archive, graph, rerun);
+  return compare(archive, graph, rerun, look, [&](const Snapshot& snapshot) { return checkpoints->take(snapshot); });
 }
 
-Verdict audit(const Archive& archive, const Checkpoint& start, SavedObservation& replay) {
+Verdict audit(const Archive& archive, const Checkpoint& start, Round end, SavedObservation& replay) {
   const Graph& graph = replay.graph();
   const CutShape shape = cut_shape(graph);
   Verdict first;
   for (LogId log = graph.log_of_output(0); log < graph.log_count(); ++log) {
     const LogSpec& output = graph.log(log);
-    const Rounds rounds{shape.round_at(output.node, start.cuts.at(shape.part[output.node])), archive.manifest().rounds};
-    if (const Round end = replay.end(log, rounds.end); end < rounds.end) {
-      throw Failure(fmt::format("output {} has saved only {} rounds of {}", output.name, end, rounds.end));
+    const Rounds rounds{shape.round_at(output.node, start.cuts.at(shape.part[output.node])), end};
+    if (const Round saved = replay.end(log, end); saved < end) {
+      throw Failure(fmt::format("output {} has saved only {} rounds of {}", output.name, saved, end));
     }
     OutputCheck check(archive, output);
     Verdict verdict;
@@ -122,22 +155,24 @@ Verdict trace(Archive& archive, const Graph& graph, Rerun& rerun, unsigned check
   const std::size_t parts = archive.manifest().checkpoints[0].cuts.size();
 
   std::vector<std::uint32_t> record(graph.nodes.size());
-  SeriesWriter sums(archive, kTracePath, rounds.first, record.size() * kSumBytes);
-  std::map<Round, std::vector<Snapshot>> cuts;
-  Verdict verdict = compare(archive, graph, rerun, [&](Round round) {
+  SeriesWriter sums(archive, kTracePath, Series::of(rounds, record.size() * kSumBytes, kPieceBytes));
+  const auto look = [&](Round round) {
     for (NodeId node = 0; node < record.size(); ++node) record[node] = rerun.sum(node, round);
     sums.append(std::as_bytes(std::span(record)));
-    for (const Snapshot& snapshot : rerun.take_snapshots()) cuts[snapshot.cut].push_back(snapshot);
-    while (!cuts.empty() && cuts.begin()->second.size() == graph.nodes.size()) {
-      add_checkpoint(archive, std::vector(parts, cuts.begin()->first), cuts.begin()->second);
-      cuts.erase(cuts.begin());
-    }
+    return Verdict();
+  };
+  std::map<Round, std::vector<Snapshot>> cuts;
+  Verdict verdict = compare(archive, graph, rerun, look, [&](const Snapshot& snapshot) {
+    cuts[snapshot.cut].push_back(snapshot);
+    if (cuts[snapshot.cut].size() < graph.nodes.size()) return Verdict();
+    Checkpoint checkpoint{std::vector(parts, snapshot.cut)};
+    const FileEntry file = write_checkpoint(archive.files(), checkpoint, cuts.extract(snapshot.cut).mapped());
+    archive.add(checkpoint.file, file);
+    archive.add(checkpoint);
     return Verdict();
   });
-  if (verdict) return verdict;  // The manifest on disk knows nothing of what this run added.
-  sums.finish();
-  archive.commit();
-  return std::nullopt;
+  if (!verdict) sums.finish();
+  return verdict;
 }
 
 }  // namespace tidelock::archive

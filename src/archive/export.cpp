@@ -2,118 +2,75 @@
 
 #include <fmt/format.h>
 
-#include "archive/extent.hpp"
-#include "archive/stage_code.hpp"
+#include "archive/series.hpp"
 #include "core/checksum.hpp"
 
 namespace tidelock::archive {
 namespace {
 
-class Exporter {
- public:
-  Exporter(SavedObservation& observation, Round end)
-      : observation_(observation), graph_(observation.graph()), shape_(cut_shape(graph_)), end_(end) {
-    find_end();
-    for (PartId part = 0; part < shape_.parts; ++part) cuts_.push_back(find_start(part));
-  }
+std::string frames_path(const LogLayout& log) { return log.is_feed ? input_path(log.name) : output_path(log.name); }
 
-  Archive write(Files& files) {
-    Manifest manifest{graph_.name, fmt::format("{:016x}", observation_.plan().run), end_, built_in_code(graph_)};
-    for (const Plugin& plugin : graph_.plugins) manifest.plugins[plugin.name] = "plugins/" + plugin.sha256 + ".so";
-    Archive archive(files, manifest);
-    archive.add(kGraphPath, Buffer(graph_.text));
-    for (const Plugin& plugin : graph_.plugins) {
-      const std::string& path = manifest.plugins[plugin.name];
-      if (!archive.manifest().files.contains(path)) archive.add(path, plugin.code);
-    }
-    add_checkpoint(archive, cuts_, snapshots_);
-    for (LogId log = 0; log < graph_.log_count(); ++log) {
-      graph_.is_feed(log) ? copy_feed(archive, log) : digest_output(archive, log);
-    }
-    archive.commit();
-    return archive;
-  }
+Series sums_of(Series frames) {
+  frames.record_bytes = kSumBytes;
+  frames.stored = true;
+  return frames;
+}
 
- private:
-  // Outputs first: a running observation's feeds can then only be longer than those need.
-  void find_end() {
-    if (graph_.outputs.empty()) throw Failure("the graph has no output, so there is nothing that a re-run could prove");
-    for (LogId log = graph_.log_of_output(0); log < graph_.log_count(); ++log) {
-      end_ = observation_.end(log, end_);
-    }
-    std::vector<Round> feed_ends;
-    for (LogId log = 0; graph_.is_feed(log); ++log) feed_ends.push_back(observation_.end(log, end_));
-    furthest_ = furthest_rounds(graph_, feed_ends, end_);
-    for (const LogSpec& output : graph_.outputs) end_ = std::min(end_, furthest_[output.node]);
-    for (Round& round : furthest_) round = std::min(round, end_);
-  }
-
-  bool logs_allow(PartId part, Round cut) const {
-    for (LogId log = 0; log < graph_.log_count(); ++log) {
-      const NodeId node = graph_.log(log).node;
-      if (shape_.part[node] != part) continue;
-      const Round first = shape_.round_at(node, cut);
-      if (first < observation_.plan().logs[log].trimmed || first > furthest_[node]) return false;
-    }
-    return cut <= end_;
-  }
-
-  Round find_start(PartId part) {
-    if (logs_allow(part, 0)) return 0;
-    std::vector<NodeId> nodes;
-    for (NodeId node = 0; node < graph_.nodes.size(); ++node) {
-      if (shape_.part[node] == part) nodes.push_back(node);
-    }
-    for (const Round cut : observation_.cuts(part)) {
-      if (!logs_allow(part, cut)) continue;
-      const std::vector<Snapshot> snapshots = observation_.snapshots(cut, nodes);
-      if (snapshots.size() < nodes.size()) continue;
-      snapshots_.insert(snapshots_.end(), snapshots.begin(), snapshots.end());
-      return cut;
-    }
-    throw Failure(
-        fmt::format("the start of the observation has been trimmed, and no checkpoint of node {} is left "
-                    "between there and round {}",
-                    graph_.nodes[nodes[0]].name, end_));
-  }
-
-  Rounds rounds_of(const LogSpec& log) const {
-    return {shape_.round_at(log.node, cuts_[shape_.part[log.node]]), furthest_[log.node]};
-  }
-
-  void copy_feed(Archive& archive, LogId log) {
-    const LogSpec& spec = graph_.log(log);
-    SeriesWriter frames(archive, input_path(spec.name), rounds_of(spec).first, spec.frame_bytes);
-    observation_.read(log, rounds_of(spec), [&](Round, ByteView frame) { frames.append(frame); });
-    frames.finish();
-  }
-
-  void digest_output(Archive& archive, LogId log) {
-    const LogSpec& spec = graph_.log(log);
-    SeriesWriter frames(archive, output_path(spec.name), rounds_of(spec).first, spec.frame_bytes, false);
-    SeriesWriter sums(archive, output_sums_path(spec.name), rounds_of(spec).first, sizeof(std::uint32_t));
-    observation_.read(log, rounds_of(spec), [&](Round, ByteView frame) {
-      const std::uint32_t sum = checksum(frame);
-      frames.append(frame);
-      sums.append(std::as_bytes(std::span(&sum, 1)));
-    });
-    frames.finish();
-    sums.finish();
-  }
-
-  SavedObservation& observation_;
-  const Graph& graph_;
-  CutShape shape_;
-  Round end_;
-  std::vector<Round> furthest_;  // By node.
-  std::vector<Round> cuts_;      // By part.
-  std::vector<Snapshot> snapshots_;
-};
+std::string code_path(const Plugin& plugin) { return "code/" + plugin.sha256 + ".so"; }
 
 }  // namespace
 
-Archive export_observation(SavedObservation& observation, Files& files, Round end) {
-  return Exporter(observation, end).write(files);
+Written write_piece(SavedObservation& observation, Files& files, const Piece& piece) {
+  const LogLayout& log = observation.plan().logs.at(piece.log);
+  PieceWriter frames(files, frames_path(log), piece.series, piece.index);
+  std::optional<PieceWriter> sums;
+  if (!log.is_feed) sums.emplace(files, output_sums_path(log.name), sums_of(piece.series), piece.index);
+  observation.read(piece.log, piece.rounds(), [&](Round, ByteView frame) {
+    frames.append(frame);
+    if (!sums) return;
+    const std::uint32_t sum = checksum(frame);
+    sums->append(std::as_bytes(std::span(&sum, 1)));
+  });
+  return {frames.finish(), sums ? sums->finish() : ""};
+}
+
+bool has_piece(const Files& files, const Plan& run, const Piece& piece) {
+  const auto has = [&](const std::string& series_path, const Series& series) {
+    const std::string path = piece_path(series_path, piece.rounds().first);
+    return files.size(hashes_path(path)) == series.blocks_in(piece.index) * kHashLineBytes &&
+           (!series.stored || files.size(path) == piece.rounds().count() * series.record_bytes);
+  };
+  const LogLayout& log = run.logs.at(piece.log);
+  return has(frames_path(log), piece.series) && (log.is_feed || has(output_sums_path(log.name), sums_of(piece.series)));
+}
+
+Archive assemble(const SavedObservation& observation, Files& files, const ExportPlan& plan,
+                 const std::vector<Written>& written) {
+  const Graph& graph = observation.graph();
+  Manifest manifest{observation.plan().name, fmt::format("{:016x}", plan.run), plan.end};
+  for (const Plugin& family : graph.built_in) manifest.built_in[family.name] = code_path(family);
+  for (const Plugin& plugin : graph.plugins) manifest.plugins[plugin.name] = code_path(plugin);
+  Archive archive(files, manifest);
+  for (const Plugin& family : graph.built_in) archive.add(code_path(family), family.code);
+  for (const Plugin& plugin : graph.plugins) archive.add(code_path(plugin), plugin.code);
+  archive.add(kSignedGraphPath, Buffer(graph.text));
+  files.write(kGraphPath, Buffer(graph.text));
+
+  archive.add(plan.start);
+  if (!plan.start.file.empty()) archive.add(plan.start.file, plan.start_file);
+
+  std::vector<std::vector<std::string>> frames(plan.logs.size());
+  std::vector<std::vector<std::string>> sums(plan.logs.size());
+  auto next = written.begin();
+  for (const Piece& piece : plan.pieces()) {
+    frames[piece.log].push_back(next->frames);
+    sums[piece.log].push_back(next++->sums);
+  }
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    archive.add(frames_path(observation.plan().logs[log]), plan.logs[log], frames[log]);
+    if (!graph.is_feed(log)) archive.add(output_sums_path(graph.log(log).name), sums_of(plan.logs[log]), sums[log]);
+  }
+  return archive;
 }
 
 }  // namespace tidelock::archive

@@ -24,11 +24,18 @@ std::vector<Round> furthest_rounds(const Graph& graph, const std::vector<Round>&
   return ends;
 }
 
-const Checkpoint& checkpoint_before(const Manifest& manifest, Round round) {
+const Checkpoint& checkpoint_before(const Manifest& manifest, const Graph& graph, Round round) {
   const auto& all = manifest.checkpoints;
-  const auto found = std::find_if(all.rbegin(), all.rend(), [&](const auto& each) { return each.round() <= round; });
-  if (found == all.rend()) throw BadInput(fmt::format("the archive starts at round {}", all.front().round()));
-  return *found;
+  if (round < all.front().round() || round >= manifest.rounds) {
+    throw BadInput(
+        fmt::format("the archive starts at round {}, and ends before {}", all.front().round(), manifest.rounds));
+  }
+  const CutShape shape = cut_shape(graph);
+  const auto found = std::find_if(all.rbegin(), all.rend(), [&](const Checkpoint& each) {
+    return std::ranges::all_of(
+        graph.outputs, [&](const LogSpec& output) { return shape.round_at(output.node, each.round()) <= round; });
+  });
+  return found == all.rend() ? all.front() : *found;
 }
 
 std::vector<Snapshot> snapshots_of(const Archive& archive, const Graph& graph, const Checkpoint& checkpoint) {
@@ -49,13 +56,11 @@ std::vector<Snapshot> snapshots_of(const Archive& archive, const Graph& graph, c
   throw BadInput(fmt::format("the archive's checkpoint at round {} does not fit its graph", checkpoint.round()));
 }
 
-void add_checkpoint(Archive& archive, std::vector<Round> cuts, const std::vector<Snapshot>& snapshots) {
-  Checkpoint checkpoint{std::move(cuts)};
-  if (!snapshots.empty()) {
-    checkpoint.file = fmt::format("checkpoints/{}.cut", checkpoint.round());
-    archive.add(checkpoint.file, Buffer::join(make_bundle(kAnyRun, snapshots)));
-  }
-  archive.add(std::move(checkpoint));
+FileEntry write_checkpoint(Files& files, Checkpoint& checkpoint, const std::vector<Snapshot>& snapshots) {
+  checkpoint.file = fmt::format("checkpoints/{:015}.cut", checkpoint.round());
+  const Buffer bundle = Buffer::join(make_bundle(kAnyRun, snapshots));
+  files.write(checkpoint.file, bundle);
+  return {bundle.size(), sha256(bundle.view())};
 }
 
 }  // namespace tidelock::archive

@@ -13,12 +13,13 @@ namespace tidelock::archive {
 // delays between them, so the feeds of a finished observation may well be shorter than its outputs.
 std::vector<Round> furthest_rounds(const Graph& graph, const std::vector<Round>& feed_ends, Round end);
 
-// The last checkpoint at or before `round`. Throws BadInput if the archive starts later.
-const Checkpoint& checkpoint_before(const Manifest& manifest, Round round);
+// The last checkpoint from which every output has `round`, or else the first. Throws BadInput if that is after it.
+const Checkpoint& checkpoint_before(const Manifest& manifest, const Graph& graph, Round round);
 
 // The snapshots of the nodes that do not start from round 0. Throws BadInput.
 std::vector<Snapshot> snapshots_of(const Archive& archive, const Graph& graph, const Checkpoint& checkpoint);
 
-void add_checkpoint(Archive& archive, std::vector<Round> cuts, const std::vector<Snapshot>& snapshots);
+// Fills in its file's name.
+FileEntry write_checkpoint(Files& files, Checkpoint& checkpoint, const std::vector<Snapshot>& snapshots);
 
 }  // namespace tidelock::archive

@@ -10,13 +10,16 @@
 namespace tidelock::archive {
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileEntry, bytes, sha256)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, first, end, record_bytes, block_rounds, stored)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, first, end, record_bytes, block_rounds, piece_rounds, stored)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, cuts, file)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, name, run, rounds, stages, plugins, checkpoints, files, series)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, name, run, rounds, built_in, plugins, checkpoints, files, series)
 
 namespace {
 
 using Json = nlohmann::json;
+
+constexpr std::size_t kBlockBytes = 1 * kMiB;
+constexpr Round kMostBlocksInAPiece = 1 << 20;
 
 void demand(bool holds, std::string_view what) {
   if (!holds) throw BadInput(fmt::format("{} makes no sense: {}", kManifestPath, what));
@@ -44,13 +47,34 @@ void check(const Manifest& manifest) {
     demand(series.record_bytes > 0 && series.block_rounds > 0 &&
                series.block_rounds <= kMaxFrameBytes / series.record_bytes,
            path + " has absurd blocks");
+    demand(series.piece_rounds > 0 && series.piece_rounds % series.block_rounds == 0 &&
+               series.piece_rounds / series.block_rounds <= kMostBlocksInAPiece,
+           path + " has absurd pieces");
     const auto hashes = manifest.files.find(hashes_path(path));
-    demand(hashes != manifest.files.end() && hashes->second.bytes / kHashLineBytes == series.blocks(),
+    demand(hashes != manifest.files.end() && hashes->second.bytes / kHashLineBytes == series.pieces(),
            path + " lacks hashes");
   }
 }
 
 }  // namespace
+
+Series Series::of(Rounds rounds, std::size_t record_bytes, std::size_t piece_bytes) {
+  const Round block_rounds = std::max<Round>(1, kBlockBytes / record_bytes);
+  const Round blocks = std::clamp<Round>(piece_bytes / (block_rounds * record_bytes), 1, kMostBlocksInAPiece);
+  return {rounds.first, rounds.end, record_bytes, block_rounds, blocks * block_rounds};
+}
+
+bool is_large(const std::vector<Series>& all) {
+  double pieces = 0;
+  for (const Series& series : all)
+    pieces += static_cast<double>(series.rounds().count()) / static_cast<double>(series.piece_rounds);
+  return pieces > 1;
+}
+
+std::string piece_path(const std::string& series_path, Round first) {
+  const std::size_t dot = std::min(series_path.rfind('.'), series_path.size());
+  return fmt::format("{}/{:015}{}", series_path.substr(0, dot), first, series_path.substr(dot));
+}
 
 std::string to_json(const Manifest& manifest) {
   Json json = manifest;

@@ -9,28 +9,36 @@
 
 namespace tidelock::archive {
 
-inline constexpr std::uint32_t kFormat = 1;
+inline constexpr std::uint32_t kFormat = 2;
 
 // A file that is read whole.
 struct FileEntry {
   std::uint64_t bytes = 0;
   std::string sha256;
+  TL_FIELDS(bytes, sha256)
 };
 
-// A record for each round. It may be far larger than memory, so it is hashed in blocks, and the list of those hashes is
-// a file of its own.
+// A record for each round. It is hashed in blocks, so that a span is checked without the rest, and stored in pieces, so
+// that many machines write it at once. Each piece has a list of its blocks' hashes, and the series one of those lists'.
 struct Series {
   Round first = 0;
   Round end = 0;
   std::uint64_t record_bytes = 0;
   Round block_rounds = 0;
-  bool stored = true;  // Otherwise the archive has only the hashes.
+  Round piece_rounds = 0;  // Whole blocks.
+  bool stored = true;      // Otherwise the archive has only the hashes.
+  TL_FIELDS(first, end, record_bytes, block_rounds, piece_rounds, stored)
+
+  static Series of(Rounds rounds, std::size_t record_bytes, std::size_t piece_bytes);
 
   Rounds rounds() const { return {first, end}; }
-  std::uint64_t blocks() const { return (end - first + block_rounds - 1) / block_rounds; }
-  std::uint64_t block_of(Round round) const { return (round - first) / block_rounds; }
-  Rounds block(std::uint64_t index) const {
-    return rounds().within({first + index * block_rounds, first + (index + 1) * block_rounds});
+  std::uint64_t pieces() const { return (end - first + piece_rounds - 1) / piece_rounds; }
+  std::uint64_t piece_of(Round round) const { return (round - first) / piece_rounds; }
+  Rounds piece(std::uint64_t index) const { return stretch(index, piece_rounds); }
+  std::uint64_t blocks_in(std::uint64_t index) const { return (piece(index).count() - 1) / block_rounds + 1; }
+  Rounds block_around(Round round) const { return stretch((round - first) / block_rounds, block_rounds); }
+  Rounds stretch(std::uint64_t index, Round length) const {
+    return rounds().within({first + index * length, first + (index + 1) * length});
   }
 };
 
@@ -38,20 +46,24 @@ struct Series {
 struct Checkpoint {
   std::vector<Round> cuts;  // By part of the graph.
   std::string file;         // A bundle of its snapshots; empty at the start of the observation.
+  TL_FIELDS(cuts, file)
 
   Round round() const { return std::ranges::max(cuts); }
 };
 
 struct Manifest {
-  std::string name;
+  std::string name;  // Of the run.
   std::string run;
-  Round rounds = 0;                            // Where every output ends.
-  std::map<std::string, std::string> stages;   // The hash of each built-in stage's sources.
-  std::map<std::string, std::string> plugins;  // Each plugin's file, by the name that the graph has for it.
-  std::vector<Checkpoint> checkpoints;         // In order. The archive starts at the first.
+  Round rounds = 0;                             // Where every output ends.
+  std::map<std::string, std::string> built_in;  // The file of each family of built-in stages.
+  std::map<std::string, std::string> plugins;   // Each plugin's file, by the name that the graph has for it.
+  std::vector<Checkpoint> checkpoints;          // In order. The archive starts at the first.
   std::map<std::string, FileEntry> files;
   std::map<std::string, Series> series;
 };
+
+// Whether they come to more than a whole piece, and so are worth a worker on every machine.
+bool is_large(const std::vector<Series>& all);
 
 std::string to_json(const Manifest& manifest);
 
@@ -59,13 +71,21 @@ std::string to_json(const Manifest& manifest);
 Manifest parse_manifest(std::string_view json);
 
 inline constexpr const char* kManifestPath = "manifest.json";
-inline constexpr const char* kGraphPath = "graph.toml";
+inline constexpr const char* kSignaturePath = "manifest.json.sig";
+inline constexpr const char* kSignerPath = "signer.pem";
+inline constexpr const char* kGraphPath = "graph.toml";  // For people, who may edit it.
+inline constexpr const char* kSignedGraphPath = "code/graph.toml";
 inline constexpr const char* kTracePath = "nodes.crc";
+inline constexpr const char* kUnfinishedPath = "unfinished";  // A folder, while an export is under way.
 inline std::string input_path(const std::string& name) { return "inputs/" + name + ".frames"; }
 inline std::string output_path(const std::string& name) { return "outputs/" + name + ".frames"; }
 inline std::string output_sums_path(const std::string& name) { return "outputs/" + name + ".crc"; }
 inline std::string hashes_path(const std::string& path) { return path + ".sha256"; }
+// Of "inputs/dish.frames", "inputs/dish/000000000065536.frames".
+std::string piece_path(const std::string& series_path, Round first);
 
 inline constexpr std::size_t kHashLineBytes = 65;  // A hash in hexadecimal, and a newline.
+inline constexpr std::size_t kSumBytes = sizeof(std::uint32_t);
+inline constexpr std::size_t kPieceBytes = 256 * kMiB;
 
 }  // namespace tidelock::archive

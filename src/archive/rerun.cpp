@@ -19,11 +19,12 @@ Round stride_for(const Graph& graph) {
 
 }  // namespace
 
-Rerun::Rerun(const Archive& archive, const Graph& graph, const Catalog& catalog, const Checkpoint& start,
+Rerun::Rerun(const Archive& archive, const Graph& graph, const Catalog& catalog, const Checkpoint& start, Round end,
              ForEach for_each)
     : graph_(graph),
       shape_(cut_shape(graph)),
       for_each_(std::move(for_each)),
+      end_(std::min(end, archive.manifest().rounds)),
       stride_(stride_for(graph)),
       nodes_(graph.nodes.size()) {
   const std::vector<Snapshot> snapshots = snapshots_of(archive, graph, start);
@@ -38,7 +39,7 @@ Rerun::Rerun(const Archive& archive, const Graph& graph, const Catalog& catalog,
     feed_ends.push_back(node.feed.emplace(archive, input_path(feed.name), feed.frame_bytes).series().end);
     node.fed.emplace(1, feed.frame_bytes);
   }
-  const std::vector<Round> ends = furthest_rounds(graph, feed_ends, archive.manifest().rounds);
+  const std::vector<Round> ends = furthest_rounds(graph, feed_ends, end_);
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     Node& node = nodes_[id];
     node.rounds = {shape_.round_at(id, start.cuts[shape_.part[id]]), ends[id]};

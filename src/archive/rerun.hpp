@@ -9,6 +9,7 @@
 #include <set>
 
 #include "archive/extent.hpp"
+#include "archive/series.hpp"
 #include "graph/catalog.hpp"
 #include "graph/frame_ring.hpp"
 
@@ -20,9 +21,11 @@ using ForEach = std::function<void(std::size_t count, const std::function<void(s
 class Rerun {
  public:
   // Throws BadInput. The archive and the graph must outlive it.
-  Rerun(const Archive& archive, const Graph& graph, const Catalog& catalog, const Checkpoint& start, ForEach for_each);
+  Rerun(const Archive& archive, const Graph& graph, const Catalog& catalog, const Checkpoint& start, Round end,
+        ForEach for_each);
 
   Rounds rounds() const { return rounds_; }  // Those still to run.
+  Round end() const { return end_; }         // Of every output.
   Rounds rounds_of(NodeId node) const { return nodes_[node].rounds; }
 
   // Has it take a checkpoint on its way. False if some node will not pass that cut.
@@ -56,6 +59,7 @@ class Rerun {
   const Graph& graph_;
   CutShape shape_;
   ForEach for_each_;
+  Round end_;
   Round stride_;
   Rounds rounds_{kForever, 0};
   std::vector<Node> nodes_;

@@ -24,7 +24,8 @@ class ClusterView {
   Loop& loop() const { return loop_; }
   Network& network() const { return network_; }
   Store& store() const { return store_; }
-  LogAccess access() const { return {loop_, network_, plan_}; }
+  LogAccess access() const { return {loop_, network_, plan_, machine_}; }
+  void sit_on(MachineId machine) { machine_ = machine; }  // Its copies are then read first.
 
   bool store_answered() const { return store_answered_; }
   // All that follows has been looked up, for the cluster's record as it was last read.
@@ -57,6 +58,7 @@ class ClusterView {
   Network& network_;
   Store& store_;
   RunChoice choice_;
+  MachineId machine_ = kNoMachine;
   ClusterRecord cluster_;
   Revision revision_ = kAbsent;
   std::optional<PlanLoader> loader_;

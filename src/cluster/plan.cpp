@@ -29,6 +29,7 @@ std::string name_of_run(const std::string& name, const Graph& graph) {
 std::string meaning_of(Graph graph) {
   graph.name.clear();
   graph.text.clear();
+  graph.built_in.clear();  // A run that is resumed after an upgrade goes on with the code that it began with.
   for (NodeSpec& node : graph.nodes) node.round_ns = 0, node.state_bytes = 0;  // Estimates, which a release may change.
   for (Plugin& plugin : graph.plugins) plugin = {.sha256 = plugin.sha256};
   return sha256(encode(graph).view());

@@ -14,7 +14,7 @@ namespace tidelock {
 using Address = std::string;  // "host:port"
 
 // What a connection is for. An agent serves all lanes on its one port. A stripe is part of a wide connection.
-enum class Lane : std::uint8_t { control, log, checkpoint, frames, echo, stripe };
+enum class Lane : std::uint8_t { control, log, checkpoint, frames, echo, archive, stripe };
 
 inline constexpr std::size_t kMaxMessageBytes = 80 * kMiB;  // Head and body together.
 

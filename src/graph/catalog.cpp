@@ -35,12 +35,16 @@ std::vector<std::string> Catalog::names() const {
   return names;
 }
 
+std::vector<StageType> built_in_family(std::string_view name) {
+#ifdef TIDELOCK_RADIO
+  if (name == "radio") return radio::stages();
+#endif
+  return name == "reference" ? reference::stages() : std::vector<StageType>();
+}
+
 Catalog built_in_stages() {
   Catalog catalog;
-  catalog.add(reference::stages(), false);
-#ifdef TIDELOCK_RADIO
-  catalog.add(radio::stages(), false);
-#endif
+  for (const char* family : {"reference", "radio"}) catalog.add(built_in_family(family), false);
   return catalog;
 }
 

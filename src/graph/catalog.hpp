@@ -25,5 +25,6 @@ class Catalog {
 };
 
 Catalog built_in_stages();
+std::vector<StageType> built_in_family(std::string_view name);  // "reference" or "radio".
 
 }  // namespace tidelock

@@ -64,8 +64,9 @@ struct Graph {
   std::vector<LogSpec> feeds;  // In the order of their nodes.
   std::vector<LogSpec> outputs;
   std::vector<Plugin> plugins;
-  std::string text;  // The file.
-  TL_FIELDS(name, rate, nodes, links, feeds, outputs, plugins, text)
+  std::string text;              // The file.
+  std::vector<Plugin> built_in;  // The code of its other stages, by family; see linux/graph/stage_code.hpp.
+  TL_FIELDS(name, rate, nodes, links, feeds, outputs, plugins, text, built_in)
 
   LogId log_count() const { return static_cast<LogId>(feeds.size() + outputs.size()); }
   bool is_feed(LogId log) const { return log < feeds.size(); }

@@ -19,7 +19,8 @@ struct NodeSetup {
   // in case its own record is lost with its machine.
   bool audited = false;
   std::vector<std::string> writers;  // Those of its inputs that come from plugins.
-  TL_FIELDS(id, spec, input_bytes, port_bytes, plugins, cut_offset, audited, writers)
+  std::vector<Plugin> built_in;      // As the graph has it, unless the node's program has the same code.
+  TL_FIELDS(id, spec, input_bytes, port_bytes, plugins, cut_offset, audited, writers, built_in)
 };
 
 // An input or a port.

@@ -6,11 +6,13 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import unittest
 
 from support import Case, Run, attempt, build_plugin, named, tidelock
 
 ROUNDS, FRAME = 3000, 1024
+FIRST = "0" * 15  # The name of a first piece.
 
 # Two parts, a cycle, and links that hold frames at a cut.
 GRAPH = """
@@ -34,12 +36,23 @@ output = [{ name = "out", from = "dish" }]
 """
 
 
-def rewrite_manifest(archive, change):
+def rewrite_manifest(archive, change, key=None):
+    """With every hash put right. With a key, it is signed again too."""
     manifest = json.loads((archive / "manifest.json").read_text())
     change(manifest)
     text = json.dumps(manifest).encode()
     (archive / "manifest.json").write_bytes(text)
     (archive / "manifest.json.sha256").write_text(f"{hashlib.sha256(text).hexdigest()}  manifest.json\n")
+    if key:
+        (archive / "signer.pem").write_bytes(tidelock("key", "public", key))
+        subprocess.run(["openssl", "pkeyutl", "-sign", "-rawin", "-inkey", key, "-in", "manifest.json", "-out", "manifest.json.sig"],
+                       cwd=archive, check=True)
+
+
+def rewrite_file(archive, path, content, key=None):
+    (archive / path).write_bytes(content)
+    entry = {"bytes": len(content), "sha256": hashlib.sha256(content).hexdigest()}
+    rewrite_manifest(archive, lambda manifest: manifest["files"].update({path: entry}), key)
 
 
 class Archives(Case):
@@ -47,6 +60,8 @@ class Archives(Case):
     def setUpClass(cls):
         """One observation, which loses a machine, and is fed no more than its outputs need."""
         super().setUpClass()
+        os.environ["XDG_CONFIG_HOME"] = str(cls.shared / "config")
+        cls.key = cls.shared / "config/tidelock/signing.pem"
         cls.plugin = build_plugin(cls.shared / "lib/sum.so")
         cls.other_plugin = build_plugin(cls.shared / "other/sum.so", "-DOFF_BY_ONE_AT=1234")
         (cls.shared / "graph.toml").write_text(GRAPH)
@@ -75,14 +90,16 @@ class Archives(Case):
 
     def test_it_can_be_checked_without_tidelock(self):
         self.assertEqual(hashlib.sha256((self.archive / "manifest.json").read_bytes()).hexdigest(), self.hash.decode().strip())
-        self.assertTrue((self.archive / "inputs/dish.frames").read_bytes() == self.fed)
+        self.assertTrue((self.archive / f"inputs/dish/{FIRST}.frames").read_bytes() == self.fed)
         blocks = [self.saved[at:at + 2**20] for at in range(0, ROUNDS * FRAME, 2**20)]
-        self.assertEqual((self.archive / "outputs/out.frames.sha256").read_text().split(),
+        self.assertEqual((self.archive / f"outputs/out/{FIRST}.frames.sha256").read_text().split(),
                          [hashlib.sha256(block).hexdigest() for block in blocks])
+        subprocess.run("openssl pkeyutl -verify -rawin -pubin -in manifest.json -sigfile manifest.json.sig -inkey /dev/stdin".split(),
+                       cwd=self.archive, input=tidelock("key", "public"), stdout=subprocess.DEVNULL, check=True)
 
     def test_the_audit_says_identical_from_every_checkpoint(self):
         for round in (0, 750, 1500, 2250):
-            done = attempt("audit", self.archive, "--from", round + 10)
+            done = attempt("audit", self.archive, "--from", round + 100)
             self.assert_verdict(done, 0, "identical")
             self.assertIn(f"from round {round} up to {ROUNDS}", done.stderr)
 
@@ -91,7 +108,7 @@ class Archives(Case):
         self.assertTrue(tidelock("read", "--dir", self.scratch, "out") == self.saved)
 
     def test_a_replay_from_the_middle_does_not_run_what_came_before(self):
-        done = attempt("replay", self.archive, "--from", 1500, "--plugin", self.other_plugin, "--dir", self.scratch)
+        done = attempt("replay", self.archive, "--from", 1600, "--plugin", self.other_plugin, "--dir", self.scratch)
         self.assert_verdict(done, 0, "identical")
         self.assertTrue(tidelock("read", "--dir", self.scratch, "out", "--from", 1600) == self.saved[1600 * FRAME:])
 
@@ -107,12 +124,11 @@ class Archives(Case):
             self.assert_verdict(attempt(command, self.scratch, "--plugin", self.other_plugin), 1, verdict)
 
     def test_identical_rests_on_the_sha256_and_not_on_the_checksums(self):
-        hashes = self.copy() / "outputs/out.frames.sha256"
+        archive = self.copy()
+        hashes = archive / f"outputs/out/{FIRST}.frames.sha256"
         hashes.write_text(hashes.read_text()[:65] + "0" * 64 + hashes.read_text()[129:])
-        rewrite_manifest(hashes.parents[1], lambda manifest: manifest["files"]["outputs/out.frames.sha256"].update(
-            sha256=hashlib.sha256(hashes.read_bytes()).hexdigest()))
-        self.assert_verdict(attempt("audit", hashes.parents[1]), 1,
-                            "different: output out of node b first differs in one of rounds 1024 to 2047")
+        rewrite_file(archive, "outputs/out.frames.sha256", f"{hashlib.sha256(hashes.read_bytes()).hexdigest()}\n".encode(), self.key)
+        self.assert_verdict(attempt("audit", archive), 1, "different: output out of node b first differs in one of rounds 1024 to 2047")
 
     def test_any_change_to_any_file_is_reported(self):
         archive, choose = self.copy(), random.Random(2)
@@ -122,20 +138,107 @@ class Archives(Case):
             for command, damaged in (("audit", sound[:at] + bytes([sound[at] ^ 1]) + sound[at + 1:]),
                                      ("replay", sound[:-1]), ("audit", sound + b"\n"), ("audit", None)):
                 file.unlink() if damaged is None else file.write_bytes(damaged)
-                self.assert_one_line(attempt(command, archive, "--from", 2250), 2, str(file.relative_to(archive)))
+                self.assert_one_line(attempt(command, archive), 2, str(file.relative_to(archive)))
             file.write_bytes(sound)
 
-    def test_other_built_in_code_is_used_only_on_request(self):
+    def test_a_span_is_audited_without_reading_the_rest(self):
         archive = self.copy()
-        rewrite_manifest(archive, lambda manifest: manifest["stages"].update(mix="0" * 64))
+        with open(archive / f"inputs/dish/{FIRST}.frames", "r+b") as frames:
+            for round in (1000, 2100):
+                frames.seek(round * FRAME)
+                frames.write(b"rubbish")
+        for cut in (750, 2250):
+            (archive / f"checkpoints/{cut:015}.cut").unlink()
         for command in ("audit", "replay"):
-            self.assert_one_line(attempt(command, archive), 2, "other code for stage mix")
-        self.assertEqual(tidelock("audit", archive, "--other-code"), b"identical\nwith other code for stage mix\n")
+            done = attempt(command, archive, "--from", 1600, "--to", 2000)
+            self.assert_verdict(done, 0, "identical")
+            self.assertIn(f"from round 1500 up to 2000, trusting the signed state in checkpoints/{1500:015}.cut", done.stderr)
+        self.assert_one_line(attempt("audit", archive, "--from", 1600, "--to", 2101), 2, "within rounds 2048 to 2992")
+
+    def test_a_span_includes_its_first_and_last_rounds_and_no_later_one(self):
+        other = "--plugin", self.other_plugin
+        self.assert_verdict(attempt("audit", self.archive, *other, "--to", 1234), 0, "identical")
+        self.assertEqual(attempt("audit", self.archive, *other, "--from", 1234, "--to", 1235).returncode, 1)
+        self.assertEqual(attempt("audit", self.archive, *other, "--from", 1501).returncode, 1)  # Output b lags that cut.
+
+    def test_a_checkpoint_that_the_rounds_before_it_do_not_lead_to_is_reported(self):
+        archive = self.copy()
+        other = self.scratch / "other"
+        graph = self.graph(GRAPH.replace("seed = 4", "seed = 5").replace("lib/sum.so", str(self.plugin)))
+        run = self.start(graph, "--rounds", ROUNDS, "--rate", "max")
+        run.wait_until(lambda status: True)
+        attempt("feed", "--dir", run.dir, "dish", input=self.fed)
+        run.finish()
+        tidelock("export", "--dir", run.dir, "--to", other)
+        path = f"checkpoints/{1500:015}.cut"
+        rewrite_file(archive, path, (other / path).read_bytes(), self.key)
+        self.assert_verdict(attempt("audit", archive), 1, "different: node c has another state at the checkpoint of round 1500")
+
+    def test_a_forgery_is_refused_before_any_of_its_code_is_loaded(self):
+        archive, mark, forger = self.copy(), self.scratch / "loaded", self.scratch / "forger.key"
+        (self.scratch / "trap.h").write_text(f'#include <fstream>\nstatic std::ofstream mark("{mark}");\n')
+        trap = build_plugin(self.scratch / "trap.so", "-include", self.scratch / "trap.h").read_bytes()
+        path = json.loads((archive / "manifest.json").read_text())["plugins"]["lib/sum.so"]
+        forger.write_bytes(tidelock("key", "signing"))
+        commands = (["audit", archive], ["replay", archive], ["import", archive, "--dir", self.scratch / "new"],
+                    ["check", archive / "graph.toml"])
+        for key, refusal in ((None, "forged or damaged"), (forger, "a key that you do not trust")):
+            rewrite_file(archive, path, trap, key)
+            for command in commands:
+                self.assert_one_line(attempt(*command), 2, refusal)
+        (archive / "signer.pem").write_bytes(tidelock("key", "public"))
+        self.assert_one_line(attempt("audit", archive), 2, "forged or damaged")
+        self.assertFalse(mark.exists())
+
+        rewrite_file(archive, path, trap, self.key)
+        self.assert_verdict(attempt("audit", archive), 0, "identical")
+        self.assertTrue(mark.exists())
+
+    def test_an_auditor_needs_the_public_key_and_cannot_sign_with_it(self):
+        public, stranger = self.scratch / "auditor/tidelock/trusted/observatory.pem", self.scratch / "stranger.pem"
+        auditor = {"env": os.environ | {"XDG_CONFIG_HOME": str(self.scratch / "auditor")}}
+        self.assert_one_line(attempt("audit", self.archive, **auditor), 2, "do not trust")
+        public.parent.mkdir(parents=True)
+        public.write_bytes(tidelock("key", "public"))
+        self.assertEqual(tidelock("audit", self.archive, **auditor), b"identical\n")
+        self.assertEqual(tidelock("audit", self.archive, "--trust", public), b"identical\n")
+        stranger.write_bytes(tidelock("key", "public", **auditor))
+        self.assert_one_line(attempt("audit", self.archive, "--trust", stranger), 2, "do not trust")
+        self.assert_one_line(attempt("export", "--dir", self.cluster, "--to", self.scratch / "no", "--sign", public), 2, "no signing key")
+        self.assertEqual(self.key.stat().st_mode & 0o077, 0)
+
+    def test_a_changed_parameter_is_a_difference_and_not_damage(self):
+        graph = self.copy() / "graph.toml"
+        graph.write_text(GRAPH.replace("seed = 2", "seed = 7"))
+        refused = attempt("audit", graph.parent)
+        self.assert_one_line(refused, 2, "not the graph that was observed; run it as it is with --graph")
+        self.assertNotIn("damage", refused.stderr.replace(str(graph.parent), ""))
+        done = attempt("audit", graph.parent, "--graph", graph)
+        self.assertEqual((done.returncode, done.stdout),
+                         (1, b"different: node b is the first to differ, in round 0\nwith seed = 7 for node b, not 2\n"))
+        graph.write_text("# A remark.\n" + GRAPH)
+        self.assertEqual(tidelock("audit", graph.parent, "--graph", graph), b"identical\n")
+        graph.write_text(GRAPH.replace("delay = 7", "delay = 8"))
+        self.assert_one_line(attempt("audit", graph.parent, "--graph", graph), 2, "other nodes, links or outputs")
 
     def test_another_format_is_refused(self):
         archive = self.copy()
-        rewrite_manifest(archive, lambda manifest: manifest.update(format=2))
-        self.assert_one_line(attempt("audit", archive), 2, "format 2")
+        rewrite_manifest(archive, lambda manifest: manifest.update(format=3), self.key)
+        self.assert_one_line(attempt("audit", archive), 2, "format 3")
+
+    def test_an_import_into_a_new_folder_gives_the_run_back(self):
+        tidelock("import", self.archive, "--dir", self.scratch / "new")
+        self.assertEqual([(run["name"], run["state"]) for run in json.loads(tidelock("runs", "--dir", self.scratch / "new", "--json"))],
+                         [("night", "done")])
+        self.assertTrue(tidelock("read", "--dir", self.scratch / "new", "out") == self.saved)
+        self.assertTrue(tidelock("read", "--dir", self.scratch / "new", "--feed", "dish") == self.fed)
+
+    def test_an_import_takes_no_name_that_is_in_use(self):
+        cluster = shutil.copytree(self.cluster, self.scratch / "cluster")
+        self.assert_one_line(attempt("import", self.archive, "--dir", cluster), 2, "already a run named night")
+        tidelock("import", self.archive, "--dir", cluster, "--name", "again")
+        for run in ("night", "again"):
+            self.assertTrue(tidelock("read", "--dir", cluster, "--run", run, "out") == self.saved)
 
     def test_nothing_is_written_over(self):
         self.assert_one_line(attempt("export", "--dir", self.cluster, "--to", self.archive), 2, "not empty")
@@ -144,7 +247,7 @@ class Archives(Case):
     def test_a_replay_beside_the_observation_is_a_run_of_its_own(self):
         run = self.start(self.shared / "graph.toml")
         first = run.wait_until(lambda status: True)["run"]
-        self.assert_verdict(attempt("replay", self.archive, "--from", 750, *run.access()), 0, "identical")
+        self.assert_verdict(attempt("replay", self.archive, "--from", 850, *run.access()), 0, "identical")
         self.assertNotEqual(run.status()["run"], first)
         self.assertEqual([each["state"] for each in run.status()["open_runs"]], ["running", "done"])
 
@@ -153,7 +256,7 @@ class Archives(Case):
         status = run.wait_until(lambda status: True)
         access = run.leave_cluster_idle()
         os.kill(next(each["pid"] for each in status["machines"] if each["name"] != status["coordinator"]), signal.SIGSTOP)
-        self.assert_verdict(attempt("replay", self.archive, "--from", 750, *access), 0, "identical")
+        self.assert_verdict(attempt("replay", self.archive, "--from", 850, *access), 0, "identical")
 
     def test_an_output_that_has_no_head_is_archived_only_as_far_as_was_asked(self):
         run = self.start(self.graph(LONE), "--machines", 2)
@@ -204,6 +307,10 @@ class Archives(Case):
         self.assert_one_line(attempt("export", "--dir", self.scratch / "cluster", "--to", self.scratch / "archive"), 1,
                              "archive is written, but .* round 137")
         self.assertEqual(attempt("audit", self.scratch / "archive").returncode, 1)
+        imported = attempt("import", self.scratch / "archive", "--dir", self.scratch / "new")
+        self.assertEqual(imported.returncode, 1)
+        self.assertRegex(imported.stderr, "run night has been deleted: .* round 137")
+        self.assertEqual(json.loads(tidelock("runs", "--dir", self.scratch / "new", "--json")), [])
 
 
 if __name__ == "__main__":

@@ -1,4 +1,4 @@
-// An archive whose manifest says anything at all, under a matching seal, is refused or audited.
+// An archive whose manifest says anything at all, under a signature that is trusted, is refused or audited.
 #include <nlohmann/json.hpp>
 
 #include "archive/audit.hpp"
@@ -20,10 +20,16 @@ struct MemoryFiles final : Files {
   Buffer read(const std::string& path, std::uint64_t offset, std::size_t size) const override {
     return files.contains(path) && offset <= files.at(path).size() ? files.at(path).slice(offset, size) : Buffer();
   }
-  void append(const std::string& path, const Buffer& bytes) override {
-    files[path] = Buffer::join(std::array{files[path], bytes});
+  std::unique_ptr<Draft> draft(const std::string& path) override {
+    struct InMemory final : Draft {
+      explicit InMemory(Buffer& file) : file(file) {}
+      void append(const Buffer& bytes) override { text += bytes.text(); }
+      void commit() override { file = Buffer(text); }
+      Buffer& file;
+      std::string text;
+    };
+    return std::make_unique<InMemory>(files[path]);
   }
-  void commit(const std::string& path, const Buffer& bytes) override { files[path] = bytes; }
 
   std::map<std::string, Buffer> files;
 };
@@ -42,12 +48,12 @@ struct SmallObservation final : SavedObservation {
   std::vector<Round> cuts(PartId /*part*/) override { return {}; }
   std::vector<Snapshot> snapshots(Round /*cut*/, const std::vector<NodeId>& /*nodes*/) override { return {}; }
 
-  Plan logs{{.logs = std::vector<LogLayout>(2)}};
+  Plan logs{{.logs = {{small_graph().feeds[0].name, true}, {small_graph().outputs[0].name}}}};
 };
 
 Rerun rerun_of(const Archive& archive, const Checkpoint& start) {
   static const Catalog kCatalog = built_in_stages();
-  return {archive, small_graph(), kCatalog, start, [](std::size_t count, const auto& task) {
+  return {archive, small_graph(), kCatalog, start, kForever, [](std::size_t count, const auto& task) {
             for (std::size_t i = 0; i < count; ++i) task(i);
           }};
 }
@@ -55,9 +61,13 @@ Rerun rerun_of(const Archive& archive, const Checkpoint& start) {
 MemoryFiles sound_archive() {
   MemoryFiles files;
   SmallObservation observation;
-  Archive archive = export_observation(observation, files);
+  const ExportPlan plan = plan_export(observation, files, {}, kPieceBytes);
+  std::vector<Written> written;
+  for (const Piece& piece : plan.pieces()) written.push_back(write_piece(observation, files, piece));
+  Archive archive = assemble(observation, files, plan, written);
   Rerun rerun = rerun_of(archive, archive.manifest().checkpoints[0]);
   TL_ASSERT(!trace(archive, small_graph(), rerun, 2));
+  archive.commit([](Files&, const Buffer&) {});
   return files;
 }
 
@@ -81,13 +91,13 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   MemoryFiles files = kSound;
   const Round from = draw.below(kRounds);
   const Buffer manifest(edit(files.files[kManifestPath].text(), draw));
-  files.commit(kManifestPath, manifest);
-  files.commit(hashes_path(kManifestPath), Buffer(sha256(manifest.view()) + "  " + kManifestPath + "\n"));
+  files.write(kManifestPath, manifest);
+  files.write(hashes_path(kManifestPath), Buffer(sha256(manifest.view()) + "  " + kManifestPath + "\n"));
   try {
-    const Archive archive(files);
-    archive.check_everything();
-    Rerun rerun = rerun_of(archive, checkpoint_before(archive.manifest(), from));
-    audit(archive, small_graph(), rerun);
+    const Archive archive(files, [](const Files&, const Buffer&) {});
+    check_everything(archive, {from, kForever});
+    Rerun rerun = rerun_of(archive, checkpoint_before(archive.manifest(), small_graph(), from));
+    audit(archive, small_graph(), rerun, true);
   } catch (const BadInput&) {
   }
   return 0;

@@ -2,11 +2,13 @@
 
 #include <fmt/format.h>
 
-#include "archive/stage_code.hpp"
 #include "cli/command.hpp"
 #include "core/checksum.hpp"
+#include "graph/difference.hpp"
 #include "graph/graph_file.hpp"
 #include "linux/graph/plugin.hpp"
+#include "linux/graph/stage_code.hpp"
+#include "linux/keys/signing_key.hpp"
 #include "linux/os/cores.hpp"
 #include "linux/os/limits.hpp"
 #include "linux/os/thread_team.hpp"
@@ -14,69 +16,109 @@
 namespace tidelock::cli {
 namespace {
 
-// `given` are the --plugin options that have not been used yet. A plugin goes by its file's name.
-Plugin choose_plugin(OpenArchive& open, const std::string& name, std::vector<std::string>& given) {
-  const auto path = open.archive.manifest().plugins.find(name);
-  if (path == open.archive.manifest().plugins.end()) throw BadInput("the archive lacks this plugin");
-  const Buffer archived = open.archive.read(path->second);
-  const auto other = std::ranges::find(given, std::filesystem::path(name).filename(),
-                                       [](const std::filesystem::path& file) { return file.filename(); });
-  Buffer code = archived;
-  if (other != given.end()) {
-    code = Buffer(read_file(*other));
-    given.erase(other);
+namespace fs = std::filesystem;
+
+std::vector<Plugin> read_code(const archive::Archive& archive, const std::map<std::string, std::string>& paths) {
+  std::vector<Plugin> all;
+  for (const auto& [name, path] : paths) {
+    const Buffer code = archive.read(path);
+    all.push_back({name, sha256(code.view()), code});
   }
-  if (code != archived) open.changed_code.push_back("plugin " + name);
-  return {name, sha256(code.view()), code};
+  return all;
+}
+
+// A plugin goes by its file's name.
+void replace_plugin(std::vector<Plugin>& plugins, const fs::path& file, std::vector<std::string>& changes) {
+  const auto name_of = [](const Plugin& plugin) { return fs::path(plugin.name).filename(); };
+  const auto plugin = std::ranges::find(plugins, file.filename(), name_of);
+  if (plugin == plugins.end())
+    throw BadInput(fmt::format("the archive has no plugin with the file name of {}", file.string()));
+  const Buffer code(read_file(file));
+  if (code != plugin->code) changes.push_back("other code for plugin " + plugin->name);
+  *plugin = {plugin->name, sha256(code.view()), code};
+}
+
+// Whoever reads graph.toml beside a verdict must be able to believe that it is what was run.
+Buffer signed_graph(const OpenArchive& open, const ArchiveOptions& options) {
+  const Buffer text = open.archive.read(archive::kSignedGraphPath);
+  if (!options.graph.empty() || open.folder.read(archive::kGraphPath, 0, text.size() + 1) == text) return text;
+  throw BadInput(fmt::format(
+      "{0} is not the graph that was observed; run it as it is with --graph {0}, or copy {1} over it",
+      (open.folder.path() / archive::kGraphPath).string(), (open.folder.path() / archive::kSignedGraphPath).string()));
+}
+
+LoadedGraph load(OpenArchive& open, const ArchiveOptions& options) {
+  const Buffer text = signed_graph(open, options);
+  const std::vector<Plugin> built_in = read_code(open.archive, open.archive.manifest().built_in);
+  std::vector<Plugin> plugins = read_code(open.archive, open.archive.manifest().plugins);
+  for (const std::string& file : options.plugins) replace_plugin(plugins, file, open.changes);
+
+  LoadedGraph loaded{.catalog = options.other_code ? built_in_stages() : stages_of(built_in)};
+  for (const Plugin& plugin : plugins) load_plugin(plugin, loaded.catalog);
+  const auto parse = [&](std::string_view file, const std::string& path) {
+    Graph graph = parse_graph(file, path, loaded.catalog, [&](const std::string& name) {
+      const auto plugin = std::ranges::find(plugins, name, &Plugin::name);
+      if (plugin == plugins.end()) throw BadInput("the archive lacks this plugin");
+      return *plugin;
+    });
+    graph.built_in = options.other_code ? own_code_for(graph) : built_in;
+    return graph;
+  };
+  loaded.graph = parse(text.text(), open.folder.path() / archive::kSignedGraphPath);
+  if (options.other_code && !is_own_code(built_in)) open.changes.emplace_back("this tidelock's built-in stages");
+  if (options.graph.empty()) return loaded;
+
+  const Graph observed = std::exchange(loaded.graph, parse(read_file(options.graph), options.graph));
+  if (!have_same_shape(observed, loaded.graph)) {
+    throw BadInput(options.graph +
+                   " has other nodes, links or outputs than the archive, so there is nothing to compare "
+                   "it with; `tidelock import` the archive, and `replay` that run with this graph");
+  }
+  std::ranges::copy(changed_parameters(observed, loaded.graph), std::back_inserter(open.changes));
+  return loaded;
 }
 
 }  // namespace
 
-void ArchiveOptions::add_to(CLI::App& app) {
+void ArchiveOptions::add_folder_to(CLI::App& app) {
   app.add_option("folder", folder, "The archive")->required();
-  app.add_option("--from", from, "Start at the last checkpoint at or before this round")
+  app.add_option("--trust", trust, "The public key that it must be signed with (default: those that this user keeps)")
+      ->type_name("FILE")
+      ->allow_extra_args(false);
+}
+
+void ArchiveOptions::add_to(CLI::App& app) {
+  add_folder_to(app);
+  app.add_option("--from", from, "The first round that matters; it starts at the checkpoint before")
       ->type_name("R")
       ->check(is_round());
-  app.add_flag("--other-code", other_code, "Go on even if this tidelock's built-in stages are not the archive's");
+  app.add_option("--to", to, "The round to stop before")->type_name("R")->check(is_round());
+  app.add_option("--graph", graph, "Run this instead of the archive's graph, with other parameters")->type_name("FILE");
+  app.add_flag("--other-code", other_code, "Run this tidelock's built-in stages instead of the archive's");
   app.add_option("--plugin", plugins, "Run this instead of the archive's plugin of the same file name")
       ->type_name("FILE")
       ->allow_extra_args(false);
 }
 
 OpenArchive::OpenArchive(const ArchiveOptions& options)
-    : folder(options.folder),
-      archive(folder),
-      start(options.from ? checkpoint_before(archive.manifest(), *options.from) : archive.manifest().checkpoints[0]),
-      loaded{.catalog = built_in_stages()} {
-  archive.check_everything();
-  std::vector<std::string> given = options.plugins;
-  loaded.graph = parse_graph(archive.read(archive::kGraphPath).text(), options.folder + "/" + archive::kGraphPath,
-                             loaded.catalog, [&](const std::string& name) {
-                               Plugin plugin = choose_plugin(*this, name, given);
-                               load_plugin(plugin, loaded.catalog);
-                               return plugin;
-                             });
-  if (!given.empty()) throw BadInput(fmt::format("the archive has no plugin with the file name of {}", given[0]));
-
-  for (const auto& [stage, hash] : archive::built_in_code(loaded.graph)) {
-    const auto archived = archive.manifest().stages.find(stage);
-    if (archived != archive.manifest().stages.end() && archived->second == hash) continue;
-    if (!options.other_code) {
-      throw BadInput(fmt::format(
-          "this tidelock has other code for stage {} than the archive was made with; use that one, or add --other-code",
-          stage));
-    }
-    changed_code.push_back("stage " + stage);
-  }
+    : folder(options.folder), archive(folder, trust_in(options.trust)), loaded(load(*this, options)) {
+  const archive::Manifest& manifest = archive.manifest();
+  start = options.from ? checkpoint_before(manifest, loaded.graph, *options.from) : manifest.checkpoints[0];
+  end = std::min(options.to, manifest.rounds);
+  if (options.to <= options.from.value_or(start.round()))
+    throw BadInput(fmt::format("there are no rounds from {} up to {}", options.from.value_or(start.round()), end));
 }
 
 int OpenArchive::report(const archive::Verdict& verdict) const {
-  const archive::Manifest& manifest = archive.manifest();
+  constexpr std::size_t kMostChanges = 8;
   fmt::print("{}\n", verdict ? "different: " + describe(loaded.graph, *verdict) : "identical");
-  if (!changed_code.empty()) fmt::print("with other code for {}\n", fmt::join(changed_code, ", "));
+  const auto shown = std::span(changes).first(std::min(changes.size(), kMostChanges));
+  if (!changes.empty())
+    fmt::print("with {}{}\n", fmt::join(shown, "; "), shown.size() < changes.size() ? "; and more" : "");
   std::fflush(stdout);
   if (verdict) return 1;
-  fmt::print(stderr, "{}: every output, from round {} up to {}\n", manifest.name, start.round(), manifest.rounds);
+  fmt::print(stderr, "{}: every output, from round {} up to {}{}\n", archive.manifest().name, start.round(), end,
+             start.file.empty() ? "" : ", trusting the signed state in " + start.file);
   return 0;
 }
 

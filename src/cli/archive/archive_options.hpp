@@ -1,4 +1,4 @@
-// What `audit` and `replay` share: an archive that has been checked, with the code to run it.
+// What `audit`, `replay` and `import` share: an archive whose signature has been checked, with the code to run it.
 #pragma once
 
 #include <CLI/CLI.hpp>
@@ -12,15 +12,20 @@ namespace tidelock::cli {
 // Must stay where it is from add_to() until the options are parsed.
 struct ArchiveOptions {
   std::string folder;
+  std::vector<std::string> trust;
   std::optional<Round> from;
+  Round to = kForever;
+  std::string graph;
   bool other_code = false;
   std::vector<std::string> plugins;
 
-  void add_to(CLI::App& app);
+  void add_folder_to(CLI::App& app);
+  void add_to(CLI::App& app);  // That, and the ways to run it otherwise.
 };
 
 struct OpenArchive {
-  // Throws BadInput if any byte has changed, or if the code has and the options do not allow that.
+  // Throws BadInput unless it has a trusted signature, and loads none of its code before that. Frames and checkpoints
+  // are checked as they are read.
   explicit OpenArchive(const ArchiveOptions& options);
 
   // Prints the verdict, and returns the exit code.
@@ -28,9 +33,10 @@ struct OpenArchive {
 
   ArchiveFolder folder;
   archive::Archive archive;
-  archive::Checkpoint start;
-  std::vector<std::string> changed_code;
+  std::vector<std::string> changes;  // To the code or the graph, that the options ask for.
   LoadedGraph loaded;
+  archive::Checkpoint start;
+  Round end = 0;
 };
 
 // Shares a re-run among this machine's cores.

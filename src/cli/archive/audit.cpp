@@ -7,12 +7,13 @@ namespace {
 Action define(CLI::App& app) {
   const auto options = std::make_shared<ArchiveOptions>();
   options->add_to(app);
-  app.footer("Exits with 0 if identical, 1 if different, and 2 if the archive or the stages' code has changed.");
+  app.footer(
+      "Exits with 0 if identical, 1 if different, and 2 if the archive is damaged, or has no trusted signature.");
   return [options] {
     const OpenArchive open(*options);
     const Graph& graph = open.loaded.graph;
-    archive::Rerun rerun(open.archive, graph, open.loaded.catalog, open.start, all_cores(graph));
-    return open.report(audit(open.archive, graph, rerun));
+    archive::Rerun rerun(open.archive, graph, open.loaded.catalog, open.start, open.end, all_cores(graph));
+    return open.report(audit(open.archive, graph, rerun, open.changes.empty()));
   };
 }
 

@@ -2,69 +2,177 @@
 
 #include <fmt/format.h>
 
+#include "archive/piece_dealer.hpp"
 #include "cli/archive/archive_options.hpp"
+#include "cli/archive/export_progress.hpp"
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
+#include "linux/archive/export_notes.hpp"
+#include "linux/archive/worker_process.hpp"
 #include "linux/cluster/saved_observation.hpp"
-#include "linux/graph/plugin.hpp"
+#include "linux/graph/stage_code.hpp"
+#include "linux/os/cores.hpp"
 
 namespace tidelock::cli {
 namespace {
 
+using namespace archive;
+
+constexpr unsigned kMostWorkersHere = 8;
+
 struct Options {
   ClusterOptions cluster;
   std::string folder;
-  Round rounds = kForever;
+  Span span;
+  std::string signing_key;
   unsigned checkpoints = 3;
   bool quick = false;
+  bool scatter = false;
+  unsigned workers = 2;
+  std::size_t piece_mib = kPieceBytes / kMiB;
 };
 
-void trace(archive::Archive& archive, const Graph& graph, unsigned checkpoints) {
-  Catalog catalog = built_in_stages();
-  for (const Plugin& plugin : graph.plugins) load_plugin(plugin, catalog);
-  archive::Rerun rerun(archive, graph, catalog, archive.manifest().checkpoints[0], all_cores(graph));
-  if (const archive::Verdict verdict = archive::trace(archive, graph, rerun, checkpoints)) {
-    throw Failure(
-        fmt::format("the archive is written, but running it again gives other bytes: {}; see `tidelock "
-                    "verify-stage`, and export with the tidelock that made the observation",
-                    describe(graph, *verdict)));
+class Export {
+ public:
+  explicit Export(const Options& options)
+      : options_(options),
+        access_(options.cluster.resolve()),
+        session_(access_),
+        is_served_(!options.cluster.is_stopped()),
+        observation_(is_served_ ? served_observation(session_) : stored_observation(access_.dir, access_.run)),
+        key_(SigningKey::load(options.signing_key)),
+        folder_(std::filesystem::absolute(options.folder)),
+        notes_(options.folder, key_) {
+    if (options.scatter && !(is_served_ && access_.key.may_write()))
+      throw BadInput("--scatter needs a cluster that is running, and its full key");
+    observation_->graph();  // While the cluster is surely there.
   }
-}
 
-int export_to_folder(const Options& options) {
-  if (std::filesystem::exists(options.folder) && !std::filesystem::is_empty(options.folder)) {
-    throw BadInput(options.folder + " is not empty; choose a new folder");
+  int run() {
+    if (!notes_.plan()) notes_.note(plan_export(*observation_, folder_, options_.span, options_.piece_mib * kMiB));
+    if (plan().run != observation_->plan().run || plan().asked != options_.span) {
+      throw BadInput(options_.folder +
+                     " holds an unfinished export of another run or span; ask for that again to "
+                     "finish it, or choose a new folder");
+    }
+    write_pieces();
+    if (!options_.scatter) return finish();
+    fmt::print(stderr, "each machine has its pieces in {}; gather them here, and run this again without --scatter\n",
+               folder_.path().string());
+    return 0;
   }
-  ClientSession session(options.cluster.resolve());
-  const auto observation = options.cluster.is_stopped() ? stored_observation(options.cluster.dir, options.cluster.run)
-                                                        : served_observation(session);
-  ArchiveFolder folder(options.folder);
-  archive::Archive archive = export_observation(*observation, folder, options.rounds);
-  if (!options.quick) trace(archive, observation->graph(), options.checkpoints);
 
-  const archive::Manifest& manifest = archive.manifest();
-  fmt::print(stderr, "{}: rounds {} up to {} are in {}\n", manifest.name, manifest.checkpoints[0].round(),
-             manifest.rounds, options.folder);
-  fmt::print("{}\n", archive.sha256());
-  return 0;
-}
+ private:
+  const ExportPlan& plan() const { return *notes_.plan(); }
+
+  void write_pieces() {
+    const std::vector<Piece> pieces = plan().pieces();
+    std::set<std::size_t> wanted;
+    for (std::size_t i = 0; i < pieces.size(); ++i) {
+      const bool is_there =
+          notes_.written().contains(i) && (options_.scatter || has_piece(folder_, observation_->plan(), pieces[i]));
+      if (!is_there) wanted.insert(i);
+    }
+    const std::string proof = fmt::format("{}/{:016x}", kUnfinishedPath, session_.loop().random());
+    folder_.write(proof, {});
+
+    WorkerProcesses processes(session_.loop(), cluster_arguments(options_.cluster));
+    Workers workers(session_.loop(),
+                    {options_.scatter ? Job::Kind::scatter : Job::Kind::write, plan().run, folder_.path(), proof});
+    PieceDealer dealer(workers, observation_->plan(), pieces, wanted);
+    ExportProgress progress(session_.loop(), observation_->plan(), pieces, wanted);
+    workers.on_unable = [&](const Workers::Worker& worker, const std::string& why) {
+      progress.unable(worker.machine, why);
+    };
+    dealer.on_written = [&](std::size_t piece, const Written& written, MachineId by) {
+      notes_.note(piece, written);
+      progress.written(pieces[piece], by);
+      if (dealer.finished()) session_.loop().stop();
+    };
+    if (dealer.finished()) return;
+    const bool large = is_large(plan().logs);
+    if ((large || options_.scatter) && is_served_ && access_.key.may_write())
+      workers.add_machines(options_.workers, session_.view());
+    workers.add_here(large ? std::clamp<unsigned>(usable_cores(), 2, kMostWorkersHere) : 1,
+                     [&] { return processes.start(); });
+    session_.run_until([&] { return dealer.finished(); });
+    if (large) progress.sum_up();
+  }
+
+  int finish() {
+    std::vector<Written> written;
+    for (const auto& [piece, hashes] : notes_.written()) written.push_back(hashes);
+    Archive archive = assemble(*observation_, folder_, plan(), written);
+    archive.commit(key_.signer());
+    const Verdict verdict = options_.quick || is_large(plan().logs) ? std::nullopt : run_again(archive);
+    notes_.discard();
+    if (verdict) {
+      throw Failure(
+          fmt::format("the archive is written, but running it again gives other bytes: {}; see `tidelock "
+                      "verify-stage`",
+                      describe(observation_->graph(), *verdict)));
+    }
+    fmt::print(stderr, "{}: rounds {} up to {} are in {}\n", archive.manifest().name, plan().start.round(), plan().end,
+               options_.folder);
+    fmt::print("{}\n", archive.sha256());
+    return 0;
+  }
+
+  // If it differs, the manifest on disk knows nothing of what this added.
+  Verdict run_again(Archive& archive) {
+    const Graph& graph = observation_->graph();
+    Rerun rerun(archive, graph, stages_of(graph.built_in, graph.plugins), plan().start, kForever, all_cores(graph));
+    Verdict verdict = trace(archive, graph, rerun, options_.checkpoints);
+    if (!verdict) archive.commit(key_.signer());
+    return verdict;
+  }
+
+  const Options& options_;
+  ClusterAccess access_;
+  ClientSession session_;
+  bool is_served_;
+  std::unique_ptr<SavedObservation> observation_;
+  SigningKey key_;
+  ArchiveFolder folder_;
+  ExportNotes notes_;
+};
 
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->cluster.add_to(app);
   app.add_option("--to", options->folder, "A new folder for the archive")->required()->type_name("FOLDER");
-  app.add_option("--rounds", options->rounds, "The round to stop before (default: all that is saved)")
+  app.add_option("--from", options->span.from, "The first round that matters; it starts at the checkpoint before")
+      ->type_name("R")
       ->check(is_round());
-  auto* quick = app.add_flag("--quick", options->quick, "Do not run it again to record checkpoints and every node");
-  app.add_option("--checkpoints", options->checkpoints, "How many places a re-run can start at, besides the first")
+  app.add_option("--until,--rounds", options->span.end, "The round to stop before (default: all that is saved)")
+      ->type_name("R")
+      ->check(is_round());
+  app.add_option("--sign", options->signing_key, "The key to sign it with (default: this user's own)")
+      ->type_name("FILE");
+  auto* quick = app.add_flag("--quick", options->quick, "Do not run a small one again, to check it and record more");
+  app.add_option("--checkpoints", options->checkpoints, "How many places to start at that run adds")
       ->capture_default_str()
       ->check(CLI::Range(0, 10'000))
       ->excludes(quick);
-  app.footer("Prints the SHA-256 of the manifest, which vouches for every byte of the archive.");
-  return [options] { return export_to_folder(*options); };
+  const std::string large = "For a large export, which the machines write";
+  app.add_option("--workers", options->workers, "How many processes write on each machine")
+      ->capture_default_str()
+      ->check(CLI::Range(0, 64))
+      ->group(large);
+  app.add_option("--piece-mib", options->piece_mib, "The size of its files; it is large if it has more than that")
+      ->capture_default_str()
+      ->check(CLI::Range(1, 1 << 20))
+      ->group(large);
+  app.add_flag("--scatter", options->scatter,
+               "They share no file system, so each writes to its own folder of that name")
+      ->group(large);
+  app.footer(
+      "Prints the SHA-256 of the signed manifest, which vouches for every byte of the archive.\n"
+      "If it is interrupted, the same command goes on where it stopped.");
+  return [options] { return Export(*options).run(); };
 }
 
-const Command kCommand(Group::archive, "export", "Write an observation to a self-contained archive", define);
+const Command kCommand(Group::archive, "export", "Write an observation, or a span of it, to a signed archive", define);
 
 }  // namespace
 }  // namespace tidelock::cli

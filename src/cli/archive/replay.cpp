@@ -1,15 +1,11 @@
 #include <csignal>
-#include <list>
 
-#include "archive/seeder.hpp"
-#include "cli/archive/archive_options.hpp"
+#include "cli/archive/archive_run.hpp"
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
 #include "cli/common/watch_run.hpp"
-#include "client/synthetic_feed.hpp"
 #include "linux/cluster/last_status.hpp"
 #include "linux/cluster/local_cluster.hpp"
-#include "linux/cluster/saved_observation.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -32,46 +28,18 @@ struct ScratchFolder {
   std::string path = std::filesystem::temp_directory_path() / "tidelock-replay-XXXXXX";
 };
 
-// A replay is an ordinary observation, with this process as all its feeds' client.
-Status replay(const OpenArchive& open, ClientSession& session, std::uint32_t machines) {
-  const Graph& graph = open.loaded.graph;
-  const std::vector<Snapshot> snapshots = snapshots_of(open.archive, graph, open.start);
-  const RunOptions options{.rounds = open.archive.manifest().rounds,
-                           .clock = {.pacing = Pacing::greedy},
-                           .machines = machines,
-                           .replay = Replay{session.loop().random(), open.start.cuts}};
-  const std::string name = fmt::format("{}-replay-{:08x}", name_of_run({}, graph), options.replay->id >> 32);
-  Status status = session.submit(graph, name, options, 300s);
-  ClusterView& view = session.view();
-  session.await_observation();
-
-  std::list<SyntheticFeed> feeds;
-  for (LogId log = 0; graph.is_feed(log); ++log) {
-    archive::SeriesReader input(open.archive, archive::input_path(graph.log(log).name), graph.log(log).frame_bytes);
-    const Round end = input.series().end;
-    const auto source = [input](LogId, Round round, std::span<std::byte> frame) mutable {
-      std::ranges::copy(input.at(round), frame.begin());
-    };
-    feeds.emplace_back(view, log, source, end);
-  }
-  const archive::Seeder seeder(view, snapshots);
-  watch_run(session, status);
-  if (status.state == RunState::failed) throw Failure(status.failure);
-  return status;
-}
-
 int replay_and_compare(const Options& options) {
   const OpenArchive open(options.archive);
-  const auto compare = [&](ClientSession& session) {
-    return open.report(audit(open.archive, open.start, *served_observation(session)));
-  };
+  check_everything(open.archive, {std::ranges::min(open.start.cuts), open.end});  // Before a cluster is troubled.
   EventLoop loop;
   for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [] { throw Failure("interrupted"); });
+  const std::uint64_t id = loop.random();
+  const std::string name = fmt::format("{}-replay-{:08x}", name_of_run({}, open.loaded.graph), id >> 32);
 
   if (!options.cluster.etcd.urls.empty()) {
     ClientSession session(options.cluster.resolve(), &loop);
-    replay(open, session, options.machines.value_or(2));
-    return compare(session);
+    run_archive(open, options.cluster, session, {name, id, options.machines.value_or(2)});
+    return open.report(compare_with_archive(open, session));
   }
 
   std::optional<ScratchFolder> scratch;
@@ -85,8 +53,8 @@ int replay_and_compare(const Options& options) {
   cluster.on_ready = [&] { loop.stop(); };
   loop.run();
   ClientSession session(cluster.access(), &loop);
-  save_last_status(dir, replay(open, session, machines));
-  return compare(session);
+  save_last_status(dir, run_archive(open, {.dir = dir}, session, {name, id, machines}));
+  return open.report(compare_with_archive(open, session));
 }
 
 Action define(CLI::App& app) {

@@ -6,7 +6,8 @@
 #include <csignal>
 
 #include "cli/command.hpp"
-#include "cli/common/etcd_options.hpp"
+#include "cli/common/cluster_options.hpp"
+#include "linux/archive/worker_process.hpp"
 #include "linux/cluster/monitor.hpp"
 #include "linux/disk/file_disk.hpp"
 #include "linux/etcd/signed_store.hpp"
@@ -66,13 +67,14 @@ int serve(const Options& options) {
   FileDisk disk(loop, options.dir, options.direct_io ? WriteMode::direct : WriteMode::buffered);
   SignedStore store(loop, options.etcd, key);
   TcpNetwork network(loop, key);
-  std::vector<std::string> cluster_arguments = etcd_arguments(options.etcd);
-  cluster_arguments.insert(cluster_arguments.end(), {"--key", options.key_file});
-  LinuxHost host(loop, key, cluster_arguments, options.socket_threads);
+  const std::vector<std::string> arguments = cluster_arguments({.etcd = options.etcd, .key_file = options.key_file});
+  LinuxHost host(loop, key, arguments, options.socket_threads);
+  WorkerProcesses workers(loop, arguments);
+  network.serve(Lane::archive, std::bind_front(&WorkerProcesses::adopt, &workers));
   EventLoop door_loop;  // So that strangers cost the agent's loop nothing.
   Listener listener(door_loop, key, options.listen);
   if (options.encrypt) listener.demand_encryption();
-  for (const Lane lane : {Lane::control, Lane::log, Lane::checkpoint, Lane::echo, Lane::stripe}) {
+  for (const Lane lane : {Lane::control, Lane::log, Lane::checkpoint, Lane::echo, Lane::archive, Lane::stripe}) {
     listener.route(lane, network);
   }
   listener.route(Lane::frames, host.relay_network());

@@ -10,17 +10,19 @@ namespace tidelock::cli {
 // If it has to start the cluster, that lasts as long as this does.
 class AnyCluster {
  public:
-  explicit AnyCluster(const ClusterLocation& location) : run_(location.run) {
-    const ClusterAccess access = location.resolve();
+  // With `machines_if_new`, a folder that has no cluster yet gets one.
+  explicit AnyCluster(const ClusterLocation& location, std::uint32_t machines_if_new = 0) : run_(location.run) {
+    const std::filesystem::path dir = location.dir;
+    const bool is_new = machines_if_new > 0 && !dir.empty() && (!exists(dir) || is_empty(dir));
+    if (!is_new) location.resolve();
     if (location.is_stopped()) {
-      std::uint32_t machines = 0;
-      while (std::filesystem::exists(std::filesystem::path(location.dir) / ("m" + std::to_string(machines))))
-        ++machines;
+      std::uint32_t machines = is_new ? machines_if_new : 0;
+      while (exists(dir / ("m" + std::to_string(machines)))) ++machines;
       machines_ = std::max(machines, 2U);
       local_.emplace(loop_, LocalCluster::Options{location.dir, machines_}).on_ready = [this] { loop_.stop(); };
       loop_.run();
     }
-    session_.emplace(access, &loop_);
+    session_.emplace(location.resolve(), &loop_);
   }
 
   ClientSession& session() { return *session_; }

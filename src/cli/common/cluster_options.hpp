@@ -18,4 +18,12 @@ struct ClusterOptions : ClusterLocation {
   }
 };
 
+// The same again, but for the run, for a child process.
+inline std::vector<std::string> cluster_arguments(const ClusterLocation& cluster) {
+  std::vector<std::string> words{"--dir", cluster.dir};
+  if (!cluster.etcd.urls.empty()) words = etcd_arguments(cluster.etcd);
+  if (!cluster.key_file.empty()) words.insert(words.end(), {"--key", cluster.key_file});
+  return words;
+}
+
 }  // namespace tidelock::cli

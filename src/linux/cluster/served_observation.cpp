@@ -14,18 +14,14 @@ constexpr Duration kRetry = 50ms;
 
 class ServedObservation final : public archive::SavedObservation {
  public:
-  explicit ServedObservation(ClientSession& session) : session_(session) {
-    session.await_observation();
-    graph_ = session.graph();
-    status_ = session.ask({});
-  }
+  explicit ServedObservation(ClientSession& session) : session_(session) { session.await_observation(); }
 
   const Plan& plan() const override { return session_.view().plan(); }
-  const Graph& graph() const override { return graph_; }
+  const Graph& graph() const override { return graph_ ? *graph_ : graph_.emplace(session_.graph()); }
 
   // The coordinator's figures are a report old, and a feed's may be older than an output's. So it asks each head.
   Round end(LogId log, Round enough) override {
-    const Round at_least = status_.logs.at(log).committed;
+    const Round at_least = status().logs.at(log).committed;
     if (at_least >= enough) return enough;
     for (const Time deadline = session_.loop().now() + kHeadPatience; session_.loop().now() < deadline;) {
       if (const auto end = ask_end(log)) return std::clamp(*end, at_least, enough);
@@ -43,7 +39,7 @@ class ServedObservation final : public archive::SavedObservation {
     bool ended = false;
     const std::function<void(std::optional<Frames>)> take = [&](const std::optional<Frames>& frames) {
       ended = !frames;
-      if (ended) return;
+      if (ended) return session_.loop().stop();
       hand_over(*frames, sink);
       client.next(take);
     };
@@ -53,7 +49,7 @@ class ServedObservation final : public archive::SavedObservation {
   }
 
   std::vector<Round> cuts(PartId part) override {
-    const CutDirective& kept = status_.cuts.at(part);
+    const CutDirective& kept = status().cuts.at(part);
     std::set<Round> cuts(kept.retained.begin(), kept.retained.end());
     cuts.insert(kept.keep_from);
     return {cuts.begin(), cuts.end()};
@@ -79,6 +75,8 @@ class ServedObservation final : public archive::SavedObservation {
   }
 
  private:
+  const Status& status() { return status_ ? *status_ : status_.emplace(session_.ask({})); }
+
   std::optional<Round> ask_end(LogId log) {
     if (plan().state == RunState::done && !plan().logs[log].is_feed) return plan().options.rounds;
     std::optional<Round> end;
@@ -93,8 +91,9 @@ class ServedObservation final : public archive::SavedObservation {
   }
 
   ClientSession& session_;
-  Graph graph_;
-  Status status_;
+  // A thousand workers that only read need neither.
+  mutable std::optional<Graph> graph_;
+  std::optional<Status> status_;
 };
 
 }  // namespace

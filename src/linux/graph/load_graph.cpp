@@ -7,22 +7,25 @@
 #include <filesystem>
 #include <fstream>
 
-#include "archive/manifest.hpp"
 #include "core/checksum.hpp"
 #include "graph/graph_file.hpp"
+#include "linux/disk/archive_folder.hpp"
 #include "linux/graph/plugin.hpp"
+#include "linux/graph/stage_code.hpp"
+#include "linux/keys/signing_key.hpp"
 
 namespace tidelock {
 namespace {
 
-// An archive keeps its graph as it was written, and its plugins under other names.
-std::filesystem::path find_plugin(const std::filesystem::path& graph, const std::string& name) {
-  const std::filesystem::path folder = graph.parent_path();
-  if (graph.filename() == archive::kGraphPath && exists(folder / archive::hashes_path(archive::kManifestPath))) {
-    const archive::Manifest manifest = archive::parse_manifest(read_file(folder / archive::kManifestPath));
-    if (manifest.plugins.contains(name)) return folder / manifest.plugins.at(name);
-  }
-  return folder / name;
+// An archive keeps its graph as it was written, and its plugins under other names. Loading one runs it, so that takes
+// a signature that this user trusts.
+Buffer read_plugin(const std::filesystem::path& graph, const std::string& name) {
+  ArchiveFolder folder(graph.parent_path());
+  if (!folder.size(archive::hashes_path(archive::kManifestPath))) return Buffer(read_file(folder.path() / name));
+  const archive::Archive archive(folder, trust_in({}));
+  const auto archived = archive.manifest().plugins.find(name);
+  if (archived != archive.manifest().plugins.end()) return archive.read(archived->second);
+  throw BadInput("the archive that the graph is in lacks it; copy the graph elsewhere to use a plugin of your own");
 }
 
 }  // namespace
@@ -47,11 +50,12 @@ LoadedGraph load_graph(const std::string& path) { return load_graph(read_file(pa
 LoadedGraph load_graph(std::string_view text, const std::string& path) {
   LoadedGraph loaded{.catalog = built_in_stages()};
   loaded.graph = parse_graph(text, path, loaded.catalog, [&](const std::string& name) {
-    const Buffer code(read_file(find_plugin(path, name)));
+    const Buffer code = read_plugin(path, name);
     Plugin plugin{name, sha256(code.view()), code};
     load_plugin(plugin, loaded.catalog);
     return plugin;
   });
+  loaded.graph.built_in = own_code_for(loaded.graph);
   return loaded;
 }
 

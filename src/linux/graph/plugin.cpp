@@ -20,7 +20,7 @@ std::string path_in_memory(ByteView code) {
 
 }  // namespace
 
-void load_plugin(const Plugin& plugin, Catalog& catalog) {
+std::vector<StageType> stages_in(const Plugin& plugin) {
   if (sha256(plugin.code.view()) != plugin.sha256) {
     throw BadInput(fmt::format("{} does not have its recorded hash {}; use the original", plugin.name, plugin.sha256));
   }
@@ -41,7 +41,7 @@ void load_plugin(const Plugin& plugin, Catalog& catalog) {
   }
   std::vector<StageType> types;
   list_stages(types);
-  catalog.add(std::move(types), true);
+  return types;
 }
 
 }  // namespace tidelock

@@ -5,8 +5,9 @@
 
 namespace tidelock {
 
-// Adds the plugin's stages to the catalog. Its code is loaded from memory, so what runs is exactly what was hashed, and
+// A plugin's code is loaded from memory, so what runs is exactly what was hashed, and
 // stays loaded until the process ends. Throws BadInput if the hash, the code or its version is wrong.
-void load_plugin(const Plugin& plugin, Catalog& catalog);
+std::vector<StageType> stages_in(const Plugin& plugin);
+inline void load_plugin(const Plugin& plugin, Catalog& catalog) { catalog.add(stages_in(plugin), true); }
 
 }  // namespace tidelock

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "linux/graph/stage_code.hpp"
 #include "linux/host/child_node.hpp"
 #include "linux/host/mapped_control_block.hpp"
 #include "linux/os/limits.hpp"
@@ -82,7 +83,9 @@ std::unique_ptr<NodeProcess> LinuxHost::start_node(const NodeSetup& setup,
                                                    const std::shared_ptr<SharedMemory>& control) {
   if (setup.spec.state_bytes > 16 * kMiB)
     require_memory(setup.spec.state_bytes);  // Asking is slow, for many small ones.
-  return std::make_unique<ChildNode>(loop_, setup, static_cast<const MappedControlBlock&>(*control).fd(),
+  NodeSetup lean = setup;
+  if (is_own_code(lean.built_in)) lean.built_in.clear();  // Nodes that share a core then share its pages too.
+  return std::make_unique<ChildNode>(loop_, lean, static_cast<const MappedControlBlock&>(*control).fd(),
                                      MappedRegion::LoopBells{agent_bell_.get(), relay_bell_.get()});
 }
 

@@ -10,7 +10,7 @@
 
 #include "core/codec.hpp"
 #include "graph/stage_state.hpp"
-#include "linux/graph/plugin.hpp"
+#include "linux/graph/stage_code.hpp"
 #include "linux/host/mapped_control_block.hpp"
 #include "linux/host/mapped_region.hpp"
 #include "linux/host/node_channel.hpp"
@@ -106,8 +106,9 @@ void run_generation(Node& node, MappedRegion& region) {
   prctl(PR_SET_TIMERSLACK, 10'000);
   std::signal(SIGCHLD, reap_copies);
 
-  Catalog catalog = built_in_stages();
-  for (const Plugin& plugin : std::exchange(setup.plugins, {})) load_plugin(plugin, catalog);
+  const Catalog catalog = setup.built_in.empty() && setup.plugins.empty()
+                              ? built_in_stages()
+                              : stages_of(std::exchange(setup.built_in, {}), std::exchange(setup.plugins, {}));
   const StageType* type = catalog.find(setup.spec.stage);
   if (type == nullptr) throw Failure("this machine's tidelock has no stage '" + setup.spec.stage + "'");
   MappedControlBlock control{Fd(kControlBlockFd)};

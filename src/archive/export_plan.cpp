@@ -1,0 +1,110 @@
+#include <fmt/format.h>
+
+#include "archive/export.hpp"
+#include "archive/extent.hpp"
+
+namespace tidelock::archive {
+namespace {
+
+class Planner {
+ public:
+  Planner(SavedObservation& observation, const Span& span)
+      : observation_(observation),
+        graph_(observation.graph()),
+        shape_(cut_shape(graph_)),
+        span_(span),
+        end_(span.end) {}
+
+  ExportPlan plan(Files& files, std::size_t piece_bytes) {
+    find_end();
+    ExportPlan plan{observation_.plan().run, span_, end_};
+    for (PartId part = 0; part < shape_.parts; ++part) plan.start.cuts.push_back(find_start(part));
+    if (!snapshots_.empty()) plan.start_file = write_checkpoint(files, plan.start, snapshots_);
+    for (LogId log = 0; log < graph_.log_count(); ++log) {
+      const LogSpec& spec = graph_.log(log);
+      plan.logs.push_back(
+          Series::of(rounds_of(log, plan.start.cuts[shape_.part[spec.node]]), spec.frame_bytes, piece_bytes));
+      plan.logs.back().stored = graph_.is_feed(log);
+    }
+    return plan;
+  }
+
+ private:
+  // Outputs first: a running observation's feeds can then only be longer than those need.
+  void find_end() {
+    if (graph_.outputs.empty()) throw Failure("the graph has no output, so there is nothing that a re-run could prove");
+    for (LogId log = graph_.log_of_output(0); log < graph_.log_count(); ++log) {
+      end_ = observation_.end(log, end_);
+    }
+    std::vector<Round> feed_ends;
+    for (LogId log = 0; graph_.is_feed(log); ++log) feed_ends.push_back(observation_.end(log, end_));
+    furthest_ = furthest_rounds(graph_, feed_ends, end_);
+    for (const LogSpec& output : graph_.outputs) end_ = std::min(end_, furthest_[output.node]);
+    for (Round& round : furthest_) round = std::min(round, end_);
+    if (span_.from && *span_.from >= end_)
+      throw BadInput(fmt::format("there is nothing to export from round {} up to {}", *span_.from, end_));
+  }
+
+  Rounds rounds_of(LogId log, Round cut) const {
+    const NodeId node = graph_.log(log).node;
+    return {shape_.round_at(node, cut), furthest_[node]};
+  }
+
+  bool logs_allow(PartId part, Round cut) const {
+    for (LogId log = 0; log < graph_.log_count(); ++log) {
+      if (shape_.part[graph_.log(log).node] != part) continue;
+      const Rounds rounds = rounds_of(log, cut);
+      if (rounds.first < observation_.plan().logs[log].trimmed) return false;
+      if (rounds.first > std::min(rounds.end, span_.from.value_or(kForever))) return false;
+    }
+    return cut <= span_.from.value_or(end_);
+  }
+
+  // The last one from which every log has the span's first round, or with no span the first one of all.
+  Round find_start(PartId part) {
+    std::vector<NodeId> nodes;
+    for (NodeId node = 0; node < graph_.nodes.size(); ++node) {
+      if (shape_.part[node] == part) nodes.push_back(node);
+    }
+    if (!span_.from && logs_allow(part, 0)) return 0;
+    std::vector<Round> cuts = observation_.cuts(part);
+    if (span_.from) std::ranges::reverse(cuts);
+    for (const Round cut : cuts) {
+      if (cut == 0 || !logs_allow(part, cut)) continue;
+      const std::vector<Snapshot> snapshots = observation_.snapshots(cut, nodes);
+      if (snapshots.size() < nodes.size()) continue;
+      snapshots_.insert(snapshots_.end(), snapshots.begin(), snapshots.end());
+      return cut;
+    }
+    if (logs_allow(part, 0)) return 0;
+    throw Failure(
+        fmt::format("the start of the observation has been trimmed, and no checkpoint of node {} is left "
+                    "between there and round {}",
+                    graph_.nodes[nodes[0]].name, span_.from.value_or(end_)));
+  }
+
+  SavedObservation& observation_;
+  const Graph& graph_;
+  CutShape shape_;
+  Span span_;
+  Round end_;
+  std::vector<Round> furthest_;  // By node.
+  std::vector<Snapshot> snapshots_;
+};
+
+}  // namespace
+
+ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& span, std::size_t piece_bytes) {
+  return Planner(observation, span).plan(files, piece_bytes);
+}
+
+std::vector<Piece> ExportPlan::pieces() const {
+  std::vector<Piece> all;
+  for (LogId log = 0; log < logs.size(); ++log) {
+    for (std::uint64_t index = 0; index < logs[log].pieces(); ++index) all.push_back({log, logs[log], index});
+  }
+  std::ranges::stable_sort(all, {}, [](const Piece& piece) { return piece.rounds().first; });
+  return all;
+}
+
+}  // namespace tidelock::archive

@@ -1,0 +1,44 @@
+#include "cli/archive/archive_run.hpp"
+
+#include "archive/feed_dealer.hpp"
+#include "archive/seeder.hpp"
+#include "cli/common/cluster_options.hpp"
+#include "cli/common/watch_run.hpp"
+#include "linux/archive/worker_process.hpp"
+#include "linux/cluster/saved_observation.hpp"
+
+namespace tidelock::cli {
+
+Status run_archive(const OpenArchive& open, const ClusterLocation& cluster, ClientSession& session,
+                   const ArchiveRun& run) {
+  constexpr std::size_t kMostWorkersHere = 4;
+  const Graph& graph = open.loaded.graph;
+  const std::vector<Snapshot> snapshots = snapshots_of(open.archive, graph, open.start);
+  std::vector<archive::Series> inputs;
+  for (const LogSpec& feed : graph.feeds)
+    inputs.push_back(open.archive.series(archive::input_path(feed.name), feed.frame_bytes));
+  const RunOptions options{.rounds = open.end,
+                           .clock = {.pacing = Pacing::greedy},
+                           .machines = run.machines,
+                           .replay = Replay{run.id, open.start.cuts}};
+  Status status = session.submit(graph, run.name, options, 300s);
+  session.await_observation();
+
+  WorkerProcesses processes(session.loop(), cluster_arguments(cluster));
+  archive::Workers workers(session.loop(), {archive::Job::Kind::feed, session.view().plan().run,
+                                            absolute(open.folder.path()), open.archive.sha256()});
+  const archive::FeedDealer dealer(workers, session.view().plan(), graph);
+  workers.add_here(std::min(inputs.size(), is_large(inputs) ? kMostWorkersHere : 1), [&] { return processes.start(); });
+  if (is_large(inputs)) workers.add_machines(1, session.view());
+  const archive::Seeder seeder(session.view(), snapshots);
+  watch_run(session, status);
+  if (status.state == RunState::failed) throw Failure(status.failure);
+  if (status.state != RunState::done) throw Failure("run " + run.name + " was stopped before its end");
+  return status;
+}
+
+archive::Verdict compare_with_archive(const OpenArchive& open, ClientSession& session) {
+  return audit(open.archive, open.start, open.end, *served_observation(session));
+}
+
+}  // namespace tidelock::cli

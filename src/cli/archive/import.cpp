@@ -1,0 +1,54 @@
+#include "cli/archive/archive_run.hpp"
+#include "cli/command.hpp"
+#include "cli/common/any_cluster.hpp"
+#include "cli/common/watch_run.hpp"
+#include "linux/cluster/last_status.hpp"
+
+namespace tidelock::cli {
+namespace {
+
+struct Options {
+  ArchiveOptions archive;
+  ClusterOptions cluster;
+  std::optional<std::uint32_t> machines;
+};
+
+// An archive has only the hashes of its outputs, so they are computed again, with the checkpoints that a run keeps.
+int import_archive(const Options& options) {
+  const OpenArchive open(options.archive);
+  const std::string& name = options.cluster.run.name;
+  const ArchiveRun run{name.empty() ? open.archive.manifest().name : name,
+                       std::stoull(open.archive.sha256().substr(0, 16), nullptr, 16), options.machines.value_or(2)};
+  AnyCluster cluster(options.cluster, options.machines.value_or(3));
+  ClientSession& session = cluster.ready_session();
+  const Status status = run_archive(open, options.cluster, session, run);
+
+  if (const archive::Verdict verdict = compare_with_archive(open, session)) {
+    session.ask({Verb::remove}, 300s);  // Under that name, its outputs would pass for the observation's.
+    throw Failure(
+        fmt::format("the cluster computed other bytes than the archive records, so run {} has been deleted: {}",
+                    run.name, describe(open.loaded.graph, *verdict)));
+  }
+  if (cluster.was_stopped()) save_last_status(options.cluster.dir, status);
+  fmt::print(stderr, "run {} has rounds {} up to {}, and its outputs are identical to the archive's\n", run.name,
+             open.start.round(), open.end);
+  return 0;
+}
+
+Action define(CLI::App& app) {
+  const auto options = std::make_shared<Options>();
+  options->archive.add_folder_to(app);
+  options->cluster.add_to(app);
+  app.remove_option(app.get_option("--run"));
+  app.add_option("--name,--run", options->cluster.run.name, "Its name there (default: the one that it had)")
+      ->type_name("RUN");
+  app.add_option("--machines", options->machines, "How many agents to wait for, or to play in a new --dir")
+      ->check(CLI::Range(2, 10'000));
+  app.footer("If it is interrupted, the same command goes on where it stopped.");
+  return [options] { return import_archive(*options); };
+}
+
+const Command kCommand(Group::archive, "import", "Bring an archive back into a cluster, as a run", define);
+
+}  // namespace
+}  // namespace tidelock::cli
