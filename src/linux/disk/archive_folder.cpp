@@ -64,7 +64,8 @@ std::optional<std::uint64_t> ArchiveFolder::size(const std::string& name) const 
 }
 
 Buffer ArchiveFolder::read(const std::string& name, std::uint64_t offset, std::size_t size) const {
-  const Fd file(open((path_ / name).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!this->size(name)) return {};  // Nor is a stranger's pipe or device opened.
+  const Fd file(open((path_ / name).c_str(), O_RDONLY | O_CLOEXEC));
   if (!file && errno != ENOENT) fail("read", path_ / name);
   return file ? read_up_to(file, offset, size, 0) : Buffer();
 }
