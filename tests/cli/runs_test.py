@@ -43,7 +43,7 @@ class RunsInAFolder(Case):
         self.assertEqual(self.status("dusk")["name"], "dusk")
         self.call("export", "--run", "dusk", "--to", self.scratch / "archive")
         self.assertTrue(self.call("read", "--feed", "dish", "--run", "dusk", "--to", 300)
-                        == (self.scratch / "archive/inputs/dish.frames").read_bytes())
+                        == (self.scratch / "archive/inputs/dish/000000000000000.frames").read_bytes())
         self.assert_one_line(self.attempt("seal", "dish", "--run", "dusk", "--accept-loss"), 2, "needs no sealing")
         for command in (["status"], ["stop"], ["delete"], ["read", "out"], ["seal", "dish"], ["export", "--to", self.scratch / "no"]):
             self.assert_one_line(self.attempt(*command, "--run", "noon"), 2, "no run named noon")

@@ -61,7 +61,7 @@ class Runs(Nights):
             return "--run", names[seed]
         self.assert_exact(300, *closed(0), seed=0)
         self.assertEqual(self.audited_export("archive", *closed(1)), range(300))
-        self.assertTrue((self.root / "archive/inputs/dish.frames").read_bytes() == self.frames(300, 1))
+        self.assertTrue((self.root / "archive/inputs/dish/000000000000000.frames").read_bytes() == self.frames(300, 1))
         self.assert_refused(self.attempt("seal", "dish", "--accept-loss", *closed(2)), "needs no sealing")
         self.assert_refused(self.attempt("trace", *closed(2)), "night2 has ended", code=1)
         watcher = self.cluster.spawn("status", "--watch", "--json", *closed(3), stdout=subprocess.PIPE)

@@ -144,7 +144,7 @@ Action define(CLI::App& app) {
   app.add_option("--from", options->span.from, "The first round that matters; it starts at the checkpoint before")
       ->type_name("R")
       ->check(is_round());
-  app.add_option("--until,--rounds", options->span.end, "The round to stop before (default: all that is saved)")
+  app.add_option("--rounds,--until", options->span.end, "The round to stop before (default: all that is saved)")
       ->type_name("R")
       ->check(is_round());
   app.add_option("--sign", options->signing_key, "The key to sign it with (default: this user's own)")
