@@ -58,7 +58,7 @@ const Series& Archive::series(const std::string& path, std::size_t record_bytes)
 
 void Archive::add(const std::string& path, const Buffer& bytes) {
   files_.write(path, bytes);
-  add(path, FileEntry{bytes.size(), tidelock::sha256(bytes.view())});
+  manifest_.files[path] = {bytes.size(), tidelock::sha256(bytes.view())};
 }
 
 void Archive::add(const std::string& path, const Series& series, const std::vector<std::string>& pieces) {
@@ -69,10 +69,12 @@ void Archive::add(const std::string& path, const Series& series, const std::vect
   manifest_.series[path] = series;
 }
 
-void Archive::add(Checkpoint checkpoint) {
+void Archive::add(const Records& records) {
   auto& all = manifest_.checkpoints;
-  const auto later = std::ranges::upper_bound(all, checkpoint.round(), {}, &Checkpoint::round);
-  all.insert(later, std::move(checkpoint));
+  for (const Checkpoint& each : records.checkpoints)
+    all.insert(std::ranges::upper_bound(all, each.round(), {}, &Checkpoint::round), each);
+  std::ranges::copy(records.fingerprints, std::back_inserter(manifest_.fingerprints));
+  manifest_.files.insert(records.files.begin(), records.files.end());
 }
 
 void Archive::commit(const Signer& signer) {

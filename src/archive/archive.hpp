@@ -13,6 +13,14 @@ using Trust = std::function<void(const Files&, const Buffer& manifest)>;
 // Writes what a Trust looks for.
 using Signer = std::function<void(Files&, const Buffer& manifest)>;
 
+// Checkpoints and fingerprints whose files have been written, for the manifest.
+struct Records {
+  std::vector<Checkpoint> checkpoints;
+  std::vector<Fingerprints> fingerprints;
+  std::map<std::string, FileEntry> files;
+  TL_FIELDS(checkpoints, fingerprints, files)
+};
+
 // Whatever reads throws BadInput, which names the file that has changed.
 class Archive {
  public:
@@ -29,10 +37,9 @@ class Archive {
   void check_size(const std::string& path, std::uint64_t bytes) const;
 
   void add(const std::string& path, const Buffer& bytes);
-  void add(const std::string& path, FileEntry written) { manifest_.files[path] = std::move(written); }
   // Its pieces have been written, and these are their hashes.
   void add(const std::string& path, const Series& series, const std::vector<std::string>& pieces);
-  void add(Checkpoint checkpoint);
+  void add(const Records& records);
   // What was added becomes part of the archive.
   void commit(const Signer& signer);
 

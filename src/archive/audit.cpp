@@ -2,18 +2,12 @@
 
 #include <fmt/format.h>
 
-#include <cstring>
-
 #include "core/checksum.hpp"
 
 namespace tidelock::archive {
 namespace {
 
-std::uint32_t sum_in(ByteView record, std::size_t index) {
-  std::uint32_t sum = 0;
-  std::memcpy(&sum, &record[index * kSumBytes], kSumBytes);
-  return sum;
-}
+constexpr std::size_t kMostFingerprintBytes = 64 * kMiB;  // In one file.
 
 // Takes one output's frames, in order.
 class OutputCheck {
@@ -64,7 +58,7 @@ class StateCheck {
     const auto own = recorded->second.extract(snapshot.node);
     if (recorded->second.empty()) recorded_.erase(recorded);
     if (own && own.mapped() == snapshot.bytes) return std::nullopt;
-    return Difference{snapshot.node, {snapshot.cut, snapshot.cut + 1}, "", true};
+    return Difference{snapshot.node, {snapshot.cut, snapshot.cut + 1}, "", false, true};
   }
 
  private:
@@ -104,24 +98,28 @@ Verdict compare(const Archive& archive, const Graph& graph, Rerun& rerun, const 
 }  // namespace
 
 std::string describe(const Graph& graph, const Difference& difference) {
-  const auto& [node, rounds, output, in_state] = difference;
+  const auto& [node, rounds, output, after_gap, in_state] = difference;
   const std::string when = rounds.count() == 1 ? fmt::format("round {}", rounds.first)
                                                : fmt::format("one of rounds {} to {}", rounds.first, rounds.end - 1);
   if (in_state) return fmt::format("node {} has another state at the checkpoint of {}", graph.nodes[node].name, when);
+  if (after_gap) return fmt::format("node {} differs in {}; the cause is there, or before it", graph.nodes[node].name, when);
   if (output.empty()) return fmt::format("node {} is the first to differ, in {}", graph.nodes[node].name, when);
   return fmt::format("output {} of node {} first differs in {}", output, graph.nodes[node].name, when);
 }
 
 Verdict audit(const Archive& archive, const Graph& graph, Rerun& rerun, bool states) {
-  std::optional<SeriesReader> trace;
-  if (archive.manifest().series.contains(kTracePath))
-    trace.emplace(archive, kTracePath, graph.nodes.size() * kSumBytes);
+  FingerprintReader recorded(archive);
+  bool after_gap = false;
   const auto look = [&](Round round) -> Verdict {
-    for (NodeId node = 0; trace && node < graph.nodes.size(); ++node) {
-      if (rerun.rounds_of(node).contains(round) && rerun.sum(node, round) != sum_in(trace->at(round), node)) {
-        return Difference{node, {round, round + 1}};
-      }
+    recorded.go_to(round);
+    bool is_gap = false;
+    for (NodeId node = 0; node < graph.nodes.size(); ++node) {
+      if (!rerun.rounds_of(node).contains(round)) continue;
+      const std::optional<std::uint32_t> sum = recorded.of(node);
+      if (sum && *sum != rerun.sum(node, round)) return Difference{node, {round, round + 1}, "", after_gap};
+      is_gap |= !sum;
     }
+    after_gap |= is_gap;
     return std::nullopt;
   };
   std::optional<StateCheck> checkpoints;
@@ -154,24 +152,30 @@ Verdict trace(Archive& archive, const Graph& graph, Rerun& rerun, unsigned check
   for (unsigned i = 1; i <= checkpoints; ++i) rerun.want_cut(rounds.first + rounds.count() / (checkpoints + 1) * i);
   const std::size_t parts = archive.manifest().checkpoints[0].cuts.size();
 
-  std::vector<std::uint32_t> record(graph.nodes.size());
-  SeriesWriter sums(archive, kTracePath, Series::of(rounds, record.size() * kSumBytes, kPieceBytes));
+  Records records;
+  std::vector<std::string> sums(graph.nodes.size());
+  Round first = rounds.first;
   const auto look = [&](Round round) {
-    for (NodeId node = 0; node < record.size(); ++node) record[node] = rerun.sum(node, round);
-    sums.append(std::as_bytes(std::span(record)));
+    for (NodeId node = 0; node < sums.size(); ++node) {
+      const std::uint32_t sum = rerun.sum(node, round);
+      if (rerun.rounds_of(node).contains(round)) sums[node].append(reinterpret_cast<const char*>(&sum), sizeof sum);
+    }
+    if (round + 1 < rounds.end && (round + 1 - first) * sums.size() * kSumBytes < kMostFingerprintBytes) return Verdict();
+    std::vector<NodeFingerprints> nodes(sums.size());
+    for (NodeId node = 0; node < sums.size(); ++node)
+      nodes[node] = {node, std::max(first, rerun.rounds_of(node).first), Buffer(std::exchange(sums[node], {}))};
+    write_fingerprints(archive.files(), std::move(nodes), records);
+    first = round + 1;
     return Verdict();
   };
   std::map<Round, std::vector<Snapshot>> cuts;
   Verdict verdict = compare(archive, graph, rerun, look, [&](const Snapshot& snapshot) {
     cuts[snapshot.cut].push_back(snapshot);
-    if (cuts[snapshot.cut].size() < graph.nodes.size()) return Verdict();
-    Checkpoint checkpoint{std::vector(parts, snapshot.cut)};
-    const FileEntry file = write_checkpoint(archive.files(), checkpoint, cuts.extract(snapshot.cut).mapped());
-    archive.add(checkpoint.file, file);
-    archive.add(checkpoint);
+    if (cuts[snapshot.cut].size() == graph.nodes.size())
+      write_checkpoint(archive.files(), std::vector(parts, snapshot.cut), cuts.extract(snapshot.cut).mapped(), records);
     return Verdict();
   });
-  if (!verdict) sums.finish();
+  if (!verdict) archive.add(records);
   return verdict;
 }
 

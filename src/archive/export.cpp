@@ -2,7 +2,11 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
+
+#include "archive/records.hpp"
 #include "archive/series.hpp"
+#include "checkpoint/stretch_record.hpp"
 #include "core/checksum.hpp"
 
 namespace tidelock::archive {
@@ -18,14 +22,43 @@ Series sums_of(Series frames) {
 
 std::string code_path(const Plugin& plugin) { return "code/" + plugin.sha256 + ".so"; }
 
+// Whatever can be found: an archive that lacks some proves just as much.
+Records write_stretch(SavedObservation& observation, Files& files, StretchId id, Rounds archived) {
+  const Graph& graph = observation.graph();
+  const CutShape shape = cut_shape(graph);
+  const Round cut = id * observation.plan().stride;
+  const bool is_last = cut + shape.depth() >= archived.end;
+  std::vector<NodeId> missing(graph.nodes.size());
+  std::iota(missing.begin(), missing.end(), 0);
+  std::vector<NodeFingerprints> fingerprints;
+  std::vector<Snapshot> snapshots;
+  const auto fetch = [&](StretchId stretch) {
+    for (const Snapshot& found : observation.snapshots(record_key(stretch), missing)) {
+      const StretchRecord record = open_record(found);
+      fingerprints.push_back({found.node, record.rounds.first, record.fingerprints});
+      snapshots.push_back({cut, found.node, checksum(record.snapshot.view()), record.snapshot});
+      std::erase(missing, found.node);
+    }
+  };
+  fetch(id);
+  if (is_last && observation.plan().ended()) fetch(unfinished_stretch(observation.plan().generation));
+
+  Records records;
+  write_fingerprints(files, std::move(fingerprints), records);
+  if (missing.empty() && !is_last && cut > archived.first)
+    write_checkpoint(files, std::vector(shape.parts, cut), std::move(snapshots), records);
+  return records;
+}
+
 }  // namespace
 
 Written write_piece(SavedObservation& observation, Files& files, const Piece& piece) {
-  const LogLayout& log = observation.plan().logs.at(piece.log);
+  if (!piece.log) return {.records = write_stretch(observation, files, piece.index, piece.series.rounds())};
+  const LogLayout log = observation.plan().logs.at(*piece.log);
   PieceWriter frames(files, frames_path(log), piece.series, piece.index);
   std::optional<PieceWriter> sums;
   if (!log.is_feed) sums.emplace(files, output_sums_path(log.name), sums_of(piece.series), piece.index);
-  observation.read(piece.log, piece.rounds(), [&](Round, ByteView frame) {
+  observation.read(*piece.log, piece.rounds(), [&](Round, ByteView frame) {
     frames.append(frame);
     if (!sums) return;
     const std::uint32_t sum = checksum(frame);
@@ -34,20 +67,27 @@ Written write_piece(SavedObservation& observation, Files& files, const Piece& pi
   return {frames.finish(), sums ? sums->finish() : ""};
 }
 
-bool has_piece(const Files& files, const Plan& run, const Piece& piece) {
+bool has_piece(const Files& files, const Plan& run, const Piece& piece, const Written& written) {
+  const auto is_whole = [&](const auto& file) { return files.size(file.first) == file.second.bytes; };
+  if (!piece.log) return std::ranges::all_of(written.records.files, is_whole);
   const auto has = [&](const std::string& series_path, const Series& series) {
     const std::string path = piece_path(series_path, piece.rounds().first);
     return files.size(hashes_path(path)) == series.blocks_in(piece.index) * kHashLineBytes &&
            (!series.stored || files.size(path) == piece.rounds().count() * series.record_bytes);
   };
-  const LogLayout& log = run.logs.at(piece.log);
+  const LogLayout& log = run.logs.at(*piece.log);
   return has(frames_path(log), piece.series) && (log.is_feed || has(output_sums_path(log.name), sums_of(piece.series)));
 }
 
 Archive assemble(const SavedObservation& observation, Files& files, const ExportPlan& plan,
                  const std::vector<Written>& written) {
   const Graph& graph = observation.graph();
-  Manifest manifest{observation.plan().name, fmt::format("{:016x}", plan.run), plan.end};
+  const Plan& run = observation.plan();
+  Manifest manifest{run.name, fmt::format("{:016x}", plan.run), plan.end, run.stride};
+  if (run.submission == run.run && run.options.clock.rate > 0) {
+    manifest.origin_unix_ns = std::max<std::int64_t>(run.origin_unix_ns, 0);
+    manifest.rate = fmt::format("{}", run.options.clock.rate);
+  }
   for (const Plugin& family : graph.built_in) manifest.built_in[family.name] = code_path(family);
   for (const Plugin& plugin : graph.plugins) manifest.plugins[plugin.name] = code_path(plugin);
   Archive archive(files, manifest);
@@ -56,15 +96,16 @@ Archive assemble(const SavedObservation& observation, Files& files, const Export
   archive.add(kSignedGraphPath, Buffer(graph.text));
   files.write(kGraphPath, Buffer(graph.text));
 
-  archive.add(plan.start);
-  if (!plan.start.file.empty()) archive.add(plan.start.file, plan.start_file);
-
+  archive.add(plan.first);
   std::vector<std::vector<std::string>> frames(plan.logs.size());
   std::vector<std::vector<std::string>> sums(plan.logs.size());
   auto next = written.begin();
   for (const Piece& piece : plan.pieces()) {
-    frames[piece.log].push_back(next->frames);
-    sums[piece.log].push_back(next++->sums);
+    const Written& done = *next++;
+    archive.add(done.records);
+    if (!piece.log) continue;
+    frames[*piece.log].push_back(done.frames);
+    sums[*piece.log].push_back(done.sums);
   }
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     archive.add(frames_path(observation.plan().logs[log]), plan.logs[log], frames[log]);

@@ -16,43 +16,47 @@ struct Span {
   bool operator==(const Span&) const = default;
 };
 
+// Of a log, or else what the run recorded of one stretch.
 struct Piece {
-  LogId log = 0;
-  Series series;
+  std::optional<LogId> log;
+  Series series;  // For a stretch, only the archive's rounds.
   std::uint64_t index = 0;
-  TL_FIELDS(log, series, index)
+  Round first = 0;
+  TL_FIELDS(log, series, index, first)
 
   Rounds rounds() const { return series.piece(index); }
+  std::uint64_t bytes() const { return log ? rounds().count() * series.record_bytes : 0; }
 };
 
 // What the manifest needs to know of a piece.
 struct Written {
   std::string frames;
   std::string sums;  // Of an output.
-  TL_FIELDS(frames, sums)
-  bool operator==(const Written&) const = default;
+  Records records;  // Of a stretch.
+  TL_FIELDS(frames, sums, records)
 };
 
 struct ExportPlan {
   RunId run = 0;
   Span asked;
   Round end = 0;
-  Checkpoint start;
-  FileEntry start_file;
+  Records first;  // The checkpoint that it starts from.
   std::vector<Series> logs;
-  TL_FIELDS(run, asked, end, start, start_file, logs)
+  Round stride = 0;  // Of the run's stretches, if their records are to be copied.
+  TL_FIELDS(run, asked, end, first, logs, stride)
 
+  const Checkpoint& start() const { return first.checkpoints.at(0); }
   // Earliest first, since those are the next to be trimmed.
   std::vector<Piece> pieces() const;
 };
 
 // Chooses the rounds, and writes the checkpoint that they start from. They end where the shortest output does, unless
-// the span ends sooner. Throws Failure, or BadInput if the run does not have the span.
-ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& span, std::size_t piece_bytes);
+// the span ends sooner, and start no earlier than `floor`. Throws Failure, or BadInput if the run does not have the span.
+ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& span, Round floor, std::size_t piece_bytes);
 
 Written write_piece(SavedObservation& observation, Files& files, const Piece& piece);
 // By its files' sizes.
-bool has_piece(const Files& files, const Plan& run, const Piece& piece);
+bool has_piece(const Files& files, const Plan& run, const Piece& piece, const Written& written);
 
 // Adds the small files. `written` is in the order of the plan's pieces. It remains to commit the result.
 Archive assemble(const SavedObservation& observation, Files& files, const ExportPlan& plan,

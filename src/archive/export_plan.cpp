@@ -2,28 +2,31 @@
 
 #include "archive/export.hpp"
 #include "archive/extent.hpp"
+#include "archive/records.hpp"
 
 namespace tidelock::archive {
 namespace {
 
 class Planner {
  public:
-  Planner(SavedObservation& observation, const Span& span)
+  Planner(SavedObservation& observation, const Span& span, Round floor)
       : observation_(observation),
         graph_(observation.graph()),
         shape_(cut_shape(graph_)),
         span_(span),
+        floor_(floor),
         end_(span.end) {}
 
   ExportPlan plan(Files& files, std::size_t piece_bytes) {
     find_end();
     ExportPlan plan{observation_.plan().run, span_, end_};
-    for (PartId part = 0; part < shape_.parts; ++part) plan.start.cuts.push_back(find_start(part));
-    if (!snapshots_.empty()) plan.start_file = write_checkpoint(files, plan.start, snapshots_);
+    std::vector<Round> cuts(shape_.parts);
+    for (PartId part = 0; part < shape_.parts; ++part) cuts[part] = find_start(part);
+    write_checkpoint(files, cuts, snapshots_, plan.first);
     for (LogId log = 0; log < graph_.log_count(); ++log) {
       const LogSpec& spec = graph_.log(log);
       plan.logs.push_back(
-          Series::of(rounds_of(log, plan.start.cuts[shape_.part[spec.node]]), spec.frame_bytes, piece_bytes));
+          Series::of(rounds_of(log, cuts[shape_.part[spec.node]]), spec.frame_bytes, piece_bytes));
       plan.logs.back().stored = graph_.is_feed(log);
     }
     return plan;
@@ -54,10 +57,10 @@ class Planner {
     for (LogId log = 0; log < graph_.log_count(); ++log) {
       if (shape_.part[graph_.log(log).node] != part) continue;
       const Rounds rounds = rounds_of(log, cut);
-      if (rounds.first < observation_.plan().logs[log].trimmed) return false;
+      if (!observation_.plan().logs[log].keeps({rounds.first, std::max(rounds.end, rounds.first + 1)})) return false;
       if (rounds.first > std::min(rounds.end, span_.from.value_or(kForever))) return false;
     }
-    return cut <= span_.from.value_or(end_);
+    return cut >= floor_ && cut <= span_.from.value_or(end_);
   }
 
   // The last one from which every log has the span's first round, or with no span the first one of all.
@@ -87,6 +90,7 @@ class Planner {
   const Graph& graph_;
   CutShape shape_;
   Span span_;
+  Round floor_;
   Round end_;
   std::vector<Round> furthest_;  // By node.
   std::vector<Snapshot> snapshots_;
@@ -94,16 +98,19 @@ class Planner {
 
 }  // namespace
 
-ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& span, std::size_t piece_bytes) {
-  return Planner(observation, span).plan(files, piece_bytes);
+ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& span, Round floor, std::size_t piece_bytes) {
+  return Planner(observation, span, floor).plan(files, piece_bytes);
 }
 
 std::vector<Piece> ExportPlan::pieces() const {
   std::vector<Piece> all;
   for (LogId log = 0; log < logs.size(); ++log) {
-    for (std::uint64_t index = 0; index < logs[log].pieces(); ++index) all.push_back({log, logs[log], index});
+    for (std::uint64_t index = 0; index < logs[log].pieces(); ++index) all.push_back({log, logs[log], index, logs[log].piece(index).first});
   }
-  std::ranges::stable_sort(all, {}, [](const Piece& piece) { return piece.rounds().first; });
+  const Round first = std::ranges::min(start().cuts);
+  for (StretchId id = first / std::max<Round>(stride, 1) + 1; stride != 0 && (id - 1) * stride < end; ++id)
+    all.push_back({std::nullopt, {start().round(), end}, id, (id - 1) * stride});
+  std::ranges::stable_sort(all, {}, &Piece::first);
   return all;
 }
 

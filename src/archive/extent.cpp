@@ -4,12 +4,7 @@
 
 #include <utility>
 
-#include "checkpoint/bundle.hpp"
-
 namespace tidelock::archive {
-namespace {
-constexpr RunId kAnyRun = 0;  // An archive's snapshots serve every re-run.
-}
 
 std::vector<Round> furthest_rounds(const Graph& graph, const std::vector<Round>& feed_ends, Round end) {
   std::vector<Round> ends(graph.nodes.size(), end);
@@ -36,31 +31,6 @@ const Checkpoint& checkpoint_before(const Manifest& manifest, const Graph& graph
         graph.outputs, [&](const LogSpec& output) { return shape.round_at(output.node, each.round()) <= round; });
   });
   return found == all.rend() ? all.front() : *found;
-}
-
-std::vector<Snapshot> snapshots_of(const Archive& archive, const Graph& graph, const Checkpoint& checkpoint) {
-  std::vector<Snapshot> snapshots;
-  if (!checkpoint.file.empty()) snapshots = open_bundle(kAnyRun, archive.read(checkpoint.file));
-  std::ranges::sort(snapshots, {}, &Snapshot::node);
-
-  const CutShape shape = cut_shape(graph);
-  bool fits = checkpoint.cuts.size() == shape.parts;
-  auto next = snapshots.begin();
-  for (NodeId node = 0; fits && node < graph.nodes.size(); ++node) {
-    const Round cut = checkpoint.cuts[shape.part[node]];
-    if (cut == 0) continue;
-    fits = next != snapshots.end() && next->node == node && next->cut == cut;
-    if (fits) ++next;
-  }
-  if (fits && next == snapshots.end()) return snapshots;
-  throw BadInput(fmt::format("the archive's checkpoint at round {} does not fit its graph", checkpoint.round()));
-}
-
-FileEntry write_checkpoint(Files& files, Checkpoint& checkpoint, const std::vector<Snapshot>& snapshots) {
-  checkpoint.file = fmt::format("checkpoints/{:015}.cut", checkpoint.round());
-  const Buffer bundle = Buffer::join(make_bundle(kAnyRun, snapshots));
-  files.write(checkpoint.file, bundle);
-  return {bundle.size(), sha256(bundle.view())};
 }
 
 }  // namespace tidelock::archive

@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "archive/archive.hpp"
-#include "checkpoint/snapshot.hpp"
 #include "graph/cut.hpp"
 
 namespace tidelock::archive {
@@ -15,11 +14,5 @@ std::vector<Round> furthest_rounds(const Graph& graph, const std::vector<Round>&
 
 // The last checkpoint from which every output has `round`, or else the first. Throws BadInput if that is after it.
 const Checkpoint& checkpoint_before(const Manifest& manifest, const Graph& graph, Round round);
-
-// The snapshots of the nodes that do not start from round 0. Throws BadInput.
-std::vector<Snapshot> snapshots_of(const Archive& archive, const Graph& graph, const Checkpoint& checkpoint);
-
-// Fills in its file's name.
-FileEntry write_checkpoint(Files& files, Checkpoint& checkpoint, const std::vector<Snapshot>& snapshots);
 
 }  // namespace tidelock::archive

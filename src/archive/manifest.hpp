@@ -51,13 +51,25 @@ struct Checkpoint {
   Round round() const { return std::ranges::max(cuts); }
 };
 
+// The checksums of all that some nodes wrote in each of some rounds. They say where a difference began.
+struct Fingerprints {
+  Round first = 0;
+  Round end = 0;
+  std::string file;  // A bundle: for each node its first round, in place of a cut, and then four bytes for each round.
+  TL_FIELDS(first, end, file)
+};
+
 struct Manifest {
   std::string name;  // Of the run.
   std::string run;
   Round rounds = 0;                             // Where every output ends.
+  Round stride = 0;  // Between the checkpoints that the run kept.
+  std::uint64_t origin_unix_ns = 0;  // When round 0 was due, if the run kept to one schedule,
+  std::string rate;  // and its rounds per second, as text, since no other number here has a fraction.
   std::map<std::string, std::string> built_in;  // The file of each family of built-in stages.
   std::map<std::string, std::string> plugins;   // Each plugin's file, by the name that the graph has for it.
   std::vector<Checkpoint> checkpoints;          // In order. The archive starts at the first.
+  std::vector<Fingerprints> fingerprints;
   std::map<std::string, FileEntry> files;
   std::map<std::string, Series> series;
 };
@@ -75,7 +87,6 @@ inline constexpr const char* kSignaturePath = "manifest.json.sig";
 inline constexpr const char* kSignerPath = "signer.pem";
 inline constexpr const char* kGraphPath = "graph.toml";  // For people, who may edit it.
 inline constexpr const char* kSignedGraphPath = "code/graph.toml";
-inline constexpr const char* kTracePath = "nodes.crc";
 inline constexpr const char* kUnfinishedPath = "unfinished";  // A folder, while an export is under way.
 inline std::string input_path(const std::string& name) { return "inputs/" + name + ".frames"; }
 inline std::string output_path(const std::string& name) { return "outputs/" + name + ".frames"; }

@@ -10,9 +10,10 @@ PieceDealer::PieceDealer(Workers& workers, const Plan& run, const std::vector<Pi
                          const std::set<std::size_t>& wanted)
     : workers_(workers), pieces_(pieces), waiting_(wanted), ticker_(workers.loop(), 100ms, [this] { deal(); }) {
   for (const std::size_t piece : wanted) {
-    const LogLayout& log = run.logs.at(pieces[piece].log);
-    const Round first = pieces[piece].rounds().first;
-    if (first < log.trimmed) continue;
+    if (!pieces[piece].log) continue;
+    const LogLayout& log = run.logs.at(*pieces[piece].log);
+    const Round first = pieces[piece].first;
+    if (!log.keeps({first, first + 1})) continue;
     for (const Holder& holder : log.segment_of(first).holders) held_by_[holder.machine].push_back(piece);
   }
   workers.on_change = [this](Worker& worker) { on_change(worker); };

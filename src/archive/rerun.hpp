@@ -9,6 +9,7 @@
 #include <set>
 
 #include "archive/extent.hpp"
+#include "archive/records.hpp"
 #include "archive/series.hpp"
 #include "graph/catalog.hpp"
 #include "graph/frame_ring.hpp"

@@ -56,13 +56,14 @@ ByteView SeriesReader::at(Round round) {
 
 void check_everything(const Archive& archive, Rounds rounds) {
   const Manifest& manifest = archive.manifest();
-  const auto is_elsewhere = [&](const std::string& path) {
-    const auto checkpoint = std::ranges::find(manifest.checkpoints, path, &Checkpoint::file);
-    return checkpoint != manifest.checkpoints.end() && !rounds.contains(checkpoint->round());
-  };
-  for (const auto& [path, entry] : manifest.files) {
-    if (!is_elsewhere(path)) archive.read(path);
+  std::map<std::string, FileEntry> files = manifest.files;
+  for (const Checkpoint& each : manifest.checkpoints) {
+    if (!rounds.contains(each.round())) files.erase(each.file);
   }
+  for (const Fingerprints& each : manifest.fingerprints) {
+    if (rounds.within({each.first, each.end}).empty()) files.erase(each.file);
+  }
+  for (const auto& [path, entry] : files) archive.read(path);
   for (const auto& [path, series] : manifest.series) {
     SeriesReader reader(archive, path, series.record_bytes);
     const Rounds own = rounds.within(series.rounds());
@@ -95,14 +96,6 @@ std::string PieceWriter::finish() {
   if (draft_) draft_->commit();
   files_.write(hashes_path(path_), hashes);
   return sha256(hashes.view());
-}
-
-void SeriesWriter::append(ByteView record) {
-  if (!piece_) piece_.emplace(archive_.files(), path_, series_, hashes_.size());
-  piece_->append(record);
-  if (!piece_->is_full()) return;
-  hashes_.push_back(piece_->finish());
-  piece_.reset();
 }
 
 }  // namespace tidelock::archive

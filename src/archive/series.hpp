@@ -49,21 +49,4 @@ class PieceWriter {
   std::string block_;
 };
 
-// One piece after another.
-class SeriesWriter {
- public:
-  SeriesWriter(Archive& archive, std::string path, const Series& series)
-      : archive_(archive), path_(std::move(path)), series_(series) {}
-
-  void append(ByteView record);
-  void finish() { archive_.add(path_, series_, hashes_); }
-
- private:
-  Archive& archive_;
-  std::string path_;
-  Series series_;
-  std::optional<PieceWriter> piece_;
-  std::vector<std::string> hashes_;
-};
-
 }  // namespace tidelock::archive

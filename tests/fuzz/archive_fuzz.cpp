@@ -61,7 +61,7 @@ Rerun rerun_of(const Archive& archive, const Checkpoint& start) {
 MemoryFiles sound_archive() {
   MemoryFiles files;
   SmallObservation observation;
-  const ExportPlan plan = plan_export(observation, files, {}, kPieceBytes);
+  const ExportPlan plan = plan_export(observation, files, {}, 0, kPieceBytes);
   std::vector<Written> written;
   for (const Piece& piece : plan.pieces()) written.push_back(write_piece(observation, files, piece));
   Archive archive = assemble(observation, files, plan, written);

@@ -78,6 +78,13 @@ LoadedGraph load(OpenArchive& open, const ArchiveOptions& options) {
   return loaded;
 }
 
+// As much of the run's plan as it takes to tell the time of a round.
+Plan schedule_of(const archive::Manifest& manifest) {
+  Plan plan{.name = manifest.name, .origin_unix_ns = static_cast<std::int64_t>(manifest.origin_unix_ns)};
+  plan.options.clock.rate = std::strtod(manifest.rate.c_str(), nullptr);
+  return plan;
+}
+
 }  // namespace
 
 void ArchiveOptions::add_folder_to(CLI::App& app) {
@@ -89,12 +96,11 @@ void ArchiveOptions::add_folder_to(CLI::App& app) {
 
 void ArchiveOptions::add_to(CLI::App& app) {
   add_folder_to(app);
-  app.add_option("--from", from, "The first round that matters; it starts at the checkpoint before")
-      ->type_name("R")
-      ->check(is_round());
-  app.add_option("--to", to, "The round to stop before")->type_name("R")->check(is_round());
-  app.add_option("--graph", graph, "Run this instead of the archive's graph, with other parameters")->type_name("FILE");
-  app.add_flag("--other-code", other_code, "Run this tidelock's built-in stages instead of the archive's");
+  app.get_option("folder")->required(false)->description("The archive; without one, a run is repeated on its own cluster");
+  app.get_option("--trust")->needs("folder");
+  span.add_to(app);
+  app.add_option("--graph", graph, "Run this graph instead; for an archive, it may differ only in parameters")->type_name("FILE");
+  app.add_flag("--other-code", other_code, "Run this tidelock's built-in stages instead of those that made it");
   app.add_option("--plugin", plugins, "Run this instead of the archive's plugin of the same file name")
       ->type_name("FILE")
       ->allow_extra_args(false);
@@ -103,10 +109,11 @@ void ArchiveOptions::add_to(CLI::App& app) {
 OpenArchive::OpenArchive(const ArchiveOptions& options)
     : folder(options.folder), archive(folder, trust_in(options.trust)), loaded(load(*this, options)) {
   const archive::Manifest& manifest = archive.manifest();
-  start = options.from ? checkpoint_before(manifest, loaded.graph, *options.from) : manifest.checkpoints[0];
-  end = std::min(options.to, manifest.rounds);
-  if (options.to <= options.from.value_or(start.round()))
-    throw BadInput(fmt::format("there are no rounds from {} up to {}", options.from.value_or(start.round()), end));
+  const auto [from, to] = options.span.resolve(schedule_of(manifest), loaded.graph);
+  start = from ? checkpoint_before(manifest, loaded.graph, *from) : manifest.checkpoints[0];
+  end = std::min(to.value_or(kForever), manifest.rounds);
+  if (to && *to <= from.value_or(start.round()))
+    throw BadInput(fmt::format("there are no rounds from {} up to {}", from.value_or(start.round()), *to));
 }
 
 int OpenArchive::report(const archive::Verdict& verdict) const {

@@ -4,6 +4,7 @@
 #include <CLI/CLI.hpp>
 
 #include "archive/audit.hpp"
+#include "cli/common/span_options.hpp"
 #include "linux/disk/archive_folder.hpp"
 #include "linux/graph/load_graph.hpp"
 
@@ -13,8 +14,7 @@ namespace tidelock::cli {
 struct ArchiveOptions {
   std::string folder;
   std::vector<std::string> trust;
-  std::optional<Round> from;
-  Round to = kForever;
+  SpanOptions span;
   std::string graph;
   bool other_code = false;
   std::vector<std::string> plugins;

@@ -5,6 +5,7 @@
 #include "archive/piece_dealer.hpp"
 #include "cli/archive/archive_options.hpp"
 #include "cli/archive/export_progress.hpp"
+#include "cli/archive/leased_pin.hpp"
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
 #include "linux/archive/export_notes.hpp"
@@ -23,7 +24,7 @@ constexpr unsigned kMostWorkersHere = 8;
 struct Options {
   ClusterOptions cluster;
   std::string folder;
-  Span span;
+  SpanOptions span;
   std::string signing_key;
   unsigned checkpoints = 3;
   bool quick = false;
@@ -43,19 +44,24 @@ class Export {
         key_(SigningKey::load(options.signing_key)),
         folder_(std::filesystem::absolute(options.folder)),
         notes_(options.folder, key_) {
-    if (options.scatter && !(is_served_ && access_.key.may_write()))
+    if (options.scatter && !may_order())
       throw BadInput("--scatter needs a cluster that is running, and its full key");
+    if (const auto& rerun = observation_->plan().options.rerun)
+      throw BadInput(fmt::format("run {} has no input of its own; export run {}", observation_->plan().name, rerun->source_name));
     observation_->graph();  // While the cluster is surely there.
   }
 
   int run() {
-    if (!notes_.plan()) notes_.note(plan_export(*observation_, folder_, options_.span, options_.piece_mib * kMiB));
-    if (plan().run != observation_->plan().run || plan().asked != options_.span) {
+    const auto [from, end] = options_.span.resolve(observation_->plan(), observation_->graph());
+    const Span span{from, end.value_or(kForever)};
+    if (!notes_.plan()) make_plan(span);
+    if (plan().run != observation_->plan().run || plan().asked != span) {
       throw BadInput(options_.folder +
                      " holds an unfinished export of another run or span; ask for that again to "
                      "finish it, or choose a new folder");
     }
     write_pieces();
+    pin_.reset();
     if (!options_.scatter) return finish();
     fmt::print(stderr, "each machine has its pieces in {}; gather them here, and run this again without --scatter\n",
                folder_.path().string());
@@ -65,14 +71,37 @@ class Export {
  private:
   const ExportPlan& plan() const { return *notes_.plan(); }
 
+  bool may_order() const { return is_served_ && access_.key.may_write(); }
+
+  // Trimming is held off before the rounds are chosen, or it could overtake the choice.
+  void make_plan(const Span& span) {
+    if (may_order()) pin_ = LeasedPin::from(session_, span.from, span.end);
+    ExportPlan plan = plan_export(*observation_, folder_, span, pin_ ? pin_->held().first : 0, options_.piece_mib * kMiB);
+    if (options_.quick || is_large(plan.logs)) plan.stride = observation_->plan().stride;
+    notes_.note(plan);
+  }
+
+  // The first pin also holds what the run has yet to make.
+  void pin_what_is_left(Round first) {
+    if (!may_order()) return;
+    for (const Series& log : plan().logs) first = std::max(first, log.first);
+    const Rounds left{pin_ ? pin_->span().first : first, plan().end};
+    try {
+      if (!left.empty() && (!pin_ || pin_->span() != left)) pin_ = std::make_unique<LeasedPin>(session_, left);
+    } catch (const BadInput&) {  // It was trimmed while nobody was exporting. Reading will say what is missing.
+    }
+  }
+
   void write_pieces() {
     const std::vector<Piece> pieces = plan().pieces();
     std::set<std::size_t> wanted;
     for (std::size_t i = 0; i < pieces.size(); ++i) {
       const bool is_there =
-          notes_.written().contains(i) && (options_.scatter || has_piece(folder_, observation_->plan(), pieces[i]));
+          notes_.written().contains(i) && (options_.scatter || has_piece(folder_, observation_->plan(), pieces[i], notes_.written().at(i)));
       if (!is_there) wanted.insert(i);
     }
+    if (wanted.empty()) return;
+    pin_what_is_left(pieces[*wanted.begin()].first);
     const std::string proof = fmt::format("{}/{:016x}", kUnfinishedPath, session_.loop().random());
     folder_.write(proof, {});
 
@@ -89,9 +118,8 @@ class Export {
       progress.written(pieces[piece], by);
       if (dealer.finished()) session_.loop().stop();
     };
-    if (dealer.finished()) return;
     const bool large = is_large(plan().logs);
-    if ((large || options_.scatter) && is_served_ && access_.key.may_write())
+    if ((large || options_.scatter) && may_order())
       workers.add_machines(options_.workers, session_.view());
     workers.add_here(large ? std::clamp<unsigned>(usable_cores(), 2, kMostWorkersHere) : 1,
                      [&] { return processes.start(); });
@@ -104,7 +132,7 @@ class Export {
     for (const auto& [piece, hashes] : notes_.written()) written.push_back(hashes);
     Archive archive = assemble(*observation_, folder_, plan(), written);
     archive.commit(key_.signer());
-    const Verdict verdict = options_.quick || is_large(plan().logs) ? std::nullopt : run_again(archive);
+    const Verdict verdict = plan().stride != 0 || options_.quick ? std::nullopt : run_again(archive);
     notes_.discard();
     if (verdict) {
       throw Failure(
@@ -112,7 +140,7 @@ class Export {
                       "verify-stage`",
                       describe(observation_->graph(), *verdict)));
     }
-    fmt::print(stderr, "{}: rounds {} up to {} are in {}\n", archive.manifest().name, plan().start.round(), plan().end,
+    fmt::print(stderr, "{}: rounds {} up to {} are in {}\n", archive.manifest().name, plan().start().round(), plan().end,
                options_.folder);
     fmt::print("{}\n", archive.sha256());
     return 0;
@@ -121,7 +149,7 @@ class Export {
   // If it differs, the manifest on disk knows nothing of what this added.
   Verdict run_again(Archive& archive) {
     const Graph& graph = observation_->graph();
-    Rerun rerun(archive, graph, stages_of(graph.built_in, graph.plugins), plan().start, kForever, all_cores(graph));
+    Rerun rerun(archive, graph, stages_of(graph.built_in, graph.plugins), plan().start(), kForever, all_cores(graph));
     Verdict verdict = trace(archive, graph, rerun, options_.checkpoints);
     if (!verdict) archive.commit(key_.signer());
     return verdict;
@@ -135,18 +163,17 @@ class Export {
   SigningKey key_;
   ArchiveFolder folder_;
   ExportNotes notes_;
+  std::unique_ptr<LeasedPin> pin_;
 };
 
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->cluster.add_to(app);
   app.add_option("--to", options->folder, "A new folder for the archive")->required()->type_name("FOLDER");
-  app.add_option("--from", options->span.from, "The first round that matters; it starts at the checkpoint before")
-      ->type_name("R")
-      ->check(is_round());
-  app.add_option("--rounds,--until", options->span.end, "The round to stop before (default: all that is saved)")
-      ->type_name("R")
-      ->check(is_round());
+  app.add_option("--from", options->span.from, "The first round, or its time; it starts at the checkpoint before")
+      ->type_name("R|UTC");
+  app.add_option("--rounds,--until", options->span.to, "The round or time to stop before (default: all that is saved)")
+      ->type_name("R|UTC");
   app.add_option("--sign", options->signing_key, "The key to sign it with (default: this user's own)")
       ->type_name("FILE");
   auto* quick = app.add_flag("--quick", options->quick, "Do not run a small one again, to check it and record more");

@@ -1,0 +1,75 @@
+// Keeps some rounds of the session's run from being trimmed or deleted, for as long as it exists and the loop runs.
+// If its process dies, the pin lapses by itself a minute later.
+#pragma once
+
+#include <fmt/format.h>
+
+#include "linux/cluster/client_session.hpp"
+
+namespace tidelock::cli {
+
+class LeasedPin {
+ public:
+  // Throws BadInput if some have been trimmed. If the cluster is too sick to answer, it keeps asking, and lets the
+  // caller go on: what can be read then may be all that is left.
+  LeasedPin(ClientSession& session, Rounds span)
+      : session_(session),
+        request_{.verb = Verb::pin,
+                 .run = session.view().plan().run,
+                 .name = fmt::format("export-{:08x}", session.loop().random() >> 32),
+                 .span = span,
+                 .leased = true},
+        renewals_(std::in_place, session.loop(), kRenewal, [this] { renew(); }) {
+    std::optional<Answer> answer;
+    call_.emplace(session.view(), request_, [&](Answer given) { answer = std::move(given); });
+    const auto is_in_view = [&] { return session.view().hurry(), session.view().plan().pins.contains(request_.name); };
+    const bool in_time = session.run_until([&] { return answer && (!answer->refusal.empty() || is_in_view()); }, kPatience);
+    in_time ? call_.reset() : renew();
+    if (answer && !answer->refusal.empty()) throw BadInput(answer->refusal);
+    if (in_time) held_ = session.view().plan().pins.at(request_.name).held;
+  }
+
+  // Without `first`, from wherever trimming has got to.
+  static std::unique_ptr<LeasedPin> from(ClientSession& session, std::optional<Round> first, Round end) {
+    for (int tries = first ? 1 : kTries;; --tries) {
+      Round trimmed = 0;
+      for (const LogStatus& log : session.ask({}).logs) trimmed = std::max(trimmed, log.trimmed);
+      if (first.value_or(trimmed) >= end) return nullptr;
+      try {
+        return std::make_unique<LeasedPin>(session, Rounds{first.value_or(trimmed), end});
+      } catch (const BadInput&) {
+        if (tries == 1) throw;
+      }
+    }
+  }
+
+  ~LeasedPin() {
+    call_.reset();
+    renewals_.reset();
+    try {
+      session_.ask({.verb = Verb::unpin, .run = request_.run, .name = request_.name}, kPatience);
+    } catch (const std::exception&) {  // It will lapse.
+    }
+  }
+  LeasedPin(const LeasedPin&) = delete;
+
+  Rounds span() const { return request_.span; }
+  Rounds held() const { return held_; }  // With the checkpoint before. Nothing if the cluster has not answered.
+
+ private:
+  static constexpr Duration kRenewal = 10s;
+  static constexpr Duration kPatience = 5s;
+  static constexpr int kTries = 5;
+
+  void renew() {
+    call_.emplace(session_.view(), request_, [](const Answer&) {});
+  }
+
+  ClientSession& session_;
+  Request request_;
+  Rounds held_;
+  std::optional<ControlCall> call_;
+  std::optional<Ticker> renewals_;
+};
+
+}  // namespace tidelock::cli
