@@ -115,10 +115,16 @@ def trimmed_archive(n):
     black_out(n)
 
 
-def export_slowly(n, archive, stage):
-    """Freezes an export once it has begun the file `stage`, until all that it set out to copy has been trimmed."""
+def as_reader(n, command, folder):
+    at = command.index("--key") + 1
+    (folder / "reader.key").write_bytes(subprocess.check_output([n.recorder.program, "key", "read-only", command[at]]))
+    return [*command[:at], folder / "reader.key", *command[at + 1:]]
+
+
+def export_slowly(n, command, archive, stage):
+    """Freezes an export once it has begun the file `stage`, until trimming has passed all that it set out to copy."""
     n.announce(f"export, and freeze that at {stage}")
-    with subprocess.Popen([*n.recorder.command("export"), "--to", archive], stdout=subprocess.DEVNULL,
+    with subprocess.Popen([*command, "--to", archive], stdout=subprocess.DEVNULL,
                           stderr=subprocess.PIPE, text=True) as export:
         try:
             while export.poll() is None and not any(archive.glob(stage)):
@@ -134,14 +140,33 @@ def export_slowly(n, archive, stage):
         return export.wait(), export.stderr.read()
 
 
+EXPORT_STAGES = ("unfinished/notes", "inputs/*", "outputs/*")
+
+
+@scenario(retain=1500)
+def slow_export(n):
+    """Its rounds are not trimmed, however far trimming goes on around them."""
+    await_trimming(n)
+    for stage in EXPORT_STAGES:
+        with tempfile.TemporaryDirectory() as scratch:
+            code, errors = export_slowly(n, n.recorder.command("export"), archive := Path(scratch) / "archive", stage)
+            n.recorder.expect("kept", f"export's exit code ({errors.strip()})", 0, code)
+            if code == 0:
+                audit_archive(n, archive)
+    n.recorder.await_status(lambda status: not any(log["pinned"] for log in status["inputs"] + status["outputs"]))
+    n.settle()
+
+
 @scenario(retain=1500)
 def overtaken_export(n):
-    """It may fail and say why. But it may not hang, nor leave anything that passes for an archive and is none."""
+    """A reader cannot pin, so it may fail and say why. But it may not hang, nor leave anything that passes for an
+    archive and is none."""
     await_trimming(n)
     codes = []
-    for stage in ("graph.toml", "inputs/*", "outputs/*"):
+    for stage in EXPORT_STAGES:
         with tempfile.TemporaryDirectory() as scratch:
-            code, errors = export_slowly(n, archive := Path(scratch) / "archive", stage)
+            command = as_reader(n, n.recorder.command("export"), Path(scratch))
+            code, errors = export_slowly(n, command, archive := Path(scratch) / "archive", stage)
             codes.append(code)
             if code == 0:
                 audit_archive(n, archive)

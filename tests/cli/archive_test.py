@@ -49,6 +49,10 @@ def rewrite_manifest(archive, change, key=None):
                        cwd=archive, check=True)
 
 
+def checkpoint_in(archive, cut):
+    return next(archive.glob(f"checkpoints/{cut:015}-*"))
+
+
 def rewrite_file(archive, path, content, key=None):
     (archive / path).write_bytes(content)
     entry = {"bytes": len(content), "sha256": hashlib.sha256(content).hexdigest()}
@@ -117,11 +121,21 @@ class Archives(Case):
         self.assert_verdict(done, 1, "different: node sum is the first to differ, in round 1234")
         self.assertIn(b"with other code for plugin lib/sum.so", done.stdout)
 
-    def test_without_the_nodes_checksums_the_output_is_named(self):
+    def test_without_the_nodes_fingerprints_the_output_is_named(self):
         verdict = f"different: output out of node b first differs in round {1234 + 5 + 32}"
         tidelock("export", "--dir", self.cluster, "--to", self.scratch, "--quick")
+        rewrite_manifest(self.scratch, lambda manifest: manifest.update(fingerprints=[]), self.key)
         for command in ("audit", "replay"):
             self.assert_verdict(attempt(command, self.scratch, "--plugin", self.other_plugin), 1, verdict)
+
+    def test_a_node_is_not_called_the_first_to_differ_after_a_gap_in_the_fingerprints(self):
+        graph = self.graph(GRAPH.replace("lib/sum.so", str(self.plugin)))
+        tidelock("run", graph, "--dir", self.scratch / "cluster", "--rounds", 2000, "--synthetic", 1, "--rate", "max", "--checkpoint-every", 620)
+        tidelock("export", "--dir", self.scratch / "cluster", "--to", archive := self.scratch / "archive", "--quick")
+        other = "--plugin", self.other_plugin
+        self.assert_verdict(attempt("audit", archive, *other), 1, "different: node sum is the first to differ, in round 1234")
+        rewrite_manifest(archive, lambda manifest: manifest["fingerprints"].pop(0), self.key)
+        self.assert_verdict(attempt("audit", archive, *other), 1, "different: node sum differs in round 1234; the cause is there, or before it")
 
     def test_identical_rests_on_the_sha256_and_not_on_the_checksums(self):
         archive = self.copy()
@@ -148,11 +162,11 @@ class Archives(Case):
                 frames.seek(round * FRAME)
                 frames.write(b"rubbish")
         for cut in (750, 2250):
-            (archive / f"checkpoints/{cut:015}.cut").unlink()
+            checkpoint_in(archive, cut).unlink()
         for command in ("audit", "replay"):
             done = attempt(command, archive, "--from", 1600, "--to", 2000)
             self.assert_verdict(done, 0, "identical")
-            self.assertIn(f"from round 1500 up to 2000, trusting the signed state in checkpoints/{1500:015}.cut", done.stderr)
+            self.assertIn(f"from round 1500 up to 2000, trusting the signed state in checkpoints/{1500:015}", done.stderr)
         self.assert_one_line(attempt("audit", archive, "--from", 1600, "--to", 2101), 2, "within rounds 2048 to 2992")
 
     def test_a_span_includes_its_first_and_last_rounds_and_no_later_one(self):
@@ -170,8 +184,7 @@ class Archives(Case):
         attempt("feed", "--dir", run.dir, "dish", input=self.fed)
         run.finish()
         tidelock("export", "--dir", run.dir, "--to", other)
-        path = f"checkpoints/{1500:015}.cut"
-        rewrite_file(archive, path, (other / path).read_bytes(), self.key)
+        rewrite_file(archive, str(checkpoint_in(archive, 1500).relative_to(archive)), checkpoint_in(other, 1500).read_bytes(), self.key)
         self.assert_verdict(attempt("audit", archive), 1, "different: node c has another state at the checkpoint of round 1500")
 
     def test_a_forgery_is_refused_before_any_of_its_code_is_loaded(self):

@@ -13,8 +13,9 @@ from pathlib import Path
 
 from support import Cluster, attempt, eventually, program, tidelock
 
-ROUNDS, FRAME, PIECE = 8192, 4096, 256
-PIECES = 3 * ROUNDS // PIECE
+ROUNDS, RATE, FRAME, PIECE = 8192, 8000, 4096, 256
+STRIDE = 1024
+PIECES = 3 * ROUNDS // PIECE + ROUNDS // STRIDE
 GRAPH = """
 name = "night"
 node = [{ name = "east", stage = "input" }, { name = "west", stage = "input" }, { name = "sum", stage = "mix", params = { seed = 1 } }]
@@ -48,9 +49,10 @@ class LargeArchives(unittest.TestCase):
         cls.root, cls.address = cls.cluster.root, cls.cluster.address
         os.environ["XDG_CONFIG_HOME"] = str(cls.root / "config")
         (cls.root / "graph.toml").write_text(GRAPH)
-        tidelock("submit", cls.root / "graph.toml", *cls.address, "--rounds", ROUNDS, "--synthetic", 1, "--machines", 6)
+        tidelock("submit", cls.root / "graph.toml", *cls.address, "--rounds", ROUNDS, "--synthetic", 1, "--machines", 6,
+                 "--checkpoint-every", STRIDE, "--rate", RATE)
         cls.output = tidelock("reference", cls.root / "graph.toml", "--rounds", ROUNDS, "--synthetic", 1, "--output", "out")
-        eventually(lambda: cls.cluster.status()["state"] == "done")
+        eventually(lambda: cls.cluster.status()["state"] == "done" and not cls.cluster.status()["problems"])
         cls.export = "export", *cls.address, "--run", "night", "--piece-mib", 1, "--to"
         cls.sound = cls.root / "sound"
         cls.first = attempt(*cls.export, cls.sound)
@@ -105,9 +107,38 @@ class LargeArchives(unittest.TestCase):
 
     def test_the_machines_write_it_and_then_have_no_workers_left(self):
         self.assertGreater(int(re.search(r"written by (\d+) machines", self.first.stderr)[1]), 1, self.first.stderr)
-        self.assertEqual(len(pieces_in(self.sound)), PIECES)
+        self.assertEqual(len(pieces_in(self.sound)), 3 * ROUNDS // PIECE)
         self.assertEqual(tidelock("audit", self.sound), b"identical\n")
         eventually(lambda: not self.workers())
+
+    def test_it_has_the_checkpoints_and_the_fingerprints_that_the_run_recorded(self):
+        self.assertIn(f"from round {5 * STRIDE} up to 6000", attempt("audit", self.sound, "--from", 5500, "--to", 6000).stderr)
+        (self.root / "other.toml").write_text(GRAPH.replace("seed = 1", "seed = 2"))
+        self.assertIn(b"node sum is the first to differ, in round 0", attempt("audit", self.sound, "--graph", self.root / "other.toml").stdout)
+
+    def test_a_span_is_exported_alone_by_its_times_and_can_be_audited_where_it_is_imported(self):
+        manifest = json.loads((self.sound / "manifest.json").read_text())
+
+        def utc(round):
+            ns = manifest["origin_unix_ns"] + round * 10**9 // RATE
+            return time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(ns // 10**9)) + f".{ns % 10**9:09}"
+        tidelock(*self.export, self.archive, "--from", utc(3500), "--until", utc(5300))
+        self.assertEqual(sum(piece.stat().st_size for piece in self.archive.glob("inputs/east/*.frames")), (5300 - 3 * STRIDE) * FRAME)
+        self.assertIn(f"from round {3 * STRIDE} up to 5300, trusting", attempt("audit", self.archive).stderr)
+        self.assertIn(f"from round {4 * STRIDE} up to 5000", attempt("audit", self.archive, "--from", utc(4500), "--to", utc(5000)).stderr)
+
+        tidelock("import", self.archive, *self.address, "--name", "span")
+        self.assertTrue(tidelock("read", *self.address, "--run", "span", "out", "--from", 3500) == self.output[3500 * FRAME:5300 * FRAME])
+        self.assertTrue(tidelock("audit", *self.address, "--run", "span", "--from", 3500).startswith(b"identical"))
+        self.addCleanup(shutil.rmtree, self.root / "again", ignore_errors=True)
+        tidelock("export", *self.address, "--run", "span", "--to", self.root / "again")
+        self.assertIn(f"from round {3 * STRIDE} up to 5300", attempt("audit", self.root / "again").stderr)
+
+    def test_a_run_is_not_deleted_under_an_export(self):
+        export = self.export_frozen_midway()
+        self.assertEqual(attempt("delete", *self.address, "--run", "night").returncode, 2)
+        self.finish(export)
+        self.assert_same_archive()
 
     def test_a_reader_writes_the_same_archive_with_no_help(self):
         (self.root / "reader.key").write_bytes(tidelock("key", "read-only", self.root / "key"))

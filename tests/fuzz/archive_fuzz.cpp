@@ -51,7 +51,7 @@ struct SmallObservation final : SavedObservation {
   Plan logs{{.logs = {{small_graph().feeds[0].name, true}, {small_graph().outputs[0].name}}}};
 };
 
-Rerun rerun_of(const Archive& archive, const Checkpoint& start) {
+archive::Rerun rerun_of(const Archive& archive, const Checkpoint& start) {
   static const Catalog kCatalog = built_in_stages();
   return {archive, small_graph(), kCatalog, start, kForever, [](std::size_t count, const auto& task) {
             for (std::size_t i = 0; i < count; ++i) task(i);
@@ -65,7 +65,7 @@ MemoryFiles sound_archive() {
   std::vector<Written> written;
   for (const Piece& piece : plan.pieces()) written.push_back(write_piece(observation, files, piece));
   Archive archive = assemble(observation, files, plan, written);
-  Rerun rerun = rerun_of(archive, archive.manifest().checkpoints[0]);
+  archive::Rerun rerun = rerun_of(archive, archive.manifest().checkpoints[0]);
   TL_ASSERT(!trace(archive, small_graph(), rerun, 2));
   archive.commit([](Files&, const Buffer&) {});
   return files;
@@ -96,7 +96,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   try {
     const Archive archive(files, [](const Files&, const Buffer&) {});
     check_everything(archive, {from, kForever});
-    Rerun rerun = rerun_of(archive, checkpoint_before(archive.manifest(), small_graph(), from));
+    archive::Rerun rerun = rerun_of(archive, checkpoint_before(archive.manifest(), small_graph(), from));
     audit(archive, small_graph(), rerun, true);
   } catch (const BadInput&) {
   }

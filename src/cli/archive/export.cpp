@@ -76,7 +76,8 @@ class Export {
   // Trimming is held off before the rounds are chosen, or it could overtake the choice.
   void make_plan(const Span& span) {
     if (may_order()) pin_ = LeasedPin::from(session_, span.from, span.end);
-    ExportPlan plan = plan_export(*observation_, folder_, span, pin_ ? pin_->held().first : 0, options_.piece_mib * kMiB);
+    const bool trims = observation_->plan().options.retain != kForever;
+    ExportPlan plan = plan_export(*observation_, folder_, span, pin_ && trims ? pin_->held().first : 0, options_.piece_mib * kMiB);
     if (options_.quick || is_large(plan.logs)) plan.stride = observation_->plan().stride;
     notes_.note(plan);
   }
@@ -147,11 +148,11 @@ class Export {
   }
 
   // If it differs, the manifest on disk knows nothing of what this added.
-  Verdict run_again(Archive& archive) {
+  Verdict run_again(Archive& written) {
     const Graph& graph = observation_->graph();
-    Rerun rerun(archive, graph, stages_of(graph.built_in, graph.plugins), plan().start(), kForever, all_cores(graph));
-    Verdict verdict = trace(archive, graph, rerun, options_.checkpoints);
-    if (!verdict) archive.commit(key_.signer());
+    archive::Rerun rerun(written, graph, stages_of(graph.built_in, graph.plugins), plan().start(), kForever, all_cores(graph));
+    Verdict verdict = trace(written, graph, rerun, options_.checkpoints);
+    if (!verdict) written.commit(key_.signer());
     return verdict;
   }
 

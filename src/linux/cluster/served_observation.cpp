@@ -52,6 +52,7 @@ class ServedObservation final : public archive::SavedObservation {
     const CutDirective& kept = status().cuts.at(part);
     std::set<Round> cuts(kept.retained.begin(), kept.retained.end());
     cuts.insert(kept.keep_from);
+    cuts.insert(status().kept.stretches.end() * plan().stride);  // It may be there, and not yet reported.
     for (const Rounds run : status().kept.stretches.runs()) {
       for (StretchId id = run.first; id < run.end && id < kUnfinished; ++id) cuts.insert(id * plan().stride);
     }
