@@ -17,7 +17,7 @@ DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan&
     if (plan.logs[log].borrowed) {
       borrow(access, graph, plan, lenders, log, listener);
     } else if (graph.is_feed(log)) {
-      feeds_.try_emplace(log, access, log, ring, region_->bell(kAgentBell), plan.options.rounds);
+      feeds_.try_emplace(log, access, log, ring, region_->bell(kAgentBell), plan.last_round());
     } else {
       outputs_.emplace_back(access, log, ring, kOutputMemoryBytes / outputs, std::bind_front(listener.on_refused, log));
     }

@@ -1,6 +1,7 @@
 // What one machine holds and runs of one open run.
 #pragma once
 
+#include "agent/counter_file.hpp"
 #include "agent/runner.hpp"
 #include "agent/snapshot_replicator.hpp"
 #include "checkpoint/exchange.hpp"
@@ -52,6 +53,7 @@ class RunShare {
   CheckpointStore checkpoints_;
   StretchStore stretches_;
   std::optional<RoundSet> stretches_wanted_;
+  CounterFile counters_;
   SnapshotServer snapshots_;
   SnapshotReplicator replicator_;
   std::unique_ptr<Runner> runner_;

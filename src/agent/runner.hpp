@@ -33,6 +33,7 @@ class Runner {
   void employ();
   void begin_generation();
   void keep_schedule(Duration age, Incarnation coordinator);
+  bool has_missed(NodeId node, Round cut) const;
   void want_next_cut(NodeId node);
   void keep(const Snapshot& snapshot);
   bool has_lenders() const;
@@ -61,7 +62,7 @@ class Runner {
   Recorder recorder_;
   Findings findings_;
   std::optional<Auditor> auditor_;  // For each generation of an audit.
-  Generation end_recorded_ = 0;
+  bool has_end_to_record_ = false;
   Generation started_ = 0;  // The last that began here,
   Generation broken_ = 0;   // and the last that cannot go on without a rewind.
   std::string shortage_;    // What the generation that it was last employed for could not get.

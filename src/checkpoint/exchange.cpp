@@ -34,6 +34,8 @@ void SnapshotServer::serve(Session& session, const Message& message) const {
   const bool idle = (!session.answer || session.answer->finished()) && session.connection->queued_bytes() == 0;
   well_formed(request.run == run_ && checkpoints_.loaded() && stretches_.loaded() && idle && !session.reading,
               "an untimely request");
+  for (const NodeId node : request.again ? request.nodes : std::vector<NodeId>{})
+    checkpoints_.verify(request.cut, node);
   const Round cut = request.cut;
   const std::vector<Snapshot> at_hand = checkpoints_.find(cut, request.nodes);
   std::erase_if(request.nodes, [&](NodeId node) { return checkpoints_.find(cut, node) != nullptr; });
@@ -48,7 +50,7 @@ void SnapshotServer::serve(Session& session, const Message& message) const {
 }
 
 SnapshotRequest::SnapshotRequest(Loop& loop, Network& network, const Address& source, RunId run, Round cut,
-                                 const std::vector<NodeId>& nodes, Done done)
+                                 const std::vector<NodeId>& nodes, Done done, bool again)
     : run_(run),
       done_(std::move(done)),
       connection_(network.dial(source, Lane::checkpoint)),
@@ -57,7 +59,7 @@ SnapshotRequest::SnapshotRequest(Loop& loop, Network& network, const Address& so
       }) {
   connection_->on_message = [this](const Message& message) { receive(message); };
   connection_->on_close = [this](const std::string&) { finish(std::nullopt); };
-  send(*connection_, WantSnapshots{run, cut, nodes});
+  send(*connection_, WantSnapshots{run, cut, nodes, again});
 }
 
 void SnapshotRequest::receive(const Message& message) {

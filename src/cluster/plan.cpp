@@ -24,13 +24,18 @@ std::optional<Round> Plan::blank_cut() const {
 RoundSet Plan::stretches_wanted() const {
   const auto first_from = [&](Round round) { return std::min((round + stride - 1) / stride, kUnfinished); };
   RoundSet wanted;
-  if (options.rerun) wanted.add({0, kUnfinished});
-  wanted.add({unfinished_stretch(generation), kForever});
+  wanted.add({options.rerun ? 0 : kUnfinished, kForever});
   for (const LogLayout& log : logs) {
     wanted.add({first_from(log.trimmed), kUnfinished});
     for (const Rounds run : log.pinned.runs()) wanted.add({first_from(run.first), first_from(run.end)});
   }
   return wanted;
+}
+
+ClockSettings Plan::clock() const {
+  ClockSettings clock = options.clock;
+  if (ended()) std::tie(clock.rate, clock.pacing) = std::pair(0, Pacing::greedy);
+  return clock;
 }
 
 std::string name_of_run(const std::string& name, const Graph& graph) {
@@ -85,6 +90,7 @@ void check_plan(const Plan& plan, const Graph& graph) {
     fits &= plan.processes.size() == nodes && plan.cuts.size() == cut_shape(graph).parts;
   }
   fits &= !plan.options.rerun || plan.options.rerun->ends.size() == nodes;
+  fits &= plan.peaks.empty() || plan.peaks.rbegin()->first < graph.links.size();
   fits &= plan.retained.empty() || plan.retained.size() == cut_shape(graph).parts;
   fits &= plan.processes.size() <= nodes && std::ranges::all_of(plan.cuts, [](Round cut) { return cut < kForever; });
   for (LogId log = 0; fits && log < plan.logs.size(); ++log) {

@@ -32,6 +32,7 @@ void LogSteering::steer(LogId log, bool wanted, Remedy remedy) {
   LogLayout& layout = plan_.logs[log];
   std::erase_if(layout.sealed, [&](const Segment& segment) { return layout.kept(segment.rounds).empty(); });
   for (RoundSet* rounds : {&layout.lost, &layout.suspect}) *rounds = rounds->within(layout.kept({0, kForever}));
+  layout.recompute.remove({0, layout.trimmed});
   for (Segment& segment : layout.sealed) segments_.steer(log, segment);
 
   if (layout.tail.state == TailState::idle) return wake(log, wanted, remedy);
@@ -53,7 +54,11 @@ void LogSteering::watch(LogId log, bool wanted) {
     if (holding == nullptr) return;
     only_on_disks.end = std::min({only_on_disks.end, holding->synced_end, holding->in_memory_from});
   }
-  segments_.note_losses(log, only_on_disks, Survey(plan_, reports_, log, tail.as_segment(), only_on_disks));
+  const Survey survey(plan_, reports_, log, tail.as_segment(), only_on_disks);
+  if (plan_.logs[log].is_feed) return segments_.note_losses(log, only_on_disks, survey);
+  // Only a sealed segment's rounds are computed again.
+  const RoundSet kept = plan_.logs[log].kept(only_on_disks);
+  if (survey.all_answered && !survey.coverage.readable().covers(kept)) tail.state = TailState::sealing;
 }
 
 void LogSteering::wake(LogId log, bool wanted, Remedy remedy) {

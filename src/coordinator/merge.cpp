@@ -89,9 +89,13 @@ void merge(Plan& plan, const Plan& other) {
   plan.findings.add(other.findings);
   if (other.has_started() && (!plan.has_started() || other.generation > plan.generation)) {
     std::tie(plan.generation, plan.placement, plan.home) = std::tie(other.generation, other.placement, other.home);
-    std::tie(plan.cuts, plan.processes, plan.stride) = std::tie(other.cuts, other.processes, other.stride);
+    std::tie(plan.cuts, plan.stride) = std::tie(other.cuts, other.stride);
     plan.halted = true;
   }
+  plan.processes.resize(std::max(plan.processes.size(), other.processes.size()));
+  for (NodeId node = 0; node < other.processes.size(); ++node)
+    plan.processes[node] = std::max(plan.processes[node], other.processes[node]);
+  for (const auto& [link, peak] : other.peaks) plan.peaks[link] = std::max(plan.peaks[link], peak);
   if (plan.has_started() && plan.state == RunState::starting) plan.state = RunState::running;
   plan.retained.resize(std::max(plan.retained.size(), other.retained.size()));
   for (std::size_t part = 0; part < other.retained.size(); ++part) {

@@ -113,9 +113,12 @@ struct LogLayout {
   Tail tail;
   RoundSet suspect;  // Rounds that seem lost. They are, if the holders still lack them once they have seen this.
   std::vector<Abandoned> abandoned;  // Until the log has caught up with them.
+  RoundSet recompute;                // Sealed rounds of an output that no machine can give, and a replay will.
+  Round owed_end = 0;                // Once the run has ended: its nodes must still make the output up to here.
   RoundSet pinned;                   // Before `trimmed`, and kept all the same. A round that leaves it is gone.
   bool borrowed = false;             // A re-run reads it from another run, and it stays idle and empty here.
-  TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect, abandoned, pinned, borrowed)
+  TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect, abandoned, recompute, owed_end, pinned,
+            borrowed)
   bool operator==(const LogLayout&) const = default;
 
   RoundSet kept(Rounds rounds) const;  // Those of them that have not been trimmed.
@@ -143,6 +146,9 @@ struct Directory {
   bool operator==(const Directory&) const = default;
 
   bool ended() const { return state >= RunState::done; }
+  // How far the nodes of a run that has ended must still go, to mend its outputs.
+  Round owed_end() const;
+  bool computes() const { return state == RunState::running || (ended() && owed_end() > 0); }
   // It has ended, and no process has a role in its logs, so nothing is lost if the agents put it out of their minds.
   bool is_at_rest() const;
   Member member(MachineId id) const { return {id, machines[id].incarnation, machines[id].disk}; }
