@@ -153,7 +153,10 @@ def slow_export(n):
             n.recorder.expect("kept", f"export's exit code ({errors.strip()})", 0, code)
             if code == 0:
                 audit_archive(n, archive)
-    n.recorder.await_status(lambda status: not any(log["pinned"] for log in status["inputs"] + status["outputs"]))
+
+    def pinned(status):
+        return [log["name"] for log in status["inputs"] + status["outputs"] if log["pinned"]]
+    n.recorder.expect("progress", "logs that are still pinned", [], pinned(n.recorder.await_status(lambda status: not pinned(status))))
     n.settle()
 
 

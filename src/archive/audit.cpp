@@ -102,7 +102,8 @@ std::string describe(const Graph& graph, const Difference& difference) {
   const std::string when = rounds.count() == 1 ? fmt::format("round {}", rounds.first)
                                                : fmt::format("one of rounds {} to {}", rounds.first, rounds.end - 1);
   if (in_state) return fmt::format("node {} has another state at the checkpoint of {}", graph.nodes[node].name, when);
-  if (after_gap) return fmt::format("node {} differs in {}; the cause is there, or before it", graph.nodes[node].name, when);
+  if (after_gap)
+    return fmt::format("node {} differs in {}; the cause is there, or before it", graph.nodes[node].name, when);
   if (output.empty()) return fmt::format("node {} is the first to differ, in {}", graph.nodes[node].name, when);
   return fmt::format("output {} of node {} first differs in {}", output, graph.nodes[node].name, when);
 }
@@ -160,7 +161,8 @@ Verdict trace(Archive& archive, const Graph& graph, Rerun& rerun, unsigned check
       const std::uint32_t sum = rerun.sum(node, round);
       if (rerun.rounds_of(node).contains(round)) sums[node].append(reinterpret_cast<const char*>(&sum), sizeof sum);
     }
-    if (round + 1 < rounds.end && (round + 1 - first) * sums.size() * kSumBytes < kMostFingerprintBytes) return Verdict();
+    if (round + 1 < rounds.end && (round + 1 - first) * sums.size() * kSumBytes < kMostFingerprintBytes)
+      return Verdict();
     std::vector<NodeFingerprints> nodes(sums.size());
     for (NodeId node = 0; node < sums.size(); ++node)
       nodes[node] = {node, std::max(first, rerun.rounds_of(node).first), Buffer(std::exchange(sums[node], {}))};

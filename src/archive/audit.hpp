@@ -11,10 +11,10 @@ namespace tidelock::archive {
 
 struct Difference {
   NodeId node = 0;
-  Rounds rounds;          // One, unless only a block's hash showed it.
-  std::string output;     // Where it showed, if that is all that is known: the cause may then lie upstream.
+  Rounds rounds;           // One, unless only a block's hash showed it.
+  std::string output;      // Where it showed, if that is all that is known: the cause may then lie upstream.
   bool after_gap = false;  // The archive lacks some fingerprints before it, so the cause may lie upstream too.
-  bool in_state = false;  // It wrote the same bytes, but did not reach the next checkpoint's state.
+  bool in_state = false;   // It wrote the same bytes, but did not reach the next checkpoint's state.
 };
 
 using Verdict = std::optional<Difference>;  // Nothing if identical.

@@ -32,7 +32,7 @@ struct Piece {
 struct Written {
   std::string frames;
   std::string sums;  // Of an output.
-  Records records;  // Of a stretch.
+  Records records;   // Of a stretch.
   TL_FIELDS(frames, sums, records)
 };
 
@@ -51,8 +51,10 @@ struct ExportPlan {
 };
 
 // Chooses the rounds, and writes the checkpoint that they start from. They end where the shortest output does, unless
-// the span ends sooner, and start no earlier than `floor`. Throws Failure, or BadInput if the run does not have the span.
-ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& span, Round floor, std::size_t piece_bytes);
+// the span ends sooner, and start no earlier than `floor`. Throws Failure, or BadInput if the run does not have the
+// span.
+ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& span, Round floor,
+                       std::size_t piece_bytes);
 
 Written write_piece(SavedObservation& observation, Files& files, const Piece& piece);
 // By its files' sizes.

@@ -25,8 +25,7 @@ class Planner {
     write_checkpoint(files, cuts, snapshots_, plan.first);
     for (LogId log = 0; log < graph_.log_count(); ++log) {
       const LogSpec& spec = graph_.log(log);
-      plan.logs.push_back(
-          Series::of(rounds_of(log, cuts[shape_.part[spec.node]]), spec.frame_bytes, piece_bytes));
+      plan.logs.push_back(Series::of(rounds_of(log, cuts[shape_.part[spec.node]]), spec.frame_bytes, piece_bytes));
       plan.logs.back().stored = graph_.is_feed(log);
     }
     return plan;
@@ -98,14 +97,16 @@ class Planner {
 
 }  // namespace
 
-ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& span, Round floor, std::size_t piece_bytes) {
+ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& span, Round floor,
+                       std::size_t piece_bytes) {
   return Planner(observation, span, floor).plan(files, piece_bytes);
 }
 
 std::vector<Piece> ExportPlan::pieces() const {
   std::vector<Piece> all;
   for (LogId log = 0; log < logs.size(); ++log) {
-    for (std::uint64_t index = 0; index < logs[log].pieces(); ++index) all.push_back({log, logs[log], index, logs[log].piece(index).first});
+    for (std::uint64_t index = 0; index < logs[log].pieces(); ++index)
+      all.push_back({log, logs[log], index, logs[log].piece(index).first});
   }
   const Round first = std::ranges::min(start().cuts);
   for (StretchId id = first / std::max<Round>(stride, 1) + 1; stride != 0 && (id - 1) * stride < end; ++id)

@@ -13,7 +13,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(FileEntry, bytes, sha256)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Series, first, end, record_bytes, block_rounds, piece_rounds, stored)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Checkpoint, cuts, file)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Fingerprints, first, end, file)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, name, run, rounds, stride, origin_unix_ns, rate, built_in, plugins, checkpoints, fingerprints, files, series)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(Manifest, name, run, rounds, stride, origin_unix_ns, rate, built_in, plugins,
+                                   checkpoints, fingerprints, files, series)
 
 namespace {
 

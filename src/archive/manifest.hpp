@@ -62,10 +62,10 @@ struct Fingerprints {
 struct Manifest {
   std::string name;  // Of the run.
   std::string run;
-  Round rounds = 0;                             // Where every output ends.
-  Round stride = 0;  // Between the checkpoints that the run kept.
+  Round rounds = 0;                  // Where every output ends.
+  Round stride = 0;                  // Between the checkpoints that the run kept.
   std::uint64_t origin_unix_ns = 0;  // When round 0 was due, if the run kept to one schedule,
-  std::string rate;  // and its rounds per second, as text, since no other number here has a fraction.
+  std::string rate;                  // and its rounds per second, as text, since no other number here has a fraction.
   std::map<std::string, std::string> built_in;  // The file of each family of built-in stages.
   std::map<std::string, std::string> plugins;   // Each plugin's file, by the name that the graph has for it.
   std::vector<Checkpoint> checkpoints;          // In order. The archive starts at the first.

@@ -35,7 +35,7 @@ class FingerprintReader {
 
  private:
   const Archive& archive_;
-  std::multimap<Round, const Fingerprints*> unread_;              // By first round.
+  std::multimap<Round, const Fingerprints*> unread_;               // By first round.
   std::multimap<Round, std::map<NodeId, NodeFingerprints>> held_;  // By end.
   Round round_ = 0;
 };

@@ -21,7 +21,7 @@ struct NodeSetup {
   bool audited = false;
   std::vector<std::string> writers;  // Those of its inputs that come from plugins.
   Round stride = kLongestStride;
-  bool yields = false;  // It belongs to a re-run, and should get the processor after the nodes of live runs.
+  bool yields = false;           // It belongs to a re-run, and should get the processor after the nodes of live runs.
   std::vector<Plugin> built_in;  // As the graph has it, unless the node's program has the same code.
   TL_FIELDS(id, spec, input_bytes, port_bytes, plugins, cut_offset, audited, writers, stride, yields, built_in)
 

@@ -96,10 +96,12 @@ void ArchiveOptions::add_folder_to(CLI::App& app) {
 
 void ArchiveOptions::add_to(CLI::App& app) {
   add_folder_to(app);
-  app.get_option("folder")->required(false)->description("The archive; without one, a run is repeated on its own cluster");
+  app.get_option("folder")->required(false)->description(
+      "The archive; without one, a run is repeated on its own cluster");
   app.get_option("--trust")->needs("folder");
   span.add_to(app);
-  app.add_option("--graph", graph, "Run this graph instead; for an archive, it may differ only in parameters")->type_name("FILE");
+  app.add_option("--graph", graph, "Run this graph instead; for an archive, it may differ only in parameters")
+      ->type_name("FILE");
   app.add_flag("--other-code", other_code, "Run this tidelock's built-in stages instead of those that made it");
   app.add_option("--plugin", plugins, "Run this instead of the archive's plugin of the same file name")
       ->type_name("FILE")

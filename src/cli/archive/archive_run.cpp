@@ -21,7 +21,7 @@ Status run_archive(const OpenArchive& open, const ClusterLocation& cluster, Clie
                            .clock = {.pacing = Pacing::greedy},
                            .machines = run.machines,
                            .replay = Replay{run.id, open.start.cuts},
-.stride = open.archive.manifest().stride};
+                           .stride = open.archive.manifest().stride};
   Status status = session.submit(graph, run.name, options, 300s);
   session.await_observation();
 

@@ -44,10 +44,10 @@ class Export {
         key_(SigningKey::load(options.signing_key)),
         folder_(std::filesystem::absolute(options.folder)),
         notes_(options.folder, key_) {
-    if (options.scatter && !may_order())
-      throw BadInput("--scatter needs a cluster that is running, and its full key");
+    if (options.scatter && !may_order()) throw BadInput("--scatter needs a cluster that is running, and its full key");
     if (const auto& rerun = observation_->plan().options.rerun)
-      throw BadInput(fmt::format("run {} has no input of its own; export run {}", observation_->plan().name, rerun->source_name));
+      throw BadInput(
+          fmt::format("run {} has no input of its own; export run {}", observation_->plan().name, rerun->source_name));
     observation_->graph();  // While the cluster is surely there.
   }
 
@@ -77,7 +77,8 @@ class Export {
   void make_plan(const Span& span) {
     if (may_order()) pin_ = LeasedPin::from(session_, span.from, span.end);
     const bool trims = observation_->plan().options.retain != kForever;
-    ExportPlan plan = plan_export(*observation_, folder_, span, pin_ && trims ? pin_->held().first : 0, options_.piece_mib * kMiB);
+    ExportPlan plan =
+        plan_export(*observation_, folder_, span, pin_ && trims ? pin_->held().first : 0, options_.piece_mib * kMiB);
     if (options_.quick || is_large(plan.logs)) plan.stride = observation_->plan().stride;
     notes_.note(plan);
   }
@@ -98,7 +99,8 @@ class Export {
     std::set<std::size_t> wanted;
     for (std::size_t i = 0; i < pieces.size(); ++i) {
       const bool is_there =
-          notes_.written().contains(i) && (options_.scatter || has_piece(folder_, observation_->plan(), pieces[i], notes_.written().at(i)));
+          notes_.written().contains(i) &&
+          (options_.scatter || has_piece(folder_, observation_->plan(), pieces[i], notes_.written().at(i)));
       if (!is_there) wanted.insert(i);
     }
     if (wanted.empty()) return;
@@ -120,8 +122,7 @@ class Export {
       if (dealer.finished()) session_.loop().stop();
     };
     const bool large = is_large(plan().logs);
-    if ((large || options_.scatter) && may_order())
-      workers.add_machines(options_.workers, session_.view());
+    if ((large || options_.scatter) && may_order()) workers.add_machines(options_.workers, session_.view());
     workers.add_here(large ? std::clamp<unsigned>(usable_cores(), 2, kMostWorkersHere) : 1,
                      [&] { return processes.start(); });
     session_.run_until([&] { return dealer.finished(); });
@@ -141,8 +142,8 @@ class Export {
                       "verify-stage`",
                       describe(observation_->graph(), *verdict)));
     }
-    fmt::print(stderr, "{}: rounds {} up to {} are in {}\n", archive.manifest().name, plan().start().round(), plan().end,
-               options_.folder);
+    fmt::print(stderr, "{}: rounds {} up to {} are in {}\n", archive.manifest().name, plan().start().round(),
+               plan().end, options_.folder);
     fmt::print("{}\n", archive.sha256());
     return 0;
   }
@@ -150,7 +151,8 @@ class Export {
   // If it differs, the manifest on disk knows nothing of what this added.
   Verdict run_again(Archive& written) {
     const Graph& graph = observation_->graph();
-    archive::Rerun rerun(written, graph, stages_of(graph.built_in, graph.plugins), plan().start(), kForever, all_cores(graph));
+    archive::Rerun rerun(written, graph, stages_of(graph.built_in, graph.plugins), plan().start(), kForever,
+                         all_cores(graph));
     Verdict verdict = trace(written, graph, rerun, options_.checkpoints);
     if (!verdict) written.commit(key_.signer());
     return verdict;

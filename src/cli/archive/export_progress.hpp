@@ -38,9 +38,7 @@ class ExportProgress {
   }
 
  private:
-  static double gb_of(const archive::Piece& piece) {
-    return static_cast<double>(piece.bytes()) / 1e9;
-  }
+  static double gb_of(const archive::Piece& piece) { return static_cast<double>(piece.bytes()) / 1e9; }
   double gb_per_s() const { return written_gb_ / to_seconds(loop_.now() - began_); }
 
   void show() const {

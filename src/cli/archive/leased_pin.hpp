@@ -23,7 +23,8 @@ class LeasedPin {
     std::optional<Answer> answer;
     call_.emplace(session.view(), request_, [&](Answer given) { answer = std::move(given); });
     const auto is_in_view = [&] { return session.view().hurry(), session.view().plan().pins.contains(request_.name); };
-    const bool in_time = session.run_until([&] { return answer && (!answer->refusal.empty() || is_in_view()); }, kPatience);
+    const bool in_time =
+        session.run_until([&] { return answer && (!answer->refusal.empty() || is_in_view()); }, kPatience);
     in_time ? call_.reset() : renew();
     if (answer && !answer->refusal.empty()) throw BadInput(answer->refusal);
     if (in_time) held_ = session.view().plan().pins.at(request_.name).held;

@@ -70,9 +70,7 @@ Action define(CLI::App& app) {
   app.footer("For an archive, it starts a cluster here unless there is --etcd, and at the end compares the outputs.");
   return [options] {
     if (!options->archive.folder.empty()) return replay_and_compare(*options);
-    return replay_on_cluster(
-        ClusterRerun{.cluster = options->cluster, .name = options->name}.with(
-            options->archive));
+    return replay_on_cluster(ClusterRerun{.cluster = options->cluster, .name = options->name}.with(options->archive));
   };
 }
 
