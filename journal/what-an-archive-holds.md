@@ -1,5 +1,7 @@
 # What an archive holds, and where it comes from
 
+Runs have since come to keep checkpoints and fingerprints as they go, and [a large export](exporting-in-pieces.md) copies those. What follows still holds for a small one.
+
 **The problem.** An audit should name the first node and round that differ, and a replay should be able to start in the
 middle. A running observation keeps nothing for either: only inputs, outputs and its latest checkpoint.
 
