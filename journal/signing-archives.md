@@ -18,5 +18,5 @@ graph that was never observed. So the signed graph lies in `code/`, the one at t
 
 **Found on the way.**
 
-- `ms archive/graph.toml` loaded an archive's plugins by a path of its own, with no check at all. It now takes them only under a trusted signature.
+- `ms`, given the graph in an archive, loaded its plugins by a path of its own, with no check at all. It now takes them only under a trusted signature.
 - A resumed export signs hashes that it reads back from its folder, where others may write. Each line of those notes is now tagged with the signing key.
