@@ -4,7 +4,6 @@
 #include <vector>
 
 #include "archive/archive.hpp"
-#include "checkpoint/snapshot.hpp"
 #include "graph/cut.hpp"
 
 namespace tidelock::archive {
@@ -13,12 +12,7 @@ namespace tidelock::archive {
 // delays between them, so the feeds of a finished observation may well be shorter than its outputs.
 std::vector<Round> furthest_rounds(const Graph& graph, const std::vector<Round>& feed_ends, Round end);
 
-// The last checkpoint at or before `round`. Throws BadInput if the archive starts later.
-const Checkpoint& checkpoint_before(const Manifest& manifest, Round round);
-
-// The snapshots of the nodes that do not start from round 0. Throws BadInput.
-std::vector<Snapshot> snapshots_of(const Archive& archive, const Graph& graph, const Checkpoint& checkpoint);
-
-void add_checkpoint(Archive& archive, std::vector<Round> cuts, const std::vector<Snapshot>& snapshots);
+// The last checkpoint from which every output has `round`, or else the first. Throws BadInput if that is after it.
+const Checkpoint& checkpoint_before(const Manifest& manifest, const Graph& graph, Round round);
 
 }  // namespace tidelock::archive

@@ -36,5 +36,9 @@ std::vector<std::byte> begin_record(Rounds rounds, std::span<const std::uint32_t
 Snapshot make_record(StretchId id, NodeId node, ByteView beginning, ByteView snapshot = {});
 // Throws Malformed.
 StretchRecord open_record(const Snapshot& record);
+inline Snapshot snapshot_in(const Snapshot& record, Round cut) {
+  const Buffer bytes = open_record(record).snapshot;
+  return {cut, record.node, checksum(bytes.view()), bytes};
+}
 
 }  // namespace tidelock
