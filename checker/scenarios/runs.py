@@ -4,7 +4,7 @@ import subprocess
 import time
 from contextlib import ExitStack, contextmanager
 
-from faults import MIRRORS, Nemesis, Stuck, entry, names
+from faults import Nemesis, Stuck, entry, names
 from record import Recorder
 from scenarios.quorums import destroy, two_of
 from scenarios.storms import squall
@@ -162,12 +162,6 @@ def lose_etcd(n, harm, with_machines=False):
     recover(n)
 
 
-def unexplained(status):
-    """After a recovery, a mirrored feed may wait for a machine that is away."""
-    return [feed["name"] for feed in status["inputs"] if not feed["open"] and
-            (len(feed["machines"]) > MIRRORS or not any(feed["name"] in problem for problem in status["problems"]))]
-
-
 @coded()
 @scenario()
 def lost_etcd(n):
@@ -185,10 +179,7 @@ def lost_etcd(n):
     with n.killed(n.victim()):
         n.pause(1)  # Perhaps in the middle of the failover.
         lose_etcd(n, erase)
-        status = n.recorder.await_status(lambda status: status["inputs"] and not unexplained(status))
-        n.recorder.expect("messages", "closed feeds that are coded, or that status does not name", [], unexplained(status))
-        if all(feed["open"] for feed in status["inputs"]):
-            n.flows()
+        n.flows()
     n.settle()
     black_out(n)
 

@@ -21,6 +21,7 @@ class RunShare {
     LogTuning log_tuning;
     std::shared_ptr<CommitLatencies> latencies;
     Task on_news;  // The coordinator should hear at once.
+    std::shared_ptr<RoleMemories> roles = std::make_shared<RoleMemories>();
   };
 
   RunShare(const Context& context, Plan plan, MachineId self);

@@ -17,8 +17,8 @@ struct Content {
 }  // namespace
 
 std::string PlanFileName::path() const {
-  return fmt::format("{}/{:016x}-{}-{:016x}.{}", kFolder, run, version.sequence, version.term,
-                     deleted ? "deleted" : "plan");
+  return fmt::format("{}/{:016x}-{}-{:016x}-{:08x}.{}", kFolder, run, version.sequence, version.term,
+                     checksum(encode(*this).view()), deleted ? "deleted" : "plan");
 }
 
 std::optional<PlanFileName> PlanFileName::parse(const std::string& name) {

@@ -8,7 +8,8 @@ namespace tidelock {
 
 inline std::string graph_path(RunId run) { return run_folder(run) + "/graph"; }
 
-// One listing tells an agent what it has seen of every run.
+// One listing tells an agent what it has seen of every run. A name alone can suspend the cluster, or delete a
+// run's files, so it has a checksum of its own.
 struct PlanFileName {
   static constexpr const char* kFolder = "plans";
 

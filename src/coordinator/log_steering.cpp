@@ -88,7 +88,10 @@ std::optional<std::vector<Testimony>> LogSteering::hear_members(LogId log) const
     // A head that is left knows the end by itself.
     const bool is_needed = members.empty() || members[0].holding == nullptr || !members[0].same_process;
     if (!has_fenced && plan_.machines[then.machine].up && is_needed) return std::nullopt;
-    members.push_back({has_fenced ? holding : nullptr, now.incarnation == then.incarnation, now.disk == then.disk});
+    const bool outlived_etcd = has_fenced && !holding->has_gone_on && members.size() < tail.writers.size() &&
+                               tail.writers[members.size()] == now.incarnation;
+    members.push_back(
+        {has_fenced ? holding : nullptr, now.incarnation == then.incarnation, now.disk == then.disk, outlived_etcd});
     fence_saved |= has_fenced && holding->fence_saved;
     fence_being_saved |= has_fenced && !reports_.short_of_disk(then.machine);
   }
@@ -128,7 +131,12 @@ bool LogSteering::spread(LogId log, Rounds rounds) {
   const Code code = tail.ensemble.code;
   const Survey survey(plan_, reports_, log, tail.as_segment(), rounds);
   const std::size_t enough = survey.wants_wholes ? 2 : std::clamp<std::size_t>(ensembles_.roomy(), code.k + 1, code.w);
-  if (survey.complete.size() >= enough && !reports_.calling_roll()) return true;
+  // A recovery must be able to find them, so a helper counts once its own disk says that it is one.
+  const std::size_t complete = std::ranges::count_if(survey.complete, [&](const Holder& holder) {
+    return tail.ensemble.includes(holder.machine) || reports_.holding(holder.machine, log)->fence_saved ||
+           reports_.short_of_disk(holder.machine);
+  });
+  if (complete >= enough && !reports_.calling_roll()) return true;
   // They fetch only what the plan lists, so that must include all that is waited for.
   if (tail.state != TailState::copying || tail.copy.end != rounds.end || rounds.first < tail.copy.first)
     tail.copy = rounds;

@@ -42,7 +42,8 @@ std::string set_standing(const std::string& name, Standing standing, ClusterReco
                        others);
   }
   if (standing == Standing::forgotten && cluster.machines[id].up) {
-    return fmt::format("machine {} is up; drain it and stop its agent first", name);
+    return fmt::format("machine {} is up, and would be back in service at once; drain it and stop its agent first",
+                       name);
   }
   cluster.standings[id] = standing;
   if (standing == Standing::in_service) cluster.standings.erase(id);

@@ -9,7 +9,10 @@ void fence(Tail& tail) {
   if (tail.recovered == Recovered::no)
     tail.recovered = tail.state == TailState::open ? Recovered::open : Recovered::fenced;
   if (tail.state != TailState::idle) tail.state = TailState::sealing;
-  for (Member& member : tail.ensemble.members) member.incarnation = kRestarted;
+  for (Member& member : tail.ensemble.members) {
+    if (tail.writers.size() < tail.ensemble.members.size()) tail.writers.push_back(member.incarnation);
+    member.incarnation = kRestarted;
+  }
   tail.copy = {};
 }
 

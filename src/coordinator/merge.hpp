@@ -2,7 +2,7 @@
 //
 // The order in which they come does not matter, and nor does taking one twice: a deletion wins, the later order wins,
 // and for each log the later epoch wins. No end is taken from a plan on trust. Every tail that was open is sealed as
-// after any failure, with its members counted as restarted.
+// after any failure, with its members counted as restarted, unless it takes their memories to show the end.
 #pragma once
 
 #include "cluster/plan_file.hpp"

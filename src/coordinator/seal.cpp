@@ -7,7 +7,9 @@ namespace {
 
 class Hearing {
  public:
-  Hearing(const Tail& tail, std::span<const Testimony> members) : code_(tail.ensemble.code) {
+  // The rounds that are `kept` are never vetoed.
+  Hearing(const Tail& tail, std::span<const Testimony> members, RoundSet kept = {})
+      : code_(tail.ensemble.code), kept_(std::move(kept)) {
     TL_ASSERT(members.size() == code_.n);
     for (std::size_t i = 0; i < members.size(); ++i) {
       if (members[i].holding != nullptr)
@@ -20,14 +22,15 @@ class Hearing {
   // The first round from there on that cannot have been acknowledged.
   std::optional<Round> first_vetoed(Round from) const {
     std::set<Round> edges{from};
+    for (const Rounds run : kept_.runs()) edges.insert(run.end);
     for (const Answer& answer : answers_) {
       edges.insert(answer.holding->synced_end);
       for (const RoundSet* set : {&answer.sound, &answer.holding->decayed}) {
         for (const Rounds run : set->runs()) edges.insert({run.first, run.end});
       }
     }
-    const auto found =
-        std::find_if(edges.lower_bound(from), edges.end(), [&](Round round) { return is_vetoed(round); });
+    const auto found = std::find_if(edges.lower_bound(from), edges.end(),
+                                    [&](Round round) { return kept_.reach(round) == round && is_vetoed(round); });
     return found == edges.end() ? std::nullopt : std::optional(*found);
   }
 
@@ -66,8 +69,20 @@ class Hearing {
   }
 
   Code code_;
+  RoundSet kept_;
   std::vector<Answer> answers_;
 };
+
+std::optional<Rounds> end_shown_by(const Hearing& hearing, const LogLayout& log, const RoundSet& readable,
+                                   Round committed) {
+  const std::optional<Round> end = hearing.first_vetoed(committed);
+  const bool accounted_for = committed <= std::max({log.tail.first, log.trimmed, log.lost.end()});
+  if (!end || (!accounted_for && hearing.has_forgotten(committed))) return std::nullopt;
+  // These may have been acknowledged, and have decayed since. That is a loss to report, and not a torn tail to drop.
+  const RoundSet unreadable = readable.missing({committed, *end});
+  if (!unreadable.empty() && hearing.absent() > 0) return std::nullopt;
+  return Rounds{std::max(committed, unreadable.end()), *end};
+}
 
 }  // namespace
 
@@ -79,14 +94,14 @@ std::optional<Rounds> choose_end(const LogLayout& log, std::span<const Testimony
   if (members[0].holding != nullptr && members[0].same_process) return Rounds{committed, committed};
   if (forced) return Rounds{committed, readable.reach(committed)};
 
-  const Hearing hearing(log.tail, members);
-  const std::optional<Round> end = hearing.first_vetoed(committed);
-  const bool accounted_for = committed <= std::max({log.tail.first, log.trimmed, log.lost.end()});
-  if (!end || (!accounted_for && hearing.has_forgotten(committed))) return std::nullopt;
-  // These may have been acknowledged, and have decayed since. That is a loss to report, and not a torn tail to drop.
-  const RoundSet unreadable = readable.missing({committed, *end});
-  if (!unreadable.empty() && hearing.absent() > 0) return std::nullopt;
-  return Rounds{std::max(committed, unreadable.end()), *end};
+  if (const auto last = end_shown_by(Hearing(log.tail, members), log, readable, committed)) return last;
+  if (std::ranges::none_of(members, &Testimony::outlived_etcd)) return std::nullopt;
+
+  std::vector<Testimony> remembering(members.begin(), members.end());
+  for (Testimony& member : remembering) member.same_process = member.outlived_etcd;
+  RoundSet kept;
+  kept.add({committed, readable.reach(committed)});
+  return end_shown_by(Hearing(log.tail, remembering, kept), log, readable, committed);
 }
 
 }  // namespace tidelock

@@ -6,6 +6,9 @@
 //
 // That holds if they really remember. A process that has run since the epoch opened does. One that has restarted may
 // have an old or an empty disk and cannot tell, so as many of their denials are set aside as disks may have failed.
+//
+// After a recovery, etcd may have lost a seal that took in rounds which were never acknowledged, and readers may have
+// had them. So no process's word ends the segment short of what can be read, and the head's is one word like another.
 #pragma once
 
 #include "log/coverage.hpp"
@@ -17,6 +20,7 @@ struct Testimony {
   const Holding* holding = nullptr;  // Null unless the member has fenced the tail.
   bool same_process = false;
   bool same_disk = false;
+  bool outlived_etcd = false;  // It would be the same process, but that a recovery has taken its role.
 };
 
 // The last rounds, which may not have been acknowledged, and so must be brought onto enough machines before anybody is

@@ -2,7 +2,8 @@
 
 namespace tidelock {
 
-HeldLog::HeldLog(const LogHost& host, LogId log, const FoundFiles& found) : host_(host), log_(log) {
+HeldLog::HeldLog(const LogHost& host, LogId log, const FoundFiles& found)
+    : host_(host), log_(log), role_((*host.roles)[{host.access.directory.run, log}]) {
   for (const auto& [id, copy] : found) {
     Replica& replica = open(id, copy.k, copy.files);
     // Damage is forgotten at a restart, and a loss must not be called off on the word of a file's size.
@@ -121,12 +122,12 @@ std::vector<Duty> HeldLog::duties() const {
 void HeldLog::on_change() {
   if (follower_) follower_->answer();
   if (const Replica* tail = tail_replica())
-    synced_end_ = {head_ ? head_->epoch() : follower_->epoch(), tail->synced_end()};
+    role_.synced_end = {head_ ? head_->epoch() : follower_->epoch(), tail->synced_end()};
   evict_the_past();
   if (layout().tail.is_being_sealed()) host_.on_news();
   if (!head_) return;
   head_->commit(layout().is_feed ? host_.latencies->feeds : host_.latencies->outputs);
-  const bool has_moved = std::exchange(committed_, {head_->epoch(), head_->committed()}) != committed_;
+  const bool has_moved = std::exchange(role_.committed, {head_->epoch(), head_->committed()}) != role_.committed;
   for (AppendSession& writer : writers_) writer.advance();
   if (has_moved) wake_readers();
 }
@@ -172,8 +173,10 @@ void HeldLog::adopt_head(ConnectionPtr connection, const Message& first) {
 
 Holding HeldLog::holding() const {
   const Tail& tail = layout().tail;
-  Holding holding{.log = log_, .committed = committed_.first == tail.epoch ? committed_.second : 0};
-  holding.fence_saved = saved().tail.epoch == tail.epoch && saved().tail.is_being_sealed();
+  Holding holding{.log = log_, .committed = role_.committed.first == tail.epoch ? role_.committed.second : 0};
+  holding.fence_saved = saved().tail.epoch == tail.epoch && saved().tail.is_being_sealed() &&
+                        saved().tail.as_segment().is_held_by(host_.access.self);
+  holding.has_gone_on = role_.synced_end.first > tail.epoch;
   holding.has_writers = !std::ranges::all_of(writers_, &AppendSession::closed);
   if (head_)
     std::tie(holding.heard, holding.in_memory_from, holding.laggard) =
@@ -187,7 +190,7 @@ Holding HeldLog::holding() const {
     // A write that is still on its way can no longer be acknowledged by this machine, so there is no need to wait.
     holding.fenced = tail.state != TailState::open;
     holding.decayed = replica.decayed();
-    holding.synced_end = std::max(tail.first, synced_end_.first == tail.epoch ? synced_end_.second : 0);
+    holding.synced_end = std::max(tail.first, role_.synced_end.first == tail.epoch ? role_.synced_end.second : 0);
   }
   return holding;
 }

@@ -17,6 +17,14 @@ struct SavedLog {
   bool disk_full = false;  // A later plan did not fit.
 };
 
+// How far a process got in its last role in a log. It outlives the run's share, which a recovery replaces.
+struct RoleMemory {
+  std::pair<Epoch, Round> committed;  // By the last head that was here, also once it has been fenced.
+  // As it stood at the fence. What is rebuilt afterwards may leave holes, and was acknowledged to nobody.
+  std::pair<Epoch, Round> synced_end;
+};
+using RoleMemories = std::map<std::pair<RunId, LogId>, RoleMemory>;
+
 // What the logs of one run on one machine share.
 struct LogHost {
   LogAccess access;
@@ -25,6 +33,7 @@ struct LogHost {
   LogTuning tuning;
   Task on_news;  // The coordinator is waiting for something that has just happened.
   std::shared_ptr<CommitLatencies> latencies = std::make_shared<CommitLatencies>();
+  std::shared_ptr<RoleMemories> roles = std::make_shared<RoleMemories>();
   std::vector<SavedLog> saved;  // By log.
 };
 
@@ -89,9 +98,7 @@ class HeldLog {
   std::unique_ptr<Follower> follower_;
   std::list<AppendSession> writers_;
   std::vector<Task> readers_;
-  std::pair<Epoch, Round> committed_;  // By the last head that was here, also once it has been fenced.
-  // As it stood at the fence. What is rebuilt afterwards may leave holes, and was acknowledged to nobody.
-  std::pair<Epoch, Round> synced_end_;
+  RoleMemory& role_;
   Round furthest_read_ = 0;
 };
 

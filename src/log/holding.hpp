@@ -21,11 +21,12 @@ struct Holding {
   RoundSet decayed;                 // In the tail: written whole and damaged since, or unreadable.
   Round heard = 0;                  // From the head: a writer has had the acknowledgement for all rounds below this.
   Round in_memory_from = kForever;  // From the head: it can mend these rounds, whatever happens to the disks.
-  bool fence_saved = false;         // Its disk has a plan in which the tail is closed.
+  bool fence_saved = false;         // Its disk has a plan in which the tail is closed, and it is a holder.
   bool has_writers = false;         // From the head.
   MachineId laggard = kNoMachine;   // From the head: a member that held the others up, and is sent no more.
+  bool has_gone_on = false;         // It has had a role in a later epoch, so `synced_end` says nothing.
   TL_FIELDS(log, copies, committed, fenced, synced_end, decayed, heard, in_memory_from, fence_saved, has_writers,
-            laggard)
+            laggard, has_gone_on)
 
   const RoundSet* copy_of(Epoch epoch, Shard shard) const {
     const auto key = [](const EpochCopy& copy) { return std::pair(copy.epoch, copy.shard); };

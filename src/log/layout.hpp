@@ -82,7 +82,8 @@ struct Tail {
   std::vector<Holder> helpers;  // They stand in for members that are gone: for `copy`,
   Round spared_end = 0;         // and up to here if the tail cannot be sealed for a long time.
   Recovered recovered = Recovered::no;
-  TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered)
+  std::vector<Incarnation> writers;  // By member, once recovered: the processes that had the roles, and have lost them.
+  TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers)
   bool operator==(const Tail&) const = default;
 
   bool is_being_sealed() const { return state == TailState::sealing || state == TailState::copying; }
