@@ -64,8 +64,9 @@ std::vector<Past> every_past(Round sent_end) {
 
 class Histories {
  public:
-  Histories(Code code, Round rounds)
+  Histories(Code code, Round rounds, bool recovered)
       : code_(code),
+        recovered_(recovered),
         log_{.tail = {.epoch = kEpoch, .first = kFirst, .ensemble = {.code = code}}},
         pasts_(every_past(kFirst + rounds)) {}
 
@@ -94,10 +95,12 @@ class Histories {
 
   std::ptrdiff_t allowance() const { return code_.w - code_.k - count(Fate::absent); }
   bool within_fault_model() const { return faults() <= std::max<std::ptrdiff_t>(1, allowance()); }
-  bool head_knows() const { return history_[0]->fate == Fate::running; }
+  bool head_knows() const { return history_[0]->fate == Fate::running && !recovered_; }
 
   // With all of the allowance absent, one member that has restarted is too much, since its disk may be old.
   bool may_wait() const {
+    if (recovered_)
+      return faults() > 0 || (count(Fate::running) < static_cast<int>(code_.veto()) && count(Fate::absent) > 0);
     return !head_knows() && (faults() > allowance() || (allowance() == 0 && count(Fate::restarted) > 0));
   }
 
@@ -114,8 +117,8 @@ class Histories {
                           .fenced = true,
                           .synced_end = same_process ? past->synced_end : kFirst,
                           .decayed = past->decayed});
-      members.push_back({past->fate == Fate::absent ? nullptr : &holdings.back(), same_process,  //
-                         past->fate != Fate::wiped});
+      members.push_back({past->fate == Fate::absent ? nullptr : &holdings.back(), same_process && !recovered_,
+                         past->fate != Fate::wiped, past->fate == Fate::running && recovered_});
       ends.push_back(past->synced_end);
       coverage.add(shard, past->sound);
     }
@@ -138,6 +141,9 @@ class Histories {
     }
     EXPECT_GE(last->end, acknowledged) << "it cuts off an acknowledged round: " << describe(mark);
     if (!within_fault_model()) return;
+    if (recovered_ && count(Fate::absent) > 0) {
+      EXPECT_GE(last->end, readable.reach(mark)) << "it cuts off what a lost seal may have shown: " << describe(mark);
+    }
     EXPECT_LE(last->first, mark) << "it shows a round without copying it: " << describe(mark);
     EXPECT_TRUE(readable.covers({mark, last->end})) << "it takes in what cannot be read: " << describe(mark);
     EXPECT_TRUE(!head_knows() || last->empty()) << "it copies although the head knows the end: " << describe(mark);
@@ -153,14 +159,15 @@ class Histories {
   }
 
   Code code_;
+  bool recovered_;
   LogLayout log_;
   std::vector<Past> pasts_;
   std::vector<const Past*> history_;  // By member.
   std::size_t checked_ = 0;
 };
 
-void check_every_history(Code code, Round rounds) {
-  Histories histories(code, rounds);
+void check_every_history(Code code, Round rounds, bool recovered = false) {
+  Histories histories(code, rounds, recovered);
   histories.check_all();
   EXPECT_GT(histories.checked(), 0);
   testing::Test::RecordProperty(fmt::format("histories_of_{}", code.n), std::to_string(histories.checked()));
@@ -169,6 +176,11 @@ void check_every_history(Code code, Round rounds) {
 TEST(SealHistories, AMirrorKeepsEveryAcknowledgedRoundAndWaitsOnlyWhenItMust) {
   check_every_history({1, 2, 2}, 3);
   check_every_history({1, 2, 3}, 3);
+}
+
+TEST(SealHistories, AfterARecoveryAMirrorWaitsOnlyIfTooFewOfItsProcessesAreLeft) {
+  check_every_history({1, 2, 2}, 3, true);
+  check_every_history({1, 2, 3}, 3, true);
 }
 
 TEST(SealHistories, TheNarrowestCodeKeepsEveryAcknowledgedRoundAndWaitsOnlyWhenItMust) {
