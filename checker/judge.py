@@ -109,11 +109,8 @@ def going_back(series):
 def forward(h):
     """`acked` and `saved` never go back, in status or from a feeder."""
     def unheard(event, log):  # Without etcd, only the absent disks that status names for this log can know its count.
-        return any(problem.split()[1] == log["name"] and
-                   ("the recovery has not heard" in problem or (hidden(event) and "is catching up" in problem))
+        return any("the recovery has not heard" in problem and problem.split()[1] == log["name"]
                    for problem in event.status["problems"])
-    def hidden(event):
-        return any("the recovery has not heard" in problem for problem in event.status["problems"])
     yield from going_back((event, f"status of {log['name']}", count) for event, log, count in h.status_logs()
                           if not unheard(event, log))
     for feeder in h.feeders:

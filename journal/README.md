@@ -20,7 +20,7 @@ present ones. Begin with the first four.
 - [Whose time it is](whose-time-it-is.md)
 - [An output does not wait for its machines](outputs-catch-up.md), which replaced [Saved output waits for its witness](saved-output-waits.md)
 - [Lost output is computed again, into its old segment](computing-output-again.md)
-- [Three ways in which status misled](counts-that-went-back.md)
+- [Ways in which status misled](counts-that-went-back.md)
 - [Checkpoints of a 200 MB state](large-states.md)
 - [Checkpoints of a stage that has threads](stages-with-threads.md)
 - [A drain is a failure that still answers](drain-as-a-failure.md)

@@ -1,9 +1,12 @@
-# Three ways in which status misled
+# Ways in which status misled
 
 **`acked` fell from 29,474 to 29,429** when a partition moved the coordinator. Counts go to etcd before a status goes out, and we took that to be enough.
 But the deposed coordinator can still write there, after its successor has read. The successor kept the higher figure in etcd, and showed its own.
 Fencing the note by term would have needed a write before a new coordinator could answer, and an answer for the deposed one to give. Instead every status now reads or writes the note,
 and is made afresh if the note had more. That costs one read of etcd for a status in which nothing has changed.
+
+**`saved` stayed low after a recovery,** even once the absent disks were back, until the output had caught up. `hidden_end` found that when its excuse was narrowed to the logs that status names.
+What two disks have of one epoch now counts as saved, and status waits for a machine that has just come to read its disk.
 
 **`peak` and `restarts` fell after `recover`,** since only etcd had them.
 

@@ -49,6 +49,7 @@ void RunShare::pump() {
 std::optional<RunReport> RunShare::report() {
   if (!runner_) return std::nullopt;
   RunReport report{.holdings = logs_.holdings(), .checkpoints = checkpoints_.inventory()};
+  report.loading = logs_.loading();
   report.in_use = logs_.in_use();
   report.scrubbed = logs_.scrubbed();
   report.spoiled = checkpoints_.spoiled_nodes();

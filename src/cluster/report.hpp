@@ -64,10 +64,11 @@ struct RunReport {
   std::map<PartId, std::vector<Round>> missed_cuts;  // Asked for when a node was already past them.
   std::map<LogId, Round> fetched;  // By feed: how much has been read for its node, and so was committed.
   ScheduleReport schedule;
+  bool loading = false;   // Some copies are not yet in `holdings`.
   bool in_use = false;    // Somebody has read from it lately.
   bool scrubbed = false;  // All of it, since it was opened.
   TL_FIELDS(started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled, holdings,
-            checkpoints, missed_cuts, fetched, schedule, in_use, scrubbed)
+            checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed)
 
   const Holding* holding(LogId log) const {
     const auto found = std::ranges::lower_bound(holdings, log, {}, &Holding::log);

@@ -32,6 +32,23 @@ Round ceiling_from_members(const Plan& plan, const RunReports& reports, LogId lo
 
 }  // namespace
 
+void recall_saved(const Plan& plan, const RunReports& reports, Progress& progress) {
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    if (!plan.logs[log].catching_up()) continue;
+    Progress::Mark& mark = progress.logs[log];
+    std::map<Epoch, Round> furthest;
+    for (MachineId id = 0; id < plan.machines.size(); ++id) {
+      if (reports.holding(id, log) == nullptr) continue;
+      for (const EpochCopy& copy : reports.holding(id, log)->copies) {
+        if (copy.epoch >= plan.logs[log].tail.epoch || copy.shard != kWhole) continue;
+        const Round on_two = std::min(furthest[copy.epoch], copy.rounds.end());
+        mark.most_before = std::max(mark.most_before, std::min(on_two, plan.logs[log].least_sure_end()));
+        furthest[copy.epoch] = std::max(furthest[copy.epoch], copy.rounds.end());
+      }
+    }
+  }
+}
+
 void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress) {
   if (std::ranges::none_of(plan.logs, &LogLayout::catching_up)) return;
   const std::vector<Round> from_input = ceilings_from_input(plan, graph, reports);

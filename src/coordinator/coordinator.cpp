@@ -169,8 +169,10 @@ bool Coordinator::has_store() const { return loop_.now() - store_heard_at_ < kSt
 bool Coordinator::can_describe(RunId run, const ClusterMap& seen) const {
   const OpenRun* open = state_.find(run);
   if (state_.detector.calling_roll() || (open != nullptr && open->steering() == nullptr)) return false;
-  if (open == nullptr || open->age() >= kWarmUp) return true;
+  if (open == nullptr) return true;
   const Plan& plan = map().runs.at(run);
+  if (awaits_a_count(plan, RunReports(state_.detector, map(), run))) return false;
+  if (open->age() >= kWarmUp) return true;
   const auto closed = [](const LogLayout& log) { return log.tail.is_being_sealed(); };
   // One that is reopening in this step has its count only once etcd has the new plan.
   if (std::ranges::any_of(seen.runs.at(run).logs, closed) || std::ranges::any_of(plan.logs, closed)) return false;

@@ -98,6 +98,10 @@ LogStatus describe_log(const Plan& plan, const RunReports& reports, const RunSte
                         old.ceiling == kForever ? "which only they can tell; see `tidelock seal --help`"
                                                 : fmt::format("at most {} rounds", old.ceiling)));
   }
+  const bool is_in_doubt = layout.catching_up() || (tail.recovered != Recovered::no && tail.is_being_sealed());
+  if (is_in_doubt && !reports.unheard().empty() && reports.may_hide_end_of(tail).empty())
+    problem("may have more rounds than are counted, as the recovery has not heard " +
+            names_of(plan, reports.unheard()));
   // The seal that ends every run is no news.
   const bool routine = plan.ended() && plan.is_present(tail.ensemble.head());
   if (const std::string why = why_closed(plan, reports, log, entry); !why.empty() && !routine) problem(why);
@@ -215,6 +219,18 @@ bool has_read_disks(const Plan& plan, const RunReports& reports) {
     }
   }
   return reports.all_in() && reports.saves(1).awaited == 0;
+}
+
+bool awaits_a_count(const Plan& plan, const RunReports& reports) {
+  const auto is_in_doubt = [](const LogLayout& log) {
+    return log.catching_up() || log.tail.recovered != Recovered::no;
+  };
+  if (plan.fenced_at == 0 || std::ranges::none_of(plan.logs, is_in_doubt)) return false;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const RunReport* report = reports.current(id);
+    if (plan.machines[id].up && !reports.settled(id) && (report == nullptr || report->loading)) return true;
+  }
+  return false;
 }
 
 bool is_redundant(const Plan& plan, const RunReports& reports, const OpenRun* run) {

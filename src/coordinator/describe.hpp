@@ -12,6 +12,8 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
 
 // Whether every machine that is up has said what it holds of the run.
 bool has_read_disks(const Plan& plan, const RunReports& reports);
+// Whether a machine that has just come is still reading a disk that may raise the count of a log whose end is in doubt.
+bool awaits_a_count(const Plan& plan, const RunReports& reports);
 
 // In all of these, `run` is null if it is not being steered.
 

@@ -35,13 +35,18 @@ RunReports::Saves RunReports::saves(Sequence version) const {
   return saves;
 }
 
+std::vector<MachineId> RunReports::unheard() const {
+  std::vector<MachineId> machines;
+  for (const auto& [id, disk] : cluster_.unheard) {
+    if (cluster_.standing(id) != Standing::forgotten) machines.push_back(id);
+  }
+  return machines;
+}
+
 // Nothing is acknowledged in an epoch until at least two of its members have it on disk, so it takes two to hide one.
 std::vector<MachineId> RunReports::may_hide_end_of(const Tail& tail) const {
   if (tail.recovered == Recovered::no) return {};
-  std::vector<MachineId> unheard;
-  for (const auto& [id, disk] : cluster_.unheard) {
-    if (cluster_.standing(id) != Standing::forgotten) unheard.push_back(id);
-  }
+  const std::vector<MachineId> unheard = this->unheard();
   const auto is_unheard = [&](MachineId id) { return std::ranges::count(unheard, id) > 0; };
   const bool may_have_been_fenced =
       tail.recovered == Recovered::fenced || std::ranges::any_of(tail.ensemble.machines(), is_unheard);

@@ -57,7 +57,8 @@ class RunReports {
   };
   Saves saves(Sequence version) const;
 
-  // The machines that a recovery has not heard, if they could have gone on from this tail without the others'
+  std::vector<MachineId> unheard() const;  // By the last recovery, and not forgotten.
+  // Those, if they could have gone on from this tail without the others'
   // knowledge.
   std::vector<MachineId> may_hide_end_of(const Tail& tail) const;
 

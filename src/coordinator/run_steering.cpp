@@ -44,6 +44,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports) {
   if (!plan.has_started()) return;
   progress_.update(plan, *graph_, reports);
   weigh_evidence(plan, *graph_, cuts_.shape(), reports, progress_);
+  recall_saved(plan, reports, progress_);
   cuts_.update(plan, reports, progress_);
   if (reports.workers() < 2) return;  // Nothing can be saved on one machine.
 

@@ -195,6 +195,10 @@ Holding HeldLog::holding() const {
   return holding;
 }
 
+bool HeldLog::loading() const {
+  return std::ranges::any_of(replicas_, [](const auto& entry) { return !entry.second.loaded(); });
+}
+
 bool HeldLog::disk_full() const {
   return std::ranges::any_of(replicas_, [](const auto& entry) { return entry.second.disk_full(); });
 }

@@ -76,6 +76,7 @@ class HeldLog {
 
   std::vector<Duty> duties() const;
   Holding holding() const;
+  bool loading() const;
   bool disk_full() const;
   bool behind() const;
 

@@ -155,6 +155,10 @@ std::vector<Holding> LogService::holdings() const {
   return holdings;
 }
 
+bool LogService::loading() const {
+  return std::ranges::any_of(logs_, [](const auto& entry) { return entry.second.loading(); });
+}
+
 bool LogService::disk_full() const {
   return std::ranges::any_of(logs_, [](const auto& entry) { return entry.second.disk_full(); });
 }

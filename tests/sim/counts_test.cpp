@@ -55,6 +55,34 @@ TEST_F(Counts, OfALiveRunOutliveEtcdAndAPowerCut) {
   EXPECT_EQ(status().nodes[kMixer].report.processes, before.nodes[kMixer].report.processes + 1);
 }
 
+TEST_F(Counts, OfAnOutputAreWhatTheyWereAsSoonAsTheDisksThatARecoveryLackedAreBack) {
+  start(4);
+  feed({0, 1000});
+  const auto power = [&](std::initializer_list<MachineId> machines, bool on) {
+    for (const MachineId id : machines)
+      on ? cluster.machines()[id].start() : cluster.machines()[id].computer().cut_power();
+    world.run_for(3s);
+  };
+  power({0, 3}, false);
+  feed({1000, 2000});
+  world.run_for(1s);
+  ASSERT_EQ(status().logs[kOutput].committed, 2000 + kDelay);
+  power({1, 2}, false);
+  lose_etcd();
+  power({0, 3}, true);
+  recover(2);
+  cluster.workload().round_cost = [](NodeId) { return 1h; };
+  start_all();
+  const auto is_owned = [](const std::string& problem) {
+    return problem.starts_with("output") && problem.find("has not heard") != std::string::npos;
+  };
+  for (const Time end = world.now() + 5s; world.now() < end;) {
+    const Status now = status();
+    if (std::ranges::none_of(now.problems, is_owned)) ASSERT_EQ(now.logs[kOutput].committed, 2000 + kDelay);
+  }
+  EXPECT_EQ(status().logs[kOutput].committed, 2000 + kDelay);
+}
+
 // The old coordinator has not yet heard that it is deposed, and is on the side of a partition that has the feed.
 TEST_F(Counts, ThatAnotherCoordinatorShowsAfterThisOneBeganAreShownByThisOneToo) {
   start(3);
