@@ -1,8 +1,10 @@
 // Runs this machine's nodes of one run, generation after generation, and gathers their checkpoints.
 #pragma once
 
+#include "agent/auditor.hpp"
 #include "agent/data_path.hpp"
 #include "agent/feeder.hpp"
+#include "agent/recorder.hpp"
 #include "agent/supervisor.hpp"
 
 namespace tidelock {
@@ -10,8 +12,8 @@ namespace tidelock {
 class Runner {
  public:
   // `on_news` runs when the coordinator should hear at once.
-  Runner(LogAccess access, Host& host, const Plan& plan, std::shared_ptr<const Graph> graph,
-         CheckpointStore& checkpoints, Task on_news);
+  Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& lenders, std::shared_ptr<const Graph> graph,
+         CheckpointStore& checkpoints, StretchStore& stretches, Task on_news);
 
   // Does whatever the plan and the checkpoint store now allow.
   void follow_plan();
@@ -34,6 +36,11 @@ class Runner {
   bool has_missed(NodeId node, Round cut) const;
   void want_next_cut(NodeId node);
   void keep(const Snapshot& snapshot);
+  bool has_lenders() const;
+  void record(const Snapshot& record);
+  void record_the_end();
+  void go_on_auditing(const RunDirective& directive);
+  void report_audit(RunReport& report) const;
   void output_refused(LogId log, const Refused& refused);
   void note_counters();
   void fail(std::string reason);
@@ -42,6 +49,7 @@ class Runner {
   LogAccess access_;
   Host& host_;
   const Plan& plan_;
+  const Lenders& lenders_;
   std::shared_ptr<const Graph> graph_;
   CutShape shape_;
   CheckpointStore& checkpoints_;
@@ -51,6 +59,10 @@ class Runner {
   Generation employed_for_ = 0;
   std::map<PartId, std::vector<NodeId>> nodes_;
   std::unique_ptr<DataPath> data_path_;
+  Recorder recorder_;
+  Findings findings_;
+  std::optional<Auditor> auditor_;  // For each generation of an audit.
+  bool has_end_to_record_ = false;
   Generation started_ = 0;  // The last that began here,
   Generation broken_ = 0;   // and the last that cannot go on without a rewind.
   std::string shortage_;    // What the generation that it was last employed for could not get.

@@ -1,7 +1,9 @@
 #include "coordinator/run_steering.hpp"
 
+#include <fmt/format.h>
 #include "coordinator/catch_up.hpp"
 #include "coordinator/evidence.hpp"
+#include "coordinator/reruns.hpp"
 #include "graph/placement.hpp"
 
 namespace tidelock {
@@ -11,6 +13,7 @@ constexpr Duration kTrimPeriod = 2s;
 constexpr Duration kHolderGrace = 1s;  // Holders that are merely restarting are back by then.
 constexpr Duration kWriterGrace = 2s;  // For one that has asked for a feed to be opened, to connect.
 constexpr Duration kSlowMemory = 30s;
+constexpr Duration kStartPatience = 10s;
 constexpr std::size_t kMachinesPerSlowOne = 16;  // If more seem slow, that is overload, and fewer would make it worse.
 constexpr Duration kStragglerGrace = 300ms;      // For nodes on which the last saved round did not depend.
 
@@ -38,14 +41,21 @@ RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progres
       cuts_(loop, graph_),
       recomputation_(loop, graph_) {}
 
-void RunSteering::steer(Plan& plan, const RunReports& reports) {
+void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties) {
+  if (plan.options.rerun && !plan.ended()) {
+    if (std::string reason = why_rerun_fails(plan, *graph_, ties); !reason.empty()) {
+      plan.enter(RunState::failed);
+      plan.failure = std::move(reason);
+    }
+  }
   if (plan.state == RunState::starting && reports.alive() >= plan.options.machines && reports.workers() >= 2)
     start(plan, reports);
   if (!plan.has_started()) return;
   progress_.update(plan, *graph_, reports);
   weigh_evidence(plan, *graph_, cuts_.shape(), reports, progress_);
   recall_saved(plan, reports, progress_);
-  cuts_.update(plan, reports, progress_);
+  cuts_.update(plan, reports, progress_, ties.stretches != nullptr ? ties.stretches->shelves() : std::vector<Shelf>{});
+  stretches_.update(plan, reports);
   if (reports.workers() < 2) return;  // Nothing can be saved on one machine.
 
   follow_catch_up(plan, *graph_, reports, progress_);
@@ -53,8 +63,10 @@ void RunSteering::steer(Plan& plan, const RunReports& reports) {
   if (plan.state == RunState::running && finished(plan)) plan.enter(RunState::done);
   if (plan.computes()) rewind_if_needed(plan, reports);
   recomputation_.steer(plan, reports, progress_, cuts_);
+  if (plan.options.rerun) fail_without_a_start(plan, reports, ties);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
-  if (plan.ended() ? reports.all_in() : trim(plan, reports)) plan.retained = cuts_.retained();
+  if (plan.ended() ? reports.all_in() : trim(plan, reports, ties.held)) plan.retained = cuts_.retained();
+  for (LogLayout& log : plan.logs) log.pinned = log.pinned.within(ties.held);
   if (!plan.computes() && plan.generation > 0 && reports.all_current()) {
     for (LinkId link = 0; link < graph_->links.size(); ++link) plan.peaks[link] = progress_.peaks[link];
     plan.processes = progress_.processes;
@@ -65,6 +77,24 @@ void RunSteering::steer(Plan& plan, const RunReports& reports) {
     std::erase_if(plan.logs[log].abandoned, [&](const Abandoned& tail) { return forced_.contains({log, tail.epoch}); });
     logs.steer(log, is_wanted(plan, reports, log), remedy_for(plan, log));
   }
+}
+
+// A re-run waits for machines that are away, but not for a checkpoint that no disk has.
+void RunSteering::fail_without_a_start(Plan& plan, const RunReports& reports, const Ties& ties) {
+  bool has_start = true;
+  for (PartId part = 0; part < cuts_.shape().parts; ++part) has_start &= cuts_.usable(part).has_value();
+  const bool may_turn_up = ties.stretches == nullptr || !ties.stretches->ready() || !reports.none_missing();
+  if (has_start || may_turn_up || plan.ended() || !(plan.halted || cuts_.wants_rewind()))
+    return void(startless_since_.reset());
+  if (!startless_since_) startless_since_ = loop_.now();
+  if (loop_.now() - *startless_since_ < kStartPatience) return;
+  plan.enter(RunState::failed);
+  plan.failure = fmt::format("no disk has the checkpoint at round {} any more; try again from an earlier one",
+                             plan.options.rerun->cut);
+}
+
+KeptCheckpoints RunSteering::kept(const Plan& plan) const {
+  return {plan.stride, cuts_.shape().depth(), stretches_.complete(), plan.blank_cut()};
 }
 
 std::set<MachineId> RunSteering::slow_machines(const Plan& plan, const RunReports& reports) {
@@ -81,6 +111,7 @@ std::set<MachineId> RunSteering::slow_machines(const Plan& plan, const RunReport
 }
 
 bool RunSteering::is_wanted(const Plan& plan, const RunReports& reports, LogId log) const {
+  if (plan.logs[log].borrowed) return false;
   if (!plan.ended() || !graph_->is_feed(log)) return !plan.ended() || plan.logs[log].owed_end > 0;
   if (asked_at_.contains(log) && loop_.now() - asked_at_.at(log) < kWriterGrace) return true;
   const Tail& tail = plan.logs[log].tail;
@@ -105,9 +136,13 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
 
 void RunSteering::start(Plan& plan, const RunReports& reports) const {
   const std::vector<Candidate> machines = candidates(plan, reports);
-  plan.placement = plan.home = place(*graph_, machines, {});
+  plan.placement = plan.home =
+      place_beside_others(*graph_, machines, plan.options.rerun ? plan.options.rerun->seat : 0);
+  plan.stride = std::min(plan.options.stride, kLongestStride);
+  if (plan.stride == 0) plan.stride = choose_stride(*graph_, plan.options.clock.rate, plan.options.retain);
   LogSteering(plan, *graph_, reports, progress_, {}).create_all();
   plan.enter(RunState::running);
+  if (plan.options.rerun) borrow_logs(plan, *graph_, cuts_.shape());
   if (!plan.options.replay) return;
 
   // As far as the logs are concerned, the rounds before a replay's checkpoint have been trimmed.
@@ -130,6 +165,7 @@ void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
     const RunReport* report = reports.latest(id);
     if (report == nullptr) continue;
     plan.halted |= report->broken == plan.generation;
+    plan.findings.add(report->findings);
     if (!report->failure.empty() && report->submission == plan.submission) {
       plan.enter(RunState::failed);
       plan.failure = report->failure;
@@ -197,7 +233,7 @@ Round RunSteering::round_now(const Plan& plan, NodeId node) const {
 // Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says.
 // So does input that its node has yet to read, or that its writer may yet resend, to be compared.
 // Says whether it has trimmed anything.
-bool RunSteering::trim(Plan& plan, const RunReports& reports) {
+bool RunSteering::trim(Plan& plan, const RunReports& reports, const RoundSet& held) {
   if (plan.options.retain == kForever) return false;
   bool any = false;
   if (loop_.now() >= trim_turn_ends_) {
@@ -218,12 +254,13 @@ bool RunSteering::trim(Plan& plan, const RunReports& reports) {
     }
     unwanted = std::min(unwanted, cuts_.needed_from(part));
     any |= unwanted > plan.logs[log].trimmed;
-    plan.logs[log].trimmed = std::max(plan.logs[log].trimmed, unwanted);
+    plan.logs[log].trim(unwanted, held);
   }
   return any;
 }
 
 bool RunSteering::finished(const Plan& plan) {
+  if (plan.is_audit()) return has_verdict(plan, progress_);
   const Round end = plan.options.rounds;
   if (recomputes(plan)) return false;
   for (LogId log = 0; log < plan.logs.size(); ++log) {
