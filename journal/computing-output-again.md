@@ -36,3 +36,5 @@ so that no reader finds an output longer than the one that it was told had ended
 
 - Under barrier pacing a graph rests at the first gap of any feed, without the links' delays. Four of 1,500 seeds waited for rounds that never came.
 - The first version began a replay for absent holders while the same output was catching up. On an overloaded host, `absent_output` then saw no new output for 32 s.
+- With two old disks and a note in etcd that was a second behind, the seal took the laggard's end for the output's, and for some seconds `read` ended 20 rounds short with exit code 0.
+  The strict `two_bad_disks` found that. Now, once too many members lack a round that is known to be saved, none is believed: the output catches up as far as its input goes.

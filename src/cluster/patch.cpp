@@ -8,6 +8,8 @@ namespace tidelock {
 Buffer make_patch(const Buffer& before, const Buffer& after) {
   const std::unique_ptr<ZSTD_CCtx, decltype(&ZSTD_freeCCtx)> zstd(ZSTD_createCCtx(), ZSTD_freeCCtx);
   ZSTD_CCtx_setParameter(zstd.get(), ZSTD_c_checksumFlag, 1);
+  // A plan repeats itself, so the nearest match is often a short one, and not the same place in `before`.
+  ZSTD_CCtx_setParameter(zstd.get(), ZSTD_c_enableLongDistanceMatching, 1);
   ZSTD_CCtx_refPrefix(zstd.get(), before.data(), before.size());
   std::string patch(ZSTD_compressBound(after.size()), '\0');
   const std::size_t size = ZSTD_compress2(zstd.get(), patch.data(), patch.size(), after.data(), after.size());

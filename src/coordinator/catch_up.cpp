@@ -33,6 +33,12 @@ Round ceiling_from_members(const Plan& plan, const RunReports& reports, LogId lo
 
 }  // namespace
 
+bool is_fed(const Graph& graph, LogId log) {
+  std::vector<Round> stops(graph.nodes.size(), kForever);
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) stops[graph.log(feed).node] = 0;
+  return resting_rounds(graph, stops)[graph.log(log).node] != kForever;
+}
+
 void recall_saved(const Plan& plan, const RunReports& reports, Progress& progress) {
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     if (!plan.logs[log].catching_up()) continue;

@@ -10,6 +10,9 @@
 
 namespace tidelock {
 
+// Whether some input holds this output back, and so gives it a ceiling.
+bool is_fed(const Graph& graph, LogId log);
+
 // Lowers the ceilings of abandoned tails, and forgets those that have been passed. They must be in etcd's plan already:
 // only then is a current report sure to have been made after they were abandoned.
 void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress);

@@ -1,5 +1,6 @@
 #include "coordinator/log_steering.hpp"
 
+#include "coordinator/catch_up.hpp"
 #include "coordinator/evidence.hpp"
 
 namespace tidelock {
@@ -98,6 +99,19 @@ std::optional<std::vector<Testimony>> LogSteering::hear_members(LogId log) const
   return members;
 }
 
+// Whether too many members lack a round that is known to be committed.
+bool LogSteering::has_an_old_disk(LogId log, std::span<const Testimony> members) const {
+  const LogLayout& layout = plan_.logs[log];
+  const Tail& tail = layout.tail;
+  const Round committed = progress_.committed(log);
+  if (plan_.can_vouch(tail.ensemble) || committed <= std::max(tail.first, layout.trimmed)) return false;
+  const std::size_t lacking = std::ranges::count_if(members, [&](const Testimony& member) {
+    return member.holding != nullptr &&
+           std::max(member.holding->copy_of(tail.epoch, kWhole)->end(), member.holding->decayed.end()) < committed;
+  });
+  return lacking >= tail.ensemble.code.veto();
+}
+
 void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   LogLayout& layout = plan_.logs[log];
   Tail& tail = layout.tail;
@@ -108,7 +122,10 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
 
   const RoundSet readable = Survey(plan_, reports_, log, tail.as_segment(), {}).coverage.readable();
   std::optional<Rounds> last = choose_end(layout, *members, readable, progress_.committed(log), false);
-  const bool proven = last && reports_.may_hide_end_of(tail).empty();
+  // Where one disk is seen to be old another may be too, and an output need not take that chance.
+  const bool doubts_disks =
+      !layout.is_feed && remedy != Remedy::spare && has_an_old_disk(log, *members) && is_fed(graph_, log);
+  const bool proven = last && reports_.may_hide_end_of(tail).empty() && !doubts_disks;
   if (!proven && !gives_up_waiting(remedy)) {
     tail.state = TailState::sealing;
     if (remedy == Remedy::spare) keep_spare(log);
@@ -120,7 +137,7 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   Segment segment = tail.as_segment();
   segment.rounds.end = last->end;
   if (!segment.rounds.empty()) layout.sealed.push_back(std::move(segment));
-  begin_next_epoch(log, last->end, !proven && remedy == Remedy::catch_up);
+  begin_next_epoch(log, last->end, !proven && remedy == Remedy::catch_up, doubts_disks);
   wake(log, wanted, remedy);
 }
 
@@ -155,14 +172,14 @@ void LogSteering::keep_spare(LogId log) {
 }
 
 // With `abandoning`, the old tail may have saved more, which must be made again.
-void LogSteering::begin_next_epoch(LogId log, Round first, bool abandoning) {
+void LogSteering::begin_next_epoch(LogId log, Round first, bool abandoning, bool doubts_disks) {
   LogLayout& layout = plan_.logs[log];
   Tail& tail = layout.tail;
   if (abandoning) {
     Abandoned& old = layout.abandoned.emplace_back(Abandoned{tail.epoch, tail.ensemble, plan_.most_rounds});
-    // Its members cannot say how far some later epoch has got.
+    // Its members cannot say how far some later epoch has got, or what they have forgotten.
     const bool hidden = !reports_.may_hide_end_of(tail).empty();
-    for (Member& member : old.ensemble.members) member.disk = hidden ? 0 : member.disk;
+    for (Member& member : old.ensemble.members) member.disk = hidden || doubts_disks ? 0 : member.disk;
   }
   // After a recovery it leaps past every epoch that an absent machine may hold.
   const Epoch epoch = std::max(tail.epoch + 1, tail.recovered == Recovered::no ? 0 : plan_.fenced_at);

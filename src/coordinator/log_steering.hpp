@@ -30,10 +30,11 @@ class LogSteering {
   void watch(LogId log, bool wanted);
   void wake(LogId log, bool wanted, Remedy remedy);
   std::optional<std::vector<Testimony>> hear_members(LogId log) const;
+  bool has_an_old_disk(LogId log, std::span<const Testimony> members) const;
   void seal(LogId log, bool wanted, Remedy remedy);
   bool spread(LogId log, Rounds rounds);
   void keep_spare(LogId log);
-  void begin_next_epoch(LogId log, Round first, bool abandoning);
+  void begin_next_epoch(LogId log, Round first, bool abandoning, bool doubts_disks = false);
 
   Plan& plan_;
   const Graph& graph_;

@@ -1,5 +1,6 @@
 #include "coordinator/recomputation.hpp"
 
+#include "coordinator/catch_up.hpp"
 #include "coordinator/survey.hpp"
 
 namespace tidelock {
@@ -96,7 +97,7 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
     if (!plan.ended()) continue;
 
     const Round ceiling = layout.least_sure_end();
-    const bool is_bounded = feeds_are_known(plan) && (ceiling < plan.most_rounds || is_fed(log));
+    const bool is_bounded = feeds_are_known(plan) && (ceiling < plan.most_rounds || is_fed(*graph_, log));
     const bool catches_up = can_rewind && is_bounded && reach_from(*cuts.usable(part)).end >= ceiling;
     const Round owed_end = std::max(wanted.end(), catches_up && ceiling < kForever ? ceiling : 0);
     plan.halted |= owed_end > std::exchange(layout.owed_end, owed_end);
@@ -126,12 +127,6 @@ RoundSet Recomputation::overdue(const Plan& plan, LogId log, const RoundSet& mis
     if (!plan.any_up(segment.holders) && std::ranges::none_of(segment.holders, may_return)) certain.add(segment.rounds);
   }
   return missing.within(certain);
-}
-
-bool Recomputation::is_fed(LogId log) const {
-  std::vector<Round> stops(graph_->nodes.size(), kForever);
-  for (LogId feed = 0; graph_->is_feed(feed); ++feed) stops[graph_->log(feed).node] = 0;
-  return resting_rounds(*graph_, stops)[graph_->log(log).node] != kForever;
 }
 
 }  // namespace tidelock

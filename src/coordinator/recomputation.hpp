@@ -16,8 +16,6 @@ class Recomputation {
 
   // Says in `plan` what is to be computed again, and halts the generation if that will not get there.
   void steer(Plan& plan, const RunReports& reports, const Progress& progress, const CutKeeper& cuts);
-  // Whether some input holds this output back. Otherwise, to catch up with its ceiling is to undo a `stop`.
-  bool is_fed(LogId log) const;
 
  private:
   RoundSet overdue(const Plan& plan, LogId log, const RoundSet& missing, const RunReports& reports, Round from);

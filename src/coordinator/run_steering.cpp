@@ -127,8 +127,8 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
   if (loop_.now() - closed_since < kHolderGrace) return Remedy::wait;
   if (graph_->is_feed(log)) return Remedy::spare;
   // After a recovery, the outputs of every run that has ended may be in doubt, and only those disks can settle it.
-  const bool would_run = !plan.ended() || (tail.recovered == Recovered::no && plan.state != RunState::failed &&
-                                           recomputation_.is_fed(log));
+  const bool would_run =
+      !plan.ended() || (tail.recovered == Recovered::no && plan.state != RunState::failed && is_fed(*graph_, log));
   const bool can_replay = would_run && cuts_.usable(cuts_.shape().part[graph_->log(log).node]);
   const bool complete = progress_.committed(log) >= plan.most_rounds;
   return can_replay || complete ? Remedy::catch_up : Remedy::spare;

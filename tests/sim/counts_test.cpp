@@ -78,7 +78,8 @@ TEST_F(Counts, OfAnOutputAreWhatTheyWereAsSoonAsTheDisksThatARecoveryLackedAreBa
   };
   for (const Time end = world.now() + 5s; world.now() < end;) {
     const Status now = status();
-    if (std::ranges::none_of(now.problems, is_owned)) ASSERT_EQ(now.logs[kOutput].committed, 2000 + kDelay);
+    if (std::ranges::any_of(now.problems, is_owned)) continue;
+    ASSERT_EQ(now.logs[kOutput].committed, 2000 + kDelay);
   }
   EXPECT_EQ(status().logs[kOutput].committed, 2000 + kDelay);
 }

@@ -53,6 +53,32 @@ TEST_F(Recomputation, RoundsThatOnlyTwoOldDisksHadSyncedComeBack) {
   EXPECT_THAT(status().problems, IsEmpty());
 }
 
+TEST_F(Recomputation, NoReadEndsAtALaggardsLastRoundWhenTheOtherTwoDisksAreOld) {
+  start(7);
+  trickle({0, 1000});
+  std::map<SimMachine*, Drive::Image> old;
+  for (const std::size_t place : {0, 1})
+    old[&member(kOutput, place)] = member(kOutput, place).computer().drive().snapshot();
+  trickle({1000, 2000});
+  world.run_for(1s);
+  Drive& laggard = member(kOutput, 2).computer().drive();
+  laggard.hang(Drive::Hang::writes);
+  const std::string key = progress_key(cluster.plan().run);
+  const Buffer note = world.etcd().peek(key).value;
+  ASSERT_TRUE(feed({2000, 2100}));
+  world.run_for(100ms);
+  const std::string saved = read(kOutput);
+
+  cut_all_power();
+  world.etcd().put(key, note, kAnyRevision);  // As if the last second's had not been written.
+  laggard.hang(Drive::Hang::nothing);
+  for (const auto& [holder, image] : old) holder->computer().drive().restore(image);
+  cluster.workload().round_cost = [](NodeId) { return 1min; };
+  start_all();
+  world.run_for(5s);
+  EXPECT_EQ(log(kOutput).least_sure_end() * kFrameBytes, saved.size());
+}
+
 TEST_F(Recomputation, TheGraphLeapsToItsLatestCheckpointOnceAnEarlyRoundIsMended) {
   start(3);
   trickle({0, 5000});
