@@ -41,7 +41,7 @@ bool is_fed(const Graph& graph, LogId log) {
 
 void recall_saved(const Plan& plan, const RunReports& reports, Progress& progress) {
   for (LogId log = 0; log < plan.logs.size(); ++log) {
-    if (!plan.logs[log].catching_up()) continue;
+    if (plan.fenced_at == 0 || !plan.logs[log].catching_up()) continue;
     Progress::Mark& mark = progress.logs[log];
     std::map<Epoch, Round> furthest;
     for (MachineId id = 0; id < plan.machines.size(); ++id) {

@@ -17,7 +17,7 @@ bool is_fed(const Graph& graph, LogId log);
 // only then is a current report sure to have been made after they were abandoned.
 void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress);
 
-// Counts as saved what two disks have of one epoch of an output that is catching up. Without etcd's note, they are all
+// Counts as saved what two disks have of one epoch of an output that is catching up. After a recovery, they are all
 // that knows what status has shown.
 void recall_saved(const Plan& plan, const RunReports& reports, Progress& progress);
 

@@ -106,8 +106,11 @@ bool LogSteering::has_an_old_disk(LogId log, std::span<const Testimony> members)
   const Round committed = progress_.committed(log);
   if (plan_.can_vouch(tail.ensemble) || committed <= std::max(tail.first, layout.trimmed)) return false;
   const std::size_t lacking = std::ranges::count_if(members, [&](const Testimony& member) {
-    return member.holding != nullptr &&
-           std::max(member.holding->copy_of(tail.epoch, kWhole)->end(), member.holding->decayed.end()) < committed;
+    if (member.holding == nullptr) return false;
+    RoundSet written = *member.holding->copy_of(tail.epoch, kWhole);
+    written.add(member.holding->decayed);
+    // Not by its end, which the seal's own copying moves.
+    return !written.covers({std::max(tail.first, layout.trimmed), committed});
   });
   return lacking >= tail.ensemble.code.veto();
 }

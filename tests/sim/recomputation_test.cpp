@@ -60,12 +60,13 @@ TEST_F(Recomputation, NoReadEndsAtALaggardsLastRoundWhenTheOtherTwoDisksAreOld) 
   for (const std::size_t place : {0, 1})
     old[&member(kOutput, place)] = member(kOutput, place).computer().drive().snapshot();
   trickle({1000, 2000});
-  world.run_for(1s);
-  Drive& laggard = member(kOutput, 2).computer().drive();
-  laggard.hang(Drive::Hang::writes);
   const std::string key = progress_key(cluster.plan().run);
   const Buffer note = world.etcd().peek(key).value;
-  ASSERT_TRUE(feed({2000, 2100}));
+  ASSERT_TRUE(feed({2000, 2050}));
+  world.run_for(100ms);
+  Drive& laggard = member(kOutput, 2).computer().drive();
+  laggard.hang(Drive::Hang::writes);
+  ASSERT_TRUE(feed({2050, 2100}));
   world.run_for(100ms);
   const std::string saved = read(kOutput);
 
