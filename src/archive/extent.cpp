@@ -4,12 +4,7 @@
 
 #include <utility>
 
-#include "checkpoint/bundle.hpp"
-
 namespace tidelock::archive {
-namespace {
-constexpr RunId kAnyRun = 0;  // An archive's snapshots serve every re-run.
-}
 
 std::vector<Round> furthest_rounds(const Graph& graph, const std::vector<Round>& feed_ends, Round end) {
   std::vector<Round> ends(graph.nodes.size(), end);
@@ -24,38 +19,18 @@ std::vector<Round> furthest_rounds(const Graph& graph, const std::vector<Round>&
   return ends;
 }
 
-const Checkpoint& checkpoint_before(const Manifest& manifest, Round round) {
+const Checkpoint& checkpoint_before(const Manifest& manifest, const Graph& graph, Round round) {
   const auto& all = manifest.checkpoints;
-  const auto found = std::find_if(all.rbegin(), all.rend(), [&](const auto& each) { return each.round() <= round; });
-  if (found == all.rend()) throw BadInput(fmt::format("the archive starts at round {}", all.front().round()));
-  return *found;
-}
-
-std::vector<Snapshot> snapshots_of(const Archive& archive, const Graph& graph, const Checkpoint& checkpoint) {
-  std::vector<Snapshot> snapshots;
-  if (!checkpoint.file.empty()) snapshots = open_bundle(kAnyRun, archive.read(checkpoint.file));
-  std::ranges::sort(snapshots, {}, &Snapshot::node);
-
+  if (round < all.front().round() || round >= manifest.rounds) {
+    throw BadInput(
+        fmt::format("the archive starts at round {}, and ends before {}", all.front().round(), manifest.rounds));
+  }
   const CutShape shape = cut_shape(graph);
-  bool fits = checkpoint.cuts.size() == shape.parts;
-  auto next = snapshots.begin();
-  for (NodeId node = 0; fits && node < graph.nodes.size(); ++node) {
-    const Round cut = checkpoint.cuts[shape.part[node]];
-    if (cut == 0) continue;
-    fits = next != snapshots.end() && next->node == node && next->cut == cut;
-    if (fits) ++next;
-  }
-  if (fits && next == snapshots.end()) return snapshots;
-  throw BadInput(fmt::format("the archive's checkpoint at round {} does not fit its graph", checkpoint.round()));
-}
-
-void add_checkpoint(Archive& archive, std::vector<Round> cuts, const std::vector<Snapshot>& snapshots) {
-  Checkpoint checkpoint{std::move(cuts)};
-  if (!snapshots.empty()) {
-    checkpoint.file = fmt::format("checkpoints/{}.cut", checkpoint.round());
-    archive.add(checkpoint.file, Buffer::join(make_bundle(kAnyRun, snapshots)));
-  }
-  archive.add(std::move(checkpoint));
+  const auto found = std::find_if(all.rbegin(), all.rend(), [&](const Checkpoint& each) {
+    return std::ranges::all_of(
+        graph.outputs, [&](const LogSpec& output) { return shape.round_at(output.node, each.round()) <= round; });
+  });
+  return found == all.rend() ? all.front() : *found;
 }
 
 }  // namespace tidelock::archive

@@ -23,7 +23,8 @@ class SavedObservation {
   virtual Round end(LogId log, Round enough) = 0;
   virtual void read(LogId log, Rounds rounds, const FrameSink& sink) = 0;
 
-  // The cuts of which the part may have a checkpoint, in order, and what there is of one.
+  // The cuts of which the part may have a checkpoint, in order, and what there is of one. In place of a cut, the
+  // key of a stretch gives its records (checkpoint/stretch_record.hpp).
   virtual std::vector<Round> cuts(PartId part) = 0;
   virtual std::vector<Snapshot> snapshots(Round cut, const std::vector<NodeId>& nodes) = 0;
 

@@ -7,11 +7,6 @@ namespace {
 
 constexpr Duration kPatience = 3s;
 
-Snapshot snapshot_in(const Snapshot& record, Round cut) {
-  const Buffer bytes = open_record(record).snapshot;
-  return {cut, record.node, checksum(bytes.view()), bytes};
-}
-
 }  // namespace
 
 void SnapshotServer::adopt(ConnectionPtr connection, const Message& first) {

@@ -14,13 +14,14 @@ Action define(CLI::App& app) {
                  "How many pieces of a run to audit side by side (default: as there is room)")
       ->check(CLI::Range(1, 16));
   for (const char* option : {"--dir", "--etcd", "--run", "--at-once"}) app.get_option(option)->excludes("folder");
-  app.footer("Exits with 0 if identical, 1 if different, and 2 if the archive or the stages' code has changed.");
+  app.get_option("--graph")->needs("folder");
+  app.footer("Exits with 0 if identical, 1 if different, and 2 if an archive is damaged, or has no trusted signature.");
   return [options, rerun] {
     if (options->folder.empty()) return audit_on_cluster(rerun->with(*options));
     const OpenArchive open(*options);
     const Graph& graph = open.loaded.graph;
-    archive::Rerun rerun(open.archive, graph, open.loaded.catalog, open.start, all_cores(graph));
-    return open.report(audit(open.archive, graph, rerun));
+    archive::Rerun rerun(open.archive, graph, open.loaded.catalog, open.start, open.end, all_cores(graph));
+    return open.report(audit(open.archive, graph, rerun, open.changes.empty()));
   };
 }
 

@@ -9,6 +9,7 @@
 #include "client/rerun_planner.hpp"
 #include "linux/cluster/last_status.hpp"
 #include "linux/graph/load_graph.hpp"
+#include "linux/graph/stage_code.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -47,6 +48,7 @@ class Rerunner {
     const auto [from, to] = options.span.resolve(session.view().plan(), graph_);
     wish_ = {audit, from, to, options.at_once};
     if (!options.graph.empty()) graph_ = load_graph(options.graph).graph;
+    if (options.other_code) graph_.built_in = own_code_for(graph_);
     for (const std::string& file : options.plugins) replace_plugin(graph_, file);
   }
 
