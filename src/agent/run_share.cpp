@@ -7,7 +7,7 @@ RunShare::RunShare(const Context& context, Plan plan, MachineId self)
       plan_(std::move(plan)),
       access_{context.loop, context.network, plan_, self, true},
       logs_({access_, context.disk, context.incarnation, context.log_tuning, context.on_news, context.latencies,
-             context.throttle}),
+             context.roles, context.throttle}),
       checkpoints_(context.loop, context.disk, *context.throttle, plan_.run, [this] { run_nodes(); }),
       stretches_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
       counters_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
@@ -77,6 +77,7 @@ Strain RunShare::strain() { return {logs_.write_latency(), runner_ ? runner_->sh
 std::optional<RunReport> RunShare::report() {
   if (!runner_) return std::nullopt;
   RunReport report{.holdings = logs_.holdings(), .checkpoints = checkpoints_.inventory()};
+  report.loading = logs_.loading();
   report.in_use = logs_.in_use();
   report.scrubbed = logs_.scrubbed();
   report.stretches = stretches_.inventory();

@@ -22,6 +22,7 @@ class RunShare {
     std::shared_ptr<CommitLatencies> latencies;
     std::shared_ptr<Throttle> throttle;
     Task on_news;  // The coordinator should hear at once.
+    std::shared_ptr<RoleMemories> roles = std::make_shared<RoleMemories>();
   };
 
   RunShare(const Context& context, Plan plan, MachineId self);

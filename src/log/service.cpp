@@ -171,6 +171,10 @@ Duration LogService::write_latency() const {
   return worst;
 }
 
+bool LogService::loading() const {
+  return std::ranges::any_of(logs_, [](const auto& entry) { return entry.second.loading(); });
+}
+
 bool LogService::disk_full() const {
   return std::ranges::any_of(logs_, [](const auto& entry) { return entry.second.disk_full(); });
 }

@@ -20,6 +20,7 @@ class LogService {
   void scrub_some() { scrubber_.read_next(); }
 
   std::vector<Holding> holdings() const;
+  bool loading() const;
   bool disk_full() const;
   Duration write_latency() const;  // The worst among its open tails.
   bool scrubbed() const { return scrubber_.has_read_all(); }
