@@ -19,7 +19,7 @@ void Fetcher::fetch(const Fetch& request, std::vector<MachineId> sources, Done d
   next_held_ = kForever;
   std::erase_if(sources, [&](MachineId id) { return !access_.directory.machines[id].up; });
   // Asked from the back: this machine, then the one that answered last.
-  for (const MachineId preferred : {source_.machine, access_.self}) {
+  for (const MachineId preferred : {connection_ ? source_.machine : kNoMachine, access_.self}) {
     std::stable_partition(sources.begin(), sources.end(), [&](MachineId id) { return id != preferred; });
   }
   sources_ = std::move(sources);

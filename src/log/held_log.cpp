@@ -208,7 +208,7 @@ Duration HeldLog::write_latency() const { return tail_replica() != nullptr ? tai
 
 bool HeldLog::is_fresh(Round round) const {
   constexpr std::size_t kFreshBytes = 128 * kMiB;
-  const Round end = std::max(layout().tail.first, synced_end_.second);
+  const Round end = std::max(layout().tail.first, tail_replica() != nullptr ? tail_replica()->synced_end() : 0);
   return layout().tail.state != TailState::idle && round + kFreshBytes / layout().frame_bytes >= end;
 }
 

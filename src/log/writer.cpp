@@ -67,8 +67,9 @@ void LogWriter::keep_connected() {
   on_detour_ = !on_detour_ && now - answered_at_ > kPatience;
   answered_ = false;
   heard_at_ = now - answered_at_ > kPatience ? now : answered_at_;  // Dialling again does not put off the detour.
-  connection_ = access_.network.dial_wide(
-      access_.directory.machines[tail.ensemble.members[on_detour_ ? 1 : 0].machine].address, Lane::log);
+  const std::vector<Member>& members = tail.ensemble.members;
+  const std::size_t member = on_detour_ ? 1 + detours_++ % (members.size() - 1) : 0;
+  connection_ = access_.network.dial_wide(access_.directory.machines[members[member].machine].address, Lane::log);
   connection_->on_message = [this](const Message& message) { receive(message); };
   connection_->on_close = [this](const std::string&) { connection_.reset(); };
   if (on_detour_) send(*connection_, Detour{access_.directory.run, log_});

@@ -51,6 +51,7 @@ class LogWriter {
   bool answered_ = false;  // On this connection.
   bool accepted_ = false;
   bool refused_ = false;
+  std::size_t detours_ = 0;  // The followers take turns, since one of them may be cut off too.
   bool on_detour_ = false;
   ConnectionPtr connection_;
   Epoch epoch_ = 0;     // That the connection was made for.
