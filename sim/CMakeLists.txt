@@ -11,3 +11,6 @@ add_test(NAME simulator_keeps_the_promises_for_2000_seeds COMMAND tidelock_sim -
 add_test(NAME simulator_keeps_them_whatever_operators_do COMMAND tidelock_sim --operators --seeds 500 --jobs 2)
 set_tests_properties(simulator_keeps_the_promises_for_2000_seeds simulator_keeps_them_whatever_operators_do
                      PROPERTIES LABELS script PROCESSORS 2)
+
+add_test(NAME simulator_keeps_them_through_audits_and_pins COMMAND tidelock_sim --analysts --seeds 150 --jobs 2)
+set_tests_properties(simulator_keeps_them_through_audits_and_pins PROPERTIES LABELS script PROCESSORS 2)

@@ -20,6 +20,7 @@ struct Options {
   std::uint64_t most_failures = 20;
   bool only_crowded = false;
   bool operators = false;
+  bool analysts = false;
   bool verbose = false;
 };
 
@@ -39,6 +40,7 @@ struct Board {
 
 // What went wrong, if anything. Every eighth seed runs a second time, on crowded machines.
 std::string try_seed(std::uint64_t seed, const Options& options, Tally& tally) {
+  if (options.analysts) return run_analysts_trial(seed, tally, options.verbose).violation;
   if (options.operators) return run_operators_trial(seed, tally, options.verbose).violation;
   if (!options.only_crowded) {
     std::string violation = run_trial(seed, false, tally, options.verbose).violation;
@@ -99,6 +101,7 @@ int main(int argc, char** argv) {
   app.add_option("--most-failures", options.most_failures, "Stop after this many");
   app.add_flag("--crowded", options.only_crowded, "Run every seed on crowded machines, and only so");
   app.add_flag("--operators", options.operators, "Run many runs, with operators' commands and the loss of etcd");
+  app.add_flag("--analysts", options.analysts, "As --operators, with pins, audits and replays too");
   app.add_flag("--verbose", options.verbose, "Show every fault, plan and log line, with simulated times");
   CLI11_PARSE(app, argc, argv);
   return tidelock::sim::hunt(options);

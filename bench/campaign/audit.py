@@ -1,5 +1,6 @@
 """An observation flat out, and then audits of it: whole, two seconds at a time, and beside a live run at half the rate."""
 import json
+import math
 import random
 import subprocess
 import threading
@@ -58,7 +59,8 @@ class Audits(Trial):
             auditor.join()
         start = result["started_at"]
         moments = [start + self.options.warm_up + i / 200 for i in range(int(200 * self.options.seconds))]
-        late = sorted(at - start - reader.rounds_at(at) / rate for at in moments)
+        lag = least_lag(result["status"])
+        late = sorted(at - start - (reader.rounds_at(at) - lag) / rate for at in moments)
         audited = sum(progress) / self.options.seconds
         self.say(f"{name}: live at {rate} rounds/s was {late[len(late) // 2]:.3f} s late in the median, and {late[-1]:.3f} s at worst; "
                  f"{audited:.0f} rounds/s were audited")
@@ -89,6 +91,19 @@ class Audits(Trial):
     @staticmethod
     def say(text):
         print(text, flush=True)
+
+
+def least_lag(status):
+    """An output's round r can be made from the input of rounds up to r less this. It is late from when that was sampled."""
+    lags = {feed["node"]: 0 for feed in status["inputs"]}
+    for _ in status["nodes"]:
+        before = dict(lags)
+        for link in status["links"]:
+            if link["from"] in lags:
+                lags[link["to"]] = min(lags.get(link["to"], math.inf), lags[link["from"]] + link["delay"])
+        if lags == before:
+            break
+    return max(lags[output["node"]] for output in status["outputs"])
 
 
 def run(options):

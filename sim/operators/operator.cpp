@@ -66,7 +66,7 @@ Account* Operator::any_run() {
 }
 
 RunOptions Operator::draw_options() {
-  RunOptions options{.rounds = random_.between(10, kMostRounds - 20)};
+  RunOptions options{.rounds = random_.between(10, kMostRounds - 20), .stride = stride};
   options.clock = {random_.chance(0.5) ? Pacing::elastic : Pacing::greedy,
                    static_cast<double>(random_.between(15, 60))};
   if (random_.chance(chance_of_retention_)) options.retain = random_.any_scale(1, 32);

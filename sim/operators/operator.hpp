@@ -26,17 +26,20 @@ class Operator {
   void submit(const std::string& name, std::shared_ptr<const Graph> graph, const RunOptions& options);
   void forget(const std::string& machine);
   bool has_wiped(const std::string& machine) const { return wiped_.contains(machine); }
+  bool has_wiped_any() const { return !wiped_.empty(); }
   bool has_orders_out() const { return orders_ > 0; }
   bool is_servicing() const { return servicing_; }
   // Whether a disk has been wiped without warning, and status has not been clean since.
   bool mending() const { return mending_; }
   Account* any_run();  // That nobody has asked to delete, if there is one.
 
- private:
   // `sound` if the records lacked no order from the question to the answer.
   using Answered = std::function<void(const Answer&, bool sound)>;
-
   void ask(const Request& request, Answered done);
+
+  Round stride = 0;  // Of the runs that it submits.
+
+ private:
   RunOptions draw_options();
   void recover_when_suspended();
   void await_status(SimMachine& machine, std::function<bool(const Status&, const MachineStatus&)> wanted, Task then);

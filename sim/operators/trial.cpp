@@ -3,6 +3,7 @@
 #include "hunt/narrator.hpp"
 #include "operators/reckoning.hpp"
 #include "world/violation.hpp"
+#include "operators/analyst.hpp"
 
 namespace tidelock::sim {
 namespace {
@@ -48,14 +49,19 @@ class Trial {
     begin(upheavals(), random_.any_scale(1s, 8s));
     begin(faults(), random_.any_scale(300ms, 6s));
     look_now_and_then();
+    if (analyst_) begin(analyses(), random_.any_scale(200ms, 2s));
     world_.run_for(random_.between(5s, 25s));
     storm_.renew();
     chance_after_change_ = 0;
     for (SimMachine* machine : std::exchange(away_, {})) outages_.bring_back(*machine);
     outages_.end_all();
     Reckoning(cluster_, ledger_, operator_, traffic_, tally_).run(amnesia_);
+    if (analyst_) analyst_->reckon();
     tally_["simulated seconds"] += world_.now() / 1s;
   }
+
+ protected:
+  void add_analyst() { analyst_.emplace(cluster_, ledger_, operator_, amnesia_, tally_); }
 
  private:
   static SimCluster& with_machines(SimCluster& cluster) {
@@ -73,6 +79,13 @@ class Trial {
             {"delete", 0.6, [this] { return operator_.remove(); }},
             {"status", 0.7, [this] { return operator_.ask_status(); }},
             {"recover", 0.3, [this] { return operator_.recover(); }}};
+  }
+
+  std::vector<Stream::Kind> analyses() {
+    return {{"audit", 1, [this] { return analyst_->audit(); }},
+            {"replay", 0.7, [this] { return analyst_->replay(); }},
+            {"pin", 0.8, [this] { return analyst_->pin(); }},
+            {"unpin", 0.4, [this] { return analyst_->unpin(); }}};
   }
 
   std::vector<Stream::Kind> clients() {
@@ -161,6 +174,7 @@ class Trial {
     narrate(narrated_, map);
     amnesia_.on_new_map();
     ledger_.judge_map(amnesia_.knows_all_orders());
+    if (analyst_) analyst_->judge_map();
     if (streams_.empty() || !random_.chance(chance_after_change_)) return;
     world_.after(random_.any_scale(10us, 50ms), storm_.guard([this] { act(random_.pick(streams_)); }));
   }
@@ -169,6 +183,7 @@ class Trial {
     ledger_.judge_map(amnesia_.knows_all_orders());
     ledger_.check_copies(operator_.mending() ? 1 : 2, "never-lost");
     traffic_.check_followers();
+    if (analyst_) analyst_->check_pins(operator_.mending() ? 1 : 2);
     world_.after(500ms, [this] { look_now_and_then(); });
   }
 
@@ -182,6 +197,7 @@ class Trial {
   Amnesia amnesia_;
   Traffic traffic_;
   Operator operator_;
+  std::optional<Analyst> analyst_;
   double chance_after_change_ = random_.chance(0.5) ? 0.1 : 0;
   std::deque<Stream> streams_;
   std::vector<SimMachine*> away_;
@@ -189,7 +205,15 @@ class Trial {
   Lifetime storm_;
 };
 
+struct TrialWithAnalyst : Trial {
+  TrialWithAnalyst(World& world, Tally& tally) : Trial(world, tally) { add_analyst(); }
+};
+
 }  // namespace
+
+Verdict run_analysts_trial(std::uint64_t seed, Tally& tally, bool verbose) {
+  return verdict_on<TrialWithAnalyst>(seed, tally, verbose);
+}
 
 Verdict run_operators_trial(std::uint64_t seed, Tally& tally, bool verbose) {
   return verdict_on<Trial>(seed, tally, verbose);

@@ -8,4 +8,7 @@ namespace tidelock::sim {
 
 Verdict run_operators_trial(std::uint64_t seed, Tally& tally, bool verbose = false);
 
+// The same, while the runs are pinned, audited and replayed.
+Verdict run_analysts_trial(std::uint64_t seed, Tally& tally, bool verbose = false);
+
 }  // namespace tidelock::sim

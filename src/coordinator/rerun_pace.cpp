@@ -23,7 +23,7 @@ Duration above_least(Duration delay, Duration& least, Duration elapsed) {
 
 }  // namespace
 
-void Lateness::update(Time now, const Plan& plan, const Graph& graph, const Progress& progress, Duration schedule_age) {
+void Lateness::update(Time now, const Plan& plan, const Graph& graph, const CutShape& shape, const Progress& progress, Duration schedule_age) {
   const Duration elapsed = now - std::exchange(updated_at_, now);
   const double scheduled_rate = plan.options.clock.rate;
   const double rate = scheduled_rate > 0 ? scheduled_rate : graph.rate;
@@ -33,13 +33,14 @@ void Lateness::update(Time now, const Plan& plan, const Graph& graph, const Prog
   auto due = static_cast<double>(plan.options.rounds);
   if (scheduled_rate > 0) due = std::min(due, to_seconds(schedule_age) * rate);
   double fed = due;
-  double saved = due;
-  for (LogId log = 0; log < plan.logs.size(); ++log) {
-    double& least = graph.is_feed(log) ? fed : saved;
-    least = std::min(least, static_cast<double>(progress.committed(log)));
+  for (LogId log = 0; graph.is_feed(log); ++log) fed = std::min(fed, static_cast<double>(progress.committed(log)));
+  double backlog = 0;
+  for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
+    const double possible = std::min(due, fed + static_cast<double>(shape.offset[graph.log(log).node]));
+    backlog = std::max(backlog, possible - static_cast<double>(progress.committed(log)));
   }
   least_backlog_ = std::min(least_backlog_, kLongestBacklog);
-  excess_ = above_least(from_seconds(std::max(0.0, fed - saved) / rate), least_backlog_, elapsed);
+  excess_ = above_least(from_seconds(backlog / rate), least_backlog_, elapsed);
   if (scheduled_rate > 0) excess_ += excess_wait(now, from_seconds((due - fed) / rate), elapsed);
 }
 
