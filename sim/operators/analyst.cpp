@@ -27,7 +27,12 @@ struct PlantedMix final : Stage {
 }  // namespace
 
 Analyst::Analyst(SimCluster& cluster, Ledger& ledger, Operator& person, const Amnesia& amnesia, Tally& tally)
-    : cluster_(cluster), random_(cluster.world().random()), ledger_(ledger), operator_(person), amnesia_(amnesia), tally_(tally) {
+    : cluster_(cluster),
+      random_(cluster.world().random()),
+      ledger_(ledger),
+      operator_(person),
+      amnesia_(amnesia),
+      tally_(tally) {
   cluster.workload().catalog.add({{.name = "planted", .make = make<PlantedMix>}}, false);
   person.stride = random_.any_scale(4, 64);
 }
@@ -39,7 +44,7 @@ std::string Analyst::rerun(bool audit) {
     if (answer.status.run != source->run()) return;
     RerunWish wish{.audit = audit, .at_once = static_cast<std::uint32_t>(random_.below(4))};
     if (random_.chance(0.6)) wish.from = random_.below(answer.status.progress() + 1);
-    if (random_.chance(0.5)) wish.to = wish.from.value_or(0) + random_.any_scale(1, 128);
+    if (random_.chance(0.5)) wish.to = std::min(kMostRounds, wish.from.value_or(0) + random_.any_scale(1, 128));
     submit(*source, answer.status, wish, false);
   });
   return source->name;
@@ -59,8 +64,10 @@ bool Analyst::submit(const Account& source, const Status& status, const RerunWis
     Graph graph = *source.graph();
     if (wish.audit && random_.chance(0.5)) plant(job, graph);
     job.graph = std::make_shared<Graph>(std::move(graph));
-    const Request request{Verb::submit, 0, run, fmt::format("again-{}", jobs_.size()), {}, meaning_of(*job.graph), options};
-    spdlog::warn("RE-RUN {} of {}: rounds {} up to {} from cut {}", request.name, source.name, options.rerun->span.first, options.rounds, options.rerun->cut);
+    const Request request{Verb::submit,           0,      run, fmt::format("again-{}", jobs_.size()), {},
+                          meaning_of(*job.graph), options};
+    spdlog::warn("RE-RUN {} of {}: rounds {} up to {} from cut {}", request.name, source.name,
+                 options.rerun->span.first, options.rounds, options.rerun->cut);
     ledger_.note({request, job.graph});
     operator_.ask(request, [&job](const Answer& answer, bool) {
       check(answer.refusal.empty() || !job.must_succeed, "audit", "{}", answer.refusal);
@@ -85,12 +92,15 @@ std::string Analyst::pin() {
   const Account* account = operator_.any_run();
   if (account == nullptr) return {};
   const Round first = account->logs.back().trim_ordered + random_.any_scale(1, 64) - 1;
-  const Request request{.verb = Verb::pin, .run = account->run(), .name = fmt::format("pin-{}", ++pins_asked_for_),
+  const Request request{.verb = Verb::pin,
+                        .run = account->run(),
+                        .name = fmt::format("pin-{}", ++pins_asked_for_),
                         .span = Rounds{first, first + random_.any_scale(1, 32)}.within({0, kMostRounds})};
   operator_.ask(request, [=, this](const Answer& answer, bool sound) {
     spdlog::warn("PINNED {} of {}: {}", request.name, account->name, answer.refusal);
     ++tally_[answer.refusal.empty() ? "pins confirmed" : "pins refused"];
-    if (sound && answer.status.pins.contains(request.name)) pins_.push_back({account, request.name, answer.status.pins.at(request.name)});
+    if (sound && answer.status.pins.contains(request.name))
+      pins_.push_back({account, request.name, answer.status.pins.at(request.name)});
   });
   return fmt::format("{} up to {} of {}", request.span.first, request.span.end, account->name);
 }
@@ -117,7 +127,9 @@ void Analyst::judge_map() {
     if (plan == nullptr) continue;
     check(job.planted || !plan->findings.first, "false-alarm", "{} finds a difference", plan->name);
     // Each of these loses something that it needs: a disk its checkpoint, and etcd the word that its rounds are held.
-    const bool is_excused = !job.must_succeed && (amnesia_.strikes() > 0 || (plan->failure.starts_with("no disk has") && operator_.has_wiped_any()));
+    const bool is_excused =
+        !job.must_succeed &&
+        (amnesia_.strikes() > 0 || (plan->failure.starts_with("no disk has") && operator_.has_wiped_any()));
     check(plan->state != RunState::failed || is_excused, "finishes", "{} failed: {}", plan->name, plan->failure);
     if (std::exchange(job.ended, plan->ended()) || !plan->ended()) continue;
     if (plan->state == RunState::failed) ++tally_["re-runs that failed with reason"];
@@ -129,7 +141,8 @@ void Analyst::judge_map() {
 void Analyst::judge_verdict(const Plan& plan, const Job& job) {
   ++tally_[plan.findings.unrecorded.empty() ? "audits with every fingerprint" : "audits without some fingerprints"];
   if (!job.planted || plan.findings.unrecorded.overlaps({job.planted->round, job.planted->round + 1})) return;
-  check(plan.findings.first == job.planted, "audit", "{} does not name node {} and round {}", plan.name, job.planted->node, job.planted->round);
+  check(plan.findings.first == job.planted, "audit", "{} does not name node {} and round {}", plan.name,
+        job.planted->node, job.planted->round);
   ++tally_["planted differences named"];
 }
 
@@ -150,8 +163,7 @@ void Analyst::check_pins(int copies) {
     const Stock stock(cluster_, account->run(), *account->graph());
     for (LogId log = 0; log < account->logs.size(); ++log) {
       const Account::Log& known = account->logs[log];
-      const Round first = account->graph()->is_feed(log) ? pin.cut.value_or(pin.span.first) : pin.span.first;
-      for (Round round = first; round < std::min({pin.span.end, known.confirmed, known.owed_from}); ++round) {
+      for (Round round = pin.span.first; round < std::min({pin.span.end, known.confirmed, known.owed_from}); ++round) {
         check(stock.copies_of_round(log, round, known.frames[round].view()) >= copies, "pinned",
               "round {} of {} is in {}, and on too few disks", round, account->title(log), name);
       }
@@ -161,7 +173,8 @@ void Analyst::check_pins(int copies) {
 
 void Analyst::await_jobs() {
   const auto all_ended = [&] {
-    return !operator_.has_orders_out() && std::ranges::all_of(cluster_.map().runs, [](const auto& run) { return run.second.ended(); });
+    return !operator_.has_orders_out() &&
+           std::ranges::all_of(cluster_.map().runs, [](const auto& run) { return run.second.ended(); });
   };
   check(cluster_.world().run_until(all_ended, cluster_.world().now() + kPatience), "finishes", "a re-run never ends");
 }

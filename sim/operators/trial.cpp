@@ -1,9 +1,9 @@
 #include "operators/trial.hpp"
 
 #include "hunt/narrator.hpp"
+#include "operators/analyst.hpp"
 #include "operators/reckoning.hpp"
 #include "world/violation.hpp"
-#include "operators/analyst.hpp"
 
 namespace tidelock::sim {
 namespace {

@@ -55,6 +55,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
   gather(plan, reports);
   if (plan.options.rerun && !plan.ended()) borrow(plan, progress, lent);
   enough_ = copies_wanted(plan, reports);
+  are_spare_ = plan.is_audit();
   const std::vector<MachineId> buddies = buddies_of(plan, reports);
   orders_.clear();
   wants_rewind_ = false;
@@ -74,6 +75,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     part.directive.keep_from = start.restoring && plan.computes() ? std::min(part.safe, start.cut) : part.safe;
     part.directive.keep_from = std::min(part.directive.keep_from, part.best_start.value_or(kForever));
     if (plan.is_audit()) {  // It takes no checkpoints, since its source has one for every stretch.
+      if (plan.ended()) part.directive.keep_from = kForever;
       if (start.restoring && !plan.ended()) order(part, start.cut, plan, reports, buddies);
       continue;
     }
@@ -246,6 +248,7 @@ std::vector<Round> CutKeeper::kept_cuts(const Part& part) {
 }
 
 bool CutKeeper::needs_leavers() const {
+  if (are_spare_) return false;
   const auto at_risk = [&](const auto& node) {
     return std::ranges::count_if(node.second, &Copy::lasts) < enough_ &&
            std::ranges::any_of(node.second, &Copy::leaving);

@@ -90,6 +90,7 @@ class CutKeeper {
   CutShape shape_;
   std::vector<Part> parts_;
   std::ptrdiff_t enough_ = 2;  // Copies of a snapshot.
+  bool are_spare_ = false;     // Another run has them all.
   bool wants_rewind_ = false;
   // By keeper, cut, source, and whether that lends them.
   std::map<std::tuple<MachineId, Round, MachineId, bool>, std::vector<NodeId>> orders_;

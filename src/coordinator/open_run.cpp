@@ -45,7 +45,8 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
   if (steering_) steering_->steer(next, reports, ties);
   schedule_.update(plan, calling_roll, steering_ ? steering_->progress().front() : 0);
   if (steering_ && plan.state == RunState::running && !plan.options.rerun)
-    lateness_.update(loop_.now(), plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(), schedule_age());
+    lateness_.update(loop_.now(), plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(),
+                     schedule_age());
   if (has_counts() && loop_.now() - note_.saved_at() >= kProgressPeriod) note_.save(steering_->progress());
   if (!reports.saves(plan.version.sequence).enough()) return;
   trimmed_.clear();

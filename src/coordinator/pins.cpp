@@ -13,6 +13,11 @@ const LogLayout* first_to_lack(const Plan& plan, Rounds rounds, bool only_feeds)
   return found == plan.logs.end() ? nullptr : &*found;
 }
 
+std::optional<Round> start_for(Rounds span, const KeptCheckpoints& kept, const Plan& plan) {
+  const std::optional<Round> cut = kept.before(span.first);
+  return cut && first_to_lack(plan, {*cut, span.end}, true) == nullptr ? cut : std::nullopt;
+}
+
 }  // namespace
 
 std::string pin(const Request& request, const KeptCheckpoints& kept, Sequence sequence, Plan& plan) {
@@ -26,20 +31,33 @@ std::string pin(const Request& request, const KeptCheckpoints& kept, Sequence se
   if (const LogLayout* log = first_to_lack(plan, span, false))
     return fmt::format("{} starts at round {}: earlier rounds were trimmed", log->title(), log->trimmed);
 
-  // For rounds that are still to come, the checkpoint is too.
-  KeptCheckpoints foreseen = kept;
-  if (!plan.ended() && !kept.stretches.empty()) foreseen.stretches.add({kept.stretches.end(), kForever});
   // Input without its checkpoint is still worth keeping.
-  std::optional<Round> cut = foreseen.before(span.first);
-  if (cut && first_to_lack(plan, {*cut, span.end}, true) != nullptr) cut.reset();
-  plan.pins[request.name] = {span, kept.held(cut.value_or(span.first - std::min(span.first, kept.depth)), span.end),
-                             cut, request.leased};
+  const std::optional<Round> cut = start_for(span, kept, plan);
+  const Round first = cut.value_or(span.first - std::min(span.first, kept.depth));
+  plan.pins[request.name] = {span, kept.held(first, span.end), cut, request.leased};
   plan.pinned_at = sequence;
   return {};
 }
 
 void unpin(const std::string& name, Sequence sequence, Plan& plan) {
   if (plan.pins.erase(name) > 0) plan.pinned_at = sequence;
+}
+
+void steer_pins(Plan& plan, const KeptCheckpoints& kept, const RoundSet& safe_stretches, bool none_missing) {
+  KeptCheckpoints safe = kept;
+  safe.stretches = safe_stretches;
+  for (auto& [name, pin] : plan.pins) {
+    std::optional<Round> cut = pin.cut;
+    const StretchId id = cut.value_or(0) / kept.stride;
+    if (none_missing && cut != kept.blank && !kept.stretches.covers({id, id + 1}))
+      cut = start_for(pin.span, kept, plan);
+    // Until trimming has reached it, the earlier one costs nothing.
+    const auto has_passed = [&](const LogLayout& log) { return log.trimmed > pin.held.first; };
+    if (std::ranges::any_of(plan.logs, has_passed)) cut = std::max(cut, start_for(pin.span, safe, plan));
+    if (std::exchange(pin.cut, cut) == cut) continue;
+    pin.held.first = cut.value_or(pin.held.first);
+    plan.pinned_at = std::max(plan.pinned_at, plan.version.sequence + 1);
+  }
 }
 
 }  // namespace tidelock

@@ -1,12 +1,16 @@
-// What an operator does to pins. Each changes the plan, and returns why not, or nothing.
+// Pins: spans that retention leaves alone, with the input since the checkpoint before them.
 #pragma once
 
 #include "cluster/request.hpp"
 
 namespace tidelock {
 
-// `sequence` is that of the map which will have the change.
+// `sequence` is that of the map which will have the change. The first returns why not, or nothing.
 std::string pin(const Request& request, const KeptCheckpoints& kept, Sequence sequence, Plan& plan);
 void unpin(const std::string& name, Sequence sequence, Plan& plan);
+
+// A pin holds on to a checkpoint that there is, and not to one that should come. It moves up to a nearer one once that
+// is on enough disks, which matters for rounds that were still to come, and back if its own is on no disk at all.
+void steer_pins(Plan& plan, const KeptCheckpoints& kept, const RoundSet& safe_stretches, bool none_missing);
 
 }  // namespace tidelock

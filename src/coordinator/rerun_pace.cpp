@@ -23,7 +23,8 @@ Duration above_least(Duration delay, Duration& least, Duration elapsed) {
 
 }  // namespace
 
-void Lateness::update(Time now, const Plan& plan, const Graph& graph, const CutShape& shape, const Progress& progress, Duration schedule_age) {
+void Lateness::update(Time now, const Plan& plan, const Graph& graph, const CutShape& shape, const Progress& progress,
+                      Duration schedule_age) {
   const Duration elapsed = now - std::exchange(updated_at_, now);
   const double scheduled_rate = plan.options.clock.rate;
   const double rate = scheduled_rate > 0 ? scheduled_rate : graph.rate;

@@ -10,7 +10,8 @@ namespace tidelock {
 // How much later a live run's output is than it need be.
 class Lateness {
  public:
-  void update(Time now, const Plan& plan, const Graph& graph, const CutShape& shape, const Progress& progress, Duration schedule_age);
+  void update(Time now, const Plan& plan, const Graph& graph, const CutShape& shape, const Progress& progress,
+              Duration schedule_age);
   Duration excess() const { return excess_; }
 
  private:

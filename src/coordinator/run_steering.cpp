@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include "coordinator/catch_up.hpp"
 #include "coordinator/evidence.hpp"
+#include "coordinator/pins.hpp"
 #include "coordinator/reruns.hpp"
 #include "graph/placement.hpp"
 
@@ -66,6 +67,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
   if (plan.ended() ? reports.all_in() : trim(plan, reports, ties.held)) plan.retained = cuts_.retained();
   for (LogLayout& log : plan.logs) log.pinned = log.pinned.within(ties.held);
+  if (stretches_.ready() && !plan.pins.empty()) steer_pins(plan, kept(plan), stretches_.safe(), reports.none_missing());
   if (!plan.computes() && plan.generation > 0 && reports.all_current()) {
     for (LinkId link = 0; link < graph_->links.size(); ++link) plan.peaks[link] = progress_.peaks[link];
     plan.processes = progress_.processes;

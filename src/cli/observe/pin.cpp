@@ -27,7 +27,7 @@ int pin(const Options& options) {
   if (!status.pins.contains(name)) throw Failure("somebody has removed the pin already");
   const std::optional<Round> cut = status.pins.at(name).cut;
   fmt::print(stderr, "{}: rounds {} up to {} stay, {}\n", status.name, span.first, span.end,
-             cut ? fmt::format("with the input since the checkpoint at round {}", *cut)
+             cut ? fmt::format("with the checkpoint before them, for now that of round {}", *cut)
                  : "but the checkpoint before them is gone: they can be read and re-analysed, and not audited");
   fmt::print("{}\n", name);
   return 0;
