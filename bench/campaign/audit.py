@@ -62,7 +62,8 @@ class Audits(Trial):
         lag = least_lag(result["status"])
         late = sorted(at - start - (reader.rounds_at(at) - lag) / rate for at in moments)
         audited = sum(progress) / self.options.seconds
-        self.say(f"{name}: live at {rate} rounds/s was {late[len(late) // 2]:.3f} s late in the median, and {late[-1]:.3f} s at worst; "
+        self.say(f"{name}: live at {rate} rounds/s was {late[len(late) // 2]:.3f} s late in the median, {late[len(late) * 99 // 100]:.3f} s at the 99th percentile, "
+                 f"and {late[-1]:.3f} s at worst; "
                  f"{audited:.0f} rounds/s were audited")
         return {"rate": rate, "late_s": late[::len(late) // 20] + late[-1:], "audited": audited}
 
@@ -78,7 +79,7 @@ class Audits(Trial):
                 continue
             for run in json.loads(subprocess.check_output(self.tidelock("runs", "--json"))):
                 if run["name"].startswith("audit"):
-                    progress.append(self.status("--run", run["name"])["round"])
+                    progress.append(min((node["round"] for node in self.status("--run", run["name"])["nodes"]), default=0))
             audit.terminate()
             audit.wait()
 

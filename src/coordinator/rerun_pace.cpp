@@ -9,19 +9,23 @@ constexpr int kForgetting = 200;             // A least delay rises by so small 
 constexpr Duration kLongestBacklog = 100ms;  // That is taken for normal.
 constexpr Duration kFeedPatience = 2s;       // Feeds that stay late while re-runs give way have reasons of their own.
 
-constexpr Duration kTarget = 40ms;
+constexpr Duration kSmoothing = 300ms;
+
+constexpr Duration kTarget = 50ms;
 constexpr Duration kDoubling = 600ms;  // The pace doubles in this time with no excess,
 constexpr Duration kHalving = 150ms;   // and halves in this with twice the target.
 constexpr double kLeastShare = 0.05;   // Of a stretch a second, so that it gets there in the end.
 constexpr double kFirstShare = 0.25;
 constexpr Duration kBurst = 100ms;  // It cannot save up for more.
 
-Duration above_least(Duration delay, Duration& least, Duration elapsed) {
-  least = std::min(delay, least + elapsed / kForgetting);
+}  // namespace
+
+Duration UsualDelay::excess(Duration delay, Duration elapsed) {
+  const double weight = std::min(1.0, to_seconds(elapsed) / to_seconds(kSmoothing));
+  mean = mean ? *mean + from_seconds(weight * to_seconds(delay - *mean)) : delay;
+  least = std::min(*mean, least + elapsed / kForgetting);
   return delay - least;
 }
-
-}  // namespace
 
 void Lateness::update(Time now, const Plan& plan, const Graph& graph, const CutShape& shape, const Progress& progress,
                       Duration schedule_age) {
@@ -40,16 +44,17 @@ void Lateness::update(Time now, const Plan& plan, const Graph& graph, const CutS
     const double possible = std::min(due, fed + static_cast<double>(shape.offset[graph.log(log).node]));
     backlog = std::max(backlog, possible - static_cast<double>(progress.committed(log)));
   }
-  least_backlog_ = std::min(least_backlog_, kLongestBacklog);
-  excess_ = above_least(from_seconds(backlog / rate), least_backlog_, elapsed);
+  backlog_.least = std::min(backlog_.least, kLongestBacklog);
+  // While no input flows there is no backlog, which says nothing of what is usual.
+  if (backlog > 0) excess_ = backlog_.excess(from_seconds(backlog / rate), elapsed);
   if (scheduled_rate > 0) excess_ += excess_wait(now, from_seconds((due - fed) / rate), elapsed);
 }
 
 // For a while after feeds have been found late by themselves, whatever they do is taken for normal.
 Duration Lateness::excess_wait(Time now, Duration wait, Duration elapsed) {
   if (now - feeds_on_time_at_ > kFeedPatience) feeds_on_time_at_ = now + kFeedPatience;
-  if (now < feeds_on_time_at_) least_wait_ = wait;
-  const Duration excess = above_least(wait, least_wait_, elapsed);
+  if (now < feeds_on_time_at_) wait_.least = kNever;
+  const Duration excess = wait_.excess(wait, elapsed);
   if (excess < kTarget) feeds_on_time_at_ = std::max(feeds_on_time_at_, now);
   return excess;
 }
@@ -64,7 +69,7 @@ void RerunPace::update(Time now, Round front, Round stride, std::optional<Durati
   const auto reached = static_cast<double>(front);
   if (rate_ == 0) std::tie(rate_, allowed_) = std::pair(kFirstShare * static_cast<double>(stride), reached);
 
-  const double room = 1 - to_seconds(*excess) / to_seconds(kTarget);
+  const double room = std::clamp(1 - to_seconds(*excess) / to_seconds(kTarget), -2.0, 1.0);
   const double most_ahead = std::max(1.0, rate_ * to_seconds(kBurst));
   // A pace that it does not keep up with says nothing about a higher one.
   const bool is_held_back = allowed_ - reached < 0.75 * most_ahead;

@@ -7,6 +7,15 @@
 
 namespace tidelock {
 
+// What a delay is when nothing adds to it. Batches and reports make it jump about, so that is the least of its recent
+// means, and not of its values.
+struct UsualDelay {
+  std::optional<Duration> mean;
+  Duration least = kNever;
+
+  Duration excess(Duration delay, Duration elapsed);
+};
+
 // How much later a live run's output is than it need be.
 class Lateness {
  public:
@@ -19,8 +28,8 @@ class Lateness {
 
   Time updated_at_{};
   Time feeds_on_time_at_ = -kNever;
-  Duration least_backlog_ = kNever;  // From a round's input being acknowledged to its output being saved,
-  Duration least_wait_ = kNever;     // and from its being due to that acknowledgement.
+  UsualDelay backlog_;  // From a round's input being acknowledged to its output being saved,
+  UsualDelay wait_;     // and from its being due to that acknowledgement.
   Duration excess_{};
 };
 

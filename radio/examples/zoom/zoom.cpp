@@ -17,15 +17,17 @@ constexpr std::size_t kFine = kSpectraPerRound;
 using Spectrum = std::array<float, kFine>;
 
 // Written out, since a library's cosine may differ from one machine to the next.
-constexpr std::array<float, kFine> kCosines{1,  0.92387953F,  0.70710678F,  0.38268343F,  0, -0.38268343F, -0.70710678F, -0.92387953F,
-                                            -1, -0.92387953F, -0.70710678F, -0.38268343F, 0, 0.38268343F,  0.70710678F,  0.92387953F};
+constexpr std::array<float, kFine> kCosines{
+    1,  0.92387953F,  0.70710678F,  0.38268343F,  0, -0.38268343F, -0.70710678F, -0.92387953F,
+    -1, -0.92387953F, -0.70710678F, -0.38268343F, 0, 0.38268343F,  0.70710678F,  0.92387953F};
 
 std::complex<float> transform(const Cell& cell, std::size_t fine) {
   std::complex<float> sum;
   for (std::size_t t = 0; t < kFine; ++t) {
     const std::size_t turn = (fine + kFine / 2) * t % kFine;
     if (is_good(cell[t]))
-      sum += std::complex<float>(cell[t].re, cell[t].im) * std::complex(kCosines[turn], kCosines[(turn + kFine / 4) % kFine]);
+      sum += std::complex<float>(cell[t].re, cell[t].im) *
+             std::complex(kCosines[turn], kCosines[(turn + kFine / 4) % kFine]);
   }
   return sum;
 }
