@@ -1,4 +1,7 @@
-// Copies an observation into a new archive: its graph, plugins and inputs, and digests of its outputs.
+// Copies an observation into a new archive: its graph, code and inputs, and digests of its outputs.
+//
+// The bulk is cut into pieces whose bytes depend on nothing but the export's plan. So they can be written by any
+// process, in any order, more than once, and on another day.
 #pragma once
 
 #include "archive/archive.hpp"
@@ -6,8 +9,59 @@
 
 namespace tidelock::archive {
 
-// It ends where the shortest output does, or at `end`. If rounds have been trimmed, it starts from the earliest
-// checkpoint after them. Throws Failure.
-Archive export_observation(SavedObservation& observation, Files& files, Round end = kForever);
+struct Span {
+  std::optional<Round> from;  // Without it, as early as can be run again.
+  Round end = kForever;
+  TL_FIELDS(from, end)
+  bool operator==(const Span&) const = default;
+};
+
+// Of a log, or else what the run recorded of one stretch.
+struct Piece {
+  std::optional<LogId> log;
+  Series series;  // For a stretch, only the archive's rounds.
+  std::uint64_t index = 0;
+  Round first = 0;
+  TL_FIELDS(log, series, index, first)
+
+  Rounds rounds() const { return series.piece(index); }
+  std::uint64_t bytes() const { return log ? rounds().count() * series.record_bytes : 0; }
+};
+
+// What the manifest needs to know of a piece.
+struct Written {
+  std::string frames;
+  std::string sums;  // Of an output.
+  Records records;   // Of a stretch.
+  TL_FIELDS(frames, sums, records)
+};
+
+struct ExportPlan {
+  RunId run = 0;
+  Span asked;
+  Round end = 0;
+  Records first;  // The checkpoint that it starts from.
+  std::vector<Series> logs;
+  Round stride = 0;  // Of the run's stretches, if their records are to be copied.
+  TL_FIELDS(run, asked, end, first, logs, stride)
+
+  const Checkpoint& start() const { return first.checkpoints.at(0); }
+  // Earliest first, since those are the next to be trimmed.
+  std::vector<Piece> pieces() const;
+};
+
+// Chooses the rounds, and writes the checkpoint that they start from. They end where the shortest output does, unless
+// the span ends sooner, and start no earlier than `floor`. Throws Failure, or BadInput if the run does not have the
+// span.
+ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& span, Round floor,
+                       std::size_t piece_bytes);
+
+Written write_piece(SavedObservation& observation, Files& files, const Piece& piece);
+// By its files' sizes.
+bool has_piece(const Files& files, const Plan& run, const Piece& piece, const Written& written);
+
+// Adds the small files. `written` is in the order of the plan's pieces. It remains to commit the result.
+Archive assemble(const SavedObservation& observation, Files& files, const ExportPlan& plan,
+                 const std::vector<Written>& written);
 
 }  // namespace tidelock::archive

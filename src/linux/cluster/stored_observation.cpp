@@ -4,6 +4,7 @@
 
 #include "checkpoint/bundle.hpp"
 #include "checkpoint/checkpoint_store.hpp"
+#include "checkpoint/stretch_store.hpp"
 #include "cluster/plan_file.hpp"
 #include "core/checked_file.hpp"
 #include "linux/disk/file_io.hpp"
@@ -40,13 +41,25 @@ class StoredObservation final : public archive::SavedObservation {
     if (stored_.empty()) load_checkpoints();
     std::set<Round> cuts;
     for (const auto& [key, snapshot] : stored_) cuts.insert(snapshot.cut);
+    for (const auto& [id, path] : stretch_files()) {
+      if (id < kUnfinished) cuts.insert(id * plan_.stride);
+    }
     return {cuts.begin(), cuts.end()};
   }
 
   std::vector<Snapshot> snapshots(Round cut, const std::vector<NodeId>& nodes) override {
     std::vector<Snapshot> snapshots;
+    std::set<NodeId> missing(nodes.begin(), nodes.end());
     for (const NodeId node : nodes) {
-      if (const auto found = stored_.find({cut, node}); found != stored_.end()) snapshots.push_back(found->second);
+      if (const auto found = stored_.find({cut, node}); found != stored_.end() && missing.erase(node) > 0)
+        snapshots.push_back(found->second);
+    }
+    if (!is_record_key(cut) && cut % plan_.stride != 0) return snapshots;
+    const auto [first, end] = stretch_files().equal_range(is_record_key(cut) ? stretch_of(cut) : cut / plan_.stride);
+    for (auto file = first; file != end && !missing.empty(); ++file) {
+      for (const Snapshot& record : open_bundle(plan_.run, read_if_possible(file->second))) {
+        if (missing.erase(record.node) > 0) snapshots.push_back(is_record_key(cut) ? record : snapshot_in(record, cut));
+      }
     }
     return snapshots;
   }
@@ -72,10 +85,21 @@ class StoredObservation final : public archive::SavedObservation {
     }
   }
 
+  const std::multimap<StretchId, fs::path>& stretch_files() {
+    if (stretch_files_) return *stretch_files_;
+    stretch_files_.emplace();
+    for (const Machine& machine : plan_.machines) {
+      for (const fs::path& path : entries_of(dir_ / machine.name / StretchStore::folder(plan_.run)))
+        stretch_files_->emplace(std::strtoull(path.filename().c_str(), nullptr, 10), path);
+    }
+    return *stretch_files_;
+  }
+
   fs::path dir_;
   Plan plan_;
   Graph graph_;
   std::map<std::pair<Round, NodeId>, Snapshot> stored_;
+  std::optional<std::multimap<StretchId, fs::path>> stretch_files_;
 };
 
 }  // namespace
