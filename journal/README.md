@@ -62,6 +62,7 @@ present ones. Begin with the first four.
 - [Telling a silent antenna from a slow cluster](a-silent-antenna.md)
 - [When a packet is lost, and who logs it](receiving-packets.md)
 - [What an archive holds, and where it comes from](what-an-archive-holds.md)
+- [Auditing in place: stretches, fingerprints, pins, and giving way](auditing-in-place.md)
 - [A run carries its code](a-run-carries-its-code.md)
 - [Signing archives](signing-archives.md)
 - [Exporting in pieces](exporting-in-pieces.md)
