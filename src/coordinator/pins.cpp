@@ -52,7 +52,7 @@ void steer_pins(Plan& plan, const KeptCheckpoints& kept, const RoundSet& safe_st
     if (none_missing && cut != kept.blank && !kept.stretches.covers({id, id + 1}))
       cut = start_for(pin.span, kept, plan);
     // Until trimming has reached it, the earlier one costs nothing.
-    const auto has_passed = [&](const LogLayout& log) { return log.trimmed > pin.held.first; };
+    const auto has_passed = [first = pin.held.first](const LogLayout& log) { return log.trimmed > first; };
     if (std::ranges::any_of(plan.logs, has_passed)) cut = std::max(cut, start_for(pin.span, safe, plan));
     if (std::exchange(pin.cut, cut) == cut) continue;
     pin.held.first = cut.value_or(pin.held.first);

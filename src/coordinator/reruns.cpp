@@ -68,7 +68,7 @@ std::string why_rerun_fails(const Plan& plan, const Graph& graph, const Ties& ti
 
 std::vector<MachineId> place_beside_others(const Graph& graph, std::vector<Candidate> machines, std::size_t seat) {
   seat %= machines.size();
-  std::ranges::rotate(machines, machines.begin() + static_cast<std::ptrdiff_t>(seat));
+  std::rotate(machines.begin(), machines.begin() + static_cast<std::ptrdiff_t>(seat), machines.end());
   std::vector<MachineId> placement = place(graph, machines, {});
   for (MachineId& machine : placement) machine = (machine + seat) % machines.size();
   return placement;
