@@ -164,8 +164,8 @@ void Reckoning::kill_one_stage() {
   spdlog::warn("KILL one node");
   node->kill();
   world_.run_for(500ms);
-  const auto rewound =
-      std::ranges::count_if(generations(), [&](const auto& run) { return run.second != before.at(run.first); });
+  const auto rewound = std::ranges::count_if(
+      generations(), [&](const auto& run) { return before.contains(run.first) && run.second != before.at(run.first); });
   check(rewound <= 1, "apart", "the death of one stage has rewound {} runs", rewound);
   tally_["stages killed beside another run"] += rewound;
 }
