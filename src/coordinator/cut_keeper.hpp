@@ -102,6 +102,7 @@ class CutKeeper {
   CutShape shape_;
   std::vector<Part> parts_;
   std::ptrdiff_t enough_ = 2;  // Copies of a snapshot.
+  bool are_spare_ = false;     // Another run has them all.
   bool wants_rewind_ = false;
   // By keeper, cut, source, whether that lends them, and medium.
   std::map<std::tuple<MachineId, Round, MachineId, bool, Medium>, std::vector<NodeId>> orders_;

@@ -25,12 +25,12 @@ class Fetcher {
   bool busy() const { return done_ != nullptr; }
   // Asks each source that is up once, at most. The code gives the size of a shard.
   void fetch(const Fetch& request, std::vector<MachineId> sources, Done done, Code code = {});
+  void give_up_on_source();
 
  private:
   void ask_next();
   void receive(const Message& message);
   void watch();
-  void give_up_on_source();
   Frames frames_of(const Buffer& records) const;
 
   LogAccess access_;

@@ -25,6 +25,12 @@ void LogReader::read(Rounds wanted, std::function<void(Frames)> done) {
   access_.loop.post(life_.guard([this] { attempt(); }));
 }
 
+void LogReader::note_committed(Round end) {
+  const bool awaits_head = busy() && fetcher_.busy() && wanted_.first >= committed_;
+  committed_ = std::max(committed_, end);
+  if (awaits_head && wanted_.first < end) fetcher_.give_up_on_source();  // Any holder will do now.
+}
+
 void LogReader::attempt() {
   const RunId run = access_.directory.run;
   if (obstacle(wanted_.first)) {
