@@ -30,6 +30,9 @@ Without them, three spans of 2 s in a run of 13 s took 9.3, 9.6 and 15.9 s on 16
 To name the first node and round takes four bytes for each node and round, written down at the time. They travel in the stretch's record. So a machine that dies takes up to a stretch of them with it,
 and the audit says so. To carry them in every checkpoint would have closed that gap, at 900 nodes × 80 KB × 7 a second.
 
+They are not free where stages do little. The 900 nodes, for 60,000 rounds on one busy host, took 45.2 and 44.3 s of user time with them, and 43.3 and 36.6 s without (at f15a6ed).
+We keep them for every node all the same: if any node lacks them, the first to differ cannot be named.
+
 A false `identical` is the one thing that an audit must never give. An agent could find a difference, report how far it has compared, and die along with the coordinator before the difference reached etcd;
 the next generation would then start beyond it. So an agent reports no progress while it knows of anything that the plan does not.
 
