@@ -60,7 +60,8 @@ void Operator::ask(const Request& request, Answered done) {
 std::vector<RunId> Operator::running() const {
   std::vector<RunId> runs;
   for (const auto& [run, plan] : cluster_.map().runs) {
-    if (plan.state == RunState::running && !ledger_.accounts().at(run).doomed) runs.push_back(run);
+    if (plan.state == RunState::running && !plan.options.rerun && !ledger_.accounts().at(run).doomed)
+      runs.push_back(run);
   }
   return runs;
 }
