@@ -87,8 +87,10 @@ void Amnesia::look() {
   if (!lasts_) return;
   const bool anyone_knows = std::ranges::any_of(cluster_.machines(), std::bind_front(&Amnesia::knows_better, this));
   lasts_ = anyone_knows || phase_ != Phase::normal;
-  if (!anyone_knows || phase_ == Phase::suspended) {
-    for (SimMachine* machine : std::exchange(held_back_, {})) outages_.bring_back(*machine);
+  for (SimMachine* machine : std::exchange(held_back_, {})) {
+    // A plan that was being written may have outlived the power cut, and then this may be the only one that knows.
+    const bool stays_off = anyone_knows && phase_ != Phase::suspended && !disk_knows_better(*machine);
+    stays_off ? held_back_.push_back(machine) : outages_.bring_back(*machine);
   }
   if (!lasts_) return watches_.clear();
   for (const SimMachine& machine : cluster_.machines()) {
