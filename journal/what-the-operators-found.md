@@ -36,6 +36,23 @@ Four more came from reading the code while chasing those, and no seed was traced
 - Status showed a trim that only one disk had.
 - The latest run stayed the latest when a machine that had been away brought its tombstone.
 
+## One seed in a thousand
+
+That many still failed, which is too many for a CI that runs 500.
+
+**A deleted run came back.** A tombstone was saved by the machines that were up at the deletion, and never again. Disks were replaced in turn,
+each time with a clean status, until none had it, and then an old etcd was restored. Three cures were weighed, and only the last was built.
+
+- *Check a deleted run like any other, whenever one of its holders comes or goes.* Every machine holds it, and checks go at four a second. With a thousand
+  tombstones, any restart would leave status in doubt for four minutes.
+- *Have agents report a digest of their tombstones, and fetch those that they lack.* That is a second way for a plan to reach a disk, and each file needs a position in etcd's history.
+- **Open the run again when fewer than two of its holders are undisturbed** ([tombstones.hpp](../src/coordinator/tombstones.hpp)). Two is what a recovery needs, since
+  it may do without one disk. Status and `drain` wait for it. A restart of the whole cluster still checks them all, as it does the other runs.
+
+**etcd was never recovered.** That had two causes, and one was the simulator's. It switches off machines whose disks know nothing newer, until another has suspended the cluster.
+A plan that was being written outlived that power cut, so the only machine that knew was kept off for ever. Such a machine is now switched on again.
+In the other, `recover` called a former coordinator for ever: etcd had been emptied twice, and had reached the same revision with another record.
+
 ## Planted bugs
 
 Of the 17 in `sim/plant_bugs.py`, 11 were caught within 500 seeds, ten of them by seed 22. These six were not: a drain that forgets closed runs, or an ended run's

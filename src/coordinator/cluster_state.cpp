@@ -30,17 +30,25 @@ void describe_machine(const ClusterMap& map, const FailureDetector& detector, Ma
 // An operator who waits for an empty list before replacing the next disk must be waiting for these too.
 void describe_other_runs(const ClusterState& state, const ClusterMap& map, Status& status) {
   std::vector<std::string> names;
-  for (const IndexEntry* entry : state.working_set.in_doubt(map)) names.push_back(entry->name);
+  std::vector<std::string> deleted;
+  for (const IndexEntry* entry : state.working_set.in_doubt(map))
+    (entry->state == RunState::deleted ? deleted : names).push_back(entry->name);
   for (const auto& [run, plan] : map.runs) {
-    if (run == status.run || !plan.has_started()) continue;
-    if (!is_redundant(plan, RunReports(state.detector, map, run), state.find(run))) names.push_back(plan.name);
+    const bool is_deleted = plan.state == RunState::deleted;
+    if (!is_deleted && (run == status.run || !plan.has_started())) continue;
+    if (!is_redundant(plan, RunReports(state.detector, map, run), state.find(run)))
+      (is_deleted ? deleted : names).push_back(plan.name);
   }
+  const auto first_of = [](const std::vector<std::string>& runs) {
+    return runs.size() > 1 ? fmt::format("{} and {} more", runs[0], runs.size() - 1) : runs[0];
+  };
+  if (!deleted.empty())
+    status.problems.push_back(fmt::format("the deletion of run {} may not be on two disks", first_of(deleted)));
   if (!state.index.ready()) status.problems.emplace_back("the runs that have ended are still being counted");
   status.others_in_doubt = names.size();
   if (names.empty()) return;
-  status.problems.push_back(fmt::format("run {}{} may lack redundancy; see `tidelock status --run {}`", names[0],
-                                        names.size() > 1 ? fmt::format(" and {} more", names.size() - 1) : "",
-                                        names[0]));
+  status.problems.push_back(
+      fmt::format("run {} may lack redundancy; see `tidelock status --run {}`", first_of(names), names[0]));
 }
 
 std::vector<RunSummary> list_runs(const ClusterState& state, const ClusterMap& map, bool all) {

@@ -241,6 +241,7 @@ bool has_read_disks(const Plan& plan, const RunReports& reports) {
 }
 
 bool is_redundant(const Plan& plan, const RunReports& reports, const OpenRun* run) {
+  if (plan.state == RunState::deleted) return reports.saves(plan.version.sequence).done >= 2;
   if (run == nullptr || run->steering() == nullptr) return false;
   std::vector<std::string> problems;
   for (LogId log = 0; log < plan.logs.size(); ++log) describe_log(plan, reports, *run->steering(), log, problems);
@@ -251,6 +252,12 @@ bool is_redundant(const Plan& plan, const RunReports& reports, const OpenRun* ru
 Checkup examine(const Plan& plan, const RunReports& reports, const OpenRun* run) {
   Checkup checkup{
       .sound = reports.saves(plan.version.sequence).enough(), .scrubbed = true, .bytes = bytes_of(plan, run)};
+  if (plan.state == RunState::deleted) {
+    for (MachineId id = 0; id < plan.machines.size(); ++id) {
+      if (reports.has_saved(id, plan.version.sequence)) checkup.holders.insert(id);
+    }
+    checkup.sound &= is_redundant(plan, reports, run);
+  }
   if (!plan.has_started()) return checkup;
   for (const LogLayout& log : plan.logs) {
     for (const Holder& holder : log.tail.as_segment().holders) checkup.holders.insert(holder.machine);

@@ -1,6 +1,7 @@
 #include "coordinator/maintenance.hpp"
 
 #include <fmt/format.h>
+#include "coordinator/tombstones.hpp"
 #include "core/suggest.hpp"
 
 namespace tidelock {
@@ -79,12 +80,19 @@ std::string needed_for(MachineId machine, const ClusterMap& map, const FailureDe
   if (map.phase != Phase::normal) return "the recovery";
   for (const auto& [id, plan] : map.runs) {
     const RunSteering* steering = runs.contains(id) ? runs.at(id).steering() : nullptr;
-    const std::string what = needed_by(plan, machine, RunReports(detector, map, id), steering);
+    const RunReports reports(detector, map, id);
+    if (plan.state == RunState::deleted && !is_tombstone_safe(plan, map, reports))
+      return "the deletion of run " + plan.name;
+    const std::string what = needed_by(plan, machine, reports, steering);
     if (!what.empty()) return fmt::format("{} in run {}", what, plan.name);
   }
   if (!index.ready()) return "runs that are still being counted";
   for (const auto& [id, entry] : index.entries()) {
-    if (map.runs.contains(id) || entry.state == RunState::deleted) continue;
+    if (map.runs.contains(id)) continue;
+    if (entry.state == RunState::deleted) {
+      if (is_tombstone_safe(entry, map)) continue;
+      return "the deletion of run " + entry.name;
+    }
     const bool unchecked = entry.checked_at < map.history.recovered_at;  // Who has its checkpoints is not known.
     if (unchecked || entry.is_held_by(machine)) return "run " + entry.name;
   }

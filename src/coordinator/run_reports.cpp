@@ -19,13 +19,18 @@ bool RunReports::none_missing() const {
   return true;
 }
 
+bool RunReports::has_saved(MachineId id, Sequence version) const {
+  const Report* report = detector_.latest(id);
+  return report != nullptr && report->saved.contains(run_) && report->saved.at(run_) >= version;
+}
+
 RunReports::Saves RunReports::saves(Sequence version) const {
   Saves saves;
   std::size_t stuck = 0;
   for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
     if (!cluster_.machines[id].up) continue;
     const Report* report = detector_.latest(id);
-    if (report != nullptr && report->saved.contains(run_) && report->saved.at(run_) >= version) {
+    if (has_saved(id, version)) {
       ++saves.done;
     } else if (report == nullptr || !report->disk_full) {
       ++(report != nullptr && report->disk_wait() > kDiskPatience ? stuck : saves.awaited);

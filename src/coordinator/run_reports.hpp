@@ -56,6 +56,7 @@ class RunReports {
     bool enough() const { return done > 0 && awaited == 0; }
   };
   Saves saves(Sequence version) const;
+  bool has_saved(MachineId id, Sequence version) const;
 
   // The machines that a recovery has not heard, if they could have gone on from this tail without the others'
   // knowledge.

@@ -1,5 +1,6 @@
 #include "coordinator/working_set.hpp"
 #include "coordinator/reruns.hpp"
+#include "coordinator/tombstones.hpp"
 
 namespace tidelock {
 namespace {
@@ -17,7 +18,8 @@ Sequence last_disturbance(const ClusterRecord& cluster) {
 }
 
 bool is_due(const IndexEntry& entry, const ClusterRecord& cluster, Sequence last_disturbance) {
-  if (entry.state == RunState::deleted || entry.checked_at >= last_disturbance) return false;
+  if (entry.checked_at >= last_disturbance) return false;
+  if (entry.state == RunState::deleted) return !is_tombstone_safe(entry, cluster);
   if (!entry.sound || entry.checked_at < cluster.history.recovered_at) return true;
   return std::ranges::any_of(cluster.disturbed_at, [&](const auto& machine) {
     return machine.second > entry.checked_at && entry.is_held_by(machine.first);
@@ -83,7 +85,8 @@ void WorkingSet::pass_scrub_on(const ClusterMap& map, const std::function<Checku
   }
   const IndexEntry* oldest = nullptr;
   for (const auto& [run, entry] : index_.entries()) {
-    if (map.runs.contains(run) || damaged_.contains(run) || entry.state == RunState::deleted) continue;
+    if (map.runs.contains(run) || damaged_.contains(run)) continue;
+    if (entry.state == RunState::deleted && is_tombstone_safe(entry, map)) continue;
     if (oldest == nullptr || entry.scrubbed_at < oldest->scrubbed_at) oldest = &entry;
   }
   if (oldest != nullptr) scrubbing_ = oldest->run;
@@ -92,7 +95,8 @@ void WorkingSet::pass_scrub_on(const ClusterMap& map, const std::function<Checku
 
 void WorkingSet::open(const IndexEntry& entry, Proposal& next) {
   if (entry.state == RunState::deleted) {
-    next.runs[entry.run] = {{entry.run, RunState::deleted, next.machines}, entry.name, {}, entry.graph};
+    // Without its graph, which was let go when it was first closed, and may have been sent again for another run.
+    next.runs[entry.run] = {{entry.run, RunState::deleted, next.machines}, entry.name};
     return;
   }
   Opening& opening = opening_.try_emplace(entry.run, store_, entry.run).first->second;
@@ -129,7 +133,7 @@ void WorkingSet::close(const Plan& plan, const Checkup& checkup, Proposal& next)
   entry.scrubbed_at = checkup.scrubbed || before == nullptr ? next.sequence() : before->scrubbed_at;
   next.entries.push_back(entry);
   next.runs.erase(entry.run);
-  if (entry.state != RunState::deleted) return;
+  if (entry.state != RunState::deleted || entry.graph == BlobName{}) return;
   if (std::ranges::count(index_.undeleted(next), entry.graph, &IndexEntry::graph) == 0)
     next.unused_graphs.push_back(entry.graph);
 }
@@ -138,7 +142,7 @@ std::vector<const IndexEntry*> WorkingSet::in_doubt(const ClusterMap& map) const
   std::vector<const IndexEntry*> entries;
   const Sequence disturbed_at = last_disturbance(map);
   for (const auto& [run, entry] : index_.entries()) {
-    if (map.runs.contains(run) || entry.state == RunState::deleted) continue;
+    if (map.runs.contains(run)) continue;
     if (!entry.sound || is_due(entry, map, disturbed_at)) entries.push_back(&entry);
   }
   return entries;

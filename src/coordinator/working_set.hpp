@@ -2,6 +2,7 @@
 //
 //   - the one submitted last, and any that somebody is using;
 //   - a few at a time of those that have had a machine come or go since they were last checked, until they are sound;
+//     a deleted one only if its tombstone has become scarce (coordinator/tombstones.hpp);
 //   - one, in turn, until every machine has scrubbed its share.
 #pragma once
 

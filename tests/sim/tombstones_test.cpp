@@ -1,0 +1,69 @@
+// A deletion outlasts every disk that first recorded it, and then the loss of etcd.
+#include "small_run.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+struct Tombstones : SmallRun {
+  Etcd::Image before_deletion;
+
+  void delete_a_run(std::uint32_t machines) {
+    start(machines);
+    const RunId run = cluster.plan().run;
+    ASSERT_TRUE(cluster.ask({Verb::stop, run}, 10s));
+    before_deletion = world.etcd().snapshot();
+    ASSERT_TRUE(cluster.ask({Verb::remove, run}, 10s));
+    ASSERT_TRUE(world.run_until([&] { return cluster.map().runs.empty(); }, world.now() + 10s));
+  }
+  void await_status(const std::function<bool(const Status&)>& wanted) {
+    const Time deadline = world.now() + 10s;
+    while (!wanted(status())) ASSERT_LT(world.now(), deadline);
+  }
+  void wipe(SimMachine& old) {
+    old.computer().cut_power();
+    old.computer().drive().wipe();
+  }
+  void expect_it_to_stay_deleted(std::uint32_t machines) {
+    lose_etcd(before_deletion);
+    recover(machines);
+    EXPECT_THAT(cluster.ask({Verb::list}, 10s).value().runs, testing::IsEmpty());
+  }
+};
+
+TEST_F(Tombstones, OutlastDisksThatAreReplacedInTurnAsSoonAsStatusIsClean) {
+  delete_a_run(3);
+  for (SimMachine& each : cluster.machines()) {
+    wipe(each);
+    each.start();
+    const MachineId id = cluster.map().find_machine(each.computer().name());
+    await_status([&](const Status& now) {
+      return now.problems.empty() && now.machines[id].pid == static_cast<int>(each.agent().id());
+    });
+  }
+  expect_it_to_stay_deleted(3);
+}
+
+TEST_F(Tombstones, OutlastMachinesThatAreDrainedForNewOnes) {
+  delete_a_run(2);
+  cluster.add_machines(2);
+  world.run_for(1s);
+  for (const char* name : {"m0", "m1"}) {
+    ASSERT_TRUE(cluster.ask({.verb = Verb::set_standing, .machine = name, .standing = Standing::drained}, 10s));
+    await_status([&](const Status& now) { return now.machines[cluster.map().find_machine(name)].needed_for.empty(); });
+    wipe(cluster.machine(name));
+  }
+  expect_it_to_stay_deleted(2);
+}
+
+// With a thousand of them, status would otherwise be in doubt for minutes after every restart.
+TEST_F(Tombstones, AreLeftAloneWhileTwoMachinesStillHaveThem) {
+  delete_a_run(3);
+  cluster.on_new_plan = [&](const Plan&) { EXPECT_TRUE(cluster.map().runs.empty()); };
+  wipe(cluster.machine("m2"));
+  start_all();
+  world.run_for(25s);
+  EXPECT_THAT(status().problems, testing::IsEmpty());
+}
+
+}  // namespace
+}  // namespace tidelock::sim
