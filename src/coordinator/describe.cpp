@@ -126,7 +126,7 @@ void describe_the_rest(const Plan& plan, const RunReports& reports, const RunSte
   }
   for (const auto& [name, pin] : plan.pins) {
     const StretchId id = pin.cut.value_or(0) / plan.stride;
-    const auto has_passed = [&](const LogLayout& log) { return log.trimmed > pin.cut; };
+    const auto has_passed = [cut = pin.cut](const LogLayout& log) { return log.trimmed > cut; };
     if (pin.cut && pin.cut != plan.blank_cut() && std::ranges::any_of(plan.logs, has_passed) &&
         !run.stretches().safe().covers({id, id + 1}))
       problems.push_back(fmt::format("the checkpoint of pin {} is not on enough disks", name));
