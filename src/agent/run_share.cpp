@@ -6,7 +6,8 @@ RunShare::RunShare(const Context& context, Plan plan, MachineId self)
     : context_(context),
       plan_(std::move(plan)),
       access_{context.loop, context.network, plan_, self},
-      logs_({access_, context.disk, context.incarnation, context.log_tuning, context.on_news, context.latencies}),
+      logs_({access_, context.disk, context.incarnation, context.log_tuning, context.on_news, context.latencies,
+             context.roles}),
       checkpoints_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
       stretches_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
       counters_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
@@ -74,6 +75,7 @@ void RunShare::pump() {
 std::optional<RunReport> RunShare::report() {
   if (!runner_) return std::nullopt;
   RunReport report{.holdings = logs_.holdings(), .checkpoints = checkpoints_.inventory()};
+  report.loading = logs_.loading();
   report.in_use = logs_.in_use();
   report.scrubbed = logs_.scrubbed();
   report.stretches = stretches_.inventory();
