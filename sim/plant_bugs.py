@@ -121,7 +121,7 @@ OPERATORS_BUGS = {
     "confirm an order before the disks have it": (
         "coordinator/request_handler.cpp", "return done_if(saves.enough());", "return done_if(true);"),
     "a machine that was away keeps a deleted run": (
-        "coordinator/recovery.cpp", "working_set_.want(held, kWhileNeeded);", ""),
+        "coordinator/recovery.cpp", "working_set_.want(held, kWhileNeeded);", "{}"),
     "a recovery ignores tombstones": (
         "coordinator/merge.cpp", "if (plan.state == RunState::deleted || other.state == RunState::deleted)",
         "if (plan.state != RunState::deleted && other.state == RunState::deleted) return;\n"

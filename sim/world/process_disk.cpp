@@ -53,6 +53,16 @@ std::vector<FileInfo> ProcessDisk::list(const std::string& folder) {
   return files;
 }
 
+std::vector<std::string> ProcessDisk::list_folders(const std::string& folder) {
+  std::vector<std::string> names;
+  for (const std::string& path : drive_.paths(folder + '/')) {
+    const std::string below = path.substr(folder.size() + 1);
+    const std::string name = below.substr(0, below.find('/'));
+    if (name != below && (names.empty() || names.back() != name)) names.push_back(name);
+  }
+  return names;
+}
+
 void ProcessDisk::read(const std::string& path, std::uint64_t offset, std::size_t size,
                        std::function<void(Buffer)> done) {
   drive_.bytes_asked_for_ += size;

@@ -16,6 +16,7 @@ class ProcessDisk final : public Disk {
   explicit ProcessDisk(Process& process);
 
   std::vector<FileInfo> list(const std::string& folder) override;
+  std::vector<std::string> list_folders(const std::string& folder) override;
   void read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) override;
   // Throws BrokenInvariant if this process was told that a write to the file failed.
   void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;

@@ -20,6 +20,10 @@ PlanFiles::PlanFiles(Loop& loop, Disk& disk, const ClusterMap& map, const RunGra
     if (name && name->deleted) to_free_.insert(name->run);  // The power may have gone before that was finished.
   }
   unmerged_ = files_;
+  for (const std::string& name : disk.list_folders(kRunsFolder)) {
+    const RunId run = std::strtoull(name.c_str(), nullptr, 16);
+    if (run != 0 && files_of(files_, run).empty()) planless_.push_back(run);
+  }
 }
 
 bool PlanFiles::knows_more_than(const History& history) const {
@@ -78,6 +82,7 @@ void PlanFiles::save(const Plan& plan, Saving& saving) {
 
 void PlanFiles::supersede_others(const PlanFileName& kept) {
   files_.insert(kept);
+  std::erase(planless_, kept.run);
   if (!is_merged(kept)) unmerged_.insert(kept);  // etcd has gone back while it was being written.
   for (const PlanFileName& file : files_of(files_, kept.run)) {
     if (file.version >= kept.version || unmerged_.contains(file)) continue;
@@ -120,6 +125,10 @@ void PlanFiles::report(Report& report) {
   }
   for (const PlanFileName& file : unmerged_)
     report.newest_unmerged = std::max(report.newest_unmerged, file.version.sequence);
+  if (!planless_.empty()) {
+    report.also_began = planless_.emplace_back(planless_.front());
+    planless_.pop_front();
+  }
   if (files_.empty()) return;
   const auto next = files_.upper_bound(mentioned_);
   mentioned_ = next == files_.end() ? *files_.begin() : *next;

@@ -4,6 +4,7 @@
 // neither replaced nor overruled until the coordinator has been sent it, and has merged it into the records.
 #pragma once
 
+#include <deque>
 #include <set>
 #include "cluster/report.hpp"
 #include "cluster/run_graphs.hpp"
@@ -53,7 +54,8 @@ class PlanFiles {
   std::set<PlanFileName> unmerged_;
   std::map<RunId, Saving> saving_;
   std::set<RunId> to_free_;
-  Position vetted_;  // The map that `unmerged_` was worked out for.
+  std::deque<RunId> planless_;  // The next to be mentioned comes first.
+  Position vetted_;             // The map that `unmerged_` was worked out for.
   PlanFileName mentioned_;
   Lifetime life_;
 };

@@ -9,6 +9,7 @@ constexpr Duration kHurriedPeriod = 50ms;
 constexpr Duration kOpeningPause = 500ms;
 constexpr Duration kRestingPeriodPerLog = 20ms;
 constexpr Duration kHurriedPeriodPerLog = 500us;
+constexpr std::uint64_t kPollsPerFullRead = 64;
 }  // namespace
 
 ClusterView::ClusterView(Loop& loop, Network& network, Store& store, RunChoice choice)
@@ -71,8 +72,8 @@ void ClusterView::poll() {
   polling_ = true;
   polled_at_ = loop_.now();
   next_poll_ = polled_at_ + resting_period();
-  if (loader_ && loader_->has_missed())
-    revision_ = kAbsent;  // After a restore, the same revision may have another record.
+  // After a restore, the same revision may have another record.
+  if (++polls_ % kPollsPerFullRead == 0 || (loader_ && loader_->has_missed())) revision_ = kAbsent;
   store_.get(kClusterKey, revision_, life_.guard([this](const std::optional<Stored>& stored) {
     if (!stored) return finish(current_);
     store_answered_ = true;

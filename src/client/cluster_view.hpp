@@ -67,6 +67,7 @@ class ClusterView {
   bool store_answered_ = false;
   bool current_ = false;
   bool deleted_ = false;
+  std::uint64_t polls_ = 0;
   bool polling_ = false;
   Time polled_at_{};
   Time next_poll_{};

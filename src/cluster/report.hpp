@@ -98,8 +98,9 @@ struct Report {
   std::vector<PlanFileName> unmerged;  // The first few plans on its disk that etcd's history does not include.
   Sequence newest_unmerged = 0;        // Among all of those, and the maps that it has served under.
   RunId also_holds = 0;                // Each run on its disk in turn, in case it was deleted while this was away.
+  RunId also_began = 0;                // Likewise, of those whose graph reached the disk and whose plan did not.
   TL_FIELDS(machine, pid, position, urgent, free_bytes, disk_full, disk_wait_ms, unreachable, page, unix_ns, runs,
-            saved, unmerged, newest_unmerged, also_holds)
+            saved, unmerged, newest_unmerged, also_holds, also_began)
   void check() const { well_formed(unix_ns >= 0 && unix_ns <= kLatestUnixTime.count(), "an absurd time"); }
 
   Duration disk_wait() const { return disk_wait_ms * 1ms; }

@@ -96,12 +96,12 @@ void Recovery::note_holdings(const ClusterMap& map, Proposal& next) {
     for (const PlanFileName& name : report->unmerged) {
       if (map.runs.contains(name.run)) working_set_.want(name.run, kWhileNeeded);
     }
-    const RunId held = report->also_holds;
-    if (held == 0 || map.phase != Phase::normal) continue;
-    if (index_.find(held) == nullptr) {
-      unlisted_.insert(held);
-    } else if (index_.find(held)->state == RunState::deleted && !map.runs.contains(held)) {
-      working_set_.want(held, kWhileNeeded);
+    for (const RunId held : {report->also_holds, report->also_began}) {
+      if (held == 0 || map.phase != Phase::normal) continue;
+      const IndexEntry* entry = index_.find(held);
+      if (entry == nullptr && held == report->also_holds) unlisted_.insert(held);
+      if (entry != nullptr && entry->state == RunState::deleted && !map.runs.contains(held))
+        working_set_.want(held, kWhileNeeded);
     }
   }
 }

@@ -40,6 +40,7 @@ class Disk {
   // The files directly in `folder`, by name. What an earlier process left unsynced in them is durable on return.
   // It blocks, so it is for start-up.
   virtual std::vector<FileInfo> list(const std::string& folder) = 0;
+  virtual std::vector<std::string> list_folders(const std::string& folder) = 0;
 
   // Gives fewer bytes if the file is shorter, missing or unreadable. Does not wait behind writes.
   virtual void read(const std::string& path, std::uint64_t offset, std::size_t size,

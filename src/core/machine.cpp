@@ -9,6 +9,6 @@ MachineId find_machine(const std::vector<Machine>& machines, const std::string& 
   return found == machines.end() ? kNoMachine : static_cast<MachineId>(found - machines.begin());
 }
 
-std::string run_folder(RunId run) { return fmt::format("runs/{:016x}", run); }
+std::string run_folder(RunId run) { return fmt::format("{}/{:016x}", kRunsFolder, run); }
 
 }  // namespace tidelock

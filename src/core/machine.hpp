@@ -33,6 +33,7 @@ inline Duration report_period(const std::vector<Machine>& machines) {
 }
 
 // Where a machine keeps one run's files.
+inline constexpr const char* kRunsFolder = "runs";
 std::string run_folder(RunId run);
 
 }  // namespace tidelock

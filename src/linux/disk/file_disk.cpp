@@ -59,6 +59,15 @@ std::vector<FileInfo> FileDisk::list(const std::string& folder) {
   return files;
 }
 
+std::vector<std::string> FileDisk::list_folders(const std::string& folder) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (const fs::directory_entry& entry : fs::directory_iterator(folder_.path() / folder, error)) {
+    if (entry.is_directory(error)) names.push_back(entry.path().filename());
+  }
+  return names;
+}
+
 void FileDisk::make_durable(const std::vector<std::string>& paths) {
   if (all_synced_) return;
   files_listed_ += paths.size();
