@@ -49,9 +49,13 @@ each time with a clean status, until none had it, and then an old etcd was resto
 - **Open the run again when fewer than two of its holders are undisturbed** ([tombstones.hpp](../src/coordinator/tombstones.hpp)). Two is what a recovery needs, since
   it may do without one disk. Status and `drain` wait for it. A restart of the whole cluster still checks them all, as it does the other runs.
 
+**A deleted run kept its room.** A machine that has a run's graph and not its plan mentions the folder, but it looked for such folders only when it started.
+One whose disk had filled in between, and that was only paused through the deletion, kept the folder. That came from reading the code, and a test confirmed it.
+
 **etcd was never recovered.** That had two causes, and one was the simulator's. It switches off machines whose disks know nothing newer, until another has suspended the cluster.
 A plan that was being written outlived that power cut, so the only machine that knew was kept off for ever. Such a machine is now switched on again.
 In the other, `recover` called a former coordinator for ever: etcd had been emptied twice, and had reached the same revision with another record.
+Clients now read the record in full now and then.
 
 ## Planted bugs
 

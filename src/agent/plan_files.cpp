@@ -49,6 +49,9 @@ void PlanFiles::follow_map() {
                 [&](const auto& entry) { return !map_.runs.contains(entry.first) || map_.phase == Phase::suspended; });
   if (map_.phase == Phase::suspended) return;
   for (const auto& [run, plan] : map_.runs) {
+    // Its graph may fill the disk, and then the plan does not follow.
+    const bool is_new = plan.state != RunState::deleted && files_of(files_, run).empty();
+    if (is_new && std::ranges::count(planless_, run) == 0) planless_.push_back(run);
     if (plan.fenced_at != map_.history.recovered_at || !may_obey(plan)) continue;
     // The graph goes first, since a plan without it could not be resumed.
     if (map_.phase == Phase::normal && plan.state != RunState::deleted && !graphs_.is_on_disk(run)) continue;
@@ -94,7 +97,9 @@ void PlanFiles::supersede_others(const PlanFileName& kept) {
 void PlanFiles::free_room(RunId run) {
   const Plan* plan = map_.find(run);
   // A tombstone that the records do not have yet is about to be merged, and the run is then opened as deleted.
-  if (plan == nullptr || plan->state == RunState::deleted) disk_.remove_folder(run_folder(run));
+  if (plan != nullptr && plan->state != RunState::deleted) return;
+  disk_.remove_folder(run_folder(run));
+  std::erase(planless_, run);
 }
 
 void PlanFiles::read_offer(const PlanFileName& name, std::function<void(std::optional<PlanOffer>)> done) {

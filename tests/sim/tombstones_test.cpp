@@ -1,4 +1,5 @@
 // A deletion outlasts every disk that first recorded it, and then the loss of etcd.
+#include "core/codec.hpp"
 #include "small_run.hpp"
 
 namespace tidelock::sim {
@@ -64,6 +65,34 @@ TEST_F(Tombstones, AreLeftAloneWhileTwoMachinesStillHaveThem) {
   world.run_for(25s);
   EXPECT_THAT(status().problems, testing::IsEmpty());
 }
+
+// Its disk fills after the graph has been written and before the plan is, so no plan's name speaks for the folder.
+struct FolderWithoutAPlan : Tombstones, testing::WithParamInterface<bool> {};
+
+TEST_P(FolderWithoutAPlan, IsFreedIfItsRunWasDeletedWhileTheMachineWasAway) {
+  cluster.add_machines(3);
+  world.run_for(1s);
+  cluster.add_machines(1);
+  world.run_for(1s);
+  Computer& absent = cluster.machine("m3").computer();
+  const Graph graph = parse_graph(kGraph, "pair.toml", cluster.workload().catalog);
+  absent.drive().set_capacity(absent.drive().used_bytes() + encode(graph).size());
+  const RunId run = cluster.submit(graph, {.machines = 4}).value().run;
+  world.run_for(1s);
+  ASSERT_THAT(absent.drive().paths(run_folder(run)), testing::Not(testing::IsEmpty()));
+  ASSERT_THAT(absent.drive().paths(PlanFileName::kFolder), testing::IsEmpty());
+
+  GetParam() ? absent.cut_power() : absent.pause_all();
+  ASSERT_TRUE(cluster.ask({Verb::stop, run}, 10s));
+  ASSERT_TRUE(cluster.ask({Verb::remove, run}, 10s));
+  ASSERT_TRUE(world.run_until([&] { return cluster.map().runs.empty(); }, world.now() + 10s));
+  absent.resume_all();
+  start_all();
+  world.run_for(2s);
+  EXPECT_THAT(absent.drive().paths(run_folder(run)), testing::IsEmpty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Restarted, FolderWithoutAPlan, testing::Bool());
 
 }  // namespace
 }  // namespace tidelock::sim
