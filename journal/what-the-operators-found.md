@@ -52,6 +52,9 @@ each time with a clean status, until none had it, and then an old etcd was resto
 **A deleted run kept its room.** A machine that has a run's graph and not its plan mentions the folder, but it looked for such folders only when it started.
 One whose disk had filled in between, and that was only paused through the deletion, kept the folder. That came from reading the code, and a test confirmed it.
 
+**A patch did not fit, again.** An agent had map 17 of the lost history, and was sent a patch to map 17 of the new one. The checksum refused it, so nothing was harmed.
+A patch now names its base by position, term and all.
+
 **etcd was never recovered.** That had two causes, and one was the simulator's. It switches off machines whose disks know nothing newer, until another has suspended the cluster.
 A plan that was being written outlived that power cut, so the only machine that knew was kept off for ever. Such a machine is now switched on again.
 In the other, `recover` called a former coordinator for ever: etcd had been emptied twice, and had reached the same revision with another record.

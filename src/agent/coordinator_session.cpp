@@ -95,11 +95,13 @@ void CoordinatorSession::receive(const Message& message) {
 }
 
 void CoordinatorSession::update_map(const MapUpdate& update, const Buffer& patch) {
-  const Sequence known = follower_.map().sequence();
-  if (update.sequence <= known) return;
-  // etcd has given it a map in between, which a new session will tell the coordinator.
-  if (update.base != 0 && update.base != known) return connect(), report_now();
-  const Buffer base = update.base == 0 ? Buffer() : follower_.encoded();
+  const Position known = follower_.map().history.now();
+  if (update.sequence <= known.sequence) return;
+  // etcd has given it a map in between, which a new session will tell the coordinator. If etcd has been restored since,
+  // that map may even have the same number.
+  const bool is_whole = update.base.sequence == 0;
+  if (!is_whole && update.base != known) return connect(), report_now();
+  const Buffer base = is_whole ? Buffer() : follower_.encoded();
   follower_.hear(apply_patch(base, patch, kMaxMessageBytes), update.revision);
 }
 

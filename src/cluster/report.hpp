@@ -111,7 +111,7 @@ struct Report {
 struct MapUpdate {
   static constexpr std::uint8_t kType = 2;
   Sequence sequence = 0;
-  Sequence base = 0;  // Of the map to patch; with none, the patch has it all.
+  Position base;  // Of the map to patch; with none, the patch has it all.
   Revision revision = kAbsent;
   TL_FIELDS(sequence, base, revision)
 };

@@ -23,7 +23,7 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& 
       graphs_(graphs),
       self_(map().coordinator.incarnation),
       state_(loop, store, map(), presumed_dead),
-      patches_({map().sequence(), holder.encoded()}),
+      patches_({map().history.now(), holder.encoded()}),
       expected_(map().history.now()),
       store_heard_at_(loop.now()),
       began_at_(loop.now()),
@@ -82,7 +82,7 @@ void Coordinator::hear(Session& session, Report report) {
 
 void Coordinator::send_map(Session& session) {
   if (session.map_sent >= map().sequence() || session.connection->queued_bytes() > kMiB) return;
-  patches_.follow({map().sequence(), holder_.encoded()});
+  patches_.follow({map().history.now(), holder_.encoded()});
   const auto [base, patch] = patches_.from(std::exchange(session.map_sent, map().sequence()));
   send(*session.connection, MapUpdate{session.map_sent, base, map().revision}, {patch});
 }

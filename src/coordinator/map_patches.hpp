@@ -11,24 +11,24 @@ namespace tidelock {
 class MapPatches {
  public:
   struct Version {
-    Sequence sequence = 0;
+    Position position;
     Buffer encoded;
   };
 
   explicit MapPatches(Version map) : present_(std::move(map)) {}
 
   void follow(const Version& map) {
-    if (map.sequence == present_.sequence) return;
+    if (map.position == present_.position) return;
     previous_ = std::exchange(present_, map);
     patches_.clear();
   }
 
-  // For an agent that has the map `known`: the one to patch, which may be 0, and the patch.
-  std::pair<Sequence, Buffer> from(Sequence known) {
-    const Version base = known == previous_.sequence ? previous_ : Version{};
-    Buffer& patch = patches_[base.sequence];
+  // For an agent that has the map `known`: the one to patch, if any, and the patch.
+  std::pair<Position, Buffer> from(Sequence known) {
+    const Version base = known == previous_.position.sequence ? previous_ : Version{};
+    Buffer& patch = patches_[base.position.sequence];
     if (patch.empty()) patch = make_patch(base.encoded, present_.encoded);
-    return {base.sequence, patch};
+    return {base.position, patch};
   }
 
  private:

@@ -24,23 +24,23 @@ Buffer encode_with_machines(const Plan& plan) { return encode_map({{.machines = 
 TEST(MapPatches, AFailureAmongHundredsOfMachinesCostsEachOfThemAFewBytes) {
   Plan plan = large_plan();
   const Buffer before = encode_with_machines(plan);
-  MapPatches patches({1, before});
+  MapPatches patches({{1}, before});
   plan.machines[7].up = !plan.machines[7].up;
   plan.logs[300].sealed.push_back({0, {0, 123'456}, {{7}, {8}}});
-  patches.follow({5, encode_with_machines(plan)});
+  patches.follow({{5}, encode_with_machines(plan)});
 
   const auto [base, patch] = patches.from(1);
-  EXPECT_EQ(base, 1);
+  EXPECT_EQ(base.sequence, 1);
   EXPECT_LT(patch.size(), before.size() / 100);
   EXPECT_EQ(apply_patch(before, patch, kMiB).text(), encode_with_machines(plan).text());
 }
 
 TEST(MapPatches, AnAgentThatHasMissedAMapGetsAllOfTheNext) {
-  MapPatches patches({1, Buffer("one")});
-  patches.follow({2, Buffer("two")});
-  patches.follow({3, Buffer("three")});
+  MapPatches patches({{1}, Buffer("one")});
+  patches.follow({{2}, Buffer("two")});
+  patches.follow({{3}, Buffer("three")});
   const auto [base, patch] = patches.from(1);
-  EXPECT_EQ(base, 0);
+  EXPECT_EQ(base.sequence, 0);
   EXPECT_EQ(apply_patch({}, patch, kMiB).text(), "three");
 }
 

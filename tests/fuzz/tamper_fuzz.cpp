@@ -14,7 +14,7 @@ namespace {
 // The patch is replaced by one that gives a whole map.
 void tamper_with_map(Message& message, const ClusterMap& map, Draw& draw) {
   auto update = decode<MapUpdate>(message.head);
-  update.base = 0;
+  update.base = {};
   message = {message.type, encode(update), make_patch({}, draw.mutate(encode_map(map)))};
 }
 

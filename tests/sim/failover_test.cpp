@@ -319,7 +319,7 @@ TEST_F(Failover, AnAgentRefusesAPlanThatTakesBackATrim) {
     ClusterMap map = cluster.map();
     if (forged_at == 0) forged_at = map.sequence();
     if (map.sequence() == forged_at) map.runs.at(map.latest).logs[0].trimmed = 1;
-    update.base = 0;
+    update.base = {};
     message = {message.type, encode(update), make_patch({}, encode_map(map))};
   };
   std::string complaint;
@@ -329,6 +329,23 @@ TEST_F(Failover, AnAgentRefusesAPlanThatTakesBackATrim) {
     world.run_until([&] { return !complaint.empty(); }, world.now() + 1s);
   }
   EXPECT_THAT(complaint, HasSubstr("a plan that does not follow"));
+}
+
+// As when an answer from an etcd that has since been restored arrives late.
+TEST_F(Failover, APatchIsNotAppliedToAnotherMapOfTheSameNumber) {
+  start(4);
+  bool forged = false;
+  world.fabric().tamper = [&](Lane lane, Message& message) {
+    if (lane != Lane::control || message.type != MapUpdate::kType || std::exchange(forged, true)) return;
+    auto update = decode<MapUpdate>(message.head);
+    ClusterMap map = cluster.map();
+    map.history.terms.push_back({map.sequence(), 7});
+    update.base = {};
+    message = {message.type, encode(update), make_patch({}, encode_map(map))};
+  };
+  world.fabric().on_malformed = [](const Process&, const Malformed& error) { ADD_FAILURE() << error.what(); };
+  computer(3).kill_all();
+  EXPECT_TRUE(world.run_until([&] { return cluster.map().phase == Phase::suspended; }, world.now() + 2s));
 }
 
 TEST_F(Failover, AHealthyGraphRunsOnWithoutEtcd) {
