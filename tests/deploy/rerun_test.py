@@ -102,7 +102,6 @@ class Reruns(Nights):
         self.feed(0, 1500)
         eventually(lambda: self.status()["kept_checkpoints"])
         self.assertEqual(self.call("pin", "--from", 1300, "--to", 1700, "--name", "burst"), b"burst\n")
-        self.assertEqual(self.status()["pins"], [{"name": "burst", "from": 1300, "to": 1700, "checkpoint": 1200}])
         later = [(began + datetime.timedelta(seconds=seconds)).strftime("%Y-%m-%dT%H:%M:%S.%fZ") for seconds in (600, 600.5)]
         first, end = map(int, re.findall(r"\d+", self.call("pin", "--from", later[0], "--to", later[1]).decode()))
         self.assertTrue(1_000_000 < first <= 1_200_000 and end - first in (1000, 1001), (first, end))
@@ -111,6 +110,8 @@ class Reruns(Nights):
         self.feed(1500, 5999)
         self.feed(5999, 6000)
         eventually(lambda: all(log["first"] > 4000 for log in self.status()["inputs"] + self.status()["outputs"]))
+        # It may have had to begin with an earlier checkpoint.
+        eventually(lambda: self.status()["pins"] == [{"name": "burst", "from": 1300, "to": 1700, "checkpoint": 1200}])
         self.call("stop")
         for machine in self.cluster.machines:
             self.await_redundancy()
