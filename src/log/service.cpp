@@ -127,6 +127,9 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait, bo
   Head* head = request.shard == kWhole ? held->head(request.epoch) : nullptr;
   Fetched answer;
   if (replica != nullptr) answer.next_held = replica->durable().next(std::min(request.rounds.first, kForever) + 1);
+  // Or a repairer would skip, with a gap's lost beginning, the rest of it that is still in memory.
+  if (head != nullptr && head->in_memory_from() > request.rounds.first)
+    answer.next_held = std::min(answer.next_held, head->in_memory_from());
   Rounds rounds = request.rounds.within({0, kForever});
   if (request.follow) {
     if (head == nullptr) return session.reply({});
