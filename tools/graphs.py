@@ -80,7 +80,11 @@ def observatory(graph, options):
 
 def chain(graph, options):
     """one feed, then --hops nodes in a row"""
-    graph.output("out", graph.row("hop", graph.feeds(1)[0], options.hops)[-1])
+    [writer] = graph.feeds(1)
+    for hop, rank in enumerate(random.Random(options.seed).sample(range(options.hops), options.hops)):
+        work = {"work": round(options.work * (1 + rank / max(1, options.hops - 1)) / 2)} if options.work else {}
+        writer = graph.mix(f"hop{hop}", [writer], **work)
+    graph.output("out", writer)
 
 
 def all_to_all(graph, options):
@@ -123,6 +127,7 @@ def main():
     parser.add_argument("--feeds", type=int, help="how many feeds, if not the shape's usual number")
     parser.add_argument("--live", action="store_true", help="feeds are logged `input` nodes, not `noise`")
     parser.add_argument("--hops", type=int, default=30, help="the length of a chain")
+    parser.add_argument("--work", type=int, help="of a chain's slowest hop; the others have from half of that up")
     parser.add_argument("--bound", type=int, default=64, help="of every link; the delay is half of it")
     parser.add_argument("--rate", type=int, default=20000, help="rounds per second")
     parser.add_argument("--seed", type=int, default=0)

@@ -138,6 +138,7 @@ export class GraphView {
     this.tip.textContent = [
       `${node.name} on ${node.machine}, process ${node.pid}, ${node.restarts} restarts`,
       `round ${count(node.round)}, could run ${count(node.capacity)} rounds/s`,
+      `its clock ${node.clock}`,
       ...links.slice(0, 8).map(link => `${link.from} → ${link.to}: ${link.occupancy} of ${link.bound}, peak ${link.peak}`),
     ].join("\n");
     this.tip.style.left = `${Math.max(0, Math.min(x + 14, this.canvas.clientWidth - this.tip.offsetWidth))}px`;

@@ -50,6 +50,7 @@ def main():
     command.add_argument("--agent", default="", metavar="OPTIONS", help="more for each agent, as --agent=--direct-io")
     command.add_argument("--declare", metavar="NAME", help="tell each agent what `network` measured under that name")
     command.add_argument("--submit", default="", metavar="OPTIONS", help="more for submit")
+    command.add_argument("--freeze", nargs="+", metavar=("NODE", "SECONDS"), help="stop that node for each of these times in turn")
     command.set_defaults(action=trial.run)
 
     command = commands.add_parser("check", help="compare every byte that trials read with what their graph must give")

@@ -4,7 +4,7 @@ import statistics
 
 
 def describe(result):
-    return "\n".join(line for part in (rate, acknowledgements, spending, troubles) for line in part(result))
+    return "\n".join(line for part in (rate, acknowledgements, clocks, spending, troubles) for line in part(result))
 
 
 def rate(result):
@@ -25,6 +25,19 @@ def acknowledgements(result):
         yield f"  acknowledged in ms: median {percentile(waits, 0.5)}, 99% {percentile(waits, 0.99)}, worst {waits[-1][0]}"
 
 
+def clocks(result):
+    seen, status = result["clocks"], result["status"]
+    yield (f"  clocks: {seen['stalled']:.1%} of {seen['ticks_a_second']:.0f} ticks/s stalled, {seen['centred']:.0%} centred, "
+           f"{max(link['peak'] / link['bound'] for link in status['links']):.0%} of a bound at the peak; at the end, "
+           + "; ".join(f"{count}: {state}" for state, count in seen["states"].items()))
+    if waits := result.get("latencies_ms"):
+        yield f"  from antenna to reader in ms: median {percentile(waits, 0.5)}, 99% {percentile(waits, 0.99)}"
+    for freeze in result.get("freezes", []):
+        after = freeze["on_schedule_after_s"]
+        yield (f"  frozen for {freeze['seconds']} s: longest gap {freeze['longest_gap_s']:.3f} s, "
+               + ("not back on schedule" if after is None else f"on schedule {after:.2f} s after waking"))
+
+
 def spending(result):
     machines = result["machines"]
     yield (f"  cores busy: {spread([machine['cpu']['busy'] for machine in machines], '.2f')}, "
@@ -37,6 +50,7 @@ def spending(result):
     yield "  by thread, mean/most: " + ", ".join(f"{name} {sum(cores) / len(machines):.2f}/{max(cores):.2f}" for name, cores in costliest)
     gbit_in, gbit_out, packets = ([max(machine[what].values()) for machine in machines] for what in ("gbit_in", "gbit_out", "packets_out"))
     yield f"  Gbit/s in {spread(gbit_in, '.1f')}, out {spread(gbit_out, '.1f')}, as {spread(packets, '.0f')} packets/s"
+    yield f"  in 1 of 100 spans of 5 ms, a machine sends this many times its mean: {spread([m['burstiness'] for m in machines], '.1f')}"
     yield "  MB on the fullest machine, over time: " + " ".join(str(max(at)) for at in zip(*(m["memory_mb"] for m in machines)))
 
 

@@ -7,6 +7,7 @@ import threading
 import time
 
 import noise
+import pacing
 import report
 import usage
 from antenna import Antenna
@@ -16,6 +17,7 @@ from reader import Reader
 # Acknowledgements go on while the graph lags. So flat out the antennas keep this near the reader, or they would take
 # the network from the graph, and fill the disks.
 LEAD_ROUNDS = 12_000
+LAST_LOOK_S = 0.3  # Before the antennas stop.
 
 
 class Schedule:
@@ -73,6 +75,8 @@ class Trial(Host):
         antennas = [Antenna(self.start("feed", self.tidelock("feed", name), stdin=subprocess.PIPE, stdout=subprocess.PIPE),
                             name, self.feeds[name], pool_fd, schedule)
                     for name, sender in orders["senders"].items() if sender == self.me]
+        freezes = [freeze for freeze in orders["freezes"] if freeze["machine"] == f"m{self.me}"]
+        threading.Thread(target=pacing.inflict, args=[freezes], daemon=True).start()
         spent = usage.watch(schedule.counted_from, schedule.end, agent.pid)
         sleep_until(schedule.end + 1)
         waits = [wait for antenna in antennas for wait in antenna.all_waits_ms()]
@@ -85,11 +89,17 @@ class Trial(Host):
                                      "--retain", self.options.retain, "--wait", 30, *self.options.submit.split()), check=True)
         senders = choose_senders(self.status(), self.machines)
         schedule = Schedule(self.options, time.time() + 1.5)
-        self.post("start", {"at": schedule.start, "senders": senders})
+        freezes = pacing.plan_freezes(self.options, self.status(), schedule)
+        self.post("start", {"at": schedule.start, "senders": senders, "freezes": freezes})
         readers = {name: Reader(self.start("read", self.tidelock("read", name, "--follow"), stdout=subprocess.PIPE, bufsize=0), size)
                    for name, size in self.outputs.items()}
-        self.tell_progress(readers.values(), schedule.end)
+        self.tell_progress(readers.values(), schedule.counted_from)
+        trace_path = self.options.out / f"{self.options.name}.jsonl"
+        with open(trace_path, "w") as file:
+            self.start("trace", self.tidelock("trace", "--seconds", self.options.seconds - LAST_LOOK_S), stdout=file)
+        self.tell_progress(readers.values(), schedule.end - LAST_LOOK_S)
         status = self.status()
+        self.tell_progress(readers.values(), schedule.end)
         machines = [self.wait_for(f"figures/{machine}") for machine in self.machines]
         self.post("over", True)
         slowest = min(readers.values(), key=Reader.rounds)
@@ -99,6 +109,11 @@ class Trial(Host):
                   "longest_gap_s": max(reader.longest_gap(schedule.counted_from, schedule.end) for reader in readers.values()),
                   "senders": senders, "machines": machines, "status": status,
                   "digests": {name: list(reader.digests) for name, reader in readers.items()}}
+        result["clocks"] = pacing.clocks(trace_path.read_text(), status)
+        if schedule.rate:
+            output, reader = next(iter(readers.items()))
+            result["latencies_ms"] = pacing.latencies_ms(reader, schedule, pacing.least_delay(self.graph, output))
+            result["freezes"] = [pacing.aftermath(freeze, reader, schedule) for freeze in freezes]
         self.save(result)
         print(report.describe(result), flush=True)
         time.sleep(1)  # For the others to hear that it is over.

@@ -3,6 +3,8 @@ import collections
 import contextlib
 import os
 import re
+import statistics
+import threading
 import time
 from pathlib import Path
 
@@ -10,11 +12,15 @@ from host import sleep_until
 
 TICKS_A_SECOND = os.sysconf("SC_CLK_TCK")
 MEMORY_SAMPLES = 6
+BURST_S = 0.005
 
 
 def watch(start, end, agent_pid):
     sleep_until(start)
     before, began, memory = counters(agent_pid), time.time(), []
+    sending = collections.defaultdict(list)
+    sampler = threading.Thread(target=sample_sending, args=[end, sending])
+    sampler.start()
     for sample in range(1, MEMORY_SAMPLES + 1):
         sleep_until(start + (end - start) * sample / MEMORY_SAMPLES)
         memory.append(round(memory_bytes(agent_pid) / 1e6))
@@ -22,7 +28,26 @@ def watch(start, end, agent_pid):
     rates = collections.defaultdict(dict)
     for (kind, name), amount in spent.items():
         rates[kind][name] = round(amount / seconds, 3)
-    return {"cores": os.cpu_count(), "memory_mb": memory, **rates}
+    sampler.join()
+    busiest = max(sending.values(), key=sum)
+    burstiness = statistics.quantiles(busiest, n=100)[-1] / max(1, statistics.fmean(busiest))
+    return {"cores": os.cpu_count(), "memory_mb": memory, "burstiness": round(burstiness, 2), **rates}
+
+
+def sample_sending(end, sending):
+    """Bytes a second on each card, over short spans."""
+    before, then = cards(), time.time()
+    while then < end:
+        time.sleep(BURST_S)
+        after, now = cards(), time.time()
+        for card in before.keys() & after.keys():
+            sending[card].append((int(after[card][8]) - int(before[card][8])) / (now - then))
+        before, then = after, now
+
+
+def cards():
+    lines = (line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:])
+    return {card: numbers for card, *numbers in lines}
 
 
 def counters(agent_pid):
@@ -33,8 +58,7 @@ def counters(agent_pid):
     for path, name, fields in stats("[0-9]*/task/*/stat"):
         thread = "agent's loop" if int(path.parent.name) == agent_pid else re.sub(r"[0-9]+|[/:].*", "", name)
         found["threads", thread] += (int(fields[11]) + int(fields[12])) / TICKS_A_SECOND
-    for line in Path("/proc/net/dev").read_text().splitlines()[2:]:
-        card, *numbers = line.replace(":", " ").split()
+    for card, numbers in cards().items():
         found["gbit_in", card], found["gbit_out", card] = int(numbers[0]) * 8e-9, int(numbers[8]) * 8e-9
         found["packets_out", card] = int(numbers[9])
     return found

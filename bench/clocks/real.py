@@ -1,17 +1,17 @@
 #!/usr/bin/env python3
 """The clocks on real processes, with every byte checked. Meant for an idle host of 32 cores. Prints Markdown tables.
 
-    bench/clocks/real.py drift step pause contention      greedy and the default law
-    bench/clocks/real.py drift --with pi --with floor     other contenders: a law, greedy or barrier
+    bench/clocks/real.py drift step squeeze pause         greedy and elastic pacing
+    bench/clocks/real.py drift --with barrier             other pacings
     bench/clocks/real.py chain live_chain observatory     what the three pacings cost
     bench/clocks/real.py live_chain --rate 1000           feed the live cases at another rate
     bench/clocks/real.py step --traces DIR                keep the traces, for tools/plot_trace.py
 """
 import argparse
 import contextlib
+import functools
 import math
 import os
-import random
 import re
 import signal
 import subprocess
@@ -20,16 +20,36 @@ import time
 from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
-from harness import SCRATCH, SEED, Cluster, Graph, Observation, Trace, delays, longest_gap, percentile
+from harness import ROOT, SCRATCH, Cluster, Graph, Observation, Trace, delays, longest_gap, percentile
 
-PACINGS = ("floor", "greedy", "barrier")
+PACINGS = ("elastic", "greedy", "barrier")
+MARK_LATE_S = 0.1  # The reader sees a round a little after the node that ran it.
 
 
-def drifting_chain():
-    """30 hops that take from about 50 to about 100 us a round, shuffled."""
-    works = random.Random(SEED).sample(range(500, 1001, 17), 30)
-    text = Graph.generate("chain").path.read_text()
-    return Graph(re.sub(r'(stage = "mix"\nparams = \{ seed = \d+)', lambda found: f"{found[1]}, work = {works.pop()}", text))
+@functools.cache
+def drifting_chain(rate=10_000):
+    """30 hops whose speeds differ by 2x, of which the slowest can do about `rate` here."""
+    def chain(work):
+        return Graph.generate(f"chain --work {round(work)}")
+
+    with Cluster(3) as cluster:
+        run = Observation(cluster, chain(1000), 10_000, "--pacing", "greedy")
+        run.reader.wait_for(10_000)
+    return chain(1000 * run.reader.rate() / rate)
+
+
+def with_dawdler(graph, before, **params):
+    """The same graph with one more node, which only delays. So the right bytes are those of a link twice as long."""
+    link = f'to = "{before}"'
+    text = graph.path.read_text()
+    right = Graph(text.replace(link, f"{link}\ndelay = 64\nbound = 128"))
+    settings = ", ".join(f"{name} = {value}" for name, value in params.items())
+    graph = Graph('plugins = ["dawdle.so"]\n' + text.replace(link, f'to = "dawdler"\n\n[[link]]\nfrom = "dawdler"\n{link}')
+                  + f'\n[[node]]\nname = "dawdler"\nstage = "dawdle"\nparams = {{ {settings} }}\n')
+    subprocess.run(["c++", "-std=c++20", "-O2", "-shared", "-fPIC", f"-I{ROOT}/include", Path(__file__).with_name("dawdle_stage.cpp"),
+                    "-o", graph.path.with_name("dawdle.so")], check=True)
+    graph.right_digest = right.right_digest
+    return graph
 
 
 class Bench:
@@ -38,9 +58,8 @@ class Bench:
 
     @contextlib.contextmanager
     def observe(self, graph, machines, rounds, **options):
-        choice = "--pacing" if self.contender in ("greedy", "barrier") else "--law"
         with Cluster(machines) as self.cluster:
-            self.run = Observation(self.cluster, graph, rounds, choice, self.contender, **options)
+            self.run = Observation(self.cluster, graph, rounds, "--pacing", self.contender, **options)
             yield self.run.reader
             self.run.finish()
 
@@ -51,31 +70,46 @@ class Bench:
         return [node["pid"] for node in self.cluster.status()["nodes"] if node["name"] in names]
 
 
-DRIFTING = drifting_chain()
-
-
 def drift(bench):
-    """30 hops, speeds 2x apart | rounds/s | stalled | centred"""
-    with bench.observe(DRIFTING, 3, 45_000) as reader:
-        reader.wait_for(9000)
+    """30 hops, speeds 2x apart, the slowest good for 22,000 rounds/s or --rate | rounds/s | stalled | centred"""
+    rate = bench.rate or 22_000
+    with bench.observe(drifting_chain(rate), 3, 4 * rate) as reader:
+        reader.wait_for(rate)
         with bench.trace() as trace:
-            reader.wait_for(43_000)
+            reader.wait_for(rate * 15 // 4)
     return f"{reader.rate():.0f}", trace.stalled(), trace.centred()
 
 
 def step(bench):
-    """three nodes get one core | rounds/s | together after | steady after | then freed: rounds/s | together after | steady after"""
-    cores = os.sched_getaffinity(0)
-    with bench.observe(DRIFTING, 3, 70_000) as reader:
-        reader.wait_for(8000)
-        pids, marks = bench.pids("hop4", "hop5", "hop6"), []
+    """a node goes from 50 to 100 us a round | rounds/s | together after | steady after | and back: rounds/s | together after | steady after"""
+    turns, marks = (30_000, 55_000, 105_000), []
+    graph = with_dawdler(drifting_chain(35_000), "hop7", us=50, slow_from=turns[0], slow_to=turns[1])
+    with bench.observe(graph, 3, turns[2] + 2000) as reader:
+        reader.wait_for(10_000)
         with bench.trace() as trace:
-            time.sleep(1)
-            for allowed in ({max(cores)}, cores):
+            for turn in turns:
+                reader.wait_for(turn)
                 marks.append(trace.now())
-                for pid in pids:
-                    os.sched_setaffinity(pid, allowed)
-                time.sleep(2.5)
+    return *trace.settling(marks[0], marks[1] - MARK_LATE_S), *trace.settling(*marks[1:])
+
+
+def squeeze(bench):
+    """a busy loop takes half of that node's core | rounds/s | together after | steady after | then freed: rounds/s | together after | steady after"""
+    core = {max(os.sched_getaffinity(0))}
+    with bench.observe(with_dawdler(drifting_chain(35_000), "hop7", us=50, slow_from=0, slow_to=0), 3, 120_000) as reader:
+        reader.wait_for(10_000)
+        [pid] = bench.pids("dawdler")
+        os.sched_setaffinity(pid, core)
+        with bench.trace() as trace:
+            time.sleep(0.5)
+            loop = subprocess.Popen(["sh", "-c", "while :; do :; done"])
+            bench.cluster.children.append(loop)
+            os.sched_setaffinity(loop.pid, core)
+            marks = [trace.now()]
+            time.sleep(2.5)
+            loop.kill()
+            marks.append(trace.now())
+            time.sleep(2.5)
     return *trace.settling(*marks), *trace.settling(marks[1], trace.seconds)
 
 
@@ -101,7 +135,7 @@ def pause(bench):
 
 def contention(bench):
     """half as many busy loops as cores, on and off every 0.4 s | rounds/s | stalled | centred"""
-    with bench.observe(DRIFTING, 3, 20_000) as reader:
+    with bench.observe(drifting_chain(), 3, 20_000) as reader:
         loops = [subprocess.Popen(["sh", "-c", "while :; do :; done"]) for _ in range(len(os.sched_getaffinity(0)) // 2)]
         bench.cluster.children += loops
         with bench.trace() as trace:
@@ -182,8 +216,8 @@ def idle(bench):
 
 
 # Each case gives a row of its table, whose heading is its docstring. These are the contenders, unless --with names others.
-CASES = {case: ("greedy", "floor") for case in (drift, step, pause)} | {contention: ("greedy", "floor") * 3}
-CASES |= {case: PACINGS for case in (chain, observatory, live_chain, live_observatory)} | {idle: ("floor",)}
+CASES = {case: ("greedy", "elastic") for case in (drift, step, squeeze, pause)} | {contention: ("greedy", "elastic") * 3}
+CASES |= {case: PACINGS for case in (chain, observatory, live_chain, live_observatory)} | {idle: ("elastic",)}
 
 
 def main():
@@ -192,7 +226,7 @@ def main():
     parser.add_argument("cases", nargs="+", choices=names)
     parser.add_argument("--with", dest="contenders", action="append")
     parser.add_argument("--traces", type=Path, default=Path(SCRATCH.name))
-    parser.add_argument("--rate", type=int, help="rounds/s of the feeds in live_chain and live_observatory")
+    parser.add_argument("--rate", type=int, help="rounds/s of drift, and of the feeds in live_chain and live_observatory")
     options = parser.parse_args()
     for case in map(names.get, options.cases):
         print(f"\n| {case.__doc__} |\n" + "|---" * (case.__doc__.count("|") + 1) + "|")

@@ -1,4 +1,4 @@
-// The control laws and greedy pacing, compared in the simulator. Prints Markdown tables.
+// Elastic and greedy pacing, compared in the simulator. Prints Markdown tables.
 //
 //   cmake --build build --target clocks_bench && build/clocks_bench [drift] [contention] [siblings] [steps] [pause]
 //   [awkward]
@@ -15,9 +15,7 @@ namespace tidelock::sim {
 namespace {
 
 std::vector<std::pair<std::string, ClockSettings>> contenders(double rate = 0) {
-  std::vector<std::pair<std::string, ClockSettings>> all{{"greedy", {Pacing::greedy, rate}}};
-  for (const auto& [name, law] : kLaws) all.push_back({name, {Pacing::elastic, rate, law}});
-  return all;
+  return {{"greedy", {Pacing::greedy, rate}}, {"elastic", {Pacing::elastic, rate}}};
 }
 
 void heading(std::string_view columns) {
@@ -36,7 +34,7 @@ void keep(const ClockTrial& trial, const std::string& name) {
 }
 
 void drift() {
-  heading("30 hops | law | rounds/s | stalled | centred");
+  heading("30 hops | pacing | rounds/s | stalled | centred");
   for (const std::string_view host : {"quiet", "1 wake-up in 200 up to 5 ms late", "2 ms round trip"}) {
     for (const auto& [name, clock] : contenders()) {
       ClockTrial trial({.sketch = Sketch::of_chain(30), .clock = clock, .one_way = host.starts_with('2') ? 1ms : 30us});
@@ -49,7 +47,7 @@ void drift() {
 }
 
 void contention() {
-  heading("each node loses its core | law | rounds/s | stalled | centred");
+  heading("each node loses its core | pacing | rounds/s | stalled | centred");
   for (const auto& [share, longest] : {std::pair{0.02, 4ms}, {0.1, 4ms}, {0.3, 4ms}, {0.02, 20ms}, {0.1, 20ms}}) {
     for (const auto& [name, clock] : contenders()) {
       ClockTrial trial({.sketch = Sketch::of_chain(30), .clock = clock});
@@ -62,7 +60,7 @@ void contention() {
 }
 
 void siblings() {
-  heading("each node is 1.7 times slower half of the time | law | rounds/s | stalled | centred");
+  heading("each node is 1.7 times slower half of the time | pacing | rounds/s | stalled | centred");
   for (const auto longest : {5ms, 20ms, 100ms}) {
     for (const auto& [name, clock] : contenders()) {
       ClockTrial trial({.sketch = Sketch::of_chain(30), .clock = clock});
@@ -74,7 +72,7 @@ void siblings() {
 }
 
 void steps() {
-  heading("hops | law | settled after a node slows | rounds/s | stalled | centred | after it recovers");
+  heading("hops | pacing | settled after a node slows | rounds/s | stalled | centred | after it recovers");
   for (const int hops : {30, 100}) {
     for (const auto& [name, clock] : contenders()) {
       ClockTrial trial({.sketch = Sketch::of_chain(hops), .clock = clock});
@@ -94,7 +92,8 @@ void steps() {
 void pause() {
   constexpr double kRate = 4000;
   heading(
-      "law, at 4,000 rounds/s | ticks a second while frozen | on schedule after | then rounds/s | stalled | centred");
+      "pacing, at 4,000 rounds/s | ticks a second while frozen | on schedule after | then rounds/s | stalled | "
+      "centred");
   for (const auto& [name, clock] : contenders(kRate)) {
     ClockTrial trial({.sketch = Sketch::of_chain(30), .clock = clock});
     trial.run_for(1s);

@@ -17,7 +17,9 @@ ClockTrial::ClockTrial(const Setup& setup)
   };
   cluster_.workload().wake_up = {10us, 40us};
   cluster_.add_machines(setup.machines, {.cores = setup.cores});
-  cluster_.submit(graph, {.clock = setup.clock, .machines = setup.machines}).value();
+  RunOptions options{.clock = setup.clock, .machines = setup.machines};
+  if (setup.fed) options.synthetic = 1;
+  cluster_.submit(graph, options).value();
   while (!cluster_.status().value().started) continue;
 }
 

@@ -24,6 +24,7 @@ class ClockTrial {
     std::uint32_t machines = 3;
     std::uint32_t cores = 32;
     Duration one_way = 30us;
+    bool fed = false;  // Its `input` nodes get their frames on schedule, through their logs.
   };
 
   // Nodes cost between 50 and 100 us a round, spread evenly and shuffled; each turn varies by a further 10%.

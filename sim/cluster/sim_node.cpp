@@ -21,7 +21,7 @@ class SimNode::Driver {
         id_(setup.id),
         control_(std::move(control)),
         node_(setup, *workload.catalog.find(setup.spec.stage), *control_,
-              [this](Round cut, ByteView frames, Stage& stage) { checkpoint(cut, frames, stage); }) {
+              [this](Round cut, Node::HeldFrames frames, Stage& stage) { checkpoint(cut, frames, stage); }) {
     resume_after(workload.process_start.draw(process.world().random()), &Driver::take_order);
   }
   ~Driver() { on_exit(exit_); }
@@ -124,8 +124,9 @@ class SimNode::Driver {
     wait();
   }
 
-  void checkpoint(Round cut, ByteView frames, Stage& stage) {
-    std::vector<std::byte> bytes(frames.begin(), frames.end());
+  void checkpoint(Round cut, Node::HeldFrames frames, Stage& stage) {
+    std::vector<std::byte> bytes;
+    for (const ByteView run : frames) bytes.insert(bytes.end(), run.begin(), run.end());
     save_state(stage, [&](ByteView more) { bytes.insert(bytes.end(), more.begin(), more.end()); });
     on_snapshot({cut, id_, checksum(bytes), Buffer::copy_of(bytes)});
   }

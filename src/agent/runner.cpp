@@ -116,7 +116,10 @@ void Runner::obey(const RunDirective& directive, Incarnation coordinator) {
     return snapshot.node >= shape_.part.size() || !cuts_[shape_.part[snapshot.node]].keeps(snapshot.cut);
   });
   for (const auto& [part, nodes] : nodes_) {
-    for (const NodeId node : nodes) want_next_cut(node);
+    for (const NodeId node : nodes) {
+      want_next_cut(node);
+      supervisor_.set_feed_lag(node, part < directive.feed_lags_ns.size() ? directive.feed_lags_ns[part] : 0);
+    }
   }
 }
 

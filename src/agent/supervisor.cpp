@@ -145,6 +145,8 @@ void Supervisor::replace_frozen() {
 
 void Supervisor::want_cut(NodeId node, Round cut) { members_.at(node).control().cut_wanted = cut; }
 
+void Supervisor::set_feed_lag(NodeId node, std::int64_t lag_ns) { members_.at(node).control().feed_lag_ns = lag_ns; }
+
 bool Supervisor::missed(NodeId node, Generation generation, Round cut) const {
   const ControlBlock& control = members_.at(node).control();
   return control.generation == generation && control.round > shape_.round_at(node, cut) && control.cut_taken != cut;
@@ -159,6 +161,7 @@ std::vector<NodeReport> Supervisor::report() {
     reports.push_back({node, member.process || !member.wanted ? member.last_pid : 0, member.processes,
                        control.generation, control.round, control.ticks, control.stalled_ticks, member.speed.rate(),
                        control.capacity, control.hold, control.held_by, member.frozen_checks > 0});
+    reports.back().steering = control.steering;
     const bool has_got_on = member.process && control.round > member.deaths.round;
     if (member.deaths.count > kFreeDeaths && !has_got_on) reports.back().deaths = member.deaths.count;
   }

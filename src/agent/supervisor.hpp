@@ -17,6 +17,7 @@ class Supervisor {
   void dismiss();
   void assign(NodeId node, const Assignment& assignment, RegionPtr region, Buffer snapshot);
   void want_cut(NodeId node, Round cut);
+  void set_feed_lag(NodeId node, std::int64_t lag_ns);
   // Whether the node is past the cut in this generation, and did not take it.
   bool missed(NodeId node, Generation generation, Round cut) const;
   std::vector<NodeReport> report();

@@ -13,10 +13,18 @@ constexpr std::size_t kMostLoanBytes = 2 * kMiB;  // A larger ring would not sta
 std::size_t page_aligned(std::size_t offset) { return (offset + kPageBytes - 1) / kPageBytes * kPageBytes; }
 std::size_t lines_of(const RingPlace& ring) { return (ring.bytes() + kCacheLine - 1) / kCacheLine; }
 
-// The agent's loop does other work too, so the rings that it serves are deep enough to ride that out.
-std::uint32_t log_slots(std::uint32_t frame_bytes, bool is_feed) {
-  const std::size_t frames = is_feed ? 256 : 1024;
-  return static_cast<std::uint32_t>(std::clamp<std::size_t>(frames * kPageBytes / frame_bytes, 2, frames));
+// The agent's loop does other work too, so the rings that it serves are deep enough to ride that out. A node has only
+// the slack of its shortest ring, so they are also as deep as its links, as far as the memory of one link goes.
+std::uint32_t log_slots(const Graph& graph, LogId id) {
+  const LogSpec& log = graph.log(id);
+  const NodeSpec& node = graph.nodes[log.node];
+  const std::size_t frames = graph.is_feed(id) ? 256 : 1024;
+  std::size_t slots = std::clamp<std::size_t>(frames * kPageBytes / log.frame_bytes, 2, frames);
+  for (const LinkId link_id : graph.is_feed(id) ? node.links : node.inputs) {
+    const LinkSpec& link = graph.links[link_id];
+    slots = std::max(slots, std::size_t{link.bound} * std::min(link.frame_bytes, log.frame_bytes) / log.frame_bytes);
+  }
+  return static_cast<std::uint32_t>(slots);
 }
 
 // A link starts empty. Its writer puts back the frames that it held at the cut, which at cut 0 are zeros.
@@ -32,7 +40,7 @@ void add_rings(const Graph& graph, const CutShape& shape, const Plan& plan, Wiri
   for (LogId id = 0; id < graph.log_count(); ++id) {
     const LogSpec& log = graph.log(id);
     if (!is_here(log.node)) continue;
-    RingPlace ring{0, 0, log_slots(log.frame_bytes, graph.is_feed(id)), log.frame_bytes, kAgentBell, kAgentBell};
+    RingPlace ring{0, 0, log_slots(graph, id), log.frame_bytes, kAgentBell, kAgentBell};
     (graph.is_feed(id) ? ring.reader : ring.writer) = bell(log.node);
     if (graph.is_feed(id)) ring.frames_reason = reason_for_ring(0);
     if (graph.is_feed(id)) ring.room_reason = kRoomForInput;

@@ -3,19 +3,20 @@
 #include <cmath>
 #include <utility>
 
+#include "clock/ticks.hpp"
+
 namespace tidelock {
 namespace {
 
-constexpr double kMargin = 0.97;      // Of the slowest capacity, so that the slowest node can make up a stumble.
-constexpr double kGain = 0.4;         // The share of the error that is corrected before the correction can be seen.
-constexpr double kCatchUpPerS = 20;   // Of the lag behind the schedule.
-constexpr double kTicksPerSlack = 8;  // Where ticks are cheap.
+constexpr double kMargin = 0.97;     // Of the slowest capacity, so that the slowest node can make up a stumble.
+constexpr double kGain = 0.4;        // The share of the error that is corrected before the correction can be seen.
+constexpr double kCatchUpPerS = 20;  // Of the lag behind the schedule.
 
-constexpr double kHysteresis = 1.5;       // Against starting to steer, which loses a tick.
-constexpr Duration kWorkPerTick = 200us;  // At the slowest node, to be worth a wake-up.
-constexpr Duration kShortestTick = 250us;
-constexpr Duration kCoreTimePerTick = 500us;  // A wake-up takes about a hundredth of that.
-constexpr Duration kLongestTick = 4ms;        // Unless a single round takes longer.
+constexpr double kSlowest = 0.1;  // A clock's range, as multiples of the shared rate.
+constexpr double kFastest = 2;
+constexpr double kSlowestAsked = 0.25;  // Of the schedule's rate, while the feeds get ahead.
+
+constexpr double kHysteresis = 1.5;  // Against starting to steer, which loses a tick.
 constexpr Duration kShortestTurn = 100us;
 constexpr Duration kLongestTurn = 1ms;
 constexpr Round kTightLead = 16;
@@ -31,7 +32,6 @@ Clock::Clock(ClockSettings settings, ClockSite site, Round round, Time now)
     : settings_(settings),
       site_(site),
       coasting_step_(coasting_step(settings.rate, site.slack)),
-      controller_(settings.law),
       phase_(static_cast<double>(round)),
       last_tick_(now) {}
 
@@ -58,15 +58,19 @@ Time Clock::time_of(double round, const ClockReading& reading) const {
 }
 
 double Clock::choose_step(double rate, double slack) const {
-  const double worth_waking = std::min(floor_.slowest.limit() * to_seconds(kWorkPerTick), slack / 2);
-  const double wanted = std::min(std::max(slack / kTicksPerSlack, worth_waking), rate * to_seconds(kLongestTick));
-  const double shortest_s = std::max(to_seconds(kShortestTick), site_.nodes_per_core * to_seconds(kCoreTimePerTick));
-  return std::max({1.0, wanted, rate * shortest_s * (coasting() ? kHysteresis : 1)});
+  const double wanted = std::min(slack / kTicksPerSlack, rate * to_seconds(kLongestTick));
+  return std::max({1.0, wanted, rate * shortest_tick_s(site_.nodes_per_core) * (coasting() ? kHysteresis : 1)});
+}
+
+Steering Clock::why_no_step_fits(double rate, double slack) const {
+  if (site_.slack < 2 || choose_step(rate, slack) <= site_.slack / 2) return Steering::no_room;
+  return site_.nodes_per_core > 1 ? Steering::crowded : Steering::too_fast;
 }
 
 // All nodes step at the same moments, so each finds the frames of the step before waiting for it.
-Tick Clock::coast(const ClockReading& reading) {
+Tick Clock::coast(const ClockReading& reading, Steering why) {
   const Round due = static_cast<Round>(scheduled_at(reading)) / coasting_step_ * coasting_step_;
+  steering_ = why;
   rate_ = 0;
   phase_ = static_cast<double>(std::min({due, reading.possible, reading.round + rounds_per_tick()}));
   return {due, time_of(static_cast<double>(due + coasting_step_), reading)};
@@ -83,10 +87,10 @@ void Clock::update_floor(const LinkReading& links, Duration elapsed) {
 }
 
 Tick Clock::tick(const ClockReading& reading) {
-  if (settings_.pacing != Pacing::elastic) return coast(reading);
+  if (settings_.pacing != Pacing::elastic) return coast(reading, Steering::no_clock);
   const Duration elapsed = reading.now - std::exchange(last_tick_, reading.now);
   update_floor(reading.links, elapsed);
-  if (capacity() == 0) return coast(reading);
+  if (capacity() == 0) return coast(reading, Steering::starting);
 
   const auto round = static_cast<double>(reading.round);
   const double scheduled = scheduled_at(reading);
@@ -95,17 +99,20 @@ Tick Clock::tick(const ClockReading& reading) {
   const double furthest = std::min(scheduled, static_cast<double>(reading.possible) + step_);
   phase_ = std::min(std::max(round, phase_ + rate_ * to_seconds(elapsed)), furthest);
 
-  const double asked = settings_.rate + kCatchUpPerS * (scheduled - phase_);
+  const double behind = scheduled - settings_.rate * to_seconds(reading.feed_lag) - phase_;
+  const double asked = std::max(settings_.rate + kCatchUpPerS * behind, kSlowestAsked * settings_.rate);
   const double shared_rate = std::min(asked, kMargin * floor_.slowest.limit());
   const double free_slack = site_.slack - reading.links.in_flight / 2;
   step_ = choose_step(shared_rate, free_slack);
-  if (step_ > free_slack / 2) return coast(reading);
+  if (step_ > free_slack / 2) return coast(reading, why_no_step_fits(shared_rate, free_slack));
+  steering_ = reading.feed_lag > 0s ? Steering::by_feeds : Steering::by_schedule;
+  if (shared_rate < asked) steering_ = Steering::by_slowest;
 
   // Rounds that are due already must not be asked for a second time.
   double error = site_.slack * reading.links.pull / std::max(1, reading.links.links);
   error -= std::clamp(error, 0.0, owed);
   const double gain = kGain * shared_rate / (step_ + reading.links.in_flight);
-  rate_ = controller_.steer({shared_rate, std::min(asked, capacity()), error, gain, to_seconds(elapsed)});
+  rate_ = std::clamp(shared_rate + gain * error, kSlowest * shared_rate, kFastest * shared_rate);
 
   const double due = std::floor(phase_);
   const Time next =

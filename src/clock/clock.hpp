@@ -1,15 +1,21 @@
-// A node's own clock. It says how many rounds are due, at a rate that the control law sets. Credits keep the links
-// within their bounds whatever the clock does, so a bad rate can cost time and nothing else.
+// A node's own clock. It says how many rounds are due. Credits keep the links within their bounds whatever the clock
+// does, so a bad rate can cost time and nothing else.
+//
+// A node whose inputs fill up is too slow, and one whose outputs fill up is too fast: that is bittide's law. But it
+// holds a fast node back only by leaving its links off centre, and along a chain those offsets add up until a link is
+// full. So every clock starts from the same rate, and the links have only the noise to correct. That rate is the
+// schedule's, as late as the feeds make it, or just under the slowest capacity heard of if that is less.
 //
 // Steering needs several ticks for each linkful of frames, and every tick is a wake-up. Where those would cost more
-// than they give, because rounds are cheap, the machine is crowded or the links have no room to play with, the clock
-// coasts: it follows the schedule alone, in the largest steps that the links allow, exactly as under greedy pacing.
+// than they give, the clock coasts, and says why: it follows the schedule alone, in the largest steps that the links
+// allow, as under greedy pacing.
 #pragma once
 
 #include "clock/capacity_estimate.hpp"
 #include "clock/gauge.hpp"
-#include "clock/law.hpp"
 #include "clock/leeway.hpp"
+#include "clock/settings.hpp"
+#include "clock/steering.hpp"
 
 namespace tidelock {
 
@@ -26,6 +32,7 @@ struct ClockReading {
   Round round = 0;
   Round possible = 0;  // The links allow the rounds below this one.
   LinkReading links;
+  Duration feed_lag{};  // See FeedLag.
 };
 
 struct Tick {
@@ -42,7 +49,7 @@ class Clock {
 
   const Floor& floor() const { return floor_; }
   double capacity() const { return capacity_.rounds_per_s(); }
-  bool coasting() const { return rate_ == 0; }
+  Steering steering() const { return steering_; }
   // The most rounds to run before looking at the links again, and before telling the neighbours.
   Round rounds_per_tick() const;
   Round rounds_per_turn() const;
@@ -50,14 +57,16 @@ class Clock {
  private:
   double scheduled_at(const ClockReading& reading) const;
   Time time_of(double round, const ClockReading& reading) const;
+  bool coasting() const { return !steers(steering_); }
   double choose_step(double rate, double slack) const;
+  Steering why_no_step_fits(double rate, double slack) const;
   void update_floor(const LinkReading& links, Duration elapsed);
-  Tick coast(const ClockReading& reading);
+  Tick coast(const ClockReading& reading, Steering why);
 
   ClockSettings settings_;
   ClockSite site_;
   Round coasting_step_;
-  Controller controller_;
+  Steering steering_ = Steering::starting;
   CapacityEstimate capacity_;
   Beacon least_claim_;
   Floor floor_;

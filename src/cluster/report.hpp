@@ -25,8 +25,9 @@ struct NodeReport {
   bool frozen = false;
   std::uint32_t deaths =
       0;  // One after another with no progress, once there are so many that its restarts are delayed.
+  Steering steering = Steering::starting;
   TL_FIELDS(node, pid, processes, generation, round, ticks, stalled_ticks, rate, capacity, hold, held_by, frozen,
-            deaths)
+            deaths, steering)
 };
 
 // From the writer's machine, which counts a frame until the credit for it has come back.
@@ -147,8 +148,12 @@ struct RunDirective {
   std::vector<CutDirective> cuts;  // By part.
   std::vector<SnapshotOrder> orders;
   std::vector<Release> releases;
-  TL_FIELDS(schedule_age_ns, cuts, orders, releases)
-  void check() const { well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule"); }
+  std::vector<std::int64_t> feed_lags_ns;  // By part, if there are any; see FeedLag.
+  TL_FIELDS(schedule_age_ns, cuts, orders, releases, feed_lags_ns)
+  void check() const {
+    well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule");
+    well_formed(std::ranges::all_of(feed_lags_ns, is_sane_time), "an absurd lag");
+  }
 };
 
 // The answer to a report. It holds for one map only, so nothing in it has to be agreed, and none of it can go stale.

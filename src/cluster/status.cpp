@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <map>
 #include <nlohmann/json.hpp>
 
 namespace tidelock {
@@ -64,7 +65,9 @@ Json to_json(const Status& status, const NodeStatus& node) {
           {"ticks", report.ticks},
           {"stalled_ticks", report.stalled_ticks},
           {"rate", report.rate},
-          {"capacity", report.capacity}};
+          {"capacity", report.capacity},
+          {"steering", steers(report.steering)},
+          {"clock", explain(report.steering)}};
 }
 
 Json to_json(const Status& status, const LogStatus& log) {
@@ -76,6 +79,18 @@ Json to_json(const Status& status, const LogStatus& log) {
           {"first", log.trimmed},
           {"one_copy", to_json(log.one_copy)},
           {"no_copy", to_json(log.no_copy)}};
+}
+
+// A line for each thing that some clock is doing.
+std::string describe_clocks(const Status& status) {
+  std::map<Steering, std::vector<NodeId>> alike;
+  for (NodeId node = 0; node < status.nodes.size(); ++node) alike[status.nodes[node].report.steering].push_back(node);
+  std::string text;
+  for (const auto& [steering, nodes] : alike) {
+    text += fmt::format("the clock of {}{} {}\n", status.nodes[nodes.front()].name,
+                        nodes.size() > 1 ? fmt::format(", like {} more,", nodes.size() - 1) : "", explain(steering));
+  }
+  return text;
 }
 
 }  // namespace
@@ -152,6 +167,7 @@ std::string to_json(const Status& status) {
             {"scheduled_rate", status.options.clock.rate},
             {"round", status.progress()},
             {"lag_s", status.lag_s()},
+            {"feed_lag_s", status.feed_lag_s},
             {"held_back_by", to_json(status.held_back_by)},
             {"unix_ms", status.unix_ms},
             {"needs_recovery", status.phase != Phase::normal},
@@ -220,6 +236,8 @@ std::string to_text(const Status& status) {
   }
   const auto live = std::ranges::find_if(status.machines, [](const MachineStatus& each) { return each.machine.up; });
   if (live != status.machines.end() && status.state == RunState::running) text += fmt::format("page: {}\n", live->page);
+  if (status.state == RunState::running && status.options.clock.pacing == Pacing::elastic)
+    text += describe_clocks(status);
   if (const auto& by = status.held_back_by)
     text += fmt::format("held back by {} {}, which {}\n", by->kind, by->name, by->reason);
   if (!status.failure.empty()) text += fmt::format("failure: {}\n", status.failure);

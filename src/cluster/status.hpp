@@ -87,8 +87,10 @@ struct Status {
   std::vector<RunSummary> runs;       // Oldest first: those that are open, or for Verb::list all.
   bool on_disks = false;              // The run has ended, its outputs are sealed, and the disks say so.
   std::uint32_t others_in_doubt = 0;  // Other runs that may lack redundancy.
+  double feed_lag_s = 0;              // How far behind the schedule the clocks keep, for the latest feed; see FeedLag.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
-            nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt)
+            nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt,
+            feed_lag_s)
 
   void check() const;
 

@@ -6,6 +6,9 @@ namespace tidelock {
 namespace {
 
 constexpr Duration kShortestPeriod = 150ms;  // A rewind goes back about this far.
+// The frames that circulate in a loop are in every checkpoint, and placement keeps a loop on one machine.
+constexpr double kHeldBytesPerS = 40e6;
+constexpr Duration kLongestPeriodForFrames = 4s;
 constexpr Round kRetainedPerWindow = 3;
 constexpr std::size_t kMostRetained = 5;  // Trimming may lag far behind a short retention.
 
@@ -42,11 +45,17 @@ CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
   for (std::vector<NodeId>& nodes : members) {
     Round depth = 0;
     std::size_t state_bytes = 0;
+    double held_bytes = 0;
     for (const NodeId node : nodes) {
       depth = std::max(depth, shape_.offset[node]);
       state_bytes = std::max<std::size_t>(state_bytes, graph_->nodes[node].state_bytes);
+      for (const LinkId id : graph_->nodes[node].links) {
+        held_bytes += static_cast<double>(shape_.frames_held(graph_->links[id])) * graph_->links[id].frame_bytes;
+      }
     }
-    parts_.push_back({std::move(nodes), CutSchedule(depth, state_bytes, kShortestPeriod * (1 + shape_.parts / 8))});
+    const Duration period = std::max(kShortestPeriod * (1 + shape_.parts / 8),
+                                     std::min(from_seconds(held_bytes / kHeldBytesPerS), kLongestPeriodForFrames));
+    parts_.push_back({std::move(nodes), CutSchedule(depth, state_bytes, period)});
   }
   for (LogId log = 0; log < graph_->log_count(); ++log) parts_[shape_.part[graph_->log(log).node]].logs.push_back(log);
 }

@@ -145,6 +145,7 @@ void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteeri
 void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& run, Status& status) {
   const double due = std::max(0.0, to_seconds(run.schedule_age()) * plan.options.clock.rate);
   status.scheduled = static_cast<Round>(std::min(due, static_cast<double>(plan.options.rounds)));
+  status.feed_lag_s = to_seconds(run.feed_lag());
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
     if (report == nullptr || report->shortage.empty()) continue;

@@ -69,10 +69,10 @@ class Inquiry {
     return found;
   }
 
-  bool on_schedule() const {
+  bool on_schedule(double but_for_s = 0) const {
     const double rate = status_.options.clock.rate;
-    return rate > 0 &&
-           static_cast<double>(status_.scheduled) <= static_cast<double>(report(last_).round + 1) + rate * stale_s_;
+    return rate > 0 && static_cast<double>(status_.scheduled) <=
+                           static_cast<double>(report(last_).round + 1) + rate * (stale_s_ + but_for_s);
   }
 
   std::optional<Holdback> absent_node() const {
@@ -95,12 +95,14 @@ class Inquiry {
 
   // Of the feeds that have no backlog, the one that has sent least.
   std::optional<Holdback> late_feed() const {
+    // Clocks that follow the feeds leave frames waiting on purpose.
+    const double waits_s = stale_s_ + (on_schedule(status_.feed_lag_s) ? status_.feed_lag_s : 0);
     const LogStatus* latest = nullptr;
     for (const LogStatus& log : status_.logs) {
       if (!log.is_feed || !std::ranges::binary_search(nodes_, log.node) || log.committed >= status_.options.rounds)
         continue;
       const NodeReport& reader = report(log.node);
-      if (static_cast<double>(log.committed) > static_cast<double>(reader.round) + reader.rate * stale_s_) continue;
+      if (static_cast<double>(log.committed) > static_cast<double>(reader.round) + reader.rate * waits_s) continue;
       if (latest == nullptr || log.committed < latest->committed) latest = &log;
     }
     if (latest == nullptr) return {};

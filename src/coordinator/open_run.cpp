@@ -35,6 +35,9 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
   }
   if (steering_) steering_->steer(next, reports);
   schedule_.update(plan, calling_roll, steering_ ? steering_->progress().front() : 0);
+  if (const auto age = schedule_.age(); age && steering_ && plan.has_started() && steering_->progress().run != 0) {
+    feed_lags_.update(plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(), *age, loop_.now());
+  }
   if (plan.has_started() && loop_.now() - note_.saved_at() >= kProgressPeriod) save_progress([] {});
   if (!reports.saves(plan.version.sequence).enough()) return;
   trimmed_.clear();
@@ -49,6 +52,7 @@ RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const R
   RunDirective directive;
   if (const auto age = schedule_.age()) directive.schedule_age_ns = age->count();
   if (!steering_ || !plan.has_started()) return directive;
+  directive.feed_lags_ns = feed_lags_.lags_ns();
   directive.cuts = steering_->cuts().directives();
   directive.orders = steering_->cuts().orders(machine);
   directive.releases = releases_for(machine, plan, reports);

@@ -1,6 +1,7 @@
 // All that the coordinator keeps in mind about one run that is open and in force. None of it has to last.
 #pragma once
 
+#include "coordinator/feed_lags.hpp"
 #include "coordinator/progress_note.hpp"
 #include "coordinator/run_steering.hpp"
 #include "coordinator/schedule.hpp"
@@ -24,6 +25,7 @@ class OpenRun {
   RunSteering* steering() const { return steering_.get(); }
   Duration age() const { return loop_.now() - opened_at_; }
   Duration schedule_age() const { return schedule_.age().value_or(0ns); }
+  Duration feed_lag() const { return feed_lags_.longest(); }
   bool disks_have_followed() const { return !trimmed_.empty(); }
   // How far the disks know the log to be trimmed.
   Round trimmed(const Plan& plan, LogId log) const {
@@ -36,6 +38,7 @@ class OpenRun {
   Time opened_at_;
   ProgressNote note_;
   Schedule schedule_;
+  FeedLags feed_lags_;
   std::unique_ptr<RunSteering> steering_;
   std::vector<Round> trimmed_;  // By log.
 };

@@ -1,6 +1,7 @@
 #include "link/relay.hpp"
 
 #include "core/wire.hpp"
+#include "link/barrier.hpp"
 
 namespace tidelock {
 namespace {
@@ -77,7 +78,7 @@ void Relay::on_bell() {
 
 void Relay::flush(Work& work) {
   work.job.region->bell(kRelayBell).waiting_for = kAnything;
-  if (work.job.barrier_root != kNoMachine) pass_barrier(work);
+  if (work.job.barrier_root != kNoMachine) pass_barrier(work.job, work.trunks);
   for (auto& [peer, trunk] : work.trunks) trunk.flush_if_enough();
 }
 
@@ -92,26 +93,6 @@ void Relay::beat_soon() {
       for (auto& [peer, trunk] : work.trunks) trunk.beat();
     }
   }));
-}
-
-// Each machine tells the root the least round among its nodes, and the root tells each the least of all.
-void Relay::pass_barrier(Work& work) {
-  auto& [job, trunks] = work;
-  Region& region = *job.region;
-  Round least = kForever;
-  for (BellId node = 0; node < job.node_count; ++node) {
-    least = std::min(least, region.bell(kFirstNodeBell + node).round.load());
-  }
-  if (job.self == job.barrier_root) {
-    for (const auto& [peer, trunk] : trunks) least = std::min(least, trunk.peer_announced());
-    for (auto& [peer, trunk] : trunks) trunk.announce(least);
-  } else {
-    Trunk& root = trunks.at(job.barrier_root);
-    root.announce(least);
-    least = root.peer_announced();
-  }
-  if (region.header().gate.exchange(least + 1) == least + 1) return;
-  for (BellId node = 0; node < job.node_count; ++node) region.notify(kFirstNodeBell + node, kGate);
 }
 
 }  // namespace tidelock

@@ -41,7 +41,6 @@ class Relay {
   void greet(Caller& caller, const Message& message);
   static void flush(Work& work);
   void beat_soon();
-  static void pass_barrier(Work& work);
 
   Loop& loop_;
   Network& network_;

@@ -4,6 +4,7 @@
 
 #include <array>
 
+#include "clock/steering.hpp"
 #include "link/region.hpp"
 
 namespace tidelock {
@@ -14,6 +15,7 @@ enum class Hold : std::uint8_t { none, clock, input, port, barrier, finished, ou
 struct ControlBlock {
   // Written by the agent.
   alignas(kCacheLine) std::atomic<Round> cut_wanted;
+  std::atomic<std::int64_t> feed_lag_ns;
 
   // Written by the node.
   alignas(kCacheLine) std::atomic<Round> round;  // The one that it is in, or will run next.
@@ -24,6 +26,7 @@ struct ControlBlock {
   std::atomic<float> capacity;
   std::atomic<std::uint32_t> held_by;  // Which input or port.
   std::atomic<Hold> hold;
+  std::atomic<Steering> steering;
 };
 
 // The checksums of what went into and came out of one round, by which a replay is checked.

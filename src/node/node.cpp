@@ -10,7 +10,7 @@ namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr Duration kLongestSleep = 200ms;  // The agent may move the schedule.
-constexpr double kMostSlack = 512;
+constexpr double kMostSlack = 4096;
 
 // Only the node writes its counters, so they need no atomic addition.
 void count(std::atomic<std::uint64_t>& counter) { counter.store(counter.load(kRelaxed) + 1, kRelaxed); }
@@ -72,11 +72,11 @@ void Node::checkpoint_if_wanted() {
   const Round cut = control_.cut_wanted.load(kRelaxed);
   if (cut == 0 || round_ != cut + setup_.cut_offset || control_.cut_taken.load(kRelaxed) == cut) return;
   control_.cut_taken = cut;
-  std::vector<std::byte> frames;
+  std::vector<ByteView> frames;
   for (std::size_t port = 0; port < ports_.size(); ++port) {
     const RingEnd& end = assignment_.ports[port];
-    for (Round frame = round_ + end.delay - end.held; frame < round_ + end.delay; ++frame) {
-      frames.insert(frames.end(), ports_[port].slot(frame), ports_[port].slot(frame) + end.ring.frame_bytes);
+    for (Round frame = round_ + end.delay - end.held; frame < round_ + end.delay;) {
+      frame += frames.emplace_back(ports_[port].run(frame, round_ + end.delay)).size() / end.ring.frame_bytes;
     }
   }
   checkpointer_(cut, frames, *stage_);
@@ -131,11 +131,13 @@ LinkReading Node::read_links() {
 void Node::tick(Time now) {
   const Round possible = limit().round;
   const Time origin(region_->header().schedule_origin_ns.load(kRelaxed));
-  tick_ = clock_->tick({now, origin, round_, possible, read_links()});
+  tick_ = clock_->tick({now, origin, round_, possible, read_links(), Duration(control_.feed_lag_ns.load(kRelaxed))});
   const Round due = std::min({tick_.due, assignment_.end, round_ + clock_->rounds_per_tick()});
   goal_ = std::min(due, possible);
   count(control_.ticks);
   if (possible < due) count(control_.stalled_ticks);
+  const Steering steering = possible < due && steers(clock_->steering()) ? Steering::held_up : clock_->steering();
+  control_.steering.store(assignment_.outlet ? Steering::in_branch : steering, kRelaxed);
 }
 
 Round Node::begin_turn(Time now) {

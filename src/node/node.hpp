@@ -18,8 +18,9 @@ struct Sleep {
 
 class Node {
  public:
+  using HeldFrames = std::span<const ByteView>;  // In their rings.
   // Makes a snapshot of the frames and the stage's state, and gives it to the agent. Both change once this returns.
-  using Checkpointer = std::function<void(Round cut, ByteView frames, Stage& stage)>;
+  using Checkpointer = std::function<void(Round cut, HeldFrames frames, Stage& stage)>;
 
   Node(NodeSetup setup, const StageType& type, SharedMemory& control, Checkpointer checkpointer);
 

@@ -30,6 +30,12 @@ class Check(unittest.TestCase):
         self.assertIn("raise every bound to at least 101", on_graph("check", "chain", "--round-trip", "5ms").stderr)
         self.assertEqual(on_graph("check", "chain --bound 101", "--round-trip", "5").stderr, "")
 
+    def test_it_names_the_bound_that_the_clocks_need_on_a_cluster(self):
+        site = "--round-trip", "3ms", "--hiccup", "20ms"
+        self.assertRegex(on_graph("check", "chain", *site).stdout, "use bound 2048 and delay 1024\n +30 of 30 links have less")
+        self.assertIn("every link has enough", on_graph("check", "chain --bound 2048", *site).stdout)
+        self.assertIn("use bound 64 ", on_graph("check", "chain", "--hiccup", "0").stdout)
+
     def test_a_tight_feedback_loop_asks_for_delay(self):
         self.assertRegex(on_graph("check", "observatory", "--round-trip", "5ms").stderr, "no bound allows .* total delay")
 

@@ -10,7 +10,7 @@ from support import CHAIN, ROOT, Case, tidelock
 
 class Trace(Case):
     def test_a_trace_has_every_node_and_link_and_can_be_plotted(self):
-        run = self.start(self.graph(CHAIN), "--synthetic", 1, "--law", "pi")
+        run = self.start(self.graph(CHAIN), "--synthetic", 1)
         run.wait_for_round(500)
         trace, plot = self.scratch / "trace.jsonl", self.scratch / "plot.png"
         trace.write_bytes(tidelock("trace", "--dir", run.dir, "--seconds", 2))
@@ -25,6 +25,8 @@ class Trace(Case):
         run = self.start(self.graph(CHAIN))
         run.wait_until(lambda status: (status["held_back_by"] or {}).get("kind") == "feed")
         self.assertIn(b"held back by feed dish, which", tidelock("status", "--dir", run.dir))
+        self.assertIn(b"the clock of dish", tidelock("status", "--dir", run.dir))
+        self.assertFalse(json.loads(tidelock("status", "--dir", run.dir, "--json"))["nodes"][0]["steering"])
 
 
 if __name__ == "__main__":

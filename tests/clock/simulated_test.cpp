@@ -59,6 +59,43 @@ TEST(Clocks, SleepThroughAPauseAndThenCatchUpWithoutRinging) {
   EXPECT_LT(trial.status().scheduled - trial.status().progress(), 400);
 }
 
+Sketch fed_chain(int hops) {
+  Sketch sketch;
+  for (NodeId last = sketch.node("input"); hops > 0; --hops, ++last) sketch.link(last, sketch.node());
+  return sketch;
+}
+
+// A log acknowledges in bursts, later than these few links could cover.
+TEST(Clocks, KeepJustBehindALoggedFeedWithTheirLinksCentred) {
+  ClockTrial trial({.sketch = fed_chain(3), .clock = {.rate = 8000}, .fed = true});
+  trial.run_for(1s);
+  const Figures elastic = trial.run_for(2s);
+  EXPECT_NEAR(elastic.rate, 8000, 200);
+  EXPECT_LE(elastic.stalled, 0.02);
+  EXPECT_GE(elastic.centred, 0.9);
+  EXPECT_LT(trial.status().feed_lag_s, 0.06);
+  for (const NodeStatus& node : trial.status().nodes) EXPECT_EQ(node.report.steering, Steering::by_feeds);
+  EXPECT_GT(steady_figures({.sketch = fed_chain(3), .clock = {Pacing::greedy, 8000}, .fed = true}).stalled, 0.05);
+}
+
+TEST(Clocks, SayWhatTheySteerByOrWhyTheyDoNot) {
+  const auto steering = [](const ClockTrial::Setup& setup, std::optional<Duration> cost = {}) {
+    ClockTrial trial(setup);
+    if (cost) std::ranges::fill(trial.costs(), *cost);
+    trial.run_for(400ms);
+    return trial.status().nodes[1].report.steering;
+  };
+  const Sketch chain = Sketch::of_chain(3);
+  EXPECT_EQ(steering({.sketch = chain}), Steering::by_slowest);
+  EXPECT_EQ(steering({.sketch = chain, .clock = {.rate = 20'000}}, 2us), Steering::by_schedule);
+  EXPECT_EQ(steering({.sketch = chain}, 5us), Steering::too_fast);
+  EXPECT_EQ(steering({.sketch = chain, .clock = {Pacing::greedy}}), Steering::no_clock);
+  EXPECT_EQ(steering({.sketch = Sketch::of_chain(3, 1, 2)}), Steering::no_room);
+  EXPECT_EQ(steering({.sketch = fed_chain(3), .clock = {.rate = 2000}}), Steering::held_up);
+  EXPECT_EQ(steering({.sketch = Sketch::of_chain(11), .clock = {.rate = 20'000}, .machines = 2, .cores = 1}, 2us),
+            Steering::crowded);
+}
+
 TEST(Clocks, CostAwkwardGraphsLittleOfGreedysRateAndKeepTheirSchedule) {
   for (auto [name, setup] : awkward_setups()) {
     const double elastic = steady_figures(setup).rate;

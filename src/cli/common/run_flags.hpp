@@ -23,10 +23,6 @@ struct RunFlags {
            "--pacing", [this](const std::string& word) { options.clock.pacing = kPacings.at(word); },
            "How nodes keep time (default: elastic)")
         ->check(CLI::IsMember(kPacings));
-    app.add_option_function<std::string>(
-           "--law", [this](const std::string& word) { options.clock.law = kLaws.at(word); },
-           "What steers elastic clocks (default: floor; the others are for comparison)")
-        ->check(CLI::IsMember(kLaws));
     app.add_option("--synthetic", options.synthetic, "Feed every input node with noise from this seed")
         ->type_name("SEED");
     app.add_option("--retain", options.retain,

@@ -2,9 +2,11 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 
 #include "cli/command.hpp"
+#include "clock/ticks.hpp"
 #include "core/code.hpp"
 #include "graph/best_rate.hpp"
 #include "graph/placement.hpp"
@@ -18,6 +20,7 @@ namespace {
 struct Options {
   std::string graph;
   double round_trip_ms = 0.2;
+  double hiccup_ms = 10;
   std::uint32_t machines = 0;
   std::uint32_t cores = 4;
 };
@@ -145,6 +148,26 @@ void print_rate(const Graph& graph, const Placement& where, const Options& optio
       graph.rate, describe(graph, loop), std::ceil(loop.seconds * graph.rate));
 }
 
+// Links that are alike keep every path's delays in step, so one bound is named for all.
+void print_clocks(const Graph& graph, const Placement& where, const Options& options) {
+  if (graph.links.empty() || graph.rate == 0) return;
+  std::vector<double> nodes(options.machines);
+  for (const MachineId machine : where) ++nodes[machine];
+  const double frames = bound_to_steer(graph.rate, std::ranges::max(round_trips(graph, where, options)),
+                                       from_seconds(options.hiccup_ms / 1000),
+                                       where.empty() ? 1 : std::ranges::max(nodes) / options.cores);
+  const auto bound = std::bit_ceil(static_cast<std::uint32_t>(std::min<double>(std::ceil(frames), kMaxBound)));
+  fmt::print("clocks  to keep links centred at {:g} rounds/s through hiccups of {:g} ms, use bound {} and delay {}\n",
+             graph.rate, options.hiccup_ms, bound, bound / 2);
+  // On schedule a link holds its delay.
+  const auto lacking = std::ranges::count_if(
+      graph.links, [&](const LinkSpec& link) { return 2 * std::min(link.delay, link.bound - link.delay) < frames; });
+  if (lacking == 0) return fmt::print("        every link has enough\n");
+  fmt::print(
+      "        {} of {} links have less; a new delay changes the output, and each hop adds {:.3g} ms of latency\n",
+      lacking, graph.links.size(), 500.0 * bound / graph.rate);
+}
+
 void warn_of_slow_stage(const Graph& graph) {
   const NodeSpec& slowest = *std::ranges::max_element(graph.nodes, {}, &NodeSpec::round_ns);
   if (slowest.round_ns * graph.rate <= 1e9) return;
@@ -170,6 +193,7 @@ int check(const Options& options) {
   const Placement where = place_on_machines(graph, options);
   if (!where.empty()) print_traffic(graph, where, options.machines);
   print_rate(graph, where, options);
+  print_clocks(graph, where, options);
   warn_of_slow_stage(graph);
   warn_of_skews(graph);
   return 0;
@@ -178,10 +202,14 @@ int check(const Options& options) {
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   app.add_option("graph", options->graph, "The graph file")->required();
-  app.add_option("--round-trip", options->round_trip_ms, "Between machines: in ms, or with a unit, as in 200us")
-      ->transform(CLI::AsNumberWithUnit(std::map<std::string, double>{{"us", 1e-3}, {"ms", 1}, {"s", 1e3}}))
-      ->check(CLI::Range(0.0, 1e6))
-      ->capture_default_str();
+  const auto add_time = [&](const char* name, double& ms, const char* help) {
+    app.add_option(name, ms, help)
+        ->transform(CLI::AsNumberWithUnit(std::map<std::string, double>{{"us", 1e-3}, {"ms", 1}, {"s", 1e3}}))
+        ->check(CLI::Range(0.0, 1e6))
+        ->capture_default_str();
+  };
+  add_time("--round-trip", options->round_trip_ms, "Between machines: in ms, or with a unit, as in 200us");
+  add_time("--hiccup", options->hiccup_ms, "How long a machine or its network often stands still, likewise");
   app.add_option("--machines", options->machines, "Place the graph on this many; otherwise every link crosses machines")
       ->check(CLI::Range(1, 100'000));
   app.add_option("--cores", options->cores, "That each of them has")->capture_default_str()->check(CLI::Range(1, 4096));

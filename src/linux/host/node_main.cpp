@@ -40,7 +40,7 @@ bool has_threads() {
 }
 
 // The sum is of the copy. Of the stage's own memory, which a thread may be changing, it might not fit what is sent.
-void send_snapshot(const std::string& node, Round cut, ByteView frames, Stage& stage, std::size_t size) {
+void send_snapshot(const std::string& node, Round cut, Node::HeldFrames frames, Stage& stage, std::size_t size) {
   std::uint32_t sum = ~0U;
   std::vector<std::byte> copy;
   const Fd memory = size > Packet::kInlineBytes ? Mapping::create("tidelock-snapshot", 0) : Fd();
@@ -60,7 +60,7 @@ void send_snapshot(const std::string& node, Round cut, ByteView frames, Stage& s
                     "make state() wait for the stage's threads",
                     node));
   };
-  sink(frames);
+  std::ranges::for_each(frames, sink);
   save_state(stage, sink);
   const Packet::Header header{Packet::Kind::snapshot, sum, cut};
   if (!(memory ? send_packet_by_fd(kChannelFd, header, memory.get()) : send_packet(kChannelFd, header, copy))) _exit(1);
@@ -68,16 +68,25 @@ void send_snapshot(const std::string& node, Round cut, ByteView frames, Stage& s
 
 // A large state is saved by a copy of this process, while the original goes on with its rounds. A copy has none of the
 // stage's other threads, only their held locks and half-done work, so a stage with threads waits while it is saved.
-void checkpoint(const std::string& node, Round cut, ByteView frames, Stage& stage) {
+void checkpoint(const std::string& node, Round cut, Node::HeldFrames frames, Stage& stage) {
   std::size_t state_bytes = 0;
   save_state(stage, [&](ByteView bytes) { state_bytes += bytes.size(); });
-  const pid_t child = state_bytes > kForkAboveBytes && !has_threads() ? fork() : -1;
+  std::size_t frame_bytes = 0;
+  for (const ByteView run : frames) frame_bytes += run.size();
+  const bool forks = state_bytes > kForkAboveBytes && !has_threads();
+  // Rings are shared memory, which would go on changing under the copy.
+  std::vector<std::byte> own_frames;
+  for (const ByteView run : forks ? frames : Node::HeldFrames{})
+    own_frames.insert(own_frames.end(), run.begin(), run.end());
+  const ByteView own_view(own_frames);
+  if (forks) frames = {&own_view, 1};
+  const pid_t child = forks ? fork() : -1;
   if (child > 0) return;
   if (child == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     unpin(0);
   }
-  send_snapshot(node, cut, frames, stage, frames.size() + state_bytes);
+  send_snapshot(node, cut, frames, stage, frame_bytes + state_bytes);
   if (child == 0) _exit(0);
 }
 

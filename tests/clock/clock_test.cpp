@@ -1,36 +1,11 @@
-#include "clock/law.hpp"
-
 #include <gtest/gtest.h>
 
 #include "clock/clock.hpp"
+#include "clock/feed_lag.hpp"
 #include "clock/speedometer.hpp"
 
 namespace tidelock {
 namespace {
-
-// The error that is left when a node that could do 1,500 rounds a second follows one that does 1,000.
-double lasting_error(Law law) {
-  Controller controller(law);
-  double error = 0;
-  for (int tick = 0; tick < 20'000; ++tick) error += (1000 - controller.steer({1000, 1500, error, 50, 1e-3})) * 1e-3;
-  return error;
-}
-
-TEST(Law, ProportionalHoldsAFastNodeBackOnlyByLeavingItsLinkOffCentre) {
-  EXPECT_NEAR(lasting_error(Law::proportional), -10, 0.01);
-}
-
-TEST(Law, TheOthersBringTheLinkBackToItsCentre) {
-  for (const Law law : {Law::floor, Law::integral, Law::reframing}) EXPECT_NEAR(lasting_error(law), 0, 0.01);
-}
-
-TEST(Law, NoErrorStopsAClockOrWindsItUp) {
-  for (const auto& [name, law] : kLaws) {
-    Controller controller(law);
-    for (int tick = 0; tick < 10'000; ++tick) ASSERT_GT(controller.steer({1000, 1000, -1e6, 50, 3}), 0) << name;
-    EXPECT_GT(controller.steer({1000, 1000, 32, 50, 1e-3}), 1000) << name;
-  }
-}
 
 TEST(Gauge, FramesOnTheWireSlowNeitherEnd) {
   Gauge writer(Gauge::End::writer, 64);
@@ -75,6 +50,48 @@ TEST(Speedometer, ShowsASlowNodeAsSlowAndAStoppedOneAsStopped) {
   EXPECT_EQ(speed.rate(), 0);
 }
 
+struct FeedLagTest : testing::Test {
+  // Samples, 10 ms apart, of a lateness that grows by `growth` each time.
+  void watch(Duration span, Duration growth = {}) {
+    for (const Time end = now + span; now < end;) feed.note(lateness += growth, 100ms, now += 10ms);
+  }
+
+  FeedLag feed;
+  Time now = 1h;
+  Duration lateness = 2s;
+};
+
+TEST_F(FeedLagTest, CoversABurstAndThenSlowlyForgetsIt) {
+  watch(3s);
+  watch(80ms, 10ms);
+  lateness = 2s;
+  watch(1s);
+  EXPECT_EQ(feed.lag(), 2060ms);
+  watch(4s);
+  EXPECT_EQ(feed.lag(), 2s);
+}
+
+TEST_F(FeedLagTest, DoesNotFollowAFeedThatStopsUntilItIsSteadyAgain) {
+  watch(3s);
+  watch(5s, 10ms);
+  EXPECT_LE(feed.lag(), 2100ms);
+  watch(2s);
+  EXPECT_EQ(feed.lag(), 7s);
+}
+
+TEST_F(FeedLagTest, KeepsUpWithAFeedThatCatchesUpAndIsNeverNegative) {
+  watch(3s);
+  watch(500ms, -30ms);
+  EXPECT_LE(feed.lag(), 600ms);
+  watch(500ms, -30ms);
+  EXPECT_EQ(feed.lag(), 0s);
+}
+
+TEST_F(FeedLagTest, FollowsAnAntennaWhoseClockIsALittleSlow) {
+  watch(1min, 100us);
+  EXPECT_EQ(feed.lag(), lateness);
+}
+
 struct Lone {
   Round rounds = 0;
   int ticks = 0;
@@ -106,8 +123,8 @@ TEST(Clock, KeepsToAnyScheduleWithoutGettingAheadOrSpinning) {
 }
 
 TEST(Clock, OnACrowdedMachineWakesOnceForEachHalfLinkOfRounds) {
-  EXPECT_LE(run_alone({.rate = 20'000}, 4, 1us).ticks, 20'000 / 32 + 10);
-  EXPECT_LE(run_alone({.rate = 10'000}, 4, 1us).ticks, 10'000 / 32 + 10);
+  EXPECT_LE(run_alone({.rate = 20'000}, 10, 1us).ticks, 20'000 / 32 + 10);
+  EXPECT_LE(run_alone({.rate = 10'000}, 10, 1us).ticks, 10'000 / 32 + 10);
 }
 
 TEST(Clock, CheapRoundsWithoutAScheduleRunAsUnderGreedy) {

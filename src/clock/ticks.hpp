@@ -1,0 +1,25 @@
+// How long a tick is, and so how deep a link must be for a clock to steer it.
+#pragma once
+
+#include <algorithm>
+
+#include "core/types.hpp"
+
+namespace tidelock {
+
+inline constexpr Duration kShortestTick = 200us;  // A wake-up takes about a fiftieth of that.
+inline constexpr Duration kLongestTick = 4ms;     // Unless a single round takes longer.
+inline constexpr double kTicksPerSlack = 8;       // Where that is between the two.
+
+// The nodes that share a core share its wake-ups.
+inline double shortest_tick_s(double nodes_per_core) {
+  return std::max(1.0, nodes_per_core) * to_seconds(kShortestTick);
+}
+
+// A link is centred while it is within a quarter of its bound of half full. That quarter has to hold a tick of each
+// end, the frames and credits that are on the wire, and what piles up while one end has a hiccup.
+inline double bound_to_steer(double rate, Duration round_trip, Duration hiccup, double nodes_per_core) {
+  return 4 * (std::max(2.0, 2 * rate * shortest_tick_s(nodes_per_core)) + rate * to_seconds(round_trip + hiccup));
+}
+
+}  // namespace tidelock
