@@ -105,6 +105,7 @@ class Trial(Host):
         slowest = min(readers.values(), key=Reader.rounds)
         seconds = [schedule.counted_from + second for second in range(int(self.options.seconds))] + [schedule.end]
         result = {"name": self.options.name, "graph": self.graph, "seed": self.options.seed, "rate": schedule.rate,
+                  "submit": self.options.submit,
                   "timeline": [(at - schedule.start, slowest.rounds_at(at)) for at in seconds],
                   "longest_gap_s": max(reader.longest_gap(schedule.counted_from, schedule.end) for reader in readers.values()),
                   "senders": senders, "machines": machines, "status": status,

@@ -18,14 +18,17 @@ class FeedLag {
   // `lateness` is how long ago the first round that is not yet acknowledged was due. Frames are kept waiting for at
   // most `allowance`. A feed that varies by more has stopped, or has another rate, and the graph must not wait with it.
   void note(Duration lateness, Duration allowance, Time now) {
+    allowance = std::min(allowance, kWindow / 2);
+    watched_since_ = std::min(watched_since_, now);
     if (now - window_began_ >= kWindow) {
       least_before_ = std::exchange(least_, kNever);
       window_began_ = now;
     }
     least_ = std::min(least_, lateness);
-    const Duration most = std::min(least_, least_before_) + std::min(allowance, kWindow / 2);
+    const Duration most = std::min(least_, least_before_) + allowance;
     lag_ -= (now - std::exchange(noted_at_, now)) / kForgetting;
-    if (lateness <= most) lag_ = std::max(lag_, lateness);
+    const bool steady = lateness <= most && now - watched_since_ > allowance;  // One burst is not a feed.
+    if (steady) lag_ = std::max(lag_, lateness);
     lag_ = std::max(0ns, std::min(lag_, most));
   }
 
@@ -38,6 +41,7 @@ class FeedLag {
   Duration lag_{};
   Duration least_ = kNever;  // Lateness in this window, and in the one before.
   Duration least_before_ = kNever;
+  Time watched_since_ = kNever;
   Time window_began_{};
   Time noted_at_{};
 };

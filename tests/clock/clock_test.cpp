@@ -87,6 +87,11 @@ TEST_F(FeedLagTest, KeepsUpWithAFeedThatCatchesUpAndIsNeverNegative) {
   EXPECT_EQ(feed.lag(), 0s);
 }
 
+TEST_F(FeedLagTest, IgnoresAFeedThatSendsOnlyOnce) {
+  watch(5s, 10ms);
+  EXPECT_EQ(feed.lag(), 0s);
+}
+
 TEST_F(FeedLagTest, FollowsAnAntennaWhoseClockIsALittleSlow) {
   watch(1min, 100us);
   EXPECT_EQ(feed.lag(), lateness);
