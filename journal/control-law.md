@@ -4,7 +4,7 @@ bittide corrects crystals that differ by 100 ppm. Our nodes differ by 2x, along 
 up. The aim was at most 2% of ticks stalled, 90% of occupancy samples in the middle half of the bound ("centred"), 0.9 of
 greedy's rate, and rates within 5% less than a second after a step.
 
-All four laws are in `src/clock/law.cpp`, behind `--law`. They share the tick length, the gain and a clock range of 0.1 to
+All four laws were behind `--law`; the three that lost are now in `experiments/clocks/law.cpp`. They shared the tick length, the gain and a clock range of 0.1 to
 2 times the floor, all of which come from the floor's beacon. That flatters the three that are not meant to have one. On the
 other hand only the default was tuned: PI's integral time and the reframing period are first guesses.
 

@@ -1,4 +1,4 @@
-// How far one link is from half full, as one of its ends should see it.
+// How far one link is from where it should rest, as one of its ends should see it.
 //
 // The writer counts the frames and credits that are on the wire, and the reader does not. Left alone, the writer would
 // always think itself too fast and the reader itself too, and the whole graph would slow down. So the two swap what
@@ -14,7 +14,7 @@ namespace tidelock {
 // The sum of a node's gauges.
 struct LinkReading {
   int links = 0;
-  double pull = 0;       // Each link adds from -1, "wait for me", to 1, "I am waiting for you".
+  double pull = 0;       // Each link adds from about -1, "wait for me", to 1, "I am waiting for you".
   double in_flight = 0;  // The most frames' worth of round trip on any link.
   Floor heard;
 };
@@ -23,13 +23,16 @@ class Gauge {
  public:
   enum class End { writer = -1, reader = 1 };
 
-  Gauge(End end, std::uint32_t bound) : sign_(static_cast<float>(end)), bound_(static_cast<float>(bound)) {}
+  Gauge(End end, std::uint32_t bound, double resting_frames)
+      : sign_(static_cast<float>(end)),
+        bound_(static_cast<float>(bound)),
+        rest_(static_cast<float>(resting_frames / bound)) {}
 
   void read(std::uint32_t occupancy, Beacon heard, LinkReading& sum) {
     fill_ = static_cast<float>(occupancy) / bound_;
     if (heard.capacity > 0) gap_ += kLearning * (static_cast<float>(heard.fill) / kFull - fill_ - gap_);
     position_ = sum.links++;
-    sum.pull += sign_ * (2 * fill_ + gap_ - 1);
+    sum.pull += sign_ * (2 * (fill_ - rest_) + gap_);
     sum.in_flight = std::max<double>(sum.in_flight, sign_ * gap_ * bound_);
     sum.heard.add(heard, position_);
   }
@@ -46,6 +49,7 @@ class Gauge {
 
   float sign_;
   float bound_;
+  float rest_;
   int position_ = 0;  // Among its node's gauges.
   float fill_ = 0.5F;
   float gap_ = 0;  // How much fuller the link usually looks from the other end.

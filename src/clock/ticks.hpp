@@ -16,6 +16,16 @@ inline double shortest_tick_s(double nodes_per_core) {
   return std::max(1.0, nodes_per_core) * to_seconds(kShortestTick);
 }
 
+// The occupancy that a link is steered towards. A schedule wants every node in the same round, and so every link to
+// hold its delay. To fill a deep one half way would make its reader late, so there it gets only the few ticks that it
+// needs.
+inline double resting_frames(std::uint32_t delay, std::uint32_t bound, double scheduled_rate) {
+  const double half = bound / 2.0;
+  if (scheduled_rate == 0) return half;
+  const double margin = std::min(half, 4 * std::max(1.0, scheduled_rate * to_seconds(kLongestTick)));
+  return std::clamp<double>(delay, margin, bound - margin);
+}
+
 // A link is centred while it is within a quarter of its bound of half full. That quarter has to hold a tick of each
 // end, the frames and credits that are on the wire, and what piles up while one end has a hiccup.
 inline double bound_to_steer(double rate, Duration round_trip, Duration hiccup, double nodes_per_core) {

@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "clock/ticks.hpp"
 #include "graph/stage_state.hpp"
 #include "node/audit.hpp"
 
@@ -49,8 +50,11 @@ void Node::assign(Assignment assignment, RegionPtr region, ByteView snapshot, Ti
   }
   if (assignment_.cut != 0) restore(snapshot);
   gauges_.clear();
-  for (const Ring& ring : inputs_) gauges_.emplace_back(Gauge::End::reader, ring.place().slots);
-  for (const Ring& ring : ports_) gauges_.emplace_back(Gauge::End::writer, ring.place().slots);
+  const auto add_gauge = [&](Gauge::End side, const RingEnd& end) {
+    gauges_.emplace_back(side, end.ring.slots, resting_frames(end.delay, end.ring.slots, assignment_.clock.rate));
+  };
+  for (const RingEnd& end : assignment_.inputs) add_gauge(Gauge::End::reader, end);
+  for (const RingEnd& end : assignment_.ports) add_gauge(Gauge::End::writer, end);
   clock_.emplace(assignment_.clock, site(), round_, now);
   publish();
 }

@@ -8,8 +8,8 @@ namespace tidelock {
 namespace {
 
 TEST(Gauge, FramesOnTheWireSlowNeitherEnd) {
-  Gauge writer(Gauge::End::writer, 64);
-  Gauge reader(Gauge::End::reader, 64);
+  Gauge writer(Gauge::End::writer, 64, 32);
+  Gauge reader(Gauge::End::reader, 64, 32);
   LinkReading at_writer;
   LinkReading at_reader;
   for (int tick = 0; tick < 1000; ++tick) {

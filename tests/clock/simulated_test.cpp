@@ -59,6 +59,12 @@ TEST(Clocks, SleepThroughAPauseAndThenCatchUpWithoutRinging) {
   EXPECT_LT(trial.status().scheduled - trial.status().progress(), 400);
 }
 
+TEST(Clocks, DoNotFallBehindTheScheduleToFillDeepLinksThatHaveLittleDelay) {
+  ClockTrial trial({.sketch = Sketch::of_chain(10, 32, 4096), .clock = {.rate = 2000}});
+  EXPECT_LE(trial.run_for(2s).stalled, 0.02);
+  EXPECT_LT(trial.status().lag_s(), 0.05);
+}
+
 Sketch fed_chain(int hops) {
   Sketch sketch;
   for (NodeId last = sketch.node("input"); hops > 0; --hops, ++last) sketch.link(last, sketch.node());
