@@ -33,6 +33,8 @@ present ones. Begin with the first four.
 - [The control law: a shared floor, plus a proportional term](control-law.md)
 - [The floor should not follow every dip](leeway-in-the-floor.md)
 - [When clocks coast, and what each pacing costs](when-clocks-coast.md)
+- [Ticks that were too long for 20,000 rounds/s](shorter-ticks.md)
+- [The clocks follow the antennas](following-the-feeds.md)
 
 **Moving and saving frames**
 

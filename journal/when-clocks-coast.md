@@ -44,4 +44,4 @@ the coordinator's 6%, and etcd 5%.
 
 A feed that is later than the schedule has no capacity to announce, so a graph that has caught up with it runs as under
 greedy. Giving the feed's arrival rate to the floor would centre those links, at the price of buffering a burst's worth of
-latency. It has not been tried.
+latency. It has not been tried. Later the clocks came to [follow the feeds](following-the-feeds.md) in another way, and their [ticks were shortened](shorter-ticks.md).
