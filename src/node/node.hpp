@@ -8,6 +8,7 @@
 #include "link/loans.hpp"
 #include "node/assignment.hpp"
 #include "node/control_block.hpp"
+#include "node/fingerprint_ring.hpp"
 
 namespace tidelock {
 
@@ -20,6 +21,7 @@ class Node {
  public:
   using HeldFrames = std::span<const ByteView>;  // In their rings.
   // Makes a snapshot of the frames and the stage's state, and gives it to the agent. Both change once this returns.
+  // A stretch's record is made in the same way.
   using Checkpointer = std::function<void(Round cut, HeldFrames frames, Stage& stage)>;
 
   Node(NodeSetup setup, const StageType& type, SharedMemory& control, Checkpointer checkpointer);
@@ -54,12 +56,14 @@ class Node {
   void run_unbroken(Round end);
   Round next_step_rounds(Round end) const;
   void checkpoint_if_wanted();
+  void checkpoint(Round cut, ByteView heading);
   void publish();
 
   NodeSetup setup_;
   const StageType& type_;
   ControlBlock& control_;
   Fingerprints* fingerprints_;
+  FingerprintRing written_;
   Checkpointer checkpointer_;
   std::unique_ptr<Stage> stage_;
 
@@ -76,6 +80,7 @@ class Node {
 
   Round round_ = 0;
   Round published_ = 0;
+  Round stretch_end_ = 0;
   Round goal_ = 0;                // Of the present tick.
   std::optional<Round> died_in_;  // Where this node's last process had got to, if there was one.
   Tick tick_;
