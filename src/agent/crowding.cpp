@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
+#include "clock/ticks.hpp"
 #include "graph/load.hpp"
 #include "link/scheduler.hpp"
 
@@ -19,6 +20,18 @@ bool has_hub(const Graph& graph, const Plan& plan, MachineId self) {
   return std::ranges::any_of(graph.links, [&](const LinkSpec& link) {
     if (plan.placement[link.from] != self || plan.placement[link.to] != self) return false;
     return std::max(++links[link.from], ++links[link.to]) >= kLeastLinks;
+  });
+}
+
+// A branch leaves its links empty, so that they can borrow memory that is in the cache. Links too deep for that are
+// better left to the clocks, if a schedule keeps the rate to one that they can steer.
+bool suits_clocks(const Graph& graph, const Plan& plan, MachineId self, double nodes_per_core) {
+  const ClockSettings& clock = plan.options.clock;
+  if (clock.pacing != Pacing::elastic || clock.rate == 0) return false;
+  const double least_bound = bound_to_steer(clock.rate, 0s, 0s, nodes_per_core);
+  return std::ranges::all_of(graph.links, [&](const LinkSpec& link) {
+    if (plan.placement[link.from] != self || plan.placement[link.to] != self) return true;
+    return std::size_t{link.bound} * link.frame_bytes > kMostLoanBytes && link.bound >= least_bound;
   });
 }
 
@@ -87,6 +100,7 @@ Crowding::Crowding(const Graph& graph, const Plan& plan, MachineId self) {
   const double wanted = std::max(std::round(begin + share) - first_core, std::ceil((1 - kMostRoundingLoss) * share));
   if (wanted > Scheduler::kMostCores) return;
   cores = static_cast<std::uint32_t>(wanted);
+  if (suits_clocks(graph, plan, self, nodes_per_core)) return;
   branches = find_branches(graph, plan, self, loads, ns_per_core);
 }
 

@@ -9,6 +9,8 @@
 
 namespace tidelock {
 
+inline constexpr std::size_t kMostLoanBytes = 2 * kMiB;  // A larger ring would not stay in the cache anyway.
+
 // A small tree of nodes, all on one machine, whose only tie to the rest of the graph is its outlet: its root's one
 // port. Its sources run only when what they write can flow all the way out. So its links are empty between bursts, and
 // during one the frames need never leave a core's cache. A tree has no cycle, so holding them back cannot deadlock.

@@ -8,7 +8,6 @@ namespace tidelock {
 namespace {
 
 constexpr std::size_t kPageBytes = 4 * kKiB;
-constexpr std::size_t kMostLoanBytes = 2 * kMiB;  // A larger ring would not stay in the cache anyway.
 
 std::size_t page_aligned(std::size_t offset) { return (offset + kPageBytes - 1) / kPageBytes * kPageBytes; }
 std::size_t lines_of(const RingPlace& ring) { return (ring.bytes() + kCacheLine - 1) / kCacheLine; }

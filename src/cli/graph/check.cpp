@@ -4,6 +4,8 @@
 #include <array>
 #include <bit>
 #include <cmath>
+#include <map>
+#include <set>
 
 #include "cli/command.hpp"
 #include "clock/ticks.hpp"
@@ -148,14 +150,28 @@ void print_rate(const Graph& graph, const Placement& where, const Options& optio
       graph.rate, describe(graph, loop), std::ceil(loop.seconds * graph.rate));
 }
 
+// The longest that a trunk waits to fill a message with thin links' frames (src/link/relay.cpp). A link that is too
+// short for that forces more messages, and those are what limit a corner turn.
+Duration gathering_time(const Graph& graph, const Placement& where) {
+  std::map<MachineId, std::set<MachineId>> peers;
+  std::size_t most = 0;
+  for (const LinkSpec& link : graph.links) {
+    if (where.empty() || where[link.from] == where[link.to] || link.frame_bytes >= 4 * kKiB) continue;
+    peers[where[link.from]].insert(where[link.to]);
+    peers[where[link.to]].insert(where[link.from]);
+    most = std::max({most, peers[where[link.from]].size(), peers[where[link.to]].size()});
+  }
+  return std::min<Duration>(2ms * most, 40ms);
+}
+
 // Links that are alike keep every path's delays in step, so one bound is named for all.
 void print_clocks(const Graph& graph, const Placement& where, const Options& options) {
   if (graph.links.empty() || graph.rate == 0) return;
   std::vector<double> nodes(options.machines);
   for (const MachineId machine : where) ++nodes[machine];
-  const double frames = bound_to_steer(graph.rate, std::ranges::max(round_trips(graph, where, options)),
-                                       from_seconds(options.hiccup_ms / 1000),
-                                       where.empty() ? 1 : std::ranges::max(nodes) / options.cores);
+  const double frames = bound_to_steer(
+      graph.rate, std::ranges::max(round_trips(graph, where, options)) + gathering_time(graph, where),
+      from_seconds(options.hiccup_ms / 1000), where.empty() ? 1 : std::ranges::max(nodes) / options.cores);
   const auto bound = std::bit_ceil(static_cast<std::uint32_t>(std::min<double>(std::ceil(frames), kMaxBound)));
   fmt::print("clocks  to keep links centred at {:g} rounds/s through hiccups of {:g} ms, use bound {} and delay {}\n",
              graph.rate, options.hiccup_ms, bound, bound / 2);
