@@ -1,5 +1,6 @@
 #include "agent/wiring.hpp"
 
+#include <fmt/format.h>
 #include <gmock/gmock.h>
 
 #include "graph/graph_file.hpp"
@@ -97,6 +98,31 @@ TEST_F(Wirings, ABarrierJoinsEachMachineThatHasNodesToTheRoot) {
   EXPECT_THAT(on(1).relay.peers, ElementsAre(Key(2), Key(3)));
   EXPECT_THAT(on(3).relay.peers, ElementsAre(Key(1), Key(2)));
   EXPECT_EQ(on(0).relay.barrier_root, kNoMachine);
+}
+
+TEST(CrowdedWiring, LeavesLinksThatAreTooDeepToBorrowToClocksThatHaveASchedule) {
+  const auto has_branches = [](std::uint32_t bound, ClockSettings clock) {
+    std::string text = fmt::format("defaults = {{ bound = {}, delay = {} }}\n", bound, bound / 2);
+    text += "output = [{ name = 'out', from = 'n19' }]\n[[node]]\nname = 'n0'\nstage = 'noise'\nparams.seed = 1\n";
+    for (int i = 1; i < 20; ++i) {
+      text += fmt::format(
+          "[[node]]\nname = 'n{0}'\nstage = 'mix'\nparams.seed = 1\n[[link]]\nfrom = 'n{1}'\nto = 'n{0}'\n", i, i - 1);
+    }
+    const Graph graph = parse_graph(text, "crowded.toml", built_in_stages());
+    Plan plan;
+    Machine& machine = plan.machines.emplace_back();
+    machine.cores = 2;
+    machine.core_set = 1;
+    plan.placement.resize(20);
+    plan.cuts = {0};
+    plan.options.clock = clock;
+    return Wiring(graph, cut_shape(graph), plan, 0).nodes.at(0).outlet.has_value();
+  };
+  EXPECT_FALSE(has_branches(1024, {.rate = 8000}));
+  EXPECT_TRUE(has_branches(64, {.rate = 100}));
+  EXPECT_TRUE(has_branches(1024, {}));
+  EXPECT_TRUE(has_branches(1024, {.rate = 1e6}));
+  EXPECT_TRUE(has_branches(1024, {Pacing::greedy, 8000}));
 }
 
 }  // namespace
