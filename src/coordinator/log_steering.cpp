@@ -1,5 +1,6 @@
 #include "coordinator/log_steering.hpp"
 
+#include "coordinator/catch_up.hpp"
 #include "coordinator/evidence.hpp"
 
 namespace tidelock {
@@ -87,12 +88,31 @@ std::optional<std::vector<Testimony>> LogSteering::hear_members(LogId log) const
     // A head that is left knows the end by itself.
     const bool is_needed = members.empty() || members[0].holding == nullptr || !members[0].same_process;
     if (!has_fenced && plan_.machines[then.machine].up && is_needed) return std::nullopt;
-    members.push_back({has_fenced ? holding : nullptr, now.incarnation == then.incarnation, now.disk == then.disk});
+    const bool outlived_etcd = has_fenced && !holding->has_gone_on && members.size() < tail.writers.size() &&
+                               tail.writers[members.size()] == now.incarnation;
+    members.push_back(
+        {has_fenced ? holding : nullptr, now.incarnation == then.incarnation, now.disk == then.disk, outlived_etcd});
     fence_saved |= has_fenced && holding->fence_saved;
     fence_being_saved |= has_fenced && !reports_.short_of_disk(then.machine);
   }
   if (fence_being_saved && !fence_saved) return std::nullopt;  // A recovery counts on it; see Recovered::open.
   return members;
+}
+
+// Whether too many members lack a round that is known to be committed.
+bool LogSteering::has_an_old_disk(LogId log, std::span<const Testimony> members) const {
+  const LogLayout& layout = plan_.logs[log];
+  const Tail& tail = layout.tail;
+  const Round committed = progress_.committed(log);
+  if (plan_.can_vouch(tail.ensemble) || committed <= std::max(tail.first, layout.trimmed)) return false;
+  const std::size_t lacking = std::ranges::count_if(members, [&](const Testimony& member) {
+    if (member.holding == nullptr) return false;
+    RoundSet written = *member.holding->copy_of(tail.epoch, kWhole);
+    written.add(member.holding->decayed);
+    // Not by its end, which the seal's own copying moves.
+    return !written.covers({std::max(tail.first, layout.trimmed), committed});
+  });
+  return lacking >= tail.ensemble.code.veto();
 }
 
 void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
@@ -105,7 +125,10 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
 
   const RoundSet readable = Survey(plan_, reports_, log, tail.as_segment(), {}).coverage.readable();
   std::optional<Rounds> last = choose_end(layout, *members, readable, progress_.committed(log), false);
-  const bool proven = last && reports_.may_hide_end_of(tail).empty();
+  // Where one disk is seen to be old another may be too, and an output need not take that chance.
+  const bool doubts_disks =
+      !layout.is_feed && remedy != Remedy::spare && has_an_old_disk(log, *members) && is_fed(graph_, log);
+  const bool proven = last && reports_.may_hide_end_of(tail).empty() && !doubts_disks;
   if (!proven && !gives_up_waiting(remedy)) {
     tail.state = TailState::sealing;
     if (remedy == Remedy::spare) keep_spare(log);
@@ -117,7 +140,7 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   Segment segment = tail.as_segment();
   segment.rounds.end = last->end;
   if (!segment.rounds.empty()) layout.sealed.push_back(std::move(segment));
-  begin_next_epoch(log, last->end, !proven && remedy == Remedy::catch_up);
+  begin_next_epoch(log, last->end, !proven && remedy == Remedy::catch_up, doubts_disks);
   wake(log, wanted, remedy);
 }
 
@@ -127,7 +150,12 @@ bool LogSteering::spread(LogId log, Rounds rounds) {
   const Code code = tail.ensemble.code;
   const Survey survey(plan_, reports_, log, tail.as_segment(), rounds);
   const std::size_t enough = survey.wants_wholes ? 2 : std::clamp<std::size_t>(ensembles_.roomy(), code.k + 1, code.w);
-  if (survey.complete.size() >= enough && !reports_.calling_roll()) return true;
+  // A recovery must be able to find them, so a helper counts once its own disk says that it is one.
+  const std::size_t complete = std::ranges::count_if(survey.complete, [&](const Holder& holder) {
+    return tail.ensemble.includes(holder.machine) || reports_.holding(holder.machine, log)->fence_saved ||
+           reports_.short_of_disk(holder.machine);
+  });
+  if (complete >= enough && !reports_.calling_roll()) return true;
   // They fetch only what the plan lists, so that must include all that is waited for.
   if (tail.state != TailState::copying || tail.copy.end != rounds.end || rounds.first < tail.copy.first)
     tail.copy = rounds;
@@ -147,14 +175,14 @@ void LogSteering::keep_spare(LogId log) {
 }
 
 // With `abandoning`, the old tail may have saved more, which must be made again.
-void LogSteering::begin_next_epoch(LogId log, Round first, bool abandoning) {
+void LogSteering::begin_next_epoch(LogId log, Round first, bool abandoning, bool doubts_disks) {
   LogLayout& layout = plan_.logs[log];
   Tail& tail = layout.tail;
   if (abandoning) {
     Abandoned& old = layout.abandoned.emplace_back(Abandoned{tail.epoch, tail.ensemble, plan_.most_rounds});
-    // Its members cannot say how far some later epoch has got.
+    // Its members cannot say how far some later epoch has got, or what they have forgotten.
     const bool hidden = !reports_.may_hide_end_of(tail).empty();
-    for (Member& member : old.ensemble.members) member.disk = hidden ? 0 : member.disk;
+    for (Member& member : old.ensemble.members) member.disk = hidden || doubts_disks ? 0 : member.disk;
   }
   // After a recovery it leaps past every epoch that an absent machine may hold.
   const Epoch epoch = std::max(tail.epoch + 1, tail.recovered == Recovered::no ? 0 : plan_.fenced_at);
