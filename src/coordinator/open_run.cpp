@@ -48,7 +48,8 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
     feed_lags_.update(plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(), *age, loop_.now());
   }
   if (steering_ && plan.state == RunState::running && !plan.options.rerun)
-    lateness_.update(loop_.now(), plan, steering_->graph(), steering_->progress(), schedule_age(), feed_lag());
+    lateness_.update(loop_.now(), plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(),
+                     schedule_age(), feed_lag());
   if (has_counts() && loop_.now() - note_.saved_at() >= kProgressPeriod) note_.save(steering_->progress());
   if (!reports.saves(plan.version.sequence).enough()) return;
   trimmed_.clear();
