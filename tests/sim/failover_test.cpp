@@ -334,10 +334,12 @@ TEST_F(Failover, AnAgentRefusesAPlanThatTakesBackATrim) {
 // As when an answer from an etcd that has since been restored arrives late.
 TEST_F(Failover, APatchIsNotAppliedToAnotherMapOfTheSameNumber) {
   start(4);
-  bool forged = false;
+  std::optional<Sequence> forged;  // For every agent, since any one may have had that map from etcd already.
   world.fabric().tamper = [&](Lane lane, Message& message) {
-    if (lane != Lane::control || message.type != MapUpdate::kType || std::exchange(forged, true)) return;
+    if (lane != Lane::control || message.type != MapUpdate::kType) return;
     auto update = decode<MapUpdate>(message.head);
+    if (!forged) forged = update.sequence;
+    if (update.sequence != forged) return;
     ClusterMap map = cluster.map();
     map.history.terms.push_back({map.sequence(), 7});
     update.base = {};
