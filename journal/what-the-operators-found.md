@@ -80,12 +80,14 @@ At e10b4b7 the follower's bug is caught by seed 322. With `--shifts`, the reopen
 a client that resends what had been acknowledged; `sim/plant_bugs.py` cannot use that option until its seeds all pass. **The drain's bug is still missed** in 1,000 seeds,
 and it is not harmless.
 
-More seeds also found two faults of the system:
+More seeds, of this trial and the first, also found faults of the system:
 
 | what happened | why | now |
 |---|---|---|
 | A machine kept a deleted run's graph for ever. | It had left after saving the graph and before saving the plan, and it mentions only the runs whose plans it has. | It mentions the others too. |
 | `recover` waited for ever. | After a restore the cluster's record had the revision that the client already knew, so it kept calling a former coordinator. | Clients too read the whole record now and then. |
+| Damaged rounds that the head still had in memory were never mended. | The gap began with rounds that were lost, and the repairer skipped to the next that any disk had. | The head says where its memory begins. |
+| A client that was cut off from two machines could wait long, or for ever. | A writer's detour always went by the same follower. A reader waited out a silent head though it knew that its round was committed. | Detours take turns, and the reader turns to the other holders at once. |
 
 ## A change of shift
 

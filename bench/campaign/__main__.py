@@ -55,13 +55,14 @@ def main():
     add_trial_options(command, "trial")
     command.add_argument("--rate", default="max", help="of the antennas, in rounds/s")
     command.add_argument("--retain", type=int, default=100_000)
+    command.add_argument("--freeze", nargs="+", metavar=("NODE", "SECONDS"), help="stop that node for each of these times in turn")
     command.set_defaults(action=trial.run)
 
     command = commands.add_parser("audit", help="one run flat out, and then audits of it, on a fresh cluster")
     add_trial_options(command, "audit")
     command.add_argument("--at-once", default="auto", metavar="N,N,...", help="the whole is audited in each of these numbers of pieces")
     command.add_argument("--live", default="alone,beside", metavar="NAME,...", help="runs at half the rate; all but `alone` have an audit beside them")
-    command.set_defaults(action=audit.run, retain=2**62)
+    command.set_defaults(action=audit.run, retain=2**62, freeze=None)
 
     command = commands.add_parser("check", help="compare every byte that trials read with what their graph must give")
     command.add_argument("results", nargs="+", type=Path)

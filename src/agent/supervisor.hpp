@@ -18,6 +18,7 @@ class Supervisor {
   void dismiss();
   void assign(NodeId node, const Assignment& assignment, RegionPtr region, Buffer snapshot);
   void want_cut(NodeId node, Round cut);
+  void set_feed_lag(NodeId node, std::int64_t lag_ns);
   // Whether the node is past the cut in this generation, and did not take it.
   bool missed(NodeId node, Generation generation, Round cut) const;
   Round slowest_round() const;  // kForever if it has no node.

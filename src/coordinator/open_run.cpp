@@ -44,9 +44,12 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
   }
   if (steering_) steering_->steer(next, reports, ties);
   schedule_.update(plan, calling_roll, steering_ ? steering_->progress().front() : 0);
+  if (const auto age = schedule_.age(); age && has_counts() && plan.has_started() && !plan.options.rerun) {
+    feed_lags_.update(plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(), *age, loop_.now());
+  }
   if (steering_ && plan.state == RunState::running && !plan.options.rerun)
     lateness_.update(loop_.now(), plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(),
-                     schedule_age());
+                     schedule_age(), feed_lag());
   if (has_counts() && loop_.now() - note_.saved_at() >= kProgressPeriod) note_.save(steering_->progress());
   if (!reports.saves(plan.version.sequence).enough()) return;
   trimmed_.clear();
@@ -94,6 +97,7 @@ RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const R
   if (const auto age = schedule_.age()) directive.schedule_age_ns = age->count();
   if (plan.options.rerun) directive.ceiling = pace_.ceiling();
   if (!steering_ || !plan.has_started()) return directive;
+  directive.feed_lags_ns = feed_lags_.lags_ns();
   directive.cuts = steering_->cuts().directives();
   directive.orders = steering_->cuts().orders(machine);
   directive.releases = releases_for(machine, plan, reports);

@@ -28,7 +28,7 @@ Duration UsualDelay::excess(Duration delay, Duration elapsed) {
 }
 
 void Lateness::update(Time now, const Plan& plan, const Graph& graph, const CutShape& shape, const Progress& progress,
-                      Duration schedule_age) {
+                      Duration schedule_age, Duration feed_lag) {
   const Duration elapsed = now - std::exchange(updated_at_, now);
   const double scheduled_rate = plan.options.clock.rate;
   const double rate = scheduled_rate > 0 ? scheduled_rate : graph.rate;
@@ -39,9 +39,10 @@ void Lateness::update(Time now, const Plan& plan, const Graph& graph, const CutS
   if (scheduled_rate > 0) due = std::min(due, to_seconds(schedule_age) * rate);
   double fed = due;
   for (LogId log = 0; graph.is_feed(log); ++log) fed = std::min(fed, static_cast<double>(progress.committed(log)));
+  const double aim = due - to_seconds(feed_lag) * rate;  // The clocks leave the rest waiting.
   double backlog = 0;
   for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
-    const double possible = std::min(due, fed + static_cast<double>(shape.offset[graph.log(log).node]));
+    const double possible = std::min(aim, fed + static_cast<double>(shape.offset[graph.log(log).node]));
     backlog = std::max(backlog, possible - static_cast<double>(progress.committed(log)));
   }
   backlog_.least = std::min(backlog_.least, kLongestBacklog);

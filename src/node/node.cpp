@@ -2,6 +2,7 @@
 
 #include <cstring>
 
+#include "clock/ticks.hpp"
 #include "graph/stage_state.hpp"
 #include "node/audit.hpp"
 
@@ -10,7 +11,7 @@ namespace {
 
 constexpr auto kRelaxed = std::memory_order_relaxed;
 constexpr Duration kLongestSleep = 200ms;  // The agent may move the schedule.
-constexpr double kMostSlack = 512;
+constexpr double kMostSlack = 4096;
 
 // Only the node writes its counters, so they need no atomic addition.
 void count(std::atomic<std::uint64_t>& counter) { counter.store(counter.load(kRelaxed) + 1, kRelaxed); }
@@ -54,8 +55,11 @@ void Node::assign(Assignment assignment, RegionPtr region, ByteView snapshot, Ti
   prepare();
   if (!blank) restore(snapshot);
   gauges_.clear();
-  for (const Ring& ring : inputs_) gauges_.emplace_back(Gauge::End::reader, ring.place().slots);
-  for (const Ring& ring : ports_) gauges_.emplace_back(Gauge::End::writer, ring.place().slots);
+  const auto add_gauge = [&](Gauge::End side, const RingEnd& end) {
+    gauges_.emplace_back(side, end.ring.slots, resting_frames(end.delay, end.ring.slots, assignment_.clock.rate));
+  };
+  for (const RingEnd& end : assignment_.inputs) add_gauge(Gauge::End::reader, end);
+  for (const RingEnd& end : assignment_.ports) add_gauge(Gauge::End::writer, end);
   clock_.emplace(assignment_.clock, site(), round_, now);
   publish();
 }
@@ -85,14 +89,15 @@ void Node::checkpoint_if_wanted() {
 }
 
 // The frames that a link holds at the cut are the last that this node wrote, so they are still in their slots.
-void Node::checkpoint(Round cut, std::vector<std::byte> bytes) {
+void Node::checkpoint(Round cut, ByteView heading) {
+  std::vector<ByteView> frames{heading};
   for (std::size_t port = 0; port < ports_.size(); ++port) {
     const RingEnd& end = assignment_.ports[port];
-    for (Round frame = round_ + end.delay - end.held; frame < round_ + end.delay; ++frame) {
-      bytes.insert(bytes.end(), ports_[port].slot(frame), ports_[port].slot(frame) + end.ring.frame_bytes);
+    for (Round frame = round_ + end.delay - end.held; frame < round_ + end.delay;) {
+      frame += frames.emplace_back(ports_[port].run(frame, round_ + end.delay)).size() / end.ring.frame_bytes;
     }
   }
-  checkpointer_(cut, bytes, *stage_);
+  checkpointer_(cut, frames, *stage_);
 }
 
 ClockSite Node::site() const {
@@ -146,11 +151,13 @@ LinkReading Node::read_links() {
 void Node::tick(Time now) {
   const Round possible = limit().round;
   const Time origin(region_->header().schedule_origin_ns.load(kRelaxed));
-  tick_ = clock_->tick({now, origin, round_, possible, read_links()});
+  tick_ = clock_->tick({now, origin, round_, possible, read_links(), Duration(control_.feed_lag_ns.load(kRelaxed))});
   const Round due = std::min({tick_.due, assignment_.end, round_ + clock_->rounds_per_tick()});
   goal_ = std::min(due, possible);
   count(control_.ticks);
   if (possible < due) count(control_.stalled_ticks);
+  const Steering steering = possible < due && steers(clock_->steering()) ? Steering::held_up : clock_->steering();
+  control_.steering.store(assignment_.outlet ? Steering::in_branch : steering, kRelaxed);
 }
 
 Round Node::begin_turn(Time now) {
