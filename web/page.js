@@ -33,7 +33,7 @@ function showFigures(status) {
 }
 
 function showHolds(status) {
-  const by = status.held_back_by, holdback = by && `${by.kind} ${by.name} ${by.reason}`;
+  const by = status.held_back_by, holdback = by && `${status.overloaded ? "Overloaded: " : ""}${by.kind} ${by.name} ${by.reason}`;
   const texts = [...new Set([holdback, status.failure, ...status.problems])].filter(Boolean);
   const lines = texts.map(text => make("li", text, text === holdback ? "warn" : "failure"));
   const hidden = lines.splice(MOST_LINES).length;
@@ -45,9 +45,10 @@ function showHolds(status) {
 function showMachines({machines, coordinator, held_back_by: by}) {
   byId("machines").className = machines.length > 40 ? "many" : "";
   machines.sort((a, b) => a.name.localeCompare(b.name, "en", {numeric: true}));
-  byId("machines").replaceChildren(...machines.map(({name, up, drained, address, free_bytes}) => {
+  byId("machines").replaceChildren(...machines.map(({name, up, drained, straggler, address, free_bytes}) => {
     const about = `${name} at ${address}, ${count(free_bytes / 1e9)} GB free${name === coordinator ? ", coordinates" : ""}`;
     if (drained) return make("span", `${name} drained`, "note", about);
+    if (straggler) return make("span", `${name} ${up ? `at ${straggler.percent_kept}%` : "set aside"}: ${straggler.symptom}`, "warn", about);
     if (up && by?.kind === "machine" && by.name === name) return make("span", name, "warn", about);
     return make("span", up ? name : `${name} down`, up ? "good" : "failure", about);
   }));

@@ -14,6 +14,7 @@ from pathlib import Path
 
 import check
 import network
+import strikes
 import trial
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -50,7 +51,16 @@ def main():
     command.add_argument("--agent", default="", metavar="OPTIONS", help="more for each agent, as --agent=--direct-io")
     command.add_argument("--declare", metavar="NAME", help="tell each agent what `network` measured under that name")
     command.add_argument("--submit", default="", metavar="OPTIONS", help="more for submit")
+    command.add_argument("--victims", default=[], type=lambda text: list(map(int, text.split(","))), metavar="N,N,...",
+                         help="hosts that your launcher will strike: they send no antenna, and one of them coordinates. "
+                              "After a power cut, run the same command there again")
     command.set_defaults(action=trial.run)
+
+    command = commands.add_parser("strikes", help="what each fault cost a trial that had a rate")
+    command.add_argument("result", type=Path)
+    command.add_argument("strikes", nargs="+", metavar="NAME@UNIX_TIME")
+    command.add_argument("--seconds", type=float, default=20, help="that each lasted")
+    command.set_defaults(action=strikes.run)
 
     command = commands.add_parser("check", help="compare every byte that trials read with what their graph must give")
     command.add_argument("results", nargs="+", type=Path)

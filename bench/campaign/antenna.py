@@ -19,6 +19,7 @@ class Antenna:
         self.offset = noise.first_byte(name)
         self.unacked = collections.deque()  # Batches, as (first round, end, when the first was there to send).
         self.waits_ms = collections.Counter()  # Of frames.
+        self.worst = collections.defaultdict(lambda: (0, 0))  # By second: the longest gap between acknowledgements, and wait.
         fcntl.fcntl(feed.stdin, fcntl.F_SETPIPE_SZ, PIPE_BYTES)
         for job in (self.send, self.listen):
             threading.Thread(target=job, daemon=True).start()
@@ -42,8 +43,12 @@ class Antenna:
             count -= moved
 
     def listen(self):
+        now = None
         for line in self.feed.stdout:
-            acked, now = int(line.split()[1]), time.time()
+            acked, before, now = int(line.split()[1]), now, time.time()
+            if before and self.unacked:
+                since = self.unacked[0][2]
+                self.worst[int(now)] = tuple(map(max, self.worst[int(now)], (now - max(before, since), now - since)))
             while self.unacked and self.unacked[0][1] <= acked:
                 self.waits_ms.update(self.waits([self.unacked.popleft()], now))
 

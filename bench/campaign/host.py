@@ -22,7 +22,7 @@ class Host(contextlib.ExitStack):
         self.etcd = f"http://{self.hosts[0]}:{self.port(0, 2)}"
 
     def __enter__(self):
-        self.dir.mkdir(parents=True)
+        self.dir.mkdir(parents=True, exist_ok=self.me in getattr(self.options, "victims", []))
         self.callback(shutil.rmtree, self.dir, ignore_errors=True)
         self.options.out.mkdir(parents=True, exist_ok=True)
         if self.me == 0:

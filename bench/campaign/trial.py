@@ -1,4 +1,5 @@
 """One run of a graph on a fresh cluster. It uses only the command line, so it can measure any version."""
+import contextlib
 import json
 import os
 import socket
@@ -66,6 +67,8 @@ class Trial(Host):
     def take_part(self):
         pool_fd = os.memfd_create("noise")
         os.write(pool_fd, noise.pool(self.options.seed))
+        if self.options.victims and self.me not in self.options.victims:
+            time.sleep(1)  # The first to come coordinates.
         agent = self.start_agent(*self.options.agent.split(), *self.declared())
         orders = self.wait_for("start")
         schedule = Schedule(self.options, orders["at"])
@@ -76,18 +79,23 @@ class Trial(Host):
         spent = usage.watch(schedule.counted_from, schedule.end, agent.pid)
         sleep_until(schedule.end + 1)
         waits = [wait for antenna in antennas for wait in antenna.all_waits_ms()]
-        self.post(f"figures/{self.me}", spent | {"waits_ms": waits})
+        acks = [(second, round(gap, 3), round(wait, 3)) for antenna in antennas for second, (gap, wait) in antenna.worst.copy().items()]
+        self.post(f"figures/{self.me}", spent | {"waits_ms": waits, "acks": acks})
         self.wait_for("over")
 
     def lead(self):
-        self.start_agent("--coordinate-only")
-        subprocess.run(self.tidelock("submit", self.options.graph, "--machines", len(self.hosts), "--rate", self.options.rate,
+        if not self.options.victims:
+            self.start_agent("--coordinate-only")
+        agents = len(self.machines) + (not self.options.victims)
+        subprocess.run(self.tidelock("submit", self.options.graph, "--machines", agents, "--rate", self.options.rate,
                                      "--retain", self.options.retain, "--wait", 30, *self.options.submit.split()), check=True)
-        senders = choose_senders(self.status(), self.machines)
+        senders = choose_senders(self.status(), [each for each in self.machines if each not in self.options.victims])
         schedule = Schedule(self.options, time.time() + 1.5)
         self.post("start", {"at": schedule.start, "senders": senders})
         readers = {name: Reader(self.start("read", self.tidelock("read", name, "--follow"), stdout=subprocess.PIPE, bufsize=0), size)
                    for name, size in self.outputs.items()}
+        events = []
+        threading.Thread(target=self.gather_events, args=[events, schedule.end], daemon=True).start()
         self.tell_progress(readers.values(), schedule.end)
         status = self.status()
         machines = [self.wait_for(f"figures/{machine}") for machine in self.machines]
@@ -98,10 +106,22 @@ class Trial(Host):
                   "timeline": [(at - schedule.start, slowest.rounds_at(at)) for at in seconds],
                   "longest_gap_s": max(reader.longest_gap(schedule.counted_from, schedule.end) for reader in readers.values()),
                   "senders": senders, "machines": machines, "status": status,
+                  "start": schedule.start, "arrivals": slowest.arrivals, "events": events,
                   "digests": {name: list(reader.digests) for name, reader in readers.items()}}
         self.save(result)
         print(report.describe(result), flush=True)
         time.sleep(1)  # For the others to hear that it is over.
+
+    def gather_events(self, events, until):
+        """Status keeps only the latest."""
+        coordinator = None
+        while time.time() < until:
+            time.sleep(5)
+            with contextlib.suppress(subprocess.CalledProcessError):
+                status = self.status()
+                events += [event for event in status["events"] if event not in events]
+                if coordinator != (coordinator := status["coordinator"]):
+                    events.append({"unix_ms": status["unix_ms"], "kind": "failure", "text": f"by now {coordinator} coordinates"})
 
     def tell_progress(self, readers, until):
         addresses = [(socket.gethostbyname(self.hosts[machine]), self.port(machine, 1)) for machine in self.machines]

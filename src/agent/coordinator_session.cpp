@@ -8,6 +8,7 @@
 namespace tidelock {
 namespace {
 constexpr Duration kPulsePatience = 350ms;
+constexpr Duration kPulsePatienceIfMissed = 100ms;  // One that runs nodes has a quicker pulse.
 constexpr Duration kTurnLength = 150ms;
 constexpr int kFirstTurns = 8;  // The rest follow each other closely.
 constexpr Duration kRedial = 2s;
@@ -32,6 +33,7 @@ void CoordinatorSession::on_new_map() {
   if (std::exchange(followed_, follower_.map().coordinator.incarnation) != followed_) {
     heard_at_ = loop_.now();
     coordinator_has_store_ = true;
+    is_missed_ = false;
     if (followed_ != self_.incarnation) deposed_ = 0;  // The role may yet be handed to this agent, with nobody dead.
     pulse_.reset();
     connect();
@@ -64,7 +66,7 @@ void CoordinatorSession::tick() {
     connect();
   }
   report(false);
-  const bool in_touch = followed_ != 0 && coordinator_has_store_ && now - heard_at_ < 4 * period;
+  const bool in_touch = followed_ != 0 && coordinator_has_store_ && now - heard_at_ < (is_missed_ ? 2 : 4) * period;
   if (in_touch) pulse_.reset();
   if (!in_touch && !polling_ && now >= std::max(poll_at_, rest_until_) && followed_ != self_.incarnation) poll_map();
 }
@@ -82,6 +84,11 @@ void CoordinatorSession::report(bool urgent) {
   std::optional<Report> report = make_report();
   if (!report) return;
   report->urgent = urgent;
+  const MachineId coordinator = follower_.map().find_machine(follower_.map().coordinator.name);
+  is_missed_ = false;
+  for (const auto& [run, share] : report->runs) {
+    for (const TrunkLag& trunk : share.trunks) is_missed_ |= trunk.peer == coordinator && trunk.silent;
+  }
   if (loop_.now() - heard_at_ > kRedial) report->unreachable.push_back(followed_);  // Reports may get through one way.
   send(*connection_, *report);
 }
@@ -140,18 +147,20 @@ void CoordinatorSession::poll_map() {
   }));
 }
 
+Duration CoordinatorSession::patience() const { return is_missed_ ? kPulsePatienceIfMissed : kPulsePatience; }
+
 void CoordinatorSession::poll_pulse() {
   polling_ = true;
   store_.get(kPulseKey, kAbsent, life_.guard([this, asked_at = loop_.now()](const std::optional<Stored>& stored) {
     polling_ = false;
     if (!stored) return pulse_.reset();
     if (!pulse_ || pulse_->first != stored->revision) pulse_ = {stored->revision, loop_.now()};
-    if (asked_at - pulse_->second >= kPulsePatience) take_over();
+    if (asked_at - pulse_->second >= patience()) take_over();
   }));
 }
 
 void CoordinatorSession::take_over() {
-  deposed_ = loop_.now() - heard_at_ >= kPulsePatience ? followed_ : 0;
+  deposed_ = loop_.now() - heard_at_ >= patience() ? followed_ : 0;
   polling_ = true;
   pulse_.reset();
   follower_.take_over(life_.guard([this] { polling_ = false; }));

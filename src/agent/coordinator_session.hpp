@@ -31,6 +31,7 @@ class CoordinatorSession {
   Duration turn() const;
   Duration rest_after(Duration poll) const;
   void poll_map();
+  Duration patience() const;
   void poll_pulse();
   void take_over();
 
@@ -47,6 +48,7 @@ class CoordinatorSession {
   bool report_due_ = false;
   bool polling_ = false;
   bool coordinator_has_store_ = true;
+  bool is_missed_ = false;  // The coordinator's machine has stopped sending frames to this one.
   bool store_was_silent_ = false;
   Time ticked_at_;
   Time dialled_at_{};

@@ -22,6 +22,11 @@ DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, Wiring wiri
     }
   }
   wiring_.relay.region = region_;
+  auto& gauges = *(wiring_.relay.gauges = std::make_shared<std::map<MachineId, TrunkGauge>>());
+  for (const auto& [peer, address] : wiring_.relay.peers) gauges.try_emplace(peer);
+  for (const Crossing& crossing : wiring_.relay.crossings) {
+    gauges.at(crossing.peer).least_bound = std::min(gauges.at(crossing.peer).least_bound, crossing.ring.slots);
+  }
   host.start_relay(wiring_.relay);
   pump();
 }
@@ -51,6 +56,17 @@ std::vector<LinkReport> DataPath::links() const {
     reports.push_back({link, ring.occupancy(), ring.peak()});
   }
   return reports;
+}
+
+std::vector<TrunkLag> DataPath::trunk_lags(double rounds_per_s, Time now) const {
+  std::vector<TrunkLag> lags;
+  for (const auto& [peer, gauge] : *wiring_.relay.gauges) lags.push_back(gauge.read(peer, rounds_per_s, now));
+  return lags;
+}
+
+std::uint32_t DataPath::ready_nodes() const {
+  const auto is_ready = [&](const auto& node) { return region_->bell(node.second.bell).waiting_for == kAwake; };
+  return static_cast<std::uint32_t>(std::ranges::count_if(wiring_.nodes, is_ready));
 }
 
 std::map<LogId, Round> DataPath::fetched() const {

@@ -24,6 +24,9 @@ class DataPath {
   void set_schedule_origin(Time origin);
   std::vector<LinkReport> links() const;
   std::map<LogId, Round> fetched() const;
+  std::vector<TrunkLag> trunk_lags(double rounds_per_s, Time now) const;
+  // Those that have frames and room, whether or not they have a core.
+  std::uint32_t ready_nodes() const;
 
  private:
   Host& host_;

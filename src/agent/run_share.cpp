@@ -47,6 +47,7 @@ void RunShare::pump() {
 std::optional<RunReport> RunShare::report() {
   if (!runner_) return std::nullopt;
   RunReport report{.holdings = logs_.holdings(), .checkpoints = checkpoints_.inventory()};
+  report.members = logs_.member_lags();
   report.in_use = logs_.in_use();
   report.scrubbed = logs_.scrubbed();
   runner_->report(report);

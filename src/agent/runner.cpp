@@ -194,7 +194,13 @@ void Runner::report(RunReport& report) {
     report.schedule = {schedule_.origin_unix_ns, (access_.loop.now() - schedule_.origin).count()};
   }
   report.nodes = supervisor_.report();
-  if (data_path_) note_counters();
+  if (data_path_) {
+    note_counters();
+    float rate = 0;
+    for (const NodeReport& node : report.nodes) rate = std::max(rate, node.rate);
+    report.trunks = data_path_->trunk_lags(rate, access_.loop.now());
+    report.ready_nodes = data_path_->ready_nodes();
+  }
   for (const auto& [id, link] : links_) report.links.push_back(link);
   report.fetched = fetched_;
   if (!data_path_ || cuts_.empty()) return;

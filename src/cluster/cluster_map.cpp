@@ -35,7 +35,8 @@ ClusterRecord decode_record(const Buffer& bytes) {
   }
   auto record = decode<ClusterRecord>(bytes);
   const auto known = [&](const auto& entry) { return entry.first < record.machines.size(); };
-  well_formed(std::ranges::all_of(record.standings, known) && std::ranges::all_of(record.unheard, known),
+  well_formed(std::ranges::all_of(record.standings, known) && std::ranges::all_of(record.unheard, known) &&
+                  std::ranges::all_of(record.stragglers, known),
               "a record of no machine");
   well_formed(std::ranges::is_sorted(record.history.terms, {}, &Position::sequence), "terms out of order");
   return record;

@@ -6,6 +6,7 @@
 
 #include <map>
 #include "cluster/plan.hpp"
+#include "cluster/straggler.hpp"
 
 namespace tidelock {
 
@@ -38,11 +39,14 @@ struct ClusterRecord {
   std::map<MachineId, DiskId> unheard;         // Disks that the last recovery had to do without.
   RunId latest = 0;                            // The run that was submitted last.
   std::map<RunId, RecordHash> open;
-  TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open)
+  std::map<MachineId, Straggler> stragglers;
+  TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open, stragglers)
   bool operator==(const ClusterRecord&) const = default;
 
   Sequence sequence() const { return history.sequence; }
   Standing standing(MachineId id) const { return standings.contains(id) ? standings.at(id) : Standing::in_service; }
+  // Of its share of nodes.
+  int percent_kept(MachineId id) const { return stragglers.contains(id) ? stragglers.at(id).percent_kept : 100; }
   MachineId find_machine(const std::string& name) const { return tidelock::find_machine(machines, name); }
   bool has_admitted(const Machine& agent) const;
   bool has_other(const Machine& agent) const { return find_machine(agent.name) != kNoMachine && !has_admitted(agent); }

@@ -4,6 +4,7 @@
 
 #include "checkpoint/checkpoint_store.hpp"
 #include "cluster/plan_file.hpp"
+#include "core/lag.hpp"
 #include "graph/cut.hpp"
 #include "log/holding.hpp"
 #include "node/control_block.hpp"
@@ -64,8 +65,11 @@ struct RunReport {
   ScheduleReport schedule;
   bool in_use = false;    // Somebody has read from it lately.
   bool scrubbed = false;  // All of it, since it was opened.
+  std::vector<TrunkLag> trunks;
+  std::vector<MemberLag> members;  // Of the logs that it is the head of; only those that lag.
+  std::uint32_t ready_nodes = 0;   // At this instant, with frames and room.
   TL_FIELDS(started, broken, shortage, failure, submission, nodes, links, holdings, checkpoints, missed_cuts, fetched,
-            schedule, in_use, scrubbed)
+            schedule, in_use, scrubbed, trunks, members, ready_nodes)
 
   const Holding* holding(LogId log) const {
     const auto found = std::ranges::lower_bound(holdings, log, {}, &Holding::log);

@@ -54,6 +54,11 @@ Json to_json(const std::optional<Holdback>& holdback) {
   return {{"kind", holdback->kind}, {"name", holdback->name}, {"reason", holdback->reason}};
 }
 
+Json to_json(const std::optional<Straggler>& straggler) {
+  if (!straggler) return nullptr;
+  return {{"symptom", straggler->symptom_name()}, {"percent_kept", straggler->percent_kept}};
+}
+
 Json to_json(const Status& status, const NodeStatus& node) {
   const NodeReport& report = node.report;
   return {{"name", node.name},
@@ -153,12 +158,13 @@ std::string to_json(const Status& status) {
             {"round", status.progress()},
             {"lag_s", status.lag_s()},
             {"held_back_by", to_json(status.held_back_by)},
+            {"overloaded", status.overloaded},
             {"unix_ms", status.unix_ms},
             {"needs_recovery", status.phase != Phase::normal},
             {"open_runs", list_of(status.runs)},
             {"history_bytes", 0}};  // A frame that has been read is never kept: a replay computes it again.
   for (const char* list : {"machines", "nodes", "links", "inputs", "outputs", "events"}) json[list] = Json::array();
-  for (const auto& [machine, pid, free_bytes, standing, needed_for, page] : status.machines) {
+  for (const auto& [machine, pid, free_bytes, standing, needed_for, page, straggler] : status.machines) {
     if (standing == Standing::forgotten) continue;
     json["machines"].push_back({{"name", machine.name},
                                 {"up", machine.up},
@@ -167,7 +173,8 @@ std::string to_json(const Status& status) {
                                 {"free_bytes", free_bytes},
                                 {"drained", standing == Standing::drained},
                                 {"needed_for", needed_for},
-                                {"page", page}});
+                                {"page", page},
+                                {"straggler", to_json(straggler)}});
   }
   for (const NodeStatus& node : status.nodes) json["nodes"].push_back(to_json(status, node));
   for (const auto& [link, occupancy, peak] : status.links) {
@@ -220,6 +227,7 @@ std::string to_text(const Status& status) {
   }
   const auto live = std::ranges::find_if(status.machines, [](const MachineStatus& each) { return each.machine.up; });
   if (live != status.machines.end() && status.state == RunState::running) text += fmt::format("page: {}\n", live->page);
+  if (status.overloaded) text += "overloaded: it goes as fast as it can, which is too slow for its schedule\n";
   if (const auto& by = status.held_back_by)
     text += fmt::format("held back by {} {}, which {}\n", by->kind, by->name, by->reason);
   if (!status.failure.empty()) text += fmt::format("failure: {}\n", status.failure);

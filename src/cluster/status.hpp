@@ -13,7 +13,8 @@ struct MachineStatus {
   Standing standing = Standing::in_service;
   std::string needed_for;  // Why a drained machine cannot be switched off yet.
   std::string page;        // The URL of its web page and metrics.
-  TL_FIELDS(machine, pid, free_bytes, standing, needed_for, page)
+  std::optional<Straggler> straggler;
+  TL_FIELDS(machine, pid, free_bytes, standing, needed_for, page, straggler)
 };
 
 struct NodeStatus {
@@ -87,8 +88,10 @@ struct Status {
   std::vector<RunSummary> runs;       // Oldest first: those that are open, or for Verb::list all.
   bool on_disks = false;              // The run has ended, its outputs are sealed, and the disks say so.
   std::uint32_t others_in_doubt = 0;  // Other runs that may lack redundancy.
+  bool overloaded = false;  // It cannot keep to its schedule, though it has its input, and no one machine is to blame.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
-            nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt)
+            nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt,
+            overloaded)
 
   void check() const;
 

@@ -19,6 +19,10 @@ void describe_machine(const ClusterMap& map, const FailureDetector& detector, Ma
   if (const auto& aside = detector.partitions().set_aside(); aside.contains(id) && aside.at(id) < map.machines.size()) {
     problem(fmt::format("machine {} is set aside while it is cut off from {}", name, map.machines[aside.at(id)].name));
   }
+  if (map.stragglers.contains(id)) {
+    entry.straggler = map.stragglers.at(id);
+    problem(fmt::format("machine {} {}; it will be tried again", name, entry.straggler->describe()));
+  }
   if (detector.short_of_disk(id)) problem(fmt::format("the disk of machine {} is full", name));
   if (!entry.machine.up && !detector.hung_disks().set_aside().contains(id)) return;
   if (report->disk_wait() >= HungDisks::kLeastPatience) {

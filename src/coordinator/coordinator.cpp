@@ -7,6 +7,7 @@
 namespace tidelock {
 namespace {
 constexpr Duration kPulsePeriod = 100ms;
+constexpr Duration kQuickPulsePeriod = 45ms;  // If its death would stop a graph, which then waits for its successor.
 constexpr Duration kStorePatience = 2s;
 constexpr Duration kProposalRetry = 50ms;
 constexpr Duration kWarmUp = 3s;
@@ -144,8 +145,10 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
     const Plan& plan = map().runs.at(id);
     run.steer(plan, next.runs.at(id), graphs_.find(id), RunReports(state_.detector, next, id),
               state_.detector.calling_roll());
-    if (const RunSteering* steering = run.steering())
-      state_.history.note_progress(plan, steering->graph(), steering->progress());
+    const RunSteering* steering = run.steering();
+    if (steering == nullptr) continue;
+    state_.history.note_progress(plan, steering->graph(), steering->progress());
+    for (const Accusation& accusation : steering->accusations()) state_.detector.accuse(accusation);
   }
 }
 
@@ -229,6 +232,11 @@ void Coordinator::pulse() {
     ++store_calls_;
     store_.put(kPulseKey, {}, kAnyRevision, life_.guard([this](PutResult, Revision) { --store_calls_; }));
   }
+  const Report* own = state_.detector.last_words(map().coordinator.name);
+  const auto has_trunks = [](const auto& run) { return !run.second.trunks.empty(); };
+  pulses_.set_period(own != nullptr && std::ranges::any_of(own->runs, has_trunks) ? kQuickPulsePeriod : kPulsePeriod);
+  if (loop_.now() < refresh_at_) return;
+  refresh_at_ = loop_.now() + kPulsePeriod * 3 / 4;
   ++store_calls_;
   holder_.refresh(life_.guard([this](bool answered) {
     --store_calls_;

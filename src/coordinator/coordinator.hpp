@@ -58,6 +58,7 @@ class Coordinator {
   int store_calls_ = 0;
   Time store_heard_at_;
   Time began_at_;
+  Time refresh_at_{};
   Ticker steps_;
   Ticker pulses_;
   Lifetime life_;

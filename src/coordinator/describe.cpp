@@ -9,6 +9,8 @@
 namespace tidelock {
 namespace {
 
+constexpr Duration kOverloadAfter = 2s;  // A straggler would have been found by then.
+
 // Says whether it has its full redundancy.
 bool count_copies(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment, LogStatus& status) {
   const Rounds kept = segment.rounds.within({status.trimmed, status.committed});
@@ -165,6 +167,8 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   }
   describe_the_rest(plan, reports, cuts, status.problems);
   status.held_back_by = find_holdback(steering.graph(), cuts.shape(), status, plan.report_period());
+  status.overloaded = steering.pace().is_scheduled() && steering.pace().behind_for() > kOverloadAfter &&
+                      steering.pace().rate() > 0 && status.held_back_by && status.held_back_by->kind != "feed";
   status.cuts = cuts.directives();
   status.checkpoint = kForever;
   for (PartId part = 0; part < cuts.shape().parts; ++part)

@@ -2,14 +2,13 @@
 
 namespace tidelock {
 
-Ensembles::Ensembles(const Plan& plan, const RunReports& reports, const std::set<MachineId>& slow)
-    : plan_(plan), reports_(reports), slow_(slow), load_(plan.machines.size()) {
+Ensembles::Ensembles(const Plan& plan, const RunReports& reports)
+    : plan_(plan), reports_(reports), load_(plan.machines.size()) {
   for (const LogLayout& log : plan.logs) add_load(log, log.tail.ensemble, 1);
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     if (!reports.takes_work(id)) continue;
     roomy_ += reports.short_of_disk(id) ? 0 : 1;
-    good_ += is_shunned(id) ? 0 : 1;
-    settled_ += !is_shunned(id) && reports.settled(id) ? 1 : 0;
+    settled_ += !reports.short_of_disk(id) && reports.settled(id) ? 1 : 0;
   }
 }
 
@@ -29,7 +28,7 @@ MachineId Ensembles::least_loaded(MachineId after, const std::function<bool(Mach
 
 Ensemble Ensembles::choose(const LogLayout& log, MachineId beside) {
   add_load(log, log.tail.ensemble, -1);
-  Ensemble ensemble{.code = Code::choose(log.is_feed, good_ >= 2 ? good_ : reports_.workers())};
+  Ensemble ensemble{.code = Code::choose(log.is_feed, roomy_ >= 2 ? roomy_ : reports_.workers())};
   const auto is_eligible = [&](MachineId id) { return is_fit(id) && !ensemble.includes(id); };
   std::vector<MachineId> preferred = log.tail.ensemble.machines();
   preferred.insert(preferred.begin(), beside);
@@ -46,7 +45,7 @@ bool Ensembles::can_improve(const LogLayout& log, MachineId beside) const {
   const Ensemble& ensemble = log.tail.ensemble;
   const auto serves = [&](const Member& member) { return plan_.is_present(member) && !is_bad(member.machine); };
   // A newcomer must prove itself first, unless the log would survive one more loss with it.
-  const bool is_safer = ensemble.code.is_mirror() && !Code::choose(log.is_feed, good_).is_mirror();
+  const bool is_safer = ensemble.code.is_mirror() && !Code::choose(log.is_feed, roomy_).is_mirror();
   // The log stays closed if etcd fails during the seal, which is likeliest soon after other trouble.
   const bool follows_node = ensemble.head().machine != beside && is_fit(beside) && reports_.is_calm();
   return is_safer || follows_node || !std::ranges::all_of(ensemble.members, serves) ||
@@ -57,8 +56,7 @@ MachineId Ensembles::pick_helper(const std::vector<MachineId>& taken, double byt
   const auto is_free = [&](MachineId id) {
     return reports_.takes_work(id) && !reports_.short_of_disk(id) && std::ranges::count(taken, id) == 0;
   };
-  MachineId best = least_loaded(0, [&](MachineId id) { return is_free(id) && !slow_.contains(id); });
-  if (best == kNoMachine) best = least_loaded(0, is_free);
+  const MachineId best = least_loaded(0, is_free);
   if (best != kNoMachine) load_[best] += bytes;
   return best;
 }

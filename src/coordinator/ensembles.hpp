@@ -8,8 +8,7 @@ namespace tidelock {
 
 class Ensembles {
  public:
-  // `slow` machines have held some log up, and are passed over like those whose disk is full.
-  Ensembles(const Plan& plan, const RunReports& reports, const std::set<MachineId>& slow);
+  Ensembles(const Plan& plan, const RunReports& reports);
 
   // It keeps what it can of the log's last. A head beside its node saves the frames a trip across the network.
   Ensemble choose(const LogLayout& log, MachineId beside);
@@ -20,18 +19,15 @@ class Ensembles {
   std::size_t roomy() const { return roomy_; }
 
  private:
-  bool is_shunned(MachineId id) const { return reports_.short_of_disk(id) || slow_.contains(id); }
-  bool is_bad(MachineId id) const { return reports_.is_leaving(id) || (good_ >= 2 && is_shunned(id)); }
+  bool is_bad(MachineId id) const { return reports_.is_leaving(id) || (roomy_ >= 2 && reports_.short_of_disk(id)); }
   bool is_fit(MachineId id) const { return reports_.takes_work(id) && !is_bad(id); }
   MachineId least_loaded(MachineId after, const std::function<bool(MachineId)>& is_eligible) const;
   void add_load(const LogLayout& log, const Ensemble& ensemble, double sign);
 
   const Plan& plan_;
   const RunReports& reports_;
-  const std::set<MachineId>& slow_;
   std::vector<double> load_;  // By machine: the bytes that it writes in a round.
   std::size_t roomy_ = 0;     // Machines that take work and have disk to spare,
-  std::size_t good_ = 0;      // and are not slow either,
   std::size_t settled_ = 0;   // and have been up for a while.
 };
 

@@ -66,6 +66,11 @@ void EventHistory::note_machines(const ClusterRecord& before, const ClusterRecor
       continue;
     }
     const Machine& was = before.machines[id];
+    if (after.percent_kept(id) < before.percent_kept(id)) {
+      add(Event::Kind::failure, fmt::format("machine {} {}", now.name, after.stragglers.at(id).describe()));
+    } else if (before.percent_kept(id) > 0 && after.percent_kept(id) > before.percent_kept(id)) {
+      add(Event::Kind::recovery, fmt::format("machine {} may have all its work again", now.name));
+    }
     const bool restarted = was.incarnation != now.incarnation;
     if (was.up && (!now.up || restarted)) lost.push_back(now.name);
     if (now.up && (!was.up || restarted)) back.push_back(now.name);

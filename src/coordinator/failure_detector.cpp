@@ -1,5 +1,7 @@
 #include "coordinator/failure_detector.hpp"
 
+#include <cmath>
+
 namespace tidelock {
 namespace {
 
@@ -9,6 +11,9 @@ constexpr Duration kTimeToGiveWay = 2500ms;  // Enough for any machine's turn to
 constexpr Duration kSettlingTime = 3s;
 constexpr Duration kCalmTime = 10s;
 constexpr Duration kFullDiskMemory = 3s;
+constexpr Duration kLeastLateness = 90ms;
+constexpr Duration kJitterHalfLife = 5s;
+constexpr int kWitnessesAgainstReports = 3;
 
 // A report may be equally late in a cluster of any size.
 Duration least_patience(const ClusterRecord& cluster) {
@@ -25,7 +30,8 @@ FailureDetector::FailureDetector(Loop& loop, const ClusterRecord& cluster, Incar
       patience_(least_patience_),
       patience_changed_at_(loop.now()),
       roll_call_ends_(loop.now() + 2 * least_patience_),
-      updated_at_(loop.now()) {}
+      updated_at_(loop.now()),
+      stragglers_(cluster, loop.now()) {}
 
 // Longer than the time between two reports, or two updates.
 Duration FailureDetector::moment() const { return std::max(patience_ / 5, report_period_ * 3 / 2); }
@@ -51,6 +57,7 @@ bool FailureDetector::hear(Report report) {
     roll_call_ends_ = std::max(roll_call_ends_, now + std::max(least_patience_, 16 * report_period_));
   }
   if (!same || member.written_off) member.up_since = now;
+  if (same) member.longest_gap = std::max(member.longest_gap, now - member.heard_at);
   if (report.disk_full) member.full_at = now;
   member.report = std::move(report);
   member.heard_at = now;
@@ -77,8 +84,9 @@ void FailureDetector::allow_for_own_pause() {
 }
 
 std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
-  allow_for_own_pause();
   const Time now = loop_.now();
+  jitter_ = from_seconds(to_seconds(jitter_) * std::exp2(-to_seconds(now - updated_at_) / to_seconds(kJitterHalfLife)));
+  allow_for_own_pause();
   report_period_ = cluster.report_period();
   least_patience_ = least_patience(cluster);
   if (now - patience_changed_at_ > kPatienceHalfLife)
@@ -112,6 +120,19 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   partitions_.update(cluster, reports(), now);
   for (const auto& [id, peer] : partitions_.set_aside()) set_aside(id, cluster);
 
+  for (MachineId id = 0; id < by_id_.size(); ++id) {
+    const auto member = members_.find(cluster.machines[id].name);
+    if (member == members_.end()) continue;
+    const Duration gap = std::exchange(member->second.longest_gap, 0ns);
+    if (std::max(gap, now - member->second.heard_at) > lateness_limit()) stragglers_.note_late(id, now);
+    if (cluster.machines[id].up && gap < patience_) jitter_ = std::max(jitter_, gap - report_period_);
+  }
+  accuse_the_silent();
+  stragglers_.update(cluster, reports(), now);
+  for (const auto& [id, straggler] : cluster.stragglers) {
+    if (straggler.percent_kept == 0 && is_alive(id)) set_aside(id, cluster);
+  }
+
   std::vector<MachineId> lost;
   calling_roll_ = false;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
@@ -135,6 +156,35 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   heed_standings(cluster);
   cluster.share_machines();
   return lost;
+}
+
+// On a starved host all are late now and then, and it means nothing.
+Duration FailureDetector::lateness_limit() const { return report_period_ + std::max(kLeastLateness, 2 * jitter_); }
+
+// One lost packet can hold a report up for 200 ms, but not every trunk of a machine as well. So there is no need to
+// wait for half a second if all its peers miss it. If they are several, that is so even if its reports do get through.
+void FailureDetector::accuse_the_silent() {
+  const auto is_late = [&](MachineId id) { return loop_.now() - by_id_[id]->heard_at > lateness_limit(); };
+  std::vector<int> missed_by(by_id_.size());
+  std::vector<int> heard_by(by_id_.size());
+  std::size_t late = 0;
+  for (MachineId id = 0; id < by_id_.size(); ++id) {
+    if (!is_alive(id)) continue;
+    late += is_late(id) ? 1 : 0;
+    for (const auto& [run, share] : by_id_[id]->report.runs) {
+      const auto missing = std::ranges::count(share.trunks, true, &TrunkLag::silent);
+      if (is_late(id) || (missing > 2 && 2 * missing > std::ssize(share.trunks))) continue;  // The fault is its own.
+      for (const TrunkLag& trunk : share.trunks) {
+        const bool misses = trunk.silent && trunk.round_trip_us * 1us > lateness_limit() - report_period_;
+        if (trunk.peer < by_id_.size()) ++(misses ? missed_by : heard_by)[trunk.peer];
+      }
+    }
+  }
+  if (2 * late >= alive_) return;
+  for (MachineId id = 0; id < by_id_.size(); ++id) {
+    if (!is_alive(id) || missed_by[id] <= 3 * heard_by[id]) continue;
+    if (is_late(id) || missed_by[id] >= kWitnessesAgainstReports) stragglers_.accuse({id, Symptom::silence});
+  }
 }
 
 // Those that are merely late count as silent, or a partition could be written off a few machines at a time.

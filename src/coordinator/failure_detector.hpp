@@ -1,7 +1,8 @@
 // The latest report from each machine, and which machines are alive.
 //
 // A wrong guess costs one rewind and nothing else, so it guesses early: a machine is dead once its connection has
-// closed or it has been silent for half a second. If the dead keep coming back, it grows more patient.
+// closed or it has been silent for half a second, and is set aside sooner if its peers miss it too. If the dead keep
+// coming back, it grows more patient.
 #pragma once
 
 #include <map>
@@ -10,6 +11,7 @@
 #include "cluster/report.hpp"
 #include "coordinator/hung_disks.hpp"
 #include "coordinator/partitions.hpp"
+#include "coordinator/stragglers.hpp"
 #include "core/loop.hpp"
 
 namespace tidelock {
@@ -44,6 +46,9 @@ class FailureDetector {
   // A coordinator that has lost most of the cluster at once is probably the one that is cut off. For a while it
   // declares nobody dead and lets its pulse stop, so that the others take over. If none does, they are dead after all.
   bool gives_way() const;
+  // Takes effect at the next update.
+  void accuse(const Accusation& accusation) { stragglers_.accuse(accusation); }
+
   const Partitions& partitions() const { return partitions_; }
   const HungDisks& hung_disks() const { return hung_disks_; }
   const Report* last_words(const std::string& name) const;
@@ -61,11 +66,14 @@ class FailureDetector {
     std::optional<Time> hung_up_at;
     std::optional<Time> full_at;
     bool written_off = false;
+    Duration longest_gap{};  // Between two of its reports, since the last update.
   };
 
   Duration moment() const;
   bool lives(const Member& member) const;
   void allow_for_own_pause();
+  Duration lateness_limit() const;
+  void accuse_the_silent();
   void count_heads(const ClusterRecord& cluster);
   bool may_judge() const;
   std::vector<const Report*> reports() const;
@@ -87,6 +95,8 @@ class FailureDetector {
   std::set<Incarnation> replaced_;
   HungDisks hung_disks_;
   Partitions partitions_;
+  Stragglers stragglers_;
+  Duration jitter_{};  // The latest that any report has lately been, from a machine in service.
   std::vector<bool> takes_work_;
   std::size_t alive_ = 0;
   bool calling_roll_ = true;

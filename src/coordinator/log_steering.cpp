@@ -7,13 +7,12 @@ namespace {
 bool gives_up_waiting(Remedy remedy) { return remedy == Remedy::catch_up || remedy == Remedy::accept_loss; }
 }  // namespace
 
-LogSteering::LogSteering(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
-                         const std::set<MachineId>& slow)
+LogSteering::LogSteering(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress)
     : plan_(plan),
       graph_(graph),
       reports_(reports),
       progress_(progress),
-      ensembles_(plan, reports, slow),
+      ensembles_(plan, reports),
       segments_(plan, reports, ensembles_),
       evidence_is_in_(all_evidence_is_in(plan, reports)) {}
 

@@ -18,8 +18,7 @@ enum class Remedy : std::uint8_t {
 class LogSteering {
  public:
   // Changes `plan`, which the failure detector has just updated.
-  LogSteering(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
-              const std::set<MachineId>& slow);
+  LogSteering(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress);
 
   void create_all();
   // A log that is not `wanted` is sealed, and left idle.

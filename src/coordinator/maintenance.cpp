@@ -61,7 +61,9 @@ void rebalance(std::uint64_t request, Plan& plan, const RunReports& reports, con
 
 void hand_over_if_better(ClusterRecord& cluster, const FailureDetector& detector) {
   const MachineId self = cluster.find_machine(cluster.coordinator.name);
-  if (self == kNoMachine || !(detector.is_alive(self) || detector.partitions().set_aside().contains(self))) return;
+  if (self == kNoMachine) return;
+  const bool is_set_aside = detector.partitions().set_aside().contains(self) || cluster.stragglers.contains(self);
+  if (!detector.is_alive(self) && !is_set_aside) return;
   const auto fitness = [&](MachineId id) {
     const bool dedicated = cluster.machines[id].cores == 0 && cluster.standing(id) == Standing::in_service;
     if (!detector.is_alive(id) || detector.partitions().seems_deaf(id)) return 0;

@@ -20,6 +20,7 @@ class RunReports {
   }
   bool calling_roll() const { return detector_.calling_roll(); }
   bool short_of_disk(MachineId id) const { return detector_.short_of_disk(id); }
+  int percent_kept(MachineId id) const { return cluster_.percent_kept(id); }
   bool is_calm() const { return detector_.is_calm(); }
   bool settled(MachineId id) const { return detector_.settled(id); }
 

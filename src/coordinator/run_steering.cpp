@@ -10,9 +10,8 @@ namespace {
 constexpr Duration kTrimPeriod = 2s;
 constexpr Duration kHolderGrace = 1s;  // Holders that are merely restarting are back by then.
 constexpr Duration kWriterGrace = 2s;  // For one that has asked for a feed to be opened, to connect.
-constexpr Duration kSlowMemory = 30s;
-constexpr std::size_t kMachinesPerSlowOne = 16;  // If more seem slow, that is overload, and fewer would make it worse.
-constexpr Duration kStragglerGrace = 300ms;      // For nodes on which the last saved round did not depend.
+constexpr Duration kTimeToCatchUp = 1s;
+constexpr Duration kLastNodesGrace = 300ms;  // For nodes on which the last saved round did not depend.
 
 std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports) {
   std::vector<Candidate> machines;
@@ -20,7 +19,8 @@ std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports) {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const Machine& machine = plan.machines[id];
     const std::string host = machine.address.substr(0, machine.address.rfind(':'));
-    machines.push_back({machine.name, machine.cores, reports.takes_work(id), host, machine.bandwidth});
+    machines.push_back({machine.name, machine.cores, reports.takes_work(id), host, machine.bandwidth,
+                        reports.percent_kept(id) / 100.0});
   }
   return machines;
 }
@@ -37,6 +37,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports) {
   progress_.update(plan, *graph_, reports);
   weigh_evidence(plan, *graph_, cuts_.shape(), reports, progress_);
   cuts_.update(plan, reports, progress_);
+  watch_pace(plan, reports);
   if (reports.workers() < 2) return;  // Nothing can be saved on one machine.
 
   follow_catch_up(plan, *graph_, reports, progress_);
@@ -45,25 +46,25 @@ void RunSteering::steer(Plan& plan, const RunReports& reports) {
   if (plan.state == RunState::running) rewind_if_needed(plan, reports);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
   if (plan.ended() ? reports.all_in() : trim(plan, reports)) plan.retained = cuts_.retained();
-  const std::set<MachineId> slow = slow_machines(plan, reports);
-  LogSteering logs(plan, *graph_, reports, progress_, slow);
+  LogSteering logs(plan, *graph_, reports, progress_);
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     std::erase_if(plan.logs[log].abandoned, [&](const Abandoned& tail) { return forced_.contains({log, tail.epoch}); });
     logs.steer(log, is_wanted(plan, reports, log), remedy_for(plan, log));
   }
 }
 
-std::set<MachineId> RunSteering::slow_machines(const Plan& plan, const RunReports& reports) {
-  std::erase_if(slow_until_, [&](const auto& entry) { return entry.second < loop_.now(); });
-  for (LogId log = 0; log < plan.logs.size(); ++log) {
-    const Holding* head = reports.holding(plan.logs[log].tail.head(), log);
-    if (head == nullptr || head->laggard == kNoMachine || slow_until_.size() > reports.workers() / kMachinesPerSlowOne)
-      continue;
-    slow_until_.try_emplace(head->laggard, loop_.now() + kSlowMemory);
+void RunSteering::watch_pace(const Plan& plan, const RunReports& reports) {
+  if (pace_.scheduled_rate() != plan.options.clock.rate) pace_ = Pace(plan.options.clock.rate);
+  bool started = plan.state == RunState::running && !plan.halted;
+  Round last = kForever;
+  for (const NodeReport& node : progress_.nodes) {
+    started &= node.generation == plan.generation;
+    last = std::min(last, node.round);
   }
-  std::set<MachineId> slow;
-  for (const auto& [id, until] : slow_until_) slow.insert(id);
-  return slow;
+  pace_.note(loop_.now(), started && last < plan.options.rounds ? std::optional(last) : std::nullopt,
+             plan.report_period());
+  accusations_ =
+      plan.state == RunState::running ? suspects_.update(plan, reports, pace_, loop_.now()) : std::vector<Accusation>{};
 }
 
 bool RunSteering::is_wanted(const Plan& plan, const RunReports& reports, LogId log) const {
@@ -88,7 +89,7 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
 void RunSteering::start(Plan& plan, const RunReports& reports) const {
   const std::vector<Candidate> machines = candidates(plan, reports);
   plan.placement = plan.home = place(*graph_, machines, {});
-  LogSteering(plan, *graph_, reports, progress_, {}).create_all();
+  LogSteering(plan, *graph_, reports, progress_).create_all();
   plan.enter(RunState::running);
   if (!plan.options.replay) return;
 
@@ -103,7 +104,8 @@ void RunSteering::start(Plan& plan, const RunReports& reports) const {
 }
 
 // Nodes go to their new homes as they would after a repair, and the heads of their logs follow them.
-void RunSteering::rebalance(Plan& plan, const RunReports& reports) const {
+void RunSteering::rebalance(Plan& plan, const RunReports& reports) {
+  failed_homes_.clear();
   plan.home = place(*graph_, candidates(plan, reports), {});
 }
 
@@ -123,6 +125,13 @@ void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
   }
 }
 
+// To move costs a rewind. So a run that keeps up leaves a machine that has come back idle, until it has to rewind
+// anyway.
+bool RunSteering::is_worth_going_home(const Plan& plan, NodeId node) const {
+  return !failed_homes_.contains(plan.home[node]) || !graph_->nodes[node].machine.empty() ||
+         pace_.behind_for() > kTimeToCatchUp;
+}
+
 // Nodes stay where they are, or go home once home has been up for a while. The rest have lost their machine.
 std::vector<MachineId> RunSteering::placement_now(Plan& plan, const RunReports& reports) const {
   std::vector<MachineId> keep = plan.placement;
@@ -132,13 +141,22 @@ std::vector<MachineId> RunSteering::placement_now(Plan& plan, const RunReports& 
       plan.home[node] = plan.find_machine(pin);
     }
     const MachineId home = plan.home[node];
-    if (reports.takes_work(home) && (reports.settled(home) || plan.halted)) keep[node] = home;
+    const bool is_time = plan.halted || (reports.settled(home) && is_worth_going_home(plan, node));
+    if (is_time && reports.takes_work(home) && reports.percent_kept(home) == 100) keep[node] = home;
+    if (reports.percent_kept(keep[node]) < 100 && !relieved_.contains(keep[node])) {
+      keep[node] = kNoMachine;
+      continue;
+    }
     if (!plan.machines[keep[node]].up || reports.is_leaving(keep[node])) keep[node] = kNoMachine;
   }
   return keep;
 }
 
-void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) const {
+void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) {
+  std::erase_if(relieved_, [&](MachineId id) { return reports.percent_kept(id) == 100; });
+  for (const MachineId home : plan.home) {
+    if (!plan.machines[home].up || reports.percent_kept(home) < 100) failed_homes_.insert(home);
+  }
   std::vector<MachineId> placement = placement_now(plan, reports);
   if (!plan.halted && !cuts_.wants_rewind() && placement == plan.placement) return;
   // A machine that has not spoken yet may have the best cut, or may be dead too.
@@ -150,6 +168,10 @@ void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) const 
   }
   if (std::ranges::count(placement, kNoMachine) > 0) placement = place(*graph_, candidates(plan, reports), placement);
 
+  for (const MachineId id : plan.placement) {
+    if (reports.percent_kept(id) < 100) relieved_.insert(id);
+  }
+  if (!plan.halted && !cuts_.wants_rewind() && placement == plan.placement) return;
   plan.processes = progress_.processes;
   for (std::uint32_t& count : plan.processes) count = std::max(count, std::min(plan.generation, 1U));
   plan.placement = std::move(placement);
@@ -206,7 +228,7 @@ bool RunSteering::finished(const Plan& plan) {
   }
   if (std::ranges::min(progress_.furthest) >= end) return true;
   if (!saved_at_) saved_at_ = loop_.now();
-  return !graph_->outputs.empty() && loop_.now() - *saved_at_ > kStragglerGrace;
+  return !graph_->outputs.empty() && loop_.now() - *saved_at_ > kLastNodesGrace;
 }
 
 }  // namespace tidelock

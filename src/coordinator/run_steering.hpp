@@ -7,6 +7,7 @@
 
 #include "coordinator/cut_keeper.hpp"
 #include "coordinator/log_steering.hpp"
+#include "coordinator/suspects.hpp"
 
 namespace tidelock {
 
@@ -17,7 +18,7 @@ class RunSteering {
   // Changes `plan`, which the failure detector has just updated.
   void steer(Plan& plan, const RunReports& reports);
   // Spreads the graph afresh over the machines that take work, of which there must be one.
-  void rebalance(Plan& plan, const RunReports& reports) const;
+  void rebalance(Plan& plan, const RunReports& reports);
   // Somebody wants to append to it, which they may even if the run has ended.
   void open_feed(LogId log) { asked_at_[log] = loop_.now(); }
   void force_seal(LogId log, Epoch epoch) { forced_.emplace(log, epoch); }
@@ -25,15 +26,18 @@ class RunSteering {
   const Graph& graph() const { return *graph_; }
   const Progress& progress() const { return progress_; }
   const CutKeeper& cuts() const { return cuts_; }
+  const Pace& pace() const { return pace_; }
+  const std::vector<Accusation>& accusations() const { return accusations_; }
 
  private:
   void start(Plan& plan, const RunReports& reports) const;
   void heed_reports(Plan& plan, const RunReports& reports) const;
   std::vector<MachineId> placement_now(Plan& plan, const RunReports& reports) const;
-  void rewind_if_needed(Plan& plan, const RunReports& reports) const;
+  void rewind_if_needed(Plan& plan, const RunReports& reports);
   Round round_now(const Plan& plan, NodeId node) const;
   bool trim(Plan& plan, const RunReports& reports);
-  std::set<MachineId> slow_machines(const Plan& plan, const RunReports& reports);
+  void watch_pace(const Plan& plan, const RunReports& reports);
+  bool is_worth_going_home(const Plan& plan, NodeId node) const;
   bool is_wanted(const Plan& plan, const RunReports& reports, LogId log) const;
   Remedy remedy_for(const Plan& plan, LogId log);
   bool finished(const Plan& plan);
@@ -45,7 +49,11 @@ class RunSteering {
   std::set<std::pair<LogId, Epoch>> forced_;
   std::map<LogId, Time> closed_since_;
   std::map<LogId, Time> asked_at_;
-  std::map<MachineId, Time> slow_until_;
+  Pace pace_{0};
+  Suspects suspects_;
+  std::vector<Accusation> accusations_;
+  std::set<MachineId> failed_homes_;  // Since the homes were chosen.
+  std::set<MachineId> relieved_;      // Stragglers whose nodes have been placed afresh.
   Time trim_turn_ends_ = -kNever;
   std::vector<Round> trimmed_before_turn_;  // By log.
   std::optional<Time> saved_at_;

@@ -14,6 +14,7 @@ struct Candidate {
   bool usable = false;
   std::string host;  // Machines that name the same one share its cores. May be empty.
   Bandwidth bandwidth;
+  double share = 1;  // Of its cores, that can be counted on.
 };
 
 // Makes the busiest machine as idle as it can, counting processor, network, disk and memory. Every machine gets a node

@@ -14,6 +14,7 @@ constexpr Capacity::Prices kOnOneHost{.ns_per_wire_byte = 0.4, .ns_per_disk_byte
 constexpr Capacity::Prices kOnANetwork{.ns_per_wire_byte = 5, .ns_per_disk_byte = 1};
 // Agents do not say how much memory they have. Any has this much, and beyond that it is shared out by cores.
 constexpr double kSafeBytesPerCore = 512.0 * kMiB;
+constexpr double kLeastShare = 0.01;
 constexpr double kMemorySlack = 1.25;
 constexpr double kNsPerExcessByte = 0.01;
 
@@ -71,7 +72,7 @@ Seating::Seating(const Graph& graph, std::span<const Candidate> machines)
   TL_ASSERT(!usable_.empty());
   const auto sharers = [&](const Candidate& machine) { return std::max<std::size_t>(1, on_host[machine.host]); };
   const auto cores = [&](const Candidate& machine) {
-    return std::max(1.0, machine.cores / static_cast<double>(sharers(machine)));
+    return std::max(1.0, machine.cores / static_cast<double>(sharers(machine))) * std::max(machine.share, kLeastShare);
   };
   double all_cores = 0;
   for (const MachineId machine : usable_) all_cores += cores(machines[machine]);

@@ -6,7 +6,6 @@ namespace tidelock {
 namespace {
 
 constexpr Duration kDialPeriod = 5ms;
-constexpr Duration kKeepAlivePeriod = 100ms;
 constexpr Duration kPatience = 3s;
 constexpr Duration kBeatPerTrunk = 1ms;  // So that the messages which no link insists on take little of a core.
 constexpr Duration kLongestBeat = 20ms;
@@ -29,7 +28,8 @@ void Relay::start(RelayJob job) {
   Work& work = runs_[job.run];
   work.job = std::move(job);
   for (const auto& [peer, address] : work.job.peers) {
-    Trunk& trunk = work.trunks.try_emplace(peer, loop_, work.job.region).first->second;
+    TrunkGauge* gauge = work.job.gauges ? &work.job.gauges->at(peer) : nullptr;
+    Trunk& trunk = work.trunks.try_emplace(peer, loop_, work.job.region, gauge).first->second;
     trunk.on_announcement = [&work] { flush(work); };
     trunk.on_gathering = [this] { beat_soon(); };
   }
@@ -42,7 +42,7 @@ void Relay::start(RelayJob job) {
 void Relay::keep_connected() {
   const Time now = loop_.now();
   const bool keep_alive = now >= keep_alive_at_;
-  if (keep_alive) keep_alive_at_ = now + kKeepAlivePeriod;
+  if (keep_alive) keep_alive_at_ = now + kKeepAlivePeriod - kDialPeriod / 2;
   bool settled = true;
   for (auto& [run, work] : runs_) {
     const RelayJob& job = work.job;
@@ -53,7 +53,7 @@ void Relay::keep_connected() {
         trunk.attach(std::move(connection));
       }
       settled &= trunk.answered();
-      if (keep_alive) trunk.flush(true);
+      if (keep_alive) trunk.keep_alive();
     }
   }
   ticker_.set_period(settled ? kKeepAlivePeriod : kDialPeriod);

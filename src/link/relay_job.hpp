@@ -4,6 +4,7 @@
 
 #include "core/machine.hpp"
 #include "link/ring.hpp"
+#include "link/trunk_gauge.hpp"
 
 namespace tidelock {
 
@@ -30,6 +31,7 @@ struct RelayJob {
   std::map<MachineId, Address> peers;
   MachineId barrier_root = kNoMachine;  // Under barrier pacing, the machine that counts arrivals.
   std::uint32_t node_count = 0;
+  std::shared_ptr<std::map<MachineId, TrunkGauge>> gauges;  // By peer, if anybody is to read them.
 };
 
 }  // namespace tidelock

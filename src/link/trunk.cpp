@@ -6,6 +6,7 @@ namespace tidelock {
 namespace {
 constexpr std::uint8_t kBatch = 2;
 constexpr LinkId kAnnouncement = UINT32_MAX;
+constexpr LinkId kStamps = UINT32_MAX - 1;  // The round is the stamp, and the beacon the echo, if the count is 1.
 // The receiver sees nothing of a message until it has all of it, so long ones would make the round trip longer.
 constexpr std::size_t kBatchBytes = 128 * kKiB;
 constexpr std::size_t kEnoughBytes = 48 * kKiB;
@@ -45,6 +46,10 @@ void Trunk::flush(bool always) {
   }
   if (always || !entries_.empty()) send_queued();
   if (has_thin_links_) set_gathering(Gathering::since_after_beat);
+}
+
+void Trunk::keep_alive() {
+  if (!std::exchange(has_spoken_, false)) flush(true), has_spoken_ = false;
 }
 
 void Trunk::flush_if_enough() {
@@ -91,6 +96,9 @@ void Trunk::queue_frames(End& end) {
 }
 
 void Trunk::send_queued() {
+  const auto [sent_ns, echo_ns] = round_trip_.stamp(loop_.now());
+  entries_.push_back({kStamps, echo_ns ? 1U : 0U, sent_ns, echo_ns.value_or(0)});
+  has_spoken_ = true;
   connection_->send(kBatch, Buffer::copy_of(std::as_bytes(std::span(entries_))), std::exchange(body_, {}));
   entries_.clear();
   body_bytes_ = 0;
@@ -104,6 +112,10 @@ void Trunk::receive(const Message& message) {
   for (std::size_t offset = 0; offset < message.head.size(); offset += sizeof(Entry)) {
     Entry entry;
     std::memcpy(static_cast<void*>(&entry), message.head.data() + offset, sizeof entry);
+    if (entry.link == kStamps) {
+      take_stamps(entry);
+      continue;
+    }
     if (entry.link == kAnnouncement) {
       peer_announced_ = std::max(peer_announced_, entry.round);
       if (on_announcement) on_announcement();
@@ -123,6 +135,13 @@ void Trunk::receive(const Message& message) {
       body = body.subspan(bytes);
     }
   }
+}
+
+void Trunk::take_stamps(const Entry& entry) {
+  round_trip_.hear({entry.round, entry.count == 1 ? std::optional(entry.beacon) : std::nullopt}, heard_at_);
+  if (gauge_ == nullptr) return;
+  gauge_->round_trip.store(round_trip_.average(), std::memory_order_relaxed);
+  gauge_->heard_at.store(heard_at_, std::memory_order_relaxed);
 }
 
 void Trunk::take_frames(Ring& ring, const Entry& entry, ByteView bytes) {

@@ -10,12 +10,15 @@
 
 #include "core/loop.hpp"
 #include "link/relay_job.hpp"
+#include "link/round_trip.hpp"
 
 namespace tidelock {
 
 class Trunk {
  public:
-  Trunk(Loop& loop, RegionPtr region) : loop_(loop), region_(std::move(region)) {}
+  // `gauge`, if there is one, must outlast it.
+  Trunk(Loop& loop, RegionPtr region, TrunkGauge* gauge = nullptr)
+      : loop_(loop), region_(std::move(region)), gauge_(gauge) {}
   void add(const Crossing& crossing);
 
   void attach(ConnectionPtr connection);
@@ -25,7 +28,9 @@ class Trunk {
 
   // Sends the frames and credits that are new, and with `always` something even if there are none.
   void flush(bool always = false);
-  // The same, unless it is gathering and has not got enough.
+  // Sends something, unless it has since the last call.
+  void keep_alive();
+  // The same as flush(), unless it is gathering and has not got enough.
   void flush_if_enough();
   // Must follow on_gathering, a little later.
   void beat();
@@ -64,10 +69,14 @@ class Trunk {
   void queue_frames(End& end);
   void send_queued();
   void receive(const Message& message);
+  void take_stamps(const Entry& entry);
   static void take_frames(Ring& ring, const Entry& entry, ByteView bytes);
 
   Loop& loop_;
   RegionPtr region_;
+  TrunkGauge* gauge_;
+  RoundTrip round_trip_;
+  bool has_spoken_ = false;
   std::vector<End> ends_;        // By link.
   std::size_t round_bytes_ = 0;  // Outbound.
   bool has_thin_links_ = false;

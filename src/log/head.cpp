@@ -10,6 +10,7 @@ constexpr Duration kLagWindow = 1s;
 constexpr Duration kMostHeldUp =
     200ms;  // In each window. Under overload some member is always the slowest, but not by so much.
 constexpr Round kLeastBacklog = 4;
+constexpr int kLeastLagPercent = 10;  // That is worth reporting.
 constexpr std::size_t kMirrorMemoryBytes = 16 * kMiB;
 
 // A mirror's head reads from its own disk's cache. A coded one has no whole frames there, and would have to ask k
@@ -75,10 +76,25 @@ void Head::append(ByteView frames) {
   if (backlog_is_full()) ticker_.set_period(kBusyPeriod);
 }
 
-void Head::commit(LatencyHistogram& latency) {
+std::array<Round, Code::kWidest> Head::synced_ends() const {
   std::array<Round, Code::kWidest> ends{};
   for (std::size_t member = 0; member <= links_.size(); ++member) ends[member] = synced_end(member);
   std::ranges::sort(ends, std::greater());
+  return ends;
+}
+
+// Against the middle member, so that a head that is itself slow to send blames nobody.
+void Head::add_member_lags(std::vector<MemberLag>& lags) const {
+  const Round middle = synced_ends()[tail_.ensemble.code.n / 2];
+  for (std::size_t member = 0; member <= links_.size(); ++member) {
+    const Round behind = std::min(most_backlog_, middle - std::min(middle, synced_end(member)));
+    const auto percent = static_cast<std::uint8_t>(100 * behind / most_backlog_);
+    if (percent >= kLeastLagPercent) lags.push_back({tail_.ensemble.members[member].machine, percent});
+  }
+}
+
+void Head::commit(LatencyHistogram& latency) {
+  const auto ends = synced_ends();
   committed_ = ends[tail_.ensemble.code.w - 1];
   TL_ASSERT(committed_ <= end_);
   for (; !uncommitted_.empty() && uncommitted_.front().rounds.end <= committed_; uncommitted_.pop_front()) {

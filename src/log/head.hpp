@@ -3,6 +3,7 @@
 // epoch.
 #pragma once
 
+#include "core/lag.hpp"
 #include "log/erasure_coder.hpp"
 #include "log/latency.hpp"
 #include "log/member_link.hpp"
@@ -24,6 +25,8 @@ class Head {
   bool has_room() const;
   std::string notice() const;  // Why nothing is being committed, if the reason is known.
   MachineId laggard() const { return laggard_ ? tail_.ensemble.members[*laggard_].machine : kNoMachine; }
+  void add_member_lags(std::vector<MemberLag>& lags) const;
+
   Round heard() const { return heard_; }
   void note_heard(Round end) { heard_ = std::max(heard_, std::min(end, committed())); }
 
@@ -44,6 +47,7 @@ class Head {
 
   std::size_t frame_bytes() const { return coder_.format(kWhole).frame_bytes(); }
   Round synced_end(std::size_t member) const;
+  std::array<Round, Code::kWidest> synced_ends() const;  // The furthest first.
   std::size_t slowest() const;
   bool backlog_is_full() const;
   void shed();

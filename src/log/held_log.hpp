@@ -67,6 +67,9 @@ class HeldLog {
 
   std::vector<Duty> duties() const;
   Holding holding() const;
+  void add_member_lags(std::vector<MemberLag>& lags) const {
+    if (head_) head_->add_member_lags(lags);
+  }
   bool disk_full() const;
   bool behind() const;
 

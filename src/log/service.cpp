@@ -155,6 +155,12 @@ std::vector<Holding> LogService::holdings() const {
   return holdings;
 }
 
+std::vector<MemberLag> LogService::member_lags() const {
+  std::vector<MemberLag> lags;
+  for (const auto& [log, held] : logs_) held.add_member_lags(lags);
+  return lags;
+}
+
 bool LogService::disk_full() const {
   return std::ranges::any_of(logs_, [](const auto& entry) { return entry.second.disk_full(); });
 }

@@ -20,6 +20,7 @@ class LogService {
   void scrub_some() { scrubber_.read_next(); }
 
   std::vector<Holding> holdings() const;
+  std::vector<MemberLag> member_lags() const;
   bool disk_full() const;
   bool scrubbed() const { return scrubber_.has_read_all(); }
   bool in_use() const { return host_.access.loop.now() < in_use_until_; }

@@ -82,6 +82,8 @@ void add_runs(Exposition& out, const Labelled<Status>& runs) {
   out.each("scheduled_rounds_per_second", "The rate of the schedule; 0 for none.", runs,
            [](const Status& status) { return status.options.clock.rate; });
   out.each("lag_seconds", "How far the saved output is behind the schedule.", runs, &Status::lag_s);
+  out.each("overloaded", "Whether the run is too slow for its schedule, with no one machine to blame.", runs,
+           [](const Status& status) { return int{status.overloaded}; });
   out.each("checkpoint_round", "The round that a failure now would rewind to.", runs, &Status::checkpoint);
   out.each("rewinds_total", "Times that the graph went back to a checkpoint.", runs,
            [](const Status& status) { return std::max(status.generation, 1U) - 1; });
@@ -160,6 +162,12 @@ std::string to_metrics(const MachineFigures& machine, std::span<const Status> st
   const Status& last = statuses.front();
   out.single("machines_up", "Machines that the coordinator hears.", last.machines_up());
   out.single("machines_down", "Machines in service that it no longer hears.", last.machines_down());
+  out.family("straggler_percent_kept", "gauge", "How much of its work is left to a machine that held the others back.");
+  for (const MachineStatus& each : last.machines) {
+    if (!each.straggler) continue;
+    const auto labels = fmt::format(R"(machine="{}",symptom="{}")", each.machine.name, each.straggler->symptom_name());
+    out.sample("straggler_percent_kept", labels, each.straggler->percent_kept);
+  }
   if (last.phase != Phase::normal) return out.text;
 
   Labelled<Status> runs;

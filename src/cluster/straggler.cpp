@@ -1,0 +1,22 @@
+#include "cluster/straggler.hpp"
+
+#include <fmt/format.h>
+
+#include <array>
+
+namespace tidelock {
+
+const char* Straggler::symptom_name() const {
+  return std::array{"silence", "network", "disk", "cores"}.at(static_cast<std::size_t>(symptom));
+}
+
+std::string Straggler::describe() const {
+  constexpr std::array kReasons{"it fell silent", "frames were slow to get to and from it",
+                                "it fell behind in storing its share of the logs",
+                                "its nodes took much longer over their rounds than they used to"};
+  const char* reason = kReasons.at(static_cast<std::size_t>(symptom));
+  return percent_kept == 0 ? fmt::format("is set aside, as {}", reason)
+                           : fmt::format("keeps {}% of its work, as {}", percent_kept, reason);
+}
+
+}  // namespace tidelock

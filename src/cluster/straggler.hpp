@@ -1,0 +1,30 @@
+// A machine that has held the others back, and has had its work, or a part of it, taken away for now.
+#pragma once
+
+#include <string>
+
+#include "core/machine.hpp"
+
+namespace tidelock {
+
+enum class Symptom : std::uint8_t {
+  silence,  // Its peers stopped hearing it.
+  network,  // Frames and credits were slow to pass between it and its peers.
+  disk,     // It fell behind the other members of its logs.
+  cores,    // Its nodes had frames and room, and took much longer over them than they used to.
+};
+
+struct Straggler {
+  Incarnation incarnation = 0;  // An operator who has mended the machine restarts its agent, which clears this.
+  Symptom symptom = Symptom::silence;
+  std::uint8_t percent_kept = 0;  // Of its share of nodes. With none it is set aside, and counts as down.
+  TL_FIELDS(incarnation, symptom, percent_kept)
+  bool operator==(const Straggler&) const = default;
+  void check() const { well_formed(symptom <= Symptom::cores && percent_kept < 100, "an absurd straggler"); }
+
+  const char* symptom_name() const;
+  // What was done and why, to follow the machine's name.
+  std::string describe() const;
+};
+
+}  // namespace tidelock

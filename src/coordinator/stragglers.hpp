@@ -1,0 +1,50 @@
+// Takes work away from the machines that hold the others back, and gives it back after a rest that doubles each time.
+//
+// One that is set aside counts as down, so the usual failover routes round it. That gives up some redundancy for speed,
+// so only a few are set aside at once, and all are taken back if the cluster cannot go on without them.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "cluster/cluster_map.hpp"
+#include "cluster/report.hpp"
+
+namespace tidelock {
+
+struct Accusation {
+  MachineId machine = 0;
+  Symptom symptom = Symptom::silence;
+  std::uint8_t percent_kept = 0;
+};
+
+class Stragglers {
+ public:
+  // It starts from those in the record, whose rest begins again.
+  Stragglers(const ClusterRecord& cluster, Time now);
+
+  void accuse(const Accusation& accusation) { accusations_.push_back(accusation); }
+  // One that stutters can be watched while it rests, and its rest starts again at each stutter.
+  void note_late(MachineId id, Time now);
+
+  // Changes the map's stragglers. `reports` are by machine, and null for those that are down for other reasons.
+  void update(ClusterMap& map, const std::vector<const Report*>& reports, Time now);
+
+ private:
+  struct Record {
+    std::optional<Straggler> sentence;
+    Time rests_since{};
+    int offences = 0;
+
+    Duration rest() const;
+  };
+
+  bool is_stuck(const ClusterMap& map, Time now);
+  std::size_t room_to_set_aside(const ClusterRecord& cluster, const std::vector<const Report*>& reports) const;
+
+  std::map<MachineId, Record> records_;
+  std::vector<Accusation> accusations_;
+  Time unstuck_at_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,163 @@
+#include "coordinator/suspects.hpp"
+
+namespace tidelock {
+namespace {
+
+// journal/stragglers.md has the measurements behind these.
+constexpr Duration kPatience = 400ms;
+constexpr Duration kPatienceIfNeverFaster = 3s;
+constexpr Duration kForgiveness = 1s;
+constexpr int kTellingPercent = 25;  // Of a buffer.
+constexpr double kFarSlowerToReach = 5;
+constexpr double kLeastRoundTripUs = 4000;
+constexpr double kFarSlowerToRun = 1.5;
+constexpr double kNeverIdle = 0.8;
+constexpr double kFewestReady = 0.05;  // Fewer are lost in the noise of sampling.
+constexpr double kHeadroom = 0.8;
+constexpr double kLeastShare = 0.3;
+constexpr std::size_t kMostAtOnce = 2;
+
+double median(std::vector<double> values) {
+  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
+  std::ranges::nth_element(values, middle);
+  return *middle;
+}
+
+struct Path {
+  MachineId from = 0;
+  TrunkLag lag;
+
+  bool touches(MachineId id) const { return from == id || lag.peer == id; }
+};
+
+std::vector<Path> paths_of(const Plan& plan, const RunReports& reports) {
+  std::vector<Path> paths;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const RunReport* report = reports.latest(id);
+    if (report == nullptr || report->started != plan.generation) continue;
+    for (const TrunkLag& lag : report->trunks) {
+      if (reports.latest(lag.peer) != nullptr) paths.push_back({id, lag});
+    }
+  }
+  return paths;
+}
+
+bool stands_out(MachineId id, const std::vector<Path>& paths) {
+  std::vector<double> others;
+  double sum_us = 0;
+  bool fills_a_link = false;
+  for (const Path& path : paths) {
+    path.touches(id) ? void(sum_us += path.lag.round_trip_us) : others.push_back(path.lag.round_trip_us);
+    fills_a_link |= path.touches(id) && path.lag.percent >= kTellingPercent;
+  }
+  if (!fills_a_link || others.empty()) return false;
+  const double mean_us = sum_us / static_cast<double>(paths.size() - others.size());
+  return mean_us >= std::max(kLeastRoundTripUs, kFarSlowerToReach * median(std::move(others)));
+}
+
+// By machine: the most of its backlog that any head is keeping for it.
+std::map<MachineId, int> backlogs_of(const Plan& plan, const RunReports& reports) {
+  std::map<MachineId, int> backlogs;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (reports.latest(id) == nullptr) continue;
+    for (const auto [member, percent] : reports.latest(id)->members) {
+      if (percent >= kTellingPercent && reports.latest(member) != nullptr)
+        backlogs[member] = std::max<int>(backlogs[member], percent);
+    }
+  }
+  return backlogs;
+}
+
+// What it was seen to carry, less some headroom. One node cannot be divided.
+std::uint8_t percent_to_keep(MachineId id, const Plan& plan, const Pace& pace) {
+  const double share = kHeadroom * std::min(1.0, pace.rate() / pace.usual_rate());
+  return share >= kLeastShare && std::ranges::count(plan.placement, id) > 1 ? static_cast<std::uint8_t>(100 * share)
+                                                                            : 0;
+}
+
+}  // namespace
+
+std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& reports, const Pace& pace, Time now) {
+  const Duration elapsed = std::min(now - std::exchange(updated_at_, now).value_or(now), 2 * plan.report_period());
+  if (std::exchange(generation_, plan.generation) != plan.generation) *this = {}, generation_ = plan.generation;
+
+  using enum Pace::State;
+  std::map<std::pair<MachineId, Symptom>, Duration> signs;  // With how long each may last.
+  const std::vector<MachineId> short_of_cores = slow_to_run(plan, reports, pace, elapsed);
+  if (pace.state() == slowed || pace.state() == too_slow) {
+    const Duration patience = pace.state() == slowed ? kPatience : kPatienceIfNeverFaster;
+    for (const MachineId id : slow_to_reach(plan, reports)) signs[{id, Symptom::network}] = patience;
+    for (const MachineId id : short_of_cores) signs[{id, Symptom::cores}] = patience;
+  }
+  // A log does not wait for its slowest member until the backlog is full, and by then it is late to act.
+  const std::map<MachineId, int> backlogs = backlogs_of(plan, reports);
+  for (const auto& [id, percent] : backlogs) {
+    const bool matters = percent == 100 || pace.state() == on_schedule || pace.state() == slowed;
+    if (matters && backlogs.size() <= kMostAtOnce + plan.machines.size() / 16) signs[{id, Symptom::disk}] = kPatience;
+  }
+
+  for (auto& [suspect, guilt] : guilt_)
+    guilt -= signs.contains(suspect) ? 0 : to_seconds(elapsed) / to_seconds(kForgiveness);
+  std::erase_if(guilt_, [](const auto& entry) { return entry.second <= 0; });
+  std::vector<Accusation> accusations;
+  for (const auto& [suspect, patience] : signs) {
+    double& guilt = guilt_[suspect];
+    guilt = std::min(1.0, guilt + to_seconds(elapsed) / to_seconds(patience));
+    const auto [id, symptom] = suspect;
+    if (guilt < 1) continue;
+    // A slow network makes its disk look slow too.
+    const bool unreachable = is_suspect(id, Symptom::network);
+    accusations.push_back(
+        {id, unreachable ? Symptom::network : symptom,
+         symptom == Symptom::cores && !unreachable ? percent_to_keep(id, plan, pace) : std::uint8_t{0}});
+  }
+  return accusations;
+}
+
+// A slow path has two ends. The machine with the most waiting on all its paths is the likelier cause.
+std::vector<MachineId> Suspects::slow_to_reach(const Plan& plan, const RunReports& reports) const {
+  std::vector<Path> paths = paths_of(plan, reports);
+  std::vector<MachineId> found;
+  while (found.size() < kMostAtOnce) {
+    std::vector<double> waits(plan.machines.size());
+    for (const auto& [from, lag] : paths) {
+      // So that the blame for one bad path does not go back and forth.
+      for (const MachineId id : {from, lag.peer})
+        waits[id] += lag.round_trip_us * (is_suspect(id, Symptom::network) ? 1.2 : 1);
+    }
+    const auto worst = static_cast<MachineId>(std::ranges::max_element(waits) - waits.begin());
+    if (!stands_out(worst, paths)) break;
+    found.push_back(worst);
+    std::erase_if(paths, [&](const Path& path) { return path.touches(worst); });
+  }
+  return found;
+}
+
+// A heavy node is the limit on any machine. Only one whose rounds have grown longer is better off elsewhere.
+std::vector<MachineId> Suspects::slow_to_run(const Plan& plan, const RunReports& reports, const Pace& pace,
+                                             Duration elapsed) {
+  if (pace.state() == Pace::State::unknown || pace.rate() == 0) return {};
+  const bool is_usual = pace.state() != Pace::State::slowed;
+  if (is_usual) usual_rate_.add(pace.rate(), elapsed);
+  std::map<MachineId, double> growth;
+  for (const MachineId id : std::set(plan.placement.begin(), plan.placement.end())) {
+    const RunReport* report = reports.latest(id);
+    if (report == nullptr) continue;
+    Readiness& ready = readiness_[id];
+    ready.nodes.add(report->ready_nodes, elapsed);
+    ready.any.add(report->ready_nodes > 0 ? 1 : 0, elapsed);
+    if (is_usual) ready.usual_nodes.add(report->ready_nodes, elapsed);
+    growth[id] =
+        ready.nodes.value() / std::max(kFewestReady, ready.usual_nodes.value()) * usual_rate_.value() / pace.rate();
+  }
+  std::vector<double> all{1};
+  for (const auto& [id, factor] : growth) all.push_back(factor);
+  const double common = std::max(1.0, median(std::move(all)));
+  std::vector<MachineId> found;
+  for (const auto& [id, factor] : growth) {
+    if (readiness_.at(id).any.value() >= kNeverIdle && factor >= kFarSlowerToRun * common) found.push_back(id);
+  }
+  return found.size() <= kMostAtOnce ? found : std::vector<MachineId>{};
+}
+
+}  // namespace tidelock

@@ -1,0 +1,41 @@
+// Finds the machine that holds a run back, by where the run's frames pile up.
+//
+// Whatever the fault, work waits in front of it: on the wire to a machine, in a head's backlog for one, or in the rings
+// of nodes that could run and do not. Some machine is always the worst, so it takes three things together: that one is
+// far worse than the rest, that the run suffers, and that this lasts. When all are slow, none stands out.
+#pragma once
+
+#include <map>
+
+#include "cluster/plan.hpp"
+#include "coordinator/pace.hpp"
+#include "coordinator/run_reports.hpp"
+#include "core/moving_average.hpp"
+
+namespace tidelock {
+
+class Suspects {
+ public:
+  // Gives those that should lose their work, or some of it, again and again until they have.
+  std::vector<Accusation> update(const Plan& plan, const RunReports& reports, const Pace& pace, Time now);
+
+ private:
+  // How many of a machine's nodes are ready to run. Over the run's rate, that is the time that they take for a round.
+  struct Readiness {
+    MovingAverage nodes{300ms};
+    MovingAverage any{300ms};
+    MovingAverage usual_nodes{5s};
+  };
+
+  std::vector<MachineId> slow_to_reach(const Plan& plan, const RunReports& reports) const;
+  std::vector<MachineId> slow_to_run(const Plan& plan, const RunReports& reports, const Pace& pace, Duration elapsed);
+  bool is_suspect(MachineId id, Symptom symptom) const { return guilt_.contains({id, symptom}); }
+
+  std::map<std::pair<MachineId, Symptom>, double> guilt_;  // Grows while the sign lasts, and is enough at 1.
+  std::map<MachineId, Readiness> readiness_;               // In the present generation, as is the next.
+  MovingAverage usual_rate_{5s};
+  Generation generation_ = 0;
+  std::optional<Time> updated_at_;
+};
+
+}  // namespace tidelock
