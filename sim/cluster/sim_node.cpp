@@ -80,7 +80,8 @@ class SimNode::Driver {
     const Round rounds = node_.begin_turn(process_.now());
     if (rounds == 0) return end_turn();
     show(rounds);
-    resume_after(workload_.round_cost(id_) * static_cast<Duration::rep>(rounds), &Driver::end_turn);
+    const double cost = process_.computer().sickness.slowdown * static_cast<double>(rounds);
+    resume_after(std::chrono::duration_cast<Duration>(workload_.round_cost(id_) * cost), &Driver::end_turn);
   }
 
   // The frames that it read are still in their slots, since it has not yet given credit for them.

@@ -37,6 +37,7 @@ void Outages::end_all() {
   for (Computer& computer : world_.computers()) {
     computer.resume_all();
     computer.short_of_memory = false;
+    computer.sickness = {};
     computer.drive().set_capacity(Drive::kAmpleBytes);
     computer.drive().fail_next_syncs(0);
   }
@@ -178,6 +179,38 @@ std::string Outages::slow_down() {
   const Duration jitter = (world_.weather().*part.second).jitter = random_.any_scale(5ms, 500ms);
   in_a_while([this, &part] { world_.weather().*part.second = usual_weather_.*part.second; });
   return fmt::format("{} by {} ms", part.first, jitter / 1ms);
+}
+
+std::string Outages::sicken() {
+  Computer& computer = victim().computer();
+  Sickness& sickness = computer.sickness;
+  const std::uint64_t part = random_.below(5);
+  if (part == 0) sickness.card_bytes_per_second = random_.any_scale(50 * kKiB, 2 * kMiB);
+  if (part == 1) sickness.delay = random_.any_scale(5ms, 200ms);
+  if (part == 2) sickness.loss = 0.05;
+  if (part == 3) sickness.disk_step = random_.any_scale(5ms, 100ms);
+  if (part == 4) sickness.slowdown = static_cast<double>(random_.between(2, 30));
+  in_a_while([&computer] {
+    spdlog::warn("CURE {}", computer.name());
+    computer.sickness = {};
+  });
+  return fmt::format("the {} of {}", std::array{"card", "delay", "losses", "disk", "cores"}.at(part), computer.name());
+}
+
+std::string Outages::stutter() {
+  Computer& computer = victim().computer();
+  const Duration stands = random_.any_scale(20ms, 600ms);
+  const auto over = std::make_shared<bool>();
+  flap(computer, stands, random_.any_scale(stands / 10, stands), over);
+  in_a_while([over] { *over = true; });
+  return fmt::format("{}, for {} ms at a time", computer.name(), stands / 1ms);
+}
+
+void Outages::flap(Computer& computer, Duration stands, Duration runs, std::shared_ptr<bool> over) {
+  if (*over) return;
+  computer.pause_all();
+  world_.after(stands, storm_.guard([&computer] { computer.resume_all(); }));
+  world_.after(stands + runs, storm_.guard([=, this, &computer] { flap(computer, stands, runs, over); }));
 }
 
 std::string Outages::jump_clock() {

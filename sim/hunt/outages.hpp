@@ -20,6 +20,8 @@ class Outages {
   std::string split();
   std::string reset_connections();
   std::string slow_down();
+  std::string sicken();
+  std::string stutter();
   std::string jump_clock();
   std::string stop_etcd();
   std::string cut_from_etcd();
@@ -36,6 +38,7 @@ class Outages {
 
  protected:
   void in_a_while(Task undo);
+  void flap(Computer& computer, Duration stands, Duration runs, std::shared_ptr<bool> over);
   void calm_weather();
 
   SimCluster& cluster_;

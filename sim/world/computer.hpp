@@ -6,6 +6,7 @@
 
 #include "world/drive.hpp"
 #include "world/process.hpp"
+#include "world/sickness.hpp"
 
 namespace tidelock::sim {
 
@@ -31,6 +32,7 @@ class Computer {
   void power_on();
   bool powered() const { return powered_; }
 
+  Sickness sickness;
   bool short_of_memory = false;  // Its agent can make no shared memory, and start no node.
 
   Time now() const;  // Drifts, and starts anywhere at each boot.

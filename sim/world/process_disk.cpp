@@ -33,7 +33,9 @@ Duration ProcessDisk::longest_wait() { return under_way_.empty() ? 0s : process_
 
 void ProcessDisk::later(Task step, Drive::Hang stopped_by) {
   World& world = process_.world();
-  const Duration delay = world.weather().disk.draw(world.random()) + (drive_.hang_ >= stopped_by ? kHangPoll : 0s);
+  const Duration delay =
+      world.weather().disk.draw(world.random()) +
+      (drive_.hang_ >= stopped_by ? kHangPoll : process_.computer().sickness.wait_for_disk(world.now()));
   world.at(world.now() + delay, process_, [this, step = std::move(step), stopped_by]() mutable {
     drive_.hang_ >= stopped_by ? later(std::move(step), stopped_by) : step();
   });

@@ -69,7 +69,12 @@ void Socket::enqueue(Packet packet) {
   const Weather& weather = world_.weather();
   const Duration on_wire(packet.size() * 1'000'000'000 / weather.bytes_per_second);
   wire_busy_until_ = std::max(wire_busy_until_, world_.now()) + on_wire;
+  for (Computer* end : {&peer_->computer_, &computer_}) {
+    if (&peer_->computer_ != &computer_)
+      wire_busy_until_ = end->sickness.through_card(this, packet.size(), wire_busy_until_, world_.now());
+  }
   packet.arrival = wire_busy_until_ + weather.network.draw(world_.random());
+  if (&peer_->computer_ != &computer_) packet.arrival += peer_->computer_.sickness.draw_delay(world_.random());
   inbox_.push_back(std::move(packet));
   await_next();
 }

@@ -8,9 +8,10 @@
 namespace tidelock {
 namespace {
 constexpr Duration kPulsePatience = 350ms;
-constexpr Duration kPulsePatienceIfMissed = 100ms;  // One that runs nodes has a quicker pulse.
+constexpr Duration kPulsePatienceIfGone = 70ms;  // One that runs nodes has a quicker pulse.
 constexpr Duration kTurnLength = 150ms;
-constexpr int kFirstTurns = 8;  // The rest follow each other closely.
+constexpr int kFirstTurns = 8;            // The rest follow each other closely.
+constexpr std::size_t kFewMachines = 20;  // That can all ask etcd at every tick.
 constexpr Duration kRedial = 2s;
 constexpr int kLongestRestPeriods = 12;  // Less than a new coordinator waits for the next machine to call.
 }  // namespace
@@ -33,7 +34,8 @@ void CoordinatorSession::on_new_map() {
   if (std::exchange(followed_, follower_.map().coordinator.incarnation) != followed_) {
     heard_at_ = loop_.now();
     coordinator_has_store_ = true;
-    is_missed_ = false;
+    hung_up_ = false;
+    trunk_.reset();
     if (followed_ != self_.incarnation) deposed_ = 0;  // The role may yet be handed to this agent, with nobody dead.
     pulse_.reset();
     connect();
@@ -51,6 +53,7 @@ void CoordinatorSession::connect() {
   connection_->on_close = [this](const std::string& reason) {
     const bool is_news = std::exchange(close_reason_, reason) != reason;
     if (heard_at_ > dialled_at_ || is_news) spdlog::warn("lost the coordinator: {}", reason);
+    hung_up_ = true;
     connection_.reset();
   };
 }
@@ -66,7 +69,8 @@ void CoordinatorSession::tick() {
     connect();
   }
   report(false);
-  const bool in_touch = followed_ != 0 && coordinator_has_store_ && now - heard_at_ < (is_missed_ ? 2 : 4) * period;
+  const bool in_touch =
+      followed_ != 0 && coordinator_has_store_ && now - heard_at_ < (patience() < kPulsePatience ? 1 : 4) * period;
   if (in_touch) pulse_.reset();
   if (!in_touch && !polling_ && now >= std::max(poll_at_, rest_until_) && followed_ != self_.incarnation) poll_map();
 }
@@ -80,15 +84,16 @@ void CoordinatorSession::report_now() {
 }
 
 void CoordinatorSession::report(bool urgent) {
-  if (!connection_ || connection_->queued_bytes() > kMiB) return;
   std::optional<Report> report = make_report();
   if (!report) return;
-  report->urgent = urgent;
   const MachineId coordinator = follower_.map().find_machine(follower_.map().coordinator.name);
-  is_missed_ = false;
+  trunk_.reset();
   for (const auto& [run, share] : report->runs) {
-    for (const TrunkLag& trunk : share.trunks) is_missed_ |= trunk.peer == coordinator && trunk.silent;
+    const auto trunk = std::ranges::find(share.trunks, coordinator, &TrunkLag::peer);
+    if (trunk != share.trunks.end()) trunk_ = *trunk;
   }
+  if (!connection_ || connection_->queued_bytes() > kMiB) return;
+  report->urgent = urgent;
   if (loop_.now() - heard_at_ > kRedial) report->unreachable.push_back(followed_);  // Reports may get through one way.
   send(*connection_, *report);
 }
@@ -97,7 +102,9 @@ void CoordinatorSession::receive(const Message& message) {
   if (message.type == MapUpdate::kType) return update_map(expect<MapUpdate>(message), message.body);
   const auto directive = expect<Directive>(message);
   heard_at_ = loop_.now();
+  hung_up_ = false;
   coordinator_has_store_ = directive.has_store;
+  tolerance_ = directive.tolerance_ms * 1ms;
   if (directive.position == follower_.map().history.now()) on_directive(directive);
 }
 
@@ -137,7 +144,9 @@ void CoordinatorSession::poll_map() {
   follower_.refresh(life_.guard([this, known = follower_.map().history.now()](bool answered) {
     polling_ = false;
     rest_until_ = loop_.now() + rest_after(loop_.now() - polled_at_);
-    poll_at_ = loop_.now() + (turn() < 3 * kTurnLength ? 25ms : follower_.map().report_period() * 2);
+    poll_at_ = loop_.now() + (follower_.map().machines.size() <= kFewMachines ? 0ms
+                              : turn() < 3 * kTurnLength                      ? 25ms
+                                                                              : follower_.map().report_period() * 2);
     if (std::exchange(store_was_silent_, !answered) != !answered)
       spdlog::warn(answered ? "etcd answers again" : "etcd does not answer");
     if (!answered) return pulse_.reset();
@@ -147,7 +156,12 @@ void CoordinatorSession::poll_map() {
   }));
 }
 
-Duration CoordinatorSession::patience() const { return is_missed_ ? kPulsePatienceIfMissed : kPulsePatience; }
+// A graph that waits for the coordinator's machine cannot wait long for a successor, and gives a second sign of its
+// death.
+Duration CoordinatorSession::patience() const {
+  if (trunk_ && hung_up_) return kPulsePatienceIfGone;
+  return trunk_ && trunk_->silent ? std::min(tolerance_, kPulsePatience) : kPulsePatience;
+}
 
 void CoordinatorSession::poll_pulse() {
   polling_ = true;

@@ -48,7 +48,9 @@ class CoordinatorSession {
   bool report_due_ = false;
   bool polling_ = false;
   bool coordinator_has_store_ = true;
-  bool is_missed_ = false;  // The coordinator's machine has stopped sending frames to this one.
+  bool hung_up_ = false;
+  std::optional<TrunkLag> trunk_;  // To the coordinator's machine.
+  Duration tolerance_ = kNever;
   bool store_was_silent_ = false;
   Time ticked_at_;
   Time dialled_at_{};

@@ -161,8 +161,9 @@ struct Directive {
   Position position;
   bool has_store = true;  // Otherwise it can decide nothing, and another should take over if it can.
   std::map<RunId, RunDirective> runs;
-  std::optional<PlanFileName> wanted;  // Send this, as a PlanOffer.
-  TL_FIELDS(position, has_store, runs, wanted)
+  std::optional<PlanFileName> wanted;       // Send this, as a PlanOffer.
+  std::uint32_t tolerance_ms = UINT32_MAX;  // How late it lets a machine be that its peers miss, and so may be itself.
+  TL_FIELDS(position, has_store, runs, wanted, tolerance_ms)
 };
 
 }  // namespace tidelock

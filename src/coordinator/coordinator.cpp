@@ -157,7 +157,11 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
   for (auto& [id, session] : sessions_) {
     if (!std::exchange(session.owed_directive, false) || !session.machine) continue;
     const MachineId machine = seen.find_machine(session.machine->name);
-    Directive directive{map().history.now(), has_store(), {}, state_.recovery.wanted_from(machine)};
+    Directive directive{map().history.now(),
+                        has_store(),
+                        {},
+                        state_.recovery.wanted_from(machine),
+                        static_cast<std::uint32_t>(state_.detector.tolerance() / 1ms)};
     for (const auto& [run, open] : state_.runs) {
       directive.runs[run] = open.directive_for(machine, map().runs.at(run), RunReports(state_.detector, map(), run));
     }

@@ -159,7 +159,7 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
 }
 
 // On a starved host all are late now and then, and it means nothing.
-Duration FailureDetector::lateness_limit() const { return report_period_ + std::max(kLeastLateness, 2 * jitter_); }
+Duration FailureDetector::tolerance() const { return std::max(kLeastLateness, 2 * jitter_); }
 
 // One lost packet can hold a report up for 200 ms, but not every trunk of a machine as well. So there is no need to
 // wait for half a second if all its peers miss it. If they are several, that is so even if its reports do get through.
@@ -175,11 +175,12 @@ void FailureDetector::accuse_the_silent() {
       const auto missing = std::ranges::count(share.trunks, true, &TrunkLag::silent);
       if (is_late(id) || (missing > 2 && 2 * missing > std::ssize(share.trunks))) continue;  // The fault is its own.
       for (const TrunkLag& trunk : share.trunks) {
-        const bool misses = trunk.silent && trunk.round_trip_us * 1us > lateness_limit() - report_period_;
+        const bool misses = trunk.silent && trunk.round_trip_us * 1us > tolerance();
         if (trunk.peer < by_id_.size()) ++(misses ? missed_by : heard_by)[trunk.peer];
       }
     }
   }
+  most_are_late_ = 2 * late > alive_;
   if (2 * late >= alive_) return;
   for (MachineId id = 0; id < by_id_.size(); ++id) {
     if (!is_alive(id) || missed_by[id] <= 3 * heard_by[id]) continue;
@@ -209,7 +210,9 @@ bool FailureDetector::may_judge() const {
   return alive_ >= 2 && (!outnumbered_since_ || loop_.now() - *outnumbered_since_ > kTimeToGiveWay);
 }
 
-bool FailureDetector::gives_way() const { return !may_judge() && (alive_ < 2 || loop_.now() >= *outnumbered_since_); }
+bool FailureDetector::gives_way() const {
+  return most_are_late_ || (!may_judge() && (alive_ < 2 || loop_.now() >= *outnumbered_since_));
+}
 
 std::vector<const Report*> FailureDetector::reports() const {
   std::vector<const Report*> reports;

@@ -46,6 +46,8 @@ class FailureDetector {
   // A coordinator that has lost most of the cluster at once is probably the one that is cut off. For a while it
   // declares nobody dead and lets its pulse stop, so that the others take over. If none does, they are dead after all.
   bool gives_way() const;
+  // How late a report may be, from a machine that its peers miss too.
+  Duration tolerance() const;
   // Takes effect at the next update.
   void accuse(const Accusation& accusation) { stragglers_.accuse(accusation); }
 
@@ -72,7 +74,7 @@ class FailureDetector {
   Duration moment() const;
   bool lives(const Member& member) const;
   void allow_for_own_pause();
-  Duration lateness_limit() const;
+  Duration lateness_limit() const { return report_period_ + tolerance(); }
   void accuse_the_silent();
   void count_heads(const ClusterRecord& cluster);
   bool may_judge() const;
@@ -100,6 +102,7 @@ class FailureDetector {
   std::vector<bool> takes_work_;
   std::size_t alive_ = 0;
   bool calling_roll_ = true;
+  bool most_are_late_ = false;
   Sequence sequence_ = 0;
 };
 

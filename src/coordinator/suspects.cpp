@@ -79,7 +79,10 @@ std::uint8_t percent_to_keep(MachineId id, const Plan& plan, const Pace& pace) {
 
 std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& reports, const Pace& pace, Time now) {
   const Duration elapsed = std::min(now - std::exchange(updated_at_, now).value_or(now), 2 * plan.report_period());
-  if (std::exchange(generation_, plan.generation) != plan.generation) *this = {}, generation_ = plan.generation;
+  if (std::exchange(generation_, plan.generation) != plan.generation) {
+    readiness_.clear();
+    usual_rate_ = MovingAverage(kUsualMemory);
+  }
 
   using enum Pace::State;
   std::map<std::pair<MachineId, Symptom>, Duration> signs;  // With how long each may last.
@@ -92,7 +95,7 @@ std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& rep
   // A log does not wait for its slowest member until the backlog is full, and by then it is late to act.
   const std::map<MachineId, int> backlogs = backlogs_of(plan, reports);
   for (const auto& [id, percent] : backlogs) {
-    const bool matters = percent == 100 || pace.state() == on_schedule || pace.state() == slowed;
+    const bool matters = percent == 100 || (pace.is_scheduled() && pace.state() != too_slow) || pace.state() == slowed;
     if (matters && backlogs.size() <= kMostAtOnce + plan.machines.size() / 16) signs[{id, Symptom::disk}] = kPatience;
   }
 

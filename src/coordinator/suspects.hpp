@@ -20,11 +20,13 @@ class Suspects {
   std::vector<Accusation> update(const Plan& plan, const RunReports& reports, const Pace& pace, Time now);
 
  private:
+  static constexpr Duration kUsualMemory = 5s;
+
   // How many of a machine's nodes are ready to run. Over the run's rate, that is the time that they take for a round.
   struct Readiness {
     MovingAverage nodes{300ms};
     MovingAverage any{300ms};
-    MovingAverage usual_nodes{5s};
+    MovingAverage usual_nodes{kUsualMemory};
   };
 
   std::vector<MachineId> slow_to_reach(const Plan& plan, const RunReports& reports) const;
@@ -33,7 +35,7 @@ class Suspects {
 
   std::map<std::pair<MachineId, Symptom>, double> guilt_;  // Grows while the sign lasts, and is enough at 1.
   std::map<MachineId, Readiness> readiness_;               // In the present generation, as is the next.
-  MovingAverage usual_rate_{5s};
+  MovingAverage usual_rate_{kUsualMemory};
   Generation generation_ = 0;
   std::optional<Time> updated_at_;
 };

@@ -1,0 +1,202 @@
+// One machine in eight falls sick under a small correlator. Times here are simulated, and so are exact.
+#include <gmock/gmock.h>
+
+#include "cluster/sim_cluster.hpp"
+#include "graph/graph_file.hpp"
+#include "hunt/narrator.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using testing::Contains;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+constexpr std::uint32_t kMachines = 8;
+constexpr double kRate = 2000;
+
+// Every feed goes to every engine, and the engines to one sum.
+std::string corner_turn() {
+  std::string text = "name = 'turn'\ndefaults = { frame = 16, delay = 16, bound = 32 }\n";
+  const auto node = [&](const std::string& name, const char* stage) {
+    text += fmt::format("[[node]]\nname = '{}'\n{}\n", name, stage);
+  };
+  const auto link = [&](const std::string& from, const std::string& to) {
+    text += fmt::format("[[link]]\nfrom = '{}'\nto = '{}'\n", from, to);
+  };
+  constexpr const char* kMix = "stage = 'mix'\nparams = { seed = 1, work = 20 }";
+  node("sum", "stage = 'mix'\nparams = { seed = 1 }");
+  for (std::uint32_t i = 0; i < 2 * kMachines; ++i) node(fmt::format("engine{}", i), kMix);
+  for (std::uint32_t i = 0; i < 2 * kMachines; ++i) link(fmt::format("engine{}", i), "sum");
+  for (std::uint32_t feed = 0; feed < 4; ++feed) {
+    node(fmt::format("feed{}", feed), "stage = 'input'");
+    for (std::uint32_t i = 0; i < 2 * kMachines; ++i) link(fmt::format("feed{}", feed), fmt::format("engine{}", i));
+  }
+  return text + "[[output]]\nname = 'out'\nfrom = 'sum'\n";
+}
+
+struct Stragglers : testing::Test {
+  World world{1, Weather{}};
+  Narrator narrator{world, std::getenv("NARRATE") != nullptr};
+  SimCluster cluster{world};
+  Duration heavy_cost = 100us;  // Of one of the engines.
+  Round made = 0;
+  Time made_at{};
+  Duration longest_gap{};
+
+  // m0 starts first, and so coordinates.
+  void start() {
+    cluster.workload().round_cost = [this](NodeId node) { return node == 5 ? heavy_cost : 100us; };
+    cluster.workload().on_turn = [this](NodeId node, const Assignment&, Round round) {
+      if (node != 0 || round <= made) return;
+      made = round;
+      longest_gap = std::max(longest_gap, world.now() - std::exchange(made_at, world.now()));
+    };
+    const AgentConfig config{.cores = 4, .log_tuning = {.backlog_bytes = 16 * 2000}};
+    cluster.add_machines(1, config);
+    world.run_for(100ms);
+    cluster.add_machines(kMachines - 1, config);
+    const Graph graph = parse_graph(corner_turn(), "turn.toml", cluster.workload().catalog);
+    ASSERT_TRUE(cluster.submit(graph, {.clock = {.rate = kRate}, .synthetic = 1, .machines = kMachines}));
+    world.run_for(3s);
+    longest_gap = {};
+  }
+  Computer& computer(std::size_t index) { return cluster.machines()[index].computer(); }
+  MachineId id_of(std::size_t index) { return cluster.map().find_machine(computer(index).name()); }
+  Status status() { return cluster.status().value(); }
+  double rate_over(Duration time) {
+    const Round before = made;
+    world.run_for(time);
+    return static_cast<double>(made - before) / to_seconds(time);
+  }
+  void expect_on_schedule() {
+    const Status now = status();
+    EXPECT_GT(now.progress() + 300, now.scheduled) << to_text(now);
+  }
+  void expect_full_rate_in_two_seconds_without(const std::vector<std::size_t>& sick) {
+    world.run_for(2s);
+    EXPECT_GT(rate_over(500ms), 0.95 * kRate);
+    world.run_for(1s);
+    expect_on_schedule();
+    for (std::size_t index = 0; index < kMachines; ++index) {
+      EXPECT_EQ(cluster.map().machines[id_of(index)].up, std::ranges::count(sick, index) == 0) << index;
+    }
+    EXPECT_LT(longest_gap, 500ms) << longest_gap / 1ms;
+  }
+  void stutter(Computer& sick, Duration stands, Duration runs) {
+    sick.pause_all();
+    world.after(stands, [&sick] { sick.resume_all(); });
+    world.after(stands + runs, [=, this, &sick] { stutter(sick, stands, runs); });
+  }
+};
+
+struct Fault {
+  const char* name;
+  void (*inflict)(Stragglers& test, Computer& sick);
+};
+std::ostream& operator<<(std::ostream& out, const Fault& fault) { return out << fault.name; }
+
+constexpr Fault kFaults[] = {
+    {"SlowDisk", [](Stragglers&, Computer& sick) { sick.sickness.disk_step = 100ms; }},
+    {"SlowCard", [](Stragglers&, Computer& sick) { sick.sickness.card_bytes_per_second = 200'000; }},
+    {"Loss", [](Stragglers&, Computer& sick) { sick.sickness.loss = 0.02; }},
+    {"Delay", [](Stragglers&, Computer& sick) { sick.sickness.delay = 30ms; }},
+    {"BusyCores", [](Stragglers&, Computer& sick) { sick.sickness.slowdown = 20; }},
+    {"Frozen", [](Stragglers&, Computer& sick) { sick.pause_all(); }},
+    {"LongStutter", [](Stragglers& test, Computer& sick) { test.stutter(sick, 200ms, 20ms); }},
+    {"ShortStutter", [](Stragglers& test, Computer& sick) { test.stutter(sick, 60ms, 8ms); }},
+    {"CutOff", [](Stragglers& test, Computer& sick) { test.world.fabric().isolate(sick); }},
+    {"PowerCut", [](Stragglers&, Computer& sick) { sick.cut_power(); }},
+    {"Killed", [](Stragglers&, Computer& sick) { sick.kill_all(); }},
+};
+
+struct OneSick : Stragglers, testing::WithParamInterface<std::tuple<Fault, std::size_t>> {};
+
+TEST_P(OneSick, LosesItsWorkAndTheRestGoOnAtTheirFullRate) {
+  const auto [fault, sick] = GetParam();
+  start();
+  fault.inflict(*this, computer(sick));
+  expect_full_rate_in_two_seconds_without({sick});
+  std::cout << "GAP " << fault.name << sick << " " << longest_gap / 1ms << "\n";
+}
+
+INSTANTIATE_TEST_SUITE_P(Stragglers, OneSick, testing::Combine(testing::ValuesIn(kFaults), testing::Values(0, 3)),
+                         [](const auto& info) {
+                           return std::get<0>(info.param).name +
+                                  std::string(std::get<1>(info.param) == 0 ? "OnTheCoordinator" : "");
+                         });
+
+TEST_F(Stragglers, TwoAtOnceAreBothFound) {
+  start();
+  computer(2).sickness.delay = 30ms;
+  computer(5).sickness.disk_step = 100ms;
+  expect_full_rate_in_two_seconds_without({2, 5});
+  EXPECT_THAT(status().problems, Contains(HasSubstr("m2 is set aside, as frames were slow")));
+  EXPECT_THAT(status().problems, Contains(HasSubstr("m5 is set aside, as it fell behind in storing")));
+}
+
+TEST_F(Stragglers, OneThatIsSlowFromTheStartIsFoundToo) {
+  world.after(150ms, [this] { computer(3).sickness.delay = 30ms; });
+  start();
+  world.run_for(2s);
+  EXPECT_GT(rate_over(500ms), 0.95 * kRate);
+  EXPECT_FALSE(cluster.map().machines[id_of(3)].up);
+}
+
+TEST_F(Stragglers, OneThatIsSlowButHoldsNobodyBackIsLeftAlone) {
+  start();
+  computer(3).sickness.delay = 4ms;
+  computer(3).sickness.slowdown = 3;
+  computer(3).sickness.disk_step = 3ms;
+  world.run_for(5s);
+  expect_on_schedule();
+  EXPECT_EQ(cluster.plan().generation, 1U);
+}
+
+TEST_F(Stragglers, OneThatIsHalfAsFastAsItMustBeKeepsAShare) {
+  start();
+  const auto nodes = [&] { return std::ranges::count(cluster.plan().placement, id_of(3)); };
+  const auto had = nodes();
+  computer(3).sickness.slowdown = 9;
+  ASSERT_TRUE(world.run_until([&] { return cluster.plan().generation > 1; }, world.now() + 2s));
+  EXPECT_LT(nodes(), had);
+  EXPECT_GT(nodes(), 0);
+  EXPECT_THAT(status().problems, Contains(HasSubstr("% of its work")));
+}
+
+TEST_F(Stragglers, WhenAllAreSlowNobodyIsSetAsideAndStatusSaysSo) {
+  start();
+  const auto expect_overload = [&](auto sicken) {
+    for (std::size_t index = 0; index < kMachines; ++index) sicken(computer(index).sickness);
+    world.run_for(5s);
+    EXPECT_TRUE(status().overloaded);
+    EXPECT_GT(rate_over(1s), 100);
+    EXPECT_EQ(cluster.plan().generation, 1U);
+    for (std::size_t index = 0; index < kMachines; ++index) computer(index).sickness = {};
+  };
+  expect_overload([](Sickness& sickness) { sickness.delay = 30ms; });
+  expect_overload([](Sickness& sickness) { sickness.slowdown = 20; });
+}
+
+TEST_F(Stragglers, AHeavyNodeThatIsTheLimitAnywhereIsNotMoved) {
+  heavy_cost = 1ms;
+  start();
+  world.run_for(5s);
+  EXPECT_TRUE(status().overloaded);
+  EXPECT_EQ(cluster.plan().generation, 1U);
+}
+
+TEST_F(Stragglers, AMachineThatComesBackCostsNoSecondRewind) {
+  start();
+  computer(3).pause_all();
+  world.run_for(2s);
+  computer(3).resume_all();
+  longest_gap = {};
+  world.run_for(8s);
+  EXPECT_EQ(cluster.plan().generation, 2U);
+  EXPECT_THAT(status().problems, IsEmpty());
+  EXPECT_LT(longest_gap, 100ms);
+}
+
+}  // namespace
+}  // namespace tidelock::sim
