@@ -52,8 +52,9 @@ def main():
     command.add_argument("--declare", metavar="NAME", help="tell each agent what `network` measured under that name")
     command.add_argument("--submit", default="", metavar="OPTIONS", help="more for submit")
     command.add_argument("--victims", default=[], type=lambda text: list(map(int, text.split(","))), metavar="N,N,...",
-                         help="hosts that your launcher will strike: they send no antenna, and one of them coordinates. "
+                         help="hosts that your launcher will strike: they send no antenna. "
                               "After a power cut, run the same command there again")
+    command.add_argument("--victim-coordinates", action="store_true", help="the first of them, and not the first host")
     command.set_defaults(action=trial.run)
 
     command = commands.add_parser("strikes", help="what each fault cost a trial that had a rate")

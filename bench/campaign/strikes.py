@@ -4,7 +4,7 @@ import json
 import statistics
 
 WINDOW_S = 0.5
-LATE_S = 0.1
+LATE_S = 0.25
 AFTERMATH_S = 2
 
 

@@ -67,8 +67,8 @@ class Trial(Host):
     def take_part(self):
         pool_fd = os.memfd_create("noise")
         os.write(pool_fd, noise.pool(self.options.seed))
-        if self.options.victims and self.me not in self.options.victims:
-            time.sleep(1)  # The first to come coordinates.
+        if self.options.victim_coordinates:  # The first to come does, and the others succeed it in the order of their coming.
+            time.sleep(0.4 * [*self.options.victims, self.me].index(self.me))
         agent = self.start_agent(*self.options.agent.split(), *self.declared())
         orders = self.wait_for("start")
         schedule = Schedule(self.options, orders["at"])
@@ -84,9 +84,9 @@ class Trial(Host):
         self.wait_for("over")
 
     def lead(self):
-        if not self.options.victims:
+        if not self.options.victim_coordinates:
             self.start_agent("--coordinate-only")
-        agents = len(self.machines) + (not self.options.victims)
+        agents = len(self.machines) + (not self.options.victim_coordinates)
         subprocess.run(self.tidelock("submit", self.options.graph, "--machines", agents, "--rate", self.options.rate,
                                      "--retain", self.options.retain, "--wait", 30, *self.options.submit.split()), check=True)
         senders = choose_senders(self.status(), [each for each in self.machines if each not in self.options.victims])
@@ -114,14 +114,10 @@ class Trial(Host):
 
     def gather_events(self, events, until):
         """Status keeps only the latest."""
-        coordinator = None
         while time.time() < until:
             time.sleep(5)
             with contextlib.suppress(subprocess.CalledProcessError):
-                status = self.status()
-                events += [event for event in status["events"] if event not in events]
-                if coordinator != (coordinator := status["coordinator"]):
-                    events.append({"unix_ms": status["unix_ms"], "kind": "failure", "text": f"by now {coordinator} coordinates"})
+                events += [event for event in self.status()["events"] if event not in events]
 
     def tell_progress(self, readers, until):
         addresses = [(socket.gethostbyname(self.hosts[machine]), self.port(machine, 1)) for machine in self.machines]

@@ -36,6 +36,7 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& 
   sessions_.on_close = [this](const Session& session) {
     if (session.machine) state_.detector.hung_up(session.machine->name, session.machine->incarnation);
   };
+  state_.history.note_takeover(map());
   follow_runs();
   pulse();
 }

@@ -26,6 +26,16 @@ EventHistory::EventHistory(Loop& loop, Store& store)
   keep_stored();
 }
 
+// What the last coordinator did as it gave way, it had no time to store.
+void EventHistory::note_takeover(const ClusterRecord& cluster) {
+  if (cluster.history.terms.size() < 2 && cluster.stragglers.empty()) return;
+  std::string text = fmt::format("machine {} now coordinates", cluster.coordinator.name);
+  for (const auto& [id, straggler] : cluster.stragglers) {
+    text += fmt::format("; machine {} {}", cluster.machines[id].name, straggler.describe());
+  }
+  add(cluster.stragglers.empty() ? Event::Kind::note : Event::Kind::failure, std::move(text));
+}
+
 void EventHistory::note_decision(const ClusterMap& before, const ClusterMap& after) {
   note_machines(before, after);
   if (before.phase == Phase::recovering && after.phase == Phase::normal) {

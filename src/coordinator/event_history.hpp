@@ -17,6 +17,7 @@ class EventHistory {
 
   EventHistory(Loop& loop, Store& store);
 
+  void note_takeover(const ClusterRecord& cluster);
   void note_decision(const ClusterMap& before, const ClusterMap& after);
   void note_progress(const Plan& plan, const Graph& graph, const Progress& progress);
   // Of the machines and of that run, oldest first.

@@ -13,6 +13,7 @@ constexpr Duration kCalmTime = 10s;
 constexpr Duration kFullDiskMemory = 3s;
 constexpr Duration kLeastLateness = 90ms;
 constexpr Duration kJitterHalfLife = 5s;
+constexpr Duration kPatienceIfHeardByPeers = 2s;
 constexpr int kWitnessesAgainstReports = 3;
 
 // A report may be equally late in a cluster of any size.
@@ -39,7 +40,9 @@ Duration FailureDetector::moment() const { return std::max(patience_ / 5, report
 bool FailureDetector::lives(const Member& member) const {
   const Time now = loop_.now();
   // After a mere reset, an agent dials again at once.
-  return now - member.heard_at < patience_ && (!member.hung_up_at || now - *member.hung_up_at < moment());
+  // While its frames flow, its reports are merely stuck, or this machine is the one at fault.
+  const Duration patience = member.is_heard_by_peers ? std::max(patience_, kPatienceIfHeardByPeers) : patience_;
+  return now - member.heard_at < patience && (!member.hung_up_at || now - *member.hung_up_at < moment());
 }
 
 bool FailureDetector::hear(Report report) {
@@ -127,7 +130,7 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
     if (std::max(gap, now - member->second.heard_at) > lateness_limit()) stragglers_.note_late(id, now);
     if (cluster.machines[id].up && gap < patience_) jitter_ = std::max(jitter_, gap - report_period_);
   }
-  accuse_the_silent();
+  hear_witnesses();
   stragglers_.update(cluster, reports(), now);
   for (const auto& [id, straggler] : cluster.stragglers) {
     if (straggler.percent_kept == 0 && is_alive(id)) set_aside(id, cluster);
@@ -163,7 +166,7 @@ Duration FailureDetector::tolerance() const { return std::max(kLeastLateness, 2 
 
 // One lost packet can hold a report up for 200 ms, but not every trunk of a machine as well. So there is no need to
 // wait for half a second if all its peers miss it. If they are several, that is so even if its reports do get through.
-void FailureDetector::accuse_the_silent() {
+void FailureDetector::hear_witnesses() {
   const auto is_late = [&](MachineId id) { return loop_.now() - by_id_[id]->heard_at > lateness_limit(); };
   std::vector<int> missed_by(by_id_.size());
   std::vector<int> heard_by(by_id_.size());
@@ -179,6 +182,9 @@ void FailureDetector::accuse_the_silent() {
         if (trunk.peer < by_id_.size()) ++(misses ? missed_by : heard_by)[trunk.peer];
       }
     }
+  }
+  for (MachineId id = 0; id < by_id_.size(); ++id) {
+    if (is_alive(id)) by_id_[id]->is_heard_by_peers = heard_by[id] > std::max(1, missed_by[id]);
   }
   most_are_late_ = 2 * late > alive_;
   if (2 * late >= alive_) return;

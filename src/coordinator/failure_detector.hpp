@@ -68,6 +68,7 @@ class FailureDetector {
     std::optional<Time> hung_up_at;
     std::optional<Time> full_at;
     bool written_off = false;
+    bool is_heard_by_peers = false;
     Duration longest_gap{};  // Between two of its reports, since the last update.
   };
 
@@ -75,7 +76,7 @@ class FailureDetector {
   bool lives(const Member& member) const;
   void allow_for_own_pause();
   Duration lateness_limit() const { return report_period_ + tolerance(); }
-  void accuse_the_silent();
+  void hear_witnesses();
   void count_heads(const ClusterRecord& cluster);
   bool may_judge() const;
   std::vector<const Report*> reports() const;
@@ -92,7 +93,7 @@ class FailureDetector {
   Time updated_at_;
   Time calm_since_ = loop_.now();
   std::map<std::string, Member> members_;
-  std::vector<const Member*> by_id_;  // Those alive.
+  std::vector<Member*> by_id_;  // Those alive.
   std::optional<Time> outnumbered_since_;
   std::set<Incarnation> replaced_;
   HungDisks hung_disks_;
