@@ -47,7 +47,7 @@ void SimHost::require_memory() const {
   if (agent_.computer().short_of_memory) throw Failure("out of memory");
 }
 
-RegionPtr SimHost::make_region(std::size_t bytes) {
+RegionPtr SimHost::make_region(std::size_t bytes, bool /*crowded*/) {
   require_memory();
   auto region = std::make_shared<SimRegion>(bytes);
   region->listen(kRelayBell, [this] { relay_thread_.after(wake_up(), [this] { relay_.on_bell(); }); });

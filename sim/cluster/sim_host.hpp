@@ -15,7 +15,7 @@ class SimHost final : public Host {
 
   Process* node_process(NodeId node) const;  // Null unless it is alive here.
 
-  RegionPtr make_region(std::size_t bytes) override;
+  RegionPtr make_region(std::size_t bytes, bool crowded) override;
   std::shared_ptr<SharedMemory> make_control_block(std::size_t bytes) override;
   std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
                                           const std::shared_ptr<SharedMemory>& control) override;

@@ -8,7 +8,9 @@ constexpr Duration kTendPeriod = 20ms;
 
 DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, Wiring wiring, Round end,
                    const OnRefused& on_refused)
-    : host_(host), wiring_(std::move(wiring)), region_(host.make_region(wiring_.region_bytes)) {
+    : host_(host),
+      wiring_(std::move(wiring)),
+      region_(host.make_region(wiring_.region_bytes, wiring_.scheduler.cores > 0)) {
   wiring_.prepare(*region_);
   if (wiring_.scheduler.cores > 0) tender_.emplace(access.loop, kTendPeriod, [this] { region_->tend(); });
   const auto outputs = std::ranges::count_if(wiring_.logs, [&](const auto& log) { return !graph.is_feed(log.first); });

@@ -48,6 +48,7 @@ std::optional<RunReport> RunShare::report() {
   if (!runner_) return std::nullopt;
   RunReport report{.holdings = logs_.holdings(), .checkpoints = checkpoints_.inventory()};
   report.members = logs_.member_lags();
+  report.commit_wait_ms = logs_.commit_wait_ms();
   report.in_use = logs_.in_use();
   report.scrubbed = logs_.scrubbed();
   runner_->report(report);

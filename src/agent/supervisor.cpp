@@ -13,6 +13,9 @@ constexpr Duration kFirstPause = 125ms;
 constexpr std::uint32_t kMostDoublings = 6;
 constexpr Duration kFrozenCheckPeriod = 1s;
 constexpr int kMostFrozenChecks = 6;  // A short freeze is cheaper to wait out than a process is to replace.
+constexpr double kLeastSpinS = 6;
+constexpr double kLongestOverUsual = 100;
+constexpr double kUnknownRoundS = 1;
 
 bool is_audited(const Graph& graph, NodeId node) {
   const auto from_plugin = [&](LinkId link) { return graph.nodes[graph.links[link].from].from_plugin; };
@@ -89,6 +92,7 @@ void Supervisor::start(NodeId node, Member& member) {
   member.process->on_exit = [this, node](const NodeExit& exit) { bury(node, exit); };
   member.last_pid = member.process->pid();
   member.assigned = 0;
+  member.control().in_step = false;
   ++member.processes;
   deliver_assignment(member);
 }
@@ -136,10 +140,25 @@ void Supervisor::back_off(Member& member) {
   loop_.after(pause, life_.guard([this] { start_soon(); }));
 }
 
+// A round may take as long as it likes, so only one that takes far longer than the node's others counts, and the next
+// process gets more time for it.
+bool Supervisor::is_spinning(Member& member) {
+  const ControlBlock& control = member.control();
+  const bool at_work = member.process && member.frozen_checks == 0 && member.assigned != 0 && control.in_step;
+  const bool same_round = std::exchange(member.checked_round, control.round) == control.round;
+  member.busy_checks = at_work && same_round ? member.busy_checks + 1 : 0;
+  const double usual_s = control.capacity > 0 ? 1 / control.capacity : kUnknownRoundS;
+  const double patience_s = std::max(kLeastSpinS, kLongestOverUsual * usual_s);
+  const int tries = member.crashes.round == control.round ? member.crashes.count : 0;
+  return member.busy_checks * to_seconds(kFrozenCheckPeriod) >= patience_s * (1 << 2 * tries);
+}
+
 void Supervisor::replace_frozen() {
   for (auto& [node, member] : members_) {
     member.frozen_checks = member.process && member.process->frozen() ? member.frozen_checks + 1 : 0;
     if (member.frozen_checks >= kMostFrozenChecks) bury(node, {NodeExit::Cause::killed, "it was frozen for too long"});
+    if (is_spinning(member))
+      bury(node, {NodeExit::Cause::crashed, fmt::format("it did not finish the round in {} s", member.busy_checks)});
   }
 }
 

@@ -55,6 +55,8 @@ class Supervisor {
     Deaths deaths;
     Time start_at{};
     int frozen_checks = 0;
+    Round checked_round = 0;
+    int busy_checks = 0;  // One after another at which it was at work on that same round.
     Speedometer speed;
 
     ControlBlock& control() const { return memory->at<ControlBlock>(0); }
@@ -67,6 +69,7 @@ class Supervisor {
   void bury(NodeId node, const NodeExit& exit);
   void back_off(Member& member);
   void replace_frozen();
+  static bool is_spinning(Member& member);
 
   Loop& loop_;
   Host& host_;

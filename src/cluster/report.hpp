@@ -66,10 +66,11 @@ struct RunReport {
   bool in_use = false;    // Somebody has read from it lately.
   bool scrubbed = false;  // All of it, since it was opened.
   std::vector<TrunkLag> trunks;
-  std::vector<MemberLag> members;  // Of the logs that it is the head of; only those that lag.
-  std::uint32_t ready_nodes = 0;   // At this instant, with frames and room.
+  std::vector<MemberLag> members;               // Of the logs that it is the head of; only those that lag.
+  std::optional<std::uint32_t> commit_wait_ms;  // Of the feeds that it is the head of.
+  std::uint32_t ready_nodes = 0;                // At this instant, with frames and room.
   TL_FIELDS(started, broken, shortage, failure, submission, nodes, links, holdings, checkpoints, missed_cuts, fetched,
-            schedule, in_use, scrubbed, trunks, members, ready_nodes)
+            schedule, in_use, scrubbed, trunks, members, commit_wait_ms, ready_nodes)
 
   const Holding* holding(LogId log) const {
     const auto found = std::ranges::lower_bound(holdings, log, {}, &Holding::log);

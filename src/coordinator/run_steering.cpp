@@ -2,6 +2,7 @@
 
 #include "coordinator/catch_up.hpp"
 #include "coordinator/evidence.hpp"
+#include "core/median.hpp"
 #include "graph/placement.hpp"
 
 namespace tidelock {
@@ -22,6 +23,22 @@ std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports) {
     machines.push_back({machine.name, machine.cores, reports.takes_work(id), host, machine.bandwidth,
                         reports.percent_kept(id) / 100.0});
   }
+  return machines;
+}
+
+// Orphans should go where there is room to spare, and a machine's queues show how much it has.
+std::vector<Candidate> by_their_queues(std::vector<Candidate> machines, const RunReports& reports) {
+  constexpr double kQuickUs = 1000;  // Shorter round trips say nothing of the load.
+  std::map<MachineId, double> waits_us;
+  std::vector<double> all;
+  for (MachineId id = 0; id < machines.size(); ++id) {
+    if (reports.latest(id) == nullptr || reports.latest(id)->trunks.empty()) continue;
+    std::vector<double> own;
+    for (const TrunkLag& trunk : reports.latest(id)->trunks) own.push_back(trunk.round_trip_us);
+    all.push_back(waits_us[id] = std::max(kQuickUs, median(std::move(own))));
+  }
+  const double usual_us = median(std::move(all));
+  for (const auto& [id, wait_us] : waits_us) machines[id].share *= std::clamp(usual_us / wait_us, 0.7, 1.3);
   return machines;
 }
 
@@ -166,7 +183,8 @@ void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) {
     if (!cuts_.usable(part)) return;
     cuts.push_back(*cuts_.usable(part));
   }
-  if (std::ranges::count(placement, kNoMachine) > 0) placement = place(*graph_, candidates(plan, reports), placement);
+  if (std::ranges::count(placement, kNoMachine) > 0)
+    placement = place(*graph_, by_their_queues(candidates(plan, reports), reports), placement);
 
   for (const MachineId id : plan.placement) {
     if (reports.percent_kept(id) < 100) relieved_.insert(id);

@@ -6,6 +6,7 @@ constexpr Duration kRestAfterSilence = 1s;
 constexpr Duration kRest = 30s;  // The other symptoms show only under load, so each try may cost a rewind.
 constexpr int kMostDoublings = 6;
 constexpr Duration kOffenceMemory = 1h;
+constexpr Duration kTimeToTell = 1s;  // Whether a smaller share is enough.
 constexpr Duration kLongestFailover = 2s;
 constexpr std::size_t kMachinesPerStraggler = 50;
 }  // namespace
@@ -42,12 +43,21 @@ std::size_t Stragglers::room_to_set_aside(const ClusterRecord& cluster,
       continue;
     ++workers;
     const auto record = records_.find(id);
-    aside += record != records_.end() && record->second.sentence && record->second.sentence->percent_kept == 0 ? 1 : 0;
+    aside += record != records_.end() && record->second.is_set_aside() ? 1 : 0;
   }
   const std::size_t most = workers < 3                               ? 0
                            : Code::choose(true, workers).is_mirror() ? 1
                                                                      : 2 + workers / kMachinesPerStraggler;
   return most - std::min(most, aside);
+}
+
+// One that was set aside a while ago may be well by now, and this one is certainly not.
+bool Stragglers::make_room(Time now) {
+  const auto since = [](const auto& entry) { return entry.second.is_set_aside() ? entry.second.rests_since : kNever; };
+  Record& oldest = std::ranges::min_element(records_, {}, since)->second;
+  if (!oldest.is_set_aside() || now - oldest.rests_since < oldest.rest() / 3) return false;
+  oldest.sentence.reset();
+  return true;
 }
 
 void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& reports, Time now) {
@@ -64,13 +74,12 @@ void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& repor
   });
 
   for (auto [id, symptom, percent_kept] : std::exchange(accusations_, {})) {
-    if (stuck || id >= reports.size() || reports[id] == nullptr || room_to_set_aside(map, reports) == 0) continue;
+    if (stuck || id >= reports.size() || reports[id] == nullptr) continue;
     Record& record = records_[id];
-    if (record.sentence) {
-      const bool is_new = record.sentence->percent_kept > 0 && (percent_kept == 0 || now - record.rests_since > 1s);
-      if (!is_new) continue;
-      percent_kept = 0;  // Even its share was too much.
-    }
+    if (record.is_set_aside() || (record.sentence && percent_kept > 0 && now - record.rests_since < kTimeToTell))
+      continue;
+    if (record.sentence) percent_kept = 0;  // Even its share was too much.
+    if (room_to_set_aside(map, reports) == 0 && !make_room(now)) continue;
     record = {Straggler{reports[id]->machine.incarnation, symptom, percent_kept}, now, record.offences + 1};
   }
 

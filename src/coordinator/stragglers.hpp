@@ -36,9 +36,11 @@ class Stragglers {
     Time rests_since{};
     int offences = 0;
 
+    bool is_set_aside() const { return sentence && sentence->percent_kept == 0; }
     Duration rest() const;
   };
 
+  bool make_room(Time now);
   bool is_stuck(const ClusterMap& map, Time now);
   std::size_t room_to_set_aside(const ClusterRecord& cluster, const std::vector<const Report*>& reports) const;
 

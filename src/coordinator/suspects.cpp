@@ -1,27 +1,26 @@
 #include "coordinator/suspects.hpp"
 
+#include "core/median.hpp"
+
 namespace tidelock {
 namespace {
 
 // journal/stragglers.md has the measurements behind these.
 constexpr Duration kPatience = 400ms;
+constexpr Duration kPatienceIfOnSchedule = 1s;
 constexpr Duration kPatienceIfNeverFaster = 3s;
 constexpr Duration kForgiveness = 1s;
 constexpr int kTellingPercent = 25;  // Of a buffer.
 constexpr double kFarSlowerToReach = 5;
 constexpr double kLeastRoundTripUs = 4000;
+constexpr double kLongCommitWaitMs = 50;  // On average, so the longest are several times that.
+constexpr Duration kCommitWaitMemory = 500ms;
 constexpr double kFarSlowerToRun = 1.5;
 constexpr double kNeverIdle = 0.8;
 constexpr double kFewestReady = 0.05;  // Fewer are lost in the noise of sampling.
 constexpr double kHeadroom = 0.8;
 constexpr double kLeastShare = 0.3;
 constexpr std::size_t kMostAtOnce = 2;
-
-double median(std::vector<double> values) {
-  const auto middle = values.begin() + (std::ssize(values) - 1) / 2;
-  std::ranges::nth_element(values, middle);
-  return *middle;
-}
 
 struct Path {
   MachineId from = 0;
@@ -55,16 +54,20 @@ bool stands_out(MachineId id, const std::vector<Path>& paths) {
   return mean_us >= std::max(kLeastRoundTripUs, kFarSlowerToReach * median(std::move(others)));
 }
 
-// By machine: the most of its backlog that any head is keeping for it.
+// Those for which heads keep much backlog, with the most that any keeps. None if many are not far short of that.
 std::map<MachineId, int> backlogs_of(const Plan& plan, const RunReports& reports) {
   std::map<MachineId, int> backlogs;
+  int worst = 0;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     if (reports.latest(id) == nullptr) continue;
     for (const auto [member, percent] : reports.latest(id)->members) {
-      if (percent >= kTellingPercent && reports.latest(member) != nullptr)
-        backlogs[member] = std::max<int>(backlogs[member], percent);
+      if (reports.latest(member) != nullptr)
+        worst = std::max(worst, backlogs[member] = std::max<int>(backlogs[member], percent));
     }
   }
+  std::erase_if(backlogs, [&](const auto& entry) { return 3 * entry.second < worst; });
+  if (backlogs.size() > kMostAtOnce + plan.machines.size() / 32) return {};
+  std::erase_if(backlogs, [](const auto& entry) { return entry.second < kTellingPercent; });
   return backlogs;
 }
 
@@ -93,15 +96,20 @@ std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& rep
     for (const MachineId id : short_of_cores) signs[{id, Symptom::cores}] = patience;
   }
   // A log does not wait for its slowest member until the backlog is full, and by then it is late to act.
+  const bool is_urgent = (pace.is_scheduled() && pace.state() != too_slow) || pace.state() == slowed;
   const std::map<MachineId, int> backlogs = backlogs_of(plan, reports);
   for (const auto& [id, percent] : backlogs) {
-    const bool matters = percent == 100 || (pace.is_scheduled() && pace.state() != too_slow) || pace.state() == slowed;
-    if (matters && backlogs.size() <= kMostAtOnce + plan.machines.size() / 16) signs[{id, Symptom::disk}] = kPatience;
+    if (is_urgent || percent == 100) signs[{id, Symptom::disk}] = kPatience;
+  }
+  // Deep buffers can hide a lossy head from the graph, but not from its antenna.
+  for (const MachineId id : slow_to_commit(plan, reports, elapsed)) {
+    if (is_urgent && backlogs.empty()) signs.try_emplace({id, Symptom::network}, kPatienceIfOnSchedule);
   }
 
   for (auto& [suspect, guilt] : guilt_)
     guilt -= signs.contains(suspect) ? 0 : to_seconds(elapsed) / to_seconds(kForgiveness);
-  std::erase_if(guilt_, [](const auto& entry) { return entry.second <= 0; });
+  std::erase_if(guilt_,
+                [&](const auto& entry) { return entry.second <= 0 || reports.latest(entry.first.first) == nullptr; });
   std::vector<Accusation> accusations;
   for (const auto& [suspect, patience] : signs) {
     double& guilt = guilt_[suspect];
@@ -134,6 +142,26 @@ std::vector<MachineId> Suspects::slow_to_reach(const Plan& plan, const RunReport
     std::erase_if(paths, [&](const Path& path) { return path.touches(worst); });
   }
   return found;
+}
+
+std::vector<MachineId> Suspects::slow_to_commit(const Plan& plan, const RunReports& reports, Duration elapsed) {
+  std::vector<double> all;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const RunReport* report = reports.latest(id);
+    if (report == nullptr || !report->commit_wait_ms) {
+      commit_waits_ms_.erase(id);
+      continue;
+    }
+    MovingAverage& wait_ms = commit_waits_ms_.try_emplace(id, kCommitWaitMemory).first->second;
+    wait_ms.add(*report->commit_wait_ms, elapsed);
+    all.push_back(wait_ms.value());
+  }
+  const double limit_ms = std::max(kLongCommitWaitMs, kFarSlowerToReach * median(std::move(all)));
+  std::vector<MachineId> found;
+  for (const auto& [id, wait_ms] : commit_waits_ms_) {
+    if (wait_ms.value() >= limit_ms) found.push_back(id);
+  }
+  return found.size() <= kMostAtOnce ? found : std::vector<MachineId>{};
 }
 
 // A heavy node is the limit on any machine. Only one whose rounds have grown longer is better off elsewhere.

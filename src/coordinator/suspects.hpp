@@ -31,10 +31,12 @@ class Suspects {
 
   std::vector<MachineId> slow_to_reach(const Plan& plan, const RunReports& reports) const;
   std::vector<MachineId> slow_to_run(const Plan& plan, const RunReports& reports, const Pace& pace, Duration elapsed);
+  std::vector<MachineId> slow_to_commit(const Plan& plan, const RunReports& reports, Duration elapsed);
   bool is_suspect(MachineId id, Symptom symptom) const { return guilt_.contains({id, symptom}); }
 
   std::map<std::pair<MachineId, Symptom>, double> guilt_;  // Grows while the sign lasts, and is enough at 1.
-  std::map<MachineId, Readiness> readiness_;               // In the present generation, as is the next.
+  std::map<MachineId, MovingAverage> commit_waits_ms_;
+  std::map<MachineId, Readiness> readiness_;  // In the present generation, as is the next.
   MovingAverage usual_rate_{kUsualMemory};
   Generation generation_ = 0;
   std::optional<Time> updated_at_;

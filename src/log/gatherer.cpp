@@ -22,8 +22,9 @@ ErasureCoder Gatherer::coder() const {
 void Gatherer::gather(Segment segment, Rounds rounds, Shard wanted, Done done) {
   TL_ASSERT(!done_);
   const LogLayout& layout = access_.directory.logs[log_];
-  const bool is_open = segment.epoch == layout.tail.epoch && layout.tail.state == TailState::open;
-  if (is_open && !segment.code.is_mirror()) segment.holders.push_back({layout.tail.head(), kWhole});  // In its memory.
+  // The head has the latest rounds in its memory.
+  const bool may_be_recent = layout.tail.state != TailState::idle && segment.rounds.end >= layout.tail.first;
+  if (may_be_recent && !segment.code.is_mirror()) segment.holders.push_back({layout.tail.head(), kWhole});
   segment_ = std::move(segment);
   rounds_ = rounds.within({0, rounds.first + std::max<Round>(1, kDecodedBytes / layout.frame_bytes)});
   wanted_ = wanted;

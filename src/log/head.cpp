@@ -103,6 +103,15 @@ void Head::commit(LatencyHistogram& latency) {
   }
 }
 
+RecentRecords Head::bequeath() {
+  recent_.truncate(tail_.ensemble.code.is_mirror() ? 0 : committed_);
+  return std::move(recent_);
+}
+
+void Head::inherit(RecentRecords earlier) {
+  if (earlier.end() == tail_.first && end_ == tail_.first) recent_.inherit(std::move(earlier));
+}
+
 // A coded log keeps what its node has yet to read, and some of what a rewind would read again.
 void Head::shed() {
   const Round cushion = recent_.most_bytes() / 8 / frame_bytes();

@@ -36,6 +36,10 @@ class Head {
 
   // Whole committed records from `wanted.first` on, if they are still in memory.
   Buffers recent(Rounds wanted) const { return recent_.find(wanted.within({0, committed()})); }
+  // A rewind follows most seals, and reads the last rounds again. From shards that takes seven machines' disks.
+  RecentRecords bequeath();
+  void inherit(RecentRecords earlier);
+  Duration commit_wait() const { return uncommitted_.empty() ? 0ns : access_.loop.now() - uncommitted_.front().time; }
   Round in_memory_from() const { return recent_.first(); }
   void note_audience() { recent_.note_audience(access_.loop.now()); }
 

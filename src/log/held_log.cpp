@@ -52,15 +52,18 @@ void HeldLog::take_roles() {
   const auto fence = [&](auto& role) {
     if (!role || (has_role && role->epoch() == tail.epoch)) return;
     writers_.clear();
+    if (head_) bequest_ = head_->bequeath();
     role.reset();
     wake_readers();
   };
   fence(head_);
   fence(follower_);
+  auto bequest = tail.is_being_sealed() ? std::nullopt : std::exchange(bequest_, std::nullopt);
   if (!has_role || head_ || follower_) return;
   Replica& replica = replicas_.at({tail.epoch, tail.ensemble.code.shard_of(*member)});
   if (member == 0)
     head_ = std::make_unique<Head>(host_.access, host_.tuning, log_, replica, furthest_read_, [this] { on_change(); });
+  if (head_ && bequest) head_->inherit(std::move(*bequest));
   if (member != 0) follower_ = std::make_unique<Follower>(tail, replica);
 }
 

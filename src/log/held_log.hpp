@@ -61,15 +61,17 @@ class HeldLog {
   bool empty() const { return replicas_.empty(); }
   Replica* replica(CopyId id);
   Head* head(Epoch epoch) const { return head_ && head_->epoch() == epoch ? head_.get() : nullptr; }
+  // Whole committed records from `wanted.first` on, if it is or was the head and still has them in memory.
+  Buffers recent(Rounds wanted) const {
+    return head_ ? head_->recent(wanted) : bequest_ ? bequest_->find(wanted) : Buffers{};
+  }
   void note_read(Round end) { furthest_read_ = std::max(furthest_read_, end); }
   // Runs `task` once, when the head commits more or stops, or within a second or so.
   void await_commit(Task task) { readers_.push_back(std::move(task)); }
 
   std::vector<Duty> duties() const;
   Holding holding() const;
-  void add_member_lags(std::vector<MemberLag>& lags) const {
-    if (head_) head_->add_member_lags(lags);
-  }
+  const Head* head() const { return head_.get(); }
   bool disk_full() const;
   bool behind() const;
 
@@ -88,6 +90,7 @@ class HeldLog {
   const LogHost& host_;
   LogId log_;
   std::map<CopyId, Replica> replicas_;
+  std::optional<RecentRecords> bequest_;  // Of its last head, while the tail is being sealed.
   std::unique_ptr<Head> head_;
   std::unique_ptr<Follower> follower_;
   std::list<AppendSession> writers_;

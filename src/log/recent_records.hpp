@@ -17,6 +17,24 @@ class RecentRecords {
   // Each call's frames follow on from the last's.
   void add(const Frames& frames) { bytes_ += batches_.emplace_back(frames).records.size(); }
   Round first() const { return batches_.empty() ? kForever : batches_.front().first; }
+  Round end() const { return batches_.empty() ? 0 : batches_.back().end(); }
+
+  // Drops the rounds from `end` on.
+  void truncate(Round end) {
+    while (this->end() > end) {
+      const Frames last = batches_.back();
+      batches_.pop_back();
+      bytes_ -= last.records.size();
+      if (last.first < end) add({last.first, last.format, last.format.slice(last.records, 0, end - last.first)});
+    }
+  }
+
+  // Takes over an earlier epoch's records, which end where this one's will begin.
+  void inherit(RecentRecords earlier) {
+    batches_ = std::move(earlier.batches_);
+    bytes_ = earlier.bytes_;
+  }
+
   void note_audience(Time now) { audience_until_ = now + 1s; }
 
   void shed(Round wanted_from, Time now) {

@@ -137,7 +137,8 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait) {
   const bool spectator = !session.connection->may_write();
   if (!spectator && request.shard == kWhole) held->note_read(rounds.first);
   if (head != nullptr && spectator) head->note_audience();
-  Buffers recent = head != nullptr ? head->recent(rounds) : Buffers{};
+  Buffers recent =
+      request.shard == kWhole && (head != nullptr || replica == nullptr) ? held->recent(rounds) : Buffers{};
   if (replica == nullptr || (!recent.empty() && (request.follow || spectator)))
     return session.reply(answer, std::move(recent));
   // A repairer gets what is on the disk, so that damage to one copy has the others looked at. If those are damaged
@@ -157,8 +158,19 @@ std::vector<Holding> LogService::holdings() const {
 
 std::vector<MemberLag> LogService::member_lags() const {
   std::vector<MemberLag> lags;
-  for (const auto& [log, held] : logs_) held.add_member_lags(lags);
+  for (const auto& [log, held] : logs_) {
+    if (held.head() != nullptr) held.head()->add_member_lags(lags);
+  }
   return lags;
+}
+
+std::optional<std::uint32_t> LogService::commit_wait_ms() const {
+  std::optional<Duration> least;
+  for (const auto& [log, held] : logs_) {
+    if (held.head() != nullptr && host_.access.directory.logs[log].is_feed)
+      least = std::min(least.value_or(kNever), held.head()->commit_wait());
+  }
+  return least ? std::optional(static_cast<std::uint32_t>(*least / 1ms)) : std::nullopt;
 }
 
 bool LogService::disk_full() const {

@@ -21,6 +21,8 @@ class LogService {
 
   std::vector<Holding> holdings() const;
   std::vector<MemberLag> member_lags() const;
+  // The least that any feed of which it is the head has been waiting for a quorum; nothing if there is none.
+  std::optional<std::uint32_t> commit_wait_ms() const;
   bool disk_full() const;
   bool scrubbed() const { return scrubber_.has_read_all(); }
   bool in_use() const { return host_.access.loop.now() < in_use_until_; }

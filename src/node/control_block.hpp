@@ -24,6 +24,7 @@ struct ControlBlock {
   std::atomic<float> capacity;
   std::atomic<std::uint32_t> held_by;  // Which input or port.
   std::atomic<Hold> hold;
+  std::atomic<bool> in_step;  // In the stage's own code.
 };
 
 // The checksums of what went into and came out of one round, by which a replay is checked.

@@ -42,7 +42,8 @@ class Host {
   virtual ~Host() = default;
 
   // These throw Failure if the machine lacks the memory or the descriptors.
-  virtual RegionPtr make_region(std::size_t bytes) = 0;
+  // `crowded` if nodes will take turns on its cores, for which it is worth some time to make the memory faster.
+  virtual RegionPtr make_region(std::size_t bytes, bool crowded) = 0;
   virtual std::shared_ptr<SharedMemory> make_control_block(std::size_t bytes) = 0;
   virtual std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
                                                   const std::shared_ptr<SharedMemory>& control) = 0;

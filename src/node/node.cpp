@@ -175,7 +175,9 @@ void Node::run_unbroken(Round end) {
   }
   while (round_ < end) {
     const Step step{round_, input_frames_, port_frames_, type_.most_rounds > 1 ? next_step_rounds(end) : 1};
+    control_.in_step.store(true, kRelaxed);
     stage_->step(step);
+    control_.in_step.store(false, kRelaxed);
     if (fingerprints_ != nullptr) audit(setup_, *fingerprints_, step);
     control_.round.store(round_ += step.rounds, std::memory_order_release);
     checkpoint_if_wanted();

@@ -50,6 +50,14 @@ class FaultyStages(Case):
         output = tidelock("read", "--dir", run.dir, "out")
         self.assertTrue(output == tidelock("reference", graph, "--output", "out", "--rounds", len(output) // 64))
 
+    def test_a_node_that_spins_for_ever_is_restarted(self):
+        (self.scratch / "spin").touch()
+        graph = self.faulty(self.scratch / "spin", at=500)
+        run = self.start(graph)
+        self.assertEqual(named(run.wait_for_round(1000)["nodes"], "suspect")["restarts"], 1)
+        output = tidelock("read", "--dir", run.dir, "out", "--to", 1000)
+        self.assertTrue(output == tidelock("reference", graph, "--output", "out", "--rounds", 1000))
+
     def test_submit_delivers_a_plugin_that_no_machine_has(self):
         run = self.start(self.graph(CHAIN))
         run.wait_until(lambda status: True)

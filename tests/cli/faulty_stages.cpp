@@ -1,6 +1,8 @@
 // A stage that adds up its input, and goes wrong in the way that its `fault` says from round `at` on.
 #include <chrono>
 #include <csignal>
+#include <cstdio>
+#include <thread>
 #include <tidelock/stage.hpp>
 
 #ifndef OFF_BY_ONE_AT
@@ -24,6 +26,9 @@ struct Sum : tidelock::Stage {
     if (fault == "throw a number") throw 42;
     if (fault == "segfault") std::raise(SIGSEGV);
     if (fault == "killed") std::raise(SIGKILL);
+    // The fault is then the name of a file, which the first process to get here takes away.
+    for (const bool spins = fault.starts_with('/') && std::remove(fault.c_str()) == 0; spins;)
+      std::this_thread::yield();
   }
 
   std::string fault;

@@ -56,8 +56,8 @@ LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, std::vector<std::st
 LinuxHost::~LinuxHost() { relay_loop_.stop(); }
 
 // A process comes back to an empty TLB after each switch, so with small pages every frame costs a page walk.
-RegionPtr LinuxHost::make_region(std::size_t bytes) {
-  const bool huge = bytes >= kHugePageBytes && bytes <= kMostHugeBytes;
+RegionPtr LinuxHost::make_region(std::size_t bytes, bool crowded) {
+  const bool huge = crowded && bytes >= kHugePageBytes && bytes <= kMostHugeBytes;
   if (huge) bytes += -bytes % kHugePageBytes;
   require_memory(bytes);
   auto region = std::make_shared<MappedRegion>(Mapping::create("tidelock-region", bytes),

@@ -19,7 +19,7 @@ class LinuxHost final : public Host {
 
   TcpNetwork& relay_network() { return relay_network_; }
 
-  RegionPtr make_region(std::size_t bytes) override;
+  RegionPtr make_region(std::size_t bytes, bool crowded) override;
   std::shared_ptr<SharedMemory> make_control_block(std::size_t bytes) override;
   std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
                                           const std::shared_ptr<SharedMemory>& control) override;
