@@ -106,8 +106,9 @@ std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& rep
     if (is_urgent && backlogs.empty()) signs.try_emplace({id, Symptom::network}, kPatienceIfOnSchedule);
   }
 
+  // A failover empties the buffers, which proves nobody innocent.
   for (auto& [suspect, guilt] : guilt_)
-    guilt -= signs.contains(suspect) ? 0 : to_seconds(elapsed) / to_seconds(kForgiveness);
+    guilt -= signs.contains(suspect) || pace.state() == unknown ? 0 : to_seconds(elapsed) / to_seconds(kForgiveness);
   std::erase_if(guilt_,
                 [&](const auto& entry) { return entry.second <= 0 || reports.latest(entry.first.first) == nullptr; });
   std::vector<Accusation> accusations;

@@ -37,7 +37,7 @@ std::string corner_turn() {
 
 struct Stragglers : testing::Test {
   World world{1, Weather{}};
-  Narrator narrator{world, std::getenv("NARRATE") != nullptr};
+  Narrator narrator{world, false};
   SimCluster cluster{world};
   Duration heavy_cost = 100us;  // Of one of the engines.
   Round made = 0;
@@ -117,7 +117,6 @@ TEST_P(OneSick, LosesItsWorkAndTheRestGoOnAtTheirFullRate) {
   start();
   fault.inflict(*this, computer(sick));
   expect_full_rate_in_two_seconds_without({sick});
-  std::cout << "GAP " << fault.name << sick << " " << longest_gap / 1ms << "\n";
 }
 
 INSTANTIATE_TEST_SUITE_P(Stragglers, OneSick, testing::Combine(testing::ValuesIn(kFaults), testing::Values(0, 3)),
