@@ -49,7 +49,7 @@ def main():
     command.add_argument("--retain", type=int, default=100_000)
     command.add_argument("--seed", type=int, default=1, help="of the antennas' noise")
     command.add_argument("--agent", default="", metavar="OPTIONS", help="more for each agent, as --agent=--direct-io")
-    command.add_argument("--declare", metavar="NAME", help="tell each agent what `network` measured under that name")
+    command.add_argument("--declare", metavar="NAME", help="tell each agent what `network` measured under that name, and have the faster machines send more of the antennas")
     command.add_argument("--submit", default="", metavar="OPTIONS", help="more for submit")
     command.add_argument("--victims", default=[], type=lambda text: list(map(int, text.split(","))), metavar="N,N,...",
                          help="hosts that your launcher will strike: they send no antenna. "

@@ -17,6 +17,7 @@ from reader import Reader
 # Acknowledgements go on while the graph lags. So flat out the antennas keep this near the reader, or they would take
 # the network from the graph, and fill the disks.
 LEAD_ROUNDS = 12_000
+SENT_BY_A_HEAD = 2.3  # Times its feed: the shards, and what its node sends on.
 
 
 class Schedule:
@@ -64,6 +65,11 @@ class Trial(Host):
             return []
         return ["--network-mbit", json.loads((self.options.out / f"{self.options.declare}-{self.me}.json").read_text())]
 
+    def bandwidths(self):
+        """Of the machines that may send an antenna."""
+        measured = self.options.declare and json.loads((self.options.out / f"{self.options.declare}.json").read_text())["gbit_s"]
+        return {each: sum(measured[each - 1]) if measured else 1 for each in self.machines if each not in self.options.victims}
+
     def take_part(self):
         pool_fd = os.memfd_create("noise")
         os.write(pool_fd, noise.pool(self.options.seed))
@@ -89,7 +95,7 @@ class Trial(Host):
         agents = len(self.machines) + (not self.options.victim_coordinates)
         subprocess.run(self.tidelock("submit", self.options.graph, "--machines", agents, "--rate", self.options.rate,
                                      "--retain", self.options.retain, "--wait", 30, *self.options.submit.split()), check=True)
-        senders = choose_senders(self.status(), [each for each in self.machines if each not in self.options.victims])
+        senders = choose_senders(self.status(), self.bandwidths())
         schedule = Schedule(self.options, time.time() + 1.5)
         self.post("start", {"at": schedule.start, "senders": senders})
         readers = {name: Reader(self.start("read", self.tidelock("read", name, "--follow"), stdout=subprocess.PIPE, bufsize=0), size)
@@ -128,13 +134,14 @@ class Trial(Host):
                 time.sleep(0.01)
 
 
-def choose_senders(status, machines):
-    """As evenly as may be, and never the machine that takes the feed in. Nor, if possible, one that stores or reads it."""
+def choose_senders(status, bandwidths):
+    """Where there is most to spare, and never the machine that takes the feed in. Nor, if possible, one that stores or reads it."""
     placed = {node["name"]: node["machine"] for node in status["nodes"]}
-    senders, load = {}, dict.fromkeys(machines, 0)
+    heads = [placed[feed["name"]] for feed in status["inputs"]]
+    senders, load = {}, {machine: SENT_BY_A_HEAD * heads.count(f"m{machine}") for machine in bandwidths}
     for feed in status["inputs"]:
         takers, users = {*feed["machines"][:1], placed[feed["name"]]}, feed["machines"]
-        sender = min(machines, key=lambda machine: (f"m{machine}" in takers, load[machine], f"m{machine}" in users))
+        sender = min(bandwidths, key=lambda machine: (f"m{machine}" in takers, (load[machine] + 1) / bandwidths[machine], f"m{machine}" in users))
         senders[feed["name"]] = sender
         load[sender] += 1
     return senders

@@ -2,11 +2,16 @@
 
 namespace tidelock {
 
-Ensembles::Ensembles(const Plan& plan, const RunReports& reports)
-    : plan_(plan), reports_(reports), load_(plan.machines.size()) {
+Ensembles::Ensembles(const Plan& plan, const Graph& graph, const RunReports& reports)
+    : plan_(plan), reports_(reports), load_(plan.machines.size()), heading_(load_.size()) {
+  constexpr double kCrossings = 3.3;  // A frame comes in, goes out as shards, and goes on from its node.
+  for (LogId log = 0; log < graph.log_count(); ++log)
+    heading_[plan.placement[graph.log(log).node]] += kCrossings * graph.log(log).frame_bytes;
   for (const LogLayout& log : plan.logs) add_load(log, log.tail.ensemble, 1);
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     if (!reports.takes_work(id)) continue;
+    least_.network_mbit_s = std::min(least_.network_mbit_s, plan.machines[id].bandwidth.network_mbit_s);
+    least_.disk_mb_s = std::min(least_.disk_mb_s, plan.machines[id].bandwidth.disk_mb_s);
     roomy_ += reports.short_of_disk(id) ? 0 : 1;
     settled_ += !reports.short_of_disk(id) && reports.settled(id) ? 1 : 0;
   }
@@ -16,12 +21,23 @@ void Ensembles::add_load(const LogLayout& log, const Ensemble& ensemble, double 
   for (const Member& member : ensemble.members) load_[member.machine] += sign * log.frame_bytes / ensemble.code.k;
 }
 
-MachineId Ensembles::least_loaded(MachineId after, const std::function<bool(MachineId)>& is_eligible) const {
+// Only for comparing one machine with another.
+double Ensembles::time_for(MachineId id, double more_bytes) const {
+  const auto [network_mbit_s, disk_mb_s] = plan_.machines[id].bandwidth;
+  const double bytes = load_[id] + more_bytes;
+  const double disk = bytes / (least_.disk_mb_s > 0 ? disk_mb_s : 1);
+  if (least_.network_mbit_s == 0) return disk;
+  const double network = (bytes + heading_[id]) / (2 * network_mbit_s / 8.0);  // In and out together.
+  return least_.disk_mb_s > 0 ? std::max(disk, network) : network;
+}
+
+MachineId Ensembles::least_loaded(MachineId after, double more_bytes,
+                                  const std::function<bool(MachineId)>& is_eligible) const {
   MachineId best = kNoMachine;
   // Ties go to those that follow the head, so that the ensembles overlap evenly.
   for (MachineId step = 1; step <= load_.size(); ++step) {
     const auto id = static_cast<MachineId>((after + step) % load_.size());
-    if ((best == kNoMachine || load_[id] < load_[best]) && is_eligible(id)) best = id;
+    if (is_eligible(id) && (best == kNoMachine || time_for(id, more_bytes) < time_for(best, more_bytes))) best = id;
   }
   return best;
 }
@@ -36,7 +52,8 @@ Ensemble Ensembles::choose(const LogLayout& log, MachineId beside) {
     if (ensemble.members.size() < ensemble.code.n && is_eligible(id)) ensemble.members.push_back(plan_.member(id));
   }
   while (ensemble.members.size() < ensemble.code.n)
-    ensemble.members.push_back(plan_.member(least_loaded(beside, is_eligible)));
+    ensemble.members.push_back(
+        plan_.member(least_loaded(beside, 1.0 * log.frame_bytes / ensemble.code.k, is_eligible)));
   add_load(log, ensemble, 1);
   return ensemble;
 }
@@ -56,7 +73,7 @@ MachineId Ensembles::pick_helper(const std::vector<MachineId>& taken, double byt
   const auto is_free = [&](MachineId id) {
     return reports_.takes_work(id) && !reports_.short_of_disk(id) && std::ranges::count(taken, id) == 0;
   };
-  const MachineId best = least_loaded(0, is_free);
+  const MachineId best = least_loaded(0, bytes, is_free);
   if (best != kNoMachine) load_[best] += bytes;
   return best;
 }

@@ -1,14 +1,16 @@
-// Chooses the machines for a log's next epoch, and for shards that need a new home, so that each gets a like share.
+// Chooses the machines for a log's next epoch, and for shards that need a new home, so that each gets a share to suit
+// its bandwidth.
 #pragma once
 
 #include <set>
 #include "coordinator/run_reports.hpp"
+#include "graph/graph.hpp"
 
 namespace tidelock {
 
 class Ensembles {
  public:
-  Ensembles(const Plan& plan, const RunReports& reports);
+  Ensembles(const Plan& plan, const Graph& graph, const RunReports& reports);
 
   // It keeps what it can of the log's last. A head beside its node saves the frames a trip across the network.
   Ensemble choose(const LogLayout& log, MachineId beside);
@@ -21,14 +23,17 @@ class Ensembles {
  private:
   bool is_bad(MachineId id) const { return reports_.is_leaving(id) || (roomy_ >= 2 && reports_.short_of_disk(id)); }
   bool is_fit(MachineId id) const { return reports_.takes_work(id) && !is_bad(id); }
-  MachineId least_loaded(MachineId after, const std::function<bool(MachineId)>& is_eligible) const;
+  double time_for(MachineId id, double more_bytes) const;
+  MachineId least_loaded(MachineId after, double more_bytes, const std::function<bool(MachineId)>& is_eligible) const;
   void add_load(const LogLayout& log, const Ensemble& ensemble, double sign);
 
   const Plan& plan_;
   const RunReports& reports_;
-  std::vector<double> load_;  // By machine: the bytes that it writes in a round.
-  std::size_t roomy_ = 0;     // Machines that take work and have disk to spare,
-  std::size_t settled_ = 0;   // and have been up for a while.
+  std::vector<double> load_;     // By machine: the bytes that it writes in a round.
+  std::vector<double> heading_;  // By machine: the bytes that the logs of its own nodes put through its network card.
+  Bandwidth least_{UINT32_MAX, UINT32_MAX};  // Among the machines that take work; 0 unless all declare theirs.
+  std::size_t roomy_ = 0;                    // Machines that take work and have disk to spare,
+  std::size_t settled_ = 0;                  // and have been up for a while.
 };
 
 }  // namespace tidelock

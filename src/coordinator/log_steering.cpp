@@ -12,7 +12,7 @@ LogSteering::LogSteering(Plan& plan, const Graph& graph, const RunReports& repor
       graph_(graph),
       reports_(reports),
       progress_(progress),
-      ensembles_(plan, reports),
+      ensembles_(plan, graph, reports),
       segments_(plan, reports, ensembles_),
       evidence_is_in_(all_evidence_is_in(plan, reports)) {}
 
