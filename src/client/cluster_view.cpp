@@ -5,7 +5,7 @@
 namespace tidelock {
 namespace {
 constexpr Duration kRestingPeriod = 2s;
-constexpr Duration kHurriedPeriod = 50ms;
+constexpr Duration kHurriedPeriod = 20ms;
 constexpr Duration kOpeningPause = 500ms;
 constexpr Duration kRestingPeriodPerLog = 20ms;
 constexpr Duration kHurriedPeriodPerLog = 500us;
@@ -50,6 +50,7 @@ void ClusterView::check_run_exists() const {
 
 void ClusterView::hurry() {
   next_poll_ = std::min(next_poll_, polled_at_ + hurried_period());
+  if (!polling_ && loop_.now() >= next_poll_) poll();
   if (current_ && choice_.run != 0 && !deleted_ && !cluster_.open.contains(choice_.run)) ask_to_open(std::nullopt);
 }
 

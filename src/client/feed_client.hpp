@@ -9,7 +9,7 @@ namespace tidelock {
 class FeedClient : public LogWriter {
  public:
   FeedClient(ClusterView& view, LogId log, Round first, std::size_t window_bytes = kLogWindowBytes)
-      : LogWriter(view.access(), log, first, window_bytes), ticker_(view.loop(), 50ms, [this, &view, log] {
+      : LogWriter(view.access(), log, first, window_bytes), ticker_(view.loop(), 25ms, [this, &view, log] {
           view.check_run_exists();
           if (finds_log_idle()) view.wake_feed(log);
           // Hundreds of feeds on a saturated disk all wait a little. Those that have lost their head wait for ever.
