@@ -23,8 +23,8 @@ SENT_BY_A_HEAD = 2.3  # Times its feed: the shards, and what its node sends on.
 class Schedule:
     """When the antennas have each round."""
 
-    def __init__(self, options, start):
-        self.rate = None if options.rate == "max" else float(options.rate)
+    def __init__(self, options, rate, start):
+        self.rate = None if rate == "max" else float(rate)
         self.start, self.counted_from = start, start + options.warm_up
         self.end = self.counted_from + options.seconds
         self.read = 0
@@ -53,8 +53,8 @@ class Trial(Host):
     def tidelock(self, *words):
         return [self.options.tidelock, *map(str, words), "--etcd", self.etcd, "--key", self.options.key]
 
-    def status(self):
-        return json.loads(subprocess.check_output(self.tidelock("status", "--json")))
+    def status(self, *options):
+        return json.loads(subprocess.check_output(self.tidelock("status", "--json", *options)))
 
     def start_agent(self, *options):
         return self.start("agent", self.tidelock("agent", "--name", f"m{self.me}", "--dir", self.dir / "agent", *options,
@@ -70,15 +70,22 @@ class Trial(Host):
         measured = self.options.declare and json.loads((self.options.out / f"{self.options.declare}.json").read_text())["gbit_s"]
         return {each: sum(measured[each - 1]) if measured else 1 for each in self.machines if each not in self.options.victims}
 
-    def take_part(self):
-        pool_fd = os.memfd_create("noise")
-        os.write(pool_fd, noise.pool(self.options.seed))
+    def start_own_agent(self):
         if self.options.victim_coordinates:  # The first to come does, and the others succeed it in the order of their coming.
             time.sleep(0.4 * [*self.options.victims, self.me].index(self.me))
-        agent = self.start_agent(*self.options.agent.split(), *self.declared())
-        orders = self.wait_for("start")
-        schedule = Schedule(self.options, orders["at"])
-        threading.Thread(target=schedule.follow_reader, args=[self.port(self.me, 1)], daemon=True).start()
+        return self.start_agent(*self.options.agent.split(), *self.declared())
+
+    def take_part(self):
+        self.send_antennas("night", self.start_own_agent())
+        self.wait_for("over")
+
+    def send_antennas(self, run, agent, **patience):
+        pool_fd = os.memfd_create("noise")
+        os.write(pool_fd, noise.pool(self.options.seed))
+        orders = self.wait_for(f"{run}/start", **patience)
+        schedule = Schedule(self.options, orders["rate"], orders["at"])
+        if not schedule.rate:
+            threading.Thread(target=schedule.follow_reader, args=[self.port(self.me, 1)], daemon=True).start()
         antennas = [Antenna(self.start("feed", self.tidelock("feed", name), stdin=subprocess.PIPE, stdout=subprocess.PIPE),
                             name, self.feeds[name], pool_fd, schedule)
                     for name, sender in orders["senders"].items() if sender == self.me]
@@ -86,37 +93,46 @@ class Trial(Host):
         sleep_until(schedule.end + 1)
         waits = [wait for antenna in antennas for wait in antenna.all_waits_ms()]
         acks = [(second, round(gap, 3), round(wait, 3)) for antenna in antennas for second, (gap, wait) in antenna.worst.copy().items()]
-        self.post(f"figures/{self.me}", spent | {"waits_ms": waits, "acks": acks})
-        self.wait_for("over")
+        self.post(f"{run}/figures/{self.me}", spent | {"waits_ms": waits, "acks": acks})
 
     def lead(self):
         if not self.options.victim_coordinates:
             self.start_agent("--coordinate-only")
-        agents = len(self.machines) + (not self.options.victim_coordinates)
-        subprocess.run(self.tidelock("submit", self.options.graph, "--machines", agents, "--rate", self.options.rate,
+        result, _ = self.observe("night", self.options.rate)
+        self.save(result)
+        print(report.describe(result), flush=True)
+        self.finish()
+
+    def finish(self):
+        self.post("over", True)
+        time.sleep(1)  # For the others to hear of it.
+
+    def observe(self, run, rate, on_end=lambda: None):
+        """Gives the figures, and the reader that got least."""
+        agents = len(self.hosts) - self.options.victim_coordinates
+        subprocess.run(self.tidelock("submit", self.options.graph, "--name", run, "--machines", agents, "--rate", rate,
                                      "--retain", self.options.retain, "--wait", 30, *self.options.submit.split()), check=True)
         senders = choose_senders(self.status(), self.bandwidths())
-        schedule = Schedule(self.options, time.time() + 1.5)
-        self.post("start", {"at": schedule.start, "senders": senders})
+        schedule = Schedule(self.options, rate, time.time() + 1.5)
+        self.post(f"{run}/start", {"at": schedule.start, "rate": rate, "senders": senders})
         readers = {name: Reader(self.start("read", self.tidelock("read", name, "--follow"), stdout=subprocess.PIPE, bufsize=0), size)
                    for name, size in self.outputs.items()}
         events = []
         threading.Thread(target=self.gather_events, args=[events, schedule.end], daemon=True).start()
         self.tell_progress(readers.values(), schedule.end)
+        on_end()
         status = self.status()
-        machines = [self.wait_for(f"figures/{machine}") for machine in self.machines]
-        self.post("over", True)
+        machines = [self.wait_for(f"{run}/figures/{machine}") for machine in self.machines]
         slowest = min(readers.values(), key=Reader.rounds)
         seconds = [schedule.counted_from + second for second in range(int(self.options.seconds))] + [schedule.end]
         result = {"name": self.options.name, "graph": self.graph, "seed": self.options.seed, "rate": schedule.rate,
+                  "started_at": schedule.start,
                   "timeline": [(at - schedule.start, slowest.rounds_at(at)) for at in seconds],
                   "longest_gap_s": max(reader.longest_gap(schedule.counted_from, schedule.end) for reader in readers.values()),
                   "senders": senders, "machines": machines, "status": status,
                   "start": schedule.start, "arrivals": slowest.arrivals, "events": events,
                   "digests": {name: list(reader.digests) for name, reader in readers.items()}}
-        self.save(result)
-        print(report.describe(result), flush=True)
-        time.sleep(1)  # For the others to hear that it is over.
+        return result, slowest
 
     def gather_events(self, events, until):
         """Status keeps only the latest."""

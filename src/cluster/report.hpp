@@ -3,6 +3,7 @@
 #pragma once
 
 #include "checkpoint/checkpoint_store.hpp"
+#include "checkpoint/stretch_store.hpp"
 #include "cluster/plan_file.hpp"
 #include "core/lag.hpp"
 #include "graph/cut.hpp"
@@ -71,8 +72,12 @@ struct RunReport {
   std::vector<MemberLag> members;               // Of the logs that it is the head of; only those that lag.
   std::optional<std::uint32_t> commit_wait_ms;  // Of the feeds that it is the head of.
   std::uint32_t ready_nodes = 0;                // At this instant, with frames and room.
+  std::vector<StoredStretches> stretches;
+  Findings findings;                // In an audit.
+  std::map<NodeId, Round> audited;  // The plan has all that there is to find before these rounds.
   TL_FIELDS(started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled, holdings,
-            checkpoints, missed_cuts, fetched, schedule, in_use, scrubbed, trunks, members, commit_wait_ms, ready_nodes)
+            checkpoints, missed_cuts, fetched, schedule, in_use, scrubbed, stretches, findings, audited, trunks,
+            members, commit_wait_ms, ready_nodes)
 
   const Holding* holding(LogId log) const {
     const auto found = std::ranges::lower_bound(holdings, log, {}, &Holding::log);
@@ -128,7 +133,19 @@ struct SnapshotOrder {
   Round cut = 0;
   MachineId source = 0;
   std::vector<NodeId> nodes;
-  TL_FIELDS(cut, source, nodes)
+  bool lent = false;  // That machine has them for the run that this one repeats.
+  TL_FIELDS(cut, source, nodes, lent)
+};
+
+// Where some records of stretches are.
+struct Shelf : StoredStretches {
+  MachineId machine = 0;
+  TL_FIELDS(nodes, stretches, machine)
+  bool operator==(const Shelf&) const = default;
+
+  bool has(StretchId id, NodeId node) const {
+    return stretches.covers({id, id + 1}) && std::ranges::binary_search(nodes, node);
+  }
 };
 
 struct CutDirective {
@@ -154,7 +171,10 @@ struct RunDirective {
   std::vector<CutDirective> cuts;  // By part.
   std::vector<SnapshotOrder> orders;
   std::vector<Release> releases;
-  TL_FIELDS(schedule_age_ns, cuts, orders, releases)
+  std::vector<SnapshotOrder> record_orders;
+  Round ceiling = kForever;                   // The cut that a re-run may go up to.
+  std::optional<std::vector<Shelf>> shelves;  // For an audit: its source's records of this machine's nodes.
+  TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves)
   void check() const { well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule"); }
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include "coordinator/describe.hpp"
+#include "coordinator/pins.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
@@ -11,6 +12,7 @@ constexpr Duration kQuickPulsePeriod = 45ms;  // If its death would stop a graph
 constexpr Duration kStorePatience = 2s;
 constexpr Duration kProposalRetry = 50ms;
 constexpr Duration kWarmUp = 3s;
+constexpr Duration kLenderLinger = 5s;  // How long a run stays open after a re-run of it.
 }  // namespace
 
 Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
@@ -145,11 +147,28 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
   for (auto& [id, run] : state_.runs) {
     const Plan& plan = map().runs.at(id);
     run.steer(plan, next.runs.at(id), graphs_.find(id), RunReports(state_.detector, next, id),
-              state_.detector.calling_roll());
+              state_.detector.calling_roll(), state_.ties_of(plan, next));
+    for (const std::string& name : run.lapsed_pins(plan)) unpin(name, map().sequence() + 1, next.runs.at(id));
     const RunSteering* steering = run.steering();
     if (steering == nullptr) continue;
     state_.history.note_progress(plan, steering->graph(), steering->progress());
     for (const Accusation& accusation : steering->accusations()) state_.detector.accuse(accusation);
+  }
+  pace_reruns();
+}
+
+void Coordinator::pace_reruns() {
+  std::optional<Duration> excess;
+  for (const auto& [id, run] : state_.runs) {
+    const Plan& plan = map().runs.at(id);
+    if (!plan.options.rerun && !plan.ended()) excess = std::max(excess.value_or(0ms), run.excess_lateness());
+  }
+  for (auto& [id, run] : state_.runs) {
+    const Plan& plan = map().runs.at(id);
+    if (!plan.options.rerun || plan.ended()) continue;
+    run.set_pace(plan, excess);
+    for (const RunId lender : {plan.options.rerun->source, plan.options.rerun->feeds})
+      state_.working_set.want(lender, kLenderLinger);
   }
 }
 
@@ -164,7 +183,9 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
                         state_.recovery.wanted_from(machine),
                         static_cast<std::uint32_t>(state_.detector.tolerance() / 1ms)};
     for (const auto& [run, open] : state_.runs) {
-      directive.runs[run] = open.directive_for(machine, map().runs.at(run), RunReports(state_.detector, map(), run));
+      const Plan& plan = map().runs.at(run);
+      directive.runs[run] =
+          open.directive_for(machine, plan, RunReports(state_.detector, map(), run), state_.ties_of(plan, map()));
     }
     send(*session.connection, directive);
   }

@@ -17,21 +17,13 @@ std::optional<RoundSet> unreadable(const Plan& plan, const RunReports& reports, 
   return Survey(plan, reports, log, segment, kept).coverage.readable().missing(kept);
 }
 
-RoundSet common(const RoundSet& one, const RoundSet& other) {
-  RoundSet both;
-  for (const Rounds run : one.runs()) {
-    for (const Rounds each : other.runs()) both.add(run.within(each));
-  }
-  return both;
-}
-
 // Where a holder has yet to answer, the plan's word stands.
 RoundSet missing_output(const Plan& plan, const RunReports& reports, LogId log) {
   RoundSet missing;
   for (const Segment& segment : plan.logs[log].sealed) {
     RoundSet kept;
     kept.add(segment.rounds.within({plan.logs[log].trimmed, kForever}));
-    missing.add(unreadable(plan, reports, log, segment).value_or(common(kept, plan.logs[log].recompute)));
+    missing.add(unreadable(plan, reports, log, segment).value_or(kept.within(plan.logs[log].recompute)));
   }
   return missing;
 }
@@ -91,9 +83,9 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
       within_reach.add(reach_from(cut));
       if (cuts.shape().round_at(node, cut) <= missing.next(0)) from = cut;
     }
-    const RoundSet wanted = common(overdue(plan, log, missing, reports, from), within_reach);
+    const RoundSet wanted = overdue(plan, log, missing, reports, from).within(within_reach);
     if (wanted != layout.recompute) {
-      const bool has_grown = common(wanted, layout.recompute) != wanted;
+      const bool has_grown = !layout.recompute.covers(wanted);
       const bool is_astray = wanted.empty()
                                  ? cuts.usable(part) > progress.nodes[node].round
                                  : plan.cuts.empty() || !reach_from(plan.cuts[part]).contains(wanted.next(0));
@@ -133,7 +125,7 @@ RoundSet Recomputation::overdue(const Plan& plan, LogId log, const RoundSet& mis
   for (const Segment& segment : layout.sealed) {
     if (!plan.any_up(segment.holders) && std::ranges::none_of(segment.holders, may_return)) certain.add(segment.rounds);
   }
-  return common(missing, certain);
+  return missing.within(certain);
 }
 
 bool Recomputation::is_fed(LogId log) const {

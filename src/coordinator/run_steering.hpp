@@ -8,16 +8,26 @@
 #include "coordinator/cut_keeper.hpp"
 #include "coordinator/log_steering.hpp"
 #include "coordinator/recomputation.hpp"
+#include "coordinator/stretch_keeper.hpp"
 #include "coordinator/suspects.hpp"
 
 namespace tidelock {
+
+// How other runs bear on one.
+struct Ties {
+  RoundSet held;  // Its rounds that pins and re-runs need.
+  // For a re-run, once its lenders are being steered.
+  const Plan* feeds = nullptr;
+  const StretchKeeper* stretches = nullptr;
+  const Plan* source = nullptr;
+};
 
 class RunSteering {
  public:
   RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress);
 
   // Changes `plan`, which the failure detector has just updated.
-  void steer(Plan& plan, const RunReports& reports);
+  void steer(Plan& plan, const RunReports& reports, const Ties& ties);
   // Spreads the graph afresh over the machines that take work, of which there must be one.
   void rebalance(Plan& plan, const RunReports& reports);
   // Somebody wants to append to it, which they may even if the run has ended.
@@ -30,6 +40,8 @@ class RunSteering {
   const CutKeeper& cuts() const { return cuts_; }
   const Pace& pace() const { return pace_; }
   const std::vector<Accusation>& accusations() const { return accusations_; }
+  const StretchKeeper& stretches() const { return stretches_; }
+  KeptCheckpoints kept(const Plan& plan) const;
 
  private:
   void start(Plan& plan, const RunReports& reports) const;
@@ -37,17 +49,19 @@ class RunSteering {
   std::vector<MachineId> placement_now(Plan& plan, const RunReports& reports) const;
   void rewind_if_needed(Plan& plan, const RunReports& reports);
   Round round_now(const Plan& plan, NodeId node) const;
-  bool trim(Plan& plan, const RunReports& reports);
   void watch_pace(const Plan& plan, const RunReports& reports);
   bool is_worth_going_home(const Plan& plan, NodeId node) const;
+  bool trim(Plan& plan, const RunReports& reports, const RoundSet& held);
   bool is_wanted(const Plan& plan, const RunReports& reports, LogId log) const;
   Remedy remedy_for(const Plan& plan, LogId log);
   bool finished(const Plan& plan);
+  void fail_without_a_start(Plan& plan, const RunReports& reports, const Ties& ties);
 
   Loop& loop_;
   std::shared_ptr<const Graph> graph_;
   Progress progress_;
   CutKeeper cuts_;
+  StretchKeeper stretches_;
   Recomputation recomputation_;
   std::set<std::pair<LogId, Epoch>> forced_;
   std::map<LogId, Time> closed_since_;
@@ -60,6 +74,7 @@ class RunSteering {
   Time trim_turn_ends_ = -kNever;
   std::vector<Round> trimmed_before_turn_;  // By log.
   std::optional<Time> saved_at_;
+  std::optional<Time> startless_since_;
 };
 
 }  // namespace tidelock
