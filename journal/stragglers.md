@@ -41,6 +41,8 @@ at once. So trunks say something every 25 ms, and a machine that all its peers m
 
 - **The sick machine was the coordinator.** With its card capped it wrote off two sound machines, and output stopped for 3.4 s. Peers now vouch for a machine whose reports are stuck, too.
 - **Every rewind stopped every agent for 100 ms,** waiting for huge pages that only a crowded machine needs. We had never seen it on one host, where they come at once.
+- **A starved host has stragglers all the time.** At a load of 200 the kernel starves its agents in turn, each for long enough to stand out, and five fault tests failed because a sound machine
+  stayed aside for minutes. Agents now report their own stalls; if most have them nobody is convicted, and after 5 s all are pardoned. A rest also used to begin again with each new coordinator.
 - **A seal threw away the head's memory,** so after any failure ten feeds were replayed from shards, at twice the traffic. That overloaded two more machines, which were set aside in
   their turn; and then there was no room for the one that was really sick. The memory now outlives the epoch, a backlog counts only if it is three times the others', and an old
   sentence makes way for a new one.

@@ -61,6 +61,7 @@ void CoordinatorSession::connect() {
 void CoordinatorSession::tick() {
   const Time now = loop_.now();
   const Duration period = follower_.map().report_period();
+  stall_s_.add(to_seconds(std::min<Duration>(now - ticked_at_ - period, 1s)), now);
   // If this process stood still, the silence was its own.
   if (const Duration gap = now - std::exchange(ticked_at_, now); gap > 4 * period)
     heard_at_ = std::min(now, heard_at_ + gap);
@@ -94,6 +95,7 @@ void CoordinatorSession::report(bool urgent) {
   }
   if (!connection_ || connection_->queued_bytes() > kMiB) return;
   report->urgent = urgent;
+  report->stall_ms = static_cast<std::uint32_t>(1000 * stall_s_.at(loop_.now()));
   if (loop_.now() - heard_at_ > kRedial) report->unreachable.push_back(followed_);  // Reports may get through one way.
   send(*connection_, *report);
 }

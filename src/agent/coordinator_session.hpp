@@ -6,6 +6,7 @@
 
 #include "agent/map_follower.hpp"
 #include "cluster/report.hpp"
+#include "core/fading_peak.hpp"
 
 namespace tidelock {
 
@@ -52,6 +53,7 @@ class CoordinatorSession {
   std::optional<TrunkLag> trunk_;  // To the coordinator's machine.
   Duration tolerance_ = kNever;
   bool store_was_silent_ = false;
+  FadingPeak stall_s_{2s};
   Time ticked_at_;
   Time dialled_at_{};
   Time heard_at_;

@@ -94,6 +94,7 @@ struct Report {
   std::uint64_t free_bytes = 0;
   bool disk_full = false;
   std::uint32_t disk_wait_ms = 0;        // See Disk::longest_wait.
+  std::uint32_t stall_ms = 0;            // The longest that the agent has lately stood still.
   std::vector<Incarnation> unreachable;  // Peers that it works with, and that do not answer it.
   std::string page;                      // The URL at which it can be watched.
   std::int64_t unix_ns = 0;
@@ -103,8 +104,8 @@ struct Report {
   std::vector<PlanFileName> unmerged;  // The first few plans on its disk that etcd's history does not include.
   Sequence newest_unmerged = 0;        // Among all of those, and the maps that it has served under.
   RunId also_holds = 0;                // Each run on its disk in turn, in case it was deleted while this was away.
-  TL_FIELDS(machine, pid, position, urgent, free_bytes, disk_full, disk_wait_ms, unreachable, page, unix_ns, runs,
-            saved, unmerged, newest_unmerged, also_holds)
+  TL_FIELDS(machine, pid, position, urgent, free_bytes, disk_full, disk_wait_ms, stall_ms, unreachable, page, unix_ns,
+            runs, saved, unmerged, newest_unmerged, also_holds)
   void check() const { well_formed(unix_ns >= 0 && unix_ns <= kLatestUnixTime.count(), "an absurd time"); }
 
   Duration disk_wait() const { return disk_wait_ms * 1ms; }

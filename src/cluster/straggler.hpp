@@ -18,9 +18,13 @@ struct Straggler {
   Incarnation incarnation = 0;  // An operator who has mended the machine restarts its agent, which clears this.
   Symptom symptom = Symptom::silence;
   std::uint8_t percent_kept = 0;  // Of its share of nodes. With none it is set aside, and counts as down.
-  TL_FIELDS(incarnation, symptom, percent_kept)
+  std::uint8_t offences = 1;
+  std::uint32_t unix_s = 0;  // When it was found.
+  TL_FIELDS(incarnation, symptom, percent_kept, offences, unix_s)
   bool operator==(const Straggler&) const = default;
-  void check() const { well_formed(symptom <= Symptom::cores && percent_kept < 100, "an absurd straggler"); }
+  void check() const {
+    well_formed(symptom <= Symptom::cores && percent_kept < 100 && offences > 0, "an absurd straggler");
+  }
 
   const char* symptom_name() const;
   // What was done and why, to follow the machine's name.

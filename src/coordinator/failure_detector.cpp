@@ -1,7 +1,5 @@
 #include "coordinator/failure_detector.hpp"
 
-#include <cmath>
-
 namespace tidelock {
 namespace {
 
@@ -12,7 +10,6 @@ constexpr Duration kSettlingTime = 3s;
 constexpr Duration kCalmTime = 10s;
 constexpr Duration kFullDiskMemory = 3s;
 constexpr Duration kLeastLateness = 90ms;
-constexpr Duration kJitterHalfLife = 5s;
 constexpr Duration kPatienceIfHeardByPeers = 2s;
 constexpr int kWitnessesAgainstReports = 3;
 
@@ -32,7 +29,7 @@ FailureDetector::FailureDetector(Loop& loop, const ClusterRecord& cluster, Incar
       patience_changed_at_(loop.now()),
       roll_call_ends_(loop.now() + 2 * least_patience_),
       updated_at_(loop.now()),
-      stragglers_(cluster, loop.now()) {}
+      stragglers_(loop, cluster) {}
 
 // Longer than the time between two reports, or two updates.
 Duration FailureDetector::moment() const { return std::max(patience_ / 5, report_period_ * 3 / 2); }
@@ -88,7 +85,6 @@ void FailureDetector::allow_for_own_pause() {
 
 std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   const Time now = loop_.now();
-  jitter_ = from_seconds(to_seconds(jitter_) * std::exp2(-to_seconds(now - updated_at_) / to_seconds(kJitterHalfLife)));
   allow_for_own_pause();
   report_period_ = cluster.report_period();
   least_patience_ = least_patience(cluster);
@@ -127,11 +123,11 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
     const auto member = members_.find(cluster.machines[id].name);
     if (member == members_.end()) continue;
     const Duration gap = std::exchange(member->second.longest_gap, 0ns);
-    if (std::max(gap, now - member->second.heard_at) > lateness_limit()) stragglers_.note_late(id, now);
-    if (cluster.machines[id].up && gap < patience_) jitter_ = std::max(jitter_, gap - report_period_);
+    if (std::max(gap, now - member->second.heard_at) > lateness_limit()) stragglers_.note_late(id);
+    if (cluster.machines[id].up && gap < patience_) jitter_s_.add(to_seconds(gap - report_period_), now);
   }
   hear_witnesses();
-  stragglers_.update(cluster, reports(), now);
+  stragglers_.update(cluster, reports());
   for (const auto& [id, straggler] : cluster.stragglers) {
     if (straggler.percent_kept == 0 && is_alive(id)) set_aside(id, cluster);
   }
@@ -162,7 +158,9 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
 }
 
 // On a starved host all are late now and then, and it means nothing.
-Duration FailureDetector::tolerance() const { return std::max(kLeastLateness, 2 * jitter_); }
+Duration FailureDetector::tolerance() const {
+  return std::max(kLeastLateness, from_seconds(2 * jitter_s_.at(loop_.now())));
+}
 
 // One lost packet can hold a report up for 200 ms, but not every trunk of a machine as well. So there is no need to
 // wait for half a second if all its peers miss it. If they are several, that is so even if its reports do get through.

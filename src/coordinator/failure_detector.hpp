@@ -12,6 +12,7 @@
 #include "coordinator/hung_disks.hpp"
 #include "coordinator/partitions.hpp"
 #include "coordinator/stragglers.hpp"
+#include "core/fading_peak.hpp"
 #include "core/loop.hpp"
 
 namespace tidelock {
@@ -99,7 +100,7 @@ class FailureDetector {
   HungDisks hung_disks_;
   Partitions partitions_;
   Stragglers stragglers_;
-  Duration jitter_{};  // The latest that any report has lately been, from a machine in service.
+  FadingPeak jitter_s_{5s};  // The latest that any report has lately been, from a machine in service.
   std::vector<bool> takes_work_;
   std::size_t alive_ = 0;
   bool calling_roll_ = true;

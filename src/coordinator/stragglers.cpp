@@ -7,12 +7,26 @@ constexpr Duration kRest = 30s;  // The other symptoms show only under load, so 
 constexpr int kMostDoublings = 6;
 constexpr Duration kOffenceMemory = 1h;
 constexpr Duration kTimeToTell = 1s;  // Whether a smaller share is enough.
+constexpr int kRoomyDisksNeeded = 3;  // Two to save on, and the one that may be set aside next.
 constexpr Duration kLongestFailover = 2s;
 constexpr std::size_t kMachinesPerStraggler = 50;
+constexpr std::uint32_t kLongStallMs = 40;
+constexpr Duration kLongestBusySpell = 5s;  // Every agent is busy for a moment at a rewind.
+
+// Machines that share a starved host are late in turn, each for long enough to stand out.
+bool most_are_starved(const std::vector<const Report*>& reports) {
+  const auto starved = std::ranges::count_if(
+      reports, [](const Report* each) { return each != nullptr && each->stall_ms >= kLongStallMs; });
+  return starved >= 2 && 2 * starved >= std::ssize(reports) - std::ranges::count(reports, nullptr);
+}
+
 }  // namespace
 
-Stragglers::Stragglers(const ClusterRecord& cluster, Time now) : unstuck_at_(now) {
-  for (const auto& [id, sentence] : cluster.stragglers) records_[id] = {sentence, now, 1};
+Stragglers::Stragglers(Loop& loop, const ClusterRecord& cluster) : loop_(loop) {
+  for (const auto& [id, sentence] : cluster.stragglers) {
+    const Duration rested = std::clamp<Duration>(loop.unix_time() - sentence.unix_s * 1s, 0s, kOffenceMemory);
+    records_[id] = {sentence, loop.now() - (sentence.symptom == Symptom::silence ? 0s : rested), sentence.offences};
+  }
 }
 
 Duration Stragglers::Record::rest() const {
@@ -20,17 +34,25 @@ Duration Stragglers::Record::rest() const {
          (1 << std::min(offences - 1, kMostDoublings));
 }
 
-void Stragglers::note_late(MachineId id, Time now) {
-  if (records_.contains(id) && records_.at(id).sentence) records_.at(id).rests_since = now;
+void Stragglers::note_late(MachineId id) {
+  const auto record = records_.find(id);
+  if (record != records_.end() && record->second.sentence && record->second.sentence->symptom == Symptom::silence)
+    record->second.rests_since = loop_.now();
 }
 
-bool Stragglers::is_stuck(const ClusterMap& map, Time now) {
+bool Stragglers::are_needed(const ClusterMap& map, const std::vector<const Report*>& reports) {
+  const Time now = loop_.now();
   const auto is_failing_over = [](const auto& run) {
     const auto is_closed = [](const LogLayout& log) { return log.tail.is_being_sealed(); };
     return (run.second.halted && !run.second.ended()) || std::ranges::any_of(run.second.logs, is_closed);
   };
-  if (map.phase == Phase::normal && std::ranges::none_of(map.runs, is_failing_over)) unstuck_at_ = now;
-  return map.phase != Phase::normal || now - unstuck_at_ > kLongestFailover;
+  if (std::ranges::none_of(map.runs, is_failing_over)) unstuck_at_ = now;
+  if (!most_are_starved(reports)) fed_at_ = now;
+  const auto has_room = [](const Report* report) { return report != nullptr && !report->disk_full; };
+  const auto full =
+      std::ranges::count_if(reports, [](const Report* report) { return report != nullptr && report->disk_full; });
+  return map.phase != Phase::normal || now - unstuck_at_ > kLongestFailover || now - fed_at_ > kLongestBusySpell ||
+         (full > 0 && std::ranges::count_if(reports, has_room) < std::ssize(map.stragglers) + kRoomyDisksNeeded);
 }
 
 // Input survives two losses where it is coded, and otherwise one. A large cluster has mended those before the next.
@@ -60,27 +82,31 @@ bool Stragglers::make_room(Time now) {
   return true;
 }
 
-void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& reports, Time now) {
-  const bool stuck = is_stuck(map, now);
+void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& reports) {
+  const Time now = loop_.now();
+  const bool needed = are_needed(map, reports);
   for (auto& [id, record] : records_) {
     if (!record.sentence) continue;
     const bool is_gone = id >= reports.size() || reports[id] == nullptr;
     const bool restarted = !is_gone && reports[id]->machine.incarnation != record.sentence->incarnation;
     if (restarted) record.offences = 0;
-    if (restarted || stuck || now - record.rests_since >= record.rest()) record.sentence.reset();
+    if (restarted || needed || now - record.rests_since >= record.rest()) record.sentence.reset();
   }
   std::erase_if(records_, [&](const auto& entry) {
     return !entry.second.sentence && now - entry.second.rests_since > kOffenceMemory;
   });
 
   for (auto [id, symptom, percent_kept] : std::exchange(accusations_, {})) {
-    if (stuck || id >= reports.size() || reports[id] == nullptr) continue;
+    if (needed || id >= reports.size() || reports[id] == nullptr || (fed_at_ < now && symptom != Symptom::silence))
+      continue;
     Record& record = records_[id];
     if (record.is_set_aside() || (record.sentence && percent_kept > 0 && now - record.rests_since < kTimeToTell))
       continue;
     if (record.sentence) percent_kept = 0;  // Even its share was too much.
     if (room_to_set_aside(map, reports) == 0 && !make_room(now)) continue;
-    record = {Straggler{reports[id]->machine.incarnation, symptom, percent_kept}, now, record.offences + 1};
+    const auto offences = static_cast<std::uint8_t>(std::min(record.offences + 1, 1 + kMostDoublings));
+    const auto unix_s = static_cast<std::uint32_t>(loop_.unix_time() / 1s);
+    record = {Straggler{reports[id]->machine.incarnation, symptom, percent_kept, offences, unix_s}, now, offences};
   }
 
   map.stragglers.clear();

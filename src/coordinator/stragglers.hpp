@@ -1,7 +1,8 @@
 // Takes work away from the machines that hold the others back, and gives it back after a rest that doubles each time.
 //
 // One that is set aside counts as down, so the usual failover routes round it. That gives up some redundancy for speed,
-// so only a few are set aside at once, and all are taken back if the cluster cannot go on without them.
+// so only a few are set aside at once, and all are taken back if the cluster cannot go on without them, or if
+// it turns out that all are starved.
 #pragma once
 
 #include <map>
@@ -9,6 +10,7 @@
 
 #include "cluster/cluster_map.hpp"
 #include "cluster/report.hpp"
+#include "core/loop.hpp"
 
 namespace tidelock {
 
@@ -20,33 +22,35 @@ struct Accusation {
 
 class Stragglers {
  public:
-  // It starts from those in the record, whose rest begins again.
-  Stragglers(const ClusterRecord& cluster, Time now);
+  // It starts from those in the record.
+  Stragglers(Loop& loop, const ClusterRecord& cluster);
 
   void accuse(const Accusation& accusation) { accusations_.push_back(accusation); }
   // One that stutters can be watched while it rests, and its rest starts again at each stutter.
-  void note_late(MachineId id, Time now);
+  void note_late(MachineId id);
 
   // Changes the map's stragglers. `reports` are by machine, and null for those that are down for other reasons.
-  void update(ClusterMap& map, const std::vector<const Report*>& reports, Time now);
+  void update(ClusterMap& map, const std::vector<const Report*>& reports);
 
  private:
   struct Record {
     std::optional<Straggler> sentence;
     Time rests_since{};
-    int offences = 0;
+    std::uint8_t offences = 0;
 
     bool is_set_aside() const { return sentence && sentence->percent_kept == 0; }
     Duration rest() const;
   };
 
   bool make_room(Time now);
-  bool is_stuck(const ClusterMap& map, Time now);
+  bool are_needed(const ClusterMap& map, const std::vector<const Report*>& reports);
   std::size_t room_to_set_aside(const ClusterRecord& cluster, const std::vector<const Report*>& reports) const;
 
+  Loop& loop_;
   std::map<MachineId, Record> records_;
   std::vector<Accusation> accusations_;
-  Time unstuck_at_;
+  Time unstuck_at_ = loop_.now();
+  Time fed_at_ = loop_.now();  // When most machines last had the cores that their agents needed.
 };
 
 }  // namespace tidelock

@@ -41,18 +41,22 @@ std::vector<Path> paths_of(const Plan& plan, const RunReports& reports) {
   return paths;
 }
 
-bool stands_out(MachineId id, const std::vector<Path>& paths) {
-  std::vector<double> others;
-  double sum_us = 0;
-  bool fills_a_link = false;
-  for (const Path& path : paths) {
-    path.touches(id) ? void(sum_us += path.lag.round_trip_us) : others.push_back(path.lag.round_trip_us);
-    fills_a_link |= path.touches(id) && path.lag.percent >= kTellingPercent;
+// One machine's paths, beside the rest.
+struct Comparison {
+  Comparison(MachineId id, const std::vector<Path>& paths) {
+    std::vector<double> others;
+    for (const Path& path : paths) {
+      path.touches(id) ? void(mean_us += path.lag.round_trip_us) : others.push_back(path.lag.round_trip_us);
+      fills_a_link |= path.touches(id) && path.lag.percent >= kTellingPercent;
+    }
+    mean_us /= static_cast<double>(std::max<std::size_t>(1, paths.size() - others.size()));
+    if (!others.empty()) others_us = median(std::move(others));
   }
-  if (!fills_a_link || others.empty()) return false;
-  const double mean_us = sum_us / static_cast<double>(paths.size() - others.size());
-  return mean_us >= std::max(kLeastRoundTripUs, kFarSlowerToReach * median(std::move(others)));
-}
+
+  double mean_us = 0;
+  bool fills_a_link = false;
+  std::optional<double> others_us;
+};
 
 // Those for which heads keep much backlog, with the most that any keeps. None if many are not far short of that.
 std::map<MachineId, int> backlogs_of(const Plan& plan, const RunReports& reports) {
@@ -90,9 +94,10 @@ std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& rep
   using enum Pace::State;
   std::map<std::pair<MachineId, Symptom>, Duration> signs;  // With how long each may last.
   const std::vector<MachineId> short_of_cores = slow_to_run(plan, reports, pace, elapsed);
+  const std::vector<MachineId> far_away = slow_to_reach(plan, reports, now);
   if (pace.state() == slowed || pace.state() == too_slow) {
     const Duration patience = pace.state() == slowed ? kPatience : kPatienceIfNeverFaster;
-    for (const MachineId id : slow_to_reach(plan, reports)) signs[{id, Symptom::network}] = patience;
+    for (const MachineId id : far_away) signs[{id, Symptom::network}] = patience;
     for (const MachineId id : short_of_cores) signs[{id, Symptom::cores}] = patience;
   }
   // A log does not wait for its slowest member until the backlog is full, and by then it is late to act.
@@ -127,7 +132,7 @@ std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& rep
 }
 
 // A slow path has two ends. The machine with the most waiting on all its paths is the likelier cause.
-std::vector<MachineId> Suspects::slow_to_reach(const Plan& plan, const RunReports& reports) const {
+std::vector<MachineId> Suspects::slow_to_reach(const Plan& plan, const RunReports& reports, Time now) {
   std::vector<Path> paths = paths_of(plan, reports);
   std::vector<MachineId> found;
   while (found.size() < kMostAtOnce) {
@@ -138,7 +143,11 @@ std::vector<MachineId> Suspects::slow_to_reach(const Plan& plan, const RunReport
         waits[id] += lag.round_trip_us * (is_suspect(id, Symptom::network) ? 1.2 : 1);
     }
     const auto worst = static_cast<MachineId>(std::ranges::max_element(waits) - waits.begin());
-    if (!stands_out(worst, paths)) break;
+    const auto [mean_us, fills_a_link, others_us] = Comparison(worst, paths);
+    if (!others_us) break;
+    if (found.empty()) others_round_trip_us_.add(*others_us, now);
+    if (!fills_a_link || mean_us < std::max(kLeastRoundTripUs, kFarSlowerToReach * others_round_trip_us_.at(now)))
+      break;
     found.push_back(worst);
     std::erase_if(paths, [&](const Path& path) { return path.touches(worst); });
   }

@@ -10,6 +10,7 @@
 #include "cluster/plan.hpp"
 #include "coordinator/pace.hpp"
 #include "coordinator/run_reports.hpp"
+#include "core/fading_peak.hpp"
 #include "core/moving_average.hpp"
 
 namespace tidelock {
@@ -29,7 +30,7 @@ class Suspects {
     MovingAverage usual_nodes{kUsualMemory};
   };
 
-  std::vector<MachineId> slow_to_reach(const Plan& plan, const RunReports& reports) const;
+  std::vector<MachineId> slow_to_reach(const Plan& plan, const RunReports& reports, Time now);
   std::vector<MachineId> slow_to_run(const Plan& plan, const RunReports& reports, const Pace& pace, Duration elapsed);
   std::vector<MachineId> slow_to_commit(const Plan& plan, const RunReports& reports, Duration elapsed);
   bool is_suspect(MachineId id, Symptom symptom) const { return guilt_.contains({id, symptom}); }
@@ -39,6 +40,7 @@ class Suspects {
   std::map<MachineId, Readiness> readiness_;  // In the present generation, as is the next.
   MovingAverage usual_rate_{kUsualMemory};
   Generation generation_ = 0;
+  FadingPeak others_round_trip_us_{1s};  // On a noisy network the quiet moments are no measure.
   std::optional<Time> updated_at_;
 };
 
