@@ -15,12 +15,11 @@ struct ClusterRerun {
   std::uint32_t at_once = 0;         // For an audit.
   std::string name;                  // For a replay,
   std::string graph;                 // and this too.
+  bool other_code = false;           // This program's built-in stages replace those that the run carries.
 
   // With the options that both forms of the commands have.
   ClusterRerun with(const ArchiveOptions& shared) const {
-    if (shared.other_code)
-      throw BadInput("--other-code is for archives; a cluster runs the stages that its agents have");
-    return {cluster, shared.span, shared.plugins, at_once, name, graph};
+    return {cluster, shared.span, shared.plugins, at_once, name, shared.graph, shared.other_code};
   }
 };
 
