@@ -1,12 +1,18 @@
 #include "coordinator/ensembles.hpp"
 
 namespace tidelock {
+namespace {
+constexpr double kCrossings = 3.3;  // A coded feed's frame comes in, goes out as shards, and goes on from its node.
+constexpr double kUsualBothWaysMbS = 1000;
+constexpr double kMuchBusier = 1.25;
+}  // namespace
 
 Ensembles::Ensembles(const Plan& plan, const Graph& graph, const RunReports& reports)
     : plan_(plan), reports_(reports), load_(plan.machines.size()), heading_(load_.size()) {
-  constexpr double kCrossings = 3.3;  // A frame comes in, goes out as shards, and goes on from its node.
-  for (LogId log = 0; log < graph.log_count(); ++log)
+  for (LogId log = 0; log < graph.log_count(); ++log) {
+    if (Code::choose(graph.is_feed(log), reports.workers()).is_mirror()) continue;
     heading_[plan.placement[graph.log(log).node]] += kCrossings * graph.log(log).frame_bytes;
+  }
   for (const LogLayout& log : plan.logs) add_load(log, log.tail.ensemble, 1);
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     if (!reports.takes_work(id)) continue;
@@ -25,10 +31,8 @@ void Ensembles::add_load(const LogLayout& log, const Ensemble& ensemble, double 
 double Ensembles::time_for(MachineId id, double more_bytes) const {
   const auto [network_mbit_s, disk_mb_s] = plan_.machines[id].bandwidth;
   const double bytes = load_[id] + more_bytes;
-  const double disk = bytes / (least_.disk_mb_s > 0 ? disk_mb_s : 1);
-  if (least_.network_mbit_s == 0) return disk;
-  const double network = (bytes + heading_[id]) / (2 * network_mbit_s / 8.0);  // In and out together.
-  return least_.disk_mb_s > 0 ? std::max(disk, network) : network;
+  const double both_ways_mb_s = least_.network_mbit_s > 0 ? 2 * network_mbit_s / 8.0 : kUsualBothWaysMbS;
+  return std::max((bytes + heading_[id]) / both_ways_mb_s, least_.disk_mb_s > 0 ? bytes / disk_mb_s : 0);
 }
 
 MachineId Ensembles::least_loaded(MachineId after, double more_bytes,
@@ -48,12 +52,20 @@ Ensemble Ensembles::choose(const LogLayout& log, MachineId beside) {
   const auto is_eligible = [&](MachineId id) { return is_fit(id) && !ensemble.includes(id); };
   std::vector<MachineId> preferred = log.tail.ensemble.machines();
   preferred.insert(preferred.begin(), beside);
+  // A machine that has taken on a lost one's feed has no bandwidth left for the shards of others.
+  const double shard_bytes = 1.0 * log.frame_bytes / ensemble.code.k;
+  const MachineId spare = least_loaded(
+      beside, shard_bytes, [&](MachineId id) { return is_fit(id) && std::ranges::count(preferred, id) == 0; });
+  const auto is_overworked = [&](MachineId id) {
+    return !ensemble.code.is_mirror() && id != beside && spare != kNoMachine &&
+           time_for(id, shard_bytes) > kMuchBusier * time_for(spare, shard_bytes);
+  };
   for (const MachineId id : preferred) {
-    if (ensemble.members.size() < ensemble.code.n && is_eligible(id)) ensemble.members.push_back(plan_.member(id));
+    if (ensemble.members.size() < ensemble.code.n && is_eligible(id) && !is_overworked(id))
+      ensemble.members.push_back(plan_.member(id));
   }
   while (ensemble.members.size() < ensemble.code.n)
-    ensemble.members.push_back(
-        plan_.member(least_loaded(beside, 1.0 * log.frame_bytes / ensemble.code.k, is_eligible)));
+    ensemble.members.push_back(plan_.member(least_loaded(beside, shard_bytes, is_eligible)));
   add_load(log, ensemble, 1);
   return ensemble;
 }

@@ -168,16 +168,22 @@ void FailureDetector::hear_witnesses() {
   const auto is_late = [&](MachineId id) { return loop_.now() - by_id_[id]->heard_at > lateness_limit(); };
   std::vector<int> missed_by(by_id_.size());
   std::vector<int> heard_by(by_id_.size());
+  std::vector<MachineId> deaf;  // They hear none of their peers.
   std::size_t late = 0;
   for (MachineId id = 0; id < by_id_.size(); ++id) {
     if (!is_alive(id)) continue;
     late += is_late(id) ? 1 : 0;
     for (const auto& [run, share] : by_id_[id]->report.runs) {
+      const auto misses = [&](const TrunkLag& trunk) {
+        return trunk.silent && trunk.round_trip_us * 1us > tolerance();
+      };
+      if (is_late(id)) continue;
+      if (std::ssize(share.trunks) >= kWitnessesAgainstReports && std::ranges::all_of(share.trunks, misses))
+        deaf.push_back(id);
       const auto missing = std::ranges::count(share.trunks, true, &TrunkLag::silent);
-      if (is_late(id) || (missing > 2 && 2 * missing > std::ssize(share.trunks))) continue;  // The fault is its own.
+      if (missing > 2 && 2 * missing > std::ssize(share.trunks)) continue;  // The fault is its own.
       for (const TrunkLag& trunk : share.trunks) {
-        const bool misses = trunk.silent && trunk.round_trip_us * 1us > tolerance();
-        if (trunk.peer < by_id_.size()) ++(misses ? missed_by : heard_by)[trunk.peer];
+        if (trunk.peer < by_id_.size()) ++(misses(trunk) ? missed_by : heard_by)[trunk.peer];
       }
     }
   }
@@ -186,6 +192,7 @@ void FailureDetector::hear_witnesses() {
   }
   most_are_late_ = 2 * late > alive_;
   if (2 * late >= alive_) return;
+  if (deaf.size() == 1 && late == 0) stragglers_.accuse({deaf[0], Symptom::silence});
   for (MachineId id = 0; id < by_id_.size(); ++id) {
     if (!is_alive(id) || missed_by[id] <= 3 * heard_by[id]) continue;
     if (is_late(id) || missed_by[id] >= kWitnessesAgainstReports) stragglers_.accuse({id, Symptom::silence});

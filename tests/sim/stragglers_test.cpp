@@ -106,6 +106,12 @@ constexpr Fault kFaults[] = {
     {"LongStutter", [](Stragglers& test, Computer& sick) { test.stutter(sick, 200ms, 20ms); }},
     {"ShortStutter", [](Stragglers& test, Computer& sick) { test.stutter(sick, 60ms, 8ms); }},
     {"CutOff", [](Stragglers& test, Computer& sick) { test.world.fabric().isolate(sick); }},
+    {"CutOffOneWay",
+     [](Stragglers& test, Computer& sick) {
+       for (Computer& other : test.world.computers()) {
+         if (&other != &sick) test.world.fabric().cut_one_way(other, sick);
+       }
+     }},
     {"PowerCut", [](Stragglers&, Computer& sick) { sick.cut_power(); }},
     {"Killed", [](Stragglers&, Computer& sick) { sick.kill_all(); }},
 };
