@@ -176,6 +176,10 @@ std::optional<std::uint32_t> LogService::commit_wait_ms() const {
   return least ? std::optional(static_cast<std::uint32_t>(*least / 1ms)) : std::nullopt;
 }
 
+bool LogService::loading() const {
+  return std::ranges::any_of(logs_, [](const auto& entry) { return entry.second.loading(); });
+}
+
 bool LogService::disk_full() const {
   return std::ranges::any_of(logs_, [](const auto& entry) { return entry.second.disk_full(); });
 }
