@@ -97,10 +97,12 @@ class Planner {
                                  earliest(),
                                  "before that it has been trimmed, or has no checkpoint on the machines that are up"));
     Rerun rerun{source_.run, source_.name, lender_.run, audit_, span, *cut, !fits_ || cut == kept_.blank};
-    // An audit goes on to the end of the stretch, to see that it arrives at the checkpoint there.
+    // An audit goes on to the end of the stretch, if that is kept, to see that it arrives at the checkpoint there.
+    const Round most =
+        std::min({source_.progress(), kept_until(lender_, true, *cut), kept_until(source_, false, span.first)});
     std::vector<Round> stops = feed_ends_;
     for (NodeId node = 0; node < stops.size(); ++node) {
-      const Round wanted = std::min(kept_.after(span.end) + shape_.offset[node], source_.progress());
+      const Round wanted = std::min(kept_.after(span.end) + shape_.offset[node], most);
       stops[node] = std::min(stops[node], audit_ ? wanted : span.end);
     }
     rerun.ends = resting_rounds(graph_, stops);
@@ -113,6 +115,15 @@ class Planner {
   static bool keeps(const Status& status, bool feeds, Rounds rounds) {
     return std::ranges::all_of(status.logs,
                                [&](const LogStatus& log) { return log.is_feed != feeds || log.keeps(rounds); });
+  }
+
+  // The first round from there on that some log has given up.
+  static Round kept_until(const Status& status, bool feeds, Round from) {
+    Round end = kForever;
+    for (const LogStatus& log : status.logs) {
+      if (log.is_feed == feeds && log.pinned.reach(from) < log.trimmed) end = std::min(end, log.pinned.reach(from));
+    }
+    return end;
   }
 
   static Round trimmed(const Status& status, bool feeds) {
