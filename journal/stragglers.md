@@ -41,6 +41,9 @@ at once. So trunks say something every 25 ms, and a machine that all its peers m
 
 - **The sick machine was the coordinator.** With its card capped it wrote off two sound machines, and output stopped for 3.4 s. Peers now vouch for a machine whose reports are stuck, too.
 - **Every rewind stopped every agent for 100 ms,** waiting for huge pages that only a crowded machine needs. We had never seen it on one host, where they come at once.
+- **Overload fed on itself.** Asked for more than it could do, a cluster slowed at each rewind, that counted as new trouble, and four machines were set aside in turn. Quick verdicts are now
+  only for a run that was on schedule just before, or that slowed with no rewind to explain it.
+- **The machine that took a lost one's feed became the next straggler,** and held 10,500 rounds/s to 8,000. It now gives up its shards of other feeds as their logs reopen.
 - **A starved host has stragglers all the time.** At a load of 200 the kernel starves its agents in turn, each for long enough to stand out, and five fault tests failed because a sound machine
   stayed aside for minutes. Agents now report their own stalls; if most have them nobody is convicted, and after 5 s all are pardoned. A rest also used to begin again with each new coordinator.
 - **A seal threw away the head's memory,** so after any failure ten feeds were replayed from shards, at twice the traffic. That overloaded two more machines, which were set aside in

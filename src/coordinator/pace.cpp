@@ -8,6 +8,7 @@ namespace tidelock {
 namespace {
 constexpr Duration kShortWindow = 400ms;
 constexpr int kShortWindowsInALongOne = 4;
+constexpr Duration kLately = 3s;
 constexpr Duration kUsualHalfLife = 2min;
 constexpr double kNearlyAll = 0.88;  // Reports come at uneven times, which blurs a short window's rate.
 // With no schedule some machine is always the limit, and the rate moves with it.
@@ -26,7 +27,12 @@ void Pace::note(Time now, std::optional<Round> round, Duration report_period) {
   const std::optional<double> rate = rate_over(window);
   rate_ = rate.value_or(0);
   state_ = rate ? judge() : State::unknown;
-  if (state_ == State::unknown || state_ == State::on_schedule) kept_up_at_ = now;
+  if (state_ == State::unknown) unknown_at_ = now;
+  if (state_ == State::on_schedule) on_schedule_at_ = now;
+}
+
+bool Pace::is_newly_troubled() const {
+  return noted_at_ < on_schedule_at_ + kLately || (state_ == State::slowed && noted_at_ > unknown_at_ + kLately / 2);
 }
 
 std::optional<double> Pace::rate_over(Duration window) const {

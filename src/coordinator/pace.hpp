@@ -1,6 +1,7 @@
 // How fast a run is going, against its schedule and against what it has shown that it can do.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 
@@ -29,8 +30,10 @@ class Pace {
   double scheduled_rate() const { return scheduled_rate_; }
   double rate() const { return rate_; }
   double usual_rate() const { return usual_rate_; }
+  // Whether it has just got worse, and not merely from a rewind in a run that was already struggling.
+  bool is_newly_troubled() const;
   // For how long it has not kept to a schedule.
-  Duration behind_for() const { return noted_at_ - kept_up_at_; }
+  Duration behind_for() const { return noted_at_ - std::max(on_schedule_at_, unknown_at_); }
 
  private:
   std::optional<double> rate_over(Duration window) const;
@@ -42,7 +45,8 @@ class Pace {
   double rate_ = 0;
   double usual_rate_ = 0;  // The best that it has kept up lately, but no more than its schedule.
   Time noted_at_{};
-  Time kept_up_at_{};
+  Time on_schedule_at_ = -kNever;
+  Time unknown_at_{};
 };
 
 }  // namespace tidelock

@@ -95,16 +95,16 @@ std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& rep
   std::map<std::pair<MachineId, Symptom>, Duration> signs;  // With how long each may last.
   const std::vector<MachineId> short_of_cores = slow_to_run(plan, reports, pace, elapsed);
   const std::vector<MachineId> far_away = slow_to_reach(plan, reports, now);
+  const bool is_urgent = pace.is_newly_troubled();
+  const Duration patience = is_urgent ? kPatience : kPatienceIfNeverFaster;
   if (pace.state() == slowed || pace.state() == too_slow) {
-    const Duration patience = pace.state() == slowed ? kPatience : kPatienceIfNeverFaster;
     for (const MachineId id : far_away) signs[{id, Symptom::network}] = patience;
     for (const MachineId id : short_of_cores) signs[{id, Symptom::cores}] = patience;
   }
   // A log does not wait for its slowest member until the backlog is full, and by then it is late to act.
-  const bool is_urgent = (pace.is_scheduled() && pace.state() != too_slow) || pace.state() == slowed;
   const std::map<MachineId, int> backlogs = backlogs_of(plan, reports);
   for (const auto& [id, percent] : backlogs) {
-    if (is_urgent || percent == 100) signs[{id, Symptom::disk}] = kPatience;
+    if (is_urgent || percent == 100) signs[{id, Symptom::disk}] = patience;
   }
   // Deep buffers can hide a lossy head from the graph, but not from its antenna.
   for (const MachineId id : slow_to_commit(plan, reports, elapsed)) {
@@ -117,9 +117,9 @@ std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& rep
   std::erase_if(guilt_,
                 [&](const auto& entry) { return entry.second <= 0 || reports.latest(entry.first.first) == nullptr; });
   std::vector<Accusation> accusations;
-  for (const auto& [suspect, patience] : signs) {
+  for (const auto& [suspect, allowed] : signs) {
     double& guilt = guilt_[suspect];
-    guilt = std::min(1.0, guilt + to_seconds(elapsed) / to_seconds(patience));
+    guilt = std::min(1.0, guilt + to_seconds(elapsed) / to_seconds(allowed));
     const auto [id, symptom] = suspect;
     if (guilt < 1) continue;
     // A slow network makes its disk look slow too.
