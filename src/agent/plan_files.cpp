@@ -20,6 +20,10 @@ PlanFiles::PlanFiles(Loop& loop, Disk& disk, const ClusterMap& map, const RunGra
     if (name && name->deleted) to_free_.insert(name->run);  // The power may have gone before that was finished.
   }
   unmerged_ = files_;
+  for (const std::string& name : disk.list_folders(kRunsFolder)) {
+    const RunId run = std::strtoull(name.c_str(), nullptr, 16);
+    if (run != 0 && files_of(files_, run).empty()) planless_.push_back(run);
+  }
 }
 
 bool PlanFiles::knows_more_than(const History& history) const {
@@ -45,6 +49,9 @@ void PlanFiles::follow_map() {
                 [&](const auto& entry) { return !map_.runs.contains(entry.first) || map_.phase == Phase::suspended; });
   if (map_.phase == Phase::suspended) return;
   for (const auto& [run, plan] : map_.runs) {
+    // Its graph may fill the disk, and then the plan does not follow.
+    const bool is_new = plan.state != RunState::deleted && files_of(files_, run).empty();
+    if (is_new && std::ranges::count(planless_, run) == 0) planless_.push_back(run);
     if (plan.fenced_at != map_.history.recovered_at || !may_obey(plan)) continue;
     // The graph goes first, since a plan without it could not be resumed.
     if (map_.phase == Phase::normal && plan.state != RunState::deleted && !graphs_.is_on_disk(run)) continue;
@@ -78,6 +85,7 @@ void PlanFiles::save(const Plan& plan, Saving& saving) {
 
 void PlanFiles::supersede_others(const PlanFileName& kept) {
   files_.insert(kept);
+  std::erase(planless_, kept.run);
   if (!is_merged(kept)) unmerged_.insert(kept);  // etcd has gone back while it was being written.
   for (const PlanFileName& file : files_of(files_, kept.run)) {
     if (file.version >= kept.version || unmerged_.contains(file)) continue;
@@ -89,7 +97,9 @@ void PlanFiles::supersede_others(const PlanFileName& kept) {
 void PlanFiles::free_room(RunId run) {
   const Plan* plan = map_.find(run);
   // A tombstone that the records do not have yet is about to be merged, and the run is then opened as deleted.
-  if (plan == nullptr || plan->state == RunState::deleted) disk_.remove_folder(run_folder(run));
+  if (plan != nullptr && plan->state != RunState::deleted) return;
+  disk_.remove_folder(run_folder(run));
+  std::erase(planless_, run);
 }
 
 void PlanFiles::read_offer(const PlanFileName& name, std::function<void(std::optional<PlanOffer>)> done) {
@@ -120,6 +130,10 @@ void PlanFiles::report(Report& report) {
   }
   for (const PlanFileName& file : unmerged_)
     report.newest_unmerged = std::max(report.newest_unmerged, file.version.sequence);
+  if (!planless_.empty()) {
+    report.also_began = planless_.emplace_back(planless_.front());
+    planless_.pop_front();
+  }
   if (files_.empty()) return;
   const auto next = files_.upper_bound(mentioned_);
   mentioned_ = next == files_.end() ? *files_.begin() : *next;
