@@ -95,6 +95,7 @@ void CoordinatorSession::report(bool urgent) {
   }
   if (!connection_ || connection_->queued_bytes() > kMiB) return;
   report->urgent = urgent;
+  report->hears_coordinator = loop_.now() - heard_at_ < 4 * follower_.map().report_period();
   report->stall_ms = static_cast<std::uint32_t>(1000 * stall_s_.at(loop_.now()));
   if (loop_.now() - heard_at_ > kRedial) report->unreachable.push_back(followed_);  // Reports may get through one way.
   send(*connection_, *report);

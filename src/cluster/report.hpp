@@ -92,6 +92,7 @@ struct Report {
   int pid = 0;
   Position position;  // Of the map that all the rest follows from.
   bool urgent = false;
+  bool hears_coordinator = true;
   std::uint64_t free_bytes = 0;
   bool disk_full = false;
   std::uint32_t disk_wait_ms = 0;        // See Disk::longest_wait.
@@ -106,8 +107,8 @@ struct Report {
   Sequence newest_unmerged = 0;        // Among all of those, and the maps that it has served under.
   RunId also_holds = 0;                // Each run on its disk in turn, in case it was deleted while this was away.
   RunId also_began = 0;                // Likewise, of those whose graph reached the disk and whose plan did not.
-  TL_FIELDS(machine, pid, position, urgent, free_bytes, disk_full, disk_wait_ms, stall_ms, unreachable, page, unix_ns,
-            runs, saved, unmerged, newest_unmerged, also_holds, also_began)
+  TL_FIELDS(machine, pid, position, urgent, hears_coordinator, free_bytes, disk_full, disk_wait_ms, stall_ms,
+            unreachable, page, unix_ns, runs, saved, unmerged, newest_unmerged, also_holds, also_began)
   void check() const { well_formed(unix_ns >= 0 && unix_ns <= kLatestUnixTime.count(), "an absurd time"); }
 
   Duration disk_wait() const { return disk_wait_ms * 1ms; }

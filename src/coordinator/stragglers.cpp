@@ -89,8 +89,7 @@ void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& repor
     if (!record.sentence) continue;
     const bool is_gone = id >= reports.size() || reports[id] == nullptr;
     const bool restarted = !is_gone && reports[id]->machine.incarnation != record.sentence->incarnation;
-    const bool is_in_touch =
-        is_gone || reports[id]->position.sequence == map.sequence();  // It hears as well as speaks.
+    const bool is_in_touch = is_gone || reports[id]->hears_coordinator;
     if (restarted) record.offences = 0;
     if (restarted || needed || (is_in_touch && now - record.rests_since >= record.rest())) record.sentence.reset();
   }

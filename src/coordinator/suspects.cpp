@@ -16,6 +16,7 @@ constexpr double kLeastRoundTripUs = 4000;
 constexpr double kLongCommitWaitMs = 50;  // On average, so the longest are several times that.
 constexpr Duration kCommitWaitMemory = 500ms;
 constexpr double kFarSlowerToRun = 1.5;
+constexpr double kAllSlower = 2;
 constexpr double kNeverIdle = 0.8;
 constexpr double kFewestReady = 0.05;  // Fewer are lost in the noise of sampling.
 constexpr double kHeadroom = 0.8;
@@ -194,6 +195,7 @@ std::vector<MachineId> Suspects::slow_to_run(const Plan& plan, const RunReports&
   std::vector<double> all{1};
   for (const auto& [id, factor] : growth) all.push_back(factor);
   const double common = std::max(1.0, median(std::move(all)));
+  if (common >= kAllSlower) return {};
   std::vector<MachineId> found;
   for (const auto& [id, factor] : growth) {
     if (readiness_.at(id).any.value() >= kNeverIdle && factor >= kFarSlowerToRun * common) found.push_back(id);
