@@ -60,6 +60,7 @@ def main():
                          help="hosts that your launcher will strike: they send no antenna. "
                               "After a power cut, run the same command there again")
     command.add_argument("--victim-coordinates", action="store_true", help="the first of them, and not the first host")
+    command.add_argument("--freeze", nargs="+", metavar=("NODE", "SECONDS"), help="stop that node for each of these times in turn")
     command.set_defaults(action=trial.run)
 
     command = commands.add_parser("strikes", help="what each fault cost a trial that had a rate")
@@ -72,7 +73,7 @@ def main():
     add_trial_options(command, "audit")
     command.add_argument("--at-once", default="auto", metavar="N,N,...", help="the whole is audited in each of these numbers of pieces")
     command.add_argument("--live", default="alone,beside", metavar="NAME,...", help="runs at half the rate; all but `alone` have an audit beside them")
-    command.set_defaults(action=audit.run, retain=2**62, victims=[], victim_coordinates=False)
+    command.set_defaults(action=audit.run, retain=2**62, victims=[], victim_coordinates=False, freeze=None)
 
     command = commands.add_parser("check", help="compare every byte that trials read with what their graph must give")
     command.add_argument("results", nargs="+", type=Path)

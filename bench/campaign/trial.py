@@ -8,6 +8,7 @@ import threading
 import time
 
 import noise
+import pacing
 import report
 import usage
 from antenna import Antenna
@@ -18,6 +19,7 @@ from reader import Reader
 # the network from the graph, and fill the disks.
 LEAD_ROUNDS = 12_000
 SENT_BY_A_HEAD = 2.3  # Times its feed: the shards, and what its node sends on.
+LAST_LOOK_S = 0.3  # Before the antennas stop.
 
 
 class Schedule:
@@ -89,6 +91,8 @@ class Trial(Host):
         antennas = [Antenna(self.start("feed", self.tidelock("feed", name), stdin=subprocess.PIPE, stdout=subprocess.PIPE),
                             name, self.feeds[name], pool_fd, schedule)
                     for name, sender in orders["senders"].items() if sender == self.me]
+        freezes = [freeze for freeze in orders["freezes"] if freeze["machine"] == f"m{self.me}"]
+        threading.Thread(target=pacing.inflict, args=[freezes], daemon=True).start()
         spent = usage.watch(schedule.counted_from, schedule.end, agent.pid)
         sleep_until(schedule.end + 1)
         waits = [wait for antenna in antennas for wait in antenna.all_waits_ms()]
@@ -114,24 +118,35 @@ class Trial(Host):
                                      "--retain", self.options.retain, "--wait", 30, *self.options.submit.split()), check=True)
         senders = choose_senders(self.status(), self.bandwidths())
         schedule = Schedule(self.options, rate, time.time() + 1.5)
-        self.post(f"{run}/start", {"at": schedule.start, "rate": rate, "senders": senders})
+        freezes = pacing.plan_freezes(self.options, self.status(), schedule)
+        self.post(f"{run}/start", {"at": schedule.start, "rate": rate, "senders": senders, "freezes": freezes})
         readers = {name: Reader(self.start("read", self.tidelock("read", name, "--follow"), stdout=subprocess.PIPE, bufsize=0), size)
                    for name, size in self.outputs.items()}
         events = []
         threading.Thread(target=self.gather_events, args=[events, schedule.end], daemon=True).start()
+        self.tell_progress(readers.values(), schedule.counted_from)
+        trace_path = self.options.out / f"{self.options.name}-{run}.jsonl"
+        with open(trace_path, "w") as file:
+            self.start("trace", self.tidelock("trace", "--seconds", self.options.seconds - LAST_LOOK_S), stdout=file)
+        self.tell_progress(readers.values(), schedule.end - LAST_LOOK_S)
+        status = self.status()
         self.tell_progress(readers.values(), schedule.end)
         on_end()
-        status = self.status()
         machines = [self.wait_for(f"{run}/figures/{machine}") for machine in self.machines]
         slowest = min(readers.values(), key=Reader.rounds)
         seconds = [schedule.counted_from + second for second in range(int(self.options.seconds))] + [schedule.end]
         result = {"name": self.options.name, "graph": self.graph, "seed": self.options.seed, "rate": schedule.rate,
-                  "started_at": schedule.start,
+                  "started_at": schedule.start, "submit": self.options.submit,
                   "timeline": [(at - schedule.start, slowest.rounds_at(at)) for at in seconds],
                   "longest_gap_s": max(reader.longest_gap(schedule.counted_from, schedule.end) for reader in readers.values()),
                   "senders": senders, "machines": machines, "status": status,
                   "start": schedule.start, "arrivals": slowest.arrivals, "events": events,
                   "digests": {name: list(reader.digests) for name, reader in readers.items()}}
+        result["clocks"] = pacing.clocks(trace_path.read_text(), status)
+        if schedule.rate:
+            output, reader = next(iter(readers.items()))
+            result["latencies_ms"] = pacing.latencies_ms(reader, schedule, pacing.least_delay(self.graph, output))
+            result["freezes"] = [pacing.aftermath(freeze, reader, schedule) for freeze in freezes]
         return result, slowest
 
     def gather_events(self, events, until):

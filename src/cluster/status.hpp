@@ -93,13 +93,14 @@ struct Status {
   bool on_disks = false;              // The run has ended, its outputs are sealed, and the disks say so.
   std::uint32_t others_in_doubt = 0;  // Other runs that may lack redundancy.
   bool overloaded = false;  // It cannot keep to its schedule, though it has its input, and no one machine is to blame.
+  double feed_lag_s = 0;    // How far behind the schedule the clocks keep, for the latest feed; see FeedLag.
   KeptCheckpoints kept;
   std::map<std::string, Pin> pins;
   Findings findings;
   Round audited = 0;  // The least round that an audit has compared any node up to.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
             nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt,
-            kept, pins, findings, audited, overloaded)
+            kept, pins, findings, audited, feed_lag_s, overloaded)
 
   void check() const;
 

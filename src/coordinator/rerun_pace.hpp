@@ -20,7 +20,7 @@ struct UsualDelay {
 class Lateness {
  public:
   void update(Time now, const Plan& plan, const Graph& graph, const CutShape& shape, const Progress& progress,
-              Duration schedule_age);
+              Duration schedule_age, Duration feed_lag);
   Duration excess() const { return excess_; }
 
  private:

@@ -19,9 +19,10 @@ struct Sleep {
 
 class Node {
  public:
+  using HeldFrames = std::span<const ByteView>;  // In their rings.
   // Makes a snapshot of the frames and the stage's state, and gives it to the agent. Both change once this returns.
   // A stretch's record is made in the same way.
-  using Checkpointer = std::function<void(Round cut, ByteView frames, Stage& stage)>;
+  using Checkpointer = std::function<void(Round cut, HeldFrames frames, Stage& stage)>;
 
   Node(NodeSetup setup, const StageType& type, SharedMemory& control, Checkpointer checkpointer);
 
@@ -55,7 +56,7 @@ class Node {
   void run_unbroken(Round end);
   Round next_step_rounds(Round end) const;
   void checkpoint_if_wanted();
-  void checkpoint(Round cut, std::vector<std::byte> bytes);
+  void checkpoint(Round cut, ByteView heading);
   void publish();
 
   NodeSetup setup_;
