@@ -15,6 +15,7 @@ from pathlib import Path
 import audit
 import check
 import network
+import strikes
 import trial
 
 ROOT = Path(__file__).resolve().parents[2]
@@ -38,7 +39,7 @@ def add_trial_options(command, name):
     command.add_argument("--warm-up", type=float, default=4, help="seconds before those, which are not counted")
     command.add_argument("--seed", type=int, default=1, help="of the antennas' noise")
     command.add_argument("--agent", default="", metavar="OPTIONS", help="more for each agent, as --agent=--direct-io")
-    command.add_argument("--declare", metavar="NAME", help="tell each agent what `network` measured under that name")
+    command.add_argument("--declare", metavar="NAME", help="tell each agent what `network` measured under that name, and have the faster machines send more of the antennas")
     command.add_argument("--submit", default="", metavar="OPTIONS", help="more for submit")
 
 
@@ -55,14 +56,24 @@ def main():
     add_trial_options(command, "trial")
     command.add_argument("--rate", default="max", help="of the antennas, in rounds/s")
     command.add_argument("--retain", type=int, default=100_000)
+    command.add_argument("--victims", default=[], type=lambda text: list(map(int, text.split(","))), metavar="N,N,...",
+                         help="hosts that your launcher will strike: they send no antenna. "
+                              "After a power cut, run the same command there again")
+    command.add_argument("--victim-coordinates", action="store_true", help="the first of them, and not the first host")
     command.add_argument("--freeze", nargs="+", metavar=("NODE", "SECONDS"), help="stop that node for each of these times in turn")
     command.set_defaults(action=trial.run)
+
+    command = commands.add_parser("strikes", help="what each fault cost a trial that had a rate")
+    command.add_argument("result", type=Path)
+    command.add_argument("strikes", nargs="+", metavar="NAME@UNIX_TIME")
+    command.add_argument("--seconds", type=float, default=20, help="that each lasted")
+    command.set_defaults(action=strikes.run)
 
     command = commands.add_parser("audit", help="one run flat out, and then audits of it, on a fresh cluster")
     add_trial_options(command, "audit")
     command.add_argument("--at-once", default="auto", metavar="N,N,...", help="the whole is audited in each of these numbers of pieces")
     command.add_argument("--live", default="alone,beside", metavar="NAME,...", help="runs at half the rate; all but `alone` have an audit beside them")
-    command.set_defaults(action=audit.run, retain=2**62, freeze=None)
+    command.set_defaults(action=audit.run, retain=2**62, victims=[], victim_coordinates=False, freeze=None)
 
     command = commands.add_parser("check", help="compare every byte that trials read with what their graph must give")
     command.add_argument("results", nargs="+", type=Path)

@@ -1,4 +1,5 @@
 """One run of a graph on a fresh cluster. It uses only the command line, so it can measure any version."""
+import contextlib
 import json
 import os
 import socket
@@ -17,6 +18,7 @@ from reader import Reader
 # Acknowledgements go on while the graph lags. So flat out the antennas keep this near the reader, or they would take
 # the network from the graph, and fill the disks.
 LEAD_ROUNDS = 12_000
+SENT_BY_A_HEAD = 2.3  # Times its feed: the shards, and what its node sends on.
 LAST_LOOK_S = 0.3  # Before the antennas stop.
 
 
@@ -65,7 +67,14 @@ class Trial(Host):
             return []
         return ["--network-mbit", json.loads((self.options.out / f"{self.options.declare}-{self.me}.json").read_text())]
 
+    def bandwidths(self):
+        """Of the machines that may send an antenna."""
+        measured = self.options.declare and json.loads((self.options.out / f"{self.options.declare}.json").read_text())["gbit_s"]
+        return {each: sum(measured[each - 1]) if measured else 1 for each in self.machines if each not in self.options.victims}
+
     def start_own_agent(self):
+        if self.options.victim_coordinates:  # The first to come does, and the others succeed it in the order of their coming.
+            time.sleep(0.4 * [*self.options.victims, self.me].index(self.me))
         return self.start_agent(*self.options.agent.split(), *self.declared())
 
     def take_part(self):
@@ -87,10 +96,12 @@ class Trial(Host):
         spent = usage.watch(schedule.counted_from, schedule.end, agent.pid)
         sleep_until(schedule.end + 1)
         waits = [wait for antenna in antennas for wait in antenna.all_waits_ms()]
-        self.post(f"{run}/figures/{self.me}", spent | {"waits_ms": waits})
+        acks = [(second, round(gap, 3), round(wait, 3)) for antenna in antennas for second, (gap, wait) in antenna.worst.copy().items()]
+        self.post(f"{run}/figures/{self.me}", spent | {"waits_ms": waits, "acks": acks})
 
     def lead(self):
-        self.start_agent("--coordinate-only")
+        if not self.options.victim_coordinates:
+            self.start_agent("--coordinate-only")
         result, _ = self.observe("night", self.options.rate)
         self.save(result)
         print(report.describe(result), flush=True)
@@ -102,14 +113,17 @@ class Trial(Host):
 
     def observe(self, run, rate, on_end=lambda: None):
         """Gives the figures, and the reader that got least."""
-        subprocess.run(self.tidelock("submit", self.options.graph, "--name", run, "--machines", len(self.hosts), "--rate", rate,
+        agents = len(self.hosts) - self.options.victim_coordinates
+        subprocess.run(self.tidelock("submit", self.options.graph, "--name", run, "--machines", agents, "--rate", rate,
                                      "--retain", self.options.retain, "--wait", 30, *self.options.submit.split()), check=True)
-        senders = choose_senders(self.status(), self.machines)
+        senders = choose_senders(self.status(), self.bandwidths())
         schedule = Schedule(self.options, rate, time.time() + 1.5)
         freezes = pacing.plan_freezes(self.options, self.status(), schedule)
         self.post(f"{run}/start", {"at": schedule.start, "rate": rate, "senders": senders, "freezes": freezes})
         readers = {name: Reader(self.start("read", self.tidelock("read", name, "--follow"), stdout=subprocess.PIPE, bufsize=0), size)
                    for name, size in self.outputs.items()}
+        events = []
+        threading.Thread(target=self.gather_events, args=[events, schedule.end], daemon=True).start()
         self.tell_progress(readers.values(), schedule.counted_from)
         trace_path = self.options.out / f"{self.options.name}-{run}.jsonl"
         with open(trace_path, "w") as file:
@@ -126,6 +140,7 @@ class Trial(Host):
                   "timeline": [(at - schedule.start, slowest.rounds_at(at)) for at in seconds],
                   "longest_gap_s": max(reader.longest_gap(schedule.counted_from, schedule.end) for reader in readers.values()),
                   "senders": senders, "machines": machines, "status": status,
+                  "start": schedule.start, "arrivals": slowest.arrivals, "events": events,
                   "digests": {name: list(reader.digests) for name, reader in readers.items()}}
         result["clocks"] = pacing.clocks(trace_path.read_text(), status)
         if schedule.rate:
@@ -133,6 +148,13 @@ class Trial(Host):
             result["latencies_ms"] = pacing.latencies_ms(reader, schedule, pacing.least_delay(self.graph, output))
             result["freezes"] = [pacing.aftermath(freeze, reader, schedule) for freeze in freezes]
         return result, slowest
+
+    def gather_events(self, events, until):
+        """Status keeps only the latest."""
+        while time.time() < until:
+            time.sleep(5)
+            with contextlib.suppress(subprocess.CalledProcessError):
+                events += [event for event in self.status()["events"] if event not in events]
 
     def tell_progress(self, readers, until):
         addresses = [(socket.gethostbyname(self.hosts[machine]), self.port(machine, 1)) for machine in self.machines]
@@ -143,13 +165,14 @@ class Trial(Host):
                 time.sleep(0.01)
 
 
-def choose_senders(status, machines):
-    """As evenly as may be, and never the machine that takes the feed in. Nor, if possible, one that stores or reads it."""
+def choose_senders(status, bandwidths):
+    """Where there is most to spare, and never the machine that takes the feed in. Nor, if possible, one that stores or reads it."""
     placed = {node["name"]: node["machine"] for node in status["nodes"]}
-    senders, load = {}, dict.fromkeys(machines, 0)
+    heads = [placed[feed["name"]] for feed in status["inputs"]]
+    senders, load = {}, {machine: SENT_BY_A_HEAD * heads.count(f"m{machine}") for machine in bandwidths}
     for feed in status["inputs"]:
         takers, users = {*feed["machines"][:1], placed[feed["name"]]}, feed["machines"]
-        sender = min(machines, key=lambda machine: (f"m{machine}" in takers, load[machine], f"m{machine}" in users))
+        sender = min(bandwidths, key=lambda machine: (f"m{machine}" in takers, (load[machine] + 1) / bandwidths[machine], f"m{machine}" in users))
         senders[feed["name"]] = sender
         load[sender] += 1
     return senders

@@ -8,8 +8,10 @@
 namespace tidelock {
 namespace {
 constexpr Duration kPulsePatience = 350ms;
+constexpr Duration kPulsePatienceIfGone = 70ms;  // One that runs nodes has a quicker pulse.
 constexpr Duration kTurnLength = 150ms;
-constexpr int kFirstTurns = 8;  // The rest follow each other closely.
+constexpr int kFirstTurns = 8;            // The rest follow each other closely.
+constexpr std::size_t kFewMachines = 20;  // That can all ask etcd at every tick.
 constexpr Duration kRedial = 2s;
 constexpr int kLongestRestPeriods = 12;  // Less than a new coordinator waits for the next machine to call.
 }  // namespace
@@ -32,6 +34,8 @@ void CoordinatorSession::on_new_map() {
   if (std::exchange(followed_, follower_.map().coordinator.incarnation) != followed_) {
     heard_at_ = loop_.now();
     coordinator_has_store_ = true;
+    hung_up_ = false;
+    trunk_.reset();
     if (followed_ != self_.incarnation) deposed_ = 0;  // The role may yet be handed to this agent, with nobody dead.
     pulse_.reset();
     connect();
@@ -49,6 +53,7 @@ void CoordinatorSession::connect() {
   connection_->on_close = [this](const std::string& reason) {
     const bool is_news = std::exchange(close_reason_, reason) != reason;
     if (heard_at_ > dialled_at_ || is_news) spdlog::warn("lost the coordinator: {}", reason);
+    hung_up_ = true;
     connection_.reset();
   };
 }
@@ -56,6 +61,7 @@ void CoordinatorSession::connect() {
 void CoordinatorSession::tick() {
   const Time now = loop_.now();
   const Duration period = follower_.map().report_period();
+  stall_s_.add(to_seconds(std::min<Duration>(now - ticked_at_ - period, 1s)), now);
   // If this process stood still, the silence was its own.
   if (const Duration gap = now - std::exchange(ticked_at_, now); gap > 4 * period)
     heard_at_ = std::min(now, heard_at_ + gap);
@@ -64,7 +70,8 @@ void CoordinatorSession::tick() {
     connect();
   }
   report(false);
-  const bool in_touch = followed_ != 0 && coordinator_has_store_ && now - heard_at_ < 4 * period;
+  const bool in_touch =
+      followed_ != 0 && coordinator_has_store_ && now - heard_at_ < (patience() < kPulsePatience ? 1 : 4) * period;
   if (in_touch) pulse_.reset();
   if (!in_touch && !polling_ && now >= std::max(poll_at_, rest_until_) && followed_ != self_.incarnation) poll_map();
 }
@@ -78,10 +85,18 @@ void CoordinatorSession::report_now() {
 }
 
 void CoordinatorSession::report(bool urgent) {
-  if (!connection_ || connection_->queued_bytes() > kMiB) return;
   std::optional<Report> report = make_report();
   if (!report) return;
+  const MachineId coordinator = follower_.map().find_machine(follower_.map().coordinator.name);
+  trunk_.reset();
+  for (const auto& [run, share] : report->runs) {
+    const auto trunk = std::ranges::find(share.trunks, coordinator, &TrunkLag::peer);
+    if (trunk != share.trunks.end()) trunk_ = *trunk;
+  }
+  if (!connection_ || connection_->queued_bytes() > kMiB) return;
   report->urgent = urgent;
+  report->hears_coordinator = loop_.now() - heard_at_ < 4 * follower_.map().report_period();
+  report->stall_ms = static_cast<std::uint32_t>(1000 * stall_s_.at(loop_.now()));
   if (loop_.now() - heard_at_ > kRedial) report->unreachable.push_back(followed_);  // Reports may get through one way.
   send(*connection_, *report);
 }
@@ -90,7 +105,9 @@ void CoordinatorSession::receive(const Message& message) {
   if (message.type == MapUpdate::kType) return update_map(expect<MapUpdate>(message), message.body);
   const auto directive = expect<Directive>(message);
   heard_at_ = loop_.now();
+  hung_up_ = false;
   coordinator_has_store_ = directive.has_store;
+  tolerance_ = directive.tolerance_ms * 1ms;
   if (directive.position == follower_.map().history.now()) on_directive(directive);
 }
 
@@ -132,7 +149,9 @@ void CoordinatorSession::poll_map() {
   follower_.refresh(life_.guard([this, known = follower_.map().history.now()](bool answered) {
     polling_ = false;
     rest_until_ = loop_.now() + rest_after(loop_.now() - polled_at_);
-    poll_at_ = loop_.now() + (turn() < 3 * kTurnLength ? 25ms : follower_.map().report_period() * 2);
+    poll_at_ = loop_.now() + (follower_.map().machines.size() <= kFewMachines ? 0ms
+                              : turn() < 3 * kTurnLength                      ? 25ms
+                                                                              : follower_.map().report_period() * 2);
     if (std::exchange(store_was_silent_, !answered) != !answered)
       spdlog::warn(answered ? "etcd answers again" : "etcd does not answer");
     if (!answered) return pulse_.reset();
@@ -142,18 +161,25 @@ void CoordinatorSession::poll_map() {
   }));
 }
 
+// A graph that waits for the coordinator's machine cannot wait long for a successor, and gives a second sign of its
+// death.
+Duration CoordinatorSession::patience() const {
+  if (trunk_ && hung_up_) return kPulsePatienceIfGone;
+  return trunk_ && trunk_->silent ? std::min(tolerance_, kPulsePatience) : kPulsePatience;
+}
+
 void CoordinatorSession::poll_pulse() {
   polling_ = true;
   store_.get(kPulseKey, kAbsent, life_.guard([this, asked_at = loop_.now()](const std::optional<Stored>& stored) {
     polling_ = false;
     if (!stored) return pulse_.reset();
     if (!pulse_ || pulse_->first != stored->revision) pulse_ = {stored->revision, loop_.now()};
-    if (asked_at - pulse_->second >= kPulsePatience) take_over();
+    if (asked_at - pulse_->second >= patience()) take_over();
   }));
 }
 
 void CoordinatorSession::take_over() {
-  deposed_ = loop_.now() - heard_at_ >= kPulsePatience ? followed_ : 0;
+  deposed_ = loop_.now() - heard_at_ >= patience() ? followed_ : 0;
   polling_ = true;
   pulse_.reset();
   follower_.take_over(life_.guard([this] { polling_ = false; }));

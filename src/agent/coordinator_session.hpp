@@ -6,6 +6,7 @@
 
 #include "agent/map_follower.hpp"
 #include "cluster/report.hpp"
+#include "core/fading_peak.hpp"
 
 namespace tidelock {
 
@@ -31,6 +32,7 @@ class CoordinatorSession {
   Duration turn() const;
   Duration rest_after(Duration poll) const;
   void poll_map();
+  Duration patience() const;
   void poll_pulse();
   void take_over();
 
@@ -47,7 +49,11 @@ class CoordinatorSession {
   bool report_due_ = false;
   bool polling_ = false;
   bool coordinator_has_store_ = true;
+  bool hung_up_ = false;
+  std::optional<TrunkLag> trunk_;  // To the coordinator's machine.
+  Duration tolerance_ = kNever;
   bool store_was_silent_ = false;
+  FadingPeak stall_s_{2s};
   Time ticked_at_;
   Time dialled_at_{};
   Time heard_at_;

@@ -77,6 +77,8 @@ Strain RunShare::strain() { return {logs_.write_latency(), runner_ ? runner_->sh
 std::optional<RunReport> RunShare::report() {
   if (!runner_) return std::nullopt;
   RunReport report{.holdings = logs_.holdings(), .checkpoints = checkpoints_.inventory()};
+  report.members = logs_.member_lags();
+  report.commit_wait_ms = logs_.commit_wait_ms();
   report.loading = logs_.loading();
   report.in_use = logs_.in_use();
   report.scrubbed = logs_.scrubbed();

@@ -5,6 +5,7 @@
 #include "checkpoint/checkpoint_store.hpp"
 #include "checkpoint/stretch_store.hpp"
 #include "cluster/plan_file.hpp"
+#include "core/lag.hpp"
 #include "graph/cut.hpp"
 #include "log/holding.hpp"
 #include "node/control_block.hpp"
@@ -69,11 +70,16 @@ struct RunReport {
   bool loading = false;   // Some copies are not yet in `holdings`.
   bool in_use = false;    // Somebody has read from it lately.
   bool scrubbed = false;  // All of it, since it was opened.
+  std::vector<TrunkLag> trunks;
+  std::vector<MemberLag> members;               // Of the logs that it is the head of; only those that lag.
+  std::optional<std::uint32_t> commit_wait_ms;  // Of the feeds that it is the head of.
+  std::uint32_t ready_nodes = 0;                // At this instant, with frames and room.
   std::vector<StoredStretches> stretches;
   Findings findings;                // In an audit.
   std::map<NodeId, Round> audited;  // The plan has all that there is to find before these rounds.
   TL_FIELDS(started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled, holdings,
-            checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, findings, audited)
+            checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, findings, audited,
+            trunks, members, commit_wait_ms, ready_nodes)
 
   const Holding* holding(LogId log) const {
     const auto found = std::ranges::lower_bound(holdings, log, {}, &Holding::log);
@@ -87,9 +93,11 @@ struct Report {
   int pid = 0;
   Position position;  // Of the map that all the rest follows from.
   bool urgent = false;
+  bool hears_coordinator = true;
   std::uint64_t free_bytes = 0;
   bool disk_full = false;
   std::uint32_t disk_wait_ms = 0;        // See Disk::longest_wait.
+  std::uint32_t stall_ms = 0;            // The longest that the agent has lately stood still.
   std::vector<Incarnation> unreachable;  // Peers that it works with, and that do not answer it.
   std::string page;                      // The URL at which it can be watched.
   std::int64_t unix_ns = 0;
@@ -100,8 +108,8 @@ struct Report {
   Sequence newest_unmerged = 0;        // Among all of those, and the maps that it has served under.
   RunId also_holds = 0;                // Each run on its disk in turn, in case it was deleted while this was away.
   RunId also_began = 0;                // Likewise, of those whose graph reached the disk and whose plan did not.
-  TL_FIELDS(machine, pid, position, urgent, free_bytes, disk_full, disk_wait_ms, unreachable, page, unix_ns, runs,
-            saved, unmerged, newest_unmerged, also_holds, also_began)
+  TL_FIELDS(machine, pid, position, urgent, hears_coordinator, free_bytes, disk_full, disk_wait_ms, stall_ms,
+            unreachable, page, unix_ns, runs, saved, unmerged, newest_unmerged, also_holds, also_began)
   void check() const { well_formed(unix_ns >= 0 && unix_ns <= kLatestUnixTime.count(), "an absurd time"); }
 
   Duration disk_wait() const { return disk_wait_ms * 1ms; }
@@ -192,8 +200,9 @@ struct Directive {
   Position position;
   bool has_store = true;  // Otherwise it can decide nothing, and another should take over if it can.
   std::map<RunId, RunDirective> runs;
-  std::optional<PlanFileName> wanted;  // Send this, as a PlanOffer.
-  TL_FIELDS(position, has_store, runs, wanted)
+  std::optional<PlanFileName> wanted;       // Send this, as a PlanOffer.
+  std::uint32_t tolerance_ms = UINT32_MAX;  // How late it lets a machine be that its peers miss, and so may be itself.
+  TL_FIELDS(position, has_store, runs, wanted, tolerance_ms)
 };
 
 }  // namespace tidelock

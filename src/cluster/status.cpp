@@ -55,6 +55,11 @@ Json to_json(const std::optional<Holdback>& holdback) {
   return {{"kind", holdback->kind}, {"name", holdback->name}, {"reason", holdback->reason}};
 }
 
+Json to_json(const std::optional<Straggler>& straggler) {
+  if (!straggler) return nullptr;
+  return {{"symptom", straggler->symptom_name()}, {"percent_kept", straggler->percent_kept}};
+}
+
 Json to_json(const std::map<std::string, Pin>& pins) {
   Json list = Json::array();
   for (const auto& [name, pin] : pins) {
@@ -195,6 +200,7 @@ std::string to_json(const Status& status) {
             {"lag_s", status.lag_s()},
             {"feed_lag_s", status.feed_lag_s},
             {"held_back_by", to_json(status.held_back_by)},
+            {"overloaded", status.overloaded},
             {"unix_ms", status.unix_ms},
             {"needs_recovery", status.phase != Phase::normal},
             {"open_runs", list_of(status.runs)},
@@ -204,7 +210,7 @@ std::string to_json(const Status& status) {
             {"rerun", rerun_of(status)},
             {"history_bytes", 0}};  // A frame that has been read is never kept: a replay computes it again.
   for (const char* list : {"machines", "nodes", "links", "inputs", "outputs", "events"}) json[list] = Json::array();
-  for (const auto& [machine, pid, free_bytes, standing, needed_for, page] : status.machines) {
+  for (const auto& [machine, pid, free_bytes, standing, needed_for, page, straggler] : status.machines) {
     if (standing == Standing::forgotten) continue;
     json["machines"].push_back({{"name", machine.name},
                                 {"up", machine.up},
@@ -213,7 +219,8 @@ std::string to_json(const Status& status) {
                                 {"free_bytes", free_bytes},
                                 {"drained", standing == Standing::drained},
                                 {"needed_for", needed_for},
-                                {"page", page}});
+                                {"page", page},
+                                {"straggler", to_json(straggler)}});
   }
   for (const NodeStatus& node : status.nodes) json["nodes"].push_back(to_json(status, node));
   for (const auto& [link, occupancy, peak] : status.links) {
@@ -285,6 +292,7 @@ std::string to_text(const Status& status) {
   }
   const auto live = std::ranges::find_if(status.machines, [](const MachineStatus& each) { return each.machine.up; });
   if (live != status.machines.end() && status.state == RunState::running) text += fmt::format("page: {}\n", live->page);
+  if (status.overloaded) text += "overloaded: it goes as fast as it can, which is too slow for its schedule\n";
   if (status.state == RunState::running && status.options.clock.pacing == Pacing::elastic)
     text += describe_clocks(status);
   if (const auto& by = status.held_back_by)

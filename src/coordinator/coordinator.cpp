@@ -8,6 +8,7 @@
 namespace tidelock {
 namespace {
 constexpr Duration kPulsePeriod = 100ms;
+constexpr Duration kQuickPulsePeriod = 45ms;  // If its death would stop a graph, which then waits for its successor.
 constexpr Duration kStorePatience = 2s;
 constexpr Duration kProposalRetry = 50ms;
 constexpr Duration kWarmUp = 3s;
@@ -37,6 +38,7 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& 
   sessions_.on_close = [this](const Session& session) {
     if (session.machine) state_.detector.hung_up(session.machine->name, session.machine->incarnation);
   };
+  state_.history.note_takeover(map());
   follow_runs();
   pulse();
 }
@@ -147,8 +149,10 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
     run.steer(plan, next.runs.at(id), graphs_.find(id), RunReports(state_.detector, next, id),
               state_.detector.calling_roll(), state_.ties_of(plan, next));
     for (const std::string& name : run.lapsed_pins(plan)) unpin(name, map().sequence() + 1, next.runs.at(id));
-    if (const RunSteering* steering = run.steering())
-      state_.history.note_progress(plan, steering->graph(), steering->progress());
+    const RunSteering* steering = run.steering();
+    if (steering == nullptr) continue;
+    state_.history.note_progress(plan, steering->graph(), steering->progress());
+    for (const Accusation& accusation : steering->accusations()) state_.detector.accuse(accusation);
   }
   pace_reruns();
 }
@@ -173,7 +177,11 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
   for (auto& [id, session] : sessions_) {
     if (!std::exchange(session.owed_directive, false) || !session.machine) continue;
     const MachineId machine = seen.find_machine(session.machine->name);
-    Directive directive{map().history.now(), has_store(), {}, state_.recovery.wanted_from(machine)};
+    Directive directive{map().history.now(),
+                        has_store(),
+                        {},
+                        state_.recovery.wanted_from(machine),
+                        static_cast<std::uint32_t>(state_.detector.tolerance() / 1ms)};
     for (const auto& [run, open] : state_.runs) {
       const Plan& plan = map().runs.at(run);
       directive.runs[run] =
@@ -258,6 +266,11 @@ void Coordinator::pulse() {
     ++store_calls_;
     store_.put(kPulseKey, {}, kAnyRevision, life_.guard([this](PutResult, Revision) { --store_calls_; }));
   }
+  const Report* own = state_.detector.last_words(map().coordinator.name);
+  const auto has_trunks = [](const auto& run) { return !run.second.trunks.empty(); };
+  pulses_.set_period(own != nullptr && std::ranges::any_of(own->runs, has_trunks) ? kQuickPulsePeriod : kPulsePeriod);
+  if (loop_.now() < refresh_at_) return;
+  refresh_at_ = loop_.now() + kPulsePeriod * 3 / 4;
   ++store_calls_;
   holder_.refresh(life_.guard([this](bool answered) {
     --store_calls_;

@@ -9,6 +9,9 @@ constexpr Duration kTimeToGiveWay = 2500ms;  // Enough for any machine's turn to
 constexpr Duration kSettlingTime = 3s;
 constexpr Duration kCalmTime = 10s;
 constexpr Duration kFullDiskMemory = 3s;
+constexpr Duration kLeastLateness = 90ms;
+constexpr Duration kPatienceIfHeardByPeers = 2s;
+constexpr int kWitnessesAgainstReports = 3;
 
 // A report may be equally late in a cluster of any size.
 Duration least_patience(const ClusterRecord& cluster) {
@@ -25,7 +28,8 @@ FailureDetector::FailureDetector(Loop& loop, const ClusterRecord& cluster, Incar
       patience_(least_patience_),
       patience_changed_at_(loop.now()),
       roll_call_ends_(loop.now() + 2 * least_patience_),
-      updated_at_(loop.now()) {}
+      updated_at_(loop.now()),
+      stragglers_(loop, cluster) {}
 
 // Longer than the time between two reports, or two updates.
 Duration FailureDetector::moment() const { return std::max(patience_ / 5, report_period_ * 3 / 2); }
@@ -33,7 +37,9 @@ Duration FailureDetector::moment() const { return std::max(patience_ / 5, report
 bool FailureDetector::lives(const Member& member) const {
   const Time now = loop_.now();
   // After a mere reset, an agent dials again at once.
-  return now - member.heard_at < patience_ && (!member.hung_up_at || now - *member.hung_up_at < moment());
+  // While its frames flow, its reports are merely stuck, or this machine is the one at fault.
+  const Duration patience = member.is_heard_by_peers ? std::max(patience_, kPatienceIfHeardByPeers) : patience_;
+  return now - member.heard_at < patience && (!member.hung_up_at || now - *member.hung_up_at < moment());
 }
 
 bool FailureDetector::hear(Report report) {
@@ -51,6 +57,7 @@ bool FailureDetector::hear(Report report) {
     roll_call_ends_ = std::max(roll_call_ends_, now + std::max(least_patience_, 16 * report_period_));
   }
   if (!same || member.written_off) member.up_since = now;
+  if (same) member.longest_gap = std::max(member.longest_gap, now - member.heard_at);
   if (report.disk_full) member.full_at = now;
   member.report = std::move(report);
   member.heard_at = now;
@@ -77,8 +84,8 @@ void FailureDetector::allow_for_own_pause() {
 }
 
 std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
-  allow_for_own_pause();
   const Time now = loop_.now();
+  allow_for_own_pause();
   report_period_ = cluster.report_period();
   least_patience_ = least_patience(cluster);
   if (now - patience_changed_at_ > kPatienceHalfLife)
@@ -112,6 +119,19 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   partitions_.update(cluster, reports(), now);
   for (const auto& [id, peer] : partitions_.set_aside()) set_aside(id, cluster);
 
+  for (MachineId id = 0; id < by_id_.size(); ++id) {
+    const auto member = members_.find(cluster.machines[id].name);
+    if (member == members_.end()) continue;
+    const Duration gap = std::exchange(member->second.longest_gap, 0ns);
+    if (std::max(gap, now - member->second.heard_at) > lateness_limit()) stragglers_.note_late(id);
+    if (cluster.machines[id].up && gap < patience_) jitter_s_.add(to_seconds(gap - report_period_), now);
+  }
+  hear_witnesses();
+  stragglers_.update(cluster, reports());
+  for (const auto& [id, straggler] : cluster.stragglers) {
+    if (straggler.percent_kept == 0 && is_alive(id)) set_aside(id, cluster);
+  }
+
   std::vector<MachineId> lost;
   calling_roll_ = false;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
@@ -137,6 +157,48 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   return lost;
 }
 
+// On a starved host all are late now and then, and it means nothing.
+Duration FailureDetector::tolerance() const {
+  return std::max(kLeastLateness, from_seconds(2 * jitter_s_.at(loop_.now())));
+}
+
+// One lost packet can hold a report up for 200 ms, but not every trunk of a machine as well. So there is no need to
+// wait for half a second if all its peers miss it. If they are several, that is so even if its reports do get through.
+void FailureDetector::hear_witnesses() {
+  const auto is_late = [&](MachineId id) { return loop_.now() - by_id_[id]->heard_at > lateness_limit(); };
+  std::vector<int> missed_by(by_id_.size());
+  std::vector<int> heard_by(by_id_.size());
+  std::vector<MachineId> deaf;  // They hear none of their peers.
+  std::size_t late = 0;
+  for (MachineId id = 0; id < by_id_.size(); ++id) {
+    if (!is_alive(id)) continue;
+    late += is_late(id) ? 1 : 0;
+    for (const auto& [run, share] : by_id_[id]->report.runs) {
+      const auto misses = [&](const TrunkLag& trunk) {
+        return trunk.silent && trunk.round_trip_us * 1us > tolerance();
+      };
+      if (is_late(id)) continue;
+      if (std::ssize(share.trunks) >= kWitnessesAgainstReports && std::ranges::all_of(share.trunks, misses))
+        deaf.push_back(id);
+      const auto missing = std::ranges::count(share.trunks, true, &TrunkLag::silent);
+      if (missing > 2 && 2 * missing > std::ssize(share.trunks)) continue;  // The fault is its own.
+      for (const TrunkLag& trunk : share.trunks) {
+        if (trunk.peer < by_id_.size()) ++(misses(trunk) ? missed_by : heard_by)[trunk.peer];
+      }
+    }
+  }
+  for (MachineId id = 0; id < by_id_.size(); ++id) {
+    if (is_alive(id)) by_id_[id]->is_heard_by_peers = heard_by[id] > std::max(1, missed_by[id]);
+  }
+  most_are_late_ = 2 * late > alive_;
+  if (2 * late >= alive_) return;
+  if (deaf.size() == 1 && late == 0) stragglers_.accuse({deaf[0], Symptom::silence});
+  for (MachineId id = 0; id < by_id_.size(); ++id) {
+    if (!is_alive(id) || missed_by[id] <= 3 * heard_by[id]) continue;
+    if (is_late(id) || missed_by[id] >= kWitnessesAgainstReports) stragglers_.accuse({id, Symptom::silence});
+  }
+}
+
 // Those that are merely late count as silent, or a partition could be written off a few machines at a time.
 void FailureDetector::count_heads(const ClusterRecord& cluster) {
   const Time now = loop_.now();
@@ -159,7 +221,9 @@ bool FailureDetector::may_judge() const {
   return alive_ >= 2 && (!outnumbered_since_ || loop_.now() - *outnumbered_since_ > kTimeToGiveWay);
 }
 
-bool FailureDetector::gives_way() const { return !may_judge() && (alive_ < 2 || loop_.now() >= *outnumbered_since_); }
+bool FailureDetector::gives_way() const {
+  return most_are_late_ || (!may_judge() && (alive_ < 2 || loop_.now() >= *outnumbered_since_));
+}
 
 std::vector<const Report*> FailureDetector::reports() const {
   std::vector<const Report*> reports;

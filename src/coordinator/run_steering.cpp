@@ -5,6 +5,7 @@
 #include "coordinator/evidence.hpp"
 #include "coordinator/pins.hpp"
 #include "coordinator/reruns.hpp"
+#include "core/median.hpp"
 #include "graph/placement.hpp"
 
 namespace tidelock {
@@ -13,10 +14,9 @@ namespace {
 constexpr Duration kTrimPeriod = 2s;
 constexpr Duration kHolderGrace = 1s;  // Holders that are merely restarting are back by then.
 constexpr Duration kWriterGrace = 2s;  // For one that has asked for a feed to be opened, to connect.
-constexpr Duration kSlowMemory = 30s;
+constexpr Duration kTimeToCatchUp = 1s;
+constexpr Duration kLastNodesGrace = 300ms;  // For nodes on which the last saved round did not depend.
 constexpr Duration kStartPatience = 10s;
-constexpr std::size_t kMachinesPerSlowOne = 16;  // If more seem slow, that is overload, and fewer would make it worse.
-constexpr Duration kStragglerGrace = 300ms;      // For nodes on which the last saved round did not depend.
 
 std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports) {
   std::vector<Candidate> machines;
@@ -24,8 +24,25 @@ std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports) {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const Machine& machine = plan.machines[id];
     const std::string host = machine.address.substr(0, machine.address.rfind(':'));
-    machines.push_back({machine.name, machine.cores, reports.takes_work(id), host, machine.bandwidth});
+    machines.push_back({machine.name, machine.cores, reports.takes_work(id), host, machine.bandwidth,
+                        reports.percent_kept(id) / 100.0});
   }
+  return machines;
+}
+
+// Orphans should go where there is room to spare, and a machine's queues show how much it has.
+std::vector<Candidate> by_their_queues(std::vector<Candidate> machines, const RunReports& reports) {
+  constexpr double kQuickUs = 1000;  // Shorter round trips say nothing of the load.
+  std::map<MachineId, double> waits_us;
+  std::vector<double> all;
+  for (MachineId id = 0; id < machines.size(); ++id) {
+    if (reports.latest(id) == nullptr || reports.latest(id)->trunks.empty()) continue;
+    std::vector<double> own;
+    for (const TrunkLag& trunk : reports.latest(id)->trunks) own.push_back(trunk.round_trip_us);
+    all.push_back(waits_us[id] = std::max(kQuickUs, median(std::move(own))));
+  }
+  const double usual_us = median(std::move(all));
+  for (const auto& [id, wait_us] : waits_us) machines[id].share *= std::clamp(usual_us / wait_us, 0.7, 1.3);
   return machines;
 }
 
@@ -57,7 +74,8 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
   recall_saved(plan, reports, progress_);
   cuts_.update(plan, reports, progress_, ties.stretches != nullptr ? ties.stretches->shelves() : std::vector<Shelf>{});
   stretches_.update(plan, reports);
-  if (reports.workers() < 2) return;  // Nothing can be saved on one machine.
+  if (!plan.options.rerun) watch_pace(plan, reports);  // A re-run is held back on purpose.
+  if (reports.workers() < 2) return;                   // Nothing can be saved on one machine.
 
   follow_catch_up(plan, *graph_, reports, progress_);
   if (plan.computes()) heed_reports(plan, reports);
@@ -73,8 +91,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
     for (LinkId link = 0; link < graph_->links.size(); ++link) plan.peaks[link] = progress_.peaks[link];
     plan.processes = progress_.processes;
   }
-  const std::set<MachineId> slow = slow_machines(plan, reports);
-  LogSteering logs(plan, *graph_, reports, progress_, slow);
+  LogSteering logs(plan, *graph_, reports, progress_);
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     std::erase_if(plan.logs[log].abandoned, [&](const Abandoned& tail) { return forced_.contains({log, tail.epoch}); });
     logs.steer(log, is_wanted(plan, reports, log), remedy_for(plan, log));
@@ -99,17 +116,18 @@ KeptCheckpoints RunSteering::kept(const Plan& plan) const {
   return {plan.stride, cuts_.shape().depth(), stretches_.complete(), plan.blank_cut()};
 }
 
-std::set<MachineId> RunSteering::slow_machines(const Plan& plan, const RunReports& reports) {
-  std::erase_if(slow_until_, [&](const auto& entry) { return entry.second < loop_.now(); });
-  for (LogId log = 0; log < plan.logs.size(); ++log) {
-    const Holding* head = reports.holding(plan.logs[log].tail.head(), log);
-    if (head == nullptr || head->laggard == kNoMachine || slow_until_.size() > reports.workers() / kMachinesPerSlowOne)
-      continue;
-    slow_until_.try_emplace(head->laggard, loop_.now() + kSlowMemory);
+void RunSteering::watch_pace(const Plan& plan, const RunReports& reports) {
+  if (pace_.scheduled_rate() != plan.options.clock.rate) pace_ = Pace(plan.options.clock.rate);
+  bool started = plan.state == RunState::running && !plan.halted;
+  Round last = kForever;
+  for (const NodeReport& node : progress_.nodes) {
+    started &= node.generation == plan.generation;
+    last = std::min(last, node.round);
   }
-  std::set<MachineId> slow;
-  for (const auto& [id, until] : slow_until_) slow.insert(id);
-  return slow;
+  pace_.note(loop_.now(), started && last < plan.options.rounds ? std::optional(last) : std::nullopt,
+             plan.report_period());
+  accusations_ =
+      plan.state == RunState::running ? suspects_.update(plan, reports, pace_, loop_.now()) : std::vector<Accusation>{};
 }
 
 bool RunSteering::is_wanted(const Plan& plan, const RunReports& reports, LogId log) const {
@@ -142,7 +160,7 @@ void RunSteering::start(Plan& plan, const RunReports& reports) const {
       place_beside_others(*graph_, machines, plan.options.rerun ? plan.options.rerun->seat : 0);
   plan.stride = std::min(plan.options.stride, kLongestStride);
   if (plan.stride == 0) plan.stride = choose_stride(*graph_, plan.options.clock.rate, plan.options.retain);
-  LogSteering(plan, *graph_, reports, progress_, {}).create_all();
+  LogSteering(plan, *graph_, reports, progress_).create_all();
   plan.enter(RunState::running);
   if (plan.options.rerun) borrow_logs(plan, *graph_, cuts_.shape());
   if (!plan.options.replay) return;
@@ -158,7 +176,8 @@ void RunSteering::start(Plan& plan, const RunReports& reports) const {
 }
 
 // Nodes go to their new homes as they would after a repair, and the heads of their logs follow them.
-void RunSteering::rebalance(Plan& plan, const RunReports& reports) const {
+void RunSteering::rebalance(Plan& plan, const RunReports& reports) {
+  failed_homes_.clear();
   plan.home = place(*graph_, candidates(plan, reports), {});
 }
 
@@ -179,6 +198,13 @@ void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
   }
 }
 
+// To move costs a rewind. So a run that keeps up leaves a machine that has come back idle, until it has to rewind
+// anyway.
+bool RunSteering::is_worth_going_home(const Plan& plan, NodeId node) const {
+  return !failed_homes_.contains(plan.home[node]) || !graph_->nodes[node].machine.empty() ||
+         pace_.behind_for() > kTimeToCatchUp;
+}
+
 // Nodes stay where they are, or go home once home has been up for a while. The rest have lost their machine.
 // A large state goes home ahead of its node, and the others wait for that, or there would be two rewinds.
 std::vector<MachineId> RunSteering::placement_now(Plan& plan, const RunReports& reports) const {
@@ -190,8 +216,11 @@ std::vector<MachineId> RunSteering::placement_now(Plan& plan, const RunReports& 
       plan.home[node] = plan.find_machine(pin);
     }
     const MachineId home = plan.home[node];
-    if (!plan.machines[keep[node]].up || reports.is_leaving(keep[node])) keep[node] = kNoMachine;
-    if (keep[node] != home && reports.takes_work(home) && (reports.settled(home) || plan.halted))
+    const bool is_time = plan.halted || (reports.settled(home) && is_worth_going_home(plan, node));
+    const MachineId now = keep[node];
+    const bool is_overloaded = reports.percent_kept(now) < 100 && !relieved_.contains(now);
+    if (is_overloaded || !plan.machines[now].up || reports.is_leaving(now)) keep[node] = kNoMachine;
+    if (keep[node] != home && is_time && reports.takes_work(home) && reports.percent_kept(home) == 100)
       homeward.push_back(node);
   }
   const auto awaits_state = [&](NodeId node) {
@@ -211,12 +240,18 @@ void RunSteering::seat_by_snapshots(std::vector<MachineId>& placement, const Pla
   for (NodeId node = 0; node < placement.size(); ++node) {
     if (placement[node] != kNoMachine || !graph_->nodes[node].has_large_state()) continue;
     for (const MachineId id : cuts_.sources(node)) {
-      if (reports.takes_work(id) && std::ranges::count(placement, id) < plan.machines[id].cores) placement[node] = id;
+      if (reports.takes_work(id) && reports.percent_kept(id) == 100 &&
+          std::ranges::count(placement, id) < plan.machines[id].cores)
+        placement[node] = id;
     }
   }
 }
 
-void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) const {
+void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) {
+  std::erase_if(relieved_, [&](MachineId id) { return reports.percent_kept(id) == 100; });
+  for (const MachineId home : plan.home) {
+    if (!plan.machines[home].up || reports.percent_kept(home) < 100) failed_homes_.insert(home);
+  }
   std::vector<MachineId> placement = placement_now(plan, reports);
   if (!plan.halted && !cuts_.wants_rewind() && placement == plan.placement) return;
   // A machine that has not spoken yet may have the best cut, or may be dead too.
@@ -228,8 +263,13 @@ void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) const 
     cuts.push_back(*cuts_.best_start(part));
   }
   seat_by_snapshots(placement, plan, reports);
-  if (std::ranges::count(placement, kNoMachine) > 0) placement = place(*graph_, candidates(plan, reports), placement);
+  if (std::ranges::count(placement, kNoMachine) > 0)
+    placement = place(*graph_, by_their_queues(candidates(plan, reports), reports), placement);
 
+  for (const MachineId id : plan.placement) {
+    if (reports.percent_kept(id) < 100) relieved_.insert(id);
+  }
+  if (!plan.halted && !cuts_.wants_rewind() && placement == plan.placement) return;
   for (LinkId link = 0; link < graph_->links.size() && plan.generation > 0; ++link) {
     const NodeId writer = graph_->links[link].from;
     const MachineId before = plan.placement[writer];
@@ -293,7 +333,7 @@ bool RunSteering::finished(const Plan& plan) {
   }
   if (std::ranges::min(progress_.furthest) >= end) return true;
   if (!saved_at_) saved_at_ = loop_.now();
-  return !graph_->outputs.empty() && loop_.now() - *saved_at_ > kStragglerGrace;
+  return !graph_->outputs.empty() && loop_.now() - *saved_at_ > kLastNodesGrace;
 }
 
 }  // namespace tidelock

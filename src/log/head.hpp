@@ -3,6 +3,7 @@
 // epoch.
 #pragma once
 
+#include "core/lag.hpp"
 #include "log/erasure_coder.hpp"
 #include "log/latency.hpp"
 #include "log/member_link.hpp"
@@ -24,6 +25,8 @@ class Head {
   bool has_room() const;
   std::string notice() const;  // Why nothing is being committed, if the reason is known.
   MachineId laggard() const { return laggard_ ? tail_.ensemble.members[*laggard_].machine : kNoMachine; }
+  void add_member_lags(std::vector<MemberLag>& lags) const;
+
   Round heard() const { return heard_; }
   void note_heard(Round end) { heard_ = std::max(heard_, std::min(end, committed())); }
 
@@ -33,6 +36,10 @@ class Head {
 
   // Whole committed records from `wanted.first` on, if they are still in memory.
   Buffers recent(Rounds wanted) const { return recent_.find(wanted.within({0, committed()})); }
+  // A rewind follows most seals, and reads the last rounds again. From shards that takes seven machines' disks.
+  RecentRecords bequeath();
+  void inherit(RecentRecords earlier);
+  Duration commit_wait() const { return uncommitted_.empty() ? 0ns : access_.loop.now() - uncommitted_.front().time; }
   Round in_memory_from() const { return recent_.first(); }
   void note_audience() { recent_.note_audience(access_.loop.now()); }
 
@@ -44,6 +51,7 @@ class Head {
 
   std::size_t frame_bytes() const { return coder_.format(kWhole).frame_bytes(); }
   Round synced_end(std::size_t member) const;
+  std::array<Round, Code::kWidest> synced_ends() const;  // The furthest first.
   std::size_t slowest() const;
   bool backlog_is_full() const;
   void shed();

@@ -20,6 +20,9 @@ class LogService {
   void scrub_some() { scrubber_.read_next(); }
 
   std::vector<Holding> holdings() const;
+  std::vector<MemberLag> member_lags() const;
+  // The least that any feed of which it is the head has been waiting for a quorum; nothing if there is none.
+  std::optional<std::uint32_t> commit_wait_ms() const;
   bool loading() const;
   bool disk_full() const;
   Duration write_latency() const;  // The worst among its open tails.
