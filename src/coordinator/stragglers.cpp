@@ -89,9 +89,10 @@ void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& repor
     if (!record.sentence) continue;
     const bool is_gone = id >= reports.size() || reports[id] == nullptr;
     const bool restarted = !is_gone && reports[id]->machine.incarnation != record.sentence->incarnation;
-    const bool is_in_touch = is_gone || reports[id]->hears_coordinator;
+    const bool has_rested = now - record.rests_since >= record.rest() && (is_gone || reports[id]->hears_coordinator);
+    const bool is_dead = is_gone && record.sentence->symptom == Symptom::silence;  // That is not straggling.
     if (restarted) record.offences = 0;
-    if (restarted || needed || (is_in_touch && now - record.rests_since >= record.rest())) record.sentence.reset();
+    if (restarted || needed || has_rested || is_dead) record.sentence.reset();
   }
   std::erase_if(records_, [&](const auto& entry) {
     return !entry.second.sentence && now - entry.second.rests_since > kOffenceMemory;

@@ -195,6 +195,7 @@ TEST_F(Stragglers, AMachineThatComesBackCostsNoSecondRewind) {
   start();
   computer(3).pause_all();
   world.run_for(2s);
+  EXPECT_THAT(status().problems, testing::ElementsAre("machine m3 is down"));
   computer(3).resume_all();
   longest_gap = {};
   world.run_for(8s);
