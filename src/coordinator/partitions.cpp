@@ -35,7 +35,7 @@ bool is_mending(const Plan& plan, MachineId machine, const Report& report) {
 
 }  // namespace
 
-void Partitions::gather(const std::vector<const Report*>& reports, Time now) {
+void Partitions::gather(const ClusterRecord& cluster, const std::vector<const Report*>& reports, Time now) {
   const std::map<Partition, Time> before = std::exchange(since_, {});
   deaf_.clear();
   for (MachineId id = 0; id < reports.size(); ++id) {
@@ -46,13 +46,14 @@ void Partitions::gather(const std::vector<const Report*>& reports, Time now) {
         continue;
       const Partition partition = std::minmax(id, peer);
       since_[partition] = before.contains(partition) ? before.at(partition) : now;
+      if (cluster.stragglers.contains(id)) continue;  // Its peers have stopped watching it, and so do not complain too.
       if (now - since_[partition] >= kStaleComplaint && reports[peer]->unreachable.empty()) deaf_.insert(peer);
     }
   }
 }
 
 void Partitions::update(const ClusterMap& map, const std::vector<const Report*>& reports, Time now) {
-  gather(reports, now);
+  gather(map, reports, now);
   std::map<MachineId, int> partitions_of;
   for (const auto& [partition, since] : since_) {
     if (now - since >= kStaleComplaint) ++partitions_of[partition.first], ++partitions_of[partition.second];

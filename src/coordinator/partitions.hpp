@@ -19,7 +19,7 @@ class Partitions {
 
  private:
   using Partition = std::pair<MachineId, MachineId>;
-  void gather(const std::vector<const Report*>& reports, Time now);
+  void gather(const ClusterRecord& cluster, const std::vector<const Report*>& reports, Time now);
 
   std::map<Partition, Time> since_;
   std::set<MachineId> deaf_;

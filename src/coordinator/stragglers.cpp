@@ -6,8 +6,9 @@ constexpr Duration kRestAfterSilence = 1s;
 constexpr Duration kRest = 30s;  // The other symptoms show only under load, so each try may cost a rewind.
 constexpr int kMostDoublings = 6;
 constexpr Duration kOffenceMemory = 1h;
-constexpr Duration kTimeToTell = 1s;  // Whether a smaller share is enough.
-constexpr int kRoomyDisksNeeded = 3;  // Two to save on, and the one that may be set aside next.
+constexpr Duration kTimeToTell = 1s;     // Whether a smaller share is enough.
+constexpr int kRoomyDisksNeeded = 3;     // Two to save on, and the one that may be set aside next.
+constexpr Duration kTimeToCall = 500ms;  // On a new coordinator.
 constexpr Duration kLongestFailover = 2s;
 constexpr std::size_t kMachinesPerStraggler = 50;
 constexpr std::uint32_t kLongStallMs = 40;
@@ -90,7 +91,8 @@ void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& repor
     const bool is_gone = id >= reports.size() || reports[id] == nullptr;
     const bool restarted = !is_gone && reports[id]->machine.incarnation != record.sentence->incarnation;
     const bool has_rested = now - record.rests_since >= record.rest() && (is_gone || reports[id]->hears_coordinator);
-    const bool is_dead = is_gone && record.sentence->symptom == Symptom::silence;  // That is not straggling.
+    // That is not straggling.
+    const bool is_dead = is_gone && record.sentence->symptom == Symptom::silence && now - began_at_ > kTimeToCall;
     if (restarted) record.offences = 0;
     if (restarted || needed || has_rested || is_dead) record.sentence.reset();
   }

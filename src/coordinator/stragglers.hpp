@@ -49,6 +49,7 @@ class Stragglers {
   Loop& loop_;
   std::map<MachineId, Record> records_;
   std::vector<Accusation> accusations_;
+  Time began_at_ = loop_.now();
   Time unstuck_at_ = loop_.now();
   Time fed_at_ = loop_.now();  // When most machines last had the cores that their agents needed.
 };
