@@ -83,13 +83,15 @@ std::string Aftermath::still_awaited() const {
 void Aftermath::read_back(LogId log) {
   for (Round from = plan().logs[log].trimmed;;) {
     const Round confirmed = referee_.confirmed(log);
+    const RoundSet lost_before = plan().logs[log].lost;
     const auto [end, complaint] = clients_.read_back(log, from);
     const LogLayout& layout = plan().logs[log];
     if (complaint.empty()) return check(end >= confirmed, "readable", "{} ends at {}", layout.title(), end);
     if (layout.catching_up() && end >= clients_.status().logs[log].committed) return;
     const RoundSet doubtful = in_doubt(layout, referee_.unreadable()[log]);
     from = std::max({layout.trimmed, layout.lost.reach(end), doubtful.reach(end)});
-    check(from > end, "readable", "at round {}: {}", end, complaint);
+    // A barrier is lifted when its run ends, and more can then be computed again. The next reader must be given that.
+    check(from > end || lost_before.reach(end) > end, "readable", "at round {}: {}", end, complaint);
     if (layout.lost.reach(end) > end) ++tally_["losses reported exactly"];
   }
 }
