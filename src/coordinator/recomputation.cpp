@@ -6,6 +6,8 @@
 namespace tidelock {
 namespace {
 constexpr Duration kLeastPatience = 3s;
+constexpr Duration kRestartPause =
+    1s;  // The scrub finds damage a little at a time, and each find would begin the replay anew.
 
 // The rounds up to `end` that the machines which are up cannot give. Nothing while one of those has yet to say.
 std::optional<RoundSet> unreadable(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment,
@@ -90,7 +92,10 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
       const bool is_astray = wanted.empty()
                                  ? cuts.usable(part) > progress.nodes[node].round
                                  : plan.cuts.empty() || !reach_from(plan.cuts[part]).contains(wanted.next(0));
-      plan.halted |= has_grown || is_astray;
+      const bool is_first = layout.recompute.empty();
+      owes_restart_ = (owes_restart_ || has_grown) && !(is_first && !recomputes(plan));
+      if (is_first && has_grown) restart_at_ = loop_.now() + kRestartPause;
+      plan.halted |= (is_first && has_grown) || is_astray;
     }
     layout.recompute = wanted;
     for (const Rounds run : wanted.runs()) layout.lost.remove(run), layout.suspect.remove(run);
@@ -102,6 +107,15 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
     const Round owed_end = std::max(wanted.end(), catches_up && ceiling < kForever ? ceiling : 0);
     plan.halted |= owed_end > std::exchange(layout.owed_end, owed_end);
   }
+  if (!owes_restart_ || loop_.now() < restart_at_) return;
+  owes_restart_ = false;
+  if (!recomputes(plan)) return;
+  plan.halted = true;
+  restart_at_ = loop_.now() + kRestartPause;
+}
+
+bool recomputes(const Plan& plan) {
+  return std::ranges::any_of(plan.logs, [](const LogLayout& log) { return !log.recompute.empty(); });
 }
 
 // Holders that are merely away may come back, and a replay holds up new output. They are given as long as it would

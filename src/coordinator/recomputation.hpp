@@ -10,6 +10,8 @@
 
 namespace tidelock {
 
+bool recomputes(const Plan& plan);
+
 class Recomputation {
  public:
   Recomputation(Loop& loop, std::shared_ptr<const Graph> graph) : loop_(loop), graph_(std::move(graph)) {}
@@ -23,6 +25,9 @@ class Recomputation {
   Loop& loop_;
   std::shared_ptr<const Graph> graph_;
   std::map<LogId, Time> missing_since_;
+  bool owes_restart_ =
+      true;  // For rounds that were found missing during a replay. The last coordinator may have owed one.
+  Time restart_at_{};
 };
 
 }  // namespace tidelock

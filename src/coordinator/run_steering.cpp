@@ -46,10 +46,6 @@ std::vector<Candidate> by_their_queues(std::vector<Candidate> machines, const Ru
   return machines;
 }
 
-bool recomputes(const Plan& plan) {
-  return std::ranges::any_of(plan.logs, [](const LogLayout& log) { return !log.recompute.empty(); });
-}
-
 }  // namespace
 
 RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress)

@@ -6,9 +6,8 @@ constexpr Duration kRestAfterSilence = 1s;
 constexpr Duration kRest = 30s;  // The other symptoms show only under load, so each try may cost a rewind.
 constexpr int kMostDoublings = 6;
 constexpr Duration kOffenceMemory = 1h;
-constexpr Duration kTimeToTell = 1s;     // Whether a smaller share is enough.
-constexpr int kRoomyDisksNeeded = 3;     // Two to save on, and the one that may be set aside next.
-constexpr Duration kTimeToCall = 500ms;  // On a new coordinator.
+constexpr Duration kTimeToTell = 1s;  // Whether a smaller share is enough.
+constexpr int kRoomyDisksNeeded = 3;  // Two to save on, and the one that may be set aside next.
 constexpr Duration kLongestFailover = 2s;
 constexpr std::size_t kMachinesPerStraggler = 50;
 constexpr std::uint32_t kLongStallMs = 40;
@@ -35,10 +34,17 @@ Duration Stragglers::Record::rest() const {
          (1 << std::min(offences - 1, kMostDoublings));
 }
 
-void Stragglers::note_late(MachineId id) {
+bool Stragglers::is_silenced(MachineId id) const {
   const auto record = records_.find(id);
-  if (record != records_.end() && record->second.sentence && record->second.sentence->symptom == Symptom::silence)
-    record->second.rests_since = loop_.now();
+  return record != records_.end() && record->second.sentence && record->second.sentence->symptom == Symptom::silence;
+}
+
+void Stragglers::note_late(MachineId id) {
+  if (is_silenced(id)) records_.at(id).rests_since = loop_.now();
+}
+
+void Stragglers::note_dead(MachineId id) {
+  if (is_silenced(id)) records_.at(id).sentence.reset();
 }
 
 bool Stragglers::are_needed(const ClusterMap& map, const std::vector<const Report*>& reports) {
@@ -91,10 +97,8 @@ void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& repor
     const bool is_gone = id >= reports.size() || reports[id] == nullptr;
     const bool restarted = !is_gone && reports[id]->machine.incarnation != record.sentence->incarnation;
     const bool has_rested = now - record.rests_since >= record.rest() && (is_gone || reports[id]->hears_coordinator);
-    // That is not straggling.
-    const bool is_dead = is_gone && record.sentence->symptom == Symptom::silence && now - began_at_ > kTimeToCall;
     if (restarted) record.offences = 0;
-    if (restarted || needed || has_rested || is_dead) record.sentence.reset();
+    if (restarted || needed || has_rested) record.sentence.reset();
   }
   std::erase_if(records_, [&](const auto& entry) {
     return !entry.second.sentence && now - entry.second.rests_since > kOffenceMemory;

@@ -28,6 +28,8 @@ class Stragglers {
   void accuse(const Accusation& accusation) { accusations_.push_back(accusation); }
   // One that stutters can be watched while it rests, and its rest starts again at each stutter.
   void note_late(MachineId id);
+  // One that stays silent is simply down.
+  void note_dead(MachineId id);
 
   // Changes the map's stragglers. `reports` are by machine, and null for those that are down for other reasons.
   void update(ClusterMap& map, const std::vector<const Report*>& reports);
@@ -42,6 +44,7 @@ class Stragglers {
     Duration rest() const;
   };
 
+  bool is_silenced(MachineId id) const;
   bool make_room(Time now);
   bool are_needed(const ClusterMap& map, const std::vector<const Report*>& reports);
   std::size_t room_to_set_aside(const ClusterRecord& cluster, const std::vector<const Report*>& reports) const;
@@ -49,7 +52,6 @@ class Stragglers {
   Loop& loop_;
   std::map<MachineId, Record> records_;
   std::vector<Accusation> accusations_;
-  Time began_at_ = loop_.now();
   Time unstuck_at_ = loop_.now();
   Time fed_at_ = loop_.now();  // When most machines last had the cores that their agents needed.
 };
