@@ -32,7 +32,8 @@ void Pace::note(Time now, std::optional<Round> round, Duration report_period) {
 }
 
 bool Pace::is_newly_troubled() const {
-  return noted_at_ < on_schedule_at_ + kLately || (state_ == State::slowed && noted_at_ > unknown_at_ + kLately / 2);
+  return noted_at_ < on_schedule_at_ + kLately ||
+         (is_scheduled() && state_ == State::slowed && noted_at_ > unknown_at_ + kLately / 2);
 }
 
 std::optional<double> Pace::rate_over(Duration window) const {
