@@ -87,6 +87,9 @@ LogStatus describe_log(const Plan& plan, const RunReports& reports, const RunSte
   bool full = count_copies(plan, reports.lenient(), log, tail.as_segment(), entry);
   const bool could_be_coded = !Code::choose(layout.is_feed, reports.workers()).is_mirror();
   full &= tail.state != TailState::open || !tail.ensemble.code.is_mirror() || !could_be_coded;
+  // Until the tail is sealed, a new coordinator may count no rounds in it, and so miss no copies.
+  const auto has_its_disk = [&](const Member& then) { return plan.member(then.machine).disk == then.disk; };
+  full &= tail.state != TailState::open || std::ranges::all_of(tail.ensemble.members, has_its_disk);
   for (const Segment& segment : layout.sealed) full &= count_copies(plan, reports.lenient(), log, segment, entry);
 
   const auto problem = [&](const std::string& text) { problems.push_back(layout.title() + " " + text); };
