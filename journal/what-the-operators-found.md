@@ -55,6 +55,9 @@ One whose disk had filled in between, and that was only paused through the delet
 **A patch did not fit, again.** An agent had map 17 of the lost history, and was sent a patch to map 17 of the new one. The checksum refused it, so nothing was harmed.
 A patch now names its base by position, term and all.
 
+**Status was clean with one copy.** A machine whose disk had been replaced took over. It counted no rounds in the open tail, and so missed no copies.
+An open tail that names a replaced disk is now a problem, whatever the count.
+
 **etcd was never recovered.** That had two causes, and one was the simulator's. It switches off machines whose disks know nothing newer, until another has suspended the cluster.
 A plan that was being written outlived that power cut, so the only machine that knew was kept off for ever. Such a machine is now switched on again.
 In the other, `recover` called a former coordinator for ever: etcd had been emptied twice, and had reached the same revision with another record.
