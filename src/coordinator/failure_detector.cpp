@@ -121,10 +121,10 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
 
   for (MachineId id = 0; id < by_id_.size(); ++id) {
     const auto member = members_.find(cluster.machines[id].name);
+    if (member == members_.end() ? now >= roll_call_ends_ : member->second.written_off) stragglers_.note_dead(id);
     if (member == members_.end()) continue;
     const Duration gap = std::exchange(member->second.longest_gap, 0ns);
     if (std::max(gap, now - member->second.heard_at) > lateness_limit()) stragglers_.note_late(id);
-    if (member->second.written_off) stragglers_.note_dead(id);
     if (cluster.machines[id].up && gap < patience_) jitter_s_.add(to_seconds(gap - report_period_), now);
   }
   hear_witnesses();

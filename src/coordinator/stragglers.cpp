@@ -96,7 +96,8 @@ void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& repor
     if (!record.sentence) continue;
     const bool is_gone = id >= reports.size() || reports[id] == nullptr;
     const bool restarted = !is_gone && reports[id]->machine.incarnation != record.sentence->incarnation;
-    const bool has_rested = now - record.rests_since >= record.rest() && (is_gone || reports[id]->hears_coordinator);
+    const bool has_rested =
+        now - record.rests_since >= record.rest() && (is_gone ? !is_silenced(id) : reports[id]->hears_coordinator);
     if (restarted) record.offences = 0;
     if (restarted || needed || has_rested) record.sentence.reset();
   }
