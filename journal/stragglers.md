@@ -35,12 +35,13 @@ We count it as down, which is the best-tested path that we have. That gives up r
 ## Silence
 
 Half a second was too long for a gap of a quarter. We could not simply shorten it, since one lost packet holds a report up for 200 ms. But that does not happen to all of a machine's trunks
-at once. So trunks say something every 25 ms, and a machine that all its peers miss is set aside after 115 ms. On a starved host that grows to twice the latest that any report has been.
+at once. So trunks say something every 25 ms, and a machine that all its peers miss is set aside after 115 ms. On a starved host that grows to twice the latest that the other machines' reports have been.
 
 ## What failed
 
 - **The sick machine was the coordinator.** With its card capped it wrote off two sound machines, and output stopped for 3.4 s. Peers now vouch for a machine whose reports are stuck, too.
 - **Every rewind stopped every agent for 100 ms,** waiting for huge pages that only a crowded machine needs. We had never seen it on one host, where they come at once.
+- **A stutterer excused itself.** Its own late reports counted as the noise by which it was judged. The independent check found that.
 - **Overload fed on itself.** Asked for more than it could do, a cluster slowed at each rewind, that counted as new trouble, and four machines were set aside in turn. Quick verdicts are now
   only for a run that was on schedule just before, or that slowed with no rewind to explain it.
 - **The machine that took a lost one's feed became the next straggler,** and held 10,500 rounds/s to 8,000. It now gives up its shards of other feeds as their logs reopen.

@@ -119,14 +119,7 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   partitions_.update(cluster, reports(), now);
   for (const auto& [id, peer] : partitions_.set_aside()) set_aside(id, cluster);
 
-  for (MachineId id = 0; id < by_id_.size(); ++id) {
-    const auto member = members_.find(cluster.machines[id].name);
-    if (member == members_.end() ? now >= roll_call_ends_ : member->second.written_off) stragglers_.note_dead(id);
-    if (member == members_.end()) continue;
-    const Duration gap = std::exchange(member->second.longest_gap, 0ns);
-    if (std::max(gap, now - member->second.heard_at) > lateness_limit()) stragglers_.note_late(id);
-    if (cluster.machines[id].up && gap < patience_) jitter_s_.add(to_seconds(gap - report_period_), now);
-  }
+  weigh_lateness(cluster);
   hear_witnesses();
   stragglers_.update(cluster, reports());
   for (const auto& [id, straggler] : cluster.stragglers) {
@@ -158,10 +151,26 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   return lost;
 }
 
-// On a starved host all are late now and then, and it means nothing.
-Duration FailureDetector::tolerance() const {
-  return std::max(kLeastLateness, from_seconds(2 * jitter_s_.at(loop_.now())));
+void FailureDetector::weigh_lateness(const ClusterRecord& cluster) {
+  const Time now = loop_.now();
+  std::vector<double> jitters_s;
+  for (MachineId id = 0; id < by_id_.size(); ++id) {
+    const auto member = members_.find(cluster.machines[id].name);
+    if (member == members_.end() ? now >= roll_call_ends_ : member->second.written_off) stragglers_.note_dead(id);
+    if (member == members_.end()) continue;
+    const Duration gap = std::exchange(member->second.longest_gap, 0ns);
+    if (std::max(gap, now - member->second.heard_at) > lateness_limit()) stragglers_.note_late(id);
+    if (gap < patience_) member->second.jitter_s.add(to_seconds(gap - report_period_), now);
+    if (cluster.machines[id].up) jitters_s.push_back(member->second.jitter_s.at(now));
+  }
+  // A machine that stutters must not set the measure by which it is judged.
+  std::ranges::sort(jitters_s, std::greater());
+  const std::size_t worst_few = 1 + jitters_s.size() / 8;
+  jitter_s_ = worst_few < jitters_s.size() ? jitters_s[worst_few] : 0;
 }
+
+// On a starved host all are late now and then, and it means nothing.
+Duration FailureDetector::tolerance() const { return std::max(kLeastLateness, from_seconds(2 * jitter_s_)); }
 
 // One lost packet can hold a report up for 200 ms, but not every trunk of a machine as well. So there is no need to
 // wait for half a second if all its peers miss it. If they are several, that is so even if its reports do get through.

@@ -70,13 +70,15 @@ class FailureDetector {
     std::optional<Time> full_at;
     bool written_off = false;
     bool is_heard_by_peers = false;
-    Duration longest_gap{};  // Between two of its reports, since the last update.
+    FadingPeak jitter_s{5s};  // How late its reports have lately been.
+    Duration longest_gap{};   // Between two of its reports, since the last update.
   };
 
   Duration moment() const;
   bool lives(const Member& member) const;
   void allow_for_own_pause();
   Duration lateness_limit() const { return report_period_ + tolerance(); }
+  void weigh_lateness(const ClusterRecord& cluster);
   void hear_witnesses();
   void count_heads(const ClusterRecord& cluster);
   bool may_judge() const;
@@ -100,7 +102,7 @@ class FailureDetector {
   HungDisks hung_disks_;
   Partitions partitions_;
   Stragglers stragglers_;
-  FadingPeak jitter_s_{5s};  // The latest that any report has lately been, from a machine in service.
+  double jitter_s_ = 0;  // That of the machines in service, but for the worst few.
   std::vector<bool> takes_work_;
   std::size_t alive_ = 0;
   bool calling_roll_ = true;

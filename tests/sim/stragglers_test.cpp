@@ -140,6 +140,17 @@ TEST_F(Stragglers, TwoAtOnceAreBothFound) {
   EXPECT_THAT(status().problems, Contains(HasSubstr("m5 is set aside, as it fell behind in storing")));
 }
 
+TEST_F(Stragglers, StuttersThatGrowLongerByDegreesAreNoExcuse) {
+  start();
+  for (const Duration stall : {80ms, 130ms, 200ms, 300ms}) {
+    computer(3).pause_all();
+    world.run_for(stall);
+    computer(3).resume_all();
+    world.run_for(700ms);
+  }
+  EXPECT_THAT(status().problems, Contains(HasSubstr("m3 is set aside, as it fell silent")));
+}
+
 TEST_F(Stragglers, OneThatIsSlowFromTheStartIsFoundToo) {
   world.after(150ms, [this] { computer(3).sickness.delay = 30ms; });
   start();

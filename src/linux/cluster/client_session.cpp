@@ -86,20 +86,37 @@ void ClientSession::check_version() {
 
 Status ClientSession::ask(Request request, Duration timeout) {
   await_store(std::min<Duration>(timeout, 10s));
-  if (request.run == 0 && request.is_about_a_run()) request.run = await_choice(timeout);
+  if (request.run != 0 || !request.is_about_a_run()) return call(request, timeout);
+  request.run = await_choice(timeout);
+  if (request.run != 0 || view_.choice().name.empty()) return call(request, timeout);
+
+  // No name can be looked up until a recovery has ended, and after it the coordinator would take 0 for the latest run.
+  if (request.verb == Verb::status) {
+    if (Status status = call(request, timeout); status.phase != Phase::normal) return status;
+  } else if (view_.cluster().phase == Phase::suspended) {
+    throw Failure(kNeedsRecovery);
+  }
+  const auto is_recovered = [&] { return view_.hurry(), view_.is_current() && view_.cluster().phase == Phase::normal; };
+  if (!run_until(is_recovered, timeout)) throw Failure("the cluster is still being recovered from its disks");
+  request.run = await_choice(timeout);
+  TL_ASSERT(request.run != 0);
+  return call(request, timeout);
+}
+
+Status ClientSession::call(const Request& request, Duration timeout) {
   std::optional<Answer> answer;
-  const ControlCall call(view_, request, [&](Answer given) {
+  const ControlCall pending(view_, request, [&](Answer given) {
     answer = std::move(given);
     loop_.stop();
   });
-  run_until([&] { return answer || is_refusal(call.last_error()); }, timeout);
-  if (!answer && request.verb == Verb::recover && call.last_error().empty()) {
+  run_until([&] { return answer || is_refusal(pending.last_error()); }, timeout);
+  if (!answer && request.verb == Verb::recover && pending.last_error().empty()) {
     const auto up = std::ranges::count(load_map().machines, true, &Machine::up);
     throw Failure(fmt::format("the recovery has not finished; it waits for {} machines, and {} are up",
                               request.options.machines, up));
   }
-  if (!answer && call.last_error().empty()) throw Failure("no agent of this cluster answers");
-  if (!answer) throw Failure("no agent of this cluster answers: " + call.last_error());
+  if (!answer && pending.last_error().empty()) throw Failure("no agent of this cluster answers");
+  if (!answer) throw Failure("no agent of this cluster answers: " + pending.last_error());
   if (!answer->refusal.empty()) throw BadInput(answer->refusal);
   if (!answer->failure.empty()) throw Failure(answer->failure);
   return std::move(answer->status);

@@ -47,6 +47,7 @@ class ClientSession {
   StoredMap load_map(Duration timeout = kPatience);
 
  private:
+  Status call(const Request& request, Duration timeout);
   void check_version();
   BlobName upload(const Graph& graph, Duration timeout);
   RunId await_choice(Duration timeout);
