@@ -87,8 +87,26 @@ Asked for 20,000, the same cluster saved only 8,580. Input is acknowledged howev
 At 8,000 rounds/s it kept up for five minutes. Once in that time a machine was taken for dead, and was back 0.2 s later. Its log shows nothing. Agents' loops were at 0.26 of a core, so we suspect its host
 or its tunnel before the loop, but did not show that.
 
+## 8. Unequal machines, unequal shares: no gain
+
+On one cluster every machine moved 1.4 Gbit/s, where the worst could send 1.5 and the mean 3.9. So we shared out by measured bandwidth all that can be shared: shards, engines, feeds, and who sends the antennas.
+In alternation on another cluster, whose machines sent 1.2 to 4.6 Gbit/s, equal shares gave 14,094 and 14,357 rounds/s, and **unequal ones 13,199 and 12,194**. The slowest machines were left half idle, and the fastest were asked for 3 Gbit/s.
+Our guess is that five seconds of iperf3 say more about that moment's neighbours than about a machine. Declared bandwidths remain, for sites whose machines really differ.
+
+## 9. Better hosts
+
+The same design made 24,699 to 27,197 rounds/s on a cluster whose worst machine sent 3.0 Gbit/s, and 12,800 and 14,200 where it sent 1.5 and 1.2. Each time Tidelock's traffic was about what the worst machine could carry.
+
+| cores on a machine, at 26,647 | |
+|---|---|
+| the tunnel, and the kernel's workers | 1.41 |
+| the agent's loop | 0.30 |
+| filter bank and engine | 0.22 |
+| writing and syncing shards | 0.17 |
+| relay | 0.10 |
+
 ## What is left
 
-- Move the nodes off a machine that is much slower than the rest. In most runs the feeds that waited longest were those of one or two machines.
+- A feed is the smallest thing that can be moved, and it is most of a machine's load. To go beyond the worst machine, or to lose one cheaply, a feed must be divisible, by blocks of rounds, among several heads and filter banks.
 - On many machines, let groups of engines take turns, by long blocks of rounds, so that a filter bank talks to a few at a time, in full packets.
 - None of this was measured on network cards. A tunnel charges by the packet, and takes more of a machine than Tidelock does.

@@ -37,6 +37,13 @@ We count it as down, which is the best-tested path that we have. That gives up r
 Half a second was too long for a gap of a quarter. We could not simply shorten it, since one lost packet holds a report up for 200 ms. But that does not happen to all of a machine's trunks
 at once. So trunks say something every 25 ms, and a machine that all its peers miss is set aside after 115 ms. On a starved host that grows to twice the latest that the other machines' reports have been.
 
+## Coming back
+
+To move nodes home costs a rewind. We thought of a planned handover at a cut, but that too stops the graph while the snapshots travel. So a run that keeps its schedule moves nothing, and the nodes go home at the next
+rewind that happens anyway. The price showed on real machines: a run that falls a second behind for any reason sends them home then, which is the worst moment.
+
+We did not build recovery that is confined to the failed machine. A rewind itself takes about 50 ms in the simulator; on real machines the time goes into reopening and rereading the lost machine's feed, which that would need too.
+
 ## What failed
 
 - **The sick machine was the coordinator.** With its card capped it wrote off two sound machines, and output stopped for 3.4 s. Peers now vouch for a machine whose reports are stuck, too.

@@ -10,6 +10,7 @@ constexpr Duration kSettlingTime = 3s;
 constexpr Duration kCalmTime = 10s;
 constexpr Duration kFullDiskMemory = 3s;
 constexpr Duration kLeastLateness = 90ms;
+constexpr Duration kLatenessPerMachine = 4ms;  // Among many, some machine or other often stands still for a moment.
 constexpr Duration kPatienceIfHeardByPeers = 2s;
 constexpr int kWitnessesAgainstReports = 3;
 
@@ -170,7 +171,9 @@ void FailureDetector::weigh_lateness(const ClusterRecord& cluster) {
 }
 
 // On a starved host all are late now and then, and it means nothing.
-Duration FailureDetector::tolerance() const { return std::max(kLeastLateness, from_seconds(2 * jitter_s_)); }
+Duration FailureDetector::tolerance() const {
+  return std::max({kLeastLateness, kLatenessPerMachine * std::ssize(by_id_), from_seconds(2 * jitter_s_)});
+}
 
 // One lost packet can hold a report up for 200 ms, but not every trunk of a machine as well. So there is no need to
 // wait for half a second if all its peers miss it. If they are several, that is so even if its reports do get through.
