@@ -48,6 +48,8 @@ We did not build recovery that is confined to the failed machine. A rewind itsel
 
 - **The sick machine was the coordinator.** With its card capped it wrote off two sound machines, and output stopped for 3.4 s. Peers now vouch for a machine whose reports are stuck, too.
 - **Every rewind stopped every agent for 100 ms,** waiting for huge pages that only a crowded machine needs. We had never seen it on one host, where they come at once.
+- **Among 64 cloud machines, one stands still for a tenth of a second about once a minute.** Each time cost a rewind of five times that, or more. The wait is now 4 ms for each machine, if that is longer.
+  Five minutes without faults then still had nine rewinds; the first machines to go were slow to reach, or behind in their logs. We do not know whether the run would have done better to ride those spells out. Trying that is the next step.
 - **A stutterer excused itself.** Its own late reports counted as the noise by which it was judged. The independent check found that.
 - **Overload fed on itself.** Asked for more than it could do, a cluster slowed at each rewind, that counted as new trouble, and four machines were set aside in turn. Quick verdicts are now
   only for a run that was on schedule just before, or that slowed with no rewind to explain it.
