@@ -38,6 +38,8 @@ class Journal:
             frames = b"".join(piece.read_bytes() for piece in sorted(archive.glob(f"inputs/{feed}/*.frames")))
             (self.folder / name).write_bytes(digests(frames, self.graph.frame_bytes[feed]))
             self.note("archive", log=feed, first=series[path]["first"], digests=name)
+            self.note("expect", promise="kept", what=f"bytes of {feed} in an archive", got=len(frames),
+                      expected=(series[path]["end"] - series[path]["first"]) * self.graph.frame_bytes[feed])
         outputs = [series[f"outputs/{output}.frames"] for output in self.graph.outputs]
         return range(max(each["first"] for each in outputs), min(each["end"] for each in outputs))
 

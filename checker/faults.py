@@ -4,10 +4,12 @@ import os
 import resource
 import signal
 import subprocess
+import threading
 import time
 from collections import namedtuple
 from contextlib import ExitStack, contextmanager, suppress
 
+from clients import in_background
 from disks import TRAILER_BYTES, flip_bit
 from lab import CLIENTS
 from search import search
@@ -163,6 +165,23 @@ class Nemesis:
         self.announce(f"thaw {names(servers)}")
         for server in servers:
             server.signal(signal.SIGCONT)
+
+    @contextmanager
+    def stuttering(self, machine, stands_s, runs_s):
+        def stutter():
+            while not cured.wait(runs_s):
+                machine.signal(signal.SIGSTOP)
+                time.sleep(stands_s)
+                machine.signal(signal.SIGCONT)
+        self.announce(f"freeze {machine.name} for {stands_s:.2f} s in every {stands_s + runs_s:.2f}")
+        cured = threading.Event()
+        thread = in_background(stutter)
+        try:
+            yield
+        finally:
+            cured.set()
+            thread.join()
+        self.announce(f"cure {machine.name}")
 
     @contextmanager
     def powerless(self, *servers):

@@ -28,6 +28,21 @@ def slow_disks(n):
     outlast(n, n.slow_disk(n.victim(), FOR_GOOD_MS), 3)
 
 
+@coded()
+@scenario(machines=4)
+def stutterer(n):
+    """It runs too often to be taken for dead. It must be set aside and named, and come back with no operator."""
+    for _ in range(2):
+        n.settle()
+        with n.stuttering(sick := n.victim(), n.rng.uniform(0.2, 0.4), n.rng.uniform(0.05, 0.2)):
+            def set_aside(status):
+                return any(each["name"] == sick.name and each["straggler"] and not each["up"] for each in status["machines"])
+            n.recorder.expect("messages", f"status says that {sick.name} is set aside", True,
+                              set_aside(n.recorder.await_status(set_aside)))
+            n.flows()
+    n.settle()
+
+
 @scenario(machines=4, sabotage=True)
 def hung_disk(n):
     """The agent still reports, and three sound machines are left."""
