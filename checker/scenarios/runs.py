@@ -228,3 +228,32 @@ def hidden_end(n):
         n.recorder.expect("messages", f"{feed} is open, and status names it", [False, True],
                           [entry(status, feed)["open"], any(feed in problem for problem in status["problems"])])
     n.settle()
+
+
+@scenario(machines=4)
+def orders_in_recovery(n):
+    """A `delete` is tried again and again, all through a recovery. It may be refused, but may not fall on another run."""
+    def begin(verb, *words):
+        command = stack.enter_context(subprocess.Popen([*n.recorder.on_cluster(verb), *words], stdout=subprocess.DEVNULL,
+                                                       stderr=subprocess.DEVNULL))
+        stack.callback(command.kill)
+        return command
+
+    for name in ("rubbish", "precious"):
+        with another_run(n, name) as other:
+            other.recorder.finish()
+    with n.powerless(*n.lab.members):
+        n.lab.members[0].disk.erase()
+    expect_halt(n)
+    n.announce("recover, and meanwhile delete --run rubbish")
+    with ExitStack() as stack:
+        commands = [recovery := begin("recover", "--machines", str(len(n.lab.machines)))]
+        while recovery.poll() is None and len(commands) < 100:
+            commands.append(begin("delete", "--run", "rubbish"))
+            time.sleep(0.03)
+        ended = n.eventually(lambda: all(command.poll() is not None for command in commands))
+        n.recorder.expect("progress", "the exit code of recover, and whether each delete has ended", [0, True],
+                          [recovery.poll(), ended])
+    attempt(n, "delete", "--run", "rubbish")
+    expect_runs(n, checked="running", precious="done")
+    n.settle()
