@@ -110,7 +110,10 @@ class Recorder:
             return None
         if done.returncode != 0:
             return None
-        self.status = status = json.loads(done.stdout)
+        status = json.loads(done.stdout)
+        if status["name"] not in ("", self.name):  # It has no name while etcd awaits a recovery.
+            return self.expect("messages", "the run that status describes", self.name, status["name"])
+        self.status = status
         if status["nodes"]:
             self.graph.run = status["run"]
         self.journal.note("status", asked=asked, status=status, load=os.getloadavg()[0])
