@@ -37,6 +37,10 @@ BUGS = {
         "coordinator/survey.cpp", "copy != nullptr && copy->covers(kept)", "copy != nullptr"),
     "never restore the last shard": (
         "coordinator/survey.cpp", "Code::kMirrors : code.n;", "Code::kMirrors : code.n - 1;"),
+    "mirror a feed that could be coded": (
+        "coordinator/ensembles.cpp", "Code::choose(log.is_feed, roomy_ >= 2", "Code::choose(false, roomy_ >= 2"),
+    "code a feed no wider than seven": (
+        "core/code.hpp", "machines >= 5 ? kWidest :", "machines >= 5 ? 7 :"),
     "decode with the wrong row": (
         "log/erasure_coder.cpp", "inverse.begin() + (shard - 1) * k, inverse.begin() + shard * k",
         "inverse.begin(), inverse.begin() + k"),

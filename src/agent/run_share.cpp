@@ -5,14 +5,14 @@ namespace tidelock {
 RunShare::RunShare(const Context& context, Plan plan, MachineId self)
     : context_(context),
       plan_(std::move(plan)),
-      access_{context.loop, context.network, plan_, self},
+      access_{context.loop, context.network, plan_, self, true},
       logs_({access_, context.disk, context.incarnation, context.log_tuning, context.on_news, context.latencies,
-             context.roles}),
-      checkpoints_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
+             context.roles, context.throttle}),
+      checkpoints_(context.loop, context.disk, *context.throttle, plan_.run, [this] { run_nodes(); }),
       stretches_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
       counters_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
       snapshots_(context.loop, plan_.run, plan_.stride, checkpoints_, stretches_),
-      replicator_(context.loop, context.network, plan_, checkpoints_, stretches_, [this] { run_nodes(); }) {}
+      replicator_(context.loop, context.network, plan_, self, checkpoints_, stretches_, [this] { run_nodes(); }) {}
 
 void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<const Graph> graph) {
   if (plan.options.rerun) follow_lenders(map);
@@ -71,6 +71,8 @@ void RunShare::obey(const RunDirective& directive, Incarnation coordinator) {
 void RunShare::pump() {
   if (runner_) runner_->pump();
 }
+
+Strain RunShare::strain() { return {logs_.write_latency(), runner_ ? runner_->shortfall() : 0}; }
 
 std::optional<RunReport> RunShare::report() {
   if (!runner_) return std::nullopt;

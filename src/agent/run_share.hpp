@@ -20,6 +20,7 @@ class RunShare {
     Incarnation incarnation = 0;
     LogTuning log_tuning;
     std::shared_ptr<CommitLatencies> latencies;
+    std::shared_ptr<Throttle> throttle;
     Task on_news;  // The coordinator should hear at once.
     std::shared_ptr<RoleMemories> roles = std::make_shared<RoleMemories>();
   };
@@ -36,6 +37,7 @@ class RunShare {
   void note_saved(const Plan& version, bool durable);
   void obey(const RunDirective& directive, Incarnation coordinator);
   void pump();
+  Strain strain();  // Since it was last asked.
 
   // Nothing until it has looked at what its disk holds.
   std::optional<RunReport> report();

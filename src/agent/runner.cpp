@@ -8,6 +8,7 @@
 namespace tidelock {
 namespace {
 constexpr Duration kClockDriftPerDirective = 10us;
+constexpr Duration kOnTime = 20ms;
 constexpr Duration kShortagePause = 1s;
 
 // Who may be to blame for what `node` wrote: the nearest plugins' nodes, if any lead to it.
@@ -175,8 +176,8 @@ void Runner::obey(const RunDirective& directive, Incarnation coordinator) {
   if (auditor_) go_on_auditing(directive);
   if (directive.cuts.size() != shape_.parts) return;
   cuts_ = directive.cuts;
-  checkpoints_.drop([&](const Snapshot& snapshot) {
-    return snapshot.node >= shape_.part.size() || !cuts_[shape_.part[snapshot.node]].keeps(snapshot.cut);
+  checkpoints_.drop([&](const Snapshot& snapshot, bool on_disk) {
+    return snapshot.node >= shape_.part.size() || !cuts_[shape_.part[snapshot.node]].keeps(snapshot.cut, on_disk);
   });
   for (const auto& [part, nodes] : nodes_) {
     for (const NodeId node : nodes) {
@@ -213,9 +214,6 @@ void Runner::keep(const Snapshot& snapshot) {
   checkpoints_.add(snapshot);
   checkpoints_.verify(snapshot.cut, snapshot.node);
   want_next_cut(snapshot.node);
-  const std::vector<NodeId>& nodes = nodes_[shape_.part[snapshot.node]];
-  const auto stored = [&](NodeId node) { return checkpoints_.find(snapshot.cut, node) != nullptr; };
-  if (std::ranges::all_of(nodes, stored)) checkpoints_.persist(snapshot.cut, nodes);
 }
 
 void Runner::output_refused(LogId log, const Refused& refused) {
@@ -246,6 +244,17 @@ void Runner::fall_short(std::string reason) {
     broken_ = std::max(broken_, generation);
     on_news_();
   }));
+}
+
+double Runner::shortfall() {
+  const double rate = plan_.options.clock.rate;
+  const Time now = access_.loop.now();
+  const Round round = supervisor_.slowest_round();
+  const auto [then, round_then] = std::exchange(last_paced_, {now, round});
+  if (!data_path_ || rate == 0 || schedule_.origin > now || round >= plan_.options.rounds || now == then) return 0;
+  if (to_seconds(now - schedule_.origin - kOnTime) * rate <= static_cast<double>(round)) return 0;
+  const auto done = static_cast<double>(round - std::min(round, round_then));
+  return std::max(0.0, 1 - done / (rate * to_seconds(now - then)));
 }
 
 void Runner::note_counters() {

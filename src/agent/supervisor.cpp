@@ -179,6 +179,12 @@ bool Supervisor::missed(NodeId node, Generation generation, Round cut) const {
   return control.generation == generation && control.round > shape_.round_at(node, cut) && control.cut_taken != cut;
 }
 
+Round Supervisor::slowest_round() const {
+  Round slowest = kForever;
+  for (const auto& [node, member] : members_) slowest = std::min(slowest, member.control().round.load());
+  return slowest;
+}
+
 std::optional<Round> Supervisor::round_of(NodeId node, Generation generation) const {
   const ControlBlock& control = members_.at(node).control();
   return control.generation >= generation ? std::optional(control.round.load()) : std::nullopt;

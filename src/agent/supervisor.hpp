@@ -21,6 +21,7 @@ class Supervisor {
   void set_feed_lag(NodeId node, std::int64_t lag_ns);
   // Whether the node is past the cut in this generation, and did not take it.
   bool missed(NodeId node, Generation generation, Round cut) const;
+  Round slowest_round() const;  // kForever if it has no node.
   std::vector<NodeReport> report();
   // Nothing unless the node is in that generation or a later one.
   std::optional<Round> round_of(NodeId node, Generation generation) const;

@@ -6,7 +6,7 @@
 
 #include "checkpoint/bundle.hpp"
 #include "core/disk.hpp"
-#include "core/loop.hpp"
+#include "core/throttle.hpp"
 
 namespace tidelock {
 
@@ -21,7 +21,7 @@ struct StoredCut {
 class CheckpointStore {
  public:
   // `on_change` runs when it has loaded, and when snapshots have become durable.
-  CheckpointStore(Loop& loop, Disk& disk, RunId run, Task on_change);
+  CheckpointStore(Loop& loop, Disk& disk, Throttle& throttle, RunId run, Task on_change);
 
   static std::string folder(RunId run) { return run_folder(run) + "/checkpoints"; }
 
@@ -43,7 +43,7 @@ class CheckpointStore {
   // Writes those of them that are not on disk yet, as one file. If the disk is full, ask again later.
   void persist(Round cut, const std::vector<NodeId>& nodes);
   // Drops the snapshots for which `obsolete` holds, and the files that had no others.
-  void drop(const std::function<bool(const Snapshot&)>& obsolete);
+  void drop(const std::function<bool(const Snapshot&, bool on_disk)>& obsolete);
 
  private:
   enum class OnDisk : std::uint8_t { no, writing, yes };
@@ -58,12 +58,14 @@ class CheckpointStore {
     std::size_t bytes = 0;
   };
 
+  void write(const std::string& path, Buffers rest, std::uint64_t offset, const Disk::Done& done);
   void verify_from(Key key, std::size_t offset, std::uint32_t sum);
   void scrub_next();
   void mark(const std::vector<Key>& keys, OnDisk on_disk);
 
   Loop& loop_;
   Disk& disk_;
+  Throttle& throttle_;
   RunId run_;
   std::string folder_;
   Task on_change_;

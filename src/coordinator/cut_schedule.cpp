@@ -1,11 +1,12 @@
 #include "coordinator/cut_schedule.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidelock {
 namespace {
 
-constexpr double kStateBytesPerS = 200e6;  // What one node's checkpoints may cost its machine's disk.
+constexpr double kStateBytesPerS = 200e6;  // The slowest copying of a snapshot that is given an equal rest.
 constexpr Round kMostUnderWay = 8;
 constexpr std::size_t kStateBytesUnderWay = 16 * kMiB;  // Of one node, unless a single snapshot is larger.
 constexpr Round kLeastLead = 8;
@@ -17,7 +18,8 @@ constexpr Duration kRateWindow = 100ms;
 CutSchedule::CutSchedule(Round depth, std::size_t state_bytes, Duration shortest_period)
     : depth_(depth),
       most_under_way_(std::clamp<Round>(kStateBytesUnderWay / (state_bytes + 1), 1, kMostUnderWay)),
-      period_(std::max(shortest_period, from_seconds(static_cast<double>(state_bytes) / kStateBytesPerS))) {}
+      shortest_period_(shortest_period),
+      longest_period_(std::max(shortest_period, from_seconds(static_cast<double>(state_bytes) / kStateBytesPerS))) {}
 
 Round CutSchedule::rounds_in(Duration time) const {
   return static_cast<Round>(std::min(rate_ * to_seconds(time), 1e15));
@@ -25,6 +27,8 @@ Round CutSchedule::rounds_in(Duration time) const {
 
 void CutSchedule::note_front(Time now, Round front) {
   front_ = front;
+  const bool has_crossed = !under_way_.empty() && front >= under_way_.front() + depth_;
+  crossed_at_ = has_crossed ? std::min(crossed_at_, now) : kNever;
   if (sample_) {
     const auto [then, front_then] = *sample_;
     if (now - then < kRateWindow) return;
@@ -34,8 +38,12 @@ void CutSchedule::note_front(Time now, Round front) {
   sample_ = {now, front};
 }
 
-void CutSchedule::finish_before(Round cut) {
-  if (std::erase_if(under_way_, [&](Round each) { return each < cut; }) > 0) misses_ = 0;
+// After copying a large state, the machines rest for as long as that took.
+void CutSchedule::finish_before(Time now, Round cut) {
+  if (std::erase_if(under_way_, [&](Round each) { return each < cut; }) == 0) return;
+  misses_ = 0;
+  const Duration took = now - std::min(now, std::exchange(crossed_at_, kNever));
+  rest_until_ = now + std::min(took, longest_period_) - shortest_period_;
 }
 
 void CutSchedule::abandon(const std::vector<Round>& missed) {
@@ -43,10 +51,11 @@ void CutSchedule::abandon(const std::vector<Round>& missed) {
   if (std::erase_if(under_way_, was_missed) > 0) misses_ = std::min(misses_ + 1, kMostMisses);
 }
 
-void CutSchedule::name_next(Time now, Duration notice, Round safe) {
-  const Duration ahead = std::max(period_, notice);
+void CutSchedule::name_next(Time now, Duration notice, Round held) {
+  if (now < rest_until_) return;
+  const Duration ahead = std::max(shortest_period_, notice);
   const Round lead = std::max(kLeastLead << misses_, rounds_in(ahead));
-  const Round next = std::max(front_, safe) + lead + lead * misses_ / 2;
+  const Round next = std::max(front_, held) + lead + lead * misses_ / 2;
   // A cut that was named during a burst, such as a replay, can be minutes away at the present rate.
   if (now - named_at_ >= 2 * ahead) std::erase_if(under_way_, [&](Round cut) { return cut > next + lead; });
 

@@ -46,10 +46,6 @@ std::vector<Candidate> by_their_queues(std::vector<Candidate> machines, const Ru
   return machines;
 }
 
-bool recomputes(const Plan& plan) {
-  return std::ranges::any_of(plan.logs, [](const LogLayout& log) { return !log.recompute.empty(); });
-}
-
 }  // namespace
 
 RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress)
@@ -206,8 +202,10 @@ bool RunSteering::is_worth_going_home(const Plan& plan, NodeId node) const {
 }
 
 // Nodes stay where they are, or go home once home has been up for a while. The rest have lost their machine.
+// A large state goes home ahead of its node, and the others wait for that, or there would be two rewinds.
 std::vector<MachineId> RunSteering::placement_now(Plan& plan, const RunReports& reports) const {
   std::vector<MachineId> keep = plan.placement;
+  std::vector<NodeId> homeward;
   for (NodeId node = 0; node < keep.size(); ++node) {
     const std::string& pin = graph_->nodes[node].machine;
     if (!pin.empty() && plan.machines[plan.home[node]].name != pin && plan.find_machine(pin) != kNoMachine) {
@@ -215,14 +213,34 @@ std::vector<MachineId> RunSteering::placement_now(Plan& plan, const RunReports& 
     }
     const MachineId home = plan.home[node];
     const bool is_time = plan.halted || (reports.settled(home) && is_worth_going_home(plan, node));
-    if (is_time && reports.takes_work(home) && reports.percent_kept(home) == 100) keep[node] = home;
-    if (reports.percent_kept(keep[node]) < 100 && !relieved_.contains(keep[node])) {
-      keep[node] = kNoMachine;
-      continue;
-    }
-    if (!plan.machines[keep[node]].up || reports.is_leaving(keep[node])) keep[node] = kNoMachine;
+    const MachineId now = keep[node];
+    const bool is_overloaded = reports.percent_kept(now) < 100 && !relieved_.contains(now);
+    if (is_overloaded || !plan.machines[now].up || reports.is_leaving(now)) keep[node] = kNoMachine;
+    if (keep[node] != home && is_time && reports.takes_work(home) && reports.percent_kept(home) == 100)
+      homeward.push_back(node);
   }
+  const auto awaits_state = [&](NodeId node) {
+    if (keep[node] == kNoMachine || !graph_->nodes[node].has_large_state()) return false;
+    const std::vector<MachineId> sources = cuts_.sources(node);
+    return !sources.empty() && std::ranges::count(sources, plan.home[node]) == 0;
+  };
+  const bool rewinds_anyway = plan.halted || keep != plan.placement;
+  if (std::erase_if(homeward, awaits_state) > 0 && !rewinds_anyway) return keep;
+  for (const NodeId node : homeward) keep[node] = plan.home[node];
   return keep;
+}
+
+// A node with a large state that has lost its machine goes where its snapshot is, if there is a core for it.
+void RunSteering::seat_by_snapshots(std::vector<MachineId>& placement, const Plan& plan,
+                                    const RunReports& reports) const {
+  for (NodeId node = 0; node < placement.size(); ++node) {
+    if (placement[node] != kNoMachine || !graph_->nodes[node].has_large_state()) continue;
+    for (const MachineId id : cuts_.sources(node)) {
+      if (reports.takes_work(id) && reports.percent_kept(id) == 100 &&
+          std::ranges::count(placement, id) < plan.machines[id].cores)
+        placement[node] = id;
+    }
+  }
 }
 
 void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) {
@@ -240,6 +258,7 @@ void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) {
     if (!cuts_.best_start(part)) return;
     cuts.push_back(*cuts_.best_start(part));
   }
+  seat_by_snapshots(placement, plan, reports);
   if (std::ranges::count(placement, kNoMachine) > 0)
     placement = place(*graph_, by_their_queues(candidates(plan, reports), reports), placement);
 

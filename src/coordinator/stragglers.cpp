@@ -34,10 +34,17 @@ Duration Stragglers::Record::rest() const {
          (1 << std::min(offences - 1, kMostDoublings));
 }
 
-void Stragglers::note_late(MachineId id) {
+bool Stragglers::is_silenced(MachineId id) const {
   const auto record = records_.find(id);
-  if (record != records_.end() && record->second.sentence && record->second.sentence->symptom == Symptom::silence)
-    record->second.rests_since = loop_.now();
+  return record != records_.end() && record->second.sentence && record->second.sentence->symptom == Symptom::silence;
+}
+
+void Stragglers::note_late(MachineId id) {
+  if (is_silenced(id)) records_.at(id).rests_since = loop_.now();
+}
+
+void Stragglers::note_dead(MachineId id) {
+  if (is_silenced(id)) records_.at(id).sentence.reset();
 }
 
 bool Stragglers::are_needed(const ClusterMap& map, const std::vector<const Report*>& reports) {
@@ -89,10 +96,10 @@ void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& repor
     if (!record.sentence) continue;
     const bool is_gone = id >= reports.size() || reports[id] == nullptr;
     const bool restarted = !is_gone && reports[id]->machine.incarnation != record.sentence->incarnation;
-    const bool has_rested = now - record.rests_since >= record.rest() && (is_gone || reports[id]->hears_coordinator);
-    const bool is_dead = is_gone && record.sentence->symptom == Symptom::silence;  // That is not straggling.
+    const bool has_rested =
+        now - record.rests_since >= record.rest() && (is_gone ? !is_silenced(id) : reports[id]->hears_coordinator);
     if (restarted) record.offences = 0;
-    if (restarted || needed || has_rested || is_dead) record.sentence.reset();
+    if (restarted || needed || has_rested) record.sentence.reset();
   }
   std::erase_if(records_, [&](const auto& entry) {
     return !entry.second.sentence && now - entry.second.rests_since > kOffenceMemory;

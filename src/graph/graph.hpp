@@ -28,6 +28,8 @@ struct NodeSpec {
   std::uint64_t state_bytes = 0;
   TL_FIELDS(name, stage, params, machine, inputs, links, outputs, from_plugin, round_ns, state_bytes)
 
+  // Moving it takes long enough to show in a rewind.
+  bool has_large_state() const { return state_bytes >= 16 * kMiB; }
   // Of an `input` node: the cluster itself keeps it fed.
   bool is_attended() const { return params.contains("attended") && params.at("attended") == Value(true); }
 };

@@ -20,7 +20,7 @@ class LogReader {
   // Asks the head how much is committed. Gives nothing if there is no head just now, or the log is catching up.
   void ask_end(std::function<void(std::optional<End>)> done);
   // Lets it read that far even while the log has no head.
-  void note_committed(Round end) { committed_ = std::max(committed_, end); }
+  void note_committed(Round end);
   // Whether much more than one batch is known to have been committed since that round.
   bool is_behind(Round round) const {
     return (committed_ - std::min(committed_, round)) * layout().frame_bytes > 8 * kLogBatchBytes;

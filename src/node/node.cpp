@@ -30,6 +30,10 @@ Node::Node(NodeSetup setup, const StageType& type, SharedMemory& control, Checkp
   if (control_.generation != 0) died_in_ = control_.round;
 }
 
+void Node::prepare() {
+  if (!stage_) stage_ = type_.make({setup_.spec.params, setup_.input_bytes, setup_.port_bytes});
+}
+
 void Node::assign(Assignment assignment, RegionPtr region, ByteView snapshot, Time now) {
   assignment_ = std::move(assignment);
   region_ = std::move(region);
@@ -47,10 +51,8 @@ void Node::assign(Assignment assignment, RegionPtr region, ByteView snapshot, Ti
   control_.generation = assignment_.generation;
 
   const bool blank = assignment_.cut == 0 || assignment_.blank;
-  if (!stage_ || blank) {
-    stage_.reset();
-    stage_ = type_.make({setup_.spec.params, setup_.input_bytes, setup_.port_bytes});
-  }
+  if (std::exchange(stage_is_used_, true) && blank) stage_.reset();
+  prepare();
   if (!blank) restore(snapshot);
   gauges_.clear();
   const auto add_gauge = [&](Gauge::End side, const RingEnd& end) {

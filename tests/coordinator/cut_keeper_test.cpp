@@ -29,7 +29,7 @@ struct LaterCut : testing::Test {
     plan.generation = 2;
     plan.machines = {{.name = "m0", .incarnation = 1, .up = true}};
     plan.logs.resize(1);
-    plan.placement = {0};
+    plan.placement = plan.home = {0};
     plan.cuts = {kStart};
   }
 
@@ -61,7 +61,7 @@ std::vector<Round> retained_when_trimmed_to(Round trimmed) {
   plan.run = 1;
   plan.machines = {{.name = "m0", .incarnation = 1, .up = true}, {.name = "m1", .incarnation = 2, .up = true}};
   plan.logs = {{.trimmed = trimmed}};
-  plan.placement = {0};
+  plan.placement = plan.home = {0};
   plan.options.retain = 250;
   ClusterMap map{{.machines = plan.machines}};
   FailureDetector detector(loop, map, 0);
