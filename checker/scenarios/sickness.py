@@ -31,14 +31,21 @@ def slow_disks(n):
 @coded()
 @scenario(machines=4)
 def stutterer(n):
-    """It runs too often to be taken for dead. It must be set aside and named, and come back with no operator."""
-    for _ in range(2):
+    """It runs too often to be taken for dead. It must be set aside and named, and come back with no operator.
+
+    A coordinator may lose its nodes with its role instead. It then holds nobody back, and may be left alone."""
+    for coordinates in (False, True):
         n.settle()
-        with n.stuttering(sick := n.victim(), n.rng.uniform(0.2, 0.4), n.rng.uniform(0.05, 0.2)):
-            def set_aside(status):
-                return any(each["name"] == sick.name and each["straggler"] and not each["up"] for each in status["machines"])
-            n.recorder.expect("messages", f"status says that {sick.name} is set aside", True,
-                              set_aside(n.recorder.await_status(set_aside)))
+        def busy(status):
+            return sorted({node["machine"] for node in status["nodes"]})
+        now = n.status()
+        sick = now["coordinator"] if coordinates else n.rng.choice([each for each in busy(now) if each != now["coordinator"]])
+        def dealt_with(status):
+            set_aside = any(each["name"] == sick and each["straggler"] and not each["up"] for each in status["machines"])
+            return set_aside or (coordinates and status["coordinator"] != sick and sick not in busy(status))
+        with n.stuttering(n.lab.machine(sick), n.rng.uniform(0.2, 0.4), n.rng.uniform(0.05, 0.2)):
+            n.recorder.expect("messages", f"status says that {sick} is set aside", True,
+                              dealt_with(n.recorder.await_status(dealt_with)))
             n.flows()
     n.settle()
 
