@@ -34,7 +34,8 @@ def flags(options):
 
 
 class Verdict:
-    """What `tidelock audit` says. It is true if the run is identical; otherwise `node` and `round` are the first to differ."""
+    """What `tidelock audit` says. It is true if the run is identical; otherwise `node` and `round` are the first to differ,
+    or None if it could not tell."""
 
     def __init__(self, text):
         self.text = text
@@ -115,7 +116,7 @@ class Cluster:
     def audit(self, start=None, stop=None, *, plugins=(), run=None):
         """Runs a span again where it lies, and returns a Verdict."""
         words = flags({"from": start, "to": stop, "run": run}) + [f"--plugin={plugin}" for plugin in plugins]
-        return Verdict(succeed(program(), "audit", *words, *self._options, unless=b"different").decode())
+        return Verdict(succeed(program(), "audit", *words, *self._options, unless=(b"different", b"could not tell")).decode())
 
     def replay(self, name, start=None, stop=None, *, graph=None, run=None):
         """Saves a span's outputs as the new run `name`, through another Graph or graph file if one is given."""

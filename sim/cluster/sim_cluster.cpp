@@ -84,7 +84,8 @@ std::optional<Status> SimCluster::submit(const Graph& graph, const RunOptions& o
              timeout);
 }
 
-std::optional<Status> SimCluster::ask(const Request& request, Duration timeout) {
+std::optional<Status> SimCluster::ask(Request request, Duration timeout) {
+  if (request.run == 0 && request.is_an_order_for_a_run()) request.run = map_.latest;  // As a command does.
   Process& client = console_.spawn("ask");
   std::optional<Answer> answer;
   auto& view = client.emplace<ClusterView>(client.loop(), client.network(), client.store());

@@ -68,7 +68,7 @@ class SimCluster {
   std::optional<Status> submit(const Graph& graph, const RunOptions& options, Duration timeout = 60s,
                                const std::string& name = {});
   std::optional<Status> status(Duration timeout = 10s) { return ask({}, timeout); }
-  std::optional<Status> ask(const Request& request, Duration timeout);
+  std::optional<Status> ask(Request request, Duration timeout);
 
  private:
   void follow(const Stored& record);

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/verdict.hpp"
 #include "operators/stock.hpp"
 #include "world/violation.hpp"
 
@@ -67,7 +68,7 @@ bool Analyst::submit(const Account& source, const Status& status, const RerunWis
     const Request request{Verb::submit,           0,      run, fmt::format("again-{}", jobs_.size()), {},
                           meaning_of(*job.graph), options};
     spdlog::warn("RE-RUN {} of {}: rounds {} up to {} from cut {}", request.name, source.name,
-                 options.rerun->span.first, options.rounds, options.rerun->cut);
+                 options.rerun->span.first, options.rounds, options.rerun->cut());
     ledger_.note({request, job.graph});
     operator_.ask(request, [&job](const Answer& answer, bool) {
       check(answer.refusal.empty() || !job.must_succeed, "audit", "{}", answer.refusal);
@@ -81,7 +82,7 @@ void Analyst::plant(Job& job, Graph& graph) {
   const Rerun& rerun = job.options.rerun.value();
   const auto node = static_cast<NodeId>(random_.below(graph.nodes.size()));
   NodeSpec& spec = graph.nodes[node];
-  const Rounds rounds{cut_shape(graph).round_at(node, rerun.cut), rerun.ends[node]};
+  const Rounds rounds{cut_shape(graph).round_at(node, rerun.cut()), rerun.ends[node]};
   if (spec.stage != "mix" || rounds.empty() || spec.links.size() + spec.outputs.size() == 0) return;
   job.planted = {rounds.first + random_.below(rounds.count()), Discrepancy::Kind::frames, node};
   spec.stage = "planted";
@@ -139,8 +140,27 @@ void Analyst::judge_map() {
 }
 
 void Analyst::judge_verdict(const Plan& plan, const Job& job) {
-  ++tally_[plan.findings.unrecorded.empty() ? "audits with every fingerprint" : "audits without some fingerprints"];
-  if (!job.planted || plan.findings.unrecorded.overlaps({job.planted->round, job.planted->round + 1})) return;
+  const Compared& compared = plan.findings.compared;
+  const Rerun& rerun = job.options.rerun.value();
+  const CutShape shape = cut_shape(*job.graph);
+  Claim claim{rerun.span};
+  for (NodeId node = 0; node < rerun.ends.size(); ++node)
+    claim.ran.push_back({shape.round_at(node, rerun.cut()), rerun.ends[node]});
+  if (!plan.findings.first) {
+    const Verdict verdict = Verdict::judge(*job.graph, claim, compared);
+    // With etcd goes the account of what had been compared, and without outputs there are only fingerprints.
+    const bool is_excused = (!job.must_succeed && amnesia_.strikes() > 0) || job.graph->outputs.empty();
+    check(verdict.is_identical() || is_excused, "audit", "{} {}", plan.name, verdict.headline());
+    check(compared.open_seams(claim.ran.size()).empty(), "audit", "{} {}", plan.name, verdict.headline());
+    ++tally_[!verdict.is_identical()                            ? "audits that could not tell"
+             : compared.without_fingerprints(claim.ran).empty() ? "audits with every fingerprint"
+                                                                : "audits without some fingerprints"];
+    tally_["seams checked"] += compared.seams.size();
+  }
+  if (!job.planted) return;
+  std::vector<Rounds> planted(claim.ran.size());
+  planted[job.planted->node] = {job.planted->round, job.planted->round + 1};
+  if (!compared.without_fingerprints(planted).empty()) return;
   check(plan.findings.first == job.planted, "audit", "{} does not name node {} and round {}", plan.name,
         job.planted->node, job.planted->round);
   ++tally_["planted differences named"];

@@ -10,14 +10,14 @@ Auditor::Auditor(Loop& loop, Network& network, const Plan& plan, MachineId self,
 
 void Auditor::watch(NodeId node, Stretches stretches, Round first) {
   nodes_[node].stretches = stretches;
-  nodes_[node].compared.add({0, first});
+  nodes_[node].passed.add({0, first});
 }
 
 void Auditor::add(const Snapshot& record, bool finished) {
   if (!nodes_.contains(record.node)) return;
   const StretchRecord mine = open_record(record);
   const Watched& node = nodes_.at(record.node);
-  if (node.compared.covers(mine.rounds)) return;
+  if (node.passed.covers(mine.rounds)) return;
   waiting_.try_emplace({node.stretches.containing(mine.rounds.first), record.node}, Waiting{mine, finished});
 }
 
@@ -76,23 +76,22 @@ void Auditor::take(const SnapshotOrder& order, const std::optional<std::vector<S
 void Auditor::compare(Key key, const Waiting& mine, const std::optional<StretchRecord>& original) {
   const auto [stretch, node] = key;
   const Rounds rounds = mine.record.rounds;
-  nodes_.at(node).compared.add(rounds);
-  RoundSet recorded;
-  if (original) recorded.add(original->rounds);
-  findings_.unrecorded.add(recorded.missing(rounds));
+  nodes_.at(node).passed.add(rounds);
   if (!original) return;
   const Rounds both = rounds.within(original->rounds);
+  compared_.fingerprints[node].add(both);
   for (Round round = both.first; round < both.end; ++round) {
     if (mine.record.fingerprint(round) != original->fingerprint(round))
       return findings_.add({round, Discrepancy::Kind::frames, node});
   }
-  if (mine.finished && mine.asked_for == stretch && mine.record.snapshot != original->snapshot)
-    findings_.add({rounds.end - 1, Discrepancy::Kind::state, node});
+  if (!mine.finished || mine.asked_for != stretch) return;
+  compared_.states[node].add({stretch, stretch + 1});
+  if (mine.record.snapshot != original->snapshot) findings_.add({rounds.end - 1, Discrepancy::Kind::state, node});
 }
 
 std::map<NodeId, Round> Auditor::reach() const {
   std::map<NodeId, Round> rounds;
-  for (const auto& [id, node] : nodes_) rounds[id] = node.compared.reach(0);
+  for (const auto& [id, node] : nodes_) rounds[id] = node.passed.reach(0);
   return rounds;
 }
 

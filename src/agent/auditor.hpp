@@ -16,13 +16,14 @@ class Auditor {
   void add(const Snapshot& record, bool finished);
   // `shelves` say where the originals are. What is on none of them is gone, and is done without.
   void fetch_originals(const std::vector<Shelf>& shelves);
-  // By node: how far it has been compared.
+  // By node: how far it has got, with or without originals.
   std::map<NodeId, Round> reach() const;
+  const Compared& compared() const { return compared_; }
 
  private:
   struct Watched {
     Stretches stretches;
-    RoundSet compared;
+    RoundSet passed;
   };
   struct Waiting {
     StretchRecord record;
@@ -38,6 +39,7 @@ class Auditor {
 
   MachineId self_;
   Findings& findings_;
+  Compared compared_;
   Task on_news_;
   std::map<NodeId, Watched> nodes_;
   std::map<Key, Waiting> waiting_;

@@ -98,10 +98,10 @@ std::map<LogId, Round> DataPath::fetched() const {
   return ends;
 }
 
-std::map<LogId, Round> DataPath::compared() const {
-  std::map<LogId, Round> ends;
-  for (const auto& [log, comparison] : comparisons_) ends[log] = comparison.compared_end();
-  return ends;
+std::map<LogId, Rounds> DataPath::compared() const {
+  std::map<LogId, Rounds> rounds;
+  for (const auto& [log, comparison] : comparisons_) rounds[log] = comparison.compared();
+  return rounds;
 }
 
 }  // namespace tidelock

@@ -35,7 +35,7 @@ class DataPath {
   std::vector<TrunkLag> trunk_lags(double rounds_per_s, Time now) const;
   // Those that have frames and room, whether or not they have a core.
   std::uint32_t ready_nodes() const;
-  std::map<LogId, Round> compared() const;
+  std::map<LogId, Rounds> compared() const;
 
  private:
   void borrow(LogAccess access, const Graph& graph, const Plan& plan, const Lenders& lenders, LogId log,

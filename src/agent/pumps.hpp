@@ -65,7 +65,8 @@ class ComparingPump {
   ComparingPump(LogAccess access, LogId log, Ring ring, Rounds rounds, std::function<void(Round)> on_difference);
 
   void pump();
-  Round compared_end() const { return ring_.read(); }
+  // Its end is how far it has got, even while it is empty.
+  Rounds compared() const { return {rounds_.first, ring_.read()}; }
 
  private:
   Ring ring_;

@@ -115,10 +115,6 @@ void Runner::begin_generation() {
     supervisor_.assign(node, assignment, data_path_->region(), snapshot != nullptr ? snapshot->bytes : Buffer{});
     const Round first = shape_.round_at(node, assignment.cut);
     if (auditor_) auditor_->watch(node, supervisor_.stretches_of(node), first);
-    // A run that begins at a checkpoint keeps that too, to be audited from.
-    if (snapshot != nullptr && plan_.generation == 1 && assignment.cut % plan_.stride == 0)
-      record(
-          make_record(assignment.cut / plan_.stride, node, begin_record({first, first}, {}), snapshot->bytes.view()));
   }
   started_ = plan_.generation;
   has_end_to_record_ = !plan_.ended() && !plan_.is_audit();
@@ -156,12 +152,15 @@ void Runner::go_on_auditing(const RunDirective& directive) {
 
 // The audit will not go back before the rounds that are reported, so first the plan must have what was found in them.
 void Runner::report_audit(RunReport& report) const {
-  report.findings = findings_;
-  if (!auditor_ || !data_path_ || !plan_.findings.includes(findings_)) return;
+  report.difference = findings_.first;
+  const bool is_news = findings_.first && (!plan_.findings.first || *findings_.first < *plan_.findings.first);
+  if (!auditor_ || !data_path_ || is_news) return;
   report.audited = auditor_->reach();
-  for (const auto& [log, end] : data_path_->compared()) {
+  report.compared = auditor_->compared();
+  for (const auto& [log, rounds] : data_path_->compared()) {
+    report.compared.outputs[log].add(rounds);
     Round& round = report.audited.at(graph_->log(log).node);
-    round = std::min(round, end);
+    round = std::min(round, rounds.end);
   }
 }
 

@@ -9,11 +9,22 @@ namespace {
 
 constexpr std::size_t kMostFingerprintBytes = 64 * kMiB;  // In one file.
 
+struct Difference {
+  NodeId node = 0;
+  Rounds rounds;           // One, unless only a block's hash showed it.
+  std::string output;      // Where it showed, if that is all that is known: the cause may then lie upstream.
+  bool after_gap = false;  // The archive lacks some fingerprints before it, so the cause may lie upstream too.
+  bool in_state = false;   // It wrote the same bytes, but did not reach the next checkpoint's state.
+};
+using Found = std::optional<Difference>;
+
 // Takes one output's frames, in order.
 class OutputCheck {
  public:
-  OutputCheck(const Archive& archive, const LogSpec& output)
-      : output_(output),
+  OutputCheck(const Archive& archive, LogId log, const LogSpec& output, Compared& compared)
+      : log_(log),
+        output_(output),
+        compared_(compared),
         frames_(archive, output_path(output.name), output.frame_bytes),
         sums_(archive, output_sums_path(output.name), kSumBytes) {
     if (frames_.series().rounds() != sums_.series().rounds() || sums_.series().end != archive.manifest().rounds) {
@@ -21,35 +32,48 @@ class OutputCheck {
     }
   }
 
-  Verdict take(Round round, ByteView frame) {
+  Found take(Round round, ByteView frame) {
     if (checksum(frame) != sum_in(sums_.at(round), 0))
       return Difference{output_.node, {round, round + 1}, output_.name};
-    const Rounds block = frames_.series().block_around(round);
+    held_ = {held_.empty() ? round : held_.first, round + 1};
     block_.insert(block_.end(), frame.begin(), frame.end());
-    if (round + 1 < block.end) return std::nullopt;
-    // A re-run from the middle may begin inside a block.
-    const bool same = block_.size() < block.count() * frame.size() || sha256(block_) == frames_.hash_around(round);
+    return held_.end == frames_.series().block_around(round).end ? finish() : std::nullopt;
+  }
+
+  // A span may begin or end inside a block, whose hash is then of no use.
+  Found finish() {
+    if (held_.empty()) return std::nullopt;
+    const Rounds rounds = std::exchange(held_, {});
+    const bool is_whole = rounds == frames_.series().block_around(rounds.first);
+    if (is_whole && sha256(block_) != frames_.hash_around(rounds.first))
+      return Difference{output_.node, rounds, output_.name};
     block_.clear();
-    return same ? Verdict() : Difference{output_.node, block, output_.name};
+    compared_.outputs[log_].add(rounds);
+    if (!is_whole) compared_.checksummed.add(rounds);
+    return std::nullopt;
   }
 
  private:
+  LogId log_;
   const LogSpec& output_;
+  Compared& compared_;
   SeriesReader frames_;
   SeriesReader sums_;
+  Rounds held_;
   std::vector<std::byte> block_;
 };
 
 // Takes the snapshots of a re-run, as they come.
 class StateCheck {
  public:
-  StateCheck(const Archive& archive, const Graph& graph, Rerun& rerun) : archive_(archive), graph_(graph) {
+  StateCheck(const Archive& archive, const Graph& graph, Rerun& rerun, Compared& compared)
+      : archive_(archive), graph_(graph), compared_(compared) {
     for (const Checkpoint& checkpoint : archive.manifest().checkpoints) {
       if (rerun.want_cut(checkpoint.round())) ahead_[checkpoint.round()] = &checkpoint;
     }
   }
 
-  Verdict take(const Snapshot& snapshot) {
+  Found take(const Snapshot& snapshot) {
     auto [recorded, is_new] = recorded_.try_emplace(snapshot.cut);
     if (is_new) {
       for (const Snapshot& each : snapshots_of(archive_, graph_, *ahead_.at(snapshot.cut)))
@@ -57,6 +81,8 @@ class StateCheck {
     }
     const auto own = recorded->second.extract(snapshot.node);
     if (recorded->second.empty()) recorded_.erase(recorded);
+    const auto number = static_cast<Round>(ahead_.at(snapshot.cut) - archive_.manifest().checkpoints.data());
+    compared_.states[snapshot.node].add({number, number + 1});
     if (own && own.mapped() == snapshot.bytes) return std::nullopt;
     return Difference{snapshot.node, {snapshot.cut, snapshot.cut + 1}, "", false, true};
   }
@@ -64,17 +90,19 @@ class StateCheck {
  private:
   const Archive& archive_;
   const Graph& graph_;
+  Compared& compared_;
   std::map<Round, const Checkpoint*> ahead_;
   std::map<Round, std::map<NodeId, Buffer>> recorded_;  // Of the cuts that some nodes have passed.
 };
 
 // `look` sees each round before its outputs are compared, and `take` each snapshot after them.
-Verdict compare(const Archive& archive, const Graph& graph, Rerun& rerun, const std::function<Verdict(Round)>& look,
-                const std::function<Verdict(const Snapshot&)>& take) {
+Found compare(const Archive& archive, const Graph& graph, Rerun& rerun, Compared& compared,
+              const std::function<Found(Round)>& look, const std::function<Found(const Snapshot&)>& take) {
   std::vector<OutputCheck> checks;
   checks.reserve(graph.outputs.size());
-  for (const LogSpec& output : graph.outputs) {
-    checks.emplace_back(archive, output);
+  for (LogId log = graph.log_of_output(0); log < graph.log_count(); ++log) {
+    const LogSpec& output = graph.log(log);
+    checks.emplace_back(archive, log, output, compared);
     if (rerun.rounds_of(output.node).end < rerun.end()) {
       throw BadInput(fmt::format("the archive lacks some of the input that output {} was made from", output.name));
     }
@@ -82,20 +110,21 @@ Verdict compare(const Archive& archive, const Graph& graph, Rerun& rerun, const 
   while (!rerun.rounds().empty()) {
     const Rounds rounds = rerun.step();
     for (Round round = rounds.first; round < rounds.end; ++round) {
-      if (Verdict verdict = look(round)) return verdict;
+      if (Found found = look(round)) return found;
       for (std::uint32_t output = 0; output < checks.size(); ++output) {
         if (!rerun.rounds_of(graph.outputs[output].node).contains(round)) continue;
-        if (Verdict verdict = checks[output].take(round, rerun.output(output, round))) return verdict;
+        if (Found found = checks[output].take(round, rerun.output(output, round))) return found;
       }
     }
     for (const Snapshot& snapshot : rerun.take_snapshots()) {
-      if (Verdict verdict = take(snapshot)) return verdict;
+      if (Found found = take(snapshot)) return found;
     }
+  }
+  for (OutputCheck& check : checks) {
+    if (Found found = check.finish()) return found;
   }
   return std::nullopt;
 }
-
-}  // namespace
 
 std::string describe(const Graph& graph, const Difference& difference) {
   const auto& [node, rounds, output, after_gap, in_state] = difference;
@@ -108,44 +137,63 @@ std::string describe(const Graph& graph, const Difference& difference) {
   return fmt::format("output {} of node {} first differs in {}", output, graph.nodes[node].name, when);
 }
 
-Verdict audit(const Archive& archive, const Graph& graph, Rerun& rerun, bool states) {
+Claim claim_of(const Graph& graph, const Rerun& rerun, Rounds span) {
+  Claim claim{span};
+  for (NodeId node = 0; node < graph.nodes.size(); ++node) claim.ran.push_back(rerun.rounds_of(node));
+  return claim;
+}
+
+Verdict judge(const Graph& graph, const Claim& claim, const Compared& compared, const Found& found) {
+  return found ? Verdict::different(describe(graph, *found)) : Verdict::judge(graph, claim, compared);
+}
+
+}  // namespace
+
+Verdict audit(const Archive& archive, const Graph& graph, Rerun& rerun, Rounds span, bool states) {
+  Compared compared;
   FingerprintReader recorded(archive);
   bool after_gap = false;
-  const auto look = [&](Round round) -> Verdict {
+  const auto look = [&](Round round) -> Found {
     recorded.go_to(round);
     bool is_gap = false;
     for (NodeId node = 0; node < graph.nodes.size(); ++node) {
       if (!rerun.rounds_of(node).contains(round)) continue;
       const std::optional<std::uint32_t> sum = recorded.of(node);
       if (sum && *sum != rerun.sum(node, round)) return Difference{node, {round, round + 1}, "", after_gap};
+      if (sum) compared.fingerprints[node].add({round, round + 1});
       is_gap |= !sum;
     }
     after_gap |= is_gap;
     return std::nullopt;
   };
   std::optional<StateCheck> checkpoints;
-  if (states) checkpoints.emplace(archive, graph, rerun);
-  return compare(archive, graph, rerun, look, [&](const Snapshot& snapshot) { return checkpoints->take(snapshot); });
+  if (states) checkpoints.emplace(archive, graph, rerun, compared);
+  const Found found = compare(archive, graph, rerun, compared, look,
+                              [&](const Snapshot& snapshot) { return checkpoints->take(snapshot); });
+  return judge(graph, claim_of(graph, rerun, span), compared, found);
 }
 
-Verdict audit(const Archive& archive, const Checkpoint& start, Round end, SavedObservation& replay) {
+Verdict audit(const Archive& archive, const Checkpoint& start, Rounds span, SavedObservation& replay) {
   const Graph& graph = replay.graph();
   const CutShape shape = cut_shape(graph);
-  Verdict first;
+  const Round end = span.end;
+  Compared compared;
+  Found first;
   for (LogId log = graph.log_of_output(0); log < graph.log_count(); ++log) {
     const LogSpec& output = graph.log(log);
     const Rounds rounds{shape.round_at(output.node, start.cuts.at(shape.part[output.node])), end};
     if (const Round saved = replay.end(log, end); saved < end) {
       throw Failure(fmt::format("output {} has saved only {} rounds of {}", output.name, saved, end));
     }
-    OutputCheck check(archive, output);
-    Verdict verdict;
+    OutputCheck check(archive, log, output, compared);
+    Found found;
     replay.read(log, rounds, [&](Round round, ByteView frame) {
-      if (!verdict) verdict = check.take(round, frame);
+      if (!found) found = check.take(round, frame);
     });
-    if (verdict && (!first || verdict->rounds.first < first->rounds.first)) first = verdict;
+    if (!found) found = check.finish();
+    if (found && (!first || found->rounds.first < first->rounds.first)) first = found;
   }
-  return first;
+  return judge(graph, {span}, compared, first);
 }
 
 Verdict trace(Archive& archive, const Graph& graph, Rerun& rerun, unsigned checkpoints) {
@@ -161,23 +209,25 @@ Verdict trace(Archive& archive, const Graph& graph, Rerun& rerun, unsigned check
       const std::uint32_t sum = rerun.sum(node, round);
       if (rerun.rounds_of(node).contains(round)) sums[node].append(reinterpret_cast<const char*>(&sum), sizeof sum);
     }
-    if (round + 1 < rounds.end && (round + 1 - first) * sums.size() * kSumBytes < kMostFingerprintBytes)
-      return Verdict();
+    if (round + 1 < rounds.end && (round + 1 - first) * sums.size() * kSumBytes < kMostFingerprintBytes) return Found();
     std::vector<NodeFingerprints> nodes(sums.size());
     for (NodeId node = 0; node < sums.size(); ++node)
       nodes[node] = {node, std::max(first, rerun.rounds_of(node).first), Buffer(std::exchange(sums[node], {}))};
     write_fingerprints(archive.files(), std::move(nodes), records);
     first = round + 1;
-    return Verdict();
+    return Found();
   };
   std::map<Round, std::vector<Snapshot>> cuts;
-  Verdict verdict = compare(archive, graph, rerun, look, [&](const Snapshot& snapshot) {
+  Compared compared;
+  const Found found = compare(archive, graph, rerun, compared, look, [&](const Snapshot& snapshot) {
     cuts[snapshot.cut].push_back(snapshot);
     if (cuts[snapshot.cut].size() == graph.nodes.size())
       write_checkpoint(archive.files(), std::vector(parts, snapshot.cut), cuts.extract(snapshot.cut).mapped(), records);
-    return Verdict();
+    return Found();
   });
-  if (!verdict) archive.add(records);
+  const Rounds span{first_round(graph, archive.manifest().checkpoints[0]), archive.manifest().rounds};
+  Verdict verdict = judge(graph, claim_of(graph, rerun, span), compared, found);
+  if (verdict.is_identical()) archive.add(records);
   return verdict;
 }
 

@@ -67,20 +67,38 @@ Written write_piece(SavedObservation& observation, Files& files, const Piece& pi
   return {frames.finish(), sums ? sums->finish() : ""};
 }
 
+bool has_records(const Files& files, const Records& records) {
+  return std::ranges::all_of(records.files, [&](const auto& file) {
+    const auto& [path, entry] = file;
+    return files.size(path) == entry.bytes && sha256(files.read(path, 0, entry.bytes).view()) == entry.sha256;
+  });
+}
+
 bool has_piece(const Files& files, const Plan& run, const Piece& piece, const Written& written) {
-  const auto is_whole = [&](const auto& file) { return files.size(file.first) == file.second.bytes; };
-  if (!piece.log) return std::ranges::all_of(written.records.files, is_whole);
-  const auto has = [&](const std::string& series_path, const Series& series) {
-    const std::string path = piece_path(series_path, piece.rounds().first);
-    return files.size(hashes_path(path)) == series.blocks_in(piece.index) * kHashLineBytes &&
-           (!series.stored || files.size(path) == piece.rounds().count() * series.record_bytes);
-  };
+  if (!piece.log) return has_records(files, written.records);
   const LogLayout& log = run.logs.at(*piece.log);
-  return has(frames_path(log), piece.series) && (log.is_feed || has(output_sums_path(log.name), sums_of(piece.series)));
+  return is_sound(files, frames_path(log), piece.series, piece.index, written.frames) &&
+         (log.is_feed || is_sound(files, output_sums_path(log.name), sums_of(piece.series), piece.index, written.sums));
+}
+
+void rewrite_start(SavedObservation& observation, Files& files, const ExportPlan& plan) {
+  const CutShape shape = cut_shape(observation.graph());
+  const std::vector<Round>& cuts = plan.start().cuts;
+  std::vector<Snapshot> snapshots;
+  for (PartId part = 0; part < shape.parts; ++part) {
+    if (cuts[part] > 0)
+      std::ranges::move(observation.snapshots(cuts[part], shape.nodes_of(part)), std::back_inserter(snapshots));
+  }
+  Records again;
+  write_checkpoint(files, cuts, std::move(snapshots), again);
+  if (has_records(files, plan.first)) return;
+  throw Failure(
+      fmt::format("{} is damaged, and the machines that are up no longer have that checkpoint; export to a new folder",
+                  plan.start().file));
 }
 
 Archive assemble(const SavedObservation& observation, Files& files, const ExportPlan& plan,
-                 const std::vector<Written>& written) {
+                 const std::map<std::size_t, Written>& written) {
   const Graph& graph = observation.graph();
   const Plan& run = observation.plan();
   Manifest manifest{run.name, fmt::format("{:016x}", plan.run), plan.end, run.stride};
@@ -99,9 +117,9 @@ Archive assemble(const SavedObservation& observation, Files& files, const Export
   archive.add(plan.first);
   std::vector<std::vector<std::string>> frames(plan.logs.size());
   std::vector<std::vector<std::string>> sums(plan.logs.size());
-  auto next = written.begin();
+  std::size_t index = 0;
   for (const Piece& piece : plan.pieces()) {
-    const Written& done = *next++;
+    const Written& done = written.at(index++);
     archive.add(done.records);
     if (!piece.log) continue;
     frames[*piece.log].push_back(done.frames);

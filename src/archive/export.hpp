@@ -57,11 +57,14 @@ ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& 
                        std::size_t piece_bytes);
 
 Written write_piece(SavedObservation& observation, Files& files, const Piece& piece);
-// By its files' sizes.
+// Both read every byte back, and compare it with the hashes that were taken when it was written.
 bool has_piece(const Files& files, const Plan& run, const Piece& piece, const Written& written);
+bool has_records(const Files& files, const Records& records);
+// Writes the plan's first checkpoint again. Throws Failure if the observation no longer has it.
+void rewrite_start(SavedObservation& observation, Files& files, const ExportPlan& plan);
 
-// Adds the small files. `written` is in the order of the plan's pieces. It remains to commit the result.
+// Adds the small files. `written` has every piece, by its place among the plan's. It remains to commit the result.
 Archive assemble(const SavedObservation& observation, Files& files, const ExportPlan& plan,
-                 const std::vector<Written>& written);
+                 const std::map<std::size_t, Written>& written);
 
 }  // namespace tidelock::archive

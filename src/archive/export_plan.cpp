@@ -43,8 +43,8 @@ class Planner {
     furthest_ = furthest_rounds(graph_, feed_ends, end_);
     for (const LogSpec& output : graph_.outputs) end_ = std::min(end_, furthest_[output.node]);
     for (Round& round : furthest_) round = std::min(round, end_);
-    if (span_.from && *span_.from >= end_)
-      throw BadInput(fmt::format("there is nothing to export from round {} up to {}", *span_.from, end_));
+    if (span_.from.value_or(0) >= end_)
+      throw BadInput(fmt::format("there is nothing to export from round {} up to {}", span_.from.value_or(0), end_));
   }
 
   Rounds rounds_of(LogId log, Round cut) const {
@@ -57,6 +57,7 @@ class Planner {
       if (shape_.part[graph_.log(log).node] != part) continue;
       const Rounds rounds = rounds_of(log, cut);
       if (!observation_.plan().logs[log].keeps({rounds.first, std::max(rounds.end, rounds.first + 1)})) return false;
+      if (rounds.empty() && !graph_.is_feed(log)) return false;  // There would be nothing to compare.
       if (rounds.first > std::min(rounds.end, span_.from.value_or(kForever))) return false;
     }
     return cut >= floor_ && cut <= span_.from.value_or(end_);
@@ -64,10 +65,7 @@ class Planner {
 
   // The last one from which every log has the span's first round, or with no span the first one of all.
   Round find_start(PartId part) {
-    std::vector<NodeId> nodes;
-    for (NodeId node = 0; node < graph_.nodes.size(); ++node) {
-      if (shape_.part[node] == part) nodes.push_back(node);
-    }
+    const std::vector<NodeId> nodes = shape_.nodes_of(part);
     if (!span_.from && logs_allow(part, 0)) return 0;
     std::vector<Round> cuts = observation_.cuts(part);
     if (span_.from) std::ranges::reverse(cuts);

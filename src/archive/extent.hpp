@@ -15,4 +15,7 @@ std::vector<Round> furthest_rounds(const Graph& graph, const std::vector<Round>&
 // The last checkpoint from which every output has `round`, or else the first. Throws BadInput if that is after it.
 const Checkpoint& checkpoint_before(const Manifest& manifest, const Graph& graph, Round round);
 
+// The first round that every output runs, from that checkpoint on. They are ahead of its cuts by the links' delays.
+Round first_round(const Graph& graph, const Checkpoint& checkpoint);
+
 }  // namespace tidelock::archive

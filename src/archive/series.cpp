@@ -73,6 +73,22 @@ void check_everything(const Archive& archive, Rounds rounds) {
   }
 }
 
+bool is_sound(const Files& files, const std::string& series_path, const Series& series, std::uint64_t index,
+              std::string_view hash) {
+  const Rounds piece = series.piece(index);
+  const std::string path = piece_path(series_path, piece.first);
+  const std::size_t blocks = series.blocks_in(index);
+  const Buffer hashes = files.read(hashes_path(path), 0, blocks * kHashLineBytes + 1);
+  if (sha256(hashes.view()) != hash) return false;
+  if (!series.stored) return true;
+  if (files.size(path) != piece.count() * series.record_bytes) return false;
+  const std::size_t block_bytes = series.block_rounds * series.record_bytes;
+  for (std::size_t block = 0; block < blocks; ++block) {
+    if (sha256(files.read(path, block * block_bytes, block_bytes).view()) != line_of(hashes, block)) return false;
+  }
+  return true;
+}
+
 PieceWriter::PieceWriter(Files& files, const std::string& series_path, const Series& series, std::uint64_t index)
     : files_(files),
       series_(series),

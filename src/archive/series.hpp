@@ -31,6 +31,10 @@ class SeriesReader {
 // Reads all that the archive has of these rounds, and with them all its other files. Throws BadInput.
 void check_everything(const Archive& archive, Rounds rounds);
 
+// Whether a piece's files are what PieceWriter wrote, when it gave that hash. It reads all of them.
+bool is_sound(const Files& files, const std::string& series_path, const Series& series, std::uint64_t index,
+              std::string_view hash);
+
 class PieceWriter {
  public:
   PieceWriter(Files& files, const std::string& series_path, const Series& series, std::uint64_t index);

@@ -96,7 +96,8 @@ class Planner {
       throw BadInput(fmt::format("run {} can be run again from round {} on, or within a pin; {}", source_.name,
                                  earliest(),
                                  "before that it has been trimmed, or has no checkpoint on the machines that are up"));
-    Rerun rerun{source_.run, source_.name, lender_.run, audit_, span, *cut, !fits_ || cut == kept_.blank};
+    const std::vector<Round> cuts = fits_ ? kept_.cuts_at(*cut, shape_.parts) : std::vector(shape_.parts, *cut);
+    Rerun rerun{source_.run, source_.name, lender_.run, audit_, span, cuts, !fits_ || cut == kept_.blank};
     // An audit goes on to the end of the stretch, if that is kept, to see that it arrives at the checkpoint there.
     const Round most =
         std::min({source_.progress(), kept_until(lender_, true, *cut), kept_until(source_, false, span.first)});

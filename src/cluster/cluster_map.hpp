@@ -37,7 +37,7 @@ struct ClusterRecord {
   std::map<MachineId, Standing> standings;     // Of those that are not in service.
   std::map<MachineId, Sequence> disturbed_at;  // When each last came, went or was drained. Its runs are then checked.
   std::map<MachineId, DiskId> unheard;         // Disks that the last recovery had to do without.
-  RunId latest = 0;                            // The run that was submitted last.
+  RunId latest = 0;                            // The original run that was submitted last.
   std::map<RunId, RecordHash> open;
   std::map<MachineId, Straggler> stragglers;
   TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open, stragglers)

@@ -13,7 +13,7 @@ struct IndexEntry {
   RunState state = RunState::idle;
   Sequence submitted_at = 0;
   BlobName graph;
-  bool is_rerun = false;
+  bool is_original = true;
 
   // As they were when it was last closed.
   RecordHash digest;
@@ -22,11 +22,11 @@ struct IndexEntry {
   bool sound = false;                 // It had its full redundancy.
   Sequence checked_at = 0;
   Sequence scrubbed_at = 0;
-  TL_FIELDS(run, name, state, submitted_at, graph, is_rerun, digest, bytes, holders, sound, checked_at, scrubbed_at)
+  TL_FIELDS(run, name, state, submitted_at, graph, is_original, digest, bytes, holders, sound, checked_at, scrubbed_at)
   bool operator==(const IndexEntry&) const = default;
 
   static IndexEntry of(const Plan& plan) {
-    return {plan.run, plan.name, plan.state, plan.submitted_at, plan.graph, plan.options.rerun.has_value()};
+    return {plan.run, plan.name, plan.state, plan.submitted_at, plan.graph, plan.options.is_original()};
   }
   static std::string key_of(const std::string& name) { return kIndexPrefix + name; }
   // A deleted run gives up its name, but stays listed for ever. No name has a dot.

@@ -18,7 +18,13 @@ Plan Plan::tombstone() const {
 
 std::optional<Round> Plan::blank_cut() const {
   if (!options.rerun) return 0;
-  return options.rerun->blank ? std::optional(options.rerun->cut) : std::nullopt;
+  if (options.rerun->blank) return options.rerun->cut();
+  return std::ranges::count(options.rerun->cuts, 0) > 0 ? std::optional<Round>(0) : std::nullopt;
+}
+
+std::vector<Round> Plan::first_cuts() const {
+  if (options.rerun && !options.rerun->blank) return options.rerun->cuts;
+  return options.replay && last_of(options.replay->cuts) > 0 ? options.replay->cuts : std::vector<Round>{};
 }
 
 RoundSet Plan::stretches_wanted() const {
@@ -90,6 +96,7 @@ void check_plan(const Plan& plan, const Graph& graph) {
     fits &= plan.processes.size() == nodes && plan.cuts.size() == cut_shape(graph).parts;
   }
   fits &= !plan.options.rerun || plan.options.rerun->ends.size() == nodes;
+  fits &= !plan.options.rerun || plan.options.rerun->cuts.size() == cut_shape(graph).parts;
   fits &= plan.peaks.empty() || plan.peaks.rbegin()->first < graph.links.size();
   fits &= plan.retained.empty() || plan.retained.size() == cut_shape(graph).parts;
   fits &= plan.processes.size() <= nodes && std::ranges::all_of(plan.cuts, [](Round cut) { return cut < kForever; });

@@ -34,6 +34,9 @@ struct RunOptions {
   std::optional<Rerun> rerun;
   TL_FIELDS(rounds, clock, synthetic, retain, machines, replay, stride, rerun)
   bool operator==(const RunOptions&) const = default;
+
+  // It was given to `submit` or `run`, and is no audit, replay or import. Only such a run is ever the latest.
+  bool is_original() const { return !replay && !rerun; }
 };
 
 // Its machines are a copy of the cluster's, and are not encoded with it.
@@ -78,6 +81,8 @@ struct Plan : Directory {
   Round end_of(NodeId node) const { return options.rerun ? options.rerun->ends.at(node) : last_round(); }
   // The cut that it can start from without a checkpoint, if there is one.
   std::optional<Round> blank_cut() const;
+  // By part: the checkpoint that an import or a re-run began from. Nothing if it needed none.
+  std::vector<Round> first_cuts() const;
   // Those whose records are worth keeping, since some log still has the rounds at their ends.
   RoundSet stretches_wanted() const;
   Duration report_period() const { return tidelock::report_period(machines); }

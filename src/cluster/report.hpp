@@ -75,11 +75,12 @@ struct RunReport {
   std::optional<std::uint32_t> commit_wait_ms;  // Of the feeds that it is the head of.
   std::uint32_t ready_nodes = 0;                // At this instant, with frames and room.
   std::vector<StoredStretches> stretches;
-  Findings findings;                // In an audit.
-  std::map<NodeId, Round> audited;  // The plan has all that there is to find before these rounds.
+  std::optional<Discrepancy> difference;  // In an audit.
+  std::map<NodeId, Round> audited;        // The plan has all that there is to find before these rounds,
+  Compared compared;                      // and in this.
   TL_FIELDS(started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled, holdings,
-            checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, findings, audited,
-            trunks, members, commit_wait_ms, ready_nodes)
+            checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference, audited,
+            compared, trunks, members, commit_wait_ms, ready_nodes)
 
   const Holding* holding(LogId log) const {
     const auto found = std::ranges::lower_bound(holdings, log, {}, &Holding::log);

@@ -23,7 +23,7 @@ enum class Verb : std::uint8_t {
 struct Request {
   static constexpr std::uint8_t kType = 4;
   Verb verb = Verb::status;
-  RunId run = 0;  // 0 for the one that was submitted last, or in a rebalance for all.
+  RunId run = 0;  // In a question, 0 is the one that was submitted last, and in a rebalance all.
 
   std::uint64_t submission = 0;  // Random. It becomes the id of a new run.
   std::string name;
@@ -39,9 +39,10 @@ struct Request {
   bool leased = false;
   TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing, span, leased)
 
-  bool is_about_a_run() const {
-    return verb == Verb::status || verb == Verb::stop || verb == Verb::seal || verb == Verb::remove ||
-           verb == Verb::pin || verb == Verb::unpin;
+  // It must name its run. Sent again, to this coordinator or the next, "the latest" could be another.
+  bool is_an_order_for_a_run() const {
+    return verb == Verb::stop || verb == Verb::seal || verb == Verb::remove || verb == Verb::pin ||
+           verb == Verb::unpin || (verb == Verb::open && log);
   }
   bool only_reads() const { return verb == Verb::status || verb == Verb::list || (verb == Verb::open && !log); }
 };

@@ -5,6 +5,7 @@
 
 #include <optional>
 
+#include "cluster/compared.hpp"
 #include "core/codec.hpp"
 #include "core/machine.hpp"
 #include "core/round_set.hpp"
@@ -21,20 +22,25 @@ struct Pin {
   bool operator==(const Pin&) const = default;
 };
 
+inline Round last_of(const std::vector<Round>& cuts) { return cuts.empty() ? 0 : std::ranges::max(cuts); }
+
 struct Rerun {
   RunId source = 0;  // Whose checkpoint it starts from, and an audit compares with.
   std::string source_name;
   RunId feeds = 0;  // The same, unless that is itself a replay.
   bool audit = false;
-  Rounds span;  // Of the outputs.
-  Round cut = 0;
+  Rounds span;              // Of the outputs.
+  std::vector<Round> cuts;  // By part. They are all the same, unless they are where its source began.
   bool blank = true;        // It starts there with new stages, and needs no checkpoint.
   std::vector<Round> ends;  // By node. The source has acknowledged all the input that they take.
   Rounds held;              // Of the source's rounds, while it is under way.
   std::uint32_t seat = 0;   // How many machines along its nodes are placed, to be clear of others that run beside it.
-  TL_FIELDS(source, source_name, feeds, audit, span, cut, blank, ends, held, seat)
+  TL_FIELDS(source, source_name, feeds, audit, span, cuts, blank, ends, held, seat)
   bool operator==(const Rerun&) const = default;
-  void check() const { well_formed(cut < kForever && span.end <= kForever && (blank || cut > 0), "an absurd re-run"); }
+  Round cut() const { return last_of(cuts); }
+  void check() const {
+    well_formed(cut() < kForever && span.end <= kForever && (blank || cut() > 0), "an absurd re-run");
+  }
 };
 
 struct Discrepancy {
@@ -55,17 +61,14 @@ struct Discrepancy {
 struct Findings {
   // A frame takes at least a round to reach another node, so the node that differs first had the same inputs as before.
   std::optional<Discrepancy> first;
-  RoundSet unrecorded;  // Rounds for which some node's fingerprints could not be had.
-  TL_FIELDS(first, unrecorded)
+  Compared compared;  // As of its last rewind, or its end.
+  TL_FIELDS(first, compared)
   bool operator==(const Findings&) const = default;
 
   void add(const Discrepancy& difference) { first = std::min(first.value_or(difference), difference); }
   void add(const Findings& other) {
     if (other.first) add(*other.first);
-    unrecorded.add(other.unrecorded);
-  }
-  bool includes(const Findings& other) const {
-    return (!other.first || (first && *first <= *other.first)) && unrecorded.covers(other.unrecorded);
+    compared.add(other.compared);
   }
 };
 
@@ -75,7 +78,8 @@ struct KeptCheckpoints {
   Round depth = 0;                 // How far beyond a cut the deepest node is at it.
   RoundSet stretches;              // Those whose ends every node has a record of, on a machine that is up.
   std::optional<Round> blank = 0;  // The cut at which the run began, unless that took a checkpoint.
-  TL_FIELDS(stride, depth, stretches, blank)
+  std::vector<Round> first;        // By part: the checkpoint that it took, if a machine that is up has that.
+  TL_FIELDS(stride, depth, stretches, blank, first)
   void check() const { well_formed(stride > 0, "a stride of nothing"); }
 
   // The first round that every node runs, from that cut on.
@@ -83,6 +87,8 @@ struct KeptCheckpoints {
   // The latest cut from which every node runs `round`, and the earliest that is not before `cut`.
   std::optional<Round> before(Round round) const;
   std::optional<Round> from(Round cut) const;
+  // By part, for a cut that one of those has given.
+  std::vector<Round> cuts_at(Round cut, std::size_t parts) const;
   // The cut that ends the last stretch of a span, and all that a run must keep to go from one cut to that.
   Round after(Round end) const { return std::min(kForever, (end + stride - 1) / stride * stride); }
   Rounds held(Round cut, Round end) const { return {cut, std::min(kForever, after(end) + depth + 1)}; }

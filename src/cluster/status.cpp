@@ -79,7 +79,7 @@ Json rerun_of(const Status& status) {
           {"audit", rerun->audit},
           {"from", rerun->span.first},
           {"to", rerun->span.end},
-          {"checkpoint", rerun->blank ? Json() : Json(rerun->cut)},
+          {"checkpoint", rerun->blank ? Json() : Json(rerun->cut())},
           {"difference", first ? Json{{"node", status.nodes.at(first->node).name}, {"round", first->round}} : Json()}};
 }
 
@@ -239,14 +239,17 @@ std::string to_json(const Status& status) {
   return json.dump(-1, ' ', false, Json::error_handler_t::replace);
 }
 
-std::string describe(const Status& status, const Discrepancy& difference) {
+std::string describe(const Status& status, const Discrepancy& difference, bool after_gap) {
   const std::string& node = status.nodes.at(difference.node).name;
   switch (difference.kind) {
     case Discrepancy::Kind::output:
       return fmt::format("an output of node {} first differs in round {}", node, difference.round);
     case Discrepancy::Kind::state:
       return fmt::format("node {} has another state after round {}", node, difference.round);
-    default: return fmt::format("node {} is the first to differ, in round {}", node, difference.round);
+    default:
+      if (after_gap)
+        return fmt::format("node {} differs in round {}; the cause is there, or before it", node, difference.round);
+      return fmt::format("node {} is the first to differ, in round {}", node, difference.round);
   }
 }
 
@@ -283,7 +286,7 @@ std::string to_text(const Status& status) {
     text += fmt::format("{} rounds {} up to {} of run {}\n", rerun->audit ? "audits" : "replays", rerun->span.first,
                         rerun->span.end, rerun->source_name);
   }
-  if (status.findings.first) text += fmt::format("different: {}\n", describe(status, *status.findings.first));
+  if (status.findings.first) text += fmt::format("different: {}\n", describe(status, *status.findings.first, true));
   for (const auto& [name, pin] : status.pins) {
     text += fmt::format("pin {} keeps rounds {} up to {}\n", name, pin.span.first, pin.span.end);
   }

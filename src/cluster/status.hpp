@@ -121,7 +121,8 @@ std::string to_text(const std::vector<RunSummary>& runs);
 std::string to_json(const Status& status);
 std::string to_text(const Status& status);
 // Such as "node sum is the first to differ, in round 7".
-std::string describe(const Status& status, const Discrepancy& difference);
+// `after_gap`: not all the fingerprints before it are known to have been compared.
+std::string describe(const Status& status, const Discrepancy& difference, bool after_gap);
 // The first two lines of that.
 std::string headline(const Status& status);
 std::string head_count(const Status& status);

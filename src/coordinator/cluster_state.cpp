@@ -78,7 +78,9 @@ Ties ClusterState::ties_of(const Plan& plan, const ClusterMap& map) const {
   ties.feeds = in_force(plan.options.rerun->feeds);
   ties.source = in_force(plan.options.rerun->source);
   const OpenRun* source = find(plan.options.rerun->source);
-  if (source != nullptr && source->steering() != nullptr) ties.stretches = &source->steering()->stretches();
+  if (source == nullptr || source->steering() == nullptr) return ties;
+  ties.stretches = &source->steering()->stretches();
+  ties.cuts = &source->steering()->cuts();
   return ties;
 }
 

@@ -209,6 +209,11 @@ bool Coordinator::can_describe(RunId run, const ClusterMap& seen) const {
                                  has_read_disks(plan, RunReports(state_.detector, map(), run)));
 }
 
+// Whether the last proposal may, with a request in it that would now be refused. The next map settles that.
+bool Coordinator::may_yet_be_written(const ClusterMap& next) const {
+  return proposed_on_ == map().history.now() && (proposing_ || next != map());
+}
+
 // A status is never behind an acknowledgement that came before the question, since it waits for the next reports. Nor
 // is it ever behind an earlier status, even another coordinator's, since its counts go to etcd before it goes out, and
 // it is made afresh if etcd had more.
@@ -220,6 +225,10 @@ void Coordinator::serve_clients(Proposal& next) {
     const auto [kind, reason] = session.request->apply(map(), next);
     const Verb verb = session.request->request().verb;
     if (kind == Kind::pending) continue;
+    if (kind == Kind::refused && may_yet_be_written(next)) {
+      session.request->reconsider();
+      continue;
+    }
     if (kind != Kind::done || verb == Verb::open || verb == Verb::recover) {
       send(*session.connection, kind == Kind::refused ? Answer{reason} : Answer{.failure = reason});
       session.request.reset();
@@ -249,6 +258,7 @@ void Coordinator::serve_clients(Proposal& next) {
 
 void Coordinator::propose(Proposal next) {
   proposing_ = true;
+  proposed_on_ = map().history.now();
   holder_.commit(std::move(next), life_.guard([this](const StoredMap* written, const std::vector<IndexEntry>& entries) {
     // Otherwise the next pulse finds out what etcd has.
     if (written == nullptr) return loop_.after(kProposalRetry, life_.guard([this] { proposing_ = false; }));

@@ -38,6 +38,7 @@ class Coordinator {
   void steer_runs(Proposal& next, const std::vector<MachineId>& lost);
   void pace_reruns();
   void direct_agents(const ClusterMap& seen);
+  bool may_yet_be_written(const ClusterMap& next) const;
   void serve_clients(Proposal& next);
   bool can_describe(RunId run, const ClusterMap& seen) const;
   void propose(Proposal next);
@@ -55,6 +56,7 @@ class Coordinator {
   MapPatches patches_;
   Position expected_;  // The map that the index is known to go with.
   bool proposing_ = false;
+  std::optional<Position> proposed_on_;  // The map that the last proposal followed from.
   bool step_due_ = false;
   int store_calls_ = 0;
   Time store_heard_at_;

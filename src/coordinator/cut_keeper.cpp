@@ -63,9 +63,10 @@ CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
 }
 
 void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progress& progress,
-                       const std::vector<Shelf>& lent) {
+                       const std::vector<Shelf>& lent, const CutKeeper* lender) {
   gather(plan, reports);
   if (plan.options.rerun && !plan.ended()) borrow(plan, progress, lent);
+  if (plan.options.rerun && !plan.ended() && lender != nullptr) borrow_retained(plan, *lender);
   enough_ = copies_wanted(plan, reports);
   are_spare_ = plan.is_audit();
   const std::vector<MachineId> buddies = buddies_of(plan, reports);
@@ -76,9 +77,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     assess(part, plan, progress);
     // A recovery lists those of every plan that it has found, some of which were let go long ago.
     std::vector<Round> recorded = plan.retained.empty() ? std::vector<Round>{} : plan.retained[id];
-    const auto is_gone = [&](Round cut) {
-      return !part.cuts.contains(cut) || part.cuts.at(cut).size() < part.nodes.size();
-    };
+    const auto is_gone = [&](Round cut) { return !part.has_whole(cut); };
     if (!recorded.empty() && reports.none_missing()) std::erase_if(recorded, is_gone);
     choose_retained(part, plan, recorded);
     const bool measured = measure(part, plan, progress);
@@ -153,22 +152,46 @@ void CutKeeper::gather(const Plan& plan, const RunReports& reports) {
   }
 }
 
-// A replay needs only its first. An audit goes back to the last stretch that it has compared in full.
+// A replay needs only its first. An audit goes back to the last checkpoint that it is known to have reached. From any
+// other it would go on with the recorded states, and lose the difference that its own may have had.
 void CutKeeper::borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& lent) {
-  std::set<Round> cuts{plan.options.rerun->cut};
-  if (plan.is_audit()) {
-    cuts.insert(plan.cuts.begin(), plan.cuts.end());
-    cuts.insert(std::max(*cuts.begin(), progress.audited_cut(shape_) / plan.stride * plan.stride));
-  }
-  for (const Round cut : cuts) {
-    for (const Shelf& shelf : lent) {
-      if (cut == plan.blank_cut() || !shelf.stretches.covers({cut / plan.stride, cut / plan.stride + 1})) continue;
-      for (const NodeId node : shelf.nodes) {
-        if (node < shape_.part.size())
-          parts_[shape_.part[node]].cuts[cut][node].push_back({.machine = shelf.machine, .lent = true});
+  const Round audited = plan.is_audit() ? progress.audited_cut(shape_, plan.stride) : 0;
+  for (PartId id = 0; id < parts_.size(); ++id) {
+    const Round first = plan.options.rerun->cuts[id];
+    std::set<Round> cuts{first, std::max(first, audited)};
+    if (plan.is_audit() && !plan.cuts.empty()) cuts.insert(plan.cuts[id]);
+    std::erase_if(cuts, [&](Round cut) { return cut == plan.blank_cut() || cut % plan.stride != 0; });
+    for (const Round cut : cuts) {
+      for (const Shelf& shelf : lent) {
+        if (!shelf.stretches.covers({cut / plan.stride, cut / plan.stride + 1})) continue;
+        for (const NodeId node : shelf.nodes) {
+          if (node < shape_.part.size() && shape_.part[node] == id)
+            parts_[id].cuts[cut][node].push_back({.machine = shelf.machine, .lent = true});
+        }
       }
     }
   }
+}
+
+void CutKeeper::borrow_retained(const Plan& plan, const CutKeeper& lender) {
+  const std::vector<Round> cuts = plan.first_cuts();
+  if (cuts.size() != parts_.size() || lender.shape_.part != shape_.part) return;
+  for (PartId id = 0; id < parts_.size(); ++id) {
+    const Part& theirs = lender.parts_[id];
+    if (!theirs.has_whole(cuts[id]) || std::ranges::count(theirs.directive.retained, cuts[id]) == 0) continue;
+    for (const auto& [node, copies] : theirs.cuts.at(cuts[id])) {
+      for (const Copy& copy : copies) {
+        if (!copy.lent) parts_[id].cuts[cuts[id]][node].push_back({.machine = copy.machine, .lent = true});
+      }
+    }
+  }
+}
+
+std::vector<Round> CutKeeper::first(const Plan& plan) const {
+  const std::vector<Round> cuts = plan.first_cuts();
+  bool is_whole = cuts.size() == parts_.size();
+  for (PartId id = 0; is_whole && id < parts_.size(); ++id) is_whole = cuts[id] == 0 || parts_[id].has_whole(cuts[id]);
+  return is_whole ? cuts : std::vector<Round>{};
 }
 
 void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) const {
@@ -203,8 +226,7 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
 
 void CutKeeper::choose_saving(Part& part) const {
   Round& saving = part.directive.saving;
-  const bool is_whole = part.cuts.contains(saving) && part.cuts.at(saving).size() == part.nodes.size();
-  if (is_whole && saving > part.safe && saving <= part.usable) return;
+  if (part.has_whole(saving) && saving > part.safe && saving <= part.usable) return;
   saving = 0;
   if (part.held <= part.safe || loop_.now() < part.save_at) return;
   saving = part.held;
@@ -215,10 +237,11 @@ void CutKeeper::choose_saving(Part& part) const {
 // older ones stay, spread over what is retained. Those in the plan stay even while some of their snapshots are away.
 void CutKeeper::choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded) {
   std::vector<Round>& retained = part.directive.retained;
+  if (!plan.options.is_original()) return void(retained = recorded);  // It trims nothing, and keeps its first.
   retained.clear();
   Round next = 0;
   for (const LogId log : part.logs) next = std::max(next, plan.logs[log].trimmed);
-  if (plan.options.rerun || (plan.options.retain == kForever && next == 0)) return;
+  if (plan.options.retain == kForever && next == 0) return;
   const Round spacing = plan.options.retain / kRetainedPerWindow + 1;
   std::set<Round> candidates(recorded.begin(), recorded.end());
   for (const auto& [cut, copies] : part.cuts) {

@@ -22,9 +22,9 @@ class CutKeeper {
   CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph);
   const CutShape& shape() const { return shape_; }
 
-  // A re-run can also start from some of the checkpoints that its source keeps, which are `lent`.
+  // A re-run can also start from checkpoints that its source keeps: in records, which are `lent`, or as retained cuts.
   void update(const Plan& plan, const RunReports& reports, const Progress& progress,
-              const std::vector<Shelf>& lent = {});
+              const std::vector<Shelf>& lent = {}, const CutKeeper* lender = nullptr);
 
   // The latest cut that the part could start from now. Nothing if even its start has been trimmed away.
   std::optional<Round> usable(PartId part) const { return parts_[part].usable; }
@@ -36,6 +36,8 @@ class CutKeeper {
   Round safe(PartId part) const { return parts_[part].safe; }
   // The same, or an earlier one that nodes are still going back to.
   Round needed_from(PartId part) const { return parts_[part].directive.keep_from; }
+  // By part: the checkpoint that the run began from. Nothing unless machines that are up have all of it.
+  std::vector<Round> first(const Plan& plan) const;
   // The machines that have the node's snapshot at the usable cut.
   std::vector<MachineId> sources(NodeId node) const;
   // Whether some part should start afresh: it waits for snapshots that nobody has, or is behind a usable cut.
@@ -75,6 +77,8 @@ class CutKeeper {
     Round safe = 0;
     Time save_at{};
     CutDirective directive;
+
+    bool has_whole(Round cut) const { return cuts.contains(cut) && cuts.at(cut).size() == nodes.size(); }
   };
 
   // How the present generation is getting on in one part.
@@ -88,6 +92,7 @@ class CutKeeper {
   Start start_of(PartId id, const Plan& plan, const RunReports& reports) const;
   void gather(const Plan& plan, const RunReports& reports);
   void borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& lent);
+  void borrow_retained(const Plan& plan, const CutKeeper& lender);
   void assess(Part& part, const Plan& plan, const Progress& progress) const;
   void choose_saving(Part& part) const;
   static void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded);

@@ -135,7 +135,8 @@ void describe_the_rest(const Plan& plan, const RunReports& reports, const RunSte
   }
   for (const auto& [name, pin] : plan.pins) {
     const StretchId id = pin.cut.value_or(0) / plan.stride;
-    if (pin.cut && pin.cut != plan.blank_cut() && !run.stretches().safe().covers({id, id + 1}))
+    const bool is_a_record = pin.cut && pin.cut != plan.blank_cut() && pin.cut != last_of(plan.first_cuts());
+    if (is_a_record && !run.stretches().safe().covers({id, id + 1}))
       problems.push_back(fmt::format("the checkpoint of pin {} is not on enough disks", name));
   }
   if (reports.saves(1).done < 2) problems.emplace_back("the run's graph and plan are not on two disks");
@@ -201,7 +202,7 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   std::tie(status.kept, status.pins, status.findings) = std::tuple(steering.kept(plan), plan.pins, plan.findings);
   status.audited = kForever;
   for (NodeId node = 0; node < steering.progress().audited.size(); ++node) {
-    const Round round = std::max(steering.progress().audited[node], plan.options.rerun->cut);
+    const Round round = std::max(steering.progress().audited[node], plan.options.rerun->cut());
     if (round < plan.end_of(node)) status.audited = std::min(status.audited, round);
   }
   for (MachineId id = 0; id < plan.machines.size() && !plan.ended(); ++id) {

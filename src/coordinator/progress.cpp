@@ -20,6 +20,7 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
   for (NodeId node = 0; node < plan.processes.size(); ++node) {
     processes[node] = std::max(processes[node], plan.processes[node]);
   }
+  compared.add(plan.findings.compared);
   for (const auto& [link, peak] : plan.peaks) peaks.at(link) = std::max(peaks.at(link), peak);
   for (MachineId machine = 0; machine < plan.machines.size(); ++machine) {
     const RunReport* report = reports.latest(machine);
@@ -32,6 +33,7 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
     for (const auto& [node, round] : report->audited) {
       if (node < audited.size()) audited[node] = std::max(audited[node], round);
     }
+    compared.add(report->compared);
     for (const auto& [node, count] : report->former_processes) processes.at(node) = std::max(processes.at(node), count);
     for (const LinkReport& link : report->links) {
       peaks.at(link.link) = std::max(peaks.at(link.link), link.peak);
@@ -47,11 +49,12 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
     logs[log].committed = std::max(logs[log].committed, audited[graph.log(log).node]);
 }
 
-Round Progress::audited_cut(const CutShape& shape) const {
+Round Progress::audited_cut(const CutShape& shape, Round stride) const {
   Round cut = kForever;
   for (NodeId node = 0; node < audited.size(); ++node)
     cut = std::min(cut, audited[node] - std::min(audited[node], shape.offset[node]));
-  return cut;
+  const RoundSet reached = compared.checkpoints(audited.size()).within(Rounds{1, cut / stride + 1});
+  return reached.empty() ? 0 : (reached.end() - 1) * stride;
 }
 
 bool Progress::learn(const Progress& shown) {
@@ -93,6 +96,7 @@ void Progress::raise_to(const Progress& other) {
   raise(processes, other.processes);
   raise(furthest, other.furthest);
   raise(audited, other.audited);
+  compared.add(other.compared);
 }
 
 }  // namespace tidelock

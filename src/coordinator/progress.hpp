@@ -23,7 +23,8 @@ struct Progress {
   std::vector<std::uint32_t> processes;  // By node.
   std::vector<Round> furthest;           // By node.
   std::vector<Round> audited;            // By node, in an audit: the plan has all that there is to find before.
-  TL_FIELDS(run, logs, peaks, processes, furthest, audited)
+  Compared compared;                     // What that audit had something to compare with.
+  TL_FIELDS(run, logs, peaks, processes, furthest, audited, compared)
 
   // Not stored: the latest figures, kept for when their machine no longer gives any.
   std::vector<NodeReport> nodes;
@@ -36,7 +37,8 @@ struct Progress {
   bool lacks_epochs_of(const Progress& other) const;
   Round front() const { return furthest.empty() ? 0 : std::ranges::max(furthest); }
   Round committed(LogId log) const { return logs[log].committed; }
-  Round audited_cut(const CutShape& shape) const;  // The latest that every node has been compared up to.
+  // The latest cut that every node has been compared up to, and at which all their states were. 0 if there is none.
+  Round audited_cut(const CutShape& shape, Round stride) const;
 };
 
 }  // namespace tidelock

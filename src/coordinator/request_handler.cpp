@@ -34,6 +34,7 @@ Outcome RequestHandler::try_once(const ClusterMap& map, Proposal& next) {
     has_recovered_ |= map.phase == Phase::recovering;
     return done_if((has_recovered_ && map.phase == Phase::normal) || state_.recovery.apply(request_, map, next));
   }
+  if (request_.run == 0 && request_.is_an_order_for_a_run()) return refused_if("that order names no run");
   if (map.phase != Phase::normal) {
     if (verb == Verb::status || verb == Verb::open) return {Result::done};
     return map.phase == Phase::suspended ? Outcome{Result::failed, kNeedsRecovery} : Outcome{};
@@ -43,8 +44,7 @@ Outcome RequestHandler::try_once(const ClusterMap& map, Proposal& next) {
   if (request_.run == 0) request_.run = map.latest;
   if (verb == Verb::list) return done_if(state_.index.ready());
   if (verb == Verb::set_standing) return apply_standing(map, next);
-  const bool needs_run = verb == Verb::remove || verb == Verb::pin || verb == Verb::unpin;
-  if (request_.run == 0) return needs_run ? refused_if("the cluster has no run") : Outcome{Result::done};
+  if (request_.run == 0) return {Result::done};
   if (verb == Verb::remove && !state_.index.ready()) return {};
   const Plan* plan = map.find(request_.run);
   if (plan != nullptr) return map.is_in_force(*plan) ? apply_to_run(*plan, map, next) : Outcome{};
@@ -91,7 +91,7 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   if (plan->submission == request_.submission && named == request_.submission) return {Result::done};
   // A resumption may lengthen the retention, and a recovery must not go back to trimming.
   if (plan->submission == request_.submission || carried_out_) return await_disks(*plan, map);
-  if (plan->options.rerun && request_.options.rerun) request_.options.rerun->cut = plan->options.rerun->cut;
+  if (plan->options.rerun && request_.options.rerun) request_.options.rerun->cuts = plan->options.rerun->cuts;
   if (const auto held_up = vet_rerun(next)) return *held_up;
   return refused_if(submit(request_, named, next));
 }

@@ -19,6 +19,9 @@ class RequestHandler {
   // Changes `next`, which follows from `map`.
   Outcome apply(const ClusterMap& map, Proposal& next);
 
+  // Takes a refusal back, which has not been sent.
+  void reconsider() { outcome_ = {}; }
+
   Task on_news;  // It has more to do.
 
   const Request& request() const { return request_; }

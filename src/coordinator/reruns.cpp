@@ -29,7 +29,7 @@ std::string obstacle(const Plan& lender, bool feeds, Rounds rounds) {
 
 std::string obstacle(const Rerun& rerun, const Plan& source, const Plan& feeds) {
   const Round end = rerun.ends.empty() ? 0 : std::ranges::max(rerun.ends);
-  const std::string reason = obstacle(feeds, true, {rerun.cut, end});
+  const std::string reason = obstacle(feeds, true, {rerun.cut(), end});
   return reason.empty() ? obstacle(source, false, {rerun.span.first, rerun.audit ? end : 0}) : reason;
 }
 
@@ -49,13 +49,19 @@ const Plan* borrower_of(RunId run, const ClusterMap& map) {
   return found == map.runs.end() ? nullptr : &found->second;
 }
 
+// A replay needs no output, so where there are no feeds only its checkpoint shows that trimming has overtaken it.
 std::string why_rerun_is_refused(const Rerun& rerun, const ClusterMap& map) {
-  return obstacle(rerun, map.runs.at(rerun.source), map.runs.at(rerun.feeds));
+  const Plan& source = map.runs.at(rerun.source);
+  if (std::string reason = obstacle(rerun, source, map.runs.at(rerun.feeds)); !reason.empty()) return reason;
+  const StretchId id = rerun.cut() / source.stride;
+  if (rerun.blank || rerun.cuts == source.first_cuts() || source.stretches_wanted().covers({id, id + 1})) return {};
+  return fmt::format("run {} no longer has its checkpoint at round {}: it was trimmed", source.name, rerun.cut());
 }
 
-std::string why_rerun_fails(const Plan& plan, const Graph& graph, const Ties& ties) {
+std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape& shape, const Ties& ties) {
   const Rerun& rerun = *plan.options.rerun;
-  if (rerun.ends.size() != graph.nodes.size()) return "the re-run was planned for another graph";
+  if (rerun.ends.size() != graph.nodes.size() || rerun.cuts.size() != shape.parts)
+    return "the re-run was planned for another graph";
   if (ties.source == nullptr || ties.feeds == nullptr) return {};
   if (std::string reason = obstacle(rerun, *ties.source, *ties.feeds); !reason.empty()) return reason;
   for (const LogLayout& log : plan.logs) {
@@ -79,8 +85,24 @@ void borrow_logs(Plan& plan, const Graph& graph, const CutShape& shape) {
   for (LogId id = 0; id < plan.logs.size(); ++id) {
     LogLayout& log = plan.logs[id];
     log.borrowed = log.is_feed || rerun.audit;
-    const Round first = shape.round_at(graph.log(id).node, rerun.cut);
+    const NodeId node = graph.log(id).node;
+    const Round first = shape.round_at(node, rerun.cuts[shape.part[node]]);
     log.trimmed = log.tail.first = log.borrowed ? first : std::max(first, rerun.span.first);
+  }
+}
+
+void retain_first_checkpoint(Plan& plan, const CutShape& shape) {
+  const std::vector<Round> cuts = plan.first_cuts();
+  if (plan.is_audit() || cuts.size() != shape.parts) return;
+  plan.retained.clear();
+  for (const Round cut : cuts) plan.retained.push_back(cut == 0 ? std::vector<Round>{} : std::vector{cut});
+}
+
+void note_compared(Plan& plan, const Progress& progress) {
+  if (!plan.is_audit()) return;
+  plan.findings.compared.add(progress.compared);
+  for (const Round cut : plan.cuts) {
+    if (cut > plan.options.rerun->cut()) plan.findings.compared.seams[cut / plan.stride] = cut;
   }
 }
 
@@ -102,7 +124,7 @@ Round audit_ceiling(const Plan& plan, const Graph& graph, const CutShape& shape,
   }
   const Round stretches = std::clamp<Round>(kBytesAhead / record_bytes, 2, kMostStretchesAhead);
   // The sources must be able to run on while the deepest node reaches the end of a stretch.
-  return std::min(kForever, std::max(least, plan.options.rerun->cut) + stretches * plan.stride + shape.depth());
+  return std::min(kForever, std::max(least, plan.options.rerun->cut()) + stretches * plan.stride + shape.depth());
 }
 
 }  // namespace tidelock

@@ -13,13 +13,18 @@ const Plan* borrower_of(RunId run, const ClusterMap& map);
 
 // Each gives the reason, or nothing. The first is asked at its submission, for which its lenders must be open.
 std::string why_rerun_is_refused(const Rerun& rerun, const ClusterMap& map);
-std::string why_rerun_fails(const Plan& plan, const Graph& graph, const Ties& ties);
+std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape& shape, const Ties& ties);
 
 // As place(), but as though the machines were listed from `seat` on.
 std::vector<MachineId> place_beside_others(const Graph& graph, std::vector<Candidate> machines, std::size_t seat);
 // Makes the logs of a re-run that has just started begin where it does.
 void borrow_logs(Plan& plan, const Graph& graph, const CutShape& shape);
 
+// A run that begins at a checkpoint keeps it, since nothing else leads to its first rounds. An audit has its source's.
+void retain_first_checkpoint(Plan& plan, const CutShape& shape);
+
+// When an audit rewinds or ends. What it has compared so far will not be reported again, so the plan must have that.
+void note_compared(Plan& plan, const Progress& progress);
 // Whether an audit has compared every node to its end, or up to the first difference.
 bool has_verdict(const Plan& plan, const Progress& progress);
 // The cut that an audit's nodes may go up to. Their records wait in memory until they have been compared.

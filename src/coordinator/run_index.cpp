@@ -56,7 +56,7 @@ RunId RunIndex::find(const std::string& name, const ClusterMap& map) const {
 
 RunId RunIndex::submitted_last(const ClusterMap& map) const {
   std::vector<IndexEntry> all = undeleted(map);
-  std::erase_if(all, std::mem_fn(&IndexEntry::is_rerun));
+  std::erase_if(all, std::not_fn(&IndexEntry::is_original));
   return all.empty() ? 0 : std::ranges::max(all, {}, &IndexEntry::submitted_at).run;
 }
 

@@ -47,7 +47,7 @@ std::string submit(const Request& request, RunId named, ClusterMap& map) {
   // A re-run keeps the start that it had, whatever checkpoints its source has by now.
   if (!plan.options.rerun) plan.options = request.options;
   plan.most_rounds = std::max(plan.most_rounds, request.options.rounds);
-  if (!plan.options.rerun) map.latest = plan.run;  // Or the clients of a live run would turn to it.
+  if (plan.options.is_original()) map.latest = plan.run;  // Or the clients of a live run would turn to it.
   return {};
 }
 

@@ -57,7 +57,7 @@ RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progres
 
 void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties) {
   if (plan.options.rerun && !plan.ended()) {
-    if (std::string reason = why_rerun_fails(plan, *graph_, ties); !reason.empty()) {
+    if (std::string reason = why_rerun_fails(plan, *graph_, cuts_.shape(), ties); !reason.empty()) {
       plan.enter(RunState::failed);
       plan.failure = std::move(reason);
     }
@@ -68,14 +68,18 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
   progress_.update(plan, *graph_, reports);
   weigh_evidence(plan, *graph_, cuts_.shape(), reports, progress_);
   recall_saved(plan, reports, progress_);
-  cuts_.update(plan, reports, progress_, ties.stretches != nullptr ? ties.stretches->shelves() : std::vector<Shelf>{});
+  cuts_.update(plan, reports, progress_, ties.stretches != nullptr ? ties.stretches->shelves() : std::vector<Shelf>{},
+               ties.cuts);
   stretches_.update(plan, reports);
   if (!plan.options.rerun) watch_pace(plan, reports);  // A re-run is held back on purpose.
   if (reports.workers() < 2) return;                   // Nothing can be saved on one machine.
 
   follow_catch_up(plan, *graph_, reports, progress_);
   if (plan.computes()) heed_reports(plan, reports);
-  if (plan.state == RunState::running && finished(plan)) plan.enter(RunState::done);
+  if (plan.state == RunState::running && finished(plan)) {
+    plan.enter(RunState::done);
+    note_compared(plan, progress_);
+  }
   if (plan.computes()) rewind_if_needed(plan, reports);
   recomputation_.steer(plan, reports, progress_, cuts_);
   if (plan.options.rerun) fail_without_a_start(plan, reports, ties);
@@ -105,11 +109,11 @@ void RunSteering::fail_without_a_start(Plan& plan, const RunReports& reports, co
   if (loop_.now() - *startless_since_ < kStartPatience) return;
   plan.enter(RunState::failed);
   plan.failure = fmt::format("no disk has the checkpoint at round {} any more; try again from an earlier one",
-                             plan.options.rerun->cut);
+                             plan.options.rerun->cut());
 }
 
 KeptCheckpoints RunSteering::kept(const Plan& plan) const {
-  return {plan.stride, cuts_.shape().depth(), stretches_.complete(), plan.blank_cut()};
+  return {plan.stride, cuts_.shape().depth(), stretches_.complete(), plan.blank_cut(), cuts_.first(plan)};
 }
 
 void RunSteering::watch_pace(const Plan& plan, const RunReports& reports) {
@@ -158,6 +162,7 @@ void RunSteering::start(Plan& plan, const RunReports& reports) const {
   if (plan.stride == 0) plan.stride = choose_stride(*graph_, plan.options.clock.rate, plan.options.retain);
   LogSteering(plan, *graph_, reports, progress_).create_all();
   plan.enter(RunState::running);
+  retain_first_checkpoint(plan, cuts_.shape());
   if (plan.options.rerun) borrow_logs(plan, *graph_, cuts_.shape());
   if (!plan.options.replay) return;
 
@@ -182,7 +187,7 @@ void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
     const RunReport* report = reports.latest(id);
     if (report == nullptr) continue;
     plan.halted |= report->broken == plan.generation;
-    plan.findings.add(report->findings);
+    if (report->difference) plan.findings.add(*report->difference);
     if (!report->failure.empty() && report->submission == plan.submission) {
       plan.enter(RunState::failed);
       plan.failure = report->failure;
@@ -277,6 +282,7 @@ void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) {
   plan.cuts = std::move(cuts);
   plan.halted = false;
   ++plan.generation;
+  note_compared(plan, progress_);
   if (plan.origin_unix_ns == 0) {
     const double rate = plan.options.clock.rate;
     const auto first = static_cast<double>(std::ranges::min(plan.cuts));

@@ -20,6 +20,7 @@ struct Ties {
   const Plan* feeds = nullptr;
   const StretchKeeper* stretches = nullptr;
   const Plan* source = nullptr;
+  const CutKeeper* cuts = nullptr;
 };
 
 class RunSteering {

@@ -20,6 +20,13 @@ struct CutShape {
   // Cut 0 is the start of the run, which needs no checkpoint.
   Round round_at(NodeId node, Round cut) const { return cut == 0 ? 0 : cut + offset[node]; }
   Round depth() const { return std::ranges::max(offset); }
+  std::vector<NodeId> nodes_of(PartId id) const {
+    std::vector<NodeId> nodes;
+    for (NodeId node = 0; node < part.size(); ++node) {
+      if (part[node] == id) nodes.push_back(node);
+    }
+    return nodes;
+  }
   // How many frames the link holds at any cut but 0.
   std::uint32_t frames_held(const LinkSpec& link) const {
     return static_cast<std::uint32_t>(offset[link.from] + link.delay - offset[link.to]);

@@ -108,13 +108,13 @@ class Archives(Case):
             self.assertIn(f"from round {round} up to {ROUNDS}", done.stderr)
 
     def test_a_replay_on_other_machines_saves_the_same_bytes(self):
-        self.assert_verdict(attempt("replay", self.archive, "--dir", self.scratch, "--machines", 4), 0, "identical")
-        self.assertTrue(tidelock("read", "--dir", self.scratch, "out") == self.saved)
+        self.assert_verdict(attempt("replay", self.archive, "--dir", self.scratch, "--machines", 4, "--name", "again"), 0, "identical")
+        self.assertTrue(tidelock("read", "--dir", self.scratch, "--run", "again", "out") == self.saved)
 
     def test_a_replay_from_the_middle_does_not_run_what_came_before(self):
-        done = attempt("replay", self.archive, "--from", 1600, "--plugin", self.other_plugin, "--dir", self.scratch)
+        done = attempt("replay", self.archive, "--from", 1600, "--plugin", self.other_plugin, "--dir", self.scratch, "--name", "again")
         self.assert_verdict(done, 0, "identical")
-        self.assertTrue(tidelock("read", "--dir", self.scratch, "out", "--from", 1600) == self.saved[1600 * FRAME:])
+        self.assertTrue(tidelock("read", "--dir", self.scratch, "--run", "again", "out", "--from", 1600) == self.saved[1600 * FRAME:])
 
     def test_other_code_is_reported_with_the_first_node_and_round_that_differ(self):
         done = attempt("audit", self.archive, "--plugin", self.other_plugin)
@@ -243,8 +243,9 @@ class Archives(Case):
         tidelock("import", self.archive, "--dir", self.scratch / "new")
         self.assertEqual([(run["name"], run["state"]) for run in json.loads(tidelock("runs", "--dir", self.scratch / "new", "--json"))],
                          [("night", "done")])
-        self.assertTrue(tidelock("read", "--dir", self.scratch / "new", "out") == self.saved)
-        self.assertTrue(tidelock("read", "--dir", self.scratch / "new", "--feed", "dish") == self.fed)
+        self.assertTrue(tidelock("read", "--dir", self.scratch / "new", "--run", "night", "out") == self.saved)
+        self.assertTrue(tidelock("read", "--dir", self.scratch / "new", "--run", "night", "--feed", "dish") == self.fed)
+        self.assert_one_line(attempt("read", "--dir", self.scratch / "new", "out"), 2, "--run night")
 
     def test_an_import_takes_no_name_that_is_in_use(self):
         cluster = shutil.copytree(self.cluster, self.scratch / "cluster")
@@ -252,6 +253,47 @@ class Archives(Case):
         tidelock("import", self.archive, "--dir", cluster, "--name", "again")
         for run in ("night", "again"):
             self.assertTrue(tidelock("read", "--dir", cluster, "--run", run, "out") == self.saved)
+
+    def test_neither_an_import_nor_a_replay_becomes_the_latest_run_of_a_stopped_folder(self):
+        cluster = shutil.copytree(self.cluster, self.scratch / "cluster")
+        tidelock("replay", "--dir", cluster, "--name", "slice", "--to", 100)
+        self.assertTrue(tidelock("read", "--dir", cluster, "out") == self.saved)
+        tidelock("import", self.archive, "--dir", cluster, "--name", "again")
+        self.assertEqual(json.loads(tidelock("status", "--dir", cluster, "--json"))["name"], "night")
+
+    def test_a_span_that_begins_before_the_outputs_of_an_archive_is_not_identical(self):
+        exported = attempt("export", "--dir", self.imported_span(), "--run", "span", part := self.scratch / "part")
+        self.assertIn(f"rounds {1500 + 32} up to {ROUNDS}", exported.stderr)  # Output aside is a link behind the cut.
+        for command in ("audit", "replay"):
+            self.assert_verdict(attempt(command, part, "--from", 1500, "--to", 1505), 1,
+                                "could not tell: output out was not compared in rounds 1500 to 1504")
+        self.assert_verdict(attempt("audit", part, "--from", 1510), 1, "could not tell: output aside was not compared in rounds 1510 to 1531")
+        self.assertIn(f"2 outputs, in every round from 1532 up to {ROUNDS}", attempt("audit", part).stderr)
+        self.assert_one_line(attempt("audit", part, "--to", ROUNDS + 1), 2, f"only up to round {ROUNDS}")
+
+    def imported_span(self):
+        """A folder whose run `span` begins at round 1500, which is no multiple of its stride."""
+        archive = self.copy()
+        rewrite_manifest(archive, lambda manifest: manifest.update(checkpoints=manifest["checkpoints"][2:], stride=700), self.key)
+        tidelock("import", archive, "--dir", self.scratch / "new", "--name", "span")
+        return self.scratch / "new"
+
+    def test_an_import_and_its_replay_are_audited_from_their_first_rounds(self):
+        folder = self.imported_span()
+        tidelock("replay", "--dir", folder, "--run", "span", "--name", "again")
+        for run in ("span", "again"):
+            self.assertRegex(tidelock("audit", "--dir", folder, "--run", run).decode(),
+                             rf"^identical\nrounds 15\d\d up to {ROUNDS} of run {run}, from its checkpoint at round 1500")
+
+    def test_a_round_or_a_time_is_never_taken_for_the_folder(self):
+        export = "export", "--dir", self.cluster, "--quick", "--from", 0
+        for end in (2000, "2027-03-01T14:00:02", "14:00"):
+            self.assert_one_line(attempt(*export, "--to", end, cwd=self.scratch), 2, "needs a folder")
+        self.assert_one_line(attempt(*export, "a", "--to", "b", cwd=self.scratch), 2, "both a and b")
+        self.assertEqual([*self.scratch.iterdir()], [])
+        for name, words in (("a", ["a", "--to", 2000]), ("b", ["--to", 2000, "--to", "b"]), ("c", ["--to", "c", "--until", 2000])):
+            tidelock(*export, *words, cwd=self.scratch)
+            self.assertEqual(json.loads((self.scratch / name / "manifest.json").read_text())["rounds"], 2000)
 
     def test_nothing_is_written_over(self):
         self.assert_one_line(attempt("export", "--dir", self.cluster, "--to", self.archive), 2, "not empty")
@@ -261,8 +303,10 @@ class Archives(Case):
         run = self.start(self.shared / "graph.toml")
         first = run.wait_until(lambda status: True)["run"]
         self.assert_verdict(attempt("replay", self.archive, "--from", 850, *run.access()), 0, "identical")
-        self.assertNotEqual(run.status()["run"], first)
+        self.assertEqual(run.status()["run"], first)
         self.assertEqual([each["state"] for each in run.status()["open_runs"]], ["running", "done"])
+        tidelock("import", self.archive, "--name", "back", *run.access())
+        self.assertEqual(run.status()["run"], first)
 
     def test_a_replay_from_the_middle_survives_a_machine_that_freezes_as_it_starts(self):
         run = self.start(self.shared / "graph.toml")

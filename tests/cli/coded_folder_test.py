@@ -5,6 +5,7 @@ import itertools
 import json
 import os
 import random
+import shutil
 import signal
 import unittest
 
@@ -72,10 +73,15 @@ class StoppedFolder(Case):
         with self.without([next(self.folder.glob(f"*/runs/*/logs/*.{shard}of3.log")).parents[3].name for shard in (1, 2)]):
             tidelock("export", "--dir", self.folder, "--to", archive, "--rounds", ROUNDS + 1)
         self.assertEqual(json.loads((archive / "manifest.json").read_text())["rounds"], ROUNDS + 1)
-        self.assertEqual(tidelock("replay", archive, "--machines", 5, "--dir", replayed), b"identical\n")
+        self.assertEqual(tidelock("replay", archive, "--machines", 5, "--dir", replayed, "--name", "again"), b"identical\n")
         self.assertTrue(any(replayed.glob("*/runs/*/logs/*.*of2.log")))
-        self.assertTrue(tidelock("read", "--dir", replayed, "--feed", "dish") == FED)
-        self.assertTrue(tidelock("read", "--dir", replayed, "out") == self.output)
+        self.assertTrue(tidelock("read", "--dir", replayed, "--run", "again", "--feed", "dish") == FED)
+        self.assertTrue(tidelock("read", "--dir", replayed, "--run", "again", "out") == self.output)
+
+    def test_it_is_audited_without_a_machine_in_the_middle_of_the_numbering(self):
+        copy = shutil.copytree(self.folder, self.scratch / "copy", ignore=shutil.ignore_patterns("m1", "sockets"))
+        self.assertTrue(tidelock("audit", "--dir", copy, "--to", 1000).startswith(b"identical\n"))
+        self.assertFalse((copy / "m1").exists())
 
 
 class KilledFolder(StoppedFolder):

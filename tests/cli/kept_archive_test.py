@@ -26,7 +26,7 @@ class KeptArchives(Case):
                          (1, b"different: node mix is the first to differ, in round 0\nwith this tidelock's built-in stages\n"))
 
     def test_an_imported_run_keeps_its_own_code_and_so_does_its_next_archive(self):
-        cluster = "--dir", self.scratch / "cluster"
+        cluster = "--dir", self.scratch / "cluster", "--run", "old"
         tidelock("import", KEPT / "retired", *TRUST, *cluster)
         self.assertEqual(hashlib.sha256(tidelock("read", *cluster, "out")).hexdigest(), RETIRED_OUTPUT)
         tidelock("export", *cluster, "--to", self.scratch / "again")

@@ -127,6 +127,9 @@ class LargeArchives(unittest.TestCase):
         self.assertIn(f"from round {3 * STRIDE} up to 5300, trusting", attempt("audit", self.archive).stderr)
         self.assertIn(f"from round {4 * STRIDE} up to 5000", attempt("audit", self.archive, "--from", utc(4500), "--to", utc(5000)).stderr)
 
+        self.assertTrue(tidelock("read", *self.address, "--run", "night", "out", "--from", utc(3500), "--to", utc(5300))
+                        == self.output[3500 * FRAME:5300 * FRAME])
+
         tidelock("import", self.archive, *self.address, "--name", "span")
         self.assertTrue(tidelock("read", *self.address, "--run", "span", "out", "--from", 3500) == self.output[3500 * FRAME:5300 * FRAME])
         self.assertTrue(tidelock("audit", *self.address, "--run", "span", "--from", 3500).startswith(b"identical"))
@@ -196,6 +199,19 @@ class LargeArchives(unittest.TestCase):
         os.truncate(short, FRAME)
         self.assertIn(f"resuming: {PIECES - 2} of {PIECES}", attempt(*self.export, self.archive).stderr)
         self.assert_same_archive()
+
+    def test_files_of_the_right_size_are_not_signed_on_trust(self):
+        span = "--from", 3500
+        tidelock(*self.export, self.archive, *span, "--scatter")
+        for pattern in ("inputs/east/*.frames", "inputs/west/*.frames.sha256", "outputs/out/*.crc", "outputs/out/*.frames.sha256",
+                        "fingerprints/*", "checkpoints/*"):
+            file = min(self.archive.glob(pattern))
+            size = file.stat().st_size
+            os.truncate(file, size // 2)
+            os.truncate(file, size)
+        done = attempt(*self.export, self.archive, *span)
+        self.assertRegex(done.stderr, r"signed: [45] pieces that were hashed as they were written, and \d+ that were read back")
+        self.assertEqual(tidelock("audit", self.archive), b"identical\n")
 
     def test_a_folder_that_cannot_be_written_fails_the_export_until_it_can(self):
         (self.archive / "unfinished").mkdir(parents=True)

@@ -33,10 +33,10 @@ class Reruns(Nights):
     def audit(self, *options, run="night"):
         return self.call("audit", "--run", run, *options).decode().splitlines()
 
-    def build_plugin(self, folder, *flags):
+    def build_plugin(self, folder, *flags, source="faulty_stages.cpp"):
         (self.root / folder).mkdir(exist_ok=True)
         subprocess.run(["c++", "-std=c++20", "-shared", "-fPIC", f"-I{ROOT}/include", *flags, "-o", self.root / folder / "sum.so",
-                        ROOT / "tests/cli/faulty_stages.cpp"], check=True)
+                        ROOT / "tests/cli" / source], check=True)
         return self.root / folder / "sum.so"
 
     def test_a_span_is_audited_and_replayed_from_the_checkpoint_before_it(self):
@@ -78,6 +78,25 @@ class Reruns(Nights):
             self.assertEqual((done.returncode, done.stdout.decode().splitlines()[:1]),
                              (1, [f"different: node suspect is the first to differ, in round {planted}"]), done.stderr)
         self.assertEqual(self.audit("--plugin", plugin, "--to", 4000)[0], "identical")
+
+    def test_a_checkpoint_between_two_pieces_that_cannot_be_had_hides_no_difference(self):
+        self.build_plugin(".", source="integrating_stage.cpp")
+        changed = self.build_plugin("changed", f'-DGATE="{self.root / "gate"}"', source="integrating_stage.cpp")
+        (self.root / "suspect.toml").write_text(SUSPECT)
+        self.observe_synthetic(8500, graph=self.root / "suspect.toml")
+        audit = subprocess.Popen([program.PROGRAM, "audit", "--plugin", changed, "--at-once", "2", *self.cluster.address],
+                                 stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+        self.addCleanup(audit.kill)
+        second = eventually(lambda: next((name for name in self.states() if re.fullmatch("audit-.*-2", name)), None))
+        seam = eventually(lambda: (status := self.status("--run", second))["state"] == "done" and status)["rerun"]["checkpoint"]
+        # The state goes wrong in the first stretch, and no output shows it until the last.
+        for record in self.root.glob("*/runs/*/stretches/*.rec"):
+            if int(record.name.split("-")[0]) * 1000 <= seam:
+                record.write_bytes(b"")
+        (self.root / "gate").touch()
+        said, remarks = audit.communicate(timeout=90)
+        self.assertEqual((audit.returncode, said.split(":")[0]), (1, "different"), said + remarks)
+        self.assertIn(f"not seen to reach, at rounds {seam}; auditing again", remarks)
 
     def test_an_audit_holds_its_run_and_survives_a_lost_machine(self):
         self.graph.write_text(GRAPH.replace("seed = 1", "seed = 1, work = 300"))

@@ -62,11 +62,11 @@ MemoryFiles sound_archive() {
   MemoryFiles files;
   SmallObservation observation;
   const ExportPlan plan = plan_export(observation, files, {}, 0, kPieceBytes);
-  std::vector<Written> written;
-  for (const Piece& piece : plan.pieces()) written.push_back(write_piece(observation, files, piece));
+  std::map<std::size_t, Written> written;
+  for (const Piece& piece : plan.pieces()) written.emplace(written.size(), write_piece(observation, files, piece));
   Archive archive = assemble(observation, files, plan, written);
   archive::Rerun rerun = rerun_of(archive, archive.manifest().checkpoints[0]);
-  TL_ASSERT(!trace(archive, small_graph(), rerun, 2));
+  TL_ASSERT(trace(archive, small_graph(), rerun, 2).is_identical());
   archive.commit([](Files&, const Buffer&) {});
   return files;
 }
@@ -97,7 +97,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const Archive archive(files, [](const Files&, const Buffer&) {});
     check_everything(archive, {from, kForever});
     archive::Rerun rerun = rerun_of(archive, checkpoint_before(archive.manifest(), small_graph(), from));
-    audit(archive, small_graph(), rerun, true);
+    audit(archive, small_graph(), rerun, {from, archive.manifest().rounds}, true);
   } catch (const BadInput&) {
   }
   return 0;

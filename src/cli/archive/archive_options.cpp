@@ -113,26 +113,26 @@ OpenArchive::OpenArchive(const ArchiveOptions& options)
   const archive::Manifest& manifest = archive.manifest();
   const auto [from, to] = options.span.resolve(schedule_of(manifest), loaded.graph);
   start = from ? checkpoint_before(manifest, loaded.graph, *from) : manifest.checkpoints[0];
-  end = std::min(to.value_or(kForever), manifest.rounds);
-  if (to && *to <= from.value_or(start.round()))
-    throw BadInput(fmt::format("there are no rounds from {} up to {}", from.value_or(start.round()), *to));
+  span = {from.value_or(first_round(loaded.graph, start)), to.value_or(manifest.rounds)};
+  if (span.end > manifest.rounds) throw BadInput(fmt::format("the archive goes only up to round {}", manifest.rounds));
+  if (to && span.empty()) throw BadInput(fmt::format("there are no rounds from {} up to {}", span.first, span.end));
 }
 
-int OpenArchive::report(const archive::Verdict& verdict) const {
+int OpenArchive::report(const Verdict& verdict) const {
   constexpr std::size_t kMostChanges = 8;
-  fmt::print("{}\n", verdict ? "different: " + describe(loaded.graph, *verdict) : "identical");
+  fmt::print("{}\n", verdict.headline());
   const auto shown = std::span(changes).first(std::min(changes.size(), kMostChanges));
   if (!changes.empty())
     fmt::print("with {}{}\n", fmt::join(shown, "; "), shown.size() < changes.size() ? "; and more" : "");
   std::fflush(stdout);
-  if (verdict) return 1;
-  fmt::print(stderr, "{}: every output, from round {} up to {}{}\n", archive.manifest().name, start.round(), end,
-             start.file.empty() ? "" : ", trusting the signed state in " + start.file);
-  return 0;
+  if (verdict.is_different()) return 1;
+  fmt::print(stderr, "{}: run again from round {} up to {}{}\n{}", archive.manifest().name, start.round(), span.end,
+             start.file.empty() ? "" : ", trusting the signed state in " + start.file, verdict.grounds());
+  return verdict.is_identical() ? 0 : 1;
 }
 
-archive::ForEach all_cores(const Graph& graph) {
-  const auto team = std::make_shared<ThreadTeam>(std::min<std::size_t>(usable_cores(), graph.nodes.size()));
+archive::ForEach all_cores(std::size_t tasks) {
+  const auto team = std::make_shared<ThreadTeam>(std::min<std::size_t>(usable_cores(), tasks));
   return [team](std::size_t count, const ThreadTeam::Body& body) { team->for_each(count, body); };
 }
 

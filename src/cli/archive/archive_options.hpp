@@ -29,17 +29,17 @@ struct OpenArchive {
   explicit OpenArchive(const ArchiveOptions& options);
 
   // Prints the verdict, and returns the exit code.
-  int report(const archive::Verdict& verdict) const;
+  int report(const Verdict& verdict) const;
 
   ArchiveFolder folder;
   archive::Archive archive;
   std::vector<std::string> changes;  // To the code or the graph, that the options ask for.
   LoadedGraph loaded;
   archive::Checkpoint start;
-  Round end = 0;
+  Rounds span;  // That a verdict is about.
 };
 
-// Shares a re-run among this machine's cores.
-archive::ForEach all_cores(const Graph& graph);
+// Shares so many tasks at a time among this machine's cores.
+archive::ForEach all_cores(std::size_t tasks);
 
 }  // namespace tidelock::cli

@@ -17,7 +17,7 @@ Status run_archive(const OpenArchive& open, const ClusterLocation& cluster, Clie
   std::vector<archive::Series> inputs;
   for (const LogSpec& feed : graph.feeds)
     inputs.push_back(open.archive.series(archive::input_path(feed.name), feed.frame_bytes));
-  const RunOptions options{.rounds = open.end,
+  const RunOptions options{.rounds = open.span.end,
                            .clock = {.pacing = Pacing::greedy},
                            .machines = run.machines,
                            .replay = Replay{run.id, open.start.cuts},
@@ -38,8 +38,8 @@ Status run_archive(const OpenArchive& open, const ClusterLocation& cluster, Clie
   return status;
 }
 
-archive::Verdict compare_with_archive(const OpenArchive& open, ClientSession& session) {
-  return audit(open.archive, open.start, open.end, *served_observation(session));
+Verdict compare_with_archive(const OpenArchive& open, ClientSession& session) {
+  return audit(open.archive, open.start, open.span, *served_observation(session));
 }
 
 }  // namespace tidelock::cli

@@ -17,6 +17,6 @@ Status run_archive(const OpenArchive& open, const ClusterLocation& cluster, Clie
                    const ArchiveRun& run);
 
 // Compares what that saved with the archive.
-archive::Verdict compare_with_archive(const OpenArchive& open, ClientSession& session);
+Verdict compare_with_archive(const OpenArchive& open, ClientSession& session);
 
 }  // namespace tidelock::cli

@@ -15,13 +15,16 @@ Action define(CLI::App& app) {
       ->check(CLI::Range(1, 16));
   for (const char* option : {"--dir", "--etcd", "--run", "--at-once"}) app.get_option(option)->excludes("folder");
   app.get_option("--graph")->needs("folder");
-  app.footer("Exits with 0 if identical, 1 if different, and 2 if an archive is damaged, or has no trusted signature.");
+  app.footer(
+      "Prints `identical` (exit code 0), or `different` or `could not tell` (1). It exits with 2 if an archive is\n"
+      "damaged, or has no trusted signature.");
   return [options, rerun] {
     if (options->folder.empty()) return audit_on_cluster(rerun->with(*options));
     const OpenArchive open(*options);
     const Graph& graph = open.loaded.graph;
-    archive::Rerun rerun(open.archive, graph, open.loaded.catalog, open.start, open.end, all_cores(graph));
-    return open.report(audit(open.archive, graph, rerun, open.changes.empty()));
+    archive::Rerun rerun(open.archive, graph, open.loaded.catalog, open.start, open.span.end,
+                         all_cores(graph.nodes.size()));
+    return open.report(audit(open.archive, graph, rerun, open.span, open.changes.empty()));
   };
 }
 

@@ -25,6 +25,7 @@ struct Options {
   ClusterOptions cluster;
   std::string folder;
   SpanOptions span;
+  std::vector<std::string> to;
   std::string signing_key;
   unsigned checkpoints = 3;
   bool quick = false;
@@ -32,6 +33,20 @@ struct Options {
   unsigned workers = 2;
   std::size_t piece_mib = kPieceBytes / kMiB;
 };
+
+// `--to` ends the span, as in every command, and may also name the folder. Whatever begins like a number is meant for a
+// round or a time, even if it is mistyped.
+void sort_out_to(Options& options) {
+  for (const std::string& value : options.to) {
+    const bool is_end = value.empty() || value.find_first_of("0123456789+-") == 0;
+    std::string& target = is_end ? options.span.to : options.folder;
+    if (!target.empty())
+      throw BadInput(
+          fmt::format("both {} and {} are given as {}", target, value, is_end ? "the span's end" : "the folder"));
+    target = value;
+  }
+  if (options.folder.empty()) throw BadInput("the archive needs a folder: tidelock export FOLDER [--from R] [--to R]");
+}
 
 class Export {
  public:
@@ -60,8 +75,8 @@ class Export {
                      " holds an unfinished export of another run or span; ask for that again to "
                      "finish it, or choose a new folder");
     }
-    write_pieces();
-    pin_.reset();
+    pieces_ = plan().pieces();
+    write_pieces([&](std::size_t piece) { return !notes_.written().contains(piece); });
     if (!options_.scatter) return finish();
     fmt::print(stderr, "each machine has its pieces in {}; gather them here, and run this again without --scatter\n",
                folder_.path().string());
@@ -94,31 +109,32 @@ class Export {
     }
   }
 
-  void write_pieces() {
-    const std::vector<Piece> pieces = plan().pieces();
+  void write_pieces(const std::function<bool(std::size_t)>& is_wanted) {
     std::set<std::size_t> wanted;
-    for (std::size_t i = 0; i < pieces.size(); ++i) {
-      const bool is_there =
-          notes_.written().contains(i) &&
-          (options_.scatter || has_piece(folder_, observation_->plan(), pieces[i], notes_.written().at(i)));
-      if (!is_there) wanted.insert(i);
+    for (std::size_t i = 0; i < pieces_.size(); ++i) {
+      if (is_wanted(i)) wanted.insert(i);
     }
-    if (wanted.empty()) return;
-    pin_what_is_left(pieces[*wanted.begin()].first);
+    if (!wanted.empty()) deal_out(wanted);
+    pin_.reset();
+  }
+
+  void deal_out(const std::set<std::size_t>& wanted) {
+    pin_what_is_left(pieces_[*wanted.begin()].first);
     const std::string proof = fmt::format("{}/{:016x}", kUnfinishedPath, session_.loop().random());
     folder_.write(proof, {});
 
     WorkerProcesses processes(session_.loop(), cluster_arguments(options_.cluster));
     Workers workers(session_.loop(),
                     {options_.scatter ? Job::Kind::scatter : Job::Kind::write, plan().run, folder_.path(), proof});
-    PieceDealer dealer(workers, observation_->plan(), pieces, wanted);
-    ExportProgress progress(session_.loop(), observation_->plan(), pieces, wanted);
+    PieceDealer dealer(workers, observation_->plan(), pieces_, wanted);
+    ExportProgress progress(session_.loop(), observation_->plan(), pieces_, wanted);
     workers.on_unable = [&](const Workers::Worker& worker, const std::string& why) {
       progress.unable(worker.machine, why);
     };
     dealer.on_written = [&](std::size_t piece, const Written& written, MachineId by) {
       notes_.note(piece, written);
-      progress.written(pieces[piece], by);
+      sound_[piece] = written;
+      progress.written(pieces_[piece], by);
       if (dealer.finished()) session_.loop().stop();
     };
     const bool large = is_large(plan().logs);
@@ -129,21 +145,46 @@ class Export {
     if (large) progress.sum_up();
   }
 
+  // What an earlier command wrote has since been copied, or has lain about. Says how many pieces are as they were.
+  std::size_t read_back() {
+    std::vector<std::pair<std::size_t, Written>> earlier;
+    for (const auto& entry : notes_.written()) {
+      if (!sound_.contains(entry.first)) earlier.emplace_back(entry);
+    }
+    if (earlier.empty()) return 0;
+    std::vector<std::uint8_t> matches(earlier.size());
+    const Plan& run = observation_->plan();
+    all_cores(earlier.size())(earlier.size(), [&](std::size_t i) {
+      matches[i] = has_piece(folder_, run, pieces_.at(earlier[i].first), earlier[i].second) ? 1 : 0;
+    });
+    for (std::size_t i = 0; i < earlier.size(); ++i) {
+      if (matches[i] != 0) sound_.insert(earlier[i]);
+    }
+    return std::ranges::count(matches, 1);
+  }
+
   int finish() {
-    std::vector<Written> written;
-    for (const auto& [piece, hashes] : notes_.written()) written.push_back(hashes);
-    Archive archive = assemble(*observation_, folder_, plan(), written);
+    const std::size_t kept = read_back();
+    write_pieces([&](std::size_t piece) { return !sound_.contains(piece); });
+    if (!has_records(folder_, plan().first)) rewrite_start(*observation_, folder_, plan());
+    Archive archive = assemble(*observation_, folder_, plan(), sound_);
     archive.commit(key_.signer());
-    const Verdict verdict = plan().stride != 0 || options_.quick ? std::nullopt : run_again(archive);
+    const std::optional<Verdict> verdict =
+        plan().stride != 0 || options_.quick ? std::nullopt : std::optional(run_again(archive));
     notes_.discard();
-    if (verdict) {
+    if (verdict && verdict->is_different()) {
       throw Failure(
           fmt::format("the archive is written, but running it again gives other bytes: {}; see `tidelock "
                       "verify-stage`",
-                      describe(observation_->graph(), *verdict)));
+                      verdict->reason()));
     }
-    fmt::print(stderr, "{}: rounds {} up to {} are in {}\n", archive.manifest().name, plan().start().round(),
-               plan().end, options_.folder);
+    if (verdict && !verdict->is_identical())
+      throw Failure("the archive is written, but running it again " + verdict->headline());
+    fmt::print(stderr, "{}: rounds {} up to {} are in {}\n", archive.manifest().name,
+               first_round(observation_->graph(), plan().start()), plan().end, options_.folder);
+    fmt::print(stderr, "signed: {} pieces that were hashed as they were written, and {} that were read back\n{}",
+               sound_.size() - kept, kept,
+               verdict ? verdict->grounds() : "it has not been run again; `tidelock audit` does that\n");
     fmt::print("{}\n", archive.sha256());
     return 0;
   }
@@ -152,9 +193,9 @@ class Export {
   Verdict run_again(Archive& written) {
     const Graph& graph = observation_->graph();
     archive::Rerun rerun(written, graph, stages_of(graph.built_in, graph.plugins), plan().start(), kForever,
-                         all_cores(graph));
+                         all_cores(graph.nodes.size()));
     Verdict verdict = trace(written, graph, rerun, options_.checkpoints);
-    if (!verdict) written.commit(key_.signer());
+    if (verdict.is_identical()) written.commit(key_.signer());
     return verdict;
   }
 
@@ -167,16 +208,22 @@ class Export {
   ArchiveFolder folder_;
   ExportNotes notes_;
   std::unique_ptr<LeasedPin> pin_;
+  std::vector<Piece> pieces_;
+  std::map<std::size_t, Written> sound_;  // Written or read back by this command. Nothing else is signed.
 };
 
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->cluster.add_to(app);
-  app.add_option("--to", options->folder, "A new folder for the archive")->required()->type_name("FOLDER");
+  app.add_option("folder", options->folder, "A new folder for the archive");
   app.add_option("--from", options->span.from, "The first round, or its time; it starts at the checkpoint before")
       ->type_name("R|UTC");
-  app.add_option("--rounds,--until", options->span.to, "The round or time to stop before (default: all that is saved)")
-      ->type_name("R|UTC");
+  app.add_option("--to", options->to,
+                 "The round or time to stop before (default: all that is saved); or the folder, unless that begins "
+                 "with a digit")
+      ->type_name("R|UTC")
+      ->allow_extra_args(false);
+  app.add_option("--until,--rounds", options->span.to, "The same as --to with a round or time")->type_name("R|UTC");
   app.add_option("--sign", options->signing_key, "The key to sign it with (default: this user's own)")
       ->type_name("FILE");
   auto* quick = app.add_flag("--quick", options->quick, "Do not run a small one again, to check it and record more");
@@ -199,7 +246,10 @@ Action define(CLI::App& app) {
   app.footer(
       "Prints the SHA-256 of the signed manifest, which vouches for every byte of the archive.\n"
       "If it is interrupted, the same command goes on where it stopped.");
-  return [options] { return Export(*options).run(); };
+  return [options] {
+    sort_out_to(*options);
+    return Export(*options).run();
+  };
 }
 
 const Command kCommand(Group::archive, "export", "Write an observation, or a span of it, to a signed archive", define);

@@ -23,15 +23,18 @@ int import_archive(const Options& options) {
   ClientSession& session = cluster.ready_session();
   const Status status = run_archive(open, options.cluster, session, run);
 
-  if (const archive::Verdict verdict = compare_with_archive(open, session)) {
+  const Verdict verdict = compare_with_archive(open, session);
+  if (!verdict.is_identical()) {
     session.ask({Verb::remove}, 300s);  // Under that name, its outputs would pass for the observation's.
-    throw Failure(
-        fmt::format("the cluster computed other bytes than the archive records, so run {} has been deleted: {}",
-                    run.name, describe(open.loaded.graph, *verdict)));
+    throw Failure(fmt::format("{}, so run {} has been deleted: {}",
+                              verdict.is_different() ? "the cluster computed other bytes than the archive records"
+                                                     : "could not tell whether the outputs are the archive's",
+                              run.name, verdict.reason()));
   }
   if (cluster.was_stopped()) save_last_status(options.cluster.dir, status);
-  fmt::print(stderr, "run {} has rounds {} up to {}, and its outputs are identical to the archive's\n", run.name,
-             open.start.round(), open.end);
+  fmt::print(stderr,
+             "{}run {} has rounds {} up to {}, and its outputs are identical to the archive's; name it with --run\n",
+             verdict.grounds(), run.name, open.span.first, open.span.end);
   return 0;
 }
 

@@ -32,16 +32,24 @@ struct ScratchFolder {
 
 int replay_and_compare(const Options& options) {
   const OpenArchive open(options.archive);
-  check_everything(open.archive, {std::ranges::min(open.start.cuts), open.end});  // Before a cluster is troubled.
+  check_everything(open.archive, {std::ranges::min(open.start.cuts), open.span.end});  // Before a cluster is troubled.
   EventLoop loop;
   for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [] { throw Failure("interrupted"); });
   const std::uint64_t id = loop.random();
-  const std::string name = fmt::format("{}-replay-{:08x}", name_of_run({}, open.loaded.graph), id >> 32);
+  const std::string name = !options.name.empty()
+                               ? options.name
+                               : fmt::format("{}-replay-{:08x}", name_of_run({}, open.loaded.graph), id >> 32);
+  const auto report = [&](ClientSession& session) {
+    const int code = open.report(compare_with_archive(open, session));
+    if (!options.cluster.etcd.urls.empty() || !options.cluster.dir.empty())
+      fmt::print(stderr, "its outputs stay, and are read with --run {}\n", name);
+    return code;
+  };
 
   if (!options.cluster.etcd.urls.empty()) {
     ClientSession session(options.cluster.resolve(), &loop);
     run_archive(open, options.cluster, session, {name, id, options.machines.value_or(2)});
-    return open.report(compare_with_archive(open, session));
+    return report(session);
   }
 
   std::optional<ScratchFolder> scratch;
@@ -56,7 +64,7 @@ int replay_and_compare(const Options& options) {
   loop.run();
   ClientSession session(cluster.access(), &loop);
   save_last_status(dir, run_archive(open, {.dir = dir}, session, {name, id, machines}));
-  return open.report(compare_with_archive(open, session));
+  return report(session);
 }
 
 Action define(CLI::App& app) {
@@ -66,7 +74,7 @@ Action define(CLI::App& app) {
   app.get_option("--dir")->description("A new folder for a cluster on this machine, to keep the outputs in");
   app.add_option("--machines", options->machines, "How many machines to play (default: 3), or agents to wait for")
       ->check(CLI::Range(2, 10'000));
-  app.add_option("--name", options->name, "The new run that saves the outputs")->type_name("NEW")->excludes("folder");
+  app.add_option("--name", options->name, "The new run that saves the outputs")->type_name("NEW");
   app.footer("For an archive, it starts a cluster here unless there is --etcd, and at the end compares the outputs.");
   return [options] {
     if (!options->archive.folder.empty()) return replay_and_compare(*options);

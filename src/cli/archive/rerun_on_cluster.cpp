@@ -6,6 +6,7 @@
 
 #include "cli/common/any_cluster.hpp"
 #include "cli/common/watch_run.hpp"
+#include "client/audit_verdict.hpp"
 #include "client/rerun_planner.hpp"
 #include "linux/cluster/last_status.hpp"
 #include "linux/graph/load_graph.hpp"
@@ -69,6 +70,10 @@ class Rerunner {
     }
   }
 
+  // From now on it plans that span, in one piece.
+  void keep_whole(Rounds span) { wish_ = {wish_.audit, span.first, span.end, 1}; }
+
+  const Graph& graph() const { return graph_; }
   bool has_other_code() const { return meaning_of(graph_) != meaning_of(original_.graph); }
 
  private:
@@ -105,21 +110,18 @@ class Audit {
     }
   }
 
-  int report(bool other_code) const {
-    const Status& last = pieces_.back();
+  Rounds span() const { return {requests_.front().options.rerun->span.first, requests_.back().options.rounds}; }
+  Verdict verdict(const Graph& graph) const { return verdict_of(graph, span(), pieces_); }
+
+  int report(const Verdict& verdict, bool other_code) const {
     const Rerun& first = *pieces_[0].options.rerun;
-    fmt::print("{}\n", last.findings.first ? "different: " + describe(last, *last.findings.first) : "identical");
-    fmt::print("rounds {} up to {} of run {}, from {}{}\n", first.span.first, requests_.back().options.rounds,
+    fmt::print("{}\nrounds {} up to {} of run {}, from {}{}\n", verdict.headline(), span().first, span().end,
                first.source_name,
-               first.blank ? "its start" : fmt::format("its checkpoint at round {}, which was trusted", first.cut),
+               first.blank ? "its start" : fmt::format("its checkpoint at round {}, which was trusted", first.cut()),
                other_code ? ", with other code for a plugin" : "");
-    RoundSet unrecorded;
-    for (const Status& piece : pieces_) unrecorded.add(piece.findings.unrecorded);
-    unrecorded = unrecorded.within(Rounds{0, last.findings.first ? last.findings.first->round : kForever});
-    if (!unrecorded.empty())
-      fmt::print("some nodes have no fingerprints of rounds {}, and are judged there by what follows from them\n",
-                 unrecorded.to_string());
-    return last.findings.first ? 1 : 0;
+    std::fflush(stdout);
+    fmt::print(stderr, "{}", verdict.grounds());
+    return verdict.is_identical() ? 0 : 1;
   }
 
   void withdraw() {
@@ -129,6 +131,8 @@ class Audit {
       } catch (const BadInput&) {  // It was never submitted.
       }
     }
+    requests_.clear();
+    pieces_.clear();
   }
 
  private:
@@ -152,15 +156,25 @@ int audit_on_cluster(const ClusterRerun& options) {
   AnyCluster cluster(options.cluster);
   ClientSession& session = cluster.ready_session();
   Rerunner rerunner(session, options, true);
-  const std::string name = fmt::format("audit-{:08x}", session.loop().random() >> 32);
   for (const int signal : {SIGINT, SIGTERM}) session.loop().on_signal(signal, [] { throw Failure("interrupted"); });
   Audit audit(session);
-  int code = 1;
-  try {
+  const auto carry_out = [&] {
+    const std::string name = fmt::format("audit-{:08x}", session.loop().random() >> 32);
     rerunner.submit([&](std::size_t piece) { return fmt::format("{}-{}", name, piece + 1); }, audit.requests());
     audit.watch();
-    code = audit.report(rerunner.has_other_code());
-    std::fflush(stdout);
+    return audit.verdict(rerunner.graph());
+  };
+  int code = 1;
+  try {
+    Verdict verdict = carry_out();
+    // The machines that have a checkpoint between two pieces may have been away. One piece needs none of those.
+    if (!verdict.is_identical() && !verdict.is_different() && audit.requests().size() > 1) {
+      fmt::print(stderr, "{}; auditing again, in one piece\n", verdict.reason());
+      rerunner.keep_whole(audit.span());
+      audit.withdraw();
+      verdict = carry_out();
+    }
+    code = audit.report(verdict, rerunner.has_other_code());
   } catch (const std::exception&) {
     audit.withdraw();
     throw;
@@ -182,7 +196,7 @@ int replay_on_cluster(const ClusterRerun& options) {
   if (status.state != RunState::done) throw Failure("somebody has stopped the replay; the same command resumes it");
   const Rerun& rerun = *status.options.rerun;
   fmt::print(stderr, "{}: rounds {} up to {}, from {} at round {}\n", status.name, rerun.span.first, rerun.span.end,
-             rerun.blank ? "new stages" : "the checkpoint of " + rerun.source_name, rerun.cut);
+             rerun.blank ? "new stages" : "the checkpoint of " + rerun.source_name, rerun.cut());
   return 0;
 }
 

@@ -16,10 +16,12 @@ class AnyCluster {
     const bool is_new = machines_if_new > 0 && !dir.empty() && (!exists(dir) || is_empty(dir));
     if (!is_new) location.resolve();
     if (location.is_stopped()) {
-      std::uint32_t machines = is_new ? machines_if_new : 0;
-      while (exists(dir / ("m" + std::to_string(machines)))) ++machines;
-      machines_ = std::max(machines, 2U);
-      local_.emplace(loop_, LocalCluster::Options{location.dir, machines_}).on_ready = [this] { loop_.stop(); };
+      // A folder that is missing is a machine that is down.
+      std::set<std::size_t> machines = LocalCluster::machines_in(dir);
+      for (std::size_t i = 0; machines.size() < (is_new ? machines_if_new : 2); ++i) machines.insert(i);
+      machines_ = static_cast<std::uint32_t>(machines.size());
+      local_.emplace(loop_, LocalCluster::Options{.dir = dir, .machines = 0, .others = machines});
+      local_->on_ready = [this] { loop_.stop(); };
       loop_.run();
     }
     session_.emplace(location.resolve(), &loop_);

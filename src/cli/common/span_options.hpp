@@ -21,6 +21,8 @@ struct SpanOptions {
     app.add_option("--to", to, "The round or time to stop before")->type_name("R|UTC");
   }
 
+  bool has_times() const { return (from + to).find(':') != std::string::npos; }
+
   std::pair<std::optional<Round>, std::optional<Round>> resolve(const Plan& plan, const Graph& graph) const {
     const auto parse = [&](const std::string& text, bool round_up) {
       return text.empty() ? std::nullopt : std::optional(parse_round(text, plan, graph, round_up));

@@ -2,7 +2,9 @@
 
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
+#include "cli/common/span_options.hpp"
 #include "linux/cluster/cluster_reader.hpp"
+#include "linux/cluster/saved_observation.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -10,7 +12,7 @@ namespace {
 struct Options {
   ClusterOptions cluster;
   std::string output;
-  Rounds rounds{0, kForever};
+  SpanOptions span;
   bool follow = false;
   bool feed = false;
 };
@@ -23,17 +25,30 @@ void print(const Frames& frames) {
   write_fully(STDOUT_FILENO, bytes);
 }
 
+// A time is looked up in one run, which is then the one that is read.
+Rounds resolve(const SpanOptions& span, ClusterLocation& cluster) {
+  std::optional<ClientSession> session;
+  std::unique_ptr<archive::SavedObservation> run;
+  if (span.has_times()) {
+    run = cluster.is_stopped() ? stored_observation(cluster.dir, cluster.run)
+                               : served_observation(session.emplace(cluster.resolve().read_only()));
+    cluster.run = {run->plan().name, run->plan().run};
+  }
+  const auto [from, to] = run ? span.resolve(run->plan(), run->graph()) : span.resolve({}, {});
+  return {from.value_or(0), to.value_or(kForever)};
+}
+
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->cluster.add_to(app);
   app.add_option("output", options->output, "The output")->required();
-  app.add_option("--from", options->rounds.first, "The first round (default: 0)")->check(is_round());
-  app.add_option("--to", options->rounds.end, "The round to stop before")->check(is_round());
+  options->span.add_to(app);
   app.add_flag("--follow", options->follow, "Wait for more, until --to or the end of the run");
   app.add_flag("--feed", options->feed, "Read what an input node was fed, instead of an output");
   return [options] {
     fcntl(STDOUT_FILENO, F_SETPIPE_SZ, kLogBatchBytes);
-    ClusterReader reader(options->cluster, options->output, options->feed, options->rounds, options->follow);
+    const Rounds rounds = resolve(options->span, options->cluster);
+    ClusterReader reader(options->cluster, options->output, options->feed, rounds, options->follow);
     while (const auto frames = reader.next()) print(*frames);
     return 0;
   };

@@ -8,6 +8,10 @@
 #include "linux/os/limits.hpp"
 
 namespace tidelock {
+namespace {
+constexpr const char* kNoLatestRun =
+    "this cluster has no observation; submit a graph first, or name an import or a replay with --run";
+}  // namespace
 
 ClientSession::ClientSession(const ClusterAccess& access, EventLoop* shared_loop)
     : loop_(shared_loop != nullptr ? *shared_loop : own_loop_.emplace()),
@@ -51,8 +55,7 @@ void ClientSession::await_observation() {
     if (view_.plan().state == RunState::starting || !view_.is_current() || view_.cluster().phase != Phase::normal)
       continue;
     await_choice(kPatience);
-    throw Failure(view_.plan().run == 0 ? "this cluster has no observation; submit a graph first"
-                                        : "run " + view_.plan().name + " ended before it had started");
+    throw Failure(view_.plan().run == 0 ? kNoLatestRun : "run " + view_.plan().name + " ended before it had started");
   }
   check_version();
 }
@@ -86,12 +89,13 @@ void ClientSession::check_version() {
 
 Status ClientSession::ask(Request request, Duration timeout) {
   await_store(std::min<Duration>(timeout, 10s));
-  if (request.run != 0 || !request.is_about_a_run()) return call(request, timeout);
+  const bool is_order = request.is_an_order_for_a_run();
+  if (request.run != 0 || (!is_order && request.verb != Verb::status)) return call(request, timeout);
   request.run = await_choice(timeout);
-  if (request.run != 0 || view_.choice().name.empty()) return call(request, timeout);
+  if (request.run != 0 || (!is_order && view_.choice().name.empty())) return call(request, timeout);
 
-  // No name can be looked up until a recovery has ended, and after it the coordinator would take 0 for the latest run.
-  if (request.verb == Verb::status) {
+  // No run can be looked up until a recovery has ended.
+  if (!is_order) {
     if (Status status = call(request, timeout); status.phase != Phase::normal) return status;
   } else if (view_.cluster().phase == Phase::suspended) {
     throw Failure(kNeedsRecovery);
@@ -99,8 +103,11 @@ Status ClientSession::ask(Request request, Duration timeout) {
   const auto is_recovered = [&] { return view_.hurry(), view_.is_current() && view_.cluster().phase == Phase::normal; };
   if (!run_until(is_recovered, timeout)) throw Failure("the cluster is still being recovered from its disks");
   request.run = await_choice(timeout);
-  TL_ASSERT(request.run != 0);
-  return call(request, timeout);
+  if (request.run != 0) return call(request, timeout);
+  if (request.verb != Verb::stop) throw BadInput(kNoLatestRun);
+  Status status = call({}, timeout);  // With nothing to stop, all is as it was asked to be.
+  if (status.run == 0 && !status.others_under_way().empty()) throw BadInput(kNoLatestRun);
+  return status;
 }
 
 Status ClientSession::call(const Request& request, Duration timeout) {

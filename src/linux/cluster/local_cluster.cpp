@@ -7,6 +7,7 @@
 
 #include <csignal>
 
+#include "linux/disk/stored_plans.hpp"
 #include "linux/etcd/unix_url.hpp"
 #include "linux/network/socket.hpp"
 
@@ -59,6 +60,16 @@ Address settle_port(const Address& wanted, Fd& reserved) {
 }
 
 }  // namespace
+
+std::set<std::size_t> LocalCluster::machines_in(const std::filesystem::path& dir) {
+  std::set<std::size_t> present;
+  for (const std::filesystem::path& path : entries_of(dir)) {
+    const std::string name = path.filename();
+    const std::size_t number = std::strtoul(name.c_str() + 1, nullptr, 10);
+    if (name == fmt::format("m{}", number) && is_directory(path)) present.insert(number);
+  }
+  return present;
+}
 
 LocalCluster::LocalCluster(EventLoop& loop, Options options)
     : loop_(loop),
@@ -117,7 +128,9 @@ void LocalCluster::await_etcd(Time deadline) {
 }
 
 void LocalCluster::start_agents() {
-  for (std::size_t i = 0; i < options_.machines; ++i) start_agent(fmt::format("m{}", i));
+  std::set<std::size_t> numbers = options_.others;
+  for (std::size_t i = 0; i < options_.machines; ++i) numbers.insert(i);
+  for (const std::size_t number : numbers) start_agent(fmt::format("m{}", number));
 }
 
 void LocalCluster::start_agent(const std::string& name) {

@@ -7,6 +7,7 @@
 #pragma once
 
 #include <list>
+#include <set>
 
 #include "linux/cluster/cluster_location.hpp"
 #include "linux/disk/folder.hpp"
@@ -21,9 +22,13 @@ class LocalCluster {
     std::filesystem::path dir;
     std::size_t machines = 3;
     std::vector<std::string> agent_command{self_exe(), "agent"};  // The agent's options are added to it.
-    std::string http;          // Where the first agent serves its page. By default, a free loopback port.
-    bool hold_agents = false;  // Until start_agents().
+    std::string http;              // Where the first agent serves its page. By default, a free loopback port.
+    bool hold_agents = false;      // Until start_agents().
+    std::set<std::size_t> others;  // The numbers of more machines to play.
   };
+
+  // The numbers of the machines that have a folder in `dir`. There may be gaps between them.
+  static std::set<std::size_t> machines_in(const std::filesystem::path& dir);
 
   // Starts etcd now, and the agents once it answers. Throws Failure.
   LocalCluster(EventLoop& loop, Options options);

@@ -30,7 +30,7 @@ class ServedObservation final : public archive::SavedObservation {
     }
     throw Failure(
         fmt::format("{} may have more from round {} on, but its machines cannot say; see `tidelock status`, "
-                    "or export with --until",
+                    "or export with --to",
                     plan().logs[log].title(), at_least));
   }
 

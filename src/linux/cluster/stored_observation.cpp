@@ -48,6 +48,7 @@ class StoredObservation final : public archive::SavedObservation {
   }
 
   std::vector<Snapshot> snapshots(Round cut, const std::vector<NodeId>& nodes) override {
+    if (stored_.empty() && !is_record_key(cut)) load_checkpoints();
     std::vector<Snapshot> snapshots;
     std::set<NodeId> missing(nodes.begin(), nodes.end());
     for (const NodeId node : nodes) {

@@ -1,5 +1,7 @@
 #include "linux/disk/stored_plans.hpp"
 
+#include <fmt/format.h>
+
 #include "cluster/plan_file.hpp"
 #include "linux/disk/file_io.hpp"
 
@@ -33,8 +35,15 @@ Plan stored_plan(const fs::path& dir, const RunChoice& choice) {
   std::vector<Plan> plans = stored_plans(dir);
   if (choice.run != 0) std::erase_if(plans, [&](const Plan& plan) { return plan.run != choice.run; });
   if (!choice.name.empty()) std::erase_if(plans, [&](const Plan& plan) { return plan.name != choice.name; });
-  if (!plans.empty()) return plans.back();
-  throw BadInput(dir.string() + (choice.name.empty() ? " holds no observation" : " holds no run named " + choice.name));
+  if (plans.empty())
+    throw BadInput(dir.string() +
+                   (choice.name.empty() ? " holds no observation" : " holds no run named " + choice.name));
+  if (choice.run != 0 || !choice.name.empty()) return plans.back();
+  const auto latest =
+      std::find_if(plans.rbegin(), plans.rend(), [](const Plan& plan) { return plan.options.is_original(); });
+  if (latest != plans.rend()) return *latest;
+  throw BadInput(
+      fmt::format("{} holds only imports and re-runs; name one, as in --run {}", dir.string(), plans.back().name));
 }
 
 }  // namespace tidelock
