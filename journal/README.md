@@ -69,6 +69,7 @@ present ones. Begin with the first four.
 - [What an archive holds, and where it comes from](what-an-archive-holds.md)
 - [Auditing in place: stretches, fingerprints, pins, and giving way](auditing-in-place.md)
 - [A run carries its code](a-run-carries-its-code.md)
+- [Verdicts from evidence, and which run is the latest](verdicts-from-evidence.md)
 - [Signing archives](signing-archives.md)
 - [Exporting in pieces](exporting-in-pieces.md)
 

@@ -65,11 +65,11 @@ class Planner {
   }
 
   Rounds span(const RerunWish& wish) const {
-    const Round saved = std::min(source_.progress(), audit_ ? kForever : computable());
+    const Round saved = std::min(source_.progress(), computable());
     const Rounds span{wish.from ? *wish.from : earliest(), wish.to.value_or(saved)};
     if (const Round most = audit_ ? saved : computable(); span.end > most)
-      throw BadInput(
-          fmt::format("run {} has {} only up to round {}", source_.name, audit_ ? "been saved" : "input", most));
+      throw BadInput(fmt::format("run {} has {} only up to round {}", source_.name,
+                                 most < computable() ? "been saved" : "input", most));
     if (span.empty())
       throw BadInput(fmt::format("run {} has no rounds from {} up to {}", source_.name, span.first, span.end));
     return span;

@@ -57,8 +57,10 @@ class Rerunner {
   void submit(const std::function<std::string(std::size_t piece)>& name_of, std::vector<Request>& requests) {
     // If no first round was given, trimming may overtake the one that is chosen.
     for (int tries = wish_.from ? 1 : 3; requests.empty(); --tries) {
-      original_.feeds = original_.status = status_of(session_, source_);
-      if (const auto& rerun = original_.status.options.rerun) original_.feeds = status_of(session_, rerun->feeds);
+      original_.status = status_of(session_, source_);
+      // Asked afterwards, it counts all the input that those outputs were made from.
+      const std::optional<Rerun>& rerun = original_.status.options.rerun;
+      original_.feeds = status_of(session_, rerun ? rerun->feeds : source_);
       for (const RunOptions& options : plan_reruns(original_, graph_, wish_))
         requests.push_back(session_.prepare(graph_, name_of(requests.size()), options, kPatience));
       try {
