@@ -168,8 +168,8 @@ class Shadows {
 
 }  // namespace
 
-Verdict try_in_graph(const Graph& graph, const Catalog& catalog, const FeedSource& feeds, std::span<const NodeId> nodes,
-                     Round rounds) {
+StageVerdict try_in_graph(const Graph& graph, const Catalog& catalog, const FeedSource& feeds,
+                          std::span<const NodeId> nodes, Round rounds) {
   ReferenceRun run(graph, catalog, feeds);
   std::map<NodeId, Shadows> all;
   for (const NodeId node : nodes) all.try_emplace(node, graph, catalog, node, rounds);
@@ -180,14 +180,14 @@ Verdict try_in_graph(const Graph& graph, const Catalog& catalog, const FeedSourc
       if (const auto divergence = shadows.follow({round, run.inputs(node), run.ports(node)})) return {divergence};
     }
   }
-  Verdict verdict;
+  StageVerdict verdict;
   for (const auto& [node, shadows] : all) {
     if (shadows.constant(rounds)) verdict.constant.insert(node);
   }
   return verdict;
 }
 
-Verdict try_on_noise(const Graph& graph, const Catalog& catalog, NodeId node, std::uint32_t seed, Round rounds) {
+StageVerdict try_on_noise(const Graph& graph, const Catalog& catalog, NodeId node, std::uint32_t seed, Round rounds) {
   const Setup setup = setup_of(graph, node);
   const auto stage = catalog.find(graph.nodes[node].stage)->make(setup);
   std::vector<FrameRing> memory;
@@ -203,7 +203,7 @@ Verdict try_on_noise(const Graph& graph, const Catalog& catalog, NodeId node, st
     stage->step(step);
     if (const auto divergence = shadows.follow(step)) return {divergence};
   }
-  return shadows.constant(rounds) ? Verdict{.constant = {node}} : Verdict{};
+  return shadows.constant(rounds) ? StageVerdict{.constant = {node}} : StageVerdict{};
 }
 
 }  // namespace tidelock

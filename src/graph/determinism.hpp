@@ -21,7 +21,7 @@ struct Divergence {
   std::size_t byte = 0;
 };
 
-struct Verdict {
+struct StageVerdict {
   std::optional<Divergence> divergence;
   std::set<NodeId> constant;  // Nodes that kept writing the same bytes, and so have proved nothing.
 };
@@ -29,10 +29,10 @@ struct Verdict {
 // Runs the graph with two shadows of each of `nodes`: one that starts with it, and one that is restored from it now
 // and then. They get its inputs, and ports that hold the opposite of every bit that it wrote. A stage that takes
 // several rounds in a step has a third, which takes them in groups of many sizes.
-Verdict try_in_graph(const Graph& graph, const Catalog& catalog, const FeedSource& feeds, std::span<const NodeId> nodes,
-                     Round rounds);
+StageVerdict try_in_graph(const Graph& graph, const Catalog& catalog, const FeedSource& feeds,
+                          std::span<const NodeId> nodes, Round rounds);
 
 // The same for one node alone, with noise on every input. What the graph makes of made-up feeds may leave it idle.
-Verdict try_on_noise(const Graph& graph, const Catalog& catalog, NodeId node, std::uint32_t seed, Round rounds);
+StageVerdict try_on_noise(const Graph& graph, const Catalog& catalog, NodeId node, std::uint32_t seed, Round rounds);
 
 }  // namespace tidelock

@@ -43,7 +43,7 @@ std::string_view explain(Divergence::Cause cause) {
 
 std::string name_of(const NodeSpec& node) { return fmt::format("node '{}' (stage '{}')", node.name, node.stage); }
 
-void report(const Graph& graph, const Verdict& verdict, std::string_view setting) {
+void report(const Graph& graph, const StageVerdict& verdict, std::string_view setting) {
   const auto& found = verdict.divergence;
   if (!found) return;
   throw Failure(fmt::format("{}{}, round {}: byte {} of port {} {}", name_of(graph.nodes[found->node]), setting,
@@ -53,7 +53,7 @@ void report(const Graph& graph, const Verdict& verdict, std::string_view setting
 int verify(const Options& options) {
   const auto [graph, catalog] = load_graph(options.graph);
   const std::vector<NodeId> nodes = nodes_to_test(graph, options.stage);
-  const Verdict in_graph =
+  const StageVerdict in_graph =
       try_in_graph(graph, catalog, synthetic_feeds(graph, options.synthetic), nodes, options.rounds);
   report(graph, in_graph, "");
   for (const NodeId node : nodes) {
@@ -61,7 +61,7 @@ int verify(const Options& options) {
     if (!catalog.from_plugin(spec.stage) || spec.inputs.empty()) continue;
     bool constant = in_graph.constant.contains(node);
     if (!options.no_noise) {
-      const Verdict on_noise = try_on_noise(graph, catalog, node, options.synthetic, options.rounds);
+      const StageVerdict on_noise = try_on_noise(graph, catalog, node, options.synthetic, options.rounds);
       report(graph, on_noise, " with noise on its inputs");
       constant = constant && on_noise.constant.contains(node);
     }
