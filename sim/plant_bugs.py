@@ -152,13 +152,18 @@ OPERATORS_BUGS = {
         " return broken && !other.second.ended() && !other.second.halted; }));"),
 }
 
+ANALYSTS_BUGS = {
+    "audit further than the input is known to go": (
+        "client/rerun_planner.cpp", "std::min(source_.progress(), computable());", "source_.progress();"),
+}
+
 # By the simulator's option for the trials that can show them.
-KINDS = {"": BUGS, "--crowded": CROWDED_BUGS, "--operators": OPERATORS_BUGS}
+KINDS = {"": BUGS, "--crowded": CROWDED_BUGS, "--operators": OPERATORS_BUGS, "--analysts": ANALYSTS_BUGS}
 
 
 def misfits(root=ROOT):
     """The names of the bugs whose text is not in their file exactly once."""
-    return [name for name, (path, right, _) in (BUGS | CROWDED_BUGS | OPERATORS_BUGS).items()
+    return [name for name, (path, right, _) in (BUGS | CROWDED_BUGS | OPERATORS_BUGS | ANALYSTS_BUGS).items()
             if not (file := root / "src" / path).exists() or file.read_text().count(right) != 1]
 
 
@@ -190,7 +195,7 @@ def hunt(tree, seeds, jobs, kind=""):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("words", nargs="*", help="plant only the bugs whose names contain one of these, or the 'crowded' or 'operators' ones")
+    parser.add_argument("words", nargs="*", help="plant only the bugs whose names contain one of these, or the 'crowded', 'operators' or 'analysts' ones")
     parser.add_argument("--seeds", type=int, default=20000)
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     options = parser.parse_args()

@@ -2,6 +2,9 @@
 
 #include <gmock/gmock.h>
 
+#include "coordinator/progress.hpp"
+#include "graph/cut.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -77,6 +80,13 @@ TEST_F(Verdicts, ARewindIsASeamToo) {
   EXPECT_TRUE(verdict().is_identical());
   compared(1).states[0].remove({6, 7});
   expect_doubt(verdict(), "at rounds 600");
+}
+
+TEST_F(Verdicts, AnAuditRewindsOnlyToACheckpointAtWhichEveryStateWasCompared) {
+  Progress progress{.audited = {400, 390}, .compared = compared(0)};
+  EXPECT_EQ(progress.audited_cut(cut_shape(graph), kStride), 300U);
+  progress.compared.states[1].remove({2, 4});
+  EXPECT_EQ(progress.audited_cut(cut_shape(graph), kStride), 100U);
 }
 
 TEST_F(Verdicts, MissingFingerprintsAreNamedAndMatterOnlyWithoutOutputs) {

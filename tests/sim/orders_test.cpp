@@ -1,23 +1,30 @@
-// An order falls only on the run that it names.
+// An order falls only on the run that it names, and only if it is not refused.
 #include "client/control_call.hpp"
+#include "client/rerun_planner.hpp"
 #include "small_run.hpp"
 
 namespace tidelock::sim {
 namespace {
 
 struct Orders : SmallRun {
-  Computer& console = world.add_computer("desk");
-
-  // SimCluster::ask() would fill in the run, as a command does.
+  // As it is. SimCluster::ask() would fill in the run, as a command does.
+  void send(const Request& request, std::optional<Answer>& answer, Time at = {}) {
+    const auto [process, view] = client();
+    world.after(std::max<Duration>(at - world.now(), 0s), [request, &answer, &process = process, &view = view] {
+      process.emplace<ControlCall>(view, request, [&answer](Answer given) { answer = std::move(given); });
+    });
+  }
   std::string refusal_of(const Request& request) {
-    Process& client = console.spawn("order");
     std::optional<Answer> answer;
-    auto& view = client.emplace<ClusterView>(client.loop(), client.network(), client.store());
-    client.emplace<ControlCall>(view, request, [&](Answer given) { answer = std::move(given); });
+    send(request, answer);
     world.run_until([&] { return answer.has_value(); }, world.now() + 10s);
-    client.kill();
     return answer.value().refusal;
   }
+  Request replay_of(const Status& source, const Graph& graph, const RerunWish& wish) const {
+    const RunOptions options = plan_reruns({source, graph, source}, graph, wish).at(0);
+    return {Verb::submit, 0, 77, "again", cluster.plan().graph, cluster.plan().meaning, options};
+  }
+  Graph pair() { return parse_graph(kGraph, "pair.toml", cluster.workload().catalog); }
 };
 
 TEST_F(Orders, ThatNameNoRunAreRefusedAndDoNotFallOnTheLatest) {
@@ -30,6 +37,56 @@ TEST_F(Orders, ThatNameNoRunAreRefusedAndDoNotFallOnTheLatest) {
   EXPECT_EQ(refusal_of({Verb::remove}), "that order names no run");
   EXPECT_EQ(cluster.ask({Verb::list}, 10s).value().runs.size(), 1U);
 }
+
+// The count of a feed may be older than that of an output.
+TEST_F(Orders, AnAuditIsPlannedNoFurtherThanItsNodesWillGo) {
+  start(3);
+  ASSERT_TRUE(feed({0, 100}));
+  world.run_for(1s);
+  Status source = status();
+  source.logs[kFeed].committed = 50;
+  const RunOptions audit = replay_of(source, pair(), {.audit = true}).options;
+  EXPECT_EQ(std::pair(audit.rounds, audit.rerun->ends[kMixer]), std::pair(50 + kDelay, 50 + kDelay));
+}
+
+TEST_F(Orders, AReplayIsRefusedOnceTrimmingHasTakenItsCheckpoint) {
+  const Graph graph = parse_graph(R"(
+defaults = { frame = 16 }
+node = [{ name = "dish", stage = "noise", params = { seed = 1 } }]
+output = [{ name = "out", from = "dish" }])",
+                                  "lone.toml", cluster.workload().catalog);
+  cluster.add_machines(3);
+  ASSERT_TRUE(cluster.submit(graph, {.clock = {.rate = 100}, .retain = 300, .machines = 3, .stride = 50}));
+  world.run_for(2s);
+  const Request replay = replay_of(status(), graph, {.from = 110, .to = 120});
+  ASSERT_EQ(replay.options.rerun->cut(), 100U);
+  world.run_for(8s);
+  EXPECT_THAT(refusal_of(replay), testing::HasSubstr("no longer has its checkpoint at round 100"));
+}
+
+// The replay is sent first, and waits for etcd to show its graph. At some offsets the deletion is on its way by then.
+struct RacingOrders : Orders, testing::WithParamInterface<int> {};
+
+TEST_P(RacingOrders, ADeletionThatIsRefusedDoesNotHappen) {
+  start(3);
+  ASSERT_TRUE(feed({0, 100}));
+  world.run_for(1s);
+  const RunId run = cluster.plan().run;
+  const Request replay = replay_of(cluster.ask({Verb::stop, run}, 10s).value(), pair(), {});
+  world.run_for(1s);
+  std::optional<Answer> replayed;
+  std::optional<Answer> deleted;
+  world.weather().etcd = {10ms, 1ms};
+  const Time at = world.now() + 3s;
+  send(replay, replayed, at);
+  send({Verb::remove, run}, deleted, at + GetParam() * 4ms);
+  ASSERT_TRUE(world.run_until([&] { return replayed && deleted; }, world.now() + 20s));
+  world.run_for(1s);
+  const bool is_listed = std::ranges::count(cluster.ask({Verb::list}, 10s).value().runs, run, &RunSummary::run) > 0;
+  EXPECT_EQ(is_listed, !deleted->refusal.empty());
+}
+
+INSTANTIATE_TEST_SUITE_P(Offsets, RacingOrders, testing::Range(0, 6));
 
 }  // namespace
 }  // namespace tidelock::sim
