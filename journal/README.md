@@ -20,6 +20,8 @@ present ones. Begin with the first four.
 - [Whose time it is](whose-time-it-is.md)
 - [An output does not wait for its machines](outputs-catch-up.md), which replaced [Saved output waits for its witness](saved-output-waits.md)
 - [Lost output is computed again, into its old segment](computing-output-again.md)
+- [What a run needs, and where it has been seen](what-a-run-needs.md)
+- [Sealing without a pause](sealing-without-a-pause.md)
 - [Ways in which status misled](counts-that-went-back.md)
 - [Checkpoints of a 200 MB state](large-states.md), and [rewinding with three of them](rewinding-large-states.md)
 - [Background work gets what is left over](what-is-left-over.md)

@@ -111,9 +111,15 @@ OPERATORS_BUGS = {
     "a resumption makes a new run": (
         "coordinator/request_handler.cpp", "state_.index.find(request_.name, next);", "0;"),
     "a drain forgets the runs that are closed": (
-        "coordinator/maintenance.cpp", "unchecked || entry.is_held_by(machine)", "false"),
+        "coordinator/cluster_state.cpp", "if (!map.runs.contains(run)) all.push_back(", "if (false) all.push_back("),
     "a drain forgets an ended run's checkpoints": (
-        "coordinator/maintenance.cpp", "run->cuts().needs_leavers() &&", "false &&"),
+        "coordinator/needs.cpp", "lister.list_checkpoints(*steering);", ""),
+    "take a disk that has not been heard to be empty": (
+        "coordinator/needs.cpp", "if (!seen.enough) seen.holders.add(unseen_);", ""),
+    "believe what was found before a machine came or went": (
+        "coordinator/needs.cpp", "cluster) : is_out_of_date)", "cluster) : false)"),
+    "leave a closed run on the few machines that there were": (
+        "coordinator/working_set.cpp", "entry.workers < machines_to_spread_over(cluster)", "false"),
     "obey an etcd that is older than the disk": (
         "agent/plan_files.cpp", "return history.has_lost(file.version);", "return false;"),
     "a follower ends at a stop's last frames": (

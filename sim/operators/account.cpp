@@ -66,9 +66,10 @@ void Account::check_copies(const Stock& stock, int copies, const char* check_nam
       if (found < copies) check(false, check_name, "round {} of {} has {} copies", round, title(log), found);
     }
   }
+  const int of_checkpoint = std::min(copies, 2);  // A mirror has a third copy, but is promised no third checkpoint.
   for (PartId part = 0; part < shape_.parts; ++part) {
-    check(can_restart(stock, copies, part), check_name, "{} has been trimmed, and no checkpoint has {} copies", name,
-          copies);
+    check(can_restart(stock, of_checkpoint, part), check_name, "{} has been trimmed, and no checkpoint has {} copies",
+          name, of_checkpoint);
   }
 }
 

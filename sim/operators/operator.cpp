@@ -178,14 +178,17 @@ void Operator::recover_when_suspended() {
   world_.after(random_.any_scale(50ms, 4s), [this] { recover_when_suspended(); });
 }
 
-// Only a status that knows the machine's present process counts. A person would see to that by taking longer.
+// Only a status that knows the machine's present process, or that it is off, counts. A person would see to that by
+// taking longer.
 void Operator::await_status(SimMachine& machine, std::function<bool(const Status&, const MachineStatus&)> wanted,
                             Task then) {
   ask({}, [=, this, &machine, strikes = amnesia_.strikes()](const Answer& answer, bool) {
     const bool fresh = !amnesia_.lasts() && strikes == amnesia_.strikes() && answer.status.phase == Phase::normal;
     for (const MachineStatus& each : answer.status.machines) {
-      if (!fresh || each.machine.name != machine.computer().name() || !machine.running()) continue;
-      if (each.pid == static_cast<int>(machine.agent().id()) && wanted(answer.status, each)) return then();
+      if (!fresh || each.machine.name != machine.computer().name()) continue;
+      const bool is_known =
+          machine.running() ? each.pid == static_cast<int>(machine.agent().id()) : !each.machine.up && is_off_;
+      if (is_known && wanted(answer.status, each)) return then();
     }
     world_.after(random_.any_scale(10ms, 500ms), [=, this, &machine] { await_status(machine, wanted, then); });
   });
@@ -208,9 +211,11 @@ void Operator::forget(const std::string& machine) {
   set_standing(cluster_.machine(machine), Standing::forgotten, [this] { ++tally_["wiped disks forgotten"]; });
 }
 
-std::string Operator::drain() {
+std::string Operator::drain(bool off) {
   if (std::exchange(servicing_, true)) return {};
   SimMachine& machine = outages_.victim();
+  is_off_ = off;
+  if (off) outages_.send_away(machine);
   const auto may_go = std::make_shared<bool>();
   const auto is_over = [may_go](const Status&, const MachineStatus& each) {
     *may_go = each.standing == Standing::drained && each.needed_for.empty();
@@ -221,8 +226,9 @@ std::string Operator::drain() {
       if (*may_go) {
         wipe(machine);
         ledger_.check_copies(2, "drained");
-        ++tally_["drained machines wiped"];
+        ++tally_[off ? "machines drained while off, and wiped" : "drained machines wiped"];
       }
+      if (std::exchange(is_off_, false)) outages_.bring_back(machine);
       set_standing(machine, Standing::in_service, [this] { servicing_ = false; });
     });
   });

@@ -18,8 +18,8 @@ class Operator {
   std::string remove();
   std::string ask_status();
   std::string recover();
-  // Drains a machine, and wipes it once status allows that.
-  std::string drain();
+  // Drains a machine, and wipes it once status allows that. One that is `off` loses its power first.
+  std::string drain(bool off = false);
   // Wipes one without warning, once status shows no problem.
   std::string replace_disk();
 
@@ -62,6 +62,7 @@ class Operator {
   int orders_ = 0;
   int recoveries_ = 0;      // Under way.
   bool servicing_ = false;  // One machine at a time.
+  bool is_off_ = false;     // That one has been switched off on purpose.
   bool mending_ = false;
 };
 

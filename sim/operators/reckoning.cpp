@@ -33,9 +33,12 @@ void Reckoning::service_a_machine() {
   world_.run_for(6s);
   // As if the states were large, so that the checkpoints are the last to be moved.
   if (world_.random().chance(0.5)) world_.weather().lane_delay[Lane::checkpoint] = 500ms;
-  spdlog::warn("SERVICE {}", world_.random().chance(0.7) ? operator_.drain() : operator_.replace_disk());
+  const bool off = cluster_.machines().size() > 2 && world_.random().chance(0.5);
+  spdlog::warn("SERVICE {}", world_.random().chance(0.7) ? operator_.drain(off) : operator_.replace_disk());
   await("finishes", [&] { return any_problem(); });
-  ledger_.check_copies(2, "clean-status");
+  // No run is under way, so every round has had time to reach its last holder.
+  const std::size_t in_service = cluster_.machines().size() - cluster_.map().standings.size();
+  ledger_.check_copies(static_cast<int>(std::clamp<std::size_t>(in_service, 2, 3)), "clean-status");
 }
 
 void Reckoning::await(const char* check_name, const std::function<std::string()>& obstacle) {
@@ -77,9 +80,10 @@ Status Reckoning::ask(const Request& request) {
 
 std::string Reckoning::any_problem() {
   try {
+    const bool was_servicing = operator_.is_servicing();
     const Status status = ask({});
     if (!status.problems.empty()) return status.problems[0];
-    return operator_.is_servicing() ? "a machine's drain or replacement never ends" : "";
+    return was_servicing ? "a machine's drain or replacement never ends" : "";
   } catch (const BadInput& refusal) {
     return refusal.what();  // The latest run may be being deleted.
   }

@@ -20,16 +20,15 @@ class SnapshotFetches {
     std::erase_if(came_short_, [&](const Key& key) { return std::ranges::count(orders, key, key_of) == 0; });
     for (const SnapshotOrder& order : orders) {
       // A machine that the plan lacks has only just joined.
-      if (order.nodes.empty() || order.source >= plan_.machines.size() || (order.lent && !plan_.options.rerun))
-        continue;
+      if (order.nodes.empty() || order.source >= plan_.machines.size()) continue;
       const auto done = [this, order](std::optional<std::vector<Snapshot>> snapshots) {
         requests_.erase(key_of(order));
         if (snapshots && snapshots->size() < order.nodes.size()) came_short_.insert(key_of(order));
         done_(order, std::move(snapshots));
       };
       requests_.try_emplace(key_of(order), loop_, network_, plan_.machines[order.source].address,
-                            order.lent ? plan_.options.rerun->source : plan_.run, order.cut, order.nodes, done,
-                            came_short_.contains(key_of(order)));
+                            order.lent && plan_.options.rerun ? plan_.options.rerun->source : plan_.run, order.cut,
+                            order.nodes, done, came_short_.contains(key_of(order)));
     }
   }
 

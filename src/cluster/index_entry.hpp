@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cluster/cluster_map.hpp"
+#include "core/machine_set.hpp"
 
 namespace tidelock {
 
@@ -18,11 +19,13 @@ struct IndexEntry {
   // As they were when it was last closed.
   RecordHash digest;
   std::uint64_t bytes = 0;
-  std::vector<std::uint8_t> holders;  // A bit for each machine that it needs.
-  bool sound = false;                 // It had its full redundancy.
+  MachineSet holders;         // The machines that it relies on; see coordinator/needs.hpp.
+  bool sound = false;         // It had its full redundancy,
+  std::uint32_t workers = 0;  // for a cluster of so many machines.
   Sequence checked_at = 0;
   Sequence scrubbed_at = 0;
-  TL_FIELDS(run, name, state, submitted_at, graph, is_original, digest, bytes, holders, sound, checked_at, scrubbed_at)
+  TL_FIELDS(run, name, state, submitted_at, graph, is_original, digest, bytes, holders, sound, workers, checked_at,
+            scrubbed_at)
   bool operator==(const IndexEntry&) const = default;
 
   static IndexEntry of(const Plan& plan) {
@@ -32,12 +35,6 @@ struct IndexEntry {
   // A deleted run gives up its name, but stays listed for ever. No name has a dot.
   static std::string key_of_deleted(RunId run) { return key_of("." + std::to_string(run)); }
   std::string key() const { return state == RunState::deleted ? key_of_deleted(run) : key_of(name); }
-
-  bool is_held_by(MachineId id) const { return id / 8 < holders.size() && (holders[id / 8] >> id % 8 & 1) != 0; }
-  void add_holder(MachineId id) {
-    holders.resize(std::max<std::size_t>(holders.size(), id / 8 + 1));
-    holders[id / 8] |= 1 << id % 8;
-  }
 };
 
 }  // namespace tidelock

@@ -139,7 +139,7 @@ struct SnapshotOrder {
   Round cut = 0;
   MachineId source = 0;
   std::vector<NodeId> nodes;
-  bool lent = false;  // That machine has them for the run that this one repeats.
+  bool lent = false;  // That machine has them in records: in a re-run, those of the run that it repeats.
   bool on_disk = false;
   TL_FIELDS(cut, source, nodes, lent, on_disk)
 };

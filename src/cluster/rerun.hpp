@@ -18,7 +18,8 @@ struct Pin {
   Rounds held;               // From the checkpoint before it to the one after.
   std::optional<Round> cut;  // That first one, unless it had been trimmed.
   bool leased = false;       // It lapses unless it is asked for again and again.
-  TL_FIELDS(span, held, cut, leased)
+  RoundSet unrecorded;       // Stretches within it of which no disk had a record, when all disks were last seen.
+  TL_FIELDS(span, held, cut, leased, unrecorded)
   bool operator==(const Pin&) const = default;
 };
 

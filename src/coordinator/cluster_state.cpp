@@ -31,30 +31,6 @@ void describe_machine(const ClusterMap& map, const FailureDetector& detector, Ma
   }
 }
 
-// An operator who waits for an empty list before replacing the next disk must be waiting for these too.
-void describe_other_runs(const ClusterState& state, const ClusterMap& map, Status& status) {
-  std::vector<std::string> names;
-  std::vector<std::string> deleted;
-  for (const IndexEntry* entry : state.working_set.in_doubt(map))
-    (entry->state == RunState::deleted ? deleted : names).push_back(entry->name);
-  for (const auto& [run, plan] : map.runs) {
-    const bool is_deleted = plan.state == RunState::deleted;
-    if (!is_deleted && (run == status.run || !plan.has_started())) continue;
-    if (!is_redundant(plan, RunReports(state.detector, map, run), state.find(run)))
-      (is_deleted ? deleted : names).push_back(plan.name);
-  }
-  const auto first_of = [](const std::vector<std::string>& runs) {
-    return runs.size() > 1 ? fmt::format("{} and {} more", runs[0], runs.size() - 1) : runs[0];
-  };
-  if (!deleted.empty())
-    status.problems.push_back(fmt::format("the deletion of run {} may not be on two disks", first_of(deleted)));
-  if (!state.index.ready()) status.problems.emplace_back("the runs that have ended are still being counted");
-  status.others_in_doubt = names.size();
-  if (names.empty()) return;
-  status.problems.push_back(
-      fmt::format("run {} may lack redundancy; see `tidelock status --run {}`", first_of(names), names[0]));
-}
-
 std::vector<RunSummary> list_runs(const ClusterState& state, const ClusterMap& map, bool all) {
   std::vector<RunSummary> runs;
   for (const IndexEntry& entry : state.index.undeleted(map)) {
@@ -84,31 +60,50 @@ Ties ClusterState::ties_of(const Plan& plan, const ClusterMap& map) const {
   return ties;
 }
 
+std::vector<RunNeeds> ClusterState::needs(const ClusterMap& map) const {
+  std::vector<RunNeeds> all;
+  const auto add_unlisted = [&](Need::Kind kind) {
+    all.push_back({.needs = {{kind, Finding::unknown, MachineSet::all(map.machines.size())}}});
+  };
+  if (map.phase != Phase::normal) add_unlisted(Need::Kind::recovery);
+  if (!working_set.damaged().empty() || !recovery.unlisted().empty()) add_unlisted(Need::Kind::lost_records);
+  if (!index.ready()) add_unlisted(Need::Kind::index);
+  const Sequence disturbed_at = last_disturbance(map);
+  for (const auto& [run, entry] : index.entries()) {
+    if (!map.runs.contains(run)) all.push_back(needs_of(entry, map, is_due(entry, map, disturbed_at)));
+  }
+  for (const auto& [run, plan] : map.runs)
+    all.push_back(needs_of(plan, map, RunReports(detector, map, run), find(run)));
+  return all;
+}
+
 Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) const {
   const Plan* plan = map.find(run);
   Status status{.run = plan == nullptr ? 0 : run,
                 .coordinator = map.coordinator.name,
                 .events = history.events(run),
                 .phase = map.phase};
+  const std::vector<RunNeeds> all = needs(map);
   for (MachineId id = 0; id < map.machines.size(); ++id) {
     describe_machine(map, detector, id, status);
-    if (map.standing(id) == Standing::drained)
-      status.machines[id].needed_for = needed_for(id, map, detector, runs, index);
+    if (map.standing(id) != Standing::drained) continue;
+    if (map.coordinator.name == map.machines[id].name) {
+      status.machines[id].needed_for = "coordinating";
+    } else if (const std::optional<Reliance> reliance = first_reliance_on(id, all)) {
+      status.machines[id].needed_for = describe(*reliance, detector.is_alive(id));
+    }
   }
   status.runs = list_runs(*this, map, all_runs);
-  if (map.phase != Phase::normal) {
-    status.problems.emplace_back(kNeedsRecovery);
-  } else if (!working_set.damaged().empty() || !recovery.unlisted().empty()) {
-    status.problems.emplace_back(
-        "etcd has lost the records of a run that is on the disks; `tidelock recover` rebuilds them");
-  } else {
-    describe_other_runs(*this, map, status);
-  }
+  describe_other_runs(all, status);
   if (plan == nullptr) return status;
   std::tie(status.name, status.state, status.failure) = std::tie(plan->name, plan->state, plan->failure);
   std::tie(status.options, status.generation) = std::tie(plan->options, plan->generation);
   const RunReports reports(detector, map, run);
-  if (find(run) != nullptr) describe_run(*plan, reports, *find(run), status);
+  if (find(run) != nullptr) {
+    describe_run(*plan, reports, *find(run), *std::ranges::find(all, run, &RunNeeds::run), status);
+  } else if (map.phase == Phase::normal && plan->state != RunState::deleted) {
+    status.problems.emplace_back("the run is still being recovered");
+  }
   if (!plan->computes() && std::ranges::any_of(plan->logs, &LogLayout::catching_up)) {
     status.problems.emplace_back("the run ended before its outputs had caught up; submit it again to finish that");
   }

@@ -3,6 +3,7 @@
 
 #include "coordinator/event_history.hpp"
 #include "coordinator/maintenance.hpp"
+#include "coordinator/needs.hpp"
 #include "coordinator/recovery.hpp"
 
 namespace tidelock {
@@ -27,6 +28,8 @@ struct ClusterState {
   OpenRun* find(RunId run) { return runs.contains(run) ? &runs.at(run) : nullptr; }
   const OpenRun* find(RunId run) const { return runs.contains(run) ? &runs.at(run) : nullptr; }
   Ties ties_of(const Plan& plan, const ClusterMap& map) const;
+  // Of every run, open or closed, and first of those that cannot even be listed.
+  std::vector<RunNeeds> needs(const ClusterMap& map) const;
   // Of the machines, and of that run if it is open. With `all_runs` it lists the closed ones too.
   Status status(const ClusterMap& map, RunId run, bool all_runs) const;
 };

@@ -129,7 +129,7 @@ void Coordinator::step() {
   serve_clients(next);
   if (state_.index.ready() && map().phase != Phase::suspended && next.phase == map().phase) {
     state_.working_set.update(map(), next, [&](const Plan& plan) {
-      return examine(plan, RunReports(state_.detector, map(), plan.run), state_.find(plan.run));
+      return examine(plan, map(), RunReports(state_.detector, map(), plan.run), state_.find(plan.run));
     });
   }
   if (state_.recovery.is_taking_in()) next.unused_graphs.clear();  // The run that is on its way may have the same.

@@ -33,9 +33,7 @@ std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports) {
 std::ptrdiff_t copies_wanted(const Plan& plan, const RunReports& reports) {
   const bool trims = plan.options.retain != kForever ||
                      std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.trimmed > 0; });
-  std::size_t roomy = 0;
-  for (MachineId id = 0; id < plan.machines.size(); ++id) roomy += reports.takes_work(id) && !reports.short_of_disk(id);
-  const Code code = Code::choose(trims, roomy);
+  const Code code = Code::choose(trims, reports.workers());
   return plan.is_audit() ? 1 : code.w - code.k + 1;
 }
 
@@ -63,12 +61,14 @@ CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
 }
 
 void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progress& progress,
-                       const std::vector<Shelf>& lent, const CutKeeper* lender) {
+                       const std::vector<Shelf>& records, const CutKeeper* lender) {
   gather(plan, reports);
-  if (plan.options.rerun && !plan.ended()) borrow(plan, progress, lent);
+  borrow(plan, progress, records);
   if (plan.options.rerun && !plan.ended() && lender != nullptr) borrow_retained(plan, *lender);
-  enough_ = copies_wanted(plan, reports);
-  are_spare_ = plan.is_audit();
+  // Trimming is what frees room, so it must not wait for more copies than there is room for.
+  std::ptrdiff_t roomy = 0;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) roomy += reports.takes_work(id) && !reports.short_of_disk(id);
+  enough_ = std::min(copies_wanted(plan, reports), std::max<std::ptrdiff_t>(roomy, 2));
   const std::vector<MachineId> buddies = buddies_of(plan, reports);
   orders_.clear();
   wants_rewind_ = false;
@@ -82,7 +82,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     choose_retained(part, plan, recorded);
     const bool measured = measure(part, plan, progress);
     const Start start = start_of(id, plan, reports);
-    wants_rewind_ |= start.lacks_snapshots;
+    wants_rewind_ |= start.lacks_snapshots || is_stranded(id, plan, progress);
     part.directive.keep_from = start.restoring && plan.computes() ? std::min(part.safe, start.cut) : part.safe;
     part.directive.keep_from = std::min(part.directive.keep_from, part.best_start.value_or(kForever));
     part.directive.held = start.restoring && plan.computes() ? std::min(part.held, start.cut) : part.held;
@@ -153,16 +153,28 @@ void CutKeeper::gather(const Plan& plan, const RunReports& reports) {
 }
 
 // A replay needs only its first. An audit goes back to the last checkpoint that it is known to have reached. From any
-// other it would go on with the recorded states, and lose the difference that its own may have had.
-void CutKeeper::borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& lent) {
-  const Round audited = plan.is_audit() ? progress.audited_cut(shape_, plan.stride) : 0;
-  for (PartId id = 0; id < parts_.size(); ++id) {
+// other it would go on with the recorded states, and lose the difference that its own may have had. Any other run has
+// checkpoints for the rounds that it retains, and goes back to a pin's record for output before those.
+std::set<Round> CutKeeper::recorded_starts(PartId id, const Plan& plan, const Progress& progress) const {
+  std::set<Round> cuts;
+  if (!plan.options.rerun) {
+    for (const auto& [name, pin] : plan.pins) {
+      const auto has_passed = [&, &pin = pin](LogId log) { return plan.logs[log].trimmed > pin.cut; };
+      if (pin.cut && std::ranges::any_of(parts_[id].logs, has_passed)) cuts.insert(*pin.cut);
+    }
+  } else if (!plan.ended()) {
     const Round first = plan.options.rerun->cuts[id];
-    std::set<Round> cuts{first, std::max(first, audited)};
+    cuts = {first, plan.is_audit() ? std::max(first, progress.audited_cut(shape_, plan.stride)) : first};
     if (plan.is_audit() && !plan.cuts.empty()) cuts.insert(plan.cuts[id]);
-    std::erase_if(cuts, [&](Round cut) { return cut == plan.blank_cut() || cut % plan.stride != 0; });
-    for (const Round cut : cuts) {
-      for (const Shelf& shelf : lent) {
+  }
+  std::erase_if(cuts, [&](Round cut) { return cut == plan.blank_cut() || cut % plan.stride != 0; });
+  return cuts;
+}
+
+void CutKeeper::borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& records) {
+  for (PartId id = 0; id < parts_.size(); ++id) {
+    for (const Round cut : recorded_starts(id, plan, progress)) {
+      for (const Shelf& shelf : records) {
         if (!shelf.stretches.covers({cut / plan.stride, cut / plan.stride + 1})) continue;
         for (const NodeId node : shelf.nodes) {
           if (node < shape_.part.size() && shape_.part[node] == id)
@@ -216,12 +228,36 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
   }
   if (plan.options.rerun && plan.ended()) part.starts.clear();  // Its input is no longer held for it.
   part.best_start = part.usable = part.starts.empty() ? std::nullopt : std::optional(part.starts.back());
+  if (part.usable) add_pinned_starts(part, plan);
   for (const Round cut : part.starts) {
     const auto is_ahead = [&](LogId log) {
       return shape_.round_at(graph_->log(log).node, cut) <= plan.logs[log].recompute.next(0);
     };
     if (std::ranges::all_of(part.logs, is_ahead)) part.best_start = cut;
   }
+}
+
+// From these the part can run only as far as the pin's input goes.
+void CutKeeper::add_pinned_starts(Part& part, const Plan& plan) const {
+  if (plan.options.rerun) return;
+  std::set<Round> starts(part.starts.begin(), part.starts.end());
+  for (const auto& [name, pin] : plan.pins) {
+    if (!pin.cut || pin.cut > part.usable) continue;
+    if (pin.cut == plan.blank_cut() || part.has_whole(*pin.cut)) starts.insert(*pin.cut);
+  }
+  part.starts.assign(starts.begin(), starts.end());
+}
+
+// It went back to a pin, has nothing left to compute there, and would wait for ever at the input that was trimmed.
+bool CutKeeper::is_stranded(PartId id, const Plan& plan, const Progress& progress) const {
+  const auto is_mended = [&](LogId log) { return plan.logs[log].recompute.empty(); };
+  const auto is_before_a_gap = [&](LogId log) {
+    const NodeReport& node = progress.nodes[graph_->log(log).node];
+    if (!graph_->is_feed(log) || node.generation != plan.generation) return false;
+    return !plan.logs[log].keeps({std::max(node.round, shape_.round_at(node.node, plan.cuts[id])), kForever});
+  };
+  const std::vector<LogId>& logs = parts_[id].logs;
+  return !plan.halted && std::ranges::all_of(logs, is_mended) && std::ranges::any_of(logs, is_before_a_gap);
 }
 
 void CutKeeper::choose_saving(Part& part) const {
@@ -318,28 +354,32 @@ std::vector<Round> CutKeeper::kept_cuts(const Part& part) {
   return cuts;
 }
 
-bool CutKeeper::needs_leavers() const {
-  if (are_spare_) return false;
-  const auto at_risk = [&](const auto& node) {
-    return std::ranges::count_if(node.second, &Copy::lasts) < enough_ &&
-           std::ranges::any_of(node.second, &Copy::leaving);
-  };
-  return std::ranges::any_of(parts_, [&](const Part& part) {
-    std::vector<Round> cuts = kept_cuts(part);
-    if (part.safe == 0 && part.usable > 0) cuts.push_back(*part.usable);
-    return std::ranges::any_of(cuts, [&](Round cut) { return std::ranges::any_of(part.cuts.at(cut), at_risk); });
-  });
+std::vector<Round> CutKeeper::cuts_to_resume_from(PartId id) const {
+  const Part& part = parts_[id];
+  std::vector<Round> cuts = part.directive.retained;
+  const Round latest = part.safe > 0 ? part.safe : part.usable.value_or(0);
+  if (latest > 0 && std::ranges::count(cuts, latest) == 0) cuts.push_back(latest);
+  return cuts;
 }
 
-bool CutKeeper::lacks_redundancy(const Plan& plan) const {
-  if (plan.options.rerun) return false;  // It can start again from its source.
-  return std::ranges::any_of(parts_, [&](const Part& part) {
-    const bool trimmed = std::ranges::any_of(part.logs, [&](LogId log) { return plan.logs[log].trimmed > 0; });
-    const auto exposed = [&](Round cut) {
-      return !part.cuts.contains(cut) || !is_on_enough_disks(part, part.cuts.at(cut));
-    };
-    return trimmed && (part.safe == 0 || std::ranges::any_of(part.directive.retained, exposed));
-  });
+Whereabouts CutKeeper::whereabouts(PartId id, Round cut, std::ptrdiff_t enough) const {
+  const Part& part = parts_[id];
+  if (!part.cuts.contains(cut)) return {.enough = false};
+  Whereabouts seen{.enough = part.has_whole(cut)};
+  for (const auto& [node, copies] : part.cuts.at(cut)) {
+    const bool suffice = std::ranges::count_if(copies, &Copy::lasts) >= enough;
+    seen.enough &= suffice;
+    for (const Copy& copy : copies) {
+      if (!copy.lent && !(copy.leaving && suffice)) seen.holders.add(copy.machine);
+    }
+  }
+  return seen;
+}
+
+MachineSet CutKeeper::holders(PartId id) const {
+  MachineSet machines;
+  for (const auto& [cut, copies] : parts_[id].cuts) machines.add(whereabouts(id, cut, enough_).holders);
+  return machines;
 }
 
 bool CutKeeper::is_on_enough_disks(const Part& part, const Copies& copies) const {
@@ -347,21 +387,6 @@ bool CutKeeper::is_on_enough_disks(const Part& part, const Copies& copies) const
     return std::ranges::count(node.second, true, &Copy::durable) >= enough_;
   };
   return copies.size() == part.nodes.size() && std::ranges::all_of(copies, suffice);
-}
-
-std::set<MachineId> CutKeeper::holders() const {
-  const bool leavers_count = needs_leavers();
-  std::set<MachineId> machines;
-  for (const Part& part : parts_) {
-    for (const auto& [cut, copies] : part.cuts) {
-      for (const auto& [node, of_node] : copies) {
-        for (const Copy& copy : of_node) {
-          if (leavers_count || !copy.leaving) machines.insert(copy.machine);
-        }
-      }
-    }
-  }
-  return machines;
 }
 
 std::vector<std::vector<Round>> CutKeeper::retained() const {

@@ -10,6 +10,7 @@
 #include <set>
 #include "coordinator/cut_schedule.hpp"
 #include "coordinator/progress.hpp"
+#include "core/machine_set.hpp"
 
 namespace tidelock {
 
@@ -22,13 +23,14 @@ class CutKeeper {
   CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph);
   const CutShape& shape() const { return shape_; }
 
-  // A re-run can also start from checkpoints that its source keeps: in records, which are `lent`, or as retained cuts.
+  // It can also start from some of the `records` of stretches: its own, or if it is a re-run its source's. A re-run can
+  // start from the `lender`'s retained cuts too.
   void update(const Plan& plan, const RunReports& reports, const Progress& progress,
-              const std::vector<Shelf>& lent = {}, const CutKeeper* lender = nullptr);
+              const std::vector<Shelf>& records = {}, const CutKeeper* lender = nullptr);
 
   // The latest cut that the part could start from now. Nothing if even its start has been trimmed away.
   std::optional<Round> usable(PartId part) const { return parts_[part].usable; }
-  // All of them, in order.
+  // All of them in order, and those of its pins.
   const std::vector<Round>& starts(PartId part) const { return parts_[part].starts; }
   // The one that a rewind goes to: the latest from which it passes all output that is to be computed again.
   std::optional<Round> best_start(PartId part) const { return parts_[part].best_start; }
@@ -42,12 +44,10 @@ class CutKeeper {
   std::vector<MachineId> sources(NodeId node) const;
   // Whether some part should start afresh: it waits for snapshots that nobody has, or is behind a usable cut.
   bool wants_rewind() const { return wants_rewind_; }
-  // Whether some cut that is kept would not be on enough disks without the machines that are leaving.
-  bool needs_leavers() const;
-  // Whether a part whose input has been trimmed has no checkpoint on enough disks, or an old one that is kept has not.
-  bool lacks_redundancy(const Plan& plan) const;
-  // The machines that have what is kept. Those that are leaving count only while they are needed.
-  std::set<MachineId> holders() const;
+  // The old ones that are kept, whether or not they have been seen, and the latest.
+  std::vector<Round> cuts_to_resume_from(PartId part) const;
+  Whereabouts whereabouts(PartId part, Round cut, std::ptrdiff_t enough) const;
+  MachineSet holders(PartId part) const;             // Of any of its snapshots, even of cuts that cannot be used.
   std::vector<std::vector<Round>> retained() const;  // By part.
 
   std::vector<CutDirective> directives() const;
@@ -59,7 +59,7 @@ class CutKeeper {
     MachineId machine = 0;
     bool durable = false;
     bool leaving = false;
-    bool lent = false;
+    bool lent = false;  // It is within a record.
     bool stays() const { return !leaving && !lent; }
     bool lasts() const { return durable && !leaving; }
   };
@@ -91,9 +91,12 @@ class CutKeeper {
 
   Start start_of(PartId id, const Plan& plan, const RunReports& reports) const;
   void gather(const Plan& plan, const RunReports& reports);
-  void borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& lent);
+  std::set<Round> recorded_starts(PartId id, const Plan& plan, const Progress& progress) const;
+  void borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& records);
   void borrow_retained(const Plan& plan, const CutKeeper& lender);
   void assess(Part& part, const Plan& plan, const Progress& progress) const;
+  void add_pinned_starts(Part& part, const Plan& plan) const;
+  bool is_stranded(PartId id, const Plan& plan, const Progress& progress) const;
   void choose_saving(Part& part) const;
   static void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded);
   bool is_on_enough_disks(const Part& part, const Copies& copies) const;
@@ -107,7 +110,6 @@ class CutKeeper {
   CutShape shape_;
   std::vector<Part> parts_;
   std::ptrdiff_t enough_ = 2;  // Copies of a snapshot.
-  bool are_spare_ = false;     // Another run has them all.
   bool wants_rewind_ = false;
   // By keeper, cut, source, whether that lends them, and medium.
   std::map<std::tuple<MachineId, Round, MachineId, bool, Medium>, std::vector<NodeId>> orders_;

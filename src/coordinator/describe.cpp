@@ -2,39 +2,13 @@
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
+#include "cluster/request.hpp"
 #include "coordinator/holdback.hpp"
-#include "coordinator/survey.hpp"
-#include "log/record.hpp"
 
 namespace tidelock {
 namespace {
 
 constexpr Duration kOverloadAfter = 2s;  // A straggler would have been found by then.
-
-// Says whether it has its full redundancy.
-bool count_copies(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment, LogStatus& status) {
-  const Rounds committed = segment.rounds.within({0, status.committed});
-  const RoundSet kept = plan.logs[log].kept(committed);
-  Survey survey(plan, reports, log, segment, committed);
-  if (survey.is_full() || kept.empty()) return true;
-  // The members of an open tail are sent all that is committed, even if a report is a moment older.
-  const bool is_open = segment.rounds.end == kForever && plan.logs[log].tail.state == TailState::open;
-  if (is_open) survey.coverage = Coverage(segment.code);
-  for (const Holder& holder : is_open ? segment.holders : std::vector<Holder>{}) {
-    const RoundSet* copy = reports.copy_on(holder, log, segment.epoch);
-    if (copy == nullptr) continue;
-    RoundSet has = *copy;
-    has.add({reports.holding(holder.machine, log)->synced_end, kForever});
-    survey.coverage.add(holder.shard, has);
-  }
-  const RoundSet none = survey.coverage.readable().missing(kept);
-  status.no_copy.add(none);
-  RoundSet one = survey.coverage.with_copies(2).missing(kept);
-  for (const Rounds run : none.runs()) one.remove(run);
-  status.one_copy.add(one);
-  if (!one.empty()) ++status.one_copy_segments;
-  return is_open && survey.coverage.with_copies(segment.code.n - segment.code.k + 1).covers(kept);
-}
 
 std::string names_of(const Plan& plan, const std::vector<MachineId>& ids) {
   std::vector<std::string> names;
@@ -43,8 +17,7 @@ std::string names_of(const Plan& plan, const std::vector<MachineId>& ids) {
   return fmt::format("{} and {}", fmt::join(std::span(names).first(names.size() - 1), ", "), names.back());
 }
 
-// Why the log's end is not known, if it is not.
-std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, const LogStatus& entry) {
+std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, const LogCount& count) {
   const Tail& tail = plan.logs[log].tail;
   if (const std::vector<MachineId> absent = reports.may_hide_end_of(tail); !absent.empty()) {
     return fmt::format(
@@ -52,25 +25,21 @@ std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, c
         "them back, or see `tidelock recover --help`",
         names_of(plan, absent));
   }
-  if (tail.state != TailState::sealing) return {};
   const auto is_up = [&](const Holder& holder) { return reports.copy_on(holder, log, tail.epoch) != nullptr; };
   const bool old = std::ranges::all_of(tail.ensemble.holders(), is_up) && !plan.can_vouch(tail.ensemble) &&
-                   entry.no_copy.end() == entry.committed && entry.committed > 0;
+                   count.no_copy.end() == count.end && count.end > 0;
   return fmt::format("is closed until {} can show where it ends{}; if they never will, see `tidelock seal --help`",
                      names_of(plan, tail.ensemble.machines()),
                      old ? ", as they have come back with old or empty disks" : "");
 }
 
-LogStatus describe_log(const Plan& plan, const RunReports& reports, const RunSteering& run, LogId log,
-                       std::vector<std::string>& problems) {
+LogStatus describe_log(const Plan& plan, const RunSteering& run, LogId log, const LogCount& count) {
   const LogLayout& layout = plan.logs[log];
   const Tail& tail = layout.tail;
-  // What an output has lost is made again, and what a feed has lost must be sent again.
-  const Round shown = layout.is_feed ? run.progress().committed(log) : run.progress().logs[log].most();
   LogStatus entry{.name = layout.name,
                   .is_feed = layout.is_feed,
                   .node = run.graph().log(log).node,
-                  .committed = shown,
+                  .committed = count.end,
                   .trimmed = layout.trimmed,
                   .open = tail.state == TailState::open || tail.is_final(),
                   .machines = tail.ensemble.machines()};
@@ -80,28 +49,25 @@ LogStatus describe_log(const Plan& plan, const RunReports& reports, const RunSte
   }
   entry.epoch = run.progress().logs[log].epoch;
   entry.pinned = layout.pinned;
-  if (layout.borrowed) {
-    if (layout.is_feed) entry.committed = plan.end_of(entry.node);
-    return entry;
-  }
-  bool full = count_copies(plan, reports.lenient(), log, tail.as_segment(), entry);
-  const bool could_be_coded = !Code::choose(layout.is_feed, reports.workers()).is_mirror();
-  full &= tail.state != TailState::open || !tail.ensemble.code.is_mirror() || !could_be_coded;
-  // Until the tail is sealed, a new coordinator may count no rounds in it, and so miss no copies.
-  const auto has_its_disk = [&](const Member& then) { return plan.member(then.machine).disk == then.disk; };
-  full &= tail.state != TailState::open || std::ranges::all_of(tail.ensemble.members, has_its_disk);
-  for (const Segment& segment : layout.sealed) full &= count_copies(plan, reports.lenient(), log, segment, entry);
+  if (layout.borrowed && layout.is_feed) entry.committed = plan.end_of(entry.node);
+  std::tie(entry.no_copy, entry.one_copy, entry.one_copy_segments) =
+      std::tie(count.no_copy, count.one_copy, count.one_copy_segments);
+  return entry;
+}
 
+void list_log_problems(const Plan& plan, const RunReports& reports, LogId log, const LogCount& count,
+                       std::vector<std::string>& problems) {
+  const LogLayout& layout = plan.logs[log];
   const auto problem = [&](const std::string& text) { problems.push_back(layout.title() + " " + text); };
   if (!layout.lost.empty()) {
     problem("has lost every copy of rounds " + layout.lost.to_string());
   } else if (!layout.recompute.empty()) {
     problem("has no copy of rounds " + layout.recompute.to_string() + ", and they are being computed again");
-  } else if (!entry.no_copy.empty()) {
-    problem("has no copy of rounds " + entry.no_copy.to_string() + " on any machine that is up");
-  } else if (!entry.one_copy.empty()) {
-    problem("has only one copy of rounds " + entry.one_copy.to_string());
-  } else if (!full) {
+  } else if (!count.no_copy.empty()) {
+    problem("has no copy of rounds " + count.no_copy.to_string() + " on any machine that is up");
+  } else if (!count.one_copy.empty()) {
+    problem("has only one copy of rounds " + count.one_copy.to_string());
+  } else if (!count.is_full) {
     problem("is being brought up to its full redundancy");
   }
   for (const Abandoned& old : layout.abandoned) {
@@ -109,37 +75,42 @@ LogStatus describe_log(const Plan& plan, const RunReports& reports, const RunSte
                         old.ceiling == kForever ? "which only they can tell; see `tidelock seal --help`"
                                                 : fmt::format("at most {} rounds", old.ceiling)));
   }
-  const bool is_in_doubt = layout.catching_up() || (tail.recovered != Recovered::no && tail.is_being_sealed());
-  if (is_in_doubt && !reports.unheard().empty() && reports.may_hide_end_of(tail).empty())
+  if (count.may_have_more)
     problem("may have more rounds than are counted, as the recovery has not heard " +
             names_of(plan, reports.unheard()));
-  // The seal that ends every run is no news.
-  const bool routine = plan.ended() && plan.is_present(tail.ensemble.head());
-  if (const std::string why = why_closed(plan, reports, log, entry); !why.empty() && !routine) problem(why);
-  return entry;
+  if (count.is_closed) problem(why_closed(plan, reports, log, count));
 }
 
-// Of all that it takes to resume the run, beyond its logs.
-void describe_the_rest(const Plan& plan, const RunReports& reports, const RunSteering& run,
-                       std::vector<std::string>& problems) {
-  const CutKeeper& cuts = run.cuts();
-  bool usable = true;
-  for (PartId part = 0; part < cuts.shape().parts; ++part) usable &= cuts.usable(part).has_value();
-  if (!usable && plan.options.rerun) {
-    if (plan.halted && !plan.ended())
-      problems.emplace_back("no machine that is up has the checkpoint that it starts from");
-  } else if (!usable && (plan.halted || plan.ended())) {
-    problems.emplace_back("no machine that is up has a checkpoint, and the input before it has been trimmed");
-  } else if (cuts.lacks_redundancy(plan)) {
-    problems.emplace_back("a checkpoint that stands in for trimmed input is not on enough disks");
+std::string subject_of(const Need& need) {
+  switch (need.kind) {
+    case Need::Kind::log: return need.name;
+    case Need::Kind::start: return "the checkpoint that it starts from";
+    case Need::Kind::checkpoint: return "a checkpoint";
+    case Need::Kind::pin_checkpoint: return "the checkpoint of pin " + need.name;
+    case Need::Kind::pin_records: return "a record of pin " + need.name;
+    case Need::Kind::records: return "a kept checkpoint";
+    case Need::Kind::plan: return "the graph and plan";
+    case Need::Kind::nodes: return "nodes";
+    case Need::Kind::tombstone: return "the deletion";
+    case Need::Kind::whole_run: return "the files";
+    case Need::Kind::recovery: return "the recovery";
+    case Need::Kind::lost_records: return "runs whose records etcd has lost";
+    case Need::Kind::index: return "runs that are still being counted";
   }
-  for (const auto& [name, pin] : plan.pins) {
-    const StretchId id = pin.cut.value_or(0) / plan.stride;
-    const bool is_a_record = pin.cut && pin.cut != plan.blank_cut() && pin.cut != last_of(plan.first_cuts());
-    if (is_a_record && !run.stretches().safe().covers({id, id + 1}))
-      problems.push_back(fmt::format("the checkpoint of pin {} is not on enough disks", name));
+  return {};
+}
+
+// Of the run that a status is about.
+std::string problem_with(const Need& need, const Plan& plan) {
+  if (need.kind == Need::Kind::start) {
+    return plan.options.rerun ? "no machine that is up has the checkpoint that it starts from"
+                              : "no machine that is up has a checkpoint, and the input before it has been trimmed";
   }
-  if (reports.saves(1).done < 2) problems.emplace_back("the run's graph and plan are not on two disks");
+  if (need.kind == Need::Kind::plan) return "the run's graph and plan are not on two disks";
+  if (need.kind == Need::Kind::whole_run) return "the run's files are still being counted";
+  const bool stands_in = need.kind == Need::Kind::checkpoint;
+  return fmt::format("{}{} {} on enough disks", subject_of(need), stands_in ? " that stands in for trimmed input" : "",
+                     need.finding == Finding::unknown ? "has not been seen" : "is not");
 }
 
 void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteering& run, Status& status) {
@@ -169,7 +140,8 @@ void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteeri
 
 }  // namespace
 
-void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& run, Status& status) {
+void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& run, const RunNeeds& needs,
+                  Status& status) {
   const double due = std::max(0.0, to_seconds(run.schedule_age()) * plan.options.clock.rate);
   status.scheduled = static_cast<Round>(std::min(due, static_cast<double>(plan.options.rounds)));
   status.feed_lag_s = to_seconds(run.feed_lag());
@@ -182,7 +154,10 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   const std::size_t wanted = plan.state == RunState::starting ? std::max(plan.options.machines, 2U) : 2;
   if (reports.alive() < wanted)
     status.problems.push_back(fmt::format("waiting for {} machines; {} up", wanted, reports.alive()));
-  if (run.steering() == nullptr || !plan.has_started()) return;
+  for (const Need& need : needs.needs) {
+    if (need.is_a_problem() && need.kind != Need::Kind::log) status.problems.push_back(problem_with(need, plan));
+  }
+  if (!needs.is_counted) return;
 
   const RunSteering& steering = *run.steering();
   const CutKeeper& cuts = steering.cuts();
@@ -191,14 +166,15 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
     return each.machine.cores > 0 && each.standing == Standing::in_service;
   });
   for (LogId log = 0; log < plan.logs.size(); ++log) {
-    const std::size_t said = status.problems.size();
-    status.logs.push_back(describe_log(plan, reports, steering, log, status.problems));
-    if (status.problems.size() == said && reports.workers() == 2 && in_service > 2)
+    status.logs.push_back(describe_log(plan, steering, log, needs.logs[log]));
+    if (!is_complete(plan.logs[log], needs.logs[log])) {
+      list_log_problems(plan, reports, log, needs.logs[log], status.problems);
+    } else if (reports.workers() == 2 && in_service > 2) {
       status.problems.push_back(plan.logs[log].title() +
                                 " has two copies of its three, since only two machines are up");
+    }
     status.logs.back().trimmed = run.trimmed(plan, log);
   }
-  describe_the_rest(plan, reports, steering, status.problems);
   std::tie(status.kept, status.pins, status.findings) = std::tuple(steering.kept(plan), plan.pins, plan.findings);
   status.audited = kForever;
   for (NodeId node = 0; node < steering.progress().audited.size(); ++node) {
@@ -221,22 +197,44 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
     status.checkpoint = std::min(status.checkpoint, cuts.safe(part));
 }
 
-std::uint64_t bytes_of(const Plan& plan, const OpenRun* run) {
-  const Progress* progress = run != nullptr && run->steering() != nullptr ? &run->steering()->progress() : nullptr;
-  std::uint64_t bytes = 0;
-  for (LogId log = 0; log < plan.logs.size(); ++log) {
-    const LogLayout& layout = plan.logs[log];
-    const Round end = progress != nullptr && log < progress->logs.size() ? progress->committed(log) : layout.tail.first;
-    const auto add = [&](const Segment& segment) {
-      for (const Holder& holder : segment.holders) {
-        const RecordFormat format(plan.run, log, 0, segment.code.shard_bytes(holder.shard, layout.frame_bytes));
-        bytes += layout.kept(segment.rounds.within({0, end})).count() * format.record_bytes();
-      }
-    };
-    std::ranges::for_each(layout.sealed, add);
-    add(layout.tail.as_segment());
+// An operator who waits for an empty list before replacing the next disk must be waiting for these too.
+void describe_other_runs(const std::vector<RunNeeds>& runs, Status& status) {
+  std::vector<std::string> names;
+  std::vector<std::string> deleted;
+  for (const RunNeeds& run : runs) {
+    const auto problem = std::ranges::find_if(run.needs, &Need::is_a_problem);
+    if (problem == run.needs.end()) continue;
+    if (problem->kind == Need::Kind::recovery) return void(status.problems.emplace_back(kNeedsRecovery));
+    if (problem->kind == Need::Kind::lost_records) {
+      return void(status.problems.emplace_back(
+          "etcd has lost the records of a run that is on the disks; `tidelock recover` rebuilds them"));
+    }
+    if (problem->kind == Need::Kind::index) {
+      status.problems.emplace_back("the runs that have ended are still being counted");
+    } else if (problem->kind == Need::Kind::tombstone) {
+      deleted.push_back(run.name);
+    } else if (run.run != status.run) {
+      names.push_back(run.name);
+    }
   }
-  return bytes;
+  const auto first_of = [](const std::vector<std::string>& some) {
+    return some.size() > 1 ? fmt::format("{} and {} more", some[0], some.size() - 1) : some[0];
+  };
+  if (!deleted.empty())
+    status.problems.push_back(fmt::format("the deletion of run {} may not be on two disks", first_of(deleted)));
+  status.others_in_doubt = names.size();
+  if (names.empty()) return;
+  status.problems.push_back(
+      fmt::format("run {} may lack redundancy; see `tidelock status --run {}`", first_of(names), names[0]));
+}
+
+std::string describe(const Reliance& reliance, bool is_up) {
+  const auto& [run, need] = reliance;
+  if (run.run == 0) return subject_of(need);
+  const bool is_whole = need.kind == Need::Kind::whole_run;
+  const std::string what = is_whole ? "run " + run.name : fmt::format("{} of run {}", subject_of(need), run.name);
+  if (need.finding != Finding::unknown) return what;
+  return what + (is_whole ? ", which has yet to be checked" : is_up ? "" : ", which may be on its disk");
 }
 
 bool has_read_disks(const Plan& plan, const RunReports& reports) {
@@ -261,58 +259,6 @@ bool awaits_a_count(const Plan& plan, const RunReports& reports) {
     if (plan.machines[id].up && !reports.settled(id) && (report == nullptr || report->loading)) return true;
   }
   return false;
-}
-
-bool is_redundant(const Plan& plan, const RunReports& reports, const OpenRun* run) {
-  if (plan.state == RunState::deleted) return reports.saves(plan.version.sequence).done >= 2;
-  if (run == nullptr || run->steering() == nullptr) return false;
-  std::vector<std::string> problems;
-  for (LogId log = 0; log < plan.logs.size(); ++log) describe_log(plan, reports, *run->steering(), log, problems);
-  describe_the_rest(plan, reports, *run->steering(), problems);
-  return problems.empty();
-}
-
-Checkup examine(const Plan& plan, const RunReports& reports, const OpenRun* run) {
-  Checkup checkup{
-      .sound = reports.saves(plan.version.sequence).enough(), .scrubbed = true, .bytes = bytes_of(plan, run)};
-  if (plan.state == RunState::deleted) {
-    for (MachineId id = 0; id < plan.machines.size(); ++id) {
-      if (reports.has_saved(id, plan.version.sequence)) checkup.holders.insert(id);
-    }
-    checkup.sound &= is_redundant(plan, reports, run);
-  }
-  if (!plan.has_started()) return checkup;
-  for (const LogLayout& log : plan.logs) {
-    for (const Holder& holder : log.tail.as_segment().holders) checkup.holders.insert(holder.machine);
-    for (const Segment& segment : log.sealed) {
-      for (const Holder& holder : segment.holders) checkup.holders.insert(holder.machine);
-    }
-    checkup.sound &= log.tail.is_final();
-  }
-  for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    const RunReport* report = reports.latest(id);
-    checkup.scrubbed &= !plan.machines[id].up || (report != nullptr && report->scrubbed);
-    if (report == nullptr) continue;
-    checkup.in_use |= report->in_use;
-    checkup.sound &= releases_for(id, plan, reports).empty();
-    checkup.progress += report->checkpoints.size();
-    for (const StoredStretches& stored : report->stretches)
-      checkup.progress += stored.nodes.size() * stored.stretches.count();
-    for (const Holding& holding : report->holdings) {
-      for (const EpochCopy& copy : holding.copies) checkup.progress += copy.rounds.count();
-    }
-  }
-  if (run != nullptr && run->steering() != nullptr) {
-    checkup.holders.merge(run->steering()->cuts().holders());
-    checkup.holders.merge(run->steering()->stretches().holders());
-    checkup.sound &= !run->steering()->stretches().is_mending();
-  }
-  // A lease runs out only while the run is open.
-  checkup.in_use |= std::ranges::any_of(plan.pins, [](const auto& pin) { return pin.second.leased; });
-  const auto stays = [&](MachineId id) { return !reports.is_retired(id); };
-  checkup.sound &=
-      is_redundant(plan, reports, run) && reports.all_current() && std::ranges::all_of(checkup.holders, stays);
-  return checkup;
 }
 
 }  // namespace tidelock

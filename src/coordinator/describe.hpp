@@ -1,27 +1,22 @@
-// How one run stands, for status and for deciding when to close it.
+// Puts into words how the runs stand. Nothing here decides whether they are safe; see coordinator/needs.hpp.
 #pragma once
 
 #include "cluster/status.hpp"
-#include "coordinator/open_run.hpp"
-#include "coordinator/working_set.hpp"
+#include "coordinator/needs.hpp"
 
 namespace tidelock {
 
 // Adds to a status that has the machines.
-void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& run, Status& status);
+void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& run, const RunNeeds& needs,
+                  Status& status);
+// Adds the problems of all runs but the one that the status is about.
+void describe_other_runs(const std::vector<RunNeeds>& runs, Status& status);
+// What a machine is needed for, such as "feed dish of run dusk".
+std::string describe(const Reliance& reliance, bool is_up);
 
 // Whether every machine that is up has said what it holds of the run.
 bool has_read_disks(const Plan& plan, const RunReports& reports);
 // Whether a machine that has just come is still reading a disk that may raise the count of a log whose end is in doubt.
 bool awaits_a_count(const Plan& plan, const RunReports& reports);
-
-// In all of these, `run` is null if it is not being steered.
-
-// Whether its own status would find nothing wrong with what it has saved.
-bool is_redundant(const Plan& plan, const RunReports& reports, const OpenRun* run);
-Checkup examine(const Plan& plan, const RunReports& reports, const OpenRun* run);
-
-// What its logs take on all disks together.
-std::uint64_t bytes_of(const Plan& plan, const OpenRun* run);
 
 }  // namespace tidelock

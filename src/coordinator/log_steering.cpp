@@ -31,8 +31,8 @@ void LogSteering::create_all() {
 void LogSteering::steer(LogId log, bool wanted, Remedy remedy) {
   LogLayout& layout = plan_.logs[log];
   std::erase_if(layout.sealed, [&](const Segment& segment) { return layout.kept(segment.rounds).empty(); });
-  for (RoundSet* rounds : {&layout.lost, &layout.suspect}) *rounds = rounds->within(layout.kept({0, kForever}));
-  layout.recompute.remove({0, layout.trimmed});
+  for (RoundSet* rounds : {&layout.lost, &layout.suspect, &layout.recompute})
+    *rounds = rounds->within(layout.kept({0, kForever}));
   for (Segment& segment : layout.sealed) segments_.steer(log, segment);
 
   if (layout.tail.state == TailState::idle) return wake(log, wanted, remedy);

@@ -1,32 +1,9 @@
 #include "coordinator/maintenance.hpp"
 
 #include <fmt/format.h>
-#include "coordinator/tombstones.hpp"
 #include "core/suggest.hpp"
 
 namespace tidelock {
-namespace {
-
-std::string needed_by(const Plan& plan, MachineId machine, const RunReports& reports, const RunSteering* run) {
-  for (const LogLayout& log : plan.logs) {
-    if (log.tail.as_segment().is_held_by(machine)) return log.title();
-    if (log.is_held_by(machine)) return "old rounds of " + log.title();
-  }
-  if (!plan.has_started()) return {};
-  if (run == nullptr || !reports.all_in()) return "work that is still being counted";
-  if (run->cuts().needs_leavers() && run->cuts().holders().contains(machine)) return "checkpoints";
-  if (run->stretches().holders().contains(machine)) return "kept checkpoints";
-  if (!plan.computes()) return {};
-  for (NodeId node = 0; node < plan.placement.size(); ++node) {
-    if (plan.placement[node] == machine) return "node " + run->graph().nodes[node].name;
-  }
-  const auto restoring = [&](MachineId id) {
-    return reports.latest(id) == nullptr || reports.latest(id)->started != plan.generation;
-  };
-  return reports.latest(machine) != nullptr && std::ranges::any_of(plan.placement, restoring) ? "checkpoints" : "";
-}
-
-}  // namespace
 
 std::string set_standing(const std::string& name, Standing standing, ClusterRecord& cluster) {
   std::vector<std::string> names;
@@ -75,31 +52,6 @@ void hand_over_if_better(ClusterRecord& cluster, const FailureDetector& detector
   MachineId best = self;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) best = fitness(id) > fitness(best) ? id : best;
   if (best != self) cluster.coordinator = cluster.machines[best];
-}
-
-std::string needed_for(MachineId machine, const ClusterMap& map, const FailureDetector& detector, const OpenRuns& runs,
-                       const RunIndex& index) {
-  if (map.coordinator.name == map.machines[machine].name) return "coordinating";
-  if (map.phase != Phase::normal) return "the recovery";
-  for (const auto& [id, plan] : map.runs) {
-    const RunSteering* steering = runs.contains(id) ? runs.at(id).steering() : nullptr;
-    const RunReports reports(detector, map, id);
-    if (plan.state == RunState::deleted && !is_tombstone_safe(plan, map, reports))
-      return "the deletion of run " + plan.name;
-    const std::string what = needed_by(plan, machine, reports, steering);
-    if (!what.empty()) return fmt::format("{} in run {}", what, plan.name);
-  }
-  if (!index.ready()) return "runs that are still being counted";
-  for (const auto& [id, entry] : index.entries()) {
-    if (map.runs.contains(id)) continue;
-    if (entry.state == RunState::deleted) {
-      if (is_tombstone_safe(entry, map)) continue;
-      return "the deletion of run " + entry.name;
-    }
-    const bool unchecked = entry.checked_at < map.history.recovered_at;  // Who has its checkpoints is not known.
-    if (unchecked || entry.is_held_by(machine)) return "run " + entry.name;
-  }
-  return {};
 }
 
 }  // namespace tidelock

@@ -5,7 +5,6 @@
 #pragma once
 
 #include "coordinator/open_run.hpp"
-#include "coordinator/run_index.hpp"
 
 namespace tidelock {
 
@@ -19,9 +18,5 @@ void rebalance(std::uint64_t request, Plan& plan, const RunReports& reports, con
 
 // Names another coordinator, if the present one is being drained, or a machine that only coordinates is up.
 void hand_over_if_better(ClusterRecord& cluster, const FailureDetector& detector);
-
-// What would suffer if the machine were switched off now, such as "node sum in run dusk". Empty if nothing would.
-std::string needed_for(MachineId machine, const ClusterMap& map, const FailureDetector& detector, const OpenRuns& runs,
-                       const RunIndex& index);
 
 }  // namespace tidelock

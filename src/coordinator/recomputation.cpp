@@ -16,16 +16,15 @@ std::optional<RoundSet> unreadable(const Plan& plan, const RunReports& reports, 
     return plan.machines[holder.machine].up && reports.copy_on(holder, log, segment.epoch) == nullptr;
   };
   if (std::ranges::any_of(segment.holders, is_silent)) return std::nullopt;
-  const Rounds kept = segment.rounds.within({plan.logs[log].trimmed, end});
-  return Survey(plan, reports, log, segment, kept).coverage.readable().missing(kept);
+  const Rounds rounds = segment.rounds.within({0, end});
+  return Survey(plan, reports, log, segment, rounds).coverage.readable().missing(plan.logs[log].kept(rounds));
 }
 
 // Where a holder has yet to answer, the plan's word stands.
 RoundSet missing_output(const Plan& plan, const RunReports& reports, LogId log) {
   RoundSet missing;
   for (const Segment& segment : plan.logs[log].sealed) {
-    RoundSet kept;
-    kept.add(segment.rounds.within({plan.logs[log].trimmed, kForever}));
+    const RoundSet kept = plan.logs[log].kept(segment.rounds);
     missing.add(unreadable(plan, reports, log, segment).value_or(kept.within(plan.logs[log].recompute)));
   }
   return missing;
@@ -38,6 +37,7 @@ std::vector<RoundSet> missing_input(const Plan& plan, const Graph& graph, const 
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     const LogLayout& layout = plan.logs[feed];
     RoundSet& missing = gaps.emplace_back(layout.lost);
+    missing.add(layout.pinned.missing({0, layout.trimmed}));
     const auto add = [&](const Segment& segment) {
       missing.add(unreadable(plan, reports, feed, segment, progress.committed(feed)).value_or(RoundSet{}));
     };

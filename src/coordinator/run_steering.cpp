@@ -68,9 +68,9 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
   progress_.update(plan, *graph_, reports);
   weigh_evidence(plan, *graph_, cuts_.shape(), reports, progress_);
   recall_saved(plan, reports, progress_);
-  cuts_.update(plan, reports, progress_, ties.stretches != nullptr ? ties.stretches->shelves() : std::vector<Shelf>{},
-               ties.cuts);
   stretches_.update(plan, reports);
+  const StretchKeeper* records = plan.options.rerun ? ties.stretches : &stretches_;
+  cuts_.update(plan, reports, progress_, records != nullptr ? records->shelves() : std::vector<Shelf>{}, ties.cuts);
   if (!plan.options.rerun) watch_pace(plan, reports);  // A re-run is held back on purpose.
   if (reports.workers() < 2) return;                   // Nothing can be saved on one machine.
 
@@ -87,6 +87,10 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
   if (plan.ended() ? reports.all_in() : trim(plan, reports, ties.held)) plan.retained = cuts_.retained();
   for (LogLayout& log : plan.logs) log.pinned = log.pinned.within(ties.held);
   if (stretches_.ready() && !plan.pins.empty()) steer_pins(plan, kept(plan), stretches_.safe(), reports.none_missing());
+  for (auto& [name, pin] : plan.pins) {
+    if (stretches_.ready() && reports.none_missing())
+      pin.unrecorded = stretches_.complete().missing(stretches_within(pin, plan));
+  }
   if (!plan.computes() && plan.generation > 0 && reports.all_current()) {
     for (LinkId link = 0; link < graph_->links.size(); ++link) plan.peaks[link] = progress_.peaks[link];
     plan.processes = progress_.processes;
@@ -114,6 +118,14 @@ void RunSteering::fail_without_a_start(Plan& plan, const RunReports& reports, co
 
 KeptCheckpoints RunSteering::kept(const Plan& plan) const {
   return {plan.stride, cuts_.shape().depth(), stretches_.complete(), plan.blank_cut(), cuts_.first(plan)};
+}
+
+RoundSet RunSteering::stretches_within(const Pin& pin, const Plan& plan) const {
+  if (!pin.cut) return {};
+  // Later records may still be on their way to a disk, and a rewind would make them again.
+  Round end = kept(plan).after(pin.span.end);
+  for (PartId part = 0; part < cuts_.shape().parts; ++part) end = std::min(end, cuts_.safe(part));
+  return plan.stretches_wanted().within(Rounds{*pin.cut / plan.stride + 1, end / plan.stride + 1});
 }
 
 void RunSteering::watch_pace(const Plan& plan, const RunReports& reports) {

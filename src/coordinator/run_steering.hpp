@@ -43,6 +43,8 @@ class RunSteering {
   const std::vector<Accusation>& accusations() const { return accusations_; }
   const StretchKeeper& stretches() const { return stretches_; }
   KeptCheckpoints kept(const Plan& plan) const;
+  // Those after its checkpoint, as far as their records are due.
+  RoundSet stretches_within(const Pin& pin, const Plan& plan) const;
 
  private:
   void start(Plan& plan, const RunReports& reports) const;

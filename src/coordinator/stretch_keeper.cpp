@@ -28,6 +28,7 @@ void StretchKeeper::update(const Plan& plan, const RunReports& reports) {
     for (const NodeId node : shelf.nodes) by_node.at(node).push_back(&shelf);
   }
   complete_ = safe_ = stock_.wanted.within(Rounds{1, kUnfinished});
+  exposed_.resize(by_node.size());
   orders_.clear();
   for (NodeId node = 0; node < by_node.size(); ++node) assess(node, by_node[node]);
 }
@@ -42,9 +43,9 @@ void StretchKeeper::assess(NodeId node, const std::vector<const Shelf*>& shelves
   const RoundSet enough = lasting.with_copies(stock_.enough);
   complete_ = complete_.within(anywhere);
   safe_ = safe_.within(enough);
+  const RoundSet& exposed = exposed_[node] = enough.missing(anywhere.within(stock_.wanted));
   if (!stock_.all_in) return;
   // The oldest first: if the run is being trimmed, those are the ones that are pinned.
-  const RoundSet exposed = enough.missing(anywhere.within(stock_.wanted));
   StretchId id = exposed.next(0);
   for (std::size_t i = 0; i < kMendedAtOnce && id != kForever; ++i, id = exposed.next(id + 1)) order(id, node, shelves);
 }
@@ -72,12 +73,15 @@ std::vector<Shelf> StretchKeeper::shelves_of(const std::vector<NodeId>& nodes) c
   return found;
 }
 
-std::set<MachineId> StretchKeeper::holders() const {
-  std::set<MachineId> machines;
+Whereabouts StretchKeeper::whereabouts(const RoundSet& stretches) const {
+  Whereabouts seen{.enough = safe_.covers(stretches)};
   for (const Shelf& shelf : stock_.shelves) {
-    if (is_mending() || !stock_.leaving.contains(shelf.machine)) machines.insert(shelf.machine);
+    const RoundSet held = shelf.stretches.within(stretches);
+    const auto is_exposed = [&](NodeId node) { return !held.within(exposed_[node]).empty(); };
+    if (stock_.leaving.contains(shelf.machine) ? std::ranges::any_of(shelf.nodes, is_exposed) : !held.empty())
+      seen.holders.add(shelf.machine);
   }
-  return machines;
+  return seen;
 }
 
 std::vector<SnapshotOrder> StretchKeeper::orders(MachineId machine) const {

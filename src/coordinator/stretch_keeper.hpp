@@ -5,6 +5,7 @@
 #include <set>
 
 #include "coordinator/run_reports.hpp"
+#include "core/machine_set.hpp"
 
 namespace tidelock {
 
@@ -22,8 +23,7 @@ class StretchKeeper {
 
   // Whether some record has too few copies, and there is room for another.
   bool is_mending() const { return !orders_.empty(); }
-  // The machines that have any. Those that are leaving count only while they are needed.
-  std::set<MachineId> holders() const;
+  Whereabouts whereabouts(const RoundSet& stretches) const;  // Of all nodes' records of them.
   std::vector<SnapshotOrder> orders(MachineId machine) const;
 
  private:
@@ -43,6 +43,7 @@ class StretchKeeper {
   Stock stock_;
   RoundSet complete_;
   RoundSet safe_;
+  std::vector<RoundSet> exposed_;  // By node: the records that there are, but on too few disks.
   std::map<std::tuple<MachineId, StretchId, MachineId>, std::vector<NodeId>> orders_;  // By keeper, stretch and source.
 };
 

@@ -5,13 +5,10 @@
 #pragma once
 
 #include "coordinator/run_index.hpp"
-#include "coordinator/run_reports.hpp"
 
 namespace tidelock {
 
 // Of a deleted run that is closed: whether two machines in service have had its tombstone, and not come or gone since.
 bool is_tombstone_safe(const IndexEntry& entry, const ClusterRecord& cluster);
-// Of one that is open: whether two machines in service say that they have it.
-bool is_tombstone_safe(const Plan& plan, const ClusterRecord& cluster, const RunReports& reports);
 
 }  // namespace tidelock

@@ -11,6 +11,18 @@ constexpr Duration kFailoverGrace = 1s;   // Live runs come first.
 constexpr Duration kCheckPatience = 10s;  // With no progress. It is tried again when any machine comes or goes.
 constexpr Duration kScrubTurn = 20s;      // At least.
 
+// That could each take a copy or a shard. No log is spread over more than the widest code has.
+std::size_t machines_to_spread_over(const ClusterRecord& cluster) {
+  std::size_t count = 0;
+  for (MachineId id = 0; id < cluster.machines.size() && count < Code::kWidest; ++id) {
+    const Machine& machine = cluster.machines[id];
+    count += machine.up && machine.cores > 0 && cluster.standing(id) == Standing::in_service ? 1 : 0;
+  }
+  return count;
+}
+
+}  // namespace
+
 Sequence last_disturbance(const ClusterRecord& cluster) {
   Sequence last = cluster.history.recovered_at;
   for (const auto& [id, sequence] : cluster.disturbed_at) last = std::max(last, sequence);
@@ -21,12 +33,11 @@ bool is_due(const IndexEntry& entry, const ClusterRecord& cluster, Sequence last
   if (entry.checked_at >= last_disturbance) return false;
   if (entry.state == RunState::deleted) return !is_tombstone_safe(entry, cluster);
   if (!entry.sound || entry.checked_at < cluster.history.recovered_at) return true;
+  if (entry.workers < machines_to_spread_over(cluster)) return true;
   return std::ranges::any_of(cluster.disturbed_at, [&](const auto& machine) {
-    return machine.second > entry.checked_at && entry.is_held_by(machine.first);
+    return machine.second > entry.checked_at && entry.holders.contains(machine.first);
   });
 }
-
-}  // namespace
 
 void WorkingSet::want(RunId run, Duration duration) {
   wanted_until_[run] = std::max(wanted_until_[run], loop_.now() + duration);
@@ -126,7 +137,8 @@ void WorkingSet::close(const Plan& plan, const Checkup& checkup, Proposal& next)
   IndexEntry entry = IndexEntry::of(plan);
   entry.digest = next.open.at(plan.run);
   entry.bytes = checkup.bytes;
-  for (const MachineId id : checkup.holders) entry.add_holder(id);
+  entry.holders = checkup.holders;
+  entry.workers = checkup.workers;
   entry.sound = checkup.sound;
   entry.checked_at = next.phase == Phase::normal ? next.sequence() : 0;
   const IndexEntry* before = index_.find(plan.run);
@@ -136,16 +148,6 @@ void WorkingSet::close(const Plan& plan, const Checkup& checkup, Proposal& next)
   if (entry.state != RunState::deleted || entry.graph == BlobName{}) return;
   if (std::ranges::count(index_.undeleted(next), entry.graph, &IndexEntry::graph) == 0)
     next.unused_graphs.push_back(entry.graph);
-}
-
-std::vector<const IndexEntry*> WorkingSet::in_doubt(const ClusterMap& map) const {
-  std::vector<const IndexEntry*> entries;
-  const Sequence disturbed_at = last_disturbance(map);
-  for (const auto& [run, entry] : index_.entries()) {
-    if (map.runs.contains(run)) continue;
-    if (!entry.sound || is_due(entry, map, disturbed_at)) entries.push_back(&entry);
-  }
-  return entries;
 }
 
 }  // namespace tidelock

@@ -1,26 +1,23 @@
 // Which of the runs that have ended are open, and so are served, scrubbed and mended by the same code as a live one:
 //
 //   - the one submitted last, and any that somebody is using;
-//   - a few at a time of those that have had a machine come or go since they were last checked, until they are sound;
-//     a deleted one only if its tombstone has become scarce (coordinator/tombstones.hpp);
+//   - a few at a time of those that have had a machine come or go since they were last checked, or have more machines
+//     to spread over, until they are sound; a deleted one only if its tombstone has become scarce
+//     (coordinator/tombstones.hpp);
 //   - one, in turn, until every machine has scrubbed its share.
 #pragma once
 
 #include <set>
 #include "cluster/map_store.hpp"
+#include "coordinator/checkup.hpp"
 #include "coordinator/run_index.hpp"
 
 namespace tidelock {
 
-// How an open run stands, as far as closing it goes.
-struct Checkup {
-  bool sound = false;  // Every machine has reported, and there is nothing to mend, move or delete.
-  bool in_use = false;
-  bool scrubbed = false;
-  std::uint64_t progress = 0;  // Changes while it is being mended.
-  std::uint64_t bytes = 0;
-  std::set<MachineId> holders;
-};
+// When a machine last came, went or was drained, or the cluster was recovered.
+Sequence last_disturbance(const ClusterRecord& cluster);
+// Whether what was found when the run was closed may no longer be true, or no longer enough.
+bool is_due(const IndexEntry& entry, const ClusterRecord& cluster, Sequence last_disturbance);
 
 class WorkingSet {
  public:
@@ -31,8 +28,6 @@ class WorkingSet {
   // Opens and closes runs in `next`, which follows from `map`. The index must be ready.
   void update(const ClusterMap& map, Proposal& next, const std::function<Checkup(const Plan&)>& examine);
 
-  // Closed runs that may lack redundancy: they have yet to be checked, or were not sound when they last were.
-  std::vector<const IndexEntry*> in_doubt(const ClusterMap& map) const;
   // Those whose records etcd has lost.
   const std::set<RunId>& damaged() const { return damaged_; }
   void forget_damage() { damaged_.clear(); }

@@ -58,9 +58,8 @@ void AppendSession::advance() {
 // Works through the waiting frames whose rounds the log has. True if a frame for a new round is next.
 bool AppendSession::settle_known_rounds() {
   while (next_ < std::min(received_, head_.end())) {
-    if (layout().recompute.next(next_) == next_ && next_ >= layout().trimmed) return restore(), false;
-    const Round end =
-        std::min({received_, head_.committed(), layout().recompute.next(std::max(next_, layout().trimmed))});
+    if (layout().recompute.next(next_) == next_) return restore(), false;
+    const Round end = std::min({received_, head_.committed(), layout().recompute.next(next_)});
     if (next_ >= end) return false;  // Someone else sent it, and it is about to be committed.
     if (next_ < layout().trimmed && layout().is_feed) return refuse(Refusal::trimmed, layout().trimmed), false;
     if (next_ < layout().trimmed) {

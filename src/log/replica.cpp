@@ -8,6 +8,12 @@ constexpr Duration kFullDiskPause = 200ms;
 constexpr Duration kLatencyMemory = 500ms;
 constexpr std::size_t kCachedBytes = 32 * kMiB;  // Enough for a replay from the latest checkpoint.
 constexpr std::size_t kEvictionBytes = 8 * kMiB;
+
+// A file that is made anew by a write beyond its start has zeros before that.
+bool is_blank(const Buffer& record) {
+  return std::ranges::all_of(record.view(), [](std::byte each) { return each == std::byte{0}; });
+}
+
 }  // namespace
 
 Replica::Replica(Loop& loop, Disk& disk, const LogTuning& tuning, const ReplicaPlace& place, const FileSizes& found,
@@ -107,10 +113,21 @@ void Replica::read_sound(Rounds rounds, Source source, std::function<void(Buffer
     const Buffer sound = inspect(rounds, records);
     const Round reached = rounds.first + format_.count(sound);
     const Rounds file = files_.file_from(reached);  // Another, if that one has been trimmed meanwhile.
-    if (reached < rounds.end && file.contains(reached))
+    if (reached < rounds.end && file.contains(reached)) {
       spdlog::warn("{} is damaged at round {}", files_.path(file), reached);
+      if (is_blank(format_.slice(records, reached - rounds.first, 1))) distrust(file, {rounds.first, reached});
+    }
     done(sound);
   });
+}
+
+// A synced record that has vanished shows that the file was deleted or cut short, which seldom takes only the rounds
+// that happened to be read. The rest counts again once it has been fetched, or the scrub has found it sound.
+void Replica::distrust(Rounds file, Rounds sound) {
+  RoundSet unproven = durable_.within(file);
+  unproven.remove(sound);
+  durable_.remove(unproven);
+  decayed_.add(unproven);
 }
 
 void Replica::store(Round first, Buffer records) {

@@ -62,6 +62,7 @@ class Replica {
   void read_file(Rounds rounds, Source source, std::function<void(Buffer)> done);
   void read_sound(Rounds rounds, Source source, std::function<void(Buffer)> done);
   Buffer inspect(Rounds rounds, const Buffer& records);
+  void distrust(Rounds file, Rounds sound);
   void write_next();
   void flag(Rounds file);
   Buffers dequeue(Rounds rounds);

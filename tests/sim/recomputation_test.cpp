@@ -8,12 +8,6 @@ using testing::Contains;
 using testing::IsEmpty;
 
 struct Recomputation : SmallRun {
-  // A little at a time, so that there are checkpoints.
-  void trickle(Rounds rounds) {
-    for (Round round = rounds.first; round < rounds.end; round += 100, world.run_for(100ms))
-      ASSERT_TRUE(feed({round, round + 100}));
-    world.run_for(1s);
-  }
   void damage_every_copy(LogId id, Round round) {
     const std::size_t record_bytes = RecordFormat(0, id, 0, kFrameBytes).record_bytes();
     for (SimMachine& each : cluster.machines()) {
@@ -120,6 +114,47 @@ TEST_F(Recomputation, WithRetentionItStartsFromACheckpointThatWasKept) {
   damage_every_copy(kOutput, 5000);
   restart_all();
   EXPECT_EQ(read(kOutput), saved);
+}
+
+struct WithinAPin : Recomputation, testing::WithParamInterface<bool> {};
+
+TEST_P(WithinAPin, ItStartsFromThePinsCheckpointAndTheRunGoesOn) {
+  start(3, {.retain = 500, .stride = 256});
+  // One starts from round 0, and the other from a record.
+  const std::map<std::string, Rounds> pins{{"first", {100, 200}}, {"second", {1500, 1600}}};
+  for (const auto& [name, span] : pins) ASSERT_TRUE(cluster.ask({.verb = Verb::pin, .name = name, .span = span}, 10s));
+  trickle({0, 4000});
+  world.run_for(5s);
+  ASSERT_GT(log(kFeed).trimmed, 2500U);
+  ASSERT_FALSE(log(kFeed).keeps({1000, 1001}));
+  if (GetParam()) cluster.ask({.verb = Verb::stop}, 1s);
+  const std::string saved = read(kOutput, pins.at("first")) + read(kOutput, pins.at("second"));
+  ASSERT_EQ(saved.size(), 200 * kFrameBytes);
+
+  for (const Round round : {150, 1550}) damage_every_copy(kOutput, round);
+  restart_all();
+  EXPECT_TRUE(read(kOutput, pins.at("first")) + read(kOutput, pins.at("second")) == saved);
+  trickle({4000, 4200});
+  world.run_for(5s);
+  EXPECT_THAT(status().problems, IsEmpty());
+  EXPECT_EQ(status().logs[kOutput].committed, (GetParam() ? 4000 : 4200) + kDelay);
+}
+
+INSTANTIATE_TEST_SUITE_P(Stopped, WithinAPin, testing::Bool());
+
+TEST_F(Recomputation, TheRunGoesOnIfAPinIsRemovedWhileItsRoundsAreBeingComputed) {
+  start(3, {.retain = 500, .stride = 256});
+  ASSERT_TRUE(cluster.ask({.verb = Verb::pin, .name = "burst", .span = {1500, 1600}}, 10s));
+  trickle({0, 4000});
+  world.run_for(5s);
+  damage_every_copy(kOutput, 1550);
+  cluster.workload().round_cost = [](NodeId) { return 100ms; };
+  restart_all();
+  ASSERT_THAT(cluster.plan().cuts, testing::ElementsAre(1280));
+  ASSERT_TRUE(cluster.ask({.verb = Verb::unpin, .name = "burst"}, 10s));
+  cluster.workload().round_cost = [](NodeId) { return 10us; };
+  trickle({4000, 4200});
+  EXPECT_EQ(status().logs[kOutput].committed, 4200 + kDelay);
 }
 
 TEST_F(Recomputation, RoundsWhoseInputIsLostTooAreNamedAndTheRunGoesOn) {

@@ -63,13 +63,20 @@ output = [{ name = "out", from = "sum" }]
     process.kill();
     return acknowledged;
   }
+  // A little at a time, so that there are checkpoints.
+  void trickle(Rounds rounds) {
+    for (Round round = rounds.first; round < rounds.end; round += 100, world.run_for(100ms))
+      ASSERT_TRUE(feed({round, round + 100}));
+    world.run_for(1s);
+  }
   // What a plain `read` prints, and then why it failed or that it had not ended.
-  std::string read(LogId id) {
+  std::string read(LogId id) { return read(id, {log(id).trimmed, kForever}); }
+  std::string read(LogId id, Rounds rounds) {
     const auto [process, view] = client();
     std::string bytes;
     std::optional<std::string> end;
     process.on_failure = [&](const std::string& message) { end = message; };
-    auto& reader = process.emplace<ReadClient>(view, id, Rounds{log(id).trimmed, kForever}, false);
+    auto& reader = process.emplace<ReadClient>(view, id, rounds, false);
     std::function<void(std::optional<Frames>)> take = [&](const std::optional<Frames>& frames) {
       if (!frames) return void(end.emplace());
       for (Round round = frames->first; round < frames->end(); ++round)

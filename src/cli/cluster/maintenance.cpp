@@ -58,6 +58,7 @@ Action define_drain(CLI::App& app) {
   app.add_flag("--undo", options->undo, "Put it back in service; its nodes return to it");
   app.footer(
       "Returns once all that the machine had is on two others. Interrupting the wait does not stop the drain.\n"
+      "For a machine that is away, it waits until all that any run needs has been seen on the others.\n"
       "The machine stays drained through restarts and later runs, until --undo.");
   return [options] { return set_standing(*options, options->undo ? Standing::in_service : Standing::drained); };
 }

@@ -1,0 +1,128 @@
+// "Clean" and "can be switched off" are said only of what has been seen.
+#include "operators/stock.hpp"
+#include "small_run.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using testing::HasSubstr;
+
+struct Redundancy : SmallRun {
+  void set_standing(const std::string& name, Standing standing) {
+    ASSERT_TRUE(cluster.ask({.verb = Verb::set_standing, .machine = name, .standing = standing}, 10s));
+  }
+  // What the machine is still needed for, once it is needed no more or that much time has passed.
+  std::string drain(const std::string& name, Duration patience = 20s) {
+    set_standing(name, Standing::drained);
+    for (const Time deadline = world.now() + patience;;) {
+      const std::string needed_for = status().machines[cluster.map().find_machine(name)].needed_for;
+      if (needed_for.empty() || world.now() > deadline) return needed_for;
+    }
+  }
+  void await_clean_status() {
+    const Time deadline = world.now() + 30s;
+    while (!status().problems.empty()) ASSERT_LT(world.now(), deadline) << status().problems[0];
+  }
+  void stop() {
+    ASSERT_TRUE(cluster.ask({Verb::stop}, 10s));
+    world.run_for(2s);
+    await_clean_status();
+  }
+  // Another run takes its place as the latest.
+  void close(RunId run) {
+    const Graph graph = parse_graph(kGraph, "pair.toml", cluster.workload().catalog);
+    ASSERT_TRUE(cluster.submit(graph, {}, 60s, "later"));
+    await_closing(run);
+  }
+  void await_closing(RunId run) {
+    ASSERT_TRUE(world.run_until([&] { return !cluster.map().runs.contains(run); }, world.now() + 15s));
+  }
+  Stock stock(RunId run) { return {cluster, run, parse_graph(kGraph, "pair.toml", cluster.workload().catalog)}; }
+  static void delete_files(SimMachine& machine, const std::string& prefix) {
+    Drive::Image image = machine.computer().drive().snapshot();
+    std::erase_if(image, [&](const auto& file) { return file.first.starts_with(prefix); });
+    machine.computer().drive().restore(image);
+  }
+};
+
+TEST_F(Redundancy, AClosedRunIsSpreadAgainWhenDrainedMachinesReturn) {
+  start(5);
+  trickle({0, 200});
+  stop();
+  const RunId run = cluster.plan().run;
+  close(run);
+  for (const char* name : {"m2", "m3", "m4"}) ASSERT_EQ(drain(name), "");
+  await_closing(run);
+  ASSERT_EQ(stock(run).copies_of_round(kFeed, 100, {}), 2);
+  for (const char* name : {"m2", "m3", "m4"}) set_standing(name, Standing::in_service);
+  await_clean_status();
+  EXPECT_GE(stock(run).copies_of_round(kFeed, 100, {}), 3);
+}
+
+struct OfARun : Redundancy, testing::WithParamInterface<bool> {};
+
+TEST_P(OfARun, MachinesThatAreAwayAreNeededWhileItsCheckpointHasNotBeenSeenElsewhere) {
+  start(4, {.retain = 500});
+  trickle({0, 3000});
+  stop();
+  ASSERT_GT(log(kFeed).trimmed, 0U);
+  if (GetParam()) close(cluster.plan().run);
+  for (const char* name : {"m2", "m3"}) cluster.machine(name).computer().pause_all();  // The mixer's, and the next.
+  world.run_for(20s);
+  for (const char* name : {"m2", "m3"}) EXPECT_THAT(drain(name, 15s), HasSubstr("pair"));
+
+  for (const char* name : {"m2", "m3"}) cluster.machine(name).computer().resume_all();
+  for (const char* name : {"m2", "m3"}) EXPECT_EQ(drain(name), "");
+}
+
+INSTANTIATE_TEST_SUITE_P(Closed, OfARun, testing::Bool());
+
+TEST_F(Redundancy, AMachineThatIsAwayMayGoOnceAllThatIsNeededHasBeenSeenElsewhere) {
+  start(4, {.retain = 500});
+  trickle({0, 3000});
+  stop();
+  cluster.machine("m2").computer().cut_power();
+  EXPECT_EQ(drain("m2"), "");
+}
+
+TEST_F(Redundancy, AMachineIsNeededWhileFullDisksHaveNoRoomForAPinsCheckpoint) {
+  start(3, {.stride = 256});
+  trickle({0, 1000});
+  ASSERT_TRUE(cluster.ask({.verb = Verb::pin, .name = "burst", .span = {600, 700}}, 10s));
+  stop();
+  ASSERT_EQ(cluster.plan().pins.at("burst").cut, 512U);
+  // The other two have every round already, so that leaves only the records to be moved.
+  cut_all_power();
+  for (SimMachine& each : cluster.machines()) delete_files(each, CheckpointStore::folder(cluster.plan().run));
+  start_all();
+  world.run_for(5s);
+  await_clean_status();
+
+  for (const char* name : {"m0", "m1"}) cluster.machine(name).computer().drive().set_capacity(0);
+  EXPECT_THAT(drain("m2"), HasSubstr("pin burst"));
+  for (const char* name : {"m0", "m1"}) cluster.machine(name).computer().drive().set_capacity(Drive::kAmpleBytes);
+  EXPECT_EQ(drain("m2"), "");
+}
+
+// Each pass of the scrub ends where the log did when it began, so it comes upon only a part of the file.
+TEST_F(Redundancy, StatusIsNotCleanWithOnlyAPartOfADeletedFileMended) {
+  AgentConfig config{.cores = 4};
+  config.log_tuning.scrub_pause = 5s;
+  cluster.add_machines(3, config);
+  ASSERT_TRUE(cluster.submit(parse_graph(kGraph, "pair.toml", cluster.workload().catalog), {.machines = 3}));
+  const RunId run = cluster.plan().run;
+  Round end = 0;
+  for (const Duration pause : {1s, 6s, 6s}) {
+    world.run_for(pause);
+    trickle({end, end + 200});
+    end += 200;
+    delete_files(member(kOutput, 1), LogFileName{kOutput, log(kOutput).tail.epoch, 0}.path(run));
+    for (const Time deadline = world.now() + 1min; stock(run).copies_of_round(kOutput, 0, {}) < 3; world.run_for(100ms))
+      ASSERT_LT(world.now(), deadline);
+    await_clean_status();
+    EXPECT_EQ(stock(run).copies_of_round(kOutput, end - 1, {}), 3);
+  }
+}
+
+}  // namespace
+}  // namespace tidelock::sim
