@@ -9,6 +9,7 @@
 #include "linux/os/fd.hpp"
 #include "radio/correlator/correlator.hpp"
 #include "radio/correlator/design.hpp"
+#include "radio/correlator/fringes.hpp"
 #include "radio/correlator/gains.hpp"
 #include "radio/correlator/utc.hpp"
 
@@ -115,6 +116,7 @@ int print_graph(const Options& options) {
   const std::string text = radio::write_graph(design);
   const Graph graph = parse_graph(text, "the graph", catalog);
   const auto correlator = radio::Correlator::in(graph);
+  radio::check_fringes(correlator);
   write_fully(STDOUT_FILENO, std::as_bytes(std::span(text)));
   fmt::print(stderr, "{} nodes, {} links, {:g} rounds/s; K integrations take {} + {} K rounds\n", graph.nodes.size(),
              graph.links.size(), graph.rate, correlator.first_slice(0), correlator.integration_rounds);
@@ -138,6 +140,8 @@ void define_array(CLI::App& app, Options& options) {
       ->capture_default_str();
   app.add_option("--mount", options.mount, "For the Measurement Set; by default, alt-az")
       ->check(CLI::IsMember({"alt-az", "equatorial", "x-y"}));
+  app.add_option("--telescope", design.telescope, "Its name, for the same; by default, the nearest that casacore knows");
+  app.add_option("--dish", design.dish_m, "The antennas' diameter in metres, for the same")->capture_default_str();
   app.add_option("--frequency", design.observation.frequency_hz, "In Hz: the band's middle, or with --real its foot")
       ->capture_default_str();
   app.add_option("--bandwidth", design.observation.bandwidth_hz, "In Hz")->capture_default_str();

@@ -36,7 +36,8 @@ void read_inputs(const Graph& graph, Correlator& correlator) {
     correlator.observation = Observation::from(setup);
     correlator.real = setup.get<bool>("real");
     correlator.channels = setup.input_bytes[0] / sizeof(Cell);
-    correlator.held_back = setup.get("max_delay") + (setup.get("taps") - 1) * correlator.channels / 2;
+    correlator.taps = setup.get("taps");
+    correlator.held_back = setup.get("max_delay") + (correlator.taps - 1) * correlator.channels / 2;
     if (node.inputs.size() > 1) correlator.control = graph.nodes[graph.links[node.inputs[1]].from].name;
   }
 }
@@ -70,6 +71,10 @@ void read_label(const Graph& graph, const LogSpec& output, Correlator& correlato
   correlator.integration_rounds = setup.get("integration");
   correlator.polarisations = setup.get("polarisations");
   correlator.mount = setup.get<std::string>("mount");
+  if (setup.params.contains("telescope")) {  // A run keeps its stages, which may be older than these.
+    correlator.telescope = setup.get<std::string>("telescope");
+    correlator.dish_m = setup.get<double>("dish");
+  }
   correlator.scans = scans_of(setup);
   correlator.lead_s = setup.get<double>("lead");
   correlator.flag_silent_s = setup.get<double>("flag_silent");

@@ -42,10 +42,13 @@ struct Correlator {
   Observation observation;
   bool real = false;
   std::size_t channels = 0;
+  std::size_t taps = 0;
   std::size_t held_back = 0;  // Samples, by the filter banks.
   std::vector<Input> inputs;  // Each antenna's polarisations in a row.
   std::size_t polarisations = 1;
   std::string mount;
+  std::string telescope;  // Empty if it has no name.
+  double dish_m = 0;
   std::vector<Scan> scans;  // As planned. The output says which came to pass.
 
   std::string control;  // The control feed's name, if there is one.

@@ -1,5 +1,6 @@
 #include "radio/correlator/design.hpp"
 
+#include <algorithm>
 #include <bit>
 #include <cmath>
 
@@ -44,6 +45,9 @@ void complete(Design& design, std::size_t days) {
   insist(design.integration != 0 && design.integration % kBatchRounds == 0,
          fmt::format("make the integration a multiple of {} rounds", kBatchRounds));
   insist(!design.simulated || !design.real, "the simulated sky has complex voltages only");
+  insist(std::ranges::all_of(design.telescope, [](char c) { return c >= ' ' && c <= '~' && c != '\''; }),
+         "write the telescope's name in ASCII, with no apostrophe");
+  insist(design.dish_m > 0 && design.dish_m <= 1e4, "give the dishes' diameter in metres");
   Observation& observation = design.observation;
   check_observation(observation, design.real);
   if (observation.ephemeris.empty()) observation.ephemeris = make_ephemeris(observation.start, days);

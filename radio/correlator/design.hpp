@@ -28,6 +28,8 @@ struct Design {
   std::vector<Scan> scans;  // With none, it follows the field that is overhead at the start.
   std::size_t polarisations = 1;
   std::string mount = "alt-az";
+  std::string telescope;
+  double dish_m = 1;
   bool real = false;
   std::size_t channels = 128;
   std::size_t taps = 4;

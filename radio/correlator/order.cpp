@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "radio/correlator/fringes.hpp"
 #include "radio/correlator/gains.hpp"
 #include "radio/correlator/layout.hpp"
 
@@ -64,6 +65,7 @@ Order parse_correction(Words words, const Correlator& correlator) {
     order.frames = {std::bit_cast<ControlFrame>(correction)};
     return order;
   }
+  if (correction.delay_rate != 0) check_fringes(correlator, correction.delay_rate);
   for (const std::size_t input : inputs_named(correlator.input_names(), words[1])) {
     correction.input = static_cast<std::uint16_t>(input);
     order.frames.push_back(std::bit_cast<ControlFrame>(correction));

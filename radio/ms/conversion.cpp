@@ -30,7 +30,7 @@ std::vector<bool> find_flags(const Correlator& correlator, const Integration& in
   return flags;
 }
 
-// Product PQ is conj(P of the first antenna) times Q of the second. journal/the-sign-of-stokes-v.md says why.
+// Product PQ is P of the first antenna times conj(Q of the second). The engines conjugate the lower input instead.
 void add_products(const Correlator& correlator, const Integration& integration, const std::vector<bool>& flags,
                   MeasurementSet::Row& row) {
   const auto spectra = static_cast<double>(integration.spectra);
@@ -41,7 +41,7 @@ void add_products(const Correlator& correlator, const Integration& integration, 
       const std::size_t p = row.first * feeds + product / feeds;
       const std::size_t q = row.second * feeds + product % feeds;
       const Visibility& sum = integration.at(channel, std::min(p, q), std::max(p, q));
-      row.data.push_back(std::complex(sum.re, p <= q ? sum.im : -sum.im) /
+      row.data.push_back(std::complex(sum.re, p < q ? -sum.im : sum.im) /
                          static_cast<float>(kNominalPower * std::max(sum.weight, 1U)));
       const bool flagged = flags[channel * inputs + p] || flags[channel * inputs + q];
       row.weights.push_back(flagged ? 0 : static_cast<float>(sum.weight / spectra));
@@ -52,12 +52,12 @@ void add_products(const Correlator& correlator, const Integration& integration, 
 }  // namespace
 
 MeasurementSet::Description describe(const Correlator& correlator) {
-  MeasurementSet::Description description = {.mount = correlator.mount,
+  MeasurementSet::Description description = {.telescope = correlator.telescope, .site = correlator.observation.site(), .mount = correlator.mount, .dish_m = correlator.dish_m,
                                              .polarisations = static_cast<int>(correlator.polarisations),
                                              .channel_width_hz = correlator.channel_width_hz(),
                                              .start = mjd_seconds(correlator.observation, 0)};
   for (char& letter : description.mount) letter = static_cast<char>(std::toupper(letter));
-  const Vector site = correlator.observation.site();
+  const Vector& site = description.site;
   for (std::size_t antenna = 0; antenna < correlator.antennas(); ++antenna) {
     const Vector offset = offset_of(correlator, antenna);
     description.antennas.push_back(correlator.antenna_name(antenna));
@@ -90,8 +90,8 @@ MeasurementSet::Moment to_moment(const Correlator& correlator, const Integration
   const std::vector<bool> flags = find_flags(correlator, integration, flagging);
   for (int first = 0; first < std::ssize(uvw); ++first) {
     for (int second = first; second < std::ssize(uvw); ++second) {
-      const Vector& from = uvw[first];
-      const Vector& to = uvw[second];
+      const Vector& from = uvw[second];
+      const Vector& to = uvw[first];
       moment.rows.push_back({first, second, {to[0] - from[0], to[1] - from[1], to[2] - from[2]}});
       add_products(correlator, integration, flags, moment.rows.back());
     }

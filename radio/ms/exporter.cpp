@@ -55,6 +55,7 @@ std::vector<std::string> Exporter::finish() {
                                                 losses_.size(), correlator_.output_channels),
                                     fmt::format("from run '{}', output '{}', rounds {} up to {}, whose SHA-256 is {}",
                                                 run_, correlator_.output, rounds.first, rounds.end, sha256_.so_far())};
+  if (!set_->doubt().empty()) lines.push_back(set_->doubt());
   for (std::size_t input = 0; input < losses_.size(); ++input) {
     const auto& [total, flagged] = losses_[input];
     const std::string& name = correlator_.inputs[input].name;

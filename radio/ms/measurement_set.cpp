@@ -1,6 +1,9 @@
 #include "radio/ms/measurement_set.hpp"
 
 #include <casacore/casa/Arrays/ArrayLogical.h>
+#include <casacore/measures/Measures/MCPosition.h>
+#include <casacore/measures/Measures/MeasConvert.h>
+#include <casacore/measures/Measures/MeasTable.h>
 #include <casacore/measures/Measures/Stokes.h>
 #include <casacore/ms/MeasurementSets/MSColumns.h>
 #include <casacore/ms/MeasurementSets/MeasurementSet.h>
@@ -39,6 +42,19 @@ std::unique_ptr<MS> create(const std::string& path, ssize_t products, ssize_t ch
   return set;
 }
 
+// Its name, and how far away it is in metres.
+std::pair<std::string, double> nearest_observatory(const std::array<double, 3>& site) {
+  std::pair<std::string, double> nearest = {"", INFINITY};
+  for (const casacore::String& name : casacore::MeasTable::Observatories()) {
+    casacore::MPosition place;
+    casacore::MeasTable::Observatory(place, name);
+    const Vector<double> at = casacore::MPosition::Convert(place, casacore::MPosition::ITRF)().getValue().getValue();
+    const double metres = std::hypot(at[0] - site[0], at[1] - site[1], at[2] - site[2]);
+    if (metres < nearest.second) nearest = {name, metres};
+  }
+  return nearest;
+}
+
 void describe_antennas(MS& set, const Description& description) {
   set.antenna().addRow(description.antennas.size(), true);
   casacore::MSAntennaColumns antennas(set.antenna());
@@ -48,7 +64,7 @@ void describe_antennas(MS& set, const Description& description) {
     antennas.type().put(row, "GROUND-BASED");
     antennas.mount().put(row, description.mount);
     antennas.position().put(row, to_vector(description.positions[row]));
-    antennas.dishDiameter().put(row, 1);
+    antennas.dishDiameter().put(row, description.dish_m);
   }
 }
 
@@ -161,11 +177,25 @@ MeasurementSet::MeasurementSet(const std::string& path, const Description& descr
   describe_band(*set_, description);
   describe_polarisations(*set_, description.polarisations);
   describe_states(*set_);
-  set_->observation().addRow(1, true);
-  casacore::MSObservationColumns(set_->observation()).telescopeName().put(0, "Tidelock");
+  name_telescope(description);
 }
 
 MeasurementSet::~MeasurementSet() = default;
+
+// CASA takes the array's place from its name, and its summary of a set throws on a name that is not in its table.
+void MeasurementSet::name_telescope(const Description& description) {
+  std::string name = description.telescope;
+  if (name.empty()) {
+    const auto [nearest, metres] = nearest_observatory(description.site);
+    name = nearest;
+    doubt_ = "the telescope has no name, so the set says " + name + ", which is " +
+             std::to_string(std::lround(metres / 1000)) + " km away; give `correlator --telescope`";
+  } else if (casacore::MPosition place; !casacore::MeasTable::Observatory(place, name)) {
+    doubt_ = "casacore knows no telescope " + name + "; add it to CASA's Observatories table, or listobs will fail";
+  }
+  set_->observation().addRow(1, true);
+  casacore::MSObservationColumns(set_->observation()).telescopeName().put(0, name);
+}
 
 int MeasurementSet::field_of(const Moment& moment) {
   const auto [entry, is_new] = fields_.try_emplace({moment.field, moment.ra_rad, moment.dec_rad}, fields_.size());

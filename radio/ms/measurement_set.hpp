@@ -21,9 +21,12 @@ namespace tidelock::radio {
 class MeasurementSet {
  public:
   struct Description {
+    std::string telescope;            // If empty, that of the nearest observatory that casacore knows.
+    std::array<double, 3> site = {};  // In the ITRF, in metres.
     std::vector<std::string> antennas;
-    std::vector<std::array<double, 3>> positions;  // In the ITRF, in metres.
+    std::vector<std::array<double, 3>> positions;  // Likewise.
     std::string mount;
+    double dish_m = 0;
     int polarisations = 1;  // One is written as Stokes I, and two as XX, XY, YX and YY.
     std::vector<double> channels_hz;
     double channel_width_hz = 0;
@@ -33,7 +36,7 @@ class MeasurementSet {
   struct Row {
     int first = 0;
     int second = 0;
-    std::array<double, 3> uvw = {};         // J2000.
+    std::array<double, 3> uvw = {};         // J2000: the first antenna less the second.
     std::vector<std::complex<float>> data;  // [channels][products]
     std::vector<float> weights;             // Likewise; 0 flags it.
   };
@@ -53,16 +56,19 @@ class MeasurementSet {
   MeasurementSet(const std::string& path, const Description& description);  // The path must not exist.
   ~MeasurementSet();
 
+  const std::string& doubt() const { return doubt_; }  // About the telescope's name, for the user; or else empty.
   void add(const Moment& moment);  // In order of time.
   // As keywords of the main table, in place of any of the same names. All is written out before this returns.
   void note(const std::map<std::string, std::string>& keywords);
   void add_history(const std::string& message);
 
  private:
+  void name_telescope(const Description& description);
   int field_of(const Moment& moment);
 
   std::unique_ptr<casacore::MeasurementSet> set_;
   ssize_t products_;
+  std::string doubt_;
   std::map<std::tuple<std::string, double, double>, int> fields_;
 };
 

@@ -9,7 +9,7 @@
 //
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
 // from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input, and
-// so does an idle scan, or a time beyond the ephemeris.
+// so does an idle scan, or a time beyond the ephemeris. The phase follows the delay from one spectrum to the next.
 #include <algorithm>
 #include <bit>
 #include <cmath>
@@ -52,6 +52,16 @@ std::vector<Correction> initial_corrections(const Setup& setup) {
 std::size_t ring_samples(const Setup& setup) {
   const std::size_t frame = setup.input_bytes[0] / sizeof(Sample);
   return (2 + divide_up(2 * setup.get("max_delay"), frame)) * frame;
+}
+
+// With a phase that advances by `turns` from each spectrum to the next, and is 0 in the middle of the round.
+void fill_spectra(float (&planes)[2][kSpectraPerRound], double turns) {
+  const Phasor step = phasor(turns);
+  Phasor turn = phasor(-turns * (kSpectraPerRound - 1) / 2);
+  for (std::size_t spectrum = 0; spectrum < kSpectraPerRound; ++spectrum, turn = turn * step) {
+    planes[0][spectrum] = static_cast<float>(turn.re);
+    planes[1][spectrum] = static_cast<float>(turn.im);
+  }
 }
 
 class FilterBank : public Stage {
@@ -121,7 +131,8 @@ class FilterBank : public Stage {
 
     read_ring(head + frame_samples(), max_delay_ + static_cast<std::int64_t>(whole));
     set_gains(correction.gain, correction.phase_deg / 360 - early * observation_.frequency_hz, samples - whole);
-    polyphase_.channelise(delayed_, gains_, cells);
+    const auto fringe = fringe_turns(advance_rate(position_, centre) - correction.delay_rate);
+    polyphase_.channelise(delayed_, gains_, fringe ? &*fringe : nullptr, cells);
     flag_masked_channels(cells);
     return true;
   }
@@ -138,9 +149,23 @@ class FilterBank : public Stage {
     Phasor gain = Phasor{amplitude, 0} * phasor(turns - samples_early * polyphase_.first_channel());
     const std::span<const Phasor> bandpass = calibration_.bandpass();
     for (std::size_t channel = 0; channel < gains_.size(); ++channel, gain = gain * slope) {
-      const Phasor total = bandpass.empty() ? gain : gain * bandpass[channel];
-      gains_[channel] = {static_cast<float>(total.re), static_cast<float>(total.im)};
+      gains_[channel] = narrowed(bandpass.empty() ? gain : gain * bandpass[channel]);
     }
+  }
+
+  // The gains are right for the middle of the round. Most arrays need no more, and are spared the work: a fringe that
+  // is left to drift by kStillTurns in a round loses under 7 millionths of its flux.
+  std::optional<FringeTurns> fringe_turns(double seconds_a_second) const {
+    constexpr double kStillTurns = 1e-3;
+    const auto channels = static_cast<double>(gains_.size());
+    // A spectrum lasts one cycle of the channels' spacing, so these are its turns for each channel above 0 Hz.
+    const double turns = -seconds_a_second;
+    const double first = (observation_.frequency_hz / observation_.bandwidth_hz + polyphase_.first_channel()) * channels;
+    if (std::abs(turns) * (first + channels) * kSpectraPerRound < kStillTurns) return std::nullopt;
+    FringeTurns fringe = {};
+    fill_spectra(fringe.first, turns * first);
+    fill_spectra(fringe.step, turns);
+    return fringe;
   }
 
   void flag_masked_channels(std::span<Cell> cells) const {

@@ -109,7 +109,7 @@ Earth::Earth(const Observation& observation, const Vector& site, double seconds)
     rotation_[1][axis] = equatorial.im - yp * polar;
     rotation_[2][axis] = polar - xp * equatorial.re + yp * equatorial.im;
   }
-  constexpr double kSpin = 2 * kPi * (1 + kExtraTurnsADay) / kDay / kLightSpeed;
+  constexpr double kSpin = kEarthRadiansASecond / kLightSpeed;
   velocity_ = earth_fixed({vx, vy, vz});
   velocity_[0] -= kSpin * site[1];
   velocity_[1] += kSpin * site[0];

@@ -13,6 +13,7 @@
 namespace tidelock::radio {
 
 inline constexpr double kLightSpeed = 299792458;
+inline constexpr double kEarthRadiansASecond = 7.29211514670698e-5;
 
 using Vector = std::array<double, 3>;
 
@@ -63,6 +64,11 @@ class Earth {
 };
 
 Vector unit_vector(Direction direction);
+
+// How fast dot(place, apparent) / kLightSpeed grows as the Earth turns, in seconds a second.
+constexpr double advance_rate(const Vector& place, const Vector& apparent) {
+  return (place[0] * apparent[1] - place[1] * apparent[0]) * (kEarthRadiansASecond / kLightSpeed);
+}
 
 // The `position` parameter of a stage that belongs to one antenna: metres east, north and up.
 Vector position_of(const Setup& setup);

@@ -3,7 +3,7 @@
 //   inputs  each engine's slice, in order of frequency; then, with `control`, the control feed: a ControlFrame
 //   ports   a Label and all the slices, the same on each
 //   params  those of a Schedule; `lag`; `design`, for the Label; `control`; and, only for those who read the graph,
-//           `polarisations`, `mount`, and the attendant's `lead` and `flag_silent`, in seconds
+//           `polarisations`, `mount`, `telescope`, `dish`, in metres, and the attendant's `lead` and `flag_silent`, in seconds
 #include <algorithm>
 #include <cstring>
 #include <numeric>
@@ -85,6 +85,8 @@ StageType label_type() {
                                           {"control", Kind::boolean, false},
                                           {"polarisations", Kind::integer, 1, 1, 2},
                                           {"mount", Kind::text, std::string("alt-az")},
+                                          {"telescope", Kind::text, std::string()},
+                                          {"dish", Kind::real, 1.0},
                                           {"lead", Kind::real, 0.5},
                                           {"flag_silent", Kind::real, 0.0}}),
           .check = check,

@@ -48,6 +48,19 @@ bool overloaded(std::span<const Sample> samples) {
 
 }  // namespace
 
+// The shift turns the phase under the window, and the window's square weighs each moment.
+double shift_loss(std::size_t taps, double channels) {
+  constexpr std::size_t kPointsATap = 64;
+  const std::vector<double> weights = windowed_sinc(taps * kPointsATap, taps, 1);
+  const double turns_a_point = std::min(std::abs(channels), kPointsATap / 4.0) / kPointsATap;
+  const double middle = static_cast<double>(weights.size() - 1) / 2;
+  double kept = 0;
+  for (std::size_t n = 0; n < weights.size(); ++n) {
+    kept += weights[n] * weights[n] * phasor(turns_a_point * (static_cast<double>(n) - middle)).re;
+  }
+  return 1 - std::abs(kept);
+}
+
 Polyphase::Polyphase(std::size_t channels, std::size_t taps, bool real)
     : channels_(channels), taps_(taps), real_(real), reversed_(channels), scratch_(channels) {
   const std::size_t per_sample = real ? 2 : 1;
@@ -58,15 +71,14 @@ Polyphase::Polyphase(std::size_t channels, std::size_t taps, bool real)
       const std::size_t n = per_sample * (tap * channels + point);
       window_.push_back({static_cast<float>(weights[n]), static_cast<float>(weights[n + per_sample - 1])});
     }
-    const Phasor twiddle = phasor(-0.5 * static_cast<double>(point) / static_cast<double>(channels));
-    twiddles_.push_back({static_cast<float>(twiddle.re), static_cast<float>(twiddle.im)});
+    twiddles_.push_back(narrowed(phasor(-0.5 * static_cast<double>(point) / static_cast<double>(channels))));
     reversed_[point] = static_cast<std::uint16_t>(reversed_[point / 2] / 2 + point % 2 * (channels / 2));
   }
 }
 
-void Polyphase::channelise(std::span<const Sample> samples, std::span<const Complex> gains, std::span<Cell> cells) {
+void Polyphase::channelise(std::span<const Sample> samples, std::span<const Complex> gains, const FringeTurns* fringe, std::span<Cell> cells) {
   kernels_.channelise({channels_, taps_, real_, samples.data(), window_.data(), twiddles_.data(), reversed_.data(),
-                       gains.data(), scratch_.data(), cells.data()});
+                       gains.data(), fringe, scratch_.data(), cells.data()});
   if (overloaded(samples)) {
     for (Cell& cell : cells) cell.fill(kSaturated);
   }

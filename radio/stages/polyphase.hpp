@@ -6,6 +6,9 @@
 
 namespace tidelock::radio {
 
+// The share of their correlation that two signals lose if one is shifted against the other by a part of a channel.
+double shift_loss(std::size_t taps, double channels);
+
 class Polyphase {
  public:
   Polyphase(std::size_t channels, std::size_t taps, bool real);
@@ -16,7 +19,8 @@ class Polyphase {
   double first_channel() const { return real_ ? 0 : -0.5; }
 
   // A spectrum is flagged if any sample under its window is. All are saturated if the digitiser was.
-  void channelise(std::span<const Sample> samples, std::span<const Complex> gains, std::span<Cell> cells);
+  void channelise(std::span<const Sample> samples, std::span<const Complex> gains, const FringeTurns* fringe,
+                  std::span<Cell> cells);
 
  private:
   void spread_flags(std::span<const Sample> samples, std::span<Cell> cells) const;

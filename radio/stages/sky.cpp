@@ -9,10 +9,13 @@
 //
 // A source is white noise that is a function of time alone, so every antenna can compute the same wave by itself, and
 // the stage has no state. The wave is then shifted, in time and in phase, by the antenna's geometric advance.
+// The phase moves with every sample, and its rate is not the filter bank's formula but the difference of two
+// advances, so that a filter bank that cuts a corner loses flux here as it would on a real sky.
 // A polarised source is two such waves: X hears the first, and Y a mixture of both.
 #include <algorithm>
 #include <cmath>
 #include <cstring>
+#include <utility>
 
 #include "radio/stages/geometry.hpp"
 #include "radio/stages/kernels/kernels.hpp"
@@ -23,7 +26,7 @@
 namespace tidelock::radio {
 namespace {
 
-constexpr std::size_t kBlock = 64;
+constexpr std::size_t kBlock = kBlockSamples;
 
 std::uint64_t scramble(std::uint64_t x) {
   x = (x ^ x >> 30) * 0xBF58476D1CE4E5B9;
@@ -49,7 +52,7 @@ struct PointSource {
   std::array<Phasor, 2> gains;  // Of its two waves.
 };
 
-// The mean of conj(X) Y is U + iV, as a Measurement Set has it.
+// The mean of X conj(Y) is U + iV, with the IAU's V: in a right-handed wave, Y is a quarter of a turn behind X.
 std::vector<PointSource> sources_of(const Setup& setup) {
   const auto& values = setup.get<std::vector<double>>("sources");
   require(values.size() % 6 == 0, "give six numbers for each source: right ascension, declination, I, Q, U and V");
@@ -60,7 +63,7 @@ std::vector<PointSource> sources_of(const Setup& setup) {
             "give each source's place in degrees, and a flux from 0 to 360");
     require(std::abs(q) <= i && q * q + u * u + v * v <= i * i * (1 + 1e-9), "no source is more than wholly polarised");
     const double x = std::sqrt(i + q);
-    const Phasor shared = x > 0 ? Phasor{u / x, v / x} : Phasor{0, 0};
+    const Phasor shared = x > 0 ? Phasor{u / x, -v / x} : Phasor{0, 0};
     const double own = std::sqrt(std::max(i - q - shared.re * shared.re - shared.im * shared.im, 0.0));
     using Gains = std::array<Phasor, 2>;
     sources.push_back({unit_vector({values[at], values[at + 1]}),
@@ -68,6 +71,14 @@ std::vector<PointSource> sources_of(const Setup& setup) {
   }
   return sources;
 }
+
+// How long before the site the antenna hears a source, in seconds, through one round.
+struct Advance {
+  double first = 0;
+  double growth = 0;  // With each sample.
+
+  double at(std::size_t sample) const { return first + growth * static_cast<double>(sample); }
+};
 
 class Sky : public Stage {
  public:
@@ -82,15 +93,19 @@ class Sky : public Stage {
         input_(setup.get("input")),
         count_(setup.port_bytes[0] / sizeof(Sample)),
         sum_(2 * count_),
-        wave_(2 * (count_ + 2 * kBlock)) {}
+        wave_(2 * (count_ + 2 * kBlock)),
+        block_gains_(count_ / kBlock),
+        turns_within_(2 * kBlock) {}
 
   void step(const Step& step) override {
     make_noise(input_, step.round * count_, count_, planes(sum_));
-    const std::uint64_t middle = step.round * count_ + count_ / 2;
-    const Earth earth(observation_, site_, static_cast<double>(middle) / observation_.bandwidth_hz);
+    const Earth before = earth_at(step.round);
+    const Earth after = earth_at(step.round + 1);
     std::uint64_t stream = kMaxInputs;
     for (const PointSource& source : sources_) {
-      const double advance = dot(position_, earth.apparent(source.direction)) / kLightSpeed;
+      const double first = dot(position_, before.apparent(source.direction)) / kLightSpeed;
+      const double last = dot(position_, after.apparent(source.direction)) / kLightSpeed;
+      const Advance advance = {first, (last - first) / static_cast<double>(count_)};
       for (const Phasor gain : source.gains) {
         if ((gain.re != 0 || gain.im != 0) && hears(source, step.round)) add_wave(stream, step.round, advance, gain);
         ++stream;
@@ -102,6 +117,10 @@ class Sky : public Stage {
 
  private:
   static Planes planes(std::vector<float>& both) { return {both.data(), both.data() + both.size() / 2}; }
+
+  Earth earth_at(Round round) const {
+    return {observation_, site_, static_cast<double>(round * count_) / observation_.bandwidth_hz};
+  }
 
   // `first` is a multiple of kBlock. The kernel counts in 32 bits, so each 2^32 samples have a key of their own.
   void make_noise(std::uint64_t stream, std::uint64_t first, std::size_t count, Planes to) const {
@@ -126,18 +145,38 @@ class Sky : public Stage {
            dot(unit_vector(next[-1].centre), source.direction) >= phasor_of_degrees(beam_deg_).re;
   }
 
-  void add_wave(std::uint64_t stream, Round round, double advance, Phasor amplitude) {
-    const std::uint64_t first = round * count_;
-    const double samples = advance * observation_.bandwidth_hz;
-    const double whole = std::floor(samples);
-    const std::uint64_t from = first + static_cast<std::int64_t>(whole) - (kDelayTaps / 2 - 1);  // May wrap.
-    const std::size_t skip = from % kBlock;
+  void set_gains(Phasor amplitude, Advance advance) {
+    const Phasor step = phasor(advance.growth * observation_.frequency_hz);
+    const Planes within = planes(turns_within_);
+    Phasor turn;
+    for (std::size_t n = 0; n < kBlock; ++n, turn = turn * step) {
+      within.re[n] = static_cast<float>(turn.re);
+      within.im[n] = static_cast<float>(turn.im);
+    }
+    Phasor gain = amplitude * phasor(advance.first * observation_.frequency_hz);
+    for (Complex& block : block_gains_) block = narrowed(std::exchange(gain, gain * turn));
+  }
 
+  // In pieces, within each of which the shift in time is as good as steady.
+  void add_wave(std::uint64_t stream, Round round, Advance advance, Phasor amplitude) {
+    constexpr double kSteadySamples = 1e-3;
+    set_gains(amplitude, advance);
+    const double drift = std::abs(advance.growth) * observation_.bandwidth_hz * static_cast<double>(count_);
+    const std::size_t piece = kBlock * divide_up(count_ / kBlock, 1 + static_cast<std::size_t>(drift / kSteadySamples));
     const Planes wave = planes(wave_);
-    make_noise(stream, from - skip, count_ + 2 * kBlock, wave);
-    const Phasor gain = amplitude * phasor(advance * observation_.frequency_hz);
-    kernels_.add_filtered({wave.re + skip, wave.im + skip}, interpolator(samples - whole).data(),
-                          {static_cast<float>(gain.re), static_cast<float>(gain.im)}, count_, planes(sum_));
+    const Planes sum = planes(sum_);
+    for (std::size_t first = 0; first < count_; first += piece) {
+      const std::size_t count = std::min(piece, count_ - first);
+      const double samples = advance.at(first + count / 2) * observation_.bandwidth_hz;
+      const double whole = std::floor(samples);
+      const std::uint64_t from =
+          round * count_ + first + static_cast<std::int64_t>(whole) - (kDelayTaps / 2 - 1);  // May wrap.
+      const std::size_t skip = from % kBlock;
+      make_noise(stream, from - skip, count + 2 * kBlock, wave);
+      kernels_.add_filtered({wave.re + skip, wave.im + skip}, interpolator(samples - whole).data(),
+                            {&block_gains_[first / kBlock], planes(turns_within_)}, count,
+                            {sum.re + first, sum.im + first});
+    }
   }
 
   const Kernels& kernels_ = chosen_kernels();
@@ -152,6 +191,8 @@ class Sky : public Stage {
   const std::size_t count_;
   std::vector<float> sum_;
   std::vector<float> wave_;
+  std::vector<Complex> block_gains_;
+  std::vector<float> turns_within_;
 };
 
 void check(const Setup& setup) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "radio/stages/frames.hpp"
+#include "radio/stages/phasor.hpp"
 
 namespace tidelock::radio {
 
@@ -17,11 +18,19 @@ struct Complex {
   float im = 0;
 };
 
+constexpr Complex narrowed(Phasor value) { return {static_cast<float>(value.re), static_cast<float>(value.im)}; }
+
 inline constexpr std::size_t kMaxTaps = 16;
 
 struct alignas(64) ChannelScratch {
   float spectra[2][kSpectraPerRound];
   Sample history[kMaxTaps + kSpectraPerRound];
+};
+
+// What a fast fringe adds to the gains, for each spectrum of a round: real parts, then imaginary.
+struct FringeTurns {
+  float first[2][kSpectraPerRound];  // In the first channel.
+  float step[2][kSpectraPerRound];   // From each channel to the next.
 };
 
 struct Channelise {
@@ -33,6 +42,7 @@ struct Channelise {
   const Complex* twiddles = nullptr;        // [channels]: half a turn, clockwise.
   const std::uint16_t* reversed = nullptr;  // [channels]: each index with its bits in reverse order.
   const Complex* gains = nullptr;           // [channels]
+  const FringeTurns* fringe = nullptr;      // If there are any.
   ChannelScratch* scratch = nullptr;        // [channels]
   Cell* cells = nullptr;                    // [channels], in order of frequency: the result, or kSaturated.
 };
@@ -69,7 +79,14 @@ struct Planes {
   float* im = nullptr;
 };
 
-// Every `count` is a multiple of 64.
+// A gain that changes with every sample. That of sample n is blocks[n / kBlockSamples] * within[n % kBlockSamples].
+inline constexpr std::size_t kBlockSamples = 64;
+struct TurningGain {
+  const Complex* blocks = nullptr;
+  Planes within;
+};
+
+// Every `count` is a multiple of kBlockSamples.
 struct Kernels {
   std::string_view name;
   void (*channelise)(const Channelise& job);
@@ -79,8 +96,8 @@ struct Kernels {
   void (*count_both_bad)(std::span<const BadSpectra> inputs, std::uint32_t* counts);
   // Values `first` and on of the stream that `key` names, times `scale`.
   void (*make_noise)(NoiseKey key, std::uint32_t first, float scale, std::size_t count, float* values);
-  // sum[n] += gain * (taps[0] * signal[n] + taps[1] * signal[n + 1] + ...), over kDelayTaps taps.
-  void (*add_filtered)(Planes signal, const float* taps, Complex gain, std::size_t count, Planes sum);
+  // sum[n] += gain[n] * (taps[0] * signal[n] + taps[1] * signal[n + 1] + ...), over kDelayTaps taps.
+  void (*add_filtered)(Planes signal, const float* taps, TurningGain gain, std::size_t count, Planes sum);
   void (*digitise)(Planes signal, std::size_t count, Sample* samples);
 };
 

@@ -25,7 +25,12 @@ struct Complexes {
 
 inline Complexes plus(Complexes a, Complexes b) { return {a.re + b.re, a.im + b.im}; }
 inline Complexes minus(Complexes a, Complexes b) { return {a.re - b.re, a.im - b.im}; }
-inline Complexes times(Complexes a, Complex b) { return {a.re * b.re - a.im * b.im, a.re * b.im + a.im * b.re}; }
+template <class OneOrMany>
+Complexes times(Complexes a, OneOrMany b) {
+  return {a.re * b.re - a.im * b.im, a.re * b.im + a.im * b.re};
+}
+
+inline Complexes load_planes(const float* re, const float* im) { return {load<Floats>(re), load<Floats>(im)}; }
 
 inline Complexes load_samples(const Sample* from) {
   const Ints both = __builtin_convertvector(load<Samples>(from), Ints);
@@ -56,9 +61,7 @@ inline void store_spectra(Sample* to, Complexes value) {
 
 // The filter bank. Each lane works on a spectrum of its own, so the FFT needs no shuffles.
 
-inline Complexes get(const ChannelScratch& from) {
-  return {load<Floats>(from.spectra[0]), load<Floats>(from.spectra[1])};
-}
+inline Complexes get(const ChannelScratch& from) { return load_planes(from.spectra[0], from.spectra[1]); }
 
 inline void put(ChannelScratch& to, Complexes value) {
   store(to.spectra[0], value.re);
@@ -101,6 +104,19 @@ inline Complexes real_channel(const Channelise& job, std::size_t channel) {
   return plus(even, times(odd, job.twiddles[channel]));
 }
 
+inline Complexes with_gain(const Channelise& job, std::size_t channel) {
+  const Complexes value = job.real ? real_channel(job, channel) : get(job.scratch[channel ^ (job.channels / 2)]);
+  return times(value, job.gains[channel]);
+}
+
+inline void store_turned(const Channelise job, std::size_t spectrum) {
+  Complexes turn = load_planes(&job.fringe->first[0][spectrum], &job.fringe->first[1][spectrum]);
+  const Complexes step = load_planes(&job.fringe->step[0][spectrum], &job.fringe->step[1][spectrum]);
+  for (std::size_t channel = 0; channel < job.channels; ++channel, turn = times(turn, step)) {
+    store_spectra(&job.cells[channel][spectrum], times(with_gain(job, channel), turn));
+  }
+}
+
 inline void channelise(const Channelise& shared_job) {
   const Channelise job = shared_job;  // A copy cannot be aliased by the stores below, so it stays in registers.
   for (std::size_t row = 0; row < job.taps - 1 + kSpectraPerRound; ++row) {
@@ -112,9 +128,12 @@ inline void channelise(const Channelise& shared_job) {
   for (std::size_t spectrum = 0; spectrum < kSpectraPerRound; spectrum += kLanes) {
     fold_taps(job, spectrum);
     transform(job);
+    if (job.fringe != nullptr) {
+      store_turned(job, spectrum);
+      continue;
+    }
     for (std::size_t channel = 0; channel < job.channels; ++channel) {
-      const Complexes value = job.real ? real_channel(job, channel) : get(job.scratch[channel ^ (job.channels / 2)]);
-      store_spectra(&job.cells[channel][spectrum], times(value, job.gains[channel]));
+      store_spectra(&job.cells[channel][spectrum], with_gain(job, channel));
     }
   }
 }
@@ -149,14 +168,15 @@ inline void make_noise(NoiseKey key, std::uint32_t first, float scale, std::size
   }
 }
 
-inline void add_filtered(Planes signal, const float* taps, Complex gain, std::size_t count, Planes sum) {
+inline void add_filtered(Planes signal, const float* taps, TurningGain gain, std::size_t count, Planes sum) {
   for (std::size_t n = 0; n < count; n += kLanes) {
     Complexes filtered = {};
     for (std::size_t tap = 0; tap < kDelayTaps; ++tap) {
       filtered.re += load<Floats>(signal.re + n + tap) * taps[tap];
       filtered.im += load<Floats>(signal.im + n + tap) * taps[tap];
     }
-    filtered = times(filtered, gain);
+    const Complexes within = load_planes(gain.within.re + n % kBlockSamples, gain.within.im + n % kBlockSamples);
+    filtered = times(filtered, times(within, gain.blocks[n / kBlockSamples]));
     store(sum.re + n, load<Floats>(sum.re + n) + filtered.re);
     store(sum.im + n, load<Floats>(sum.im + n) + filtered.im);
   }

@@ -1,0 +1,53 @@
+#include "radio/correlator/fringes.hpp"
+
+#include <algorithm>
+#include <cmath>
+
+#include "radio/stages/polyphase.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+constexpr double kMostLoss = 0.02;
+
+// As seen from the celestial pole, since a baseline along the Earth's axis does not turn.
+double longest_baseline_m(const Correlator& correlator) {
+  std::vector<Vector> places;
+  double longest = 0;
+  for (const Input& input : correlator.inputs) {
+    const Vector place = places.emplace_back(correlator.observation.earth_fixed(input.position));
+    for (const Vector& other : places) longest = std::max(longest, std::hypot(place[0] - other[0], place[1] - other[1]));
+  }
+  return longest;
+}
+
+// Of the declination that is nearest to the equator. An operator may turn to any field.
+double largest_cosine(const Correlator& correlator) {
+  if (!correlator.control.empty()) return 1;
+  double largest = 0;
+  for (const Scan& scan : correlator.scans) {
+    if (scan.intent != Intent::idle) largest = std::max(largest, phasor_of_degrees(scan.centre.dec_deg).re);
+  }
+  return largest;
+}
+
+}  // namespace
+
+void check_fringes(const Correlator& correlator, double extra_rate) {
+  const Observation& observation = correlator.observation;
+  const double top_hz = observation.frequency_hz + observation.bandwidth_hz / (correlator.real ? 1 : 2);
+  const double speed = longest_baseline_m(correlator) * largest_cosine(correlator) * kEarthRadiansASecond;
+  const double fringe_hz = (speed / kLightSpeed + std::abs(extra_rate)) * top_hz;
+  const auto loss = [&](double width_hz) { return shift_loss(correlator.taps, fringe_hz / width_hz); };
+  const double width_hz = correlator.channel_width_hz();
+  if (loss(width_hz) <= kMostLoss) return;
+  double enough_hz = width_hz;
+  while (loss(enough_hz) > kMostLoss) enough_hz *= 2;
+  throw BadInput(fmt::format(
+      "fringes could turn {:.3g} times a second, and channels of {:g} Hz would lose {:.1f}% of the flux; {}", fringe_hz,
+      width_hz, 100 * loss(width_hz),
+      extra_rate != 0 ? "give a lower rate"
+                      : fmt::format("make them {:g} Hz wide, or leave out the furthest antennas", enough_hz)));
+}
+
+}  // namespace tidelock::radio

@@ -1,0 +1,13 @@
+// What the filter banks cannot follow. They turn the phase of each spectrum, but within one, a fringe shifts an
+// antenna's signal in frequency against another's, and what leaves the channel is lost.
+#pragma once
+
+#include "radio/correlator/correlator.hpp"
+
+namespace tidelock::radio {
+
+// Throws BadInput if a source could lose more than 2% of its flux, on any baseline and at any hour. `extra_rate` is what
+// a correction adds to the rate of one antenna's delay.
+void check_fringes(const Correlator& correlator, double extra_rate = 0);
+
+}  // namespace tidelock::radio
