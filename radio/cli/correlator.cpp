@@ -140,7 +140,8 @@ void define_array(CLI::App& app, Options& options) {
       ->capture_default_str();
   app.add_option("--mount", options.mount, "For the Measurement Set; by default, alt-az")
       ->check(CLI::IsMember({"alt-az", "equatorial", "x-y"}));
-  app.add_option("--telescope", design.telescope, "Its name, for the same; by default, the nearest that casacore knows");
+  app.add_option("--telescope", design.telescope,
+                 "Its name, for the same; by default, the nearest that casacore knows");
   app.add_option("--dish", design.dish_m, "The antennas' diameter in metres, for the same")->capture_default_str();
   app.add_option("--frequency", design.observation.frequency_hz, "In Hz: the band's middle, or with --real its foot")
       ->capture_default_str();

@@ -16,7 +16,8 @@ double longest_baseline_m(const Correlator& correlator) {
   double longest = 0;
   for (const Input& input : correlator.inputs) {
     const Vector place = places.emplace_back(correlator.observation.earth_fixed(input.position));
-    for (const Vector& other : places) longest = std::max(longest, std::hypot(place[0] - other[0], place[1] - other[1]));
+    for (const Vector& other : places)
+      longest = std::max(longest, std::hypot(place[0] - other[0], place[1] - other[1]));
   }
   return longest;
 }
@@ -42,7 +43,7 @@ void check_fringes(const Correlator& correlator, double extra_rate) {
   const double width_hz = correlator.channel_width_hz();
   if (loss(width_hz) <= kMostLoss) return;
   double enough_hz = width_hz;
-  while (loss(enough_hz) > kMostLoss) enough_hz *= 2;
+  while (enough_hz < observation.bandwidth_hz && loss(enough_hz) > kMostLoss) enough_hz *= 2;
   throw BadInput(fmt::format(
       "fringes could turn {:.3g} times a second, and channels of {:g} Hz would lose {:.1f}% of the flux; {}", fringe_hz,
       width_hz, 100 * loss(width_hz),

@@ -6,8 +6,8 @@
 
 namespace tidelock::radio {
 
-// Throws BadInput if a source could lose more than 2% of its flux, on any baseline and at any hour. `extra_rate` is what
-// a correction adds to the rate of one antenna's delay.
+// Throws BadInput if a source could lose more than 2% of its flux, on any baseline and at any hour. `extra_rate` is
+// what a correction adds to the rate of one antenna's delay.
 void check_fringes(const Correlator& correlator, double extra_rate = 0);
 
 }  // namespace tidelock::radio

@@ -52,7 +52,10 @@ void add_products(const Correlator& correlator, const Integration& integration, 
 }  // namespace
 
 MeasurementSet::Description describe(const Correlator& correlator) {
-  MeasurementSet::Description description = {.telescope = correlator.telescope, .site = correlator.observation.site(), .mount = correlator.mount, .dish_m = correlator.dish_m,
+  MeasurementSet::Description description = {.telescope = correlator.telescope,
+                                             .site = correlator.observation.site(),
+                                             .mount = correlator.mount,
+                                             .dish_m = correlator.dish_m,
                                              .polarisations = static_cast<int>(correlator.polarisations),
                                              .channel_width_hz = correlator.channel_width_hz(),
                                              .start = mjd_seconds(correlator.observation, 0)};

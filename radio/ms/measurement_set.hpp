@@ -57,7 +57,7 @@ class MeasurementSet {
   ~MeasurementSet();
 
   const std::string& doubt() const { return doubt_; }  // About the telescope's name, for the user; or else empty.
-  void add(const Moment& moment);  // In order of time.
+  void add(const Moment& moment);                      // In order of time.
   // As keywords of the main table, in place of any of the same names. All is written out before this returns.
   void note(const std::map<std::string, std::string>& keywords);
   void add_history(const std::string& message);

@@ -5,7 +5,7 @@
 //   params  those of an Observation and a Schedule; `position`; `input`, the number that corrections know it by; `lag`;
 //           `taps`; `time_slices`; `real`, if the voltages are; `max_delay`, in samples, the same for all antennas; and
 //           what holds until a correction changes it: `gain`, `phase`, `delay`, and `bandpass`, which has a first
-//           channel, a last channel, a gain and a phase for each of any number of ranges
+//           channel, a last channel, a gain and a phase for each of any number of ranges; `orders`: see orders.hpp
 //
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
 // from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input, and
@@ -15,8 +15,8 @@
 #include <cmath>
 #include <cstring>
 
-#include "radio/stages/control.hpp"
 #include "radio/stages/geometry.hpp"
+#include "radio/stages/orders.hpp"
 #include "radio/stages/phasor.hpp"
 #include "radio/stages/polyphase.hpp"
 #include "radio/stages/radio.hpp"
@@ -81,6 +81,9 @@ class FilterBank : public Stage {
         schedule_(setup),
         ring_(ring_samples(setup), kFlagged) {
     for (const Correction& correction : initial_corrections(setup)) calibration_.apply(correction);
+    const LoggedOrders earlier = orders_of(setup);
+    catch_up(calibration_, earlier);
+    catch_up(schedule_, earlier);
   }
 
   void step(const Step& step) override {
@@ -160,7 +163,8 @@ class FilterBank : public Stage {
     const auto channels = static_cast<double>(gains_.size());
     // A spectrum lasts one cycle of the channels' spacing, so these are its turns for each channel above 0 Hz.
     const double turns = -seconds_a_second;
-    const double first = (observation_.frequency_hz / observation_.bandwidth_hz + polyphase_.first_channel()) * channels;
+    const double first =
+        (observation_.frequency_hz / observation_.bandwidth_hz + polyphase_.first_channel()) * channels;
     if (std::abs(turns) * (first + channels) * kSpectraPerRound < kStillTurns) return std::nullopt;
     FringeTurns fringe = {};
     fill_spectra(fringe.first, turns * first);
@@ -201,6 +205,7 @@ void check(const Setup& setup) {
   if (setup.input_bytes.size() > 1) check_control_input(setup.input_bytes[1]);
   check_scatter(setup, bytes / sizeof(Cell));
   initial_corrections(setup);
+  orders_of(setup);
 }
 
 Cost cost(const Setup& setup) {
@@ -221,7 +226,8 @@ StageType filter_bank_type() {
                                       {"gain", Kind::real, 1.0},
                                       {"phase", Kind::real, 0.0},
                                       {"delay", Kind::real, 0.0},
-                                      {"bandpass", Kind::reals, std::vector<double>{}}};
+                                      {"bandpass", Kind::reals, std::vector<double>{}},
+                                      orders_parameter()};
   return {.name = "filter_bank",
           .inputs = {1, 2},
           .ports = {1},

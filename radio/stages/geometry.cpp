@@ -35,6 +35,10 @@ std::array<double, kEphemerisColumns> interpolate(const Ephemeris& table, double
   return values;
 }
 
+Vector cross(const Vector& a, const Vector& b) {
+  return {a[1] * b[2] - a[2] * b[1], a[2] * b[0] - a[0] * b[2], a[0] * b[1] - a[1] * b[0]};
+}
+
 bool all_within(const Reals& values, double limit) {
   return std::ranges::all_of(values, [&](double value) { return std::abs(value) <= limit; });
 }
@@ -131,8 +135,10 @@ Vector Earth::apparent(const Vector& source) const {
 }
 
 Vector Earth::uvw(const Vector& place, Direction towards) const {
-  const auto along = [&](Direction axis) { return dot(place, earth_fixed(unit_vector(axis))); };
-  return {along({towards.ra_deg + 90, 0}), along({towards.ra_deg, towards.dec_deg + 90}), along(towards)};
+  const Vector w = apparent(unit_vector(towards));
+  const Vector u = cross(earth_fixed(unit_vector({towards.ra_deg, towards.dec_deg + 90})), w);
+  const double length = std::sqrt(dot(u, u));
+  return {dot(place, u) / length, dot(place, cross(w, u)) / length, dot(place, w)};
 }
 
 Vector unit_vector(Direction direction) {

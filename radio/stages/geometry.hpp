@@ -55,7 +55,8 @@ class Earth {
   // Where a source appears to be from the site, on the ITRF's axes. A place hears it dot(place, that) / kLightSpeed
   // before the site does.
   Vector apparent(const Vector& source) const;
-  // On the J2000 axes: eastwards and northwards on the sky at `towards`, and along the line of sight.
+  // Eastwards and northwards on the J2000 sky at `towards`, and along the apparent line of sight, so that w is the
+  // delay that was applied.
   Vector uvw(const Vector& earth_fixed, Direction towards) const;
 
  private:

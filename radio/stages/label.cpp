@@ -2,13 +2,15 @@
 //
 //   inputs  each engine's slice, in order of frequency; then, with `control`, the control feed: a ControlFrame
 //   ports   a Label and all the slices, the same on each
-//   params  those of a Schedule; `lag`; `design`, for the Label; `control`; and, only for those who read the graph,
-//           `polarisations`, `mount`, `telescope`, `dish`, in metres, and the attendant's `lead` and `flag_silent`, in seconds
+//   params  those of a Schedule; `lag`; `design`, for the Label; `control`; `orders`; and, only for those who read the
+//   graph,
+//           `polarisations`, `mount`, `telescope`, `dish`, in metres, and the attendant's `lead` and `flag_silent`, in
+//           seconds
 #include <algorithm>
 #include <cstring>
 #include <numeric>
 
-#include "radio/stages/control.hpp"
+#include "radio/stages/orders.hpp"
 #include "radio/stages/radio.hpp"
 #include "radio/stages/round_by_round.hpp"
 
@@ -26,7 +28,10 @@ class Labeller : public Stage {
         integration_(setup.get("integration")),
         engines_(count_engines(setup)),
         label_{.design = static_cast<std::uint32_t>(setup.get("design"))},
-        schedule_(setup) {}
+        schedule_(setup),
+        history_(orders_of(setup)) {
+    catch_up(schedule_, history_.orders());
+  }
 
   void step(const Step& step) override {
     if (step.round >= lag_) follow_schedule(step.round - lag_, step.inputs.subspan(engines_));
@@ -39,6 +44,7 @@ class Labeller : public Stage {
   }
 
   void state(State& state) override {
+    history_.state(state);  // First, where a replay looks for it.
     state(label_, summing_);
     schedule_.state(state);
   }
@@ -46,7 +52,10 @@ class Labeller : public Stage {
  private:
   // The slices that leave are those of the integration before the one that is being summed.
   void follow_schedule(Round round, std::span<const InputFrame> control) {
-    for (const InputFrame& frame : control) schedule_.receive(frame.as<ScheduleChange>()[0], round);
+    for (const InputFrame& frame : control) {
+      schedule_.receive(frame.as<ScheduleChange>()[0], round);
+      history_.receive(frame.as<ControlFrame>()[0], round);
+    }
     if (round % integration_ == 0) label_.scan = summing_;
     summing_ = schedule_.at(round);
   }
@@ -57,10 +66,12 @@ class Labeller : public Stage {
   Label label_;
   Scan summing_;
   Schedule schedule_;
+  OrderHistory history_;
 };
 
 void check(const Setup& setup) {
   scans_of(setup);
+  orders_of(setup);
   const double lead = setup.get<double>("lead");
   const double silent = setup.get<double>("flag_silent");
   require(lead > 0 && lead <= 3600 && (silent == 0 || (silent >= 1 && silent <= 1e6)),
@@ -81,6 +92,7 @@ StageType label_type() {
           .inputs = {1},
           .ports = {1},
           .params = Schedule::parameters({lag_parameter(),
+                                          orders_parameter(),
                                           {"design", Kind::integer, std::nullopt, 0, UINT32_MAX},
                                           {"control", Kind::boolean, false},
                                           {"polarisations", Kind::integer, 1, 1, 2},

@@ -76,7 +76,8 @@ Polyphase::Polyphase(std::size_t channels, std::size_t taps, bool real)
   }
 }
 
-void Polyphase::channelise(std::span<const Sample> samples, std::span<const Complex> gains, const FringeTurns* fringe, std::span<Cell> cells) {
+void Polyphase::channelise(std::span<const Sample> samples, std::span<const Complex> gains, const FringeTurns* fringe,
+                           std::span<Cell> cells) {
   kernels_.channelise({channels_, taps_, real_, samples.data(), window_.data(), twiddles_.data(), reversed_.data(),
                        gains.data(), fringe, scratch_.data(), cells.data()});
   if (overloaded(samples)) {

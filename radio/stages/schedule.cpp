@@ -41,6 +41,7 @@ Schedule::Schedule(const Setup& setup) : integration_(setup.get("integration")),
 
 void Schedule::receive(ScheduleChange change, Round round) {
   if (change.tag != ScheduleChange::kTag || !in_range(change.scan)) return;
+  begin_scans_before(round);
   change.scan.from = divide_up(std::max(change.scan.from, round), integration_) * integration_;
   const auto later = std::ranges::lower_bound(pending_, change.scan.from, {}, &Scan::from);
   if (change.kind == ScheduleChange::kCancel) pending_.erase(later, pending_.end());
@@ -55,14 +56,22 @@ void Schedule::receive(ScheduleChange change, Round round) {
 
 const Scan& Schedule::at(Round round) {
   if (round % integration_ != 0) return current_;
-  const auto later = std::ranges::upper_bound(pending_, round, {}, &Scan::from);
-  if (later == pending_.begin()) return current_;
-  const std::uint32_t number = current_.number;
-  current_ = later[-1];
-  current_.from = round;
-  current_.number = number + (current_.intent == Intent::idle ? 0 : 1);
-  pending_.erase(pending_.begin(), later);
-  return current_;
+  begin_scans_before(round + 1);
+  return current_ = latest_;
+}
+
+// One by one, so that they have the same numbers for a stage that started late.
+void Schedule::begin_scans_before(Round end) {
+  while (!pending_.empty() && pending_.front().from < end) {
+    const Round round = divide_up(pending_.front().from, integration_) * integration_;
+    if (round >= end) return;
+    const auto later = std::ranges::upper_bound(pending_, round, {}, &Scan::from);
+    const std::uint32_t number = latest_.number;
+    latest_ = later[-1];
+    latest_.from = round;
+    latest_.number = number + (latest_.intent == Intent::idle ? 0 : 1);
+    pending_.erase(pending_.begin(), later);
+  }
 }
 
 }  // namespace tidelock::radio

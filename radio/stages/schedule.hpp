@@ -38,12 +38,15 @@ class Schedule {
   explicit Schedule(const Setup& setup);
 
   void receive(ScheduleChange change, Round round);  // One for a round that has passed is for the next integration.
-  const Scan& at(Round round);                       // Call it for every round, in order.
-  void state(State& state) { state(current_, pending_); }
+  const Scan& at(Round round);                       // Call it for every round that the stage runs.
+  void state(State& state) { state(current_, latest_, pending_); }
 
  private:
+  void begin_scans_before(Round end);
+
   Round integration_;
-  Scan current_;
+  Scan current_;  // That is `latest_`, but a stage that starts in the middle of an integration is idle until the next.
+  Scan latest_;
   std::vector<Scan> pending_;  // By round.
 };
 

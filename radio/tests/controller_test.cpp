@@ -44,8 +44,9 @@ class ControllerTest : public testing::Test {
 
   // A round lasts a millisecond.
   Correlator correlator_ = {
-      .observation = {.latitude_deg = -30, .bandwidth_hz = 64000, .ephemeris = make_ephemeris(0, 1)},
+      .observation = {.latitude_deg = -30, .frequency_hz = 1e7, .bandwidth_hz = 64000, .ephemeris = make_ephemeris(0, 1)},
       .channels = 4,
+      .taps = 4,
       .inputs = {{"a"}, {"b"}, {"c"}},
       .control = "control",
       .integration_rounds = 400};
@@ -165,6 +166,7 @@ TEST_F(ControllerTest, MistakesAreRefused) {
                            "correct a from=-1 gain=1",
                            "correct a from=1 rate=1e-9",
                            "correct a delay=0 rate=1e-9",
+                           "correct a from=1 delay=0 rate=1e-3",
                            "correct a gian=1",
                            "correct a channels=4 gain=1",
                            "correct a channels=2-1 gain=1",

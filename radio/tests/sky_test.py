@@ -7,23 +7,12 @@ import unittest
 import numpy as np
 from casacore.tables import table, taql
 
-from support import Scratch, attempt, tidelock
+from support import Scratch, attempt, frames_of
 from textbook import LIGHT_SPEED, Array
-
-
-def frames_of(voltages):
-    return np.clip(np.rint(voltages.view(float)), -127, 127).astype(np.int8).tobytes()
 
 
 class Recorded(Scratch):
     """Voltages from numpy, on a cluster."""
-
-    def setUp(self):
-        super().setUp()
-        self.random = np.random.default_rng(5)
-
-    def noise(self, count):
-        return 11.3 * (self.random.normal(size=count) + 1j * self.random.normal(size=count))
 
     def test_a_source_that_astropy_places_has_no_phase_on_thirty_kilometres(self):
         (self.folder / "layout").write_text("a 0 0 0\nb 30000 0 -70\nc 0 -30000 -60\n")
@@ -36,12 +25,12 @@ class Recorded(Scratch):
             signals.append(frames_of(signal * np.exp(2j * np.pi * 150e6 * np.linspace(*early, count))))
         path = self.export(self.correlate(signals, array.rounds_for(2)))
 
-        rows = taql(f"select DATA, UVW, mscal.uvwj2000() as RIGHT from {path} where ANTENNA1 != ANTENNA2")[3:]
+        rows = taql(f"select DATA, UVW, -mscal.uvwj2000() as RIGHT from {path} where ANTENNA1 != ANTENNA2")[3:]
         arcseconds = [np.degrees(np.angle(row["DATA"].mean()) / (2 * np.pi * 150e6) * LIGHT_SPEED / 30000) * 3600 for row in rows]
         off = max(np.linalg.norm(row["UVW"] - row["RIGHT"]) / np.linalg.norm(row["UVW"]) for row in rows)
         print("the source is off by", np.round(arcseconds, 4), f"arcseconds, and UVW by {off:.1e}")
         np.testing.assert_allclose(arcseconds, 0, atol=0.02)
-        self.assertLess(off, 2e-4)  # casacore applies aberration to a baseline, and has no UT1 for 2031.
+        self.assertLess(off, 1e-4)  # casacore has no UT1 for 2031.
         self.assertEqual(table(path, ack=False).getcolkeyword("UVW", "MEASINFO")["Ref"], "J2000")
         antennas = table(path + "/ANTENNA", ack=False)
         self.assertEqual(antennas.getcolkeyword("POSITION", "MEASINFO")["Ref"], "ITRF")
@@ -85,7 +74,7 @@ class Simulated(Scratch):
         self.design("--inputs", 2, "--polarisations", 2, "--channels", 4, "--integration", 4096, "--centre", "170,-50", "--gains",
                     self.folder / "gains", "--simulate", "--sky", self.write_sky([dict(ra_deg=170, dec_deg=-50, flux=1, u=0.5)]))
         rows = table(self.export(self.simulate(1)), ack=False)
-        np.testing.assert_allclose(rows.getcol("DATA")[:, 2], [[2, 0.5j, -0.5j, 2], [1, 0.5, -0.5j, -1j], [2, 0.5, 0.5, 2]], atol=0.04)
+        np.testing.assert_allclose(rows.getcol("DATA")[:, 2], [[2, -0.5j, 0.5j, 2], [1, 0.5, 0.5j, 1j], [2, 0.5, 0.5, 2]], atol=0.04)
         self.assertEqual(table(rows.name() + "/ANTENNA", ack=False).getcol("NAME"), ["ant0", "ant1"])
 
     def test_a_schedule_gives_fields_and_scans_each_phased_to_its_own_centre(self):
@@ -95,14 +84,14 @@ class Simulated(Scratch):
         self.design("--inputs", 3, "--site=-60,0", "--integration", 512, "--schedule", self.folder / "schedule", "--simulate",
                     "--sky", self.write_sky(sources, beam_deg=5))
         path = self.export(self.simulate(6))
-        rows = taql(f"select *, mscal.uvwj2000() as RIGHT from {path} where ANTENNA1 = 0 and ANTENNA2 = 2")
+        rows = taql(f"select *, -mscal.uvwj2000() as RIGHT from {path} where ANTENNA1 = 0 and ANTENNA2 = 2")
         self.assertEqual(list(rows.getcol("SCAN_NUMBER")), [1, 2, 3, 3, 4])
         self.assertEqual(list(rows.getcol("FIELD_ID")), [0, 1, 2, 2, 0])
         self.assertEqual(table(path + "/FIELD", ack=False).getcol("NAME"), ["cal", "A", "B"])
         modes = table(path + "/STATE", ack=False).getcol("OBS_MODE")
         self.assertEqual(["CALIBRATE" in modes[state] for state in rows.getcol("STATE_ID")], [True, False, False, False, True])
         np.testing.assert_allclose(rows.getcol("DATA")[:, 16:-16, 0].mean(axis=1), [0.8, 0.4, 0.2, 0.2, 0.8], atol=0.01)
-        np.testing.assert_allclose(rows.getcol("UVW"), rows.getcol("RIGHT"), atol=0.1)
+        np.testing.assert_allclose(rows.getcol("UVW"), rows.getcol("RIGHT"), atol=0.005)
 
     def test_a_stream_says_which_rounds_it_has_and_whose(self):
         self.design("--inputs", 3, "--integration", 16, "--simulate")

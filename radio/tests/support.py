@@ -8,6 +8,7 @@ import unittest
 import warnings
 from pathlib import Path
 
+import numpy as np
 from astropy.io import fits
 from astropy.wcs import WCS, FITSFixedWarning
 
@@ -16,12 +17,20 @@ from program import BUILD, PATIENCE_S, PROGRAM, ROOT, Run, attempt, eventually, 
 from textbook import Array  # noqa: E402
 
 
+def frames_of(voltages):
+    return np.clip(np.rint(voltages.view(float)), -127, 127).astype(np.int8).tobytes()
+
+
 class Scratch(unittest.TestCase):
     """A folder, and a correlator's graph in it."""
 
     def setUp(self):
         self.folder = Path(self.enterContext(tempfile.TemporaryDirectory()))
         self.graph = self.folder / "graph.toml"
+        self.random = np.random.default_rng(5)
+
+    def noise(self, count):
+        return 11.3 * (self.random.normal(size=count) + 1j * self.random.normal(size=count))
 
     def write_sky(self, sources, **more):
         (self.folder / "sky.json").write_text(json.dumps({"sources": sources, **more}))

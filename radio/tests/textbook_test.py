@@ -77,8 +77,8 @@ class Simulated(Scratch):
         np.testing.assert_array_equal(rows.getcol("FLAG")[:, :, 0], weights == 0)
         np.testing.assert_allclose(rows.getcol("TIME"), 61406 * 86400, rtol=0, atol=0.002)
         places, advances = antennas.getcol("POSITION"), self.array.advances(*CENTRE, 0)
-        np.testing.assert_allclose(rows.getcol("UVW")[:, 2], LIGHT_SPEED * (advances[second] - advances[first]),
-                                   atol=0.1)  # Aberration is in the delays, and not in UVW.
+        np.testing.assert_allclose(rows.getcol("UVW")[:, 2], LIGHT_SPEED * (advances[first] - advances[second]),
+                                   atol=1e-4)
         np.testing.assert_allclose(np.linalg.norm(rows.getcol("UVW"), axis=1),
                                    np.linalg.norm(places[second] - places[first], axis=1), atol=1e-6)
         np.testing.assert_allclose(places[0], [-2562000, 5094000, -2848600], atol=1000)

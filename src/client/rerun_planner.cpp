@@ -38,16 +38,17 @@ std::uint32_t room_for(const Graph& graph, const Status& status) {
 
 class Planner {
  public:
-  Planner(const Original& original, const Graph& graph, bool audit)
+  Planner(const Original& original, const Graph& graph, const RerunWish& wish)
       : source_(original.status),
         lender_(original.feeds),
         graph_(graph),
         shape_(cut_shape(graph)),
         kept_(source_.kept),
-        audit_(audit),
-        fits_(meaning_but_for_code(graph) == meaning_but_for_code(original.graph)),
+        audit_(wish.audit),
+        fits_(checkpoints_fit(original.graph, graph)),
+        at_checkpoint_(fits_ || wish.at_checkpoint),
         feed_ends_(graph.nodes.size(), kForever) {
-    TL_ASSERT(fits_ || !audit);
+    TL_ASSERT(fits_ || !audit_);
     if (source_.options.rerun && source_.options.rerun->audit)
       throw BadInput("run " + source_.name + " is an audit, and saves nothing");
     if (source_.logs.empty()) throw BadInput("run " + source_.name + " has not started");
@@ -91,7 +92,8 @@ class Planner {
   }
 
   RunOptions options(Rounds span) const {
-    const std::optional<Round> cut = fits_ ? kept_.before(span.first) : span.first - std::min(span.first, kept_.depth);
+    const std::optional<Round> cut =
+        at_checkpoint_ ? kept_.before(span.first) : span.first - std::min(span.first, kept_.depth);
     if (!cut || !keeps(lender_, true, {*cut, span.end}) || (audit_ && !keeps(source_, false, span)))
       throw BadInput(fmt::format("run {} can be run again from round {} on, or within a pin; {}", source_.name,
                                  earliest(),
@@ -135,7 +137,7 @@ class Planner {
 
   Round earliest() const {
     const Round input = trimmed(lender_, true);
-    const std::optional<Round> cut = fits_ ? kept_.from(input) : input;
+    const std::optional<Round> cut = at_checkpoint_ ? kept_.from(input) : input;
     if (!cut) throw BadInput("run " + source_.name + " has been trimmed, and has no checkpoint in what is left");
     const bool outputs_matter = audit_ || source_.options.rerun;
     return std::max(kept_.first_round(*cut), outputs_matter ? trimmed(source_, false) : 0);
@@ -155,14 +157,19 @@ class Planner {
   CutShape shape_;
   KeptCheckpoints kept_;
   bool audit_;
-  bool fits_;                     // The source's checkpoints do.
+  bool fits_;  // The source's checkpoints do.
+  bool at_checkpoint_;
   std::vector<Round> feed_ends_;  // By node.
 };
 
 }  // namespace
 
+bool checkpoints_fit(const Graph& original, const Graph& graph) {
+  return meaning_but_for_code(graph) == meaning_but_for_code(original);
+}
+
 std::vector<RunOptions> plan_reruns(const Original& original, const Graph& graph, const RerunWish& wish) {
-  const Planner planner(original, graph, wish.audit);
+  const Planner planner(original, graph, wish);
   const Rounds span = planner.span(wish);
   if (!wish.audit) return {planner.options(span)};
   const std::vector<Rounds> pieces = wish.at_once > 0

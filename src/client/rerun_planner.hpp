@@ -7,9 +7,10 @@ namespace tidelock {
 
 struct RerunWish {
   bool audit = false;
-  std::optional<Round> from;  // By default, as early as it can be,
-  std::optional<Round> to;    // and all that has been saved.
-  std::uint32_t at_once = 0;  // Into how many pieces an audit is divided, unless that is to follow from the room.
+  std::optional<Round> from;   // By default, as early as it can be,
+  std::optional<Round> to;     // and all that has been saved.
+  std::uint32_t at_once = 0;   // Into how many pieces an audit is divided, unless that is to follow from the room.
+  bool at_checkpoint = false;  // Even new stages must start at a cut of which the source has a checkpoint.
 };
 
 // The run that is to be repeated.
@@ -19,8 +20,10 @@ struct Original {
   Status feeds;  // Of the run that has its feeds: itself, unless it is a replay.
 };
 
-// The options of the runs to submit, in the order of their rounds. A replay is always one. If `graph` differs from the
-// original in more than its plugins' code, no checkpoint fits it, and its stages start new. Throws BadInput.
+// They do unless `graph` differs from the original in more than its plugins' code. Otherwise its stages start new.
+bool checkpoints_fit(const Graph& original, const Graph& graph);
+
+// The options of the runs to submit, in the order of their rounds. A replay is always one. Throws BadInput.
 std::vector<RunOptions> plan_reruns(const Original& original, const Graph& graph, const RerunWish& wish);
 
 }  // namespace tidelock

@@ -5,10 +5,12 @@
 #include <csignal>
 
 #include "cli/common/any_cluster.hpp"
+#include "cli/common/handover.hpp"
 #include "cli/common/watch_run.hpp"
 #include "client/audit_verdict.hpp"
 #include "client/rerun_planner.hpp"
 #include "linux/cluster/last_status.hpp"
+#include "linux/cluster/saved_observation.hpp"
 #include "linux/graph/load_graph.hpp"
 #include "linux/graph/stage_code.hpp"
 
@@ -51,6 +53,10 @@ class Rerunner {
     if (!options.graph.empty()) graph_ = load_graph(options.graph).graph;
     if (options.other_code) graph_.built_in = own_code_for(graph_);
     for (const std::string& file : options.plugins) replace_plugin(graph_, file);
+    std::ranges::copy_if(Handover::all(), std::back_inserter(handovers_), [&](const Handover* handover) {
+      return !checkpoints_fit(original_.graph, graph_) && handover->is_needed(graph_);
+    });
+    wish_.at_checkpoint = !handovers_.empty();
   }
 
   // Adds the requests before it submits them, so that the caller can withdraw them whatever happens.
@@ -61,12 +67,14 @@ class Rerunner {
       // Asked afterwards, it counts all the input that those outputs were made from.
       const std::optional<Rerun>& rerun = original_.status.options.rerun;
       original_.feeds = status_of(session_, rerun ? rerun->feeds : source_);
-      for (const RunOptions& options : plan_reruns(original_, graph_, wish_))
-        requests.push_back(session_.prepare(graph_, name_of(requests.size()), options, kPatience));
+      const std::vector<RunOptions> pieces = plan_reruns(original_, graph_, wish_);
       try {
-        for (Request& request : requests) request.run = session_.submit(graph_, request, kPatience).run;
+        const Graph graph = graph_from(pieces[0].rerun->cut);
+        for (const RunOptions& options : pieces)
+          requests.push_back(session_.prepare(graph, name_of(requests.size()), options, kPatience));
+        for (Request& request : requests) request.run = session_.submit(graph, request, kPatience).run;
       } catch (const BadInput&) {
-        if (tries == 1 || requests[0].run != 0) throw;
+        if (tries == 1 || (!requests.empty() && requests[0].run != 0)) throw;
         requests.clear();
       }
     }
@@ -79,11 +87,32 @@ class Rerunner {
   bool has_other_code() const { return meaning_of(graph_) != meaning_of(original_.graph); }
 
  private:
+  Graph graph_from(Round cut) {
+    Graph graph = graph_;
+    if (cut == 0) return graph;
+    const auto state_of = [&](NodeId node) { return source_state(node, cut); };
+    for (const Handover* handover : handovers_) handover->hand_over(original_.graph, cut, state_of, graph);
+    return graph;
+  }
+
+  std::optional<Buffer> source_state(NodeId node, Round cut) {
+    if (cut == original_.status.kept.blank) return std::nullopt;
+    const Graph& source = original_.graph;
+    const std::vector<Snapshot> snapshots = served_observation(session_)->snapshots(cut, {node});
+    if (snapshots.empty()) throw BadInput(fmt::format("no disk has the checkpoint at round {} any more", cut));
+    const CutShape shape = cut_shape(source);
+    std::size_t held_bytes = 0;
+    for (const LinkId link : source.nodes[node].links)
+      held_bytes += std::size_t{shape.frames_held(source.links[link])} * source.links[link].frame_bytes;
+    return snapshots[0].bytes.slice(held_bytes);
+  }
+
   ClientSession& session_;
   RunId source_ = 0;
   Original original_;
   Graph graph_;
   RerunWish wish_;
+  std::vector<const Handover*> handovers_;
 };
 
 // The pieces of an audit, which last no longer than this does.

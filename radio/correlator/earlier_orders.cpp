@@ -1,0 +1,79 @@
+#include "radio/correlator/earlier_orders.hpp"
+
+#include "graph/stage_state.hpp"
+#include "radio/correlator/lines.hpp"
+#include "radio/stages/orders.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+bool is_filter_bank(const NodeSpec& node) { return node.stage == "filter_bank"; }
+
+bool takes_orders(const NodeSpec& node) {
+  if (is_filter_bank(node)) return node.inputs.size() > 1;
+  return node.stage == "label" && node.params.at("control") == Value(true);
+}
+
+// Reads what a label stage lists first.
+struct HistoryReader final : Stage {
+  void step(const Step& /*step*/) override {}
+  void state(State& state) override { history.state(state); }
+  OrderHistory history;
+};
+
+LoggedOrders orders_before(const Graph& source, Round cut, const StateOf& state_of) {
+  const auto insist_on = [&](bool holds, const char* reason) {
+    insist(holds, fmt::format("the orders that were given before round {} cannot be told, since {}; replay --from 0",
+                              cut, reason));
+  };
+  const auto keeper = std::ranges::find_if(source.nodes, [](const NodeSpec& node) {
+    return node.stage == "label" && takes_orders(node) && node.params.contains("orders");
+  });
+  insist_on(keeper != source.nodes.end(), "the run's stages did not keep them");
+  const auto node = static_cast<NodeId>(keeper - source.nodes.begin());
+  const std::optional<Buffer> state = state_of(node);
+  if (!state) return orders_of(setup_of(source, node));
+  HistoryReader reader;
+  std::ignore = restore_state(reader, state->view());  // The rest of the stage's state is left over.
+  insist_on(reader.history.end() == cut, "the checkpoint has those of other rounds");
+  insist_on(reader.history.complete(), "they were too many");
+  return reader.history.orders();
+}
+
+// Corrections know an input by its number.
+std::map<std::int64_t, std::string> inputs_of(const Graph& graph) {
+  std::map<std::int64_t, std::string> names;
+  for (const NodeSpec& node : graph.nodes) {
+    if (is_filter_bank(node)) names[std::get<std::int64_t>(node.params.at("input"))] = node.name;
+  }
+  return names;
+}
+
+}  // namespace
+
+bool takes_orders(const Graph& graph) {
+  return std::ranges::any_of(graph.nodes, [](const NodeSpec& node) { return takes_orders(node); });
+}
+
+void pass_on_orders(const Graph& source, Round cut, const StateOf& state_of, Graph& graph) {
+  const LoggedOrders orders = orders_before(source, cut, state_of);
+  LoggedOrders for_all;
+  std::map<std::int64_t, LoggedOrders> for_one;
+  for (const LoggedOrder& order : orders) {
+    const std::uint16_t input = order.is_correction() ? order.correction().input : Correction::kAllInputs;
+    (input == Correction::kAllInputs ? for_all : for_one[input]).push_back(order);
+  }
+  insist(for_one.empty() || inputs_of(graph) == inputs_of(source),
+         "the run's corrections know its antennas by their numbers; list them in the same order as it did");
+  for (NodeSpec& node : graph.nodes) {
+    if (!takes_orders(node)) continue;
+    LoggedOrders own;
+    if (is_filter_bank(node)) {
+      std::ranges::merge(for_all, for_one[std::get<std::int64_t>(node.params.at("input"))], std::back_inserter(own), {},
+                         &LoggedOrder::round, &LoggedOrder::round);
+    }
+    node.params["orders"] = to_parameter(is_filter_bank(node) ? own : orders);
+  }
+}
+
+}  // namespace tidelock::radio
