@@ -65,7 +65,9 @@ present ones. Begin with the first four.
 - [The corner turn is the network](the-corner-turn.md)
 - [The delay model: a table of the Earth, not of the antennas](the-delay-model.md)
 - [Saturation: leave it out, count it, and flag on the count](saturation.md)
-- [The sign of Stokes V](the-sign-of-stokes-v.md)
+- [The signs of a Measurement Set](the-signs-of-a-measurement-set.md)
+- [Turning the fringe for every spectrum](turning-the-fringe.md)
+- [A replay is told the orders that came before it](earlier-orders.md)
 - [Telling a silent antenna from a slow cluster](a-silent-antenna.md)
 - [When a packet is lost, and who logs it](receiving-packets.md)
 - [What an archive holds, and where it comes from](what-an-archive-holds.md)

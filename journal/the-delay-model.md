@@ -12,8 +12,8 @@ The twin now takes its geometry from astropy. An audit needs the same bits years
 Only the last was built. With UT1 - UTC of -0.7 s and the pole at (0.3, 0.5) arcseconds, a source that astropy places is off by 0.009, 0.006 and 0.007 arcseconds on three
 baselines of 30 to 42 km. The bending of light, which we leave out, is of that size. Past the table's end data is flagged, not extrapolated.
 
-**UVW is the baseline on the J2000 axes, without aberration.** casacore's own differs from it by 0.05 to 0.09 m a km in six random skies.
-So `w` is not quite the delay that was applied, which surprised one of our tests by 5 cm in 300 m.
+**UVW was at first the baseline on the J2000 axes, without aberration.** casacore's own differed from it by 0.05 to 0.09 m a km in six random skies.
+So `w` was not quite the delay that was applied, which surprised one of our tests by 5 cm in 300 m. That was [a mistake](the-signs-of-a-measurement-set.md).
 
 **The table is in the graph once.** Repeating it for each node would be a megabyte of TOML, and the copies could disagree. Hence `[defaults.params]`.
 

@@ -28,6 +28,12 @@ void filter_bank(benchmark::State& state) {
   time_rounds(state, rig, 1);
 }
 
+void fast_fringe(benchmark::State& state) {
+  const Params params = {{"lag", 0}, {"position", std::vector{6000.0, 0.0, 0.0}}, {"frequency", 2e11}};
+  Rig rig(filter_bank_type(), {antenna_params(params), {kFrameBytes}, {kFrameBytes}});
+  time_rounds(state, rig, 1);
+}
+
 void corner_turn(benchmark::State& state) {
   const std::vector<std::size_t> frames(16, kFrameBytes);
   Rig rig(corner_turn_type(), {{{"channels", 128}}, frames, frames});
@@ -64,6 +70,7 @@ int main(int argc, char** argv) {
   for (const Kernels* kernels : usable_kernels()) {
     add("sky", *kernels, sky);
     add("filter_bank", *kernels, filter_bank)->ArgName("taps")->Arg(4)->Arg(16);
+    add("filter_bank_with_fast_fringe", *kernels, fast_fringe);
     add("correlate", *kernels, correlate)
         ->ArgNames({"inputs", "channels"})
         ->Args({8, 128})

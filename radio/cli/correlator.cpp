@@ -117,6 +117,8 @@ int print_graph(const Options& options) {
   const Graph graph = parse_graph(text, "the graph", catalog);
   const auto correlator = radio::Correlator::in(graph);
   radio::check_fringes(correlator);
+  if (const std::string doubt = doubt_about_channels(correlator); !doubt.empty())
+    fmt::print(stderr, "warning: {}\n", doubt);
   write_fully(STDOUT_FILENO, std::as_bytes(std::span(text)));
   fmt::print(stderr, "{} nodes, {} links, {:g} rounds/s; K integrations take {} + {} K rounds\n", graph.nodes.size(),
              graph.links.size(), graph.rate, correlator.first_slice(0), correlator.integration_rounds);

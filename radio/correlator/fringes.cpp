@@ -10,14 +10,15 @@ namespace {
 
 constexpr double kMostLoss = 0.02;
 
-// As seen from the celestial pole, since a baseline along the Earth's axis does not turn.
-double longest_baseline_m(const Correlator& correlator) {
+// A baseline along the Earth's axis has a delay, but does not turn.
+double longest_baseline_m(const Correlator& correlator, bool across_axis) {
   std::vector<Vector> places;
   double longest = 0;
   for (const Input& input : correlator.inputs) {
-    const Vector place = places.emplace_back(correlator.observation.earth_fixed(input.position));
+    Vector& place = places.emplace_back(correlator.observation.earth_fixed(input.position));
+    if (across_axis) place[2] = 0;
     for (const Vector& other : places)
-      longest = std::max(longest, std::hypot(place[0] - other[0], place[1] - other[1]));
+      longest = std::max(longest, std::hypot(place[0] - other[0], place[1] - other[1], place[2] - other[2]));
   }
   return longest;
 }
@@ -37,7 +38,7 @@ double largest_cosine(const Correlator& correlator) {
 void check_fringes(const Correlator& correlator, double extra_rate) {
   const Observation& observation = correlator.observation;
   const double top_hz = observation.frequency_hz + observation.bandwidth_hz / (correlator.real ? 1 : 2);
-  const double speed = longest_baseline_m(correlator) * largest_cosine(correlator) * kEarthRadiansASecond;
+  const double speed = longest_baseline_m(correlator, true) * largest_cosine(correlator) * kEarthRadiansASecond;
   const double fringe_hz = (speed / kLightSpeed + std::abs(extra_rate)) * top_hz;
   const auto loss = [&](double width_hz) { return shift_loss(correlator.taps, fringe_hz / width_hz); };
   const double width_hz = correlator.channel_width_hz();
@@ -49,6 +50,15 @@ void check_fringes(const Correlator& correlator, double extra_rate) {
       width_hz, 100 * loss(width_hz),
       extra_rate != 0 ? "give a lower rate"
                       : fmt::format("make them {:g} Hz wide, or leave out the furthest antennas", enough_hz)));
+}
+
+std::string doubt_about_channels(const Correlator& correlator) {
+  const double samples = longest_baseline_m(correlator, false) / kLightSpeed * correlator.observation.bandwidth_hz;
+  const double loss = delay_loss(correlator.taps, std::min(samples, 1.0) / static_cast<double>(correlator.channels));
+  if (loss <= kMostLoss) return "";
+  return fmt::format(
+      "with only {} channels, a baseline can lose {:.1f}% of its flux; twice as many lose a quarter of that",
+      correlator.channels, 100 * loss);
 }
 
 }  // namespace tidelock::radio

@@ -10,4 +10,8 @@ namespace tidelock::radio {
 // what a correction adds to the rate of one antenna's delay.
 void check_fringes(const Correlator& correlator, double extra_rate = 0);
 
+// The part of a delay that is less than a sample is made up for only in the middle of each channel, which matters if
+// they are very few. A warning if that could cost a baseline as much, or else nothing.
+std::string doubt_about_channels(const Correlator& correlator);
+
 }  // namespace tidelock::radio

@@ -9,6 +9,8 @@
 namespace tidelock::radio {
 namespace {
 
+constexpr std::size_t kPointsATap = 64;  // For working out losses.
+
 std::vector<double> windowed_sinc(std::size_t length, std::size_t taps, double energy) {
   std::vector<double> weights(length);
   double sum_of_squares = 0;
@@ -50,7 +52,6 @@ bool overloaded(std::span<const Sample> samples) {
 
 // The shift turns the phase under the window, and the window's square weighs each moment.
 double shift_loss(std::size_t taps, double channels) {
-  constexpr std::size_t kPointsATap = 64;
   const std::vector<double> weights = windowed_sinc(taps * kPointsATap, taps, 1);
   const double turns_a_point = std::min(std::abs(channels), kPointsATap / 4.0) / kPointsATap;
   const double middle = static_cast<double>(weights.size() - 1) / 2;
@@ -59,6 +60,16 @@ double shift_loss(std::size_t taps, double channels) {
     kept += weights[n] * weights[n] * phasor(turns_a_point * (static_cast<double>(n) - middle)).re;
   }
   return 1 - std::abs(kept);
+}
+
+// The window no longer lies on its twin, which costs the more the steeper it is.
+double delay_loss(std::size_t taps, double spectra) {
+  const std::vector<double> weights = windowed_sinc(taps * kPointsATap, taps, 1);
+  double steepness = 0;
+  for (std::size_t n = 1; n < weights.size(); ++n)
+    steepness += (weights[n] - weights[n - 1]) * (weights[n] - weights[n - 1]);
+  const double points = spectra * kPointsATap;
+  return steepness * points * points / 2;
 }
 
 Polyphase::Polyphase(std::size_t channels, std::size_t taps, bool real)

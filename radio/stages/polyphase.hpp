@@ -8,6 +8,8 @@ namespace tidelock::radio {
 
 // The share of their correlation that two signals lose if one is shifted against the other by a part of a channel.
 double shift_loss(std::size_t taps, double channels);
+// The same, if one is late by a small part of the time between two spectra.
+double delay_loss(std::size_t taps, double spectra);
 
 class Polyphase {
  public:

@@ -43,13 +43,15 @@ class ControllerTest : public testing::Test {
   }
 
   // A round lasts a millisecond.
-  Correlator correlator_ = {
-      .observation = {.latitude_deg = -30, .frequency_hz = 1e7, .bandwidth_hz = 64000, .ephemeris = make_ephemeris(0, 1)},
-      .channels = 4,
-      .taps = 4,
-      .inputs = {{"a"}, {"b"}, {"c"}},
-      .control = "control",
-      .integration_rounds = 400};
+  Correlator correlator_ = {.observation = {.latitude_deg = -30,
+                                            .frequency_hz = 1e7,
+                                            .bandwidth_hz = 64000,
+                                            .ephemeris = make_ephemeris(0, 1)},
+                            .channels = 4,
+                            .taps = 4,
+                            .inputs = {{"a"}, {"b"}, {"c"}},
+                            .control = "control",
+                            .integration_rounds = 400};
   FakeFeeds feeds_{correlator_};
   std::vector<std::string> said_;
   Controller controller_{correlator_, feeds_.opener(), [&](const std::string& line) { said_.push_back(line); }};

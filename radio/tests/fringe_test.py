@@ -1,5 +1,6 @@
 """Narrow channels on long baselines: the fringe turns a long way in each round."""
 # Cores: 1
+import re
 import unittest
 
 import numpy as np
@@ -56,6 +57,15 @@ class Fringes(Scratch):
         done = attempt("correlator", *self.options(22000))
         self.assertEqual((done.returncode, done.stdout), (2, b""))
         self.assertRegex(done.stderr, r"would lose 2\.\d% of the flux; make them 2000 Hz wide")
+
+    def test_very_few_channels_bring_a_warning_of_what_the_worst_baseline_loses(self):
+        sky = self.write_sky([dict(ra_deg=170, dec_deg=-50, flux=3)])
+        options = "--inputs", 24, "--integration", 4096, "--centre", "170,-50", "--simulate", "--sky", sky
+        self.assertNotIn("warning", attempt("correlator", *options, "--channels", 16).stderr)
+        warned = float(re.search(r"can lose (\S+)%", attempt("correlator", *options, "--channels", 4).stderr)[1]) / 100
+        self.design(*options, "--channels", 4)
+        kept = abs(taql(f"select DATA from {self.export(self.simulate(1))} where ANTENNA1 != ANTENNA2").getcol("DATA")[:, 2]) / 3
+        self.assertAlmostEqual(1 - kept.min(), warned, delta=0.015)
 
 
 if __name__ == "__main__":

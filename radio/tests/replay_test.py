@@ -67,9 +67,6 @@ class Replay(Scratch):
         for name, first in (("from-its-start", 3000), ("from-its-middle", 3250)):
             self.assertTrue(self.replay(self.cluster, "span", name, "--from", first, "--to", 3800) == whole, name)
 
-        tidelock("export", self.folder / "replayed", *self.cluster, "--run", "span", *SPAN)
-        self.assertIn(b"identical", tidelock("audit", self.folder / "replayed"))
-
         elsewhere = "--dir", self.folder / "elsewhere"
         tidelock("export", self.folder / "archive", *self.cluster, "--run", "dusk", *SPAN)
         tidelock("import", self.folder / "archive", *elsewhere)

@@ -69,7 +69,7 @@ class Rerunner {
       original_.feeds = status_of(session_, rerun ? rerun->feeds : source_);
       const std::vector<RunOptions> pieces = plan_reruns(original_, graph_, wish_);
       try {
-        const Graph graph = graph_from(pieces[0].rerun->cut);
+        const Graph graph = graph_from(pieces[0].rerun->cut());
         for (const RunOptions& options : pieces)
           requests.push_back(session_.prepare(graph, name_of(requests.size()), options, kPatience));
         for (Request& request : requests) request.run = session_.submit(graph, request, kPatience).run;
