@@ -93,9 +93,9 @@ MeasurementSet::Moment to_moment(const Correlator& correlator, const Integration
   const std::vector<bool> flags = find_flags(correlator, integration, flagging);
   for (int first = 0; first < std::ssize(uvw); ++first) {
     for (int second = first; second < std::ssize(uvw); ++second) {
-      const Vector& from = uvw[second];
-      const Vector& to = uvw[first];
-      moment.rows.push_back({first, second, {to[0] - from[0], to[1] - from[1], to[2] - from[2]}});
+      const Vector& one = uvw[first];
+      const Vector& other = uvw[second];
+      moment.rows.push_back({first, second, {one[0] - other[0], one[1] - other[1], one[2] - other[2]}});
       add_products(correlator, integration, flags, moment.rows.back());
     }
   }

@@ -2,10 +2,9 @@
 //
 //   inputs  each engine's slice, in order of frequency; then, with `control`, the control feed: a ControlFrame
 //   ports   a Label and all the slices, the same on each
-//   params  those of a Schedule; `lag`; `design`, for the Label; `control`; `orders`; and, only for those who read the
-//   graph,
-//           `polarisations`, `mount`, `telescope`, `dish`, in metres, and the attendant's `lead` and `flag_silent`, in
-//           seconds
+//   params  those of a Schedule; `lag`; `design`, for the Label; `control`; `orders`: see orders.hpp; and, only for
+//           those who read the graph, `polarisations`, `mount`, `telescope`, `dish`, in metres, and the attendant's
+//           `lead` and `flag_silent`, in seconds
 #include <algorithm>
 #include <cstring>
 #include <numeric>

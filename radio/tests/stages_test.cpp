@@ -158,6 +158,24 @@ TEST_F(SteadyFilterBank, FlagsWhatComesAfterTheEphemeris) {
   EXPECT_THAT(middle_channel_in(rig_.round + 10), Each(kFlagged));
 }
 
+// The band begins at 0 Hz, so a tone in channel 8 makes 8 cycles from one spectrum to the next.
+TEST(FilterBank, TurnsEachSpectrumAtTheRateOfItsOwnChannel) {
+  for (const bool real : {false, true}) {
+    const Params params = {{"position", std::vector{0.0, 0.0, 0.0}},
+                           {"lag", 0},
+                           {"max_delay", 32},
+                           {"real", real},
+                           {"frequency", real ? 0.0 : 20.48e6}};
+    Rig rig(filter_bank_type(), {antenna_params(params), {512, sizeof(Correction)}, {512}});
+    for (std::size_t n = 0; n < 256; ++n) rig.input<Sample>()[n].re = real && n % 2 == 1 ? -20 : 20;
+    rig.input<Correction>(1)[0] = {.tag = Correction::kTag, .fields = Correction::kDelay, .delay_rate = 1e-3};
+    while (rig.round < 4) rig.step();
+    const Cell cell = rig.port<Cell>()[8];
+    const auto value = [&](std::size_t spectrum) { return std::complex<double>(cell[spectrum].re, cell[spectrum].im); };
+    EXPECT_NEAR(std::arg(value(15) / value(0)), 2 * kPi * 15 * 8 * 1e-3, 0.02) << real;
+  }
+}
+
 TEST(Schedule, AnOperatorsScansJoinThePlannedOnesOrCancelThem) {
   Schedule schedule(
       {{{"schedule", "8 target a 1 0\n24 target b 2 0\n40 target c 3 0\n48 target d 4 0"}, {"integration", 8}}});
