@@ -112,15 +112,16 @@ TEST_F(Redundancy, StatusIsNotCleanWithOnlyAPartOfADeletedFileMended) {
   ASSERT_TRUE(cluster.submit(parse_graph(kGraph, "pair.toml", cluster.workload().catalog), {.machines = 3}));
   const RunId run = cluster.plan().run;
   Round end = 0;
-  for (const Duration pause : {1s, 6s, 6s}) {
-    world.run_for(pause);
+  // The two logs take turns. The second time, one of them is deleted after a pass has begun and before its turn.
+  for (const LogId id : {kFeed, kFeed, kOutput, kOutput}) {
+    world.run_for(6s);
     trickle({end, end + 200});
     end += 200;
-    delete_files(member(kOutput, 1), LogFileName{kOutput, log(kOutput).tail.epoch, 0}.path(run));
-    for (const Time deadline = world.now() + 1min; stock(run).copies_of_round(kOutput, 0, {}) < 3; world.run_for(100ms))
+    delete_files(member(id, 1), LogFileName{id, log(id).tail.epoch, 0}.path(run));
+    for (const Time deadline = world.now() + 1min; stock(run).copies_of_round(id, 0, {}) < 3; world.run_for(100ms))
       ASSERT_LT(world.now(), deadline);
     await_clean_status();
-    EXPECT_EQ(stock(run).copies_of_round(kOutput, end - 1, {}), 3);
+    EXPECT_EQ(stock(run).copies_of_round(id, end - 1, {}), 3);
   }
 }
 
