@@ -35,6 +35,7 @@ These were weighed, and not built, so they have no figures.
 - An audit's borrowed outputs were counted as its own, and after a recovery never came clean: three of the same seeds.
 - The planted bug "a drain forgets an ended run's checkpoints" had been missed. We think that records, which travel on the same lane, held the drain up for as long.
   The simulator now also drains machines that are off, for which nothing else waits, and demands three copies' worth under a clean status.
+  That bug now fails seed 10, and three new ones fail seeds 1, 31 and 651.
 
 ## A file that is deleted under its agent
 

@@ -46,17 +46,19 @@ struct Redundancy : SmallRun {
 };
 
 TEST_F(Redundancy, AClosedRunIsSpreadAgainWhenDrainedMachinesReturn) {
-  start(5);
-  trickle({0, 200});
+  start(5, {.retain = 500});
+  trickle({0, 3000});
   stop();
   const RunId run = cluster.plan().run;
   close(run);
   for (const char* name : {"m2", "m3", "m4"}) ASSERT_EQ(drain(name), "");
   await_closing(run);
-  ASSERT_EQ(stock(run).copies_of_round(kFeed, 100, {}), 2);
+  ASSERT_EQ(stock(run).copies_of_round(kFeed, 2900, {}), 2);
   for (const char* name : {"m2", "m3", "m4"}) set_standing(name, Standing::in_service);
   await_clean_status();
-  EXPECT_GE(stock(run).copies_of_round(kFeed, 100, {}), 3);
+  const Stock found = stock(run);
+  EXPECT_GE(found.copies_of_round(kFeed, 2900, {}), 3);
+  EXPECT_TRUE(std::ranges::any_of(found.cuts(), [&](Round cut) { return found.copies_of_snapshot(cut, kMixer) >= 3; }));
 }
 
 struct OfARun : Redundancy, testing::WithParamInterface<bool> {};
