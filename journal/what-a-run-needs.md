@@ -33,6 +33,8 @@ These were weighed, and not built, so they have no figures.
 - At first every record within a pin was a need. A crash often loses one for good, and once a machine was off it could not be told from one on that machine's disk.
   Two of about 1,100 seeds of `--analysts` never came clean. A pin now remembers which records no disk had when all were last seen.
 - An audit's borrowed outputs were counted as its own, and after a recovery never came clean: three of the same seeds.
+- Fresh seeds then found two older faults. Status was clean while a seal was still copying acknowledged rounds that a new coordinator had not counted. And a run that was closed
+  while a drain gave way was not opened again when the drain resumed, so the drain waited for the scrub to come round.
 - The planted bug "a drain forgets an ended run's checkpoints" had been missed. We think that records, which travel on the same lane, held the drain up for as long.
   The simulator now also drains machines that are off, for which nothing else waits, and demands three copies' worth under a clean status.
   That bug now fails seed 10, and three new ones fail seeds 1, 31 and 651.

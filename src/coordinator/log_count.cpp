@@ -42,6 +42,8 @@ LogCount count_log(const Plan& plan, const RunReports& reports, const Progress& 
   count.is_full &= count_copies(plan, reports.lenient(), log, tail.as_segment(), count);
   for (const Segment& segment : layout.sealed)
     count.is_full &= count_copies(plan, reports.lenient(), log, segment, count);
+  // Those rounds may have been acknowledged, though a new coordinator does not count them yet.
+  count.is_full &= tail.state != TailState::copying;
   if (tail.state == TailState::open) {
     count.is_full &= !tail.ensemble.code.is_mirror() || Code::choose(layout.is_feed, reports.workers()).is_mirror();
     // Until the tail is sealed, a new coordinator may count no rounds in it, and so miss no copies.

@@ -34,6 +34,9 @@ bool is_due(const IndexEntry& entry, const ClusterRecord& cluster, Sequence last
   if (entry.state == RunState::deleted) return !is_tombstone_safe(entry, cluster);
   if (!entry.sound || entry.checked_at < cluster.history.recovered_at) return true;
   if (entry.workers < machines_to_spread_over(cluster)) return true;
+  // A drain gives way while only one other machine is up.
+  const auto is_holder = [&](const auto& standing) { return entry.holders.contains(standing.first); };
+  if (std::ranges::any_of(cluster.standings, is_holder)) return true;
   return std::ranges::any_of(cluster.disturbed_at, [&](const auto& machine) {
     return machine.second > entry.checked_at && entry.holders.contains(machine.first);
   });

@@ -61,6 +61,41 @@ TEST_F(Redundancy, AClosedRunIsSpreadAgainWhenDrainedMachinesReturn) {
   EXPECT_TRUE(std::ranges::any_of(found.cuts(), [&](Round cut) { return found.copies_of_snapshot(cut, kMixer) >= 3; }));
 }
 
+TEST_F(Redundancy, ARunThatWasClosedWhileADrainGaveWayIsMovedOnceThereIsAnotherMachine) {
+  cluster.add_machines(3);
+  world.run_for(1s);
+  ASSERT_EQ(drain("m1"), "");
+  cluster.machine("m2").computer().cut_power();
+  start(0);
+  trickle({0, 200});
+  ASSERT_TRUE(cluster.ask({Verb::stop}, 10s));
+  close(cluster.plan().run);
+  start_all();
+  EXPECT_EQ(drain("m1", 5s), "");
+}
+
+// The last rounds may have been acknowledged, and status may not have counted them.
+TEST_F(Redundancy, StatusIsNotCleanWhileASealHasRoundsToCopy) {
+  start(2);
+  ASSERT_TRUE(feed({0, 100}));
+  world.run_for(2s);
+  Drive& follower = member(kFeed, 1).computer().drive();
+  follower.hang(Drive::Hang::writes);
+  const auto [process, view] = client();
+  auto& feeder = process.emplace<FeedClient>(view, kFeed, 100, kMiB);
+  feeder.on_acked = [](const Acked&) {};
+  feeder.push(Buffer(std::string(10 * kFrameBytes, 'x')));
+  world.run_for(100ms);
+  process.kill();
+  cut_all_power();
+  follower.hang(Drive::Hang::nothing);
+  world.weather().lane_delay[Lane::log] = 1min;
+  start_all();
+  world.run_for(10s);
+  ASSERT_EQ(log(kFeed).tail.state, TailState::copying);
+  EXPECT_THAT(status().problems, testing::Contains(HasSubstr("feed dish")));
+}
+
 struct OfARun : Redundancy, testing::WithParamInterface<bool> {};
 
 TEST_P(OfARun, MachinesThatAreAwayAreNeededWhileItsCheckpointHasNotBeenSeenElsewhere) {
