@@ -11,7 +11,7 @@ std::string names(const Plan& plan, const std::vector<MachineId>& ids) {
 
 std::string describe(const Plan& plan, const Segment& segment) {
   std::string text =
-      fmt::format(" | e{} {}-{} k{}", segment.epoch, segment.rounds.first,
+      fmt::format(" | e{:x} {}-{} k{}", segment.epoch, segment.rounds.first,
                   segment.rounds.end == kForever ? "" : std::to_string(segment.rounds.end), segment.code.k);
   for (const auto& [machine, shard] : segment.holders)
     text += " " + plan.machines[machine].name + (shard == kWhole ? "" : fmt::format(":{}", shard));
@@ -23,7 +23,7 @@ std::string describe(const Plan& plan, const LogLayout& log) {
   const Tail& tail = log.tail;
   std::string text = fmt::format("{} trimmed {} lost [{}]", log.title(), log.trimmed, log.lost.to_string());
   for (const Segment& segment : log.sealed) text += describe(plan, segment);
-  for (const Abandoned& old : log.abandoned) text += fmt::format(" | e{} abandoned below {}", old.epoch, old.ceiling);
+  for (const Abandoned& old : log.abandoned) text += fmt::format(" | e{:x} abandoned below {}", old.epoch, old.ceiling);
   text += describe(plan, tail.as_segment()) + " " + kStates[static_cast<int>(tail.state)];
   return tail.state == TailState::copying ? fmt::format("{} {}-{}", text, tail.copy.first, tail.copy.end) : text;
 }
@@ -60,7 +60,7 @@ void narrate(ClusterMap& told, const ClusterMap& map) {
   }
   for (const auto& [run, plan] : map.runs) {
     if (told.runs[run].version == plan.version) continue;
-    spdlog::info("RUN {} {:x}, submission {:x}, order {}", plan.name, run, plan.submission, plan.orders);
+    spdlog::info("RUN {} {:x}, submission {:x}, order {}{}", plan.name, run, plan.submission, plan.orders, plan.unproven ? ", unproven" : "");
     narrate(map, told.runs[run], plan);
   }
   told = map;

@@ -17,6 +17,7 @@ class Ledger {
 
   std::map<RunId, Account>& accounts() { return accounts_; }
   Submission& note(Submission submission);
+  bool knows(RunId run) const { return submissions_.contains(run); }
   const Submission& submission(std::uint64_t id) const { return submissions_.at(id); }
 
   // With `complete`, no confirmed order may be missing from it.

@@ -60,7 +60,7 @@ void Operator::ask(const Request& request, Answered done) {
 std::vector<RunId> Operator::running() const {
   std::vector<RunId> runs;
   for (const auto& [run, plan] : cluster_.map().runs) {
-    if (plan.state == RunState::running && !plan.options.rerun && !ledger_.accounts().at(run).doomed)
+    if (plan.state == RunState::running && !plan.options.rerun && ledger_.knows(run) && !ledger_.accounts().at(run).doomed)
       runs.push_back(run);
   }
   return runs;
@@ -83,7 +83,8 @@ RunOptions Operator::draw_options() {
 }
 
 void Operator::submit(const std::string& name, std::shared_ptr<const Graph> graph, const RunOptions& options) {
-  const Request request{Verb::submit, 0, random_.next() | 1, name, {}, meaning_of(*graph), options};
+  Request request{Verb::submit, 0, random_.next() | 1, name, {}, meaning_of(*graph), options};
+  request.term = cluster_.map().history.now().term;  // It is sent again after a failure.
   Submission& submission = ledger_.note({request, std::move(graph)});
   const Account* holder = nullptr;  // Of the name, for sure.
   for (const auto& [run, account] : ledger_.accounts()) {
@@ -94,7 +95,8 @@ void Operator::submit(const std::string& name, std::shared_ptr<const Graph> grap
     submission.answered_at = world_.now();
     if (sound && holder != nullptr && !holder->doomed && holder->name == name) {
       const bool resumes = meaning_of(*holder->graph()) == request.meaning;
-      check(answer.status.run == (resumes ? holder->run() : 0), "names", "{} was neither resumed nor refused", name);
+      const bool may_be_barred = cluster_.map().given_up.size() >= 2 && answer.status.run == 0;
+      check(may_be_barred || answer.status.run == (resumes ? holder->run() : 0), "names", "{} was neither resumed nor refused", name);
     }
     ++tally_[answer.refusal.empty() ? "submissions confirmed" : "submissions refused"];
     if (answer.status.run == 0 || answer.status.run == request.submission)

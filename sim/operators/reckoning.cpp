@@ -13,11 +13,14 @@ void Reckoning::run(const Amnesia& amnesia) {
   await("finishes", [&] { return amnesia.lasts() ? "etcd has not been recovered" : ""; });
   await_commands();
   await("finishes", [&] { return forget_wiped_disks(); });
+  delete_forks();
+  set_aside_unprovable_runs();
   await("finishes", [&] { return needs_resuming() ? "" : any_problem(); });
   list_runs();
   await("frees-room", [&] { return room_not_freed(); });
   ++tally_[needs_resuming() ? "trials that ended with output to be made again" : "trials that ended clean"];
   read_all();
+  std::erase_if(kept_, [&](const Account* account) { return unprovable_.contains(account->run()); });
   resume_all();
   kill_one_stage();
   finish_all();
@@ -63,6 +66,27 @@ std::string Reckoning::forget_wiped_disks() {
     if (!operator_.has_orders_out()) operator_.forget(name);
   }
   return "disks that are back stay unheard";
+}
+
+// Nobody has fed two histories here, so all that was confirmed is in the run itself. A fork has at most some records
+// that no quorum had, since a disk cannot tell those from the rest.
+void Reckoning::delete_forks() {
+  for (const RunSummary& run : ask({Verb::list}).runs) {
+    if (ledger_.knows(run.run)) continue;
+    ask({Verb::remove, run.run});
+    ++tally_["forks deleted"];
+    if (getenv("FORKS")) check(false, "fork", "x");
+  }
+}
+
+// Only the loss of two disks for good may keep a run from going on. It must still be read in full.
+void Reckoning::set_aside_unprovable_runs() {
+  for (const RunSummary& run : ask({Verb::list}).runs) {
+    if (cluster_.map().given_up.size() < 2 || ask({.run = run.run}).cannot_go_on.empty()) continue;
+    ask({Verb::stop, run.run});
+    unprovable_.insert(run.run);
+    ++tally_["runs that could not go on"];
+  }
 }
 
 // An output that was catching up when its run ended stays short, and status says so, until the run is resumed.

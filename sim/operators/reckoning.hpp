@@ -23,6 +23,8 @@ class Reckoning {
   void await(const char* check_name, const std::function<std::string()>& obstacle);
   void await_commands();
   std::string forget_wiped_disks();
+  void delete_forks();
+  void set_aside_unprovable_runs();
   bool needs_resuming() const;
   Status ask(const Request& request);
   std::string any_problem();
@@ -41,6 +43,7 @@ class Reckoning {
   Traffic& traffic_;
   Tally& tally_;
   std::vector<Account*> kept_;
+  std::set<RunId> unprovable_;
 };
 
 }  // namespace tidelock::sim

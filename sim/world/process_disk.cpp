@@ -129,6 +129,13 @@ void ProcessDisk::replace(const std::string& path, Buffers bytes, Done done) {
   });
 }
 
+// As a copy, which unlike a link takes room.
+void ProcessDisk::link(const std::string& existing, const std::string& path, Done done) {
+  const std::optional<std::string_view> bytes = drive_.visible(existing);
+  if (bytes && !drive_.durable(path)) return replace(path, {Buffer(std::string(*bytes))}, std::move(done));
+  later([done = std::move(done)] { done(DiskResult::ok); });
+}
+
 void ProcessDisk::remove_folder(const std::string& folder) {
   const std::string prefix = folder + '/';
   for (auto name = drive_.names_.lower_bound(prefix); name != drive_.names_.end() && name->first.starts_with(prefix);

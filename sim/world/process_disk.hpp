@@ -21,6 +21,7 @@ class ProcessDisk final : public Disk {
   // Throws BrokenInvariant if this process was told that a write to the file failed.
   void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
   void replace(const std::string& path, Buffers bytes, Done done) override;
+  void link(const std::string& existing, const std::string& path, Done done) override;
   void remove(const std::string& path) override;
   void remove_folder(const std::string& folder) override;
   std::uint64_t free_bytes() override { return drive_.free_bytes(); }

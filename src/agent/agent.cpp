@@ -49,7 +49,11 @@ void Agent::join(DiskId disk) {
     if (share != nullptr && share->plan().fenced_at == plan.fenced_at) share->note_saved(plan, durable);
     session_->report_now();
   };
-  follower_.disk_knows_more = [this](const History& history) { return plans_->knows_more_than(history); };
+  plans_->on_change = [this] { follow_runs(); };
+  plans_->on_foreign_rounds = [this](RunId run, const std::vector<Round>& common) {
+    if (share_of(run) != nullptr && share_of(run)->has_checkpoint_beyond(common)) shares_.erase(run);
+  };
+  follower_.disk_knows_more = [this](const ClusterRecord& cluster) { return plans_->knows_more_than(cluster); };
   follower_.on_change = [this](bool afresh) { on_new_map(afresh); };
   session_ = std::make_unique<CoordinatorSession>(context_.loop, context_.network, store_, follower_, self_);
   // Without the graph it can run nothing, and the others would wait for it.
@@ -58,6 +62,7 @@ void Agent::join(DiskId disk) {
 }
 
 void Agent::on_new_map(bool afresh) {
+  plans_->check_belongs_to(map());
   std::erase_if(shares_, [&](const auto& share) {
     const Plan* plan = map().find(share.first);
     return afresh || plan == nullptr || plan->state == RunState::deleted || !map().is_in_force(*plan) ||
@@ -145,7 +150,7 @@ Report Agent::make_report() {
   report.unix_ns = std::clamp(context_.loop.unix_time(), 0ns, kLatestUnixTime).count();
   report.page = config_.page;
   report.unreachable = prober_.unreachable();
-  report.newest_unmerged = follower_.served_until();
+  report.newest_seen = follower_.served_until();
   plans_->report(report);
   for (auto& [run, share] : shares_) {
     report.disk_full |= share.disk_full();

@@ -8,7 +8,7 @@
 namespace tidelock {
 
 struct FolderLabel {
-  static constexpr std::uint32_t kFormat = 2;  // Of everything in the folder.
+  static constexpr std::uint32_t kFormat = 3;  // Of everything in the folder.
   std::uint32_t format = kFormat;
   DiskId disk = 0;
   std::string machine;

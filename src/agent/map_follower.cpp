@@ -49,7 +49,7 @@ void MapFollower::weigh(StoredMap found, Position asked_at) {
   const Position mine = map_.history.now();
   if (mine != asked_at && !found.history.includes(mine)) return;  // The answer may merely have been overtaken.
   const bool is_news = found.history.now() != mine || mine.sequence == 0;
-  const bool lost = found.damaged || (is_news && (is_past(found) || disk_knows_more(found.history)));
+  const bool lost = (is_news && (disk_knows_more(found) || is_past(found))) || found.damaged;
   // If it went on with its term from an earlier point, one position would name two maps.
   const bool is_own_past = found.coordinator.incarnation == self_.incarnation && !found.history.includes(mine);
   if (lost && (found.damaged || found.phase != Phase::suspended || is_own_past)) return suspend(found);
@@ -69,7 +69,7 @@ void MapFollower::suspend(const StoredMap& found) {
 }
 
 void MapFollower::take_over(Task done) {
-  if (suspending_ || (map_.phase != Phase::suspended && disk_knows_more(map_.history)))
+  if (suspending_ || (map_.phase != Phase::suspended && disk_knows_more(map_)))
     return loop_.post(std::move(done));
   write_as_coordinator(map_, Proposal{map_}, std::move(done));
 }

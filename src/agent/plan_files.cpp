@@ -2,12 +2,16 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/versions.hpp"
+#include "log/file_map.hpp"
+#include "log/file_name.hpp"
+
 namespace tidelock {
 namespace {
 constexpr std::size_t kMostMentioned = 8;
 
 std::vector<PlanFileName> files_of(const std::set<PlanFileName>& files, RunId run) {
-  return {files.lower_bound({run}), files.upper_bound({run, {UINT64_MAX, UINT64_MAX}, true})};
+  return {files.lower_bound({run}), files.lower_bound({run, {UINT64_MAX, UINT64_MAX}})};
 }
 
 }  // namespace
@@ -17,78 +21,190 @@ PlanFiles::PlanFiles(Loop& loop, Disk& disk, const ClusterMap& map, const RunGra
   for (const FileInfo& file : disk.list(PlanFileName::kFolder)) {
     const auto name = PlanFileName::parse(file.name);
     if (name) files_.insert(*name);
+    if (name && name->cluster != 0) cluster_ = name->cluster;
     if (name && name->deleted) to_free_.insert(name->run);  // The power may have gone before that was finished.
   }
-  unmerged_ = files_;
   for (const std::string& name : disk.list_folders(kRunsFolder)) {
     const RunId run = std::strtoull(name.c_str(), nullptr, 16);
     if (run != 0 && files_of(files_, run).empty()) planless_.push_back(run);
   }
 }
 
-bool PlanFiles::knows_more_than(const History& history) const {
-  return std::ranges::any_of(files_, [&](const PlanFileName& file) { return history.has_lost(file.version); });
+void PlanFiles::check_belongs_to(const ClusterRecord& cluster) const {
+  if (cluster_ == 0 || !cluster.is_established || cluster.id == cluster_) return;
+  throw Failure(
+      "this folder has the runs of another cluster, and nothing was changed; give this machine an empty folder, or "
+      "give it that cluster's etcd");
 }
 
-bool PlanFiles::is_merged(const PlanFileName& file) const {
-  const Plan* plan = map_.find(file.run);
-  return map_.history.includes(file.version) || (plan != nullptr && map_.history.recovered_at == plan->fenced_at &&
-                                                 std::ranges::count(plan->merged, file.version) > 0);
-}
-
-bool PlanFiles::may_obey(const Plan& plan) const {
-  return std::ranges::all_of(files_of(files_, plan.run), [&](const PlanFileName& file) {
-    return !unmerged_.contains(file) && file.version.sequence <= plan.version.sequence;
-  });
+bool PlanFiles::knows_more_than(const ClusterRecord& cluster) const {
+  check_belongs_to(cluster);
+  if (cluster_ != 0 && cluster.id != cluster_) return true;
+  return std::ranges::any_of(files_, [&](const PlanFileName& file) { return cluster.history.has_lost(file.version); });
 }
 
 void PlanFiles::follow_map() {
-  if (!map_.history.includes(std::exchange(vetted_, map_.history.now()))) unmerged_ = files_;
-  std::erase_if(unmerged_, [&](const PlanFileName& file) { return is_merged(file); });
-  std::erase_if(saving_,
-                [&](const auto& entry) { return !map_.runs.contains(entry.first) || map_.phase == Phase::suspended; });
+  const auto is_in_history = [&](const PlanFileName& file) { return map_.history.includes(file.version); };
+  if (const Position before = std::exchange(vetted_, map_.history.now());
+      before.sequence == 0 || !map_.history.includes(before)) {
+    uncovered_ = files_;
+    open_.clear();
+  }
+  std::erase_if(uncovered_, is_in_history);
+  std::erase_if(open_, [&](const auto& run) { return !map_.runs.contains(run.first) || map_.phase == Phase::suspended; });
   if (map_.phase == Phase::suspended) return;
+
   for (const auto& [run, plan] : map_.runs) {
     // Its graph may fill the disk, and then the plan does not follow.
     const bool is_new = plan.state != RunState::deleted && files_of(files_, run).empty();
     if (is_new && std::ranges::count(planless_, run) == 0) planless_.push_back(run);
-    if (plan.fenced_at != map_.history.recovered_at || !may_obey(plan)) continue;
-    // The graph goes first, since a plan without it could not be resumed.
-    if (map_.phase == Phase::normal && plan.state != RunState::deleted && !graphs_.is_on_disk(run)) continue;
-    Saving& saving = saving_[run];
-    if (!saving.busy && saving.saved != plan.version.sequence) save(plan, saving);
+    if (!has_read(run, open_[run])) continue;
+    for (const auto& [file, version] : open_[run].versions) {
+      // A power cut may bring back a file that a later one has replaced.
+      const Plan& newest = *open_[run].versions.rbegin()->second;
+      const bool is_replaced = &newest != &*version && newest.seen.includes(version->stamp());
+      is_replaced || plan_covering(*version) != nullptr ? void(uncovered_.erase(file)) : void(uncovered_.insert(file));
+    }
   }
   if (map_.phase != Phase::normal) return;
+  for (const auto& [run, plan] : map_.runs) {
+    OpenRun& open = open_.at(run);
+    if (!map_.is_in_force(plan) || !is_ready(plan, open)) continue;
+    // The graph goes first, since a plan without it could not be resumed.
+    if (plan.state != RunState::deleted && !graphs_.is_on_disk(run)) continue;
+    if (!open.saving && open.saved != plan.version.sequence) save(plan, open);
+  }
   for (const RunId run : std::exchange(to_free_, {})) free_room(run);
 }
 
-void PlanFiles::save(const Plan& plan, Saving& saving) {
-  const PlanFileName name = PlanFileName::of(plan);
-  saving.busy = true;
-  const auto go_on = saving.life.guard([this, &saving] {
-    saving.busy = false;
-    follow_map();
+void PlanFiles::read(const PlanFileName& name, Lifetime& life,
+                     std::function<void(const Buffer&, std::optional<Plan>)> done) {
+  disk_.read(name.path(), 0, kMaxMessageBytes, life.guard([this, name, done = std::move(done)](const Buffer& bytes) {
+    auto file = decode_plan_file(bytes);
+    if (file && PlanFileName::of(file->cluster, file->plan) == name) {
+      note_seen_ends(file->plan);
+      return done(bytes, std::move(file->plan));
+    }
+    if (files_.erase(name) > 0) spdlog::warn("{} is damaged, and this machine does without it", name.path());
+    uncovered_.erase(name);
+    done({}, std::nullopt);
+  }));
+}
+
+bool PlanFiles::has_read(RunId run, OpenRun& open) {
+  std::erase_if(open.versions, [&](const auto& version) { return !files_.contains(version.first); });
+  for (const PlanFileName& name : files_of(files_, run)) {
+    if (!open.versions.try_emplace(name).second) continue;
+    read(name, open.life, [this, name, &open](const Buffer&, std::optional<Plan> version) {
+      if (open.versions.contains(name) && version) open.versions.at(name) = std::move(version);
+      on_change();
+    });
+  }
+  if (!std::ranges::all_of(open.versions, [](const auto& version) { return version.second.has_value(); })) return false;
+  if (!open.followed && !open.versions.empty()) open.followed = open.versions.rbegin()->second;
+  return true;
+}
+
+// A plan does not say whether its open tails were written to.
+void PlanFiles::note_seen_ends(Plan& version) const {
+  for (const FileInfo& file : disk_.list(LogFileName::folder(version.run))) {
+    const auto name = LogFileName::parse(file.name);
+    if (!name || name->log >= version.logs.size() || name->epoch != version.logs[name->log].tail.epoch) continue;
+    LogLayout& log = version.logs[name->log];
+    const ReplicaPlace place{version.run, name->log, name->epoch, log.frame_bytes, name->shard, name->k};
+    if (const Round count = file.size / place.format().record_bytes(); count > 0 && log.is_feed)
+      log.tail.seen_end = std::max(log.tail.seen_end, std::min(name->first + count, kForever));
+  }
+}
+
+// Its own run's, or else a fork's.
+const Plan* PlanFiles::plan_covering(const Plan& version) const {
+  const auto does = [&](const Plan& plan) { return map_.is_fenced(plan) && covers(plan, version); };
+  if (does(map_.runs.at(version.run))) return map_.find(version.run);
+  for (const auto& [run, plan] : map_.runs) {
+    if (family_of(run) == family_of(version.run) && does(plan)) return &plan;
+  }
+  return nullptr;
+}
+
+// Whether the plan may be saved. The folder is first made to fit it.
+bool PlanFiles::is_ready(const Plan& plan, OpenRun& open) {
+  const auto is_unsettled = [&](const auto& version) {
+    return !version.second || uncovered_.contains(version.first) || version.first.version > plan.version;
+  };
+  if (std::ranges::any_of(open.versions, is_unsettled)) return false;
+  if (plan.state == RunState::deleted) return true;
+
+  // A fork gets its files from the run that it has left, and that run waits until it has them.
+  for (auto& [run, other] : open_) {
+    if (run == plan.run || family_of(run) != family_of(plan.run)) continue;
+    if (!other.followed && !other.versions.empty()) return false;
+    if (!other.followed || other.followed->state == RunState::deleted) continue;
+    const bool is_due = plan_covering(*other.followed) == &plan || (run == plan.forked_from && !open.followed);
+    if (is_due && !has_carried(*other.followed, plan, open)) return false;
+  }
+  if (!open.followed) {
+    const std::vector<PlanFileName> parent = files_of(files_, plan.forked_from);
+    if (!parent.empty() && !parent.back().deleted && !open_.contains(plan.forked_from)) return false;
+    return open.fits = plan.version, true;
+  }
+  const Plan* heir = plan_covering(*open.followed);
+  if (heir != nullptr && heir != &plan && !open_.at(heir->run).carried_from.contains(open.followed->stamp()))
+    return false;
+
+  const auto is_all = [](Round end) { return end == kForever; };
+  if (std::ranges::all_of(common_input(*open.followed, plan), is_all)) return open.fits = plan.version, true;
+  // It fits only once it is saved, or a restart would drop what has been computed since.
+  return has_carried(*open.followed, plan, open);
+}
+
+bool PlanFiles::has_carried(const Plan& version, const Plan& plan, OpenRun& open) {
+  // Within one folder it holds for one plan only, since the next may have less in common.
+  const Position key = version.run == plan.run ? plan.stamp() : version.stamp();
+  if (open.carried_from.contains(key)) return true;
+  const std::shared_ptr<const Graph> graph = graphs_.find(plan.run);
+  if (open.carrying || !graph) return false;
+  if (version.run == plan.run) on_foreign_rounds(plan.run, CarryOver::common_rounds(version, plan, *graph));
+  open.carrying = std::make_unique<CarryOver>(loop_, disk_, version, map_.runs.at(version.run), plan, *graph,
+                                              [this, &open, key] {
+                                                open.carried_from.insert(key);
+                                                open.carrying.reset();
+                                                on_change();
+                                              });
+  return false;
+}
+
+void PlanFiles::save(const Plan& plan, OpenRun& open) {
+  const PlanFileName name = PlanFileName::of(map_, plan);
+  open.saving = true;
+  const auto go_on = open.life.guard([this, &open] {
+    open.saving = false;
+    on_change();
   });
-  auto note = saving.life.guard([this, plan, &saving](bool durable) {
-    saving.full = !durable;
-    if (durable) saving.saved = plan.version.sequence;
+  auto note = open.life.guard([this, name, plan, &open](bool durable) {
+    open.full = !durable;
+    open.followed = plan;
+    if (durable) open.saved = plan.version.sequence;
+    if (durable) open.versions[name] = plan;
     on_saved(plan, durable);
+    on_change();
   });
   disk_.replace(name.path(), encode_plan_file(map_, plan), life_.guard([=, this](DiskResult result) mutable {
     if (result == DiskResult::ok) supersede_others(name);
     if (name.deleted) to_free_.insert(name.run);  // Also from a full disk, or there might never be room to say so.
-    if (name.deleted) follow_map();
     note(result == DiskResult::ok);
+    if (name.deleted) follow_map();
     loop_.after(result == DiskResult::ok ? 0ms : kFullDiskRetry, go_on);
   }));
 }
 
 void PlanFiles::supersede_others(const PlanFileName& kept) {
   files_.insert(kept);
+  if (kept.cluster != 0) cluster_ = kept.cluster;
   std::erase(planless_, kept.run);
-  if (!is_merged(kept)) unmerged_.insert(kept);  // etcd has gone back while it was being written.
+  if (!map_.history.includes(kept.version)) uncovered_.insert(kept);  // etcd has gone back while it was being written.
   for (const PlanFileName& file : files_of(files_, kept.run)) {
-    if (file.version >= kept.version || unmerged_.contains(file)) continue;
+    if (file >= kept || uncovered_.contains(file)) continue;
     disk_.remove(file.path());
     files_.erase(file);
   }
@@ -96,40 +212,39 @@ void PlanFiles::supersede_others(const PlanFileName& kept) {
 
 void PlanFiles::free_room(RunId run) {
   const Plan* plan = map_.find(run);
-  // A tombstone that the records do not have yet is about to be merged, and the run is then opened as deleted.
+  // A tombstone that the records do not have yet is about to be taken in, and the run is then opened as deleted.
   if (plan != nullptr && plan->state != RunState::deleted) return;
   disk_.remove_folder(run_folder(run));
   std::erase(planless_, run);
 }
 
 void PlanFiles::read_offer(const PlanFileName& name, std::function<void(std::optional<PlanOffer>)> done) {
-  if (!unmerged_.contains(name)) return;
-  disk_.read(name.path(), 0, kMaxMessageBytes, life_.guard([this, name, done](const Buffer& bytes) {
-    const auto file = decode_plan_file(bytes);
-    if (file && PlanFileName::of(file->plan) == name) {
-      const auto offer = [bytes, done](const Buffer& graph) { done(PlanOffer{bytes, graph}); };
-      return RunGraphs::read(disk_, name.run, file->plan.graph, life_.guard(offer));
-    }
-    spdlog::warn("{} is damaged, and a recovery must do without it", name.path());
-    unmerged_.erase(name);
-    files_.erase(name);
-    done(std::nullopt);
-  }));
+  if (!uncovered_.contains(name)) return;
+  read(name, life_, [this, done = std::move(done)](const Buffer& file, const std::optional<Plan>& version) {
+    if (!version) return done(std::nullopt);
+    PlanOffer offer{file};
+    for (const LogLayout& log : version->logs) offer.seen_ends.push_back(log.tail.seen_end);
+    RunGraphs::read(disk_, version->run, version->graph, life_.guard([offer, done](const Buffer& graph) mutable {
+      offer.graph = graph;
+      done(offer);
+    }));
+  });
 }
 
 void PlanFiles::report(Report& report) {
-  for (const auto& [run, saving] : saving_) {
-    report.saved[run] = saving.saved;
-    report.disk_full |= saving.full;
+  report.cluster = cluster_;
+  for (const auto& [run, open] : open_) {
+    report.saved[run] = open.saved;
+    report.disk_full |= open.full;
   }
   // Tombstones first, since they free names that later runs may have taken.
   for (const bool deleted : {true, false}) {
-    for (auto file = unmerged_.begin(); file != unmerged_.end() && report.unmerged.size() < kMostMentioned; ++file) {
-      if (file->deleted == deleted) report.unmerged.push_back(*file);
+    for (auto file = uncovered_.begin(); file != uncovered_.end() && report.uncovered.size() < kMostMentioned; ++file) {
+      if (file->deleted == deleted) report.uncovered.push_back(*file);
     }
   }
-  for (const PlanFileName& file : unmerged_)
-    report.newest_unmerged = std::max(report.newest_unmerged, file.version.sequence);
+  for (const PlanFileName& file : uncovered_)
+    report.newest_seen = std::max(report.newest_seen, file.version.sequence);
   if (!planless_.empty()) {
     report.also_began = planless_.emplace_back(planless_.front());
     planless_.pop_front();
@@ -137,7 +252,7 @@ void PlanFiles::report(Report& report) {
   if (files_.empty()) return;
   const auto next = files_.upper_bound(mentioned_);
   mentioned_ = next == files_.end() ? *files_.begin() : *next;
-  if (!mentioned_.deleted && !unmerged_.contains(mentioned_)) report.also_holds = mentioned_.run;
+  if (!mentioned_.deleted && !uncovered_.contains(mentioned_)) report.also_holds = mentioned_.run;
 }
 
 }  // namespace tidelock

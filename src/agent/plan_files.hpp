@@ -1,11 +1,14 @@
 // The plans on a machine's disk: the latest that it has seen of every run, and a tombstone for each that was deleted.
 //
-// They are how the machine knows when etcd has gone back in time. A plan that etcd's history does not include is
-// neither replaced nor overruled until the coordinator has been sent it, and has merged it into the records.
+// They are how the machine knows when etcd has gone back in time, and which history the run's folder belongs to. A
+// file is neither replaced nor overruled until the map has a plan that covers it; see cluster/versions.hpp. Until then
+// it is offered to the coordinator.
 #pragma once
 
 #include <deque>
 #include <set>
+
+#include "agent/carry_over.hpp"
 #include "cluster/report.hpp"
 #include "cluster/run_graphs.hpp"
 
@@ -15,12 +18,13 @@ class PlanFiles {
  public:
   PlanFiles(Loop& loop, Disk& disk, const ClusterMap& map, const RunGraphs& graphs);
 
-  bool knows_more_than(const History& history) const;
-  // Whether the plan accounts for all that this disk has seen of its run.
-  bool may_obey(const Plan& plan) const;
-
+  // Throws Failure if this disk is another cluster's.
+  void check_belongs_to(const ClusterRecord& cluster) const;
+  bool knows_more_than(const ClusterRecord& cluster) const;
+  // Whether the run's folder fits the plan.
+  bool may_obey(const Plan& plan) const { return open_.contains(plan.run) && open_.at(plan.run).fits == plan.version; }
   bool has_saved(const Plan& plan) const {
-    return saving_.contains(plan.run) && saving_.at(plan.run).saved == plan.version.sequence;
+    return open_.contains(plan.run) && open_.at(plan.run).saved == plan.version.sequence;
   }
 
   // Saves the plans that have changed, and deletes the files of the runs that have a tombstone.
@@ -31,18 +35,31 @@ class PlanFiles {
 
   // After each try. It is not `durable` if the disk is full.
   std::function<void(const Plan&, bool durable)> on_saved;
+  // Whatever the run's nodes have computed beyond these rounds is of another history, and is about to be dropped.
+  std::function<void(RunId, const std::vector<Round>&)> on_foreign_rounds;
+  Task on_change;  // follow_map() has more to do.
 
  private:
-  // Of an open run. It is saved anew whenever it is opened, which also mends a file that has decayed.
-  struct Saving {
+  // It is saved anew whenever it is opened, which also mends a file that has decayed.
+  struct OpenRun {
+    std::map<PlanFileName, std::optional<Plan>> versions;  // Of its files, once they have been read.
+    std::optional<Plan> followed;                          // By the folder. A full disk may not have it.
+    Position fits;
+    std::set<Position> carried_from;  // By their stamps: the versions whose folders it has had its files from.
+    std::unique_ptr<CarryOver> carrying;
     Sequence saved = 0;
-    bool busy = false;
+    bool saving = false;
     bool full = false;
     Lifetime life;
   };
 
-  bool is_merged(const PlanFileName& file) const;
-  void save(const Plan& plan, Saving& saving);
+  void read(const PlanFileName& name, Lifetime& life, std::function<void(const Buffer&, std::optional<Plan>)> done);
+  bool has_read(RunId run, OpenRun& open);
+  void note_seen_ends(Plan& version) const;
+  const Plan* plan_covering(const Plan& version) const;
+  bool is_ready(const Plan& plan, OpenRun& open);
+  bool has_carried(const Plan& version, const Plan& plan, OpenRun& open);
+  void save(const Plan& plan, OpenRun& open);
   void supersede_others(const PlanFileName& kept);
   void free_room(RunId run);
 
@@ -51,11 +68,12 @@ class PlanFiles {
   const ClusterMap& map_;
   const RunGraphs& graphs_;
   std::set<PlanFileName> files_;
-  std::set<PlanFileName> unmerged_;
-  std::map<RunId, Saving> saving_;
+  std::set<PlanFileName> uncovered_;
+  ClusterId cluster_ = 0;
+  std::map<RunId, OpenRun> open_;
   std::set<RunId> to_free_;
   std::deque<RunId> planless_;  // The next to be mentioned comes first.
-  Position vetted_;             // The map that `unmerged_` was worked out for.
+  Position vetted_;             // The map that `uncovered_` was worked out for.
   PlanFileName mentioned_;
   Lifetime life_;
 };

@@ -72,6 +72,21 @@ void RunShare::pump() {
   if (runner_) runner_->pump();
 }
 
+bool RunShare::has_checkpoint_beyond(const std::vector<Round>& rounds) const {
+  if (!runner_) return true;  // It is still reading them.
+  const CutShape shape = cut_shape(*graph_);
+  const auto is_beyond = [&](const std::vector<NodeId>& nodes, Round cut) {
+    return std::ranges::any_of(nodes, [&](NodeId node) { return node < rounds.size() && shape.round_at(node, cut) > rounds[node]; });
+  };
+  for (const StoredCut& stored : checkpoints_.inventory()) {
+    if (is_beyond(stored.nodes, stored.cut)) return true;
+  }
+  return std::ranges::any_of(stretches_.inventory(), [&](const StoredStretches& stored) {
+    const StretchId end = stored.stretches.within(Rounds{0, kUnfinished}).end();
+    return end > 0 && is_beyond(stored.nodes, (end - 1) * plan_.stride);
+  });
+}
+
 Strain RunShare::strain() { return {logs_.write_latency(), runner_ ? runner_->shortfall() : 0}; }
 
 std::optional<RunReport> RunShare::report() {

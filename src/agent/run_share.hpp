@@ -41,6 +41,7 @@ class RunShare {
 
   // Nothing until it has looked at what its disk holds.
   std::optional<RunReport> report();
+  bool has_checkpoint_beyond(const std::vector<Round>& rounds) const;  // By node.
   bool disk_full() const { return logs_.disk_full() || checkpoints_.disk_full(); }
 
  private:

@@ -33,7 +33,7 @@ struct Index {
 }  // namespace
 
 Buffers make_bundle(RunId run, const std::vector<Snapshot>& snapshots) {
-  Index index{run, {}};
+  Index index{family_of(run), {}};
   Buffers parts(2);
   for (const Snapshot& snapshot : snapshots) {
     index.entries.push_back({snapshot.cut, snapshot.node, snapshot.sum, snapshot.bytes.size()});
@@ -55,7 +55,7 @@ void BundleReader::read_index(ByteView so_far) {
   if (preamble.version != kFormatVersion || checksum(encoded) != preamble.index_sum) return;
   try {
     const auto index = decode<Index>(Buffer(nullptr, encoded));
-    if (index.run != run_) return;
+    if (index.run != family_of(run_)) return;
     for (const Entry& entry : index.entries) places_.push_back({{entry.cut, entry.node, entry.sum}, entry.size});
   } catch (const Malformed&) {
     return;

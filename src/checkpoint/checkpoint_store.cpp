@@ -31,6 +31,10 @@ CheckpointStore::CheckpointStore(Loop& loop, Disk& disk, Throttle& throttle, Run
   loop.after(kScrubPause, life_.guard([this] { scrub_next(); }));
 }
 
+std::string CheckpointStore::path_for(RunId run, Round cut, std::uint64_t random) {
+  return fmt::format("{}/{}-{:016x}.cut", folder(run), cut, random);
+}
+
 // What a file has lost counts as not on disk, and so is written again from memory.
 void CheckpointStore::scrub_next() {
   auto file = files_.upper_bound(scrubbed_last_);
@@ -121,7 +125,7 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
   if (keys.empty()) return;
   mark(keys, OnDisk::writing);
   // A name is never used twice, so a torn file can only be one that nobody had counted on.
-  const std::string path = fmt::format("{}/{}-{:016x}.cut", folder_, cut, loop_.random());
+  const std::string path = path_for(run_, cut, loop_.random());
   const Buffers bundle = make_bundle(run_, snapshots);
   write(path, bundle, 0, [this, path, keys, bytes = Buffer::total_size(bundle)](DiskResult result) {
     const bool full = result == DiskResult::full;

@@ -24,6 +24,7 @@ class CheckpointStore {
   CheckpointStore(Loop& loop, Disk& disk, Throttle& throttle, RunId run, Task on_change);
 
   static std::string folder(RunId run) { return run_folder(run) + "/checkpoints"; }
+  static std::string path_for(RunId run, Round cut, std::uint64_t random);
 
   bool loaded() const { return unread_files_ == 0; }
   // It lapses, since nothing may ever ask for another try.

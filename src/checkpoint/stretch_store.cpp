@@ -43,8 +43,12 @@ StretchStore::StretchStore(Loop& loop, Disk& disk, RunId run, Task on_loaded)
   loop.after(kScrubPause, life_.guard([this] { scrub_next(); }));
 }
 
-std::string StretchStore::path(File file) const {
-  return fmt::format("{}/{}-{:08x}.rec", folder(run_), file.first, file.second);
+std::string StretchStore::path(RunId run, File file) {
+  return fmt::format("{}/{}-{:08x}.rec", folder(run), file.first, file.second);
+}
+
+std::string StretchStore::path_for(RunId run, const std::vector<Snapshot>& records) {
+  return path(run, {stretch_of(records.front().cut), group_of(nodes_of(records))});
 }
 
 // One sound file shows which nodes all the others have. They are written whole or not at all.

@@ -25,6 +25,7 @@ class StretchStore {
   StretchStore(Loop& loop, Disk& disk, RunId run, Task on_loaded);
 
   static std::string folder(RunId run) { return run_folder(run) + "/stretches"; }
+  static std::string path_for(RunId run, const std::vector<Snapshot>& records);  // Of one stretch, by node.
   bool loaded() const { return unread_groups_ == 0; }
   bool has(StretchId id, NodeId node) const;  // Or is writing.
   std::vector<StoredStretches> inventory() const;
@@ -40,7 +41,8 @@ class StretchStore {
   using Group = std::uint32_t;  // A checksum of the nodes' numbers.
   using File = std::pair<StretchId, Group>;
 
-  std::string path(File file) const;
+  static std::string path(RunId run, File file);
+  std::string path(File file) const { return path(run_, file); }
   void learn_group(std::vector<File> files);
   void read_file(File file, bool afresh, std::function<void(std::vector<Snapshot>)> done);
   void note(StretchId id, NodeId node, bool sound);

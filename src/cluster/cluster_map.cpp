@@ -19,6 +19,16 @@ bool ClusterRecord::has_admitted(const Machine& agent) const {
   return id != kNoMachine && machines[id].incarnation == agent.incarnation;
 }
 
+std::size_t ClusterRecord::disks_missing_since(Sequence then) const {
+  return unheard.size() + std::ranges::count_if(given_up, [&](const auto& disk) { return disk.second > then; });
+}
+
+void ClusterRecord::give_up_disk(MachineId id) {
+  const auto disk = unheard.extract(id);
+  // One that is missing alone hides nothing, and must not count towards the next recovery's.
+  if (disk && !(unheard.empty() && given_up.empty())) given_up[disk.mapped()] = sequence() + 1;
+}
+
 void ClusterMap::share_machines() {
   for (auto& [run, plan] : runs) plan.machines = machines;
 }

@@ -10,7 +10,7 @@
 
 namespace tidelock {
 
-inline constexpr std::uint32_t kRecordFormat = 3;
+inline constexpr std::uint32_t kRecordFormat = 4;
 
 using RecordHash = std::string;  // Of a run's records; see cluster/records.hpp.
 
@@ -24,7 +24,7 @@ enum class Standing : std::uint8_t {
 enum class Phase : std::uint8_t {
   normal,
   suspended,   // A machine has seen more than etcd has. Nothing is served, acknowledged or deleted until `recover`.
-  recovering,  // The plans on the disks are being merged into the records. Nothing is served yet.
+  recovering,  // The plans on the disks are being taken into the records. Nothing is served yet.
 };
 
 // The cluster's own record. Every change to any record swaps this one too, so a deposed coordinator can decide nothing.
@@ -37,14 +37,20 @@ struct ClusterRecord {
   std::map<MachineId, Standing> standings;     // Of those that are not in service.
   std::map<MachineId, Sequence> disturbed_at;  // When each last came, went or was drained. Its runs are then checked.
   std::map<MachineId, DiskId> unheard;         // Disks that the last recovery had to do without.
+  std::map<DiskId, Sequence> given_up;  // When the operator gave up waiting for each of those.
+  ClusterId id = 0;
+  bool is_established = false;  // A run has started. Until then this may be an etcd that has lost another cluster.
   RunId latest = 0;                            // The original run that was submitted last.
   std::map<RunId, RecordHash> open;
   std::map<MachineId, Straggler> stragglers;
-  TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open, stragglers)
+  TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open, stragglers, given_up, id, is_established)
   bool operator==(const ClusterRecord&) const = default;
 
   Sequence sequence() const { return history.sequence; }
   Standing standing(MachineId id) const { return standings.contains(id) ? standings.at(id) : Standing::in_service; }
+  // Those that are unheard, or have been given up since then.
+  std::size_t disks_missing_since(Sequence then) const;
+  void give_up_disk(MachineId id);
   // Of its share of nodes.
   int percent_kept(MachineId id) const { return stragglers.contains(id) ? stragglers.at(id).percent_kept : 100; }
   MachineId find_machine(const std::string& name) const { return tidelock::find_machine(machines, name); }
@@ -59,8 +65,9 @@ struct ClusterMap : ClusterRecord {
 
   const Plan* find(RunId run) const { return runs.contains(run) ? &runs.at(run) : nullptr; }
   Plan* find(RunId run) { return runs.contains(run) ? &runs.at(run) : nullptr; }
+  bool is_fenced(const Plan& plan) const { return plan.fenced_at >= history.recovered_at; }
   // Whether agents may act on it.
-  bool is_in_force(const Plan& plan) const { return phase == Phase::normal && plan.fenced_at == history.recovered_at; }
+  bool is_in_force(const Plan& plan) const { return phase == Phase::normal && is_fenced(plan); }
   // Gives each plan the machines as they are now.
   void share_machines();
 };

@@ -7,6 +7,23 @@ namespace {
 constexpr std::size_t kMostTerms = 256;
 }
 
+bool Versions::includes(Position position) const {
+  const auto term = last.find(position.term);
+  return term != last.end() && term->second >= position.sequence;
+}
+
+void Versions::add(const Versions& other) {
+  for (const auto& [term, sequence] : other.last) last[term] = std::max(last[term], sequence);
+}
+
+void Versions::go_on_to(Position position) {
+  constexpr std::size_t kMostKept = 1024;
+  const auto sequence_of = [](const auto& term) { return term.second; };
+  while (!last.contains(position.term) && last.size() >= kMostKept)
+    last.erase(std::ranges::min_element(last, {}, sequence_of));
+  last[position.term] = position.sequence;
+}
+
 void History::begin_term(std::uint64_t term) {
   terms.push_back({sequence + 1, term});
   if (terms.size() > kMostTerms) terms.erase(terms.begin());

@@ -5,19 +5,22 @@
 // changes. So, as in Raft, whoever takes over begins a term, and a position names the term too.
 #pragma once
 
+#include <map>
 #include <vector>
-#include "core/fields.hpp"
-#include "core/types.hpp"
+
+#include "core/position.hpp"
 
 namespace tidelock {
 
-using Sequence = std::uint64_t;  // Of a change.
+// A version vector: the last change of each term that something has taken in. A term has no forks, so that is exact.
+struct Versions {
+  std::map<std::uint64_t, Sequence> last;  // By term.
+  TL_FIELDS(last)
+  bool operator==(const Versions&) const = default;
 
-struct Position {
-  Sequence sequence = 0;
-  std::uint64_t term = 0;  // Random.
-  TL_FIELDS(sequence, term)
-  auto operator<=>(const Position&) const = default;
+  bool includes(Position position) const;
+  void add(const Versions& other);
+  void go_on_to(Position position);  // And forgets the oldest terms, if there are very many.
 };
 
 struct History {
@@ -28,6 +31,7 @@ struct History {
   bool operator==(const History&) const = default;
 
   Position now() const { return {sequence, terms.empty() ? 0 : terms.back().term}; }
+  Position next() const { return {sequence + 1, now().term}; }
   // From the next change on.
   void begin_term(std::uint64_t term);
   // Whether the records hold all that had been decided at that position.

@@ -47,7 +47,7 @@ void check_sequel(const Plan& before, const Plan& after) {
   TL_ASSERT(before.state != RunState::deleted && after.graph == before.graph);
   TL_ASSERT(after.generation >= before.generation && after.orders >= before.orders);
   TL_ASSERT(before.logs.empty() || after.logs.size() == before.logs.size());
-  if (after.merged != before.merged) return;  // What the disks knew overrules what etcd had.
+  if (after.fenced_at != before.fenced_at) return;  // A version from the disks may have taken its place.
   for (LogId log = 0; log < before.logs.size(); ++log) {
     if (before.logs[log] != after.logs[log]) check_sequel(before.logs[log], after.logs[log]);
   }

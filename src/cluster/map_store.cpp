@@ -11,7 +11,7 @@ constexpr std::uint64_t kLoadsPerFullRead = 16;  // After a restore, the same re
 
 // What a recovery needs to know of the machines. It goes to the disks with each open run.
 bool same_members(const ClusterRecord& one, const ClusterRecord& other) {
-  return one.standings == other.standings && one.unheard == other.unheard &&
+  return one.standings == other.standings && one.unheard == other.unheard && one.given_up == other.given_up &&
          std::ranges::equal(one.machines, other.machines, {}, &Machine::disk, &Machine::disk);
 }
 
@@ -48,6 +48,7 @@ struct Difference {
 Difference stamp(const ClusterMap& base, Proposal& next) {
   next.history.sequence = std::max(base.sequence() + 1, next.leap_to);
   note_disturbances(base, next);
+  if (next.id == 0) next.id = next.history.now().term;
   next.share_machines();
   std::erase_if(next.open, [&](const auto& entry) { return !next.runs.contains(entry.first); });
   Difference difference;
@@ -58,6 +59,8 @@ Difference stamp(const ClusterMap& base, Proposal& next) {
         before != nullptr ? before->fields() == plan.fields() && !members_changed : next.open.contains(run);
     if (unchanged) continue;
     plan.version = next.history.now();
+    plan.seen.go_on_to(plan.stamp());
+    next.is_established |= plan.has_started();
     // A recovery does not take it that etcd still has what it was given.
     const bool rewrite = before == nullptr || before->fenced_at != plan.fenced_at;
     next.open[run] = difference.replace(before, plan, rewrite);

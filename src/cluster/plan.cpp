@@ -12,7 +12,6 @@ namespace tidelock {
 Plan Plan::tombstone() const {
   Plan rest{{run, RunState::deleted, machines}, name, version, graph};
   rest.fenced_at = fenced_at;
-  rest.merged = merged;
   return rest;
 }
 

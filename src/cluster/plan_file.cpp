@@ -17,13 +17,13 @@ struct Content {
 }  // namespace
 
 std::string PlanFileName::path() const {
-  return fmt::format("{}/{:016x}-{}-{:016x}-{:08x}.{}", kFolder, run, version.sequence, version.term,
+  return fmt::format("{}/{:016x}-{}-{:016x}-{:x}-{:08x}.{}", kFolder, run, version.sequence, version.term, cluster,
                      checksum(encode(*this).view()), deleted ? "deleted" : "plan");
 }
 
 std::optional<PlanFileName> PlanFileName::parse(const std::string& name) {
   PlanFileName file{.deleted = name.ends_with(".deleted")};
-  std::sscanf(name.c_str(), "%" SCNx64 "-%" SCNu64 "-%" SCNx64, &file.run, &file.version.sequence, &file.version.term);
+  std::sscanf(name.c_str(), "%" SCNx64 "-%" SCNu64 "-%" SCNx64 "-%" SCNx64, &file.run, &file.version.sequence, &file.version.term, &file.cluster);
   return file.run != 0 && file.path() == fmt::format("{}/{}", kFolder, name) ? std::optional(file) : std::nullopt;
 }
 

@@ -16,10 +16,12 @@ struct PlanFileName {
   RunId run = 0;
   Position version;
   bool deleted = false;  // It is a tombstone, and is kept for ever.
-  TL_FIELDS(run, version, deleted)
+  ClusterId cluster = 0;  // Once that is established.
+  TL_FIELDS(run, version, deleted, cluster)
   auto operator<=>(const PlanFileName&) const = default;
 
-  static PlanFileName of(const Plan& plan) { return {plan.run, plan.version, plan.state == RunState::deleted}; }
+  static PlanFileName of(const ClusterRecord& cluster, const Plan& plan) {
+ return {plan.run, plan.version, plan.state == RunState::deleted, cluster.is_established ? cluster.id : 0}; }
   static std::optional<PlanFileName> parse(const std::string& name);
   std::string path() const;
 };

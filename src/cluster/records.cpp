@@ -7,7 +7,7 @@
 namespace tidelock {
 namespace {
 constexpr std::size_t kDigestDigits = 32;
-constexpr Epoch kEpochsPerPage = 512;  // By epoch and not by count, so that trimming changes only the first page.
+constexpr std::uint32_t kEpochsPerPage = 512;  // By epoch and not by count, so that trimming changes only the first page.
 
 struct LogRecord {
   LogLayout layout;  // With only the last page of its segments.
@@ -42,7 +42,7 @@ LogRecord split(LogLayout layout, const std::string& prefix, Records& records) {
   LogRecord record{std::move(layout)};
   std::vector<Segment>& page = record.layout.sealed;
   for (Segment& segment : std::exchange(page, {})) {
-    if (!page.empty() && page.back().epoch / kEpochsPerPage != segment.epoch / kEpochsPerPage) {
+    if (!page.empty() && number_of(page.back().epoch) / kEpochsPerPage != number_of(segment.epoch) / kEpochsPerPage) {
       record.pages.push_back(add(records, prefix + "segments-", std::exchange(page, {})));
     }
     page.push_back(std::move(segment));

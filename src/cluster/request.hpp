@@ -37,7 +37,8 @@ struct Request {
   Standing standing = Standing::in_service;
   Rounds span;  // Of a pin, which goes by `name`.
   bool leased = false;
-  TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing, span, leased)
+  std::uint64_t term = 0;  // In which it was first sent.
+  TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing, span, leased, term)
 
   // It must name its run. Sent again, to this coordinator or the next, "the latest" could be another.
   bool is_an_order_for_a_run() const {

@@ -3,6 +3,7 @@
 // audit saves nothing, and compares instead.
 #pragma once
 
+#include "core/position.hpp"
 #include <optional>
 
 #include "cluster/compared.hpp"
@@ -19,7 +20,8 @@ struct Pin {
   std::optional<Round> cut;  // That first one, unless it had been trimmed.
   bool leased = false;       // It lapses unless it is asked for again and again.
   RoundSet unrecorded;       // Stretches within it of which no disk had a record, when all disks were last seen.
-  TL_FIELDS(span, held, cut, leased, unrecorded)
+  Position made;             // The stamp of the plan that first had it.
+  TL_FIELDS(span, held, cut, leased, unrecorded, made)
   bool operator==(const Pin&) const = default;
 };
 

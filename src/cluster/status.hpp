@@ -98,9 +98,11 @@ struct Status {
   std::map<std::string, Pin> pins;
   Findings findings;
   Round audited = 0;  // The least round that an audit has compared any node up to.
+  bool unproven = false;     // A recovery has yet to prove where it ends.
+  std::string cannot_go_on;  // Why that has to wait for disks, if it has.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
             nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt,
-            kept, pins, findings, audited, feed_lag_s, overloaded)
+            kept, pins, findings, audited, feed_lag_s, overloaded, unproven, cannot_go_on)
 
   void check() const;
 

@@ -46,7 +46,7 @@ std::vector<RunSummary> list_runs(const ClusterState& state, const ClusterMap& m
 }  // namespace
 
 Ties ClusterState::ties_of(const Plan& plan, const ClusterMap& map) const {
-  Ties ties{held_rounds(plan, map)};
+  Ties ties{held_rounds(plan, map), recovery.holds_feeds_of(plan.run)};
   if (!plan.options.rerun) return ties;
   const auto in_force = [&](RunId run) {
     return map.find(run) != nullptr && map.is_in_force(*map.find(run)) ? map.find(run) : nullptr;
@@ -95,6 +95,7 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
   }
   status.runs = list_runs(*this, map, all_runs);
   describe_other_runs(all, status);
+  describe_forks(index.undeleted(map), status);
   if (plan == nullptr) return status;
   std::tie(status.name, status.state, status.failure) = std::tie(plan->name, plan->state, plan->failure);
   std::tie(status.options, status.generation) = std::tie(plan->options, plan->generation);
@@ -104,7 +105,8 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
   } else if (map.phase == Phase::normal && plan->state != RunState::deleted) {
     status.problems.emplace_back("the run is still being recovered");
   }
-  if (!plan->computes() && std::ranges::any_of(plan->logs, &LogLayout::catching_up)) {
+  status.unproven = plan->unproven;
+  if (!plan->computes() && !plan->unproven && std::ranges::any_of(plan->logs, &LogLayout::catching_up)) {
     status.problems.emplace_back("the run ended before its outputs had caught up; submit it again to finish that");
   }
   const auto is_sealed = [](const LogLayout& log) { return log.is_feed || log.tail.state == TailState::idle; };

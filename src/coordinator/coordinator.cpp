@@ -104,7 +104,8 @@ void Coordinator::follow_runs() {
     const Plan* plan = map().find(run);
     return plan != nullptr && map().is_in_force(*plan) && plan->state != RunState::deleted;
   };
-  std::erase_if(state_.runs, [&](const auto& run) { return !is_steered(run.first); });
+  std::erase_if(state_.runs, [&](const auto& run) { 
+ return !is_steered(run.first) || map().runs.at(run.first).fenced_at != run.second.fenced_at(); });
   for (const auto& [run, plan] : map().runs) {
     if (is_steered(run)) state_.runs.try_emplace(run, loop_, store_, plan);
   }
@@ -124,7 +125,7 @@ void Coordinator::step() {
   steps_.set_period(map().report_period());
   Proposal next{map()};
   steer_runs(next, state_.detector.update(next));
-  if (state_.index.ready()) state_.recovery.steer(map(), next);
+  if (state_.index.ready()) state_.recovery.steer(map(), next, state_.runs);
   direct_agents(next);
   serve_clients(next);
   if (state_.index.ready() && map().phase != Phase::suspended && next.phase == map().phase) {
@@ -148,7 +149,7 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
     const Plan& plan = map().runs.at(id);
     run.steer(plan, next.runs.at(id), graphs_.find(id), RunReports(state_.detector, next, id),
               state_.detector.calling_roll(), state_.ties_of(plan, next));
-    for (const std::string& name : run.lapsed_pins(plan)) unpin(name, map().sequence() + 1, next.runs.at(id));
+    for (const std::string& name : run.lapsed_pins(plan)) next.runs.at(id).pins.erase(name);
     const RunSteering* steering = run.steering();
     if (steering == nullptr) continue;
     state_.history.note_progress(plan, steering->graph(), steering->progress());
@@ -230,7 +231,9 @@ void Coordinator::serve_clients(Proposal& next) {
       continue;
     }
     if (kind != Kind::done || verb == Verb::open || verb == Verb::recover) {
-      send(*session.connection, kind == Kind::refused ? Answer{reason} : Answer{.failure = reason});
+      Answer answer;
+      (kind == Kind::refused ? answer.refusal : answer.failure) = reason;
+      send(*session.connection, answer);
       session.request.reset();
     } else if (session.request->age() >= map().report_period() * 5 / 4 && can_describe(session.request->run(), next)) {
       served[{session.request->run(), verb == Verb::list}].push_back(&session);

@@ -4,6 +4,7 @@
 #include <fmt/ranges.h>
 #include "cluster/request.hpp"
 #include "coordinator/holdback.hpp"
+#include "coordinator/proof.hpp"
 
 namespace tidelock {
 namespace {
@@ -140,6 +141,29 @@ void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteeri
 
 }  // namespace
 
+std::string why_it_cannot_go_on(const Plan& plan, const ClusterRecord& cluster) {
+  std::vector<MachineId> unheard;
+  for (const auto& [id, disk] : cluster.unheard) unheard.push_back(id);
+  std::string cause = "disks that were given up may have later rounds";
+  if (unheard.size() >= 2) cause = "the disks of " + names_of(plan, unheard) + " may have later rounds";
+  return fmt::format(
+      "run {0} can be read, but takes no more input, since {1}; bring them back, or go on as a new run with "
+      "`tidelock submit --like {0} --name {0}-2`",
+      plan.name, cause);
+}
+
+void describe_forks(const std::vector<IndexEntry>& runs, Status& status) {
+  std::map<RunId, std::set<std::string>> families;
+  for (const IndexEntry& entry : runs) families[family_of(entry.run)].insert(entry.name);
+  for (const auto& [family, names] : families) {
+    if (names.size() < 2) continue;
+    status.problems.push_back(
+        fmt::format("the disks disagree on the input of run {}, and its versions are kept as the runs {}; read them, "
+                    "export what must last, and delete all but one",
+                    *names.begin(), fmt::join(names, " and ")));
+  }
+}
+
 void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& run, const RunNeeds& needs,
                   Status& status) {
   const double due = std::max(0.0, to_seconds(run.schedule_age()) * plan.options.clock.rate);
@@ -157,6 +181,10 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   for (const Need& need : needs.needs) {
     if (need.is_a_problem() && need.kind != Need::Kind::log) status.problems.push_back(problem_with(need, plan));
   }
+  if (run.steering() != nullptr && awaits_disks(plan, run.steering()->graph(), reports.cluster()))
+    status.cannot_go_on = why_it_cannot_go_on(plan, reports.cluster());
+  if (plan.unproven && !plan.ended())
+    status.problems.push_back(status.cannot_go_on.empty() ? "the run waits until its feeds are sealed" : status.cannot_go_on);
   if (!needs.is_counted) return;
 
   const RunSteering& steering = *run.steering();
@@ -251,7 +279,7 @@ bool has_read_disks(const Plan& plan, const RunReports& reports) {
 
 bool awaits_a_count(const Plan& plan, const RunReports& reports) {
   const auto is_in_doubt = [](const LogLayout& log) {
-    return log.catching_up() || log.tail.recovered != Recovered::no;
+    return log.catching_up() || log.tail.recovered;
   };
   if (plan.fenced_at == 0 || std::ranges::none_of(plan.logs, is_in_doubt)) return false;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {

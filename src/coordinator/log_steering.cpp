@@ -22,8 +22,6 @@ void LogSteering::create_all() {
     const LogSpec& spec = graph_.log(log);
     LogLayout layout{.name = spec.name, .is_feed = graph_.is_feed(log), .frame_bytes = spec.frame_bytes};
     layout.tail = {.ensemble = ensembles_.choose(layout, beside(log)), .state = TailState::idle};
-    // It may have started once before, on machines that a recovery has not heard.
-    if (plan_.submitted_at < plan_.fenced_at) layout.tail.recovered = Recovered::fenced;
     plan_.logs.push_back(std::move(layout));
   }
 }
@@ -63,13 +61,18 @@ void LogSteering::watch(LogId log, bool wanted) {
 
 void LogSteering::wake(LogId log, bool wanted, Remedy remedy) {
   LogLayout& layout = plan_.logs[log];
-  if (layout.tail.recovered != Recovered::no) {
+  if (layout.tail.recovered) {
     const bool hidden = !reports_.may_hide_end_of(layout.tail).empty();
     if (hidden && !gives_up_waiting(remedy)) return;
     begin_next_epoch(log, layout.tail.first, hidden && remedy == Remedy::catch_up);
   }
   if (!wanted || reports_.calling_roll()) return;  // Until all have called, the cluster seems smaller than it is.
   layout.tail.ensemble = ensembles_.choose(layout, beside(log));
+  // The first coordinator's epochs are simply counted.
+  const std::uint64_t opener = reports_.cluster().history.now().term ^ plan_.first_term;
+  const std::uint32_t number = std::max(number_of(layout.tail.epoch), plan_.least_epoch_number);
+  layout.tail.epoch = make_epoch(number, static_cast<std::uint32_t>(opener));
+  layout.tail.opened_in = plan_.stamp_at(reports_.cluster().history.next());
   layout.tail.state = TailState::open;
 }
 
@@ -77,8 +80,6 @@ void LogSteering::wake(LogId log, bool wanted, Remedy remedy) {
 std::optional<std::vector<Testimony>> LogSteering::hear_members(LogId log) const {
   const Tail& tail = plan_.logs[log].tail;
   std::vector<Testimony> members;
-  bool fence_saved = false;
-  bool fence_being_saved = false;
   for (const Member& then : tail.ensemble.members) {
     const Member now = plan_.member(then.machine);
     const Holding* holding = reports_.holding(then.machine, log);
@@ -91,10 +92,7 @@ std::optional<std::vector<Testimony>> LogSteering::hear_members(LogId log) const
                                tail.writers[members.size()] == now.incarnation;
     members.push_back(
         {has_fenced ? holding : nullptr, now.incarnation == then.incarnation, now.disk == then.disk, outlived_etcd});
-    fence_saved |= has_fenced && holding->fence_saved;
-    fence_being_saved |= has_fenced && !reports_.short_of_disk(then.machine);
   }
-  if (fence_being_saved && !fence_saved) return std::nullopt;  // A recovery counts on it; see Recovered::open.
   return members;
 }
 
@@ -123,7 +121,11 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
     return;
 
   const RoundSet readable = Survey(plan_, reports_, log, tail.as_segment(), {}).coverage.readable();
-  std::optional<Rounds> last = choose_end(layout, *members, readable, progress_.committed(log), false);
+  std::optional<Rounds> last = choose_end(layout, *members, readable, progress_.committed(log), Trust::none);
+  // One absent disk must not keep a recovered feed closed. If that does hide rounds, it is heard when it returns.
+  const bool is_provisional = !last && layout.is_feed && tail.recovered;
+  if (is_provisional && reports_.cluster().disks_missing_since(plan_.served.sequence) < 2)
+    last = choose_end(layout, *members, readable, progress_.committed(log), Trust::disks);
   // Where one disk is seen to be old another may be too, and an output need not take that chance.
   const bool doubts_disks =
       !layout.is_feed && remedy != Remedy::spare && has_an_old_disk(log, *members) && is_fed(graph_, log);
@@ -133,12 +135,15 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
     if (remedy == Remedy::spare) keep_spare(log);
     return;
   }
-  if (!last) last = choose_end(layout, *members, readable, progress_.committed(log), true);
+  const bool is_guessed = !last;
+  if (is_guessed) last = choose_end(layout, *members, readable, progress_.committed(log), Trust::operator_);
   if (!last->empty() && !spread(log, *last)) return;
 
   Segment segment = tail.as_segment();
   segment.rounds.end = last->end;
   if (!segment.rounds.empty()) layout.sealed.push_back(std::move(segment));
+  if (layout.is_feed && (is_guessed || tail.recovered)) layout.epoch_ends[tail.epoch] = {last->end, is_provisional};
+  layout.end_is_guessed = is_guessed && is_provisional;
   begin_next_epoch(log, last->end, !proven && remedy == Remedy::catch_up, doubts_disks);
   wake(log, wanted, remedy);
 }
@@ -184,7 +189,7 @@ void LogSteering::begin_next_epoch(LogId log, Round first, bool abandoning, bool
     for (Member& member : old.ensemble.members) member.disk = hidden || doubts_disks ? 0 : member.disk;
   }
   // After a recovery it leaps past every epoch that an absent machine may hold.
-  const Epoch epoch = std::max(tail.epoch + 1, tail.recovered == Recovered::no ? 0 : plan_.fenced_at);
+  const Epoch epoch = make_epoch(std::max(number_of(tail.epoch) + 1, plan_.least_epoch_number));
   tail = {.epoch = epoch, .first = first, .ensemble = tail.ensemble, .state = TailState::idle};
 }
 

@@ -8,8 +8,6 @@
 
 namespace tidelock {
 
-using OpenRuns = std::map<RunId, OpenRun>;
-
 // Changes `cluster` as asked. Returns why not, or nothing.
 std::string set_standing(const std::string& name, Standing standing, ClusterRecord& cluster);
 

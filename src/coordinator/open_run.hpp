@@ -30,6 +30,7 @@ class OpenRun {
 
   // Null until the graph and the last coordinator's counts have been loaded.
   RunSteering* steering() const { return steering_.get(); }
+  Sequence fenced_at() const { return fenced_at_; }
   Duration age() const { return loop_.now() - opened_at_; }
   Duration schedule_age() const { return schedule_.age().value_or(0ns); }
   Duration feed_lag() const { return feed_lags_.longest(); }
@@ -44,6 +45,7 @@ class OpenRun {
 
   Loop& loop_;
   RunId run_;
+  Sequence fenced_at_;
   Time opened_at_;
   ProgressNote note_;
   Schedule schedule_;
@@ -54,5 +56,7 @@ class OpenRun {
   std::unique_ptr<RunSteering> steering_;
   std::vector<Round> trimmed_;  // By log.
 };
+
+using OpenRuns = std::map<RunId, OpenRun>;
 
 }  // namespace tidelock

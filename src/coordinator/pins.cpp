@@ -20,7 +20,7 @@ std::optional<Round> start_for(Rounds span, const KeptCheckpoints& kept, const P
 
 }  // namespace
 
-std::string pin(const Request& request, const KeptCheckpoints& kept, Sequence sequence, Plan& plan) {
+std::string pin(const Request& request, const KeptCheckpoints& kept, Position position, Plan& plan) {
   const Rounds span = request.span.within({0, kForever});
   if (request.name.empty() || span.empty()) return "a pin needs a name, and at least one round";
   if (plan.pins.contains(request.name)) {
@@ -34,13 +34,8 @@ std::string pin(const Request& request, const KeptCheckpoints& kept, Sequence se
   // Input without its checkpoint is still worth keeping.
   const std::optional<Round> cut = start_for(span, kept, plan);
   const Round first = cut.value_or(span.first - std::min(span.first, kept.depth));
-  plan.pins[request.name] = {span, kept.held(first, span.end), cut, request.leased};
-  plan.pinned_at = sequence;
+  plan.pins[request.name] = {span, kept.held(first, span.end), cut, request.leased, {}, plan.stamp_at(position)};
   return {};
-}
-
-void unpin(const std::string& name, Sequence sequence, Plan& plan) {
-  if (plan.pins.erase(name) > 0) plan.pinned_at = sequence;
 }
 
 void steer_pins(Plan& plan, const KeptCheckpoints& kept, const RoundSet& safe_stretches, bool none_missing) {
@@ -56,7 +51,6 @@ void steer_pins(Plan& plan, const KeptCheckpoints& kept, const RoundSet& safe_st
     if (std::ranges::any_of(plan.logs, has_passed)) cut = std::max(cut, start_for(pin.span, safe, plan));
     if (std::exchange(pin.cut, cut) == cut) continue;
     pin.held.first = cut.value_or(pin.held.first);
-    plan.pinned_at = std::max(plan.pinned_at, plan.version.sequence + 1);
   }
 }
 

@@ -3,7 +3,7 @@
 namespace tidelock {
 
 void Progress::update(const Plan& plan, const Graph& graph, const RunReports& reports) {
-  if (run != plan.run) *this = {.run = plan.run};
+  if (run != plan.run || switched_at != plan.switched_at) *this = {.run = plan.run, .switched_at = plan.switched_at};
   logs.resize(graph.log_count());
   peaks.resize(graph.links.size());
   occupancies.resize(graph.links.size());
@@ -58,7 +58,7 @@ Round Progress::audited_cut(const CutShape& shape, Round stride) const {
 }
 
 bool Progress::learn(const Progress& shown) {
-  if (shown.run != run) return false;
+  if (!is_of_same_history(shown)) return false;
   bool is_news = false;
   const auto raise = [&](auto& mine, auto theirs) {
     is_news |= theirs > mine;
@@ -76,12 +76,12 @@ bool Progress::learn(const Progress& shown) {
 }
 
 bool Progress::lacks_epochs_of(const Progress& other) const {
-  return other.run == run && other.logs.size() == logs.size() &&
+  return is_of_same_history(other) && other.logs.size() == logs.size() &&
          !std::ranges::equal(logs, other.logs, std::greater_equal(), &Mark::epoch, &Mark::epoch);
 }
 
 void Progress::raise_to(const Progress& other) {
-  if (other.run != run) return;
+  if (!is_of_same_history(other)) return;
   const auto raise = [](auto& mine, const auto& theirs) {
     for (std::size_t i = 0; i < std::min(mine.size(), theirs.size()); ++i) mine[i] = std::max(mine[i], theirs[i]);
   };

@@ -24,7 +24,8 @@ struct Progress {
   std::vector<Round> furthest;           // By node.
   std::vector<Round> audited;            // By node, in an audit: the plan has all that there is to find before.
   Compared compared;                     // What that audit had something to compare with.
-  TL_FIELDS(run, logs, peaks, processes, furthest, audited, compared)
+  Sequence switched_at = 0;              // As in the plan. The counts of another history say nothing of this one.
+  TL_FIELDS(run, logs, peaks, processes, furthest, audited, compared, switched_at)
 
   // Not stored: the latest figures, kept for when their machine no longer gives any.
   std::vector<NodeReport> nodes;
@@ -35,6 +36,7 @@ struct Progress {
   // Takes in what another coordinator has shown. Says whether that was more than this would show.
   bool learn(const Progress& shown);
   bool lacks_epochs_of(const Progress& other) const;
+  bool is_of_same_history(const Progress& other) const { return other.run == run && other.switched_at == switched_at; }
   Round front() const { return furthest.empty() ? 0 : std::ranges::max(furthest); }
   Round committed(LogId log) const { return logs[log].committed; }
   // The latest cut that every node has been compared up to, and at which all their states were. 0 if there is none.

@@ -1,12 +1,13 @@
 #include "coordinator/recovery.hpp"
 
 #include <fmt/format.h>
-#include "coordinator/merge.hpp"
+#include "cluster/versions.hpp"
+#include "coordinator/reconcile.hpp"
 
 namespace tidelock {
 namespace {
 constexpr Duration kOfferPatience = 3s;
-constexpr Duration kWhileNeeded = 200ms;
+constexpr Duration kSealPatience = 10s;
 constexpr Duration kCheckLinger = 1s;
 constexpr Sequence kLeap = Sequence{1} << 32;
 
@@ -17,12 +18,30 @@ Sequence beyond(Sequence newest, Loop& loop) {
   return now_us > newest ? now_us : newest + kLeap + loop.random() % kLeap;
 }
 
+// The most that any disk is known to have of its feeds.
+Round input_of(const Plan& plan) {
+  Round rounds = 0;
+  for (const LogLayout& log : plan.logs) rounds += log.is_feed ? std::max(log.tail.first, log.tail.seen_end) : 0;
+  return rounds;
+}
+
+// An etcd that is empty has no word on which cluster it is, so most of the disks decide. The others' agents then stop.
+void establish(Proposal& next, const std::map<ClusterId, std::vector<MachineId>>& disks) {
+  if (next.is_established || disks.empty()) return;
+  next.id = std::ranges::max_element(disks, {}, [](const auto& cluster) { return cluster.second.size(); })->first;
+  next.is_established = true;
+  for (const auto& [cluster, machines] : disks) {
+    for (const MachineId id : cluster == next.id ? std::vector<MachineId>{} : machines)
+      next.standings[id] = Standing::forgotten;
+  }
+}
+
 }  // namespace
 
 bool Recovery::all_heard(const ClusterMap& map) const {
   for (MachineId id = 0; id < map.machines.size(); ++id) {
     const Report* report = detector_.current(id);
-    if (detector_.is_alive(id) && (report == nullptr || !report->unmerged.empty())) return false;
+    if (detector_.is_alive(id) && (report == nullptr || !report->uncovered.empty())) return false;
   }
   return !inquiry_;
 }
@@ -36,38 +55,41 @@ RecordCheck::Verdict Recovery::check_records(const ClusterMap& map) {
 bool Recovery::apply(const Request& request, const ClusterMap& map, Proposal& next) {
   Sequence newest = map.sequence();
   std::size_t present = 0;
+  std::map<ClusterId, std::vector<MachineId>> disks;
   for (MachineId id = 0; id < map.machines.size(); ++id) {
     const Report* report = detector_.current(id);
     present += report != nullptr && map.has_admitted(report->machine) ? 1 : 0;
-    if (report != nullptr) newest = std::max(newest, report->newest_unmerged);
+    if (report != nullptr) newest = std::max(newest, report->newest_seen);
+    if (report != nullptr && report->cluster != 0) disks[report->cluster].push_back(id);
   }
   if (present < request.options.machines || !index_.ready() || map.phase == Phase::recovering) return false;
-  bool damaged = !working_set_.damaged().empty() || !unlisted_.empty();
-  if (map.phase == Phase::normal && !damaged) {
+  if (map.phase == Phase::normal && working_set_.damaged().empty() && unlisted_.empty()) {
     const RecordCheck::Verdict verdict = check_records(map);
     if (verdict == RecordCheck::Verdict::pending) return false;
     if (verdict == RecordCheck::Verdict::sound) return all_heard(map) && (check_.reset(), true);
-    damaged = true;
   }
-  if (damaged) next.history.disown(loop_.random());  // Then every plan on every disk is heard.
-  // The sequences that are leapt over may have been used in this very term, if the snapshot was taken while suspended.
-  if (!damaged) next.history.begin_term(loop_.random());
+  establish(next, disks);
+  next.history.disown(loop_.random());  // Then every plan on every disk is looked at.
   next.leap_to = next.history.recovered_at = beyond(newest, loop_);
   next.phase = Phase::recovering;
   for (MachineId id = 0; id < next.machines.size(); ++id) next.unheard.try_emplace(id, next.machines[id].disk);
   return false;
 }
 
-void Recovery::steer(const ClusterMap& map, Proposal& next) {
+void Recovery::steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs) {
   if (map.phase != Phase::normal || loop_.now() - check_wanted_at_ > kCheckLinger) check_.reset();
   if (map.phase != Phase::recovering) graphs_written_.reset();
   if (map.phase == Phase::suspended) return;
   if (map.phase == Phase::recovering) unlisted_.clear();
   if (map.phase == Phase::recovering && !graphs_written_) graphs_written_.emplace();
   for (const auto& [run, plan] : map.runs) {
-    if (plan.fenced_at != map.history.recovered_at) fence(next.runs.at(run), map.history.recovered_at);
+    if (!map.is_fenced(plan)) fence(next.runs.at(run), map.history.recovered_at);
+    // Machines give a fork its files from the folder of the run that it has left.
+    const IndexEntry* parent = index_.find(plan.forked_from);
+    if (parent != nullptr && parent->state != RunState::deleted) working_set_.need(parent->run);
   }
-  if (inquiry_ && inquiry_->file) take_in(map, next);
+
+  if (inquiry_ && inquiry_->file) take_in(map, next, runs);
   if (inquiry_ && !inquiry_->file && loop_.now() - inquiry_->asked_at > kOfferPatience) {
     passed_over_.emplace(inquiry_->name.run, inquiry_->machine);
     inquiry_.reset();
@@ -75,33 +97,40 @@ void Recovery::steer(const ClusterMap& map, Proposal& next) {
   if (inquiry_ && !inquiry_->file && is_withdrawn(*inquiry_)) inquiry_.reset();
   if (!inquiry_) choose(map);
   note_holdings(map, next);
+
   const Plan* latest = map.find(next.latest);  // A machine that was absent may have brought its tombstone.
   if (latest != nullptr && latest->state == RunState::deleted) next.latest = index_.submitted_last(next);
   if (map.phase != Phase::recovering || !all_heard(map) || detector_.calling_roll() || next.runs != map.runs) return;
   next.phase = Phase::normal;
   next.latest = index_.submitted_last(map);
+  std::erase_if(next.unheard, [&](const auto& disk) { return next.standing(disk.first) == Standing::forgotten; });
   working_set_.forget_damage();
 }
 
 void Recovery::note_holdings(const ClusterMap& map, Proposal& next) {
+  const bool in_service = map.phase == Phase::normal && next.phase == map.phase;
   for (MachineId id = 0; id < map.machines.size(); ++id) {
     const Report* report = detector_.current(id);
-    if (map.standing(id) == Standing::forgotten && map.phase == Phase::normal) next.unheard.erase(id);
+    if (in_service && map.standing(id) == Standing::forgotten) next.give_up_disk(id);
     if (report == nullptr) continue;
     const bool same_disk = next.unheard.contains(id) && next.unheard.at(id) == report->machine.disk;
-    if (same_disk && report->unmerged.empty() && (map.phase == Phase::normal || all_heard(map))) next.unheard.erase(id);
-    // A disk that has been swapped stays unheard until it is forgotten, or is the only one and so can hide nothing.
-    if (!same_disk && map.unheard.size() == 1 && map.phase == Phase::normal && next.phase == map.phase)
-      next.unheard.erase(id);
-    for (const PlanFileName& name : report->unmerged) {
-      if (map.runs.contains(name.run)) working_set_.want(name.run, kWhileNeeded);
+    if (report->uncovered.empty() && (in_service || all_heard(map))) {
+      if (same_disk) next.unheard.erase(id);
+      next.given_up.erase(report->machine.disk);
+    }
+    // Nobody need say that a disk that has been swapped is gone, if it is the only one that is missing.
+    if (in_service && !same_disk && map.unheard.size() == 1) next.give_up_disk(id);
+
+    for (const PlanFileName& name : report->uncovered) {
+      for (const auto& [run, plan] : map.runs) {
+        if (family_of(run) == family_of(name.run)) working_set_.need(run);
+      }
     }
     for (const RunId held : {report->also_holds, report->also_began}) {
       if (held == 0 || map.phase != Phase::normal) continue;
       const IndexEntry* entry = index_.find(held);
       if (entry == nullptr && held == report->also_holds) unlisted_.insert(held);
-      if (entry != nullptr && entry->state == RunState::deleted && !map.runs.contains(held))
-        working_set_.want(held, kWhileNeeded);
+      if (entry != nullptr && entry->state == RunState::deleted && !map.runs.contains(held)) working_set_.need(held);
     }
   }
 }
@@ -109,24 +138,26 @@ void Recovery::note_holdings(const ClusterMap& map, Proposal& next) {
 // The machine has found the file damaged.
 bool Recovery::is_withdrawn(const Inquiry& inquiry) const {
   const Report* report = detector_.current(inquiry.machine);
-  return report != nullptr && std::ranges::count(report->unmerged, inquiry.name) == 0;
+  return report != nullptr && std::ranges::count(report->uncovered, inquiry.name) == 0;
 }
 
 void Recovery::choose(const ClusterMap& map) {
-  std::optional<std::tuple<bool, bool, PlanFileName, MachineId>> best;
+  // Tombstones first, and of any run the latest version, which mostly covers the rest.
+  std::optional<std::tuple<bool, bool, RunId, Sequence, PlanFileName, MachineId>> best;
   for (MachineId id = 0; id < map.machines.size(); ++id) {
     const Report* report = detector_.current(id);
     if (report == nullptr && detector_.is_alive(id) && map.phase == Phase::recovering)
       return;  // It may have tombstones.
     if (report == nullptr) continue;
-    for (const PlanFileName& name : report->unmerged) {
-      const std::tuple offer{!name.deleted, passed_over_.contains({name.run, id}), name, id};
+    for (const PlanFileName& name : report->uncovered) {
+      const std::tuple offer{!name.deleted, passed_over_.contains({name.run, id}), name.run, ~name.version.sequence, name, id};
       if (!best || offer < *best) best = offer;
     }
   }
   if (!best) return;
   inquiry_.emplace(loop_.now());
-  std::tie(std::ignore, std::ignore, inquiry_->name, inquiry_->machine) = *best;
+  inquiry_->name = std::get<PlanFileName>(*best);
+  inquiry_->machine = std::get<MachineId>(*best);
 }
 
 std::optional<PlanFileName> Recovery::wanted_from(MachineId machine) const {
@@ -142,12 +173,14 @@ bool Recovery::needs_graph(const Plan& offered) const {
 
 void Recovery::hear(const PlanOffer& offer) {
   std::optional<PlanFile> file = decode_plan_file(offer.file);
-  if (!file || !inquiry_ || inquiry_->file || PlanFileName::of(file->plan) != inquiry_->name) return;
+  if (!file || !inquiry_ || inquiry_->file || PlanFileName::of(file->cluster, file->plan) != inquiry_->name) return;
   const bool wants_graph = needs_graph(file->plan);
   // Another machine may have the graph. If none has, the plan is taken all the same when this one's turn comes again.
   if (wants_graph && offer.graph.empty() && passed_over_.emplace(file->plan.run, inquiry_->machine).second) {
     return inquiry_.reset();
   }
+  for (LogId log = 0; log < std::min(offer.seen_ends.size(), file->plan.logs.size()); ++log)
+    file->plan.logs[log].tail.seen_end = std::min(offer.seen_ends[log], kForever);
   inquiry_->file = std::move(file);
   inquiry_->uploaded = !wants_graph || offer.graph.empty();
   if (inquiry_->uploaded) return;
@@ -157,34 +190,96 @@ void Recovery::hear(const PlanOffer& offer) {
   });
 }
 
-// It is done again in every step until etcd has it.
-void Recovery::take_in(const ClusterMap& map, Proposal& next) {
-  const PlanFileName name = inquiry_->name;
-  const Plan* known = map.find(name.run);
-  working_set_.want(name.run, kWhileNeeded);
-  if (known != nullptr && known->fenced_at != map.history.recovered_at) return;
-  if (known != nullptr && std::ranges::count(known->merged, name.version) > 0) return inquiry_.reset();
-  const bool is_listed = index_.find(name.run) != nullptr && !working_set_.damaged().contains(name.run);
-  if (!inquiry_->uploaded || (known == nullptr && is_listed)) return;
-
-  Plan offered = renumbered(*inquiry_->file, next);
-  fence(offered, map.history.recovered_at);
-  if (known != nullptr) {
-    merge(next.runs.at(name.run), offered);
-  } else {
-    // Two histories that have forked may each have a run of that name.
-    const RunId namesake = name.deleted ? 0 : index_.find(offered.name, next);
-    if (namesake != 0 && namesake != name.run) offered.name += fmt::format("-{:08x}", name.run >> 32);
-    next.runs[name.run] = std::move(offered);
+// The run and its forks, as far as etcd has them, with the run first. Nothing until they are all open and fenced.
+std::optional<std::vector<RunId>> Recovery::open_family(RunId run, const ClusterMap& map) {
+  std::vector<RunId> family;
+  bool all_open = true;
+  for (const auto& [id, entry] : index_.entries()) {
+    const bool is_kin = id == run || (family_of(id) == family_of(run) && entry.state != RunState::deleted);
+    if (!is_kin || working_set_.damaged().contains(id)) continue;
+    working_set_.need(id);
+    all_open &= map.runs.contains(id) && map.is_fenced(map.runs.at(id));
+    family.insert(id == run ? family.begin() : family.end(), id);
   }
-  next.runs.at(name.run).merged.push_back(name.version);
+  return all_open ? std::optional(family) : std::nullopt;
+}
+
+// It is done again in every step until etcd has it.
+void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& runs) {
+  const RunId run = inquiry_->name.run;
+  const std::optional<std::vector<RunId>> family = open_family(run, map);
+  if (!family || !inquiry_->uploaded) return;
+  const auto is_covered_by = [&](RunId id) { return covers(map.runs.at(id), inquiry_->file->plan); };
+  if (map.runs.contains(run) && index_.find(run) == nullptr) return;  // Its fence lists it again.
+  const bool is_listed = !family->empty() && family->front() == run;
+  if (is_listed && std::ranges::any_of(*family, is_covered_by)) return inquiry_.reset();
+
+  const Plan version = renumbered(*inquiry_->file, next);
   if (map.phase == Phase::recovering) take_members(inquiry_->file->cluster, next);
+  if (!is_listed) return add_run(version, next);
+  Plan& plan = next.runs.at(run);
+  if (plan.state == RunState::deleted || version.state == RunState::deleted) return void(plan = plan.tombstone());
+  if (std::ranges::any_of(*family, [&](RunId id) { return reconcile(version, id, next, runs); })) return;
+  // While nobody has been served, the version with more input can still have the name.
+  if (map.phase == Phase::normal || input_of(version) <= input_of(plan)) return add_fork(version, next);
+  Plan lesser = std::exchange(plan, version);
+  fence(plan, next.sequence() + 1);
+  std::tie(plan.name, plan.switched_at) = std::pair(lesser.name, plan.fenced_at);
+  std::tie(plan.generation, plan.cuts) = std::max(std::pair(plan.generation, plan.cuts), {lesser.generation, lesser.cuts});
+  plan.orders = std::max(plan.orders, lesser.orders);
+  plan.least_epoch_number = std::max(plan.least_epoch_number, lesser.least_epoch_number);
+  add_fork(std::move(lesser), next);
+}
+
+// False if each has input that the other lacks.
+bool Recovery::reconcile(const Plan& version, RunId run, Proposal& next, const OpenRuns& runs) {
+  Plan& plan = next.runs.at(run);
+  if (plan.state == RunState::deleted) return false;
+  const RunSteering* steering = runs.contains(run) ? runs.at(run).steering() : nullptr;
+  Plan present = plan;
+  bool may_be_written = false;
+  for (LogId log = 0; log < present.logs.size(); ++log) {
+    Tail& tail = present.logs[log].tail;
+    if (steering != nullptr && log < steering->progress().logs.size() && tail.state != TailState::idle)
+      tail.seen_end = std::max(tail.seen_end, steering->progress().committed(log));
+    may_be_written |= present.logs[log].is_feed && tail.state != TailState::idle && !tail.recovered;
+  }
+  const Relation relation = relation_of(version, present);
+  if (relation == Relation::forked) return false;
+  if (relation == Relation::behind) return absorb(plan, version), true;
+  inquiry_->held = run;
+  if (may_be_written) return loop_.now() - inquiry_->asked_at < kSealPatience;
+
+  Plan older = std::exchange(plan, version);
+  fence(plan, next.sequence() + 1);
+  fence(older, plan.fenced_at);
+  std::tie(plan.run, plan.name, plan.forked_from) = std::tie(older.run, older.name, older.forked_from);
+  plan.switched_at = version.seen.includes(older.served) ? older.switched_at : plan.fenced_at;
+  absorb(plan, older);
+  return true;
+}
+
+void Recovery::add_run(Plan plan, Proposal& next) const {
+  fence(plan, next.sequence() + 1);
+  // Two histories may each have a run of that name.
+  const RunId namesake = plan.state == RunState::deleted ? 0 : index_.find(plan.name, next);
+  if (namesake != 0 && namesake != plan.run) plan.name += fmt::format("-{:08x}", plan.run >> 32);
+  next.runs[plan.run] = std::move(plan);
+}
+
+void Recovery::add_fork(Plan version, Proposal& next) const {
+  RunId run = version.run ^ (version.version.term << kFamilyBits);
+  while (run == 0 || index_.find(run) != nullptr || next.runs.contains(run)) run += RunId{1} << kFamilyBits;
+  fence(version, next.sequence() + 1);
+  add_run(as_fork(std::move(version), run), next);
 }
 
 // The latest file says which disk each machine had, and what the operator had said about it.
 void Recovery::take_members(const ClusterRecord& then, Proposal& next) {
   const bool is_latest = then.sequence() >= members_from_;
   members_from_ = std::max(members_from_, then.sequence());
+  next.given_up.insert(then.given_up.begin(), then.given_up.end());
+  if (!next.is_established && then.machines.size() >= 2) next.id = then.id;
   for (MachineId old = 0; old < then.machines.size(); ++old) {
     const MachineId id = next.find_machine(then.machines[old].name);
     next.unheard.try_emplace(id, then.machines[old].disk);

@@ -1,12 +1,13 @@
-// Rebuilds etcd's records from the plans on the disks; journal/the-disks-are-the-truth.md has the reasons.
+// Rebuilds etcd's records from the plans on the disks; journal/histories-are-not-merged.md has the reasons.
 //
-// An agent names the plans of its own that etcd's history does not include. They are fetched and merged one at a time.
-// `recover` lets that begin, and the cluster is back in service when no machine that is up has any left. It never
-// stops, so a machine that was absent is heard in the same way when it returns.
+// An agent names the plans of its own that the map does not cover. They are fetched and taken in one at a time; see
+// coordinator/reconcile.hpp. `recover` lets that begin, and the cluster is back in service when no machine that is up
+// has any left. It never stops, so a machine that was absent is heard in the same way when it returns.
 #pragma once
 
 #include "cluster/request.hpp"
 #include "coordinator/failure_detector.hpp"
+#include "coordinator/open_run.hpp"
 #include "coordinator/record_check.hpp"
 #include "coordinator/working_set.hpp"
 
@@ -20,7 +21,9 @@ class Recovery {
   // Changes `next` as `recover` asks. True once there is nothing left to do.
   bool apply(const Request& request, const ClusterMap& map, Proposal& next);
   // Changes `next`, which follows from `map`. The index must be ready.
-  void steer(const ClusterMap& map, Proposal& next);
+  void steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs);
+  // Until they are sealed, it cannot tell whether they have been written to since the recovery.
+  bool holds_feeds_of(RunId run) const { return inquiry_ && inquiry_->held == run; }
 
   std::optional<PlanFileName> wanted_from(MachineId machine) const;
   bool is_taking_in() const { return inquiry_.has_value(); }
@@ -38,6 +41,7 @@ class Recovery {
     std::optional<PlanFile> file;
     std::optional<BlobUpload> upload;  // Of its graph, until that is done.
     bool uploaded = false;
+    RunId held = 0;
   };
 
   bool all_heard(const ClusterMap& map) const;
@@ -46,7 +50,11 @@ class Recovery {
   bool is_withdrawn(const Inquiry& inquiry) const;
   void choose(const ClusterMap& map);
   bool needs_graph(const Plan& offered) const;
-  void take_in(const ClusterMap& map, Proposal& next);
+  std::optional<std::vector<RunId>> open_family(RunId run, const ClusterMap& map);
+  void take_in(const ClusterMap& map, Proposal& next, const OpenRuns& runs);
+  bool reconcile(const Plan& version, RunId run, Proposal& next, const OpenRuns& runs);
+  void add_run(Plan plan, Proposal& next) const;
+  void add_fork(Plan version, Proposal& next) const;
   void take_members(const ClusterRecord& then, Proposal& next);
 
   Loop& loop_;

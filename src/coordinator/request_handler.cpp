@@ -1,6 +1,8 @@
 #include "coordinator/request_handler.hpp"
 
 #include "coordinator/pins.hpp"
+#include "coordinator/proof.hpp"
+#include "coordinator/describe.hpp"
 #include "coordinator/reruns.hpp"
 #include "coordinator/run_requests.hpp"
 
@@ -62,7 +64,7 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
   }
   if (plan.state == RunState::deleted) return refused_if("run " + plan.name + " has been deleted");
   if (request_.verb == Verb::stop) {
-    if (plan.ended() || carried_out_) return await_disks(plan, map);
+    if (is_stopped(plan) || carried_out_) return await_disks(plan, map);
     stop(next.runs.at(plan.run));
     return {};
   }
@@ -88,6 +90,11 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   if (state_.working_set.damaged().contains(named)) return kDamaged;
   const Plan* plan = map.find(named);
   if (plan == nullptr || !map.is_in_force(*plan)) return {};
+  if (plan->unproven && plan->meaning == request_.meaning) {
+    const OpenRun* run = state_.find(named);
+    if (run == nullptr || run->steering() == nullptr) return {};
+    if (awaits_disks(*plan, run->steering()->graph(), map)) return refused_if(why_it_cannot_go_on(*plan, map));
+  }
   if (plan->submission == request_.submission && named == request_.submission) return {Result::done};
   // A resumption may lengthen the retention, and a recovery must not go back to trimming.
   if (plan->submission == request_.submission || carried_out_) return await_disks(*plan, map);
@@ -115,7 +122,7 @@ Outcome RequestHandler::apply_pin(const Plan& plan, OpenRun& run, const ClusterM
   const auto present = plan.pins.find(request_.name);
   if (request_.verb == Verb::unpin) {
     if (present == plan.pins.end() || carried_out_) return await_disks(plan, map);
-    unpin(request_.name, map.sequence() + 1, next.runs.at(plan.run));
+    next.runs.at(plan.run).pins.erase(request_.name);
     return {};
   }
   run.renew_lease(request_.name);
@@ -124,7 +131,7 @@ Outcome RequestHandler::apply_pin(const Plan& plan, OpenRun& run, const ClusterM
   if (!plan.has_started()) return refused_if(plan.ended() ? "that run ended before it had started" : "");
   // Until then it is not known which checkpoints there are.
   if (!run.steering()->stretches().ready() || next.runs.at(plan.run).state == RunState::deleted) return {};
-  return refused_if(pin(request_, run.steering()->kept(plan), map.sequence() + 1, next.runs.at(plan.run)));
+  return refused_if(pin(request_, run.steering()->kept(plan), map.history.next(), next.runs.at(plan.run)));
 }
 
 // Since it was uploaded, the last run that had the same graph may have been deleted, or etcd restored. Both change the
@@ -145,7 +152,7 @@ Outcome RequestHandler::apply_standing(const ClusterMap& map, Proposal& next) {
   // A machine that is up with another disk stays in service, and what is forgotten is the disk that it had.
   forgets_disk_ |= request_.standing == Standing::forgotten && map.unheard.contains(id) && map.machines[id].up &&
                    map.unheard.at(id) != map.machines[id].disk;
-  if (forgets_disk_) return next.unheard.erase(id), done_if(!map.unheard.contains(id));
+  if (forgets_disk_) return next.give_up_disk(id), done_if(!map.unheard.contains(id));
   if (id != kNoMachine && map.standing(id) == request_.standing) return {Result::done};
   return refused_if(set_standing(request_.machine, request_.standing, next));
 }

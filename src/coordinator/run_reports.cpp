@@ -19,6 +19,14 @@ bool RunReports::none_missing() const {
   return true;
 }
 
+bool RunReports::all_plans_taken_in() const {
+  for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
+    const Report* report = detector_.latest(id);
+    if (cluster_.machines[id].up && (report == nullptr || !report->uncovered.empty())) return false;
+  }
+  return !calling_roll();
+}
+
 bool RunReports::has_saved(MachineId id, Sequence version) const {
   const Report* report = detector_.latest(id);
   return report != nullptr && report->saved.contains(run_) && report->saved.at(run_) >= version;
@@ -50,12 +58,8 @@ std::vector<MachineId> RunReports::unheard() const {
 
 // Nothing is acknowledged in an epoch until at least two of its members have it on disk, so it takes two to hide one.
 std::vector<MachineId> RunReports::may_hide_end_of(const Tail& tail) const {
-  if (tail.recovered == Recovered::no) return {};
   const std::vector<MachineId> unheard = this->unheard();
-  const auto is_unheard = [&](MachineId id) { return std::ranges::count(unheard, id) > 0; };
-  const bool may_have_been_fenced =
-      tail.recovered == Recovered::fenced || std::ranges::any_of(tail.ensemble.machines(), is_unheard);
-  return unheard.size() >= 2 && may_have_been_fenced ? unheard : std::vector<MachineId>{};
+  return tail.recovered && unheard.size() >= 2 ? unheard : std::vector<MachineId>{};
 }
 
 }  // namespace tidelock

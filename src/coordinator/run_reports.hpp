@@ -10,6 +10,7 @@ class RunReports {
   RunReports(const FailureDetector& detector, const ClusterRecord& cluster, RunId run)
       : detector_(detector), cluster_(cluster), run_(run) {}
 
+  const ClusterRecord& cluster() const { return cluster_; }
   std::size_t alive() const { return detector_.alive(); }
   std::size_t workers() const { return detector_.workers(); }
   bool takes_work(MachineId id) const { return detector_.takes_work(id); }
@@ -32,6 +33,7 @@ class RunReports {
   bool all_in() const { return all(&RunReports::latest); }
   bool all_current() const { return all(&RunReports::current); }
 
+  bool all_plans_taken_in() const;  // From the disks of all the machines that are up.
   // Whether no disk that could have something of the run is away.
   bool none_missing() const;
 
@@ -60,8 +62,7 @@ class RunReports {
   bool has_saved(MachineId id, Sequence version) const;
 
   std::vector<MachineId> unheard() const;  // By the last recovery, and not forgotten.
-  // Those, if they could have gone on from this tail without the others'
-  // knowledge.
+  // Those, if they could have gone on from this tail without the others' knowledge.
   std::vector<MachineId> may_hide_end_of(const Tail& tail) const;
 
  private:

@@ -26,6 +26,7 @@ std::string submit(const Request& request, RunId named, ClusterMap& map) {
     Plan& fresh = map.runs[request.submission];
     fresh = {{request.submission, RunState::idle, map.machines}, request.name, {}, request.graph, request.meaning};
     fresh.fenced_at = map.history.recovered_at;
+    fresh.first_term = request.term;
     named = fresh.run;
   } else if (map.runs.at(named).submission == request.submission) {
     return {};
@@ -47,12 +48,15 @@ std::string submit(const Request& request, RunId named, ClusterMap& map) {
   // A re-run keeps the start that it had, whatever checkpoints its source has by now.
   if (!plan.options.rerun) plan.options = request.options;
   plan.most_rounds = std::max(plan.most_rounds, request.options.rounds);
-  if (plan.options.is_original()) map.latest = plan.run;  // Or the clients of a live run would turn to it.
+  if (plan.is_original()) map.latest = plan.run;  // Or the clients of a live run would turn to it.
   return {};
 }
 
+// A disk that is away may know of a resumption, so it takes an order since the recovery to outrank that.
+bool is_stopped(const Plan& plan) { return plan.ended() && (!plan.unproven || plan.orders > plan.fenced_at); }
+
 void stop(Plan& plan) {
-  if (!plan.ended()) plan.enter(RunState::stopped);
+  if (!is_stopped(plan)) plan.enter(RunState::stopped);
 }
 
 std::string remove(Plan& plan, const ClusterMap& map) {

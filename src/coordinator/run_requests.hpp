@@ -8,6 +8,7 @@ namespace tidelock {
 // `named` is the run that has the name already, which must be open, or 0.
 std::string submit(const Request& request, RunId named, ClusterMap& map);
 void stop(Plan& plan);
+bool is_stopped(const Plan& plan);
 std::string remove(Plan& plan, const ClusterMap& map);
 
 }  // namespace tidelock

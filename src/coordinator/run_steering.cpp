@@ -4,6 +4,7 @@
 #include "coordinator/catch_up.hpp"
 #include "coordinator/evidence.hpp"
 #include "coordinator/pins.hpp"
+#include "coordinator/proof.hpp"
 #include "coordinator/reruns.hpp"
 #include "core/median.hpp"
 #include "graph/placement.hpp"
@@ -62,7 +63,8 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
       plan.failure = std::move(reason);
     }
   }
-  if (plan.state == RunState::starting && reports.alive() >= plan.options.machines && reports.workers() >= 2)
+  if (plan.unproven && !ties.closes_feeds && is_end_proven(plan, *graph_, reports)) plan.unproven = false;
+  if (plan.state == RunState::starting && !plan.unproven && reports.alive() >= plan.options.machines && reports.workers() >= 2)
     start(plan, reports);
   if (!plan.has_started()) return;
   progress_.update(plan, *graph_, reports);
@@ -76,15 +78,15 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
 
   follow_catch_up(plan, *graph_, reports, progress_);
   if (plan.computes()) heed_reports(plan, reports);
-  if (plan.state == RunState::running && finished(plan)) {
+  if (plan.state == RunState::running && !plan.unproven && finished(plan)) {
     plan.enter(RunState::done);
     note_compared(plan, progress_);
   }
   if (plan.computes()) rewind_if_needed(plan, reports);
-  recomputation_.steer(plan, reports, progress_, cuts_);
+  if (!plan.unproven) recomputation_.steer(plan, reports, progress_, cuts_);
   if (plan.options.rerun) fail_without_a_start(plan, reports, ties);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
-  if (plan.ended() ? reports.all_in() : trim(plan, reports, ties.held)) plan.retained = cuts_.retained();
+  if (plan.ended() || plan.unproven ? reports.all_in() : trim(plan, reports, ties.held)) plan.retained = cuts_.retained();
   for (LogLayout& log : plan.logs) log.pinned = log.pinned.within(ties.held);
   if (stretches_.ready() && !plan.pins.empty()) steer_pins(plan, kept(plan), stretches_.safe(), reports.none_missing());
   for (auto& [name, pin] : plan.pins) {
@@ -98,7 +100,8 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
   LogSteering logs(plan, *graph_, reports, progress_);
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     std::erase_if(plan.logs[log].abandoned, [&](const Abandoned& tail) { return forced_.contains({log, tail.epoch}); });
-    logs.steer(log, is_wanted(plan, reports, log), remedy_for(plan, log));
+    const bool is_closed = plan.unproven || (ties.closes_feeds && graph_->is_feed(log));
+    logs.steer(log, !is_closed && is_wanted(plan, reports, log), remedy_for(plan, log));
   }
 }
 
@@ -157,10 +160,10 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
   if (tail.state == TailState::open || tail.is_final()) return closed_since_.erase(log), Remedy::wait;
   const Time closed_since = closed_since_.try_emplace(log, loop_.now()).first->second;
   if (loop_.now() - closed_since < kHolderGrace) return Remedy::wait;
-  if (graph_->is_feed(log)) return Remedy::spare;
+  if (graph_->is_feed(log) || plan.unproven) return Remedy::spare;
   // After a recovery, the outputs of every run that has ended may be in doubt, and only those disks can settle it.
   const bool would_run =
-      !plan.ended() || (tail.recovered == Recovered::no && plan.state != RunState::failed && is_fed(*graph_, log));
+      !plan.ended() || (!tail.recovered && plan.state != RunState::failed && is_fed(*graph_, log));
   const bool can_replay = would_run && cuts_.usable(cuts_.shape().part[graph_->log(log).node]);
   const bool complete = progress_.committed(log) >= plan.most_rounds;
   return can_replay || complete ? Remedy::catch_up : Remedy::spare;

@@ -23,10 +23,17 @@ struct Testimony {
   bool outlived_etcd = false;  // It would be the same process, but that a recovery has taken its role.
 };
 
+// What is taken on trust, beyond what the members prove.
+enum class Trust : std::uint8_t {
+  none,
+  disks,      // That an absent member uses up the allowance for faults, as a lost one would.
+  operator_,  // That nothing was acknowledged beyond what can be read.
+};
+
 // The last rounds, which may not have been acknowledged, and so must be brought onto enough machines before anybody is
-// given them; the segment ends where they do. Nothing if the members do not prove an end, unless `forced`.
+// given them; the segment ends where they do. Nothing if the members do not prove an end.
 // `committed` is a lower bound known from elsewhere, and `readable` is what the members and their helpers can decode.
 std::optional<Rounds> choose_end(const LogLayout& log, std::span<const Testimony> members, const RoundSet& readable,
-                                 Round committed, bool forced);
+                                 Round committed, Trust trust);
 
 }  // namespace tidelock

@@ -5,6 +5,7 @@
 namespace tidelock {
 namespace {
 constexpr std::size_t kMostOpen = 32;  // Beyond this, a run that has ended waits for its turn.
+constexpr Duration kWhileNeeded = 200ms;
 constexpr std::size_t kMostChecks = 4;
 constexpr Duration kCheckPause = 250ms;   // Between one and the next, which bounds their load on etcd.
 constexpr Duration kFailoverGrace = 1s;   // Live runs come first.
@@ -46,6 +47,11 @@ void WorkingSet::want(RunId run, Duration duration) {
   wanted_until_[run] = std::max(wanted_until_[run], loop_.now() + duration);
 }
 
+void WorkingSet::need(RunId run) {
+  want(run, kWhileNeeded);
+  needed_.insert(run);
+}
+
 bool WorkingSet::is_wanted(const ClusterMap& map, RunId run) const {
   return run == map.latest || run == scrubbing_ || wanted_until_.contains(run);
 }
@@ -65,12 +71,13 @@ void WorkingSet::update(const ClusterMap& map, Proposal& next, const std::functi
   for (const auto& [run, opening] : opening_) wanted.insert(run);
   for (const RunId run : wanted) {
     const IndexEntry* entry = index_.find(run);
-    const bool has_room = next.runs.size() < kMostOpen || run == next.latest || borrower_of(run, next) != nullptr;
+    const bool has_room = next.runs.size() < kMostOpen || run == next.latest || borrower_of(run, next) != nullptr || needed_.contains(run);
     if (entry != nullptr && !next.runs.contains(run) && !damaged_.contains(run) && has_room) open(*entry, next);
   }
 
+  needed_.clear();
   for (const auto& [run, plan] : map.runs) {
-    const bool settled = plan.is_at_rest() && plan.fenced_at == map.history.recovered_at && next.runs.at(run) == plan;
+    const bool settled = plan.is_at_rest() && map.is_fenced(plan) && next.runs.at(run) == plan;
     if (!settled || is_wanted(next, run)) continue;
     const Checkup checkup = examine(plan);
     const bool stalled = has_stalled(plan, checkup);

@@ -25,6 +25,8 @@ class WorkingSet {
 
   // Opens the run if need be, and keeps it open for so long.
   void want(RunId run, Duration duration);
+  // The same for a moment, however many are open. Call it in every step.
+  void need(RunId run);
   // Opens and closes runs in `next`, which follows from `map`. The index must be ready.
   void update(const ClusterMap& map, Proposal& next, const std::function<Checkup(const Plan&)>& examine);
 
@@ -57,6 +59,7 @@ class WorkingSet {
   std::map<RunId, Time> wanted_until_;
   std::map<RunId, Opening> opening_;
   std::map<RunId, Watch> closing_;  // Nobody wants them, and they stay only until they are sound.
+  std::set<RunId> needed_;
   std::set<RunId> damaged_;
   RunId scrubbing_ = 0;
   Time next_check_at_{};

@@ -58,6 +58,9 @@ class Disk {
   virtual void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) = 0;
   // Replaces the whole file, durably: a power cut leaves the old content or the new.
   virtual void replace(const std::string& path, Buffers bytes, Done done) = 0;
+  // Gives the file a second name, durably. It does nothing if there is no such file, or the name is in use.
+  virtual void link(const std::string& existing, const std::string& path, Done done) = 0;
+
   // A power cut may bring the file back. Later calls on the same path see it gone.
   virtual void remove(const std::string& path) = 0;
   // The same for all below it, once what is under way there has ended. Nothing may be written there again.

@@ -12,6 +12,13 @@ using RunId = std::uint64_t;        // Random, for each run, and never used agai
 using Incarnation = std::uint64_t;  // Random, for each start of an agent.
 using DiskId = std::uint64_t;       // Random, for each folder. An emptied folder gets a new one; an old copy does not.
 
+using ClusterId = std::uint64_t;    // Random.
+
+// If a run's history forks, the second version becomes a run whose id differs only in its top bits. The two share
+// files, so what is written into those is the rest.
+inline constexpr int kFamilyBits = 48;
+constexpr RunId family_of(RunId run) { return run & ((RunId{1} << kFamilyBits) - 1); }
+
 struct Machine {
   std::string name;
   Address address;

@@ -6,16 +6,22 @@
 // is where a segment ends.
 #pragma once
 
+#include <map>
 #include <array>
 
 #include <optional>
 #include "core/code.hpp"
 #include "core/machine.hpp"
+#include "core/position.hpp"
 #include "core/round_set.hpp"
 
 namespace tidelock {
 
+// An epoch's upper half counts up. Its lower half says which coordinator opened it, so that two histories of a run
+// never have the same one; see cluster/versions.hpp.
 using Epoch = std::uint64_t;
+constexpr Epoch make_epoch(std::uint32_t number, std::uint32_t opener = 0) { return Epoch{number} << 32 | opener; }
+constexpr std::uint32_t number_of(Epoch epoch) { return epoch >> 32; }
 
 struct Holder {
   MachineId machine = kNoMachine;
@@ -66,13 +72,6 @@ enum class TailState : std::uint8_t {
   idle,  // Nobody writes, so the epoch has not been opened, and the log ends at `first`. The ensemble is only a wish.
 };
 
-// How a tail stood in the plans from which a recovery has rebuilt it. Later ones may be on machines that are absent.
-enum class Recovered : std::uint8_t {
-  no,
-  open,    // No later epoch can have begun unless one of its members has it on disk that this one was fenced.
-  fenced,  // Any two machines may have begun one.
-};
-
 // The last segment, whose end is not yet agreed.
 struct Tail {
   Epoch epoch = 0;
@@ -82,14 +81,16 @@ struct Tail {
   Rounds copy;                  // While copying.
   std::vector<Holder> helpers;  // They stand in for members that are gone: for `copy`,
   Round spared_end = 0;         // and up to here if the tail cannot be sealed for a long time.
-  Recovered recovered = Recovered::no;
+  bool recovered = false;       // A recovery has rebuilt it from plans, and there may be later ones on absent disks.
   std::vector<Incarnation> writers;  // By member, once recovered: the processes that had the roles, and have lost them.
-  TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers)
+  Round seen_end = 0;  // Once recovered: some disk has records up to here, whether or not they were acknowledged.
+  Position opened_in;  // The stamp of the plan that opened it.
+  TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers, seen_end, opened_in)
   bool operator==(const Tail&) const = default;
 
   bool is_being_sealed() const { return state == TailState::sealing || state == TailState::copying; }
   // It is idle, and no absent machine can know better.
-  bool is_final() const { return state == TailState::idle && recovered == Recovered::no; }
+  bool is_final() const { return state == TailState::idle && !recovered; }
   MachineId head() const { return ensemble.head().machine; }
   // One that never ends, with everyone who may have some of it.
   Segment as_segment() const;
@@ -102,6 +103,15 @@ struct Abandoned {
   Round ceiling = kForever;  // It saved nothing from here on.
   TL_FIELDS(epoch, ensemble, ceiling)
   bool operator==(const Abandoned&) const = default;
+};
+
+// Where a feed left an epoch while some disk that may have more of it, or of what was computed from it, was away.
+struct EpochEnd {
+  Round round = 0;
+  bool is_provisional = false;  // A disk that comes back with later records is heard. Otherwise they are given up.
+  bool is_foreign = false;      // The epoch is of a history that this one has overruled.
+  TL_FIELDS(round, is_provisional, is_foreign)
+  bool operator==(const EpochEnd&) const = default;
 };
 
 struct LogLayout {
@@ -118,8 +128,10 @@ struct LogLayout {
   Round owed_end = 0;                // Once the run has ended: its nodes must still make the output up to here.
   RoundSet pinned;                   // Before `trimmed`, and kept all the same. A round that leaves it is gone.
   bool borrowed = false;             // A re-run reads it from another run, and it stays idle and empty here.
+  std::map<Epoch, EpochEnd> epoch_ends;
+  bool end_is_guessed = false;  // After a recovery, by `seal --accept-loss`.
   TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect, abandoned, recompute, owed_end, pinned,
-            borrowed)
+            borrowed, epoch_ends, end_is_guessed)
   bool operator==(const LogLayout&) const = default;
 
   RoundSet kept(Rounds rounds) const;  // Those of them that have not been trimmed.
@@ -132,6 +144,9 @@ struct LogLayout {
   // The tail is given as a segment that never ends. `round` must not have been trimmed.
   Segment segment_of(Round round) const;
   const Segment* find_segment(Epoch epoch) const;  // Among the sealed ones.
+  bool has_epoch(Epoch epoch) const {
+    return find_segment(epoch) != nullptr || (tail.state != TailState::idle && tail.epoch == epoch);
+  }
   bool is_held_by(MachineId id) const;
   std::string title() const;  // "feed dish3"
 };
@@ -144,12 +159,13 @@ struct Directory {
   RunState state = RunState::idle;
   std::vector<Machine> machines;
   std::vector<LogLayout> logs;
+  bool unproven = false;  // Since a recovery. It can be read, but takes no input; see coordinator/proof.hpp.
   bool operator==(const Directory&) const = default;
 
   bool ended() const { return state >= RunState::done; }
   // How far the nodes of a run that has ended must still go, to mend its outputs.
   Round owed_end() const;
-  bool computes() const { return state == RunState::running || (ended() && owed_end() > 0); }
+  bool computes() const { return !unproven && (state == RunState::running || (ended() && owed_end() > 0)); }
   // It has ended, and no process has a role in its logs, so nothing is lost if the agents put it out of their minds.
   bool is_at_rest() const;
   Member member(MachineId id) const { return {id, machines[id].incarnation, machines[id].disk}; }

@@ -24,7 +24,7 @@ void store_word(std::byte* to, std::uint32_t word) { std::memcpy(to, &word, size
 
 RecordFormat::RecordFormat(RunId run, LogId log, Epoch epoch, std::uint32_t frame_bytes, Shard shard)
     : frame_bytes_(frame_bytes) {
-  const std::array<std::uint64_t, 5> place{kFormatVersion, run, log, epoch, shard};
+  const std::array<std::uint64_t, 5> place{kFormatVersion, family_of(run), log, epoch, shard};
   seed_ = checksum(std::as_bytes(std::span(place)));
 }
 

@@ -2,7 +2,8 @@
 // snapshots that their users can take.
 #include "checkpoint/bundle.hpp"
 #include "cluster/patch.hpp"
-#include "coordinator/merge.hpp"
+#include "cluster/versions.hpp"
+#include "coordinator/reconcile.hpp"
 #include "core/checksum.hpp"
 #include "draw.hpp"
 #include "log/erasure_coder.hpp"
@@ -69,8 +70,8 @@ void use_plan_file(Draw& draw) {
   if (!file) return;
   use_plan(file->plan, round);
   TL_ASSERT(file->plan.run == 0 ||
-            PlanFileName::parse(PlanFileName::of(file->plan).path().substr(std::strlen("plans/"))) ==
-                PlanFileName::of(file->plan));
+            PlanFileName::parse(PlanFileName::of(file->cluster, file->plan).path().substr(std::strlen("plans/"))) ==
+                PlanFileName::of(file->cluster, file->plan));
 
   ClusterRecord cluster;
   if (draw.ConsumeBool()) cluster = samples().map;
@@ -79,7 +80,10 @@ void use_plan_file(Draw& draw) {
   offered.run = known.run;
   known.machines = cluster.machines;
   for (Plan* plan : {&known, &offered}) fence(*plan, kForever);
-  merge(known, offered);
+  covers(known, offered);
+  common_input(offered, known);
+  if (relation_of(offered, known) == Relation::ahead) std::swap(known, offered);
+  absorb(known, offered);
   check_plan(known);
   use_plan(known, round);
 }

@@ -28,18 +28,24 @@ void tell_of_absent_disks(const ClusterMap& map) {
   if (map.unheard.size() >= 2) fmt::print("a run, a stop or a deletion that only those disks knew of is missing\n");
 }
 
-// Waits a little for the run's logs to be sealed, and names those that have not been.
-void tell_of_closed_logs(ClientSession& session, const RunSummary& run) {
+// Waits a little for the run's end to be proven, and says what is still amiss with it.
+void tell_of_run(ClientSession& session, const RunSummary& run, const ClusterOptions& cluster) {
   const auto is_closed = [](const LogStatus& log) { return !log.open; };
+  const auto is_unsettled = [&](const Status& status) {
+    return status.cannot_go_on.empty() && (status.unproven || std::ranges::any_of(status.logs, is_closed));
+  };
   Status status = session.ask({.run = run.run});
-  for (const Time deadline = session.loop().now() + kSealPatience;
-       std::ranges::any_of(status.logs, is_closed) && session.loop().now() < deadline;) {
+  for (const Time deadline = session.loop().now() + kSealPatience; is_unsettled(status) && session.loop().now() < deadline;)
     status = session.ask({.run = run.run});
-  }
   for (const std::string& problem : status.problems) {
     const bool of_a_log = problem.starts_with("feed ") || problem.starts_with("output ");
     if (of_a_log) fmt::print("run {}: {}\n", run.name, problem);
   }
+  if (!status.unproven) return;
+  fmt::print(
+      "run {0} can be read, but takes no more input until its end is proven. To go on with the night as a new run, from "
+      "round 0:\n  tidelock submit --like {0} --name {0}-2 {1}\n",
+      run.name, fmt::join(cluster_arguments(cluster), " "));
 }
 
 int recover(const Options& options) {
@@ -59,10 +65,16 @@ int recover(const Options& options) {
   const std::vector<RunSummary> runs = session.ask({Verb::list}).runs;
   fmt::print("rebuilt from the disks:\n{}", to_text(runs));
   tell_of_absent_disks(map);
+  std::vector<std::string> ended;
+  std::map<RunId, std::string> families;
   for (const RunSummary& run : runs) {
-    if (run.state < RunState::done || run.run == map.latest) tell_of_closed_logs(session, run);
+    const bool is_wanted = run.state < RunState::done || run.run == map.latest;
+    is_wanted ? tell_of_run(session, run, options.cluster) : ended.push_back(run.name);
+    if (const auto [first, is_new] = families.try_emplace(family_of(run.run), run.name); !is_new)
+      fmt::print("the disks disagree: {} and {} are two versions of one run, and both are kept\n", first->second, run.name);
   }
-  if (map.unheard.size() >= 2 && runs.size() > 1) fmt::print("the feeds of the other runs stay closed as well\n");
+  if (map.unheard.size() >= 2 && !ended.empty())
+    fmt::print("these have ended and can be read, but take no more input either: {}\n", fmt::join(ended, ", "));
   return 0;
 }
 
@@ -75,10 +87,9 @@ Action define(CLI::App& app) {
   app.add_option("--wait", options->wait_s, "How many seconds to allow for it all")->capture_default_str();
   app.footer(
       "Start as many of the machines as you can first. If two or more disks are missing, they may have rounds that no\n"
-      "other knows of, so the feeds that this could be true of stay closed, and are named. They reopen by themselves "
-      "when\n"
-      "all but one of those machines are back. If they are gone for good, `tidelock forget` them, or\n"
-      "`tidelock seal --accept-loss` one feed.");
+      "other knows of. The runs can then be read, but take no input until all but one of those disks are back. If you\n"
+      "cannot wait, go on as a new run; the command for that is printed. `tidelock forget` closes the logs without\n"
+      "disks that are gone for good, but does not let a run go on.");
   return [options] { return recover(*options); };
 }
 

@@ -28,9 +28,10 @@ int seal(const Options& options) {
   const Request request = closed ? Request{.verb = Verb::seal, .log = log, .epoch = layout.tail.epoch} : Request{};
   const Time deadline = session.loop().now() + ClientSession::kPatience;
   while (session.loop().now() < deadline) {
-    const LogStatus state = session.ask(request).logs.at(log);
-    if (!state.open) continue;
-    fmt::print("{} goes on from round {}\n", title, state.committed);
+    const Status status = session.ask(request);
+    if (!status.logs.at(log).open) continue;
+    if (!status.cannot_go_on.empty()) fmt::print(stderr, "{}\n", status.cannot_go_on);
+    fmt::print("{} {} round {}\n", title, status.unproven ? "ends at" : "goes on from", status.logs[log].committed);
     return 0;
   }
   throw Failure(title + " is still closed; it needs two machines that are up");
@@ -46,7 +47,8 @@ Action define(CLI::App& app) {
       "A feed stays closed when too many of its machines are gone or have restarted, since a restarted machine\n"
       "cannot tell whether its disk is up to date. It also does when too many come back with old disks. Bring a\n"
       "missing machine or disk back if you can. If you cannot, this ends the segment at the last round that\n"
-      "anything shows, and opens a new one.\n\n"
+      "anything shows, and opens a new one. After `recover` it only ends the feed, so that it can be read and\n"
+ "exported; the run takes no more input.\n\n"
       "An output reopens by itself and catches up, unless the input for that has been trimmed. But if it depends on\n"
       "no feed and the run has no last round, nothing shows when it has caught up, and `read` keeps failing at its\n"
       "end. This declares that it has.");

@@ -105,7 +105,11 @@ int feed(const Options& options) {
     input.resume();
   };
   const auto finished = [&] { return input.ended() && client.settled(); };
+  bool was_unproven = false;
   while (!session.run_until(finished, 500ms)) {
+    const bool is_unproven = session.view().plan().unproven;
+    if (!std::exchange(was_unproven, is_unproven) && is_unproven)
+      fmt::print(stderr, "the run takes no input until a recovery has proven where it ends; see `tidelock status`\n");
     if (options.cluster.is_stopped())
       throw Failure(fmt::format("the cluster has ended; resend from round {}", last.end));
   }

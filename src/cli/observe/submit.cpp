@@ -11,22 +11,46 @@ namespace {
 
 struct Options {
   std::string graph;
+  std::string like;
   ClusterOptions cluster;
   RunFlags run;
   double wait_s = 300;
 };
 
+// With the very code that it ran, and whichever of its options are not given anew.
+std::pair<Graph, RunOptions> copy_of_run(const Options& options) {
+  ClusterLocation location = options.cluster;
+  location.run = {options.like};
+  ClientSession session(location.resolve());
+  RunOptions old = session.ask({}).options;
+  if (!session.run_until([&] { return session.view().plan().run != 0; }, ClientSession::kPatience))
+    throw Failure("cannot fetch the plan of run " + options.like);
+  const Graph graph = session.graph();
+  RunOptions run = options.run.resolve(graph);
+  if (options.run.rate.empty()) run.clock.rate = old.clock.rate;
+  if (run.retain == kForever) run.retain = old.retain;
+  if (run.stride == 0) run.stride = old.stride;
+  if (!run.synthetic) run.synthetic = old.synthetic;
+  return {graph, run};
+}
+
+std::pair<Graph, RunOptions> graph_from_file(const Options& options) {
+  Graph graph = load_graph(options.graph).graph;
+  return {graph, options.run.resolve(graph)};
+}
+
 int submit(const Options& options) {
   const std::string& name = options.run.name.empty() ? options.cluster.run.name : options.run.name;
   if (!options.cluster.run.name.empty() && options.cluster.run.name != name)
     throw BadInput("--name and --run name different runs; give only one of them");
-  const Graph graph = load_graph(options.graph).graph;
-  const RunOptions run = options.run.resolve(graph);
+  if (options.graph.empty() && options.like.empty()) throw BadInput("give a graph file, or --like RUN");
+  const auto [graph, run] = options.like.empty() ? graph_from_file(options) : copy_of_run(options);
   ClientSession session(options.cluster.resolve());
   const Time deadline = session.loop().now() + from_seconds(options.wait_s);
   Time complain_at = session.loop().now() + 5s;
   Status status = session.submit(graph, name, run, from_seconds(options.wait_s));
   while (status.state == RunState::starting || (status.state == RunState::running && !status.started)) {
+    if (!status.cannot_go_on.empty()) throw BadInput(status.cannot_go_on);
     const std::string reason = status.problems.empty() ? "the nodes are starting" : status.problems.back();
     if (session.loop().now() > deadline) throw Failure("the graph is submitted, but does not run yet: " + reason);
     if (session.loop().now() > complain_at) {
@@ -42,9 +66,13 @@ int submit(const Options& options) {
 
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  app.add_option("graph", options->graph, "The graph file")->required();
+  auto* graph = app.add_option("graph", options->graph, "The graph file");
   options->cluster.add_to(app);
   options->run.add_to(app);
+  app.add_option("--like", options->like, "Instead of a file: the graph, rate and retention of this run")
+      ->type_name("RUN")
+      ->excludes(graph)
+      ->needs("--name");
   app.add_option("--machines", options->run.options.machines, "How many agents to wait for")
       ->check(CLI::Range(2, 1 << 20));
   app.add_option("--wait", options->wait_s, "How many seconds to wait for them")->capture_default_str();

@@ -102,6 +102,14 @@ void FileDisk::replace(const std::string& path, Buffers bytes, Done done) {
   enqueue(path, Kind::replace, {0, std::move(bytes)}, std::move(done));
 }
 
+void FileDisk::link(const std::string& existing, const std::string& path, Done done) {
+  writers_.submit([this, existing, path] { return folder_.link(existing, path); },
+                  [path, done = std::move(done)](DiskResult result) {
+                    stop_if_failed(result, path);
+                    done(result);
+                  });
+}
+
 void FileDisk::remove(const std::string& path) { enqueue(path, Kind::remove, {}, nullptr); }
 
 void FileDisk::remove_folder(const std::string& folder) {

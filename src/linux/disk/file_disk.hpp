@@ -24,6 +24,7 @@ class FileDisk final : public Disk {
   void evict(const std::string& path, std::uint64_t size) override;
   void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
   void replace(const std::string& path, Buffers bytes, Done done) override;
+  void link(const std::string& existing, const std::string& path, Done done) override;
   void remove(const std::string& path) override;
   void remove_folder(const std::string& folder) override;
   std::uint64_t pace_removals(std::optional<double> bytes_per_s) override { return removal_pace_.limit(bytes_per_s); }

@@ -139,6 +139,13 @@ DiskResult Folder::replace(const std::string& name, const Buffers& bytes, mode_t
   return sync_name(name) ? DiskResult::ok : sync_error(name);
 }
 
+DiskResult Folder::link(const std::string& existing, const std::string& name) {
+  if (!make_folders_for(name)) return write_error(name);
+  if (linkat(fd_.get(), existing.c_str(), fd_.get(), name.c_str(), 0) < 0 && errno != EEXIST)
+    return errno == ENOENT ? DiskResult::ok : write_error(name);
+  return sync(name) ? DiskResult::ok : sync_error(name);
+}
+
 void Folder::remove(const std::string& name) {
   if (unlinkat(fd_.get(), name.c_str(), 0) < 0 && errno != ENOENT) {
     spdlog::error("cannot remove {}: {}", name, error_text());
@@ -187,12 +194,16 @@ Fd Folder::open_patiently(const std::string& name, int flags, mode_t mode) const
 Fd Folder::create(const std::string& name, int flags, mode_t mode) const {
   flags |= O_WRONLY | O_CREAT;
   if (Fd file = open_patiently(name, flags, mode); file || errno != ENOENT) return file;
+  return make_folders_for(name) ? open_patiently(name, flags, mode) : Fd();
+}
+
+bool Folder::make_folders_for(const std::string& name) const {
   fs::path folder;
   for (const fs::path& step : fs::path(name).parent_path()) {
     folder /= step;
-    if (mkdirat(fd_.get(), folder.c_str(), 0777) < 0 && errno != EEXIST) return {};
+    if (mkdirat(fd_.get(), folder.c_str(), 0777) < 0 && errno != EEXIST) return false;
   }
-  return open_patiently(name, flags, mode);
+  return true;
 }
 
 // A name is durable once the folder that holds it is synced, and that folder's own name is durable.

@@ -39,6 +39,7 @@ class Folder {
   bool evict(const std::string& name, std::uint64_t size) const;
   DiskResult write(const std::string& name, std::span<const Extent> extents, WriteMode mode);
   DiskResult replace(const std::string& name, const Buffers& bytes, mode_t mode = 0666);
+  DiskResult link(const std::string& existing, const std::string& name);
   void remove(const std::string& name);
   // The same, but frees a large file's blocks in steps, and first tells `before_step` the size of each.
   void remove_in_steps(const std::string& name, std::uint64_t least_step_bytes,
@@ -54,6 +55,7 @@ class Folder {
  private:
   Fd open_patiently(const std::string& name, int flags, mode_t mode = 0666) const;
   Fd create(const std::string& name, int flags, mode_t mode = 0666) const;
+  bool make_folders_for(const std::string& name) const;
   bool sync_name(const std::filesystem::path& name);
   void forget_name(const std::string& name);
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <set>
+
 #include "cluster/plan_file.hpp"
 #include "linux/disk/file_io.hpp"
 
@@ -21,10 +23,21 @@ std::vector<Plan> stored_plans(const fs::path& dir) {
       if (const auto name = PlanFileName::parse(path.filename())) files.emplace(*name, path);
     }
   }
+  std::map<ClusterId, std::set<fs::path>> disks;
+  for (const auto& [name, path] : files) {
+    if (name.cluster != 0) disks[name.cluster].insert(path.parent_path());
+  }
+  const auto most = std::ranges::max_element(disks, {}, [](const auto& cluster) { return cluster.second.size(); });
+
   std::vector<Plan> plans;
   for (const auto& [name, path] : files) {
-    if (!plans.empty() && plans.back().run == name.run) continue;
-    if (auto file = decode_plan_file(read_if_possible(path))) plans.push_back(std::move(file->plan));
+    if (name.cluster != 0 && name.cluster != most->first) continue;  // That folder is another cluster's.
+    if (plans.empty() || plans.back().run != name.run) {
+      if (auto file = decode_plan_file(read_if_possible(path))) plans.push_back(std::move(file->plan));
+    } else if (Plan& plan = plans.back(); !plan.seen.includes(plan.stamp_at(name.version))) {
+      // It is of another history, which may have more. Only a recovery can tell.
+      for (LogLayout& log : plan.logs) log.tail.recovered = true;
+    }
   }
   std::erase_if(plans, [](const Plan& plan) { return plan.state == RunState::deleted; });
   std::ranges::sort(plans, {}, &Plan::submitted_at);
@@ -40,7 +53,7 @@ Plan stored_plan(const fs::path& dir, const RunChoice& choice) {
                    (choice.name.empty() ? " holds no observation" : " holds no run named " + choice.name));
   if (choice.run != 0 || !choice.name.empty()) return plans.back();
   const auto latest =
-      std::find_if(plans.rbegin(), plans.rend(), [](const Plan& plan) { return plan.options.is_original(); });
+      std::find_if(plans.rbegin(), plans.rend(), [](const Plan& plan) { return plan.is_original(); });
   if (latest != plans.rend()) return *latest;
   throw BadInput(
       fmt::format("{} holds only imports and re-runs; name one, as in --run {}", dir.string(), plans.back().name));

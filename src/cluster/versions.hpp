@@ -1,0 +1,22 @@
+// How two versions of one run's plan stand to each other.
+//
+// An etcd that has lost its data can let a run go on from an earlier point, and so fork its history. Every epoch has
+// an id of its own, so two histories share a round only if they name the same epoch for it. They are never merged:
+// either one has all the input of the other, or both are kept, as two runs. Agents and the coordinator judge that by
+// these same functions. journal/histories-are-not-merged.md has the reasons.
+#pragma once
+
+#include "cluster/plan.hpp"
+
+namespace tidelock {
+
+// Whether `one` has input that `other` cannot give. A tail counts as far as its `seen_end`.
+bool has_input_beyond(const Plan& one, const Plan& other);
+
+// Whether the plan has taken in that version, and can give all of its input.
+bool covers(const Plan& plan, const Plan& version);
+
+// By feed: up to which round anything that was computed under `version` had the plan's input. kForever if all of it.
+std::vector<Round> common_input(const Plan& version, const Plan& plan);
+
+}  // namespace tidelock

@@ -1,0 +1,22 @@
+// When a run may go on in place after a recovery. Its end is proven when all of these hold:
+//
+//   1. At most one of the cluster's disks has not been heard. Nothing is acknowledged in an epoch until two of its
+//      members have that epoch's plan on disk, so one disk alone can hide no epoch.
+//   2. Every machine that is up has had its plans taken in.
+//   3. The members of each feed's last epoch have shown where it ends; see coordinator/seal.hpp.
+//
+// `forget` and `seal --accept-loss` let its logs be closed and read to their ends, but a disk that was given up has
+// still not been heard, and an end that was guessed has not been shown. A run with no feeds has nothing to prove,
+// since all that it saved can be computed again.
+#pragma once
+
+#include "coordinator/run_reports.hpp"
+
+namespace tidelock {
+
+// Whether the proof has to wait for disks that are away. Otherwise it takes only a moment, or a seal.
+bool awaits_disks(const Plan& plan, const Graph& graph, const ClusterRecord& cluster);
+
+bool is_end_proven(const Plan& plan, const Graph& graph, const RunReports& reports);
+
+}  // namespace tidelock

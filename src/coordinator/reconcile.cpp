@@ -1,0 +1,205 @@
+#include "coordinator/reconcile.hpp"
+
+#include <fmt/format.h>
+
+#include <set>
+
+#include "cluster/versions.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr Incarnation kRestarted = 0;  // No process has it.
+constexpr std::uint32_t kEpochLeap = 1 << 14;  // More than machines that are absent can have used.
+
+void fence(Tail& tail) {
+  tail.recovered = true;
+  if (tail.state != TailState::idle) tail.state = TailState::sealing;
+  for (Member& member : tail.ensemble.members) {
+    if (tail.writers.size() < tail.ensemble.members.size()) tail.writers.push_back(member.incarnation);
+    member.incarnation = kRestarted;
+  }
+  tail.copy = {};
+}
+
+// Whether some log of `one` begins its tail beyond all that is known of the other's.
+bool is_further(const Plan& one, const Plan& other) {
+  return !std::ranges::equal(one.logs, other.logs, [](const LogLayout& ours, const LogLayout& theirs) {
+    return ours.tail.first <= std::max(theirs.tail.first, theirs.tail.seen_end);
+  });
+}
+
+bool has_unseen_epoch(const Plan& one, const Plan& other) {
+  return std::ranges::any_of(one.logs, [&](const LogLayout& log) {
+    return log.tail.state != TailState::idle && !other.seen.includes(log.tail.opened_in);
+  });
+}
+
+void absorb_orders(Plan& plan, const Plan& other) {
+  const Sequence ended_under = (other.orders > plan.orders ? other : plan).submitted_at;
+  if (other.orders > plan.orders) {
+    std::tie(plan.state, plan.orders, plan.failure) = std::tie(other.state, other.orders, other.failure);
+    plan.halted = true;
+  }
+  // Apart from the state, since a stop that was given to a restored etcd carries the options of long ago.
+  if (other.submitted_at > plan.submitted_at) {
+    std::tie(plan.submission, plan.submitted_at, plan.options, plan.origin_unix_ns) =
+        std::tie(other.submission, other.submitted_at, other.options, other.origin_unix_ns);
+    plan.halted = true;
+  }
+  if (plan.state == RunState::done && ended_under < plan.submitted_at) plan.state = RunState::stopped;
+  if (plan.has_started() && plan.state == RunState::starting) plan.state = RunState::running;
+  plan.most_rounds = std::max(plan.most_rounds, other.most_rounds);
+
+  // A pin goes only if a version that knew of it has let it go.
+  std::erase_if(plan.pins, [&](const auto& pin) {
+    const auto theirs = other.pins.find(pin.first);
+    return other.seen.includes(pin.second.made) && (theirs == other.pins.end() || theirs->second.made != pin.second.made);
+  });
+  for (const auto& [name, pin] : other.pins) {
+    if (plan.seen.includes(pin.made)) continue;
+    const bool is_taken = plan.pins.contains(name) && plan.pins.at(name).span != pin.span;
+    plan.pins.try_emplace(is_taken ? fmt::format("{}-{}", name, pin.made.sequence) : name, pin);
+  }
+}
+
+// Status has shown these, and they never go back.
+void absorb_counts(Plan& plan, const Plan& other) {
+  plan.findings.add(other.findings);
+  if (other.generation > plan.generation) {
+    std::tie(plan.generation, plan.cuts) = std::tie(other.generation, other.cuts);
+    plan.halted = true;
+  }
+  plan.processes.resize(std::max(plan.processes.size(), other.processes.size()));
+  for (NodeId node = 0; node < other.processes.size(); ++node)
+    plan.processes[node] = std::max(plan.processes[node], other.processes[node]);
+  for (const auto& [link, peak] : other.peaks) plan.peaks[link] = std::max(plan.peaks[link], peak);
+}
+
+// The other version's machines have acted on it: they have trimmed, kept checkpoints for that, and moved copies.
+void absorb_housekeeping(Plan& plan, const Plan& other) {
+  const auto unite = [](std::vector<Holder>& holders, const std::vector<Holder>& more) {
+    for (const Holder& holder : more) {
+      if (std::ranges::count(holders, holder) == 0) holders.push_back(holder);
+    }
+  };
+  for (LogId id = 0; id < plan.logs.size(); ++id) {
+    LogLayout& log = plan.logs[id];
+    const LogLayout& theirs = other.logs[id];
+    RoundSet held = theirs.kept({0, kForever});
+    for (const auto& [name, pin] : plan.pins) held.add(pin.held);
+    const bool same_tail = log.tail.epoch == theirs.tail.epoch && log.tail.state != TailState::idle;
+    log.trim(same_tail ? theirs.trimmed : std::min(theirs.trimmed, log.tail.first), held);
+    for (Segment& segment : log.sealed) {
+      if (const Segment* same = theirs.find_segment(segment.epoch)) unite(segment.holders, same->holders);
+    }
+    if (!same_tail) continue;
+    unite(log.tail.helpers, theirs.tail.helpers);
+    log.tail.seen_end = std::max(log.tail.seen_end, theirs.tail.seen_end);
+  }
+  plan.retained.resize(std::max(plan.retained.size(), other.retained.size()));
+  for (std::size_t part = 0; part < other.retained.size(); ++part) {
+    std::set<Round> cuts(plan.retained[part].begin(), plan.retained[part].end());
+    cuts.insert(other.retained[part].begin(), other.retained[part].end());
+    plan.retained[part].assign(cuts.begin(), cuts.end());
+  }
+}
+
+// Nobody has shown how far the other's tail got. For a feed, a disk that has any of it will say so. An output is made
+// again that far.
+void leave_behind(Plan& plan, LogId id, const LogLayout& theirs) {
+  LogLayout& log = plan.logs[id];
+  const Tail& tail = theirs.tail;
+  const bool is_unknown = tail.state != TailState::idle && !plan.seen.includes(tail.opened_in);
+  if (log.is_feed) {
+    if (is_unknown) log.epoch_ends.try_emplace(tail.epoch, EpochEnd{tail.first, true, true});
+    for (const auto& [epoch, end] : theirs.epoch_ends) {
+      if (!log.has_epoch(epoch)) log.epoch_ends.try_emplace(epoch, EpochEnd{end.round, end.is_provisional, true});
+    }
+    return;
+  }
+  std::vector<Abandoned> tails = theirs.abandoned;
+  if (is_unknown) tails.push_back({tail.epoch, tail.ensemble, plan.most_rounds});
+  if (tail.first > log.tail.first) {
+    Abandoned& sealed = tails.emplace_back(Abandoned{tail.epoch, tail.ensemble, tail.first});
+    for (Member& member : sealed.ensemble.members) member.disk = 0;  // They cannot speak for earlier epochs.
+  }
+  for (const Abandoned& old : tails) {
+    if (std::ranges::count(log.abandoned, old) == 0) log.abandoned.push_back(old);
+  }
+}
+
+}  // namespace
+
+void fence(Plan& plan, Sequence at) {
+  if (!plan.unproven) plan.served = plan.stamp();
+  plan.unproven = plan.state != RunState::deleted;
+  plan.fenced_at = at;
+  plan.halted = true;
+  for (LogLayout& log : plan.logs) {
+    fence(log.tail);
+    plan.least_epoch_number = std::max(plan.least_epoch_number, number_of(log.tail.epoch) + kEpochLeap);
+  }
+}
+
+Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
+  std::vector<MachineId> ids;
+  for (Machine machine : file.cluster.machines) {
+    if (cluster.find_machine(machine.name) == kNoMachine) {
+      const auto id = static_cast<MachineId>(cluster.machines.size());
+      machine.up = false;
+      cluster.machines.push_back(machine);
+      const bool is_gone = file.cluster.standing(ids.size()) == Standing::forgotten;
+      is_gone ? void(cluster.standings[id] = Standing::forgotten) : void(cluster.unheard[id] = machine.disk);
+    }
+    ids.push_back(cluster.find_machine(machine.name));
+  }
+  const auto renumber = [&](std::vector<MachineId>& list) {
+    for (MachineId& id : list) id = ids[id];
+  };
+  const auto renumber_each = [&](auto& list) {
+    for (auto& each : list) each.machine = ids[each.machine];
+  };
+  Plan plan = file.plan;
+  plan.machines = cluster.machines;
+  renumber(plan.placement);
+  renumber(plan.home);
+  for (LogLayout& log : plan.logs) {
+    for (Segment& segment : log.sealed) renumber_each(segment.holders);
+    for (Abandoned& old : log.abandoned) renumber_each(old.ensemble.members);
+    renumber_each(log.tail.ensemble.members);
+    renumber_each(log.tail.helpers);
+  }
+  return plan;
+}
+
+Relation relation_of(const Plan& version, const Plan& plan) {
+  const bool has_more = has_input_beyond(version, plan);
+  if (has_input_beyond(plan, version)) return has_more ? Relation::forked : Relation::behind;
+  if (has_more) return Relation::ahead;
+  if (plan.seen.includes(version.last_served()) || version.logs.size() < plan.logs.size()) return Relation::behind;
+  const bool knows_better = version.seen.includes(plan.last_served()) || is_further(version, plan) ||
+                            (has_unseen_epoch(version, plan) && !has_unseen_epoch(plan, version) && !is_further(plan, version));
+  return knows_better ? Relation::ahead : Relation::behind;
+}
+
+void absorb(Plan& plan, const Plan& other) {
+  absorb_orders(plan, other);
+  if (plan.has_started() && other.logs.size() == plan.logs.size()) {
+    absorb_counts(plan, other);
+    if (plan.unproven) absorb_housekeeping(plan, other);
+    for (LogId log = 0; log < plan.logs.size() && !plan.seen.includes(other.last_served()); ++log)
+      leave_behind(plan, log, other.logs[log]);
+  }
+  plan.least_epoch_number = std::max(plan.least_epoch_number, other.least_epoch_number);
+  plan.seen.add(other.seen);
+}
+
+Plan as_fork(Plan version, RunId run) {
+  version.forked_from = std::exchange(version.run, run);
+  version.name += fmt::format("-fork-{:04x}", run >> kFamilyBits);
+  version.enter(version.ended() ? version.state : RunState::stopped);
+  return version;
+}
+
+}  // namespace tidelock

@@ -1,0 +1,29 @@
+// What becomes of a plan when a disk brings another version of it; cluster/versions.hpp compares the two.
+//
+// The logs always come whole from one version. Only what operators have ordered is taken from both.
+#pragma once
+
+#include "cluster/plan_file.hpp"
+
+namespace tidelock {
+
+// Closes the plan's tails and halts its nodes. It stays so until its end is proven; see coordinator/proof.hpp.
+void fence(Plan& plan, Sequence at);
+
+// The file's plan with its machines numbered as in `cluster`, to which those that it lacks are added as unheard.
+Plan renumbered(const PlanFile& file, ClusterRecord& cluster);
+
+enum class Relation : std::uint8_t {
+  behind,  // The plan has all of that version's input.
+  ahead,   // That version has all of the plan's, and knows better.
+  forked,  // Each has input that the other lacks.
+};
+Relation relation_of(const Plan& version, const Plan& plan);
+
+// `other` must be behind, and has its orders taken in.
+void absorb(Plan& plan, const Plan& other);
+
+// That version as a run of its own, which has ended.
+Plan as_fork(Plan version, RunId run);
+
+}  // namespace tidelock
