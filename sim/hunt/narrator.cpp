@@ -60,7 +60,8 @@ void narrate(ClusterMap& told, const ClusterMap& map) {
   }
   for (const auto& [run, plan] : map.runs) {
     if (told.runs[run].version == plan.version) continue;
-    spdlog::info("RUN {} {:x}, submission {:x}, order {}{}", plan.name, run, plan.submission, plan.orders, plan.unproven ? ", unproven" : "");
+    spdlog::info("RUN {} {:x}, submission {:x}, order {}{}", plan.name, run, plan.submission, plan.orders,
+                 plan.unproven ? ", unproven" : "");
     narrate(map, told.runs[run], plan);
   }
   told = map;

@@ -12,7 +12,7 @@ Submission& Ledger::note(Submission submission) {
 void Ledger::judge_map(bool complete) {
   const ClusterMap& map = cluster_.map();
   for (const auto& [run, plan] : map.runs) {
-    if (!knows(run)) continue;  // A fork, which the reckoning judges.
+    if (!knows(run)) continue;                                 // A fork, which the reckoning judges.
     if (submissions_.at(run).request.options.rerun) continue;  // The analyst judges those.
     Account& account =
         accounts_.try_emplace(run, run, submissions_.at(run).graph, cluster_.workload().catalog).first->second;

@@ -60,7 +60,8 @@ void Operator::ask(const Request& request, Answered done) {
 std::vector<RunId> Operator::running() const {
   std::vector<RunId> runs;
   for (const auto& [run, plan] : cluster_.map().runs) {
-    if (plan.state == RunState::running && !plan.options.rerun && ledger_.knows(run) && !ledger_.accounts().at(run).doomed)
+    if (plan.state == RunState::running && !plan.options.rerun && ledger_.knows(run) &&
+        !ledger_.accounts().at(run).doomed)
       runs.push_back(run);
   }
   return runs;
@@ -96,7 +97,8 @@ void Operator::submit(const std::string& name, std::shared_ptr<const Graph> grap
     if (sound && holder != nullptr && !holder->doomed && holder->name == name) {
       const bool resumes = meaning_of(*holder->graph()) == request.meaning;
       const bool may_be_barred = cluster_.map().given_up.size() >= 2 && answer.status.run == 0;
-      check(may_be_barred || answer.status.run == (resumes ? holder->run() : 0), "names", "{} was neither resumed nor refused", name);
+      check(may_be_barred || answer.status.run == (resumes ? holder->run() : 0), "names",
+            "{} was neither resumed nor refused", name);
     }
     ++tally_[answer.refusal.empty() ? "submissions confirmed" : "submissions refused"];
     if (answer.status.run == 0 || answer.status.run == request.submission)

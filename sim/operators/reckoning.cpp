@@ -47,9 +47,18 @@ void Reckoning::service_a_machine() {
 void Reckoning::await(const char* check_name, const std::function<std::string()>& obstacle) {
   const Time deadline = world_.now() + kPatience;
   for (std::string why = obstacle(); !why.empty(); why = obstacle()) {
-    check(world_.now() < deadline, check_name, "{}", why);
+    if (world_.now() >= deadline) check(false, check_name, "{}{}", why, problems_of_all_runs());
     world_.run_for(250ms);
   }
+}
+
+std::string Reckoning::problems_of_all_runs() {
+  std::string text;
+  for (const auto& [run, account] : ledger_.accounts()) {
+    const std::optional<Status> status = account.has_tombstone ? std::nullopt : cluster_.ask({.run = run}, 5s);
+    if (status) text += fmt::format(" [{}: {}]", status->name, fmt::join(status->problems, "; "));
+  }
+  return text;
 }
 
 void Reckoning::await_commands() {
@@ -75,7 +84,6 @@ void Reckoning::delete_forks() {
     if (ledger_.knows(run.run)) continue;
     ask({Verb::remove, run.run});
     ++tally_["forks deleted"];
-    if (getenv("FORKS")) check(false, "fork", "x");
   }
 }
 

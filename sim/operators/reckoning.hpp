@@ -21,6 +21,7 @@ class Reckoning {
  private:
   // `obstacle` says why it is still waiting, or nothing.
   void await(const char* check_name, const std::function<std::string()>& obstacle);
+  std::string problems_of_all_runs();
   void await_commands();
   std::string forget_wiped_disks();
   void delete_forks();

@@ -29,8 +29,8 @@ CarryOver::CarryOver(Loop& loop, Disk& disk, const Plan& version, const Plan& pr
   const std::vector<Round> ends = common_input(version, plan);
   const Round last_common_cut = ends.empty() ? kForever : std::ranges::min(ends);
   // The name of either kind of file begins with its cut, in rounds or in strides.
-  for (const auto& [folder, unit] : {std::pair(CheckpointStore::folder(from_), Round{1}),
-                                     std::pair(StretchStore::folder(from_), version.stride)}) {
+  for (const auto& [folder, unit] :
+       {std::pair(CheckpointStore::folder(from_), Round{1}), std::pair(StretchStore::folder(from_), version.stride)}) {
     for (const FileInfo& file : disk.list(folder)) {
       const std::string path = folder + "/" + file.name;
       if (std::strtoull(file.name.c_str(), nullptr, 10) > last_common_cut / unit) {

@@ -69,8 +69,7 @@ void MapFollower::suspend(const StoredMap& found) {
 }
 
 void MapFollower::take_over(Task done) {
-  if (suspending_ || (map_.phase != Phase::suspended && disk_knows_more(map_)))
-    return loop_.post(std::move(done));
+  if (suspending_ || (map_.phase != Phase::suspended && disk_knows_more(map_))) return loop_.post(std::move(done));
   write_as_coordinator(map_, Proposal{map_}, std::move(done));
 }
 

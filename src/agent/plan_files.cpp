@@ -51,7 +51,8 @@ void PlanFiles::follow_map() {
     open_.clear();
   }
   std::erase_if(uncovered_, is_in_history);
-  std::erase_if(open_, [&](const auto& run) { return !map_.runs.contains(run.first) || map_.phase == Phase::suspended; });
+  std::erase_if(open_,
+                [&](const auto& run) { return !map_.runs.contains(run.first) || map_.phase == Phase::suspended; });
   if (map_.phase == Phase::suspended) return;
 
   for (const auto& [run, plan] : map_.runs) {
@@ -165,12 +166,12 @@ bool PlanFiles::has_carried(const Plan& version, const Plan& plan, OpenRun& open
   const std::shared_ptr<const Graph> graph = graphs_.find(plan.run);
   if (open.carrying || !graph) return false;
   if (version.run == plan.run) on_foreign_rounds(plan.run, CarryOver::common_rounds(version, plan, *graph));
-  open.carrying = std::make_unique<CarryOver>(loop_, disk_, version, map_.runs.at(version.run), plan, *graph,
-                                              [this, &open, key] {
-                                                open.carried_from.insert(key);
-                                                open.carrying.reset();
-                                                on_change();
-                                              });
+  open.carrying =
+      std::make_unique<CarryOver>(loop_, disk_, version, map_.runs.at(version.run), plan, *graph, [this, &open, key] {
+        open.carried_from.insert(key);
+        open.carrying.reset();
+        on_change();
+      });
   return false;
 }
 
@@ -243,8 +244,7 @@ void PlanFiles::report(Report& report) {
       if (file->deleted == deleted) report.uncovered.push_back(*file);
     }
   }
-  for (const PlanFileName& file : uncovered_)
-    report.newest_seen = std::max(report.newest_seen, file.version.sequence);
+  for (const PlanFileName& file : uncovered_) report.newest_seen = std::max(report.newest_seen, file.version.sequence);
   if (!planless_.empty()) {
     report.also_began = planless_.emplace_back(planless_.front());
     planless_.pop_front();

@@ -76,7 +76,8 @@ bool RunShare::has_checkpoint_beyond(const std::vector<Round>& rounds) const {
   if (!runner_) return true;  // It is still reading them.
   const CutShape shape = cut_shape(*graph_);
   const auto is_beyond = [&](const std::vector<NodeId>& nodes, Round cut) {
-    return std::ranges::any_of(nodes, [&](NodeId node) { return node < rounds.size() && shape.round_at(node, cut) > rounds[node]; });
+    return std::ranges::any_of(
+        nodes, [&](NodeId node) { return node < rounds.size() && shape.round_at(node, cut) > rounds[node]; });
   };
   for (const StoredCut& stored : checkpoints_.inventory()) {
     if (is_beyond(stored.nodes, stored.cut)) return true;

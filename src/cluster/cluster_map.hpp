@@ -37,13 +37,14 @@ struct ClusterRecord {
   std::map<MachineId, Standing> standings;     // Of those that are not in service.
   std::map<MachineId, Sequence> disturbed_at;  // When each last came, went or was drained. Its runs are then checked.
   std::map<MachineId, DiskId> unheard;         // Disks that the last recovery had to do without.
-  std::map<DiskId, Sequence> given_up;  // When the operator gave up waiting for each of those.
+  std::map<DiskId, Sequence> given_up;         // When the operator gave up waiting for each of those.
   ClusterId id = 0;
   bool is_established = false;  // A run has started. Until then this may be an etcd that has lost another cluster.
-  RunId latest = 0;                            // The original run that was submitted last.
+  RunId latest = 0;             // The original run that was submitted last.
   std::map<RunId, RecordHash> open;
   std::map<MachineId, Straggler> stragglers;
-  TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open, stragglers, given_up, id, is_established)
+  TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open, stragglers,
+            given_up, id, is_established)
   bool operator==(const ClusterRecord&) const = default;
 
   Sequence sequence() const { return history.sequence; }

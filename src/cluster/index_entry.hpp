@@ -29,7 +29,7 @@ struct IndexEntry {
   bool operator==(const IndexEntry&) const = default;
 
   static IndexEntry of(const Plan& plan) {
-    return {plan.run, plan.name, plan.state, plan.submitted_at, plan.graph, plan.is_original()};
+    return {plan.run, plan.name, plan.state, plan.submitted_at, plan.graph, plan.options.is_original()};
   }
   static std::string key_of(const std::string& name) { return kIndexPrefix + name; }
   // A deleted run gives up its name, but stays listed for ever. No name has a dot.

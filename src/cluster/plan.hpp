@@ -64,20 +64,21 @@ struct Plan : Directory {
       peaks;                    // Those whose machines may lose them: of links that have moved, and all at the end.
   std::uint64_t rebalance = 0;  // The request that chose the homes, so that a repeat of it does nothing.
 
-  Sequence fenced_at = 0;  // By a recovery. Nobody obeys it until it has been through the last.
-  Versions seen;           // The stamps of all the versions that it follows from, or has taken in.
-  Position served;         // While it is unproven: the stamp of the last version that could take input.
-  std::uint64_t first_term = 0;           // In which it was asked for.
-  std::uint32_t least_epoch_number = 0;   // Beyond those that other histories may have used.
-  Sequence switched_at = 0;               // When another history last took the place of its own.
-  RunId forked_from = 0;                  // The run whose history this is a second version of.
+  Sequence fenced_at = 0;                // By a recovery. Nobody obeys it until it has been through the last.
+  Versions seen;                         // The stamps of all the versions that it follows from, or has taken in.
+  Position served;                       // While it is unproven: the stamp of the last version that could take input.
+  std::uint64_t first_term = 0;          // In which it was asked for.
+  std::uint32_t least_epoch_number = 0;  // Beyond those that other histories may have used.
+  Sequence switched_at = 0;              // When another history last took the place of its own.
+  RunId forked_from = 0;                 // The run whose history this is a second version of.
 
   Round stride = kLongestStride;    // Fixed when it starts.
   std::map<std::string, Pin> pins;  // By name.
   Findings findings;                // An audit's.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
-            fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at, forked_from)
+            fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
+            forked_from)
   bool operator==(const Plan&) const = default;
 
   // A position that also tells the run, since a fork has versions of its own in the same terms.
@@ -85,7 +86,6 @@ struct Plan : Directory {
   Position stamp() const { return stamp_at(version); }
   Position last_served() const { return unproven ? served : stamp(); }
   bool has_started() const { return !placement.empty(); }
-  bool is_original() const { return options.is_original() && forked_from == 0; }
   bool is_audit() const { return options.rerun && options.rerun->audit; }
   Round end_of(NodeId node) const { return options.rerun ? options.rerun->ends.at(node) : last_round(); }
   // The cut that it can start from without a checkpoint, if there is one.

@@ -23,7 +23,8 @@ std::string PlanFileName::path() const {
 
 std::optional<PlanFileName> PlanFileName::parse(const std::string& name) {
   PlanFileName file{.deleted = name.ends_with(".deleted")};
-  std::sscanf(name.c_str(), "%" SCNx64 "-%" SCNu64 "-%" SCNx64 "-%" SCNx64, &file.run, &file.version.sequence, &file.version.term, &file.cluster);
+  std::sscanf(name.c_str(), "%" SCNx64 "-%" SCNu64 "-%" SCNx64 "-%" SCNx64, &file.run, &file.version.sequence,
+              &file.version.term, &file.cluster);
   return file.run != 0 && file.path() == fmt::format("{}/{}", kFolder, name) ? std::optional(file) : std::nullopt;
 }
 

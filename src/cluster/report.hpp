@@ -104,12 +104,12 @@ struct Report {
   std::int64_t unix_ns = 0;
 
   std::map<RunId, RunReport> runs;
-  std::map<RunId, Sequence> saved;     // By open run: the version of the plan that its disk has.
+  std::map<RunId, Sequence> saved;      // By open run: the version of the plan that its disk has.
   std::vector<PlanFileName> uncovered;  // The first few plans on its disk that the map has nothing to cover.
-  Sequence newest_seen = 0;        // Among all of those, and the maps that it has served under.
-  RunId also_holds = 0;                // Each run on its disk in turn, in case it was deleted while this was away.
-  RunId also_began = 0;                // Likewise, of those whose graph reached the disk and whose plan did not.
-  ClusterId cluster = 0;  // That its disk belongs to, if any.
+  Sequence newest_seen = 0;             // Among all of those, and the maps that it has served under.
+  RunId also_holds = 0;                 // Each run on its disk in turn, in case it was deleted while this was away.
+  RunId also_began = 0;                 // Likewise, of those whose graph reached the disk and whose plan did not.
+  ClusterId cluster = 0;                // That its disk belongs to, if any.
   TL_FIELDS(machine, pid, position, urgent, hears_coordinator, free_bytes, disk_full, disk_wait_ms, stall_ms,
             unreachable, page, unix_ns, runs, saved, uncovered, newest_seen, also_holds, also_began, cluster)
   void check() const { well_formed(unix_ns >= 0 && unix_ns <= kLatestUnixTime.count(), "an absurd time"); }
@@ -131,7 +131,7 @@ struct MapUpdate {
 struct PlanOffer {
   static constexpr std::uint8_t kType = 6;
   Buffer file;
-  Buffer graph;  // Empty if its copy is damaged.
+  Buffer graph;                  // Empty if its copy is damaged.
   std::vector<Round> seen_ends;  // By log; see Tail.
   TL_FIELDS(file, graph, seen_ends)
 };

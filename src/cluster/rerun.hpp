@@ -3,8 +3,8 @@
 // audit saves nothing, and compares instead.
 #pragma once
 
-#include "core/position.hpp"
 #include <optional>
+#include "core/position.hpp"
 
 #include "cluster/compared.hpp"
 #include "core/codec.hpp"

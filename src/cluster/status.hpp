@@ -97,7 +97,7 @@ struct Status {
   KeptCheckpoints kept;
   std::map<std::string, Pin> pins;
   Findings findings;
-  Round audited = 0;  // The least round that an audit has compared any node up to.
+  Round audited = 0;         // The least round that an audit has compared any node up to.
   bool unproven = false;     // A recovery has yet to prove where it ends.
   std::string cannot_go_on;  // Why that has to wait for disks, if it has.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,

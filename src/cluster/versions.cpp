@@ -14,8 +14,7 @@ bool tail_is_beyond(const Plan& one, const Plan& other, LogId feed, const RoundS
     if (!end->second.is_provisional || one.fenced_at == other.fenced_at) return false;
     return theirs.end_is_guessed || wanted.overlaps({end->second.round, std::max(end->second.round, tail.seen_end)});
   }
-  return !other.seen.includes(tail.opened_in) &&
-         wanted.overlaps({tail.first, std::max(tail.first, tail.seen_end)});
+  return !other.seen.includes(tail.opened_in) && wanted.overlaps({tail.first, std::max(tail.first, tail.seen_end)});
 }
 
 bool segments_are_beyond(const LogLayout& ours, const LogLayout& theirs, const RoundSet& wanted) {

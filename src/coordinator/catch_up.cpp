@@ -47,7 +47,7 @@ void recall_saved(const Plan& plan, const RunReports& reports, Progress& progres
     for (MachineId id = 0; id < plan.machines.size(); ++id) {
       if (reports.holding(id, log) == nullptr) continue;
       for (const EpochCopy& copy : reports.holding(id, log)->copies) {
-        if (copy.epoch >= plan.logs[log].tail.epoch || copy.shard != kWhole) continue;
+        if (number_of(copy.epoch) >= plan.least_epoch_number || copy.shard != kWhole) continue;
         const Round on_two = std::min(furthest[copy.epoch], copy.rounds.end());
         mark.most_before = std::max(mark.most_before, std::min(on_two, plan.logs[log].least_sure_end()));
         furthest[copy.epoch] = std::max(furthest[copy.epoch], copy.rounds.end());
@@ -64,6 +64,7 @@ void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, 
     for (Abandoned& tail : abandoned) {
       tail.ceiling =
           std::min({tail.ceiling, from_input[graph.log(log).node], ceiling_from_members(plan, reports, log, tail)});
+      tail.ceiling = std::max(tail.ceiling, progress.logs[log].most());  // Status has shown that much.
     }
     std::erase_if(abandoned, [&](const Abandoned& tail) { return tail.ceiling <= progress.committed(log); });
   }

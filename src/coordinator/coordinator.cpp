@@ -104,8 +104,9 @@ void Coordinator::follow_runs() {
     const Plan* plan = map().find(run);
     return plan != nullptr && map().is_in_force(*plan) && plan->state != RunState::deleted;
   };
-  std::erase_if(state_.runs, [&](const auto& run) { 
- return !is_steered(run.first) || map().runs.at(run.first).fenced_at != run.second.fenced_at(); });
+  std::erase_if(state_.runs, [&](const auto& run) {
+    return !is_steered(run.first) || map().runs.at(run.first).fenced_at != run.second.fenced_at();
+  });
   for (const auto& [run, plan] : map().runs) {
     if (is_steered(run)) state_.runs.try_emplace(run, loop_, store_, plan);
   }

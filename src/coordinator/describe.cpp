@@ -184,7 +184,8 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   if (run.steering() != nullptr && awaits_disks(plan, run.steering()->graph(), reports.cluster()))
     status.cannot_go_on = why_it_cannot_go_on(plan, reports.cluster());
   if (plan.unproven && !plan.ended())
-    status.problems.push_back(status.cannot_go_on.empty() ? "the run waits until its feeds are sealed" : status.cannot_go_on);
+    status.problems.push_back(status.cannot_go_on.empty() ? "the run waits until its feeds are sealed"
+                                                          : status.cannot_go_on);
   if (!needs.is_counted) return;
 
   const RunSteering& steering = *run.steering();
@@ -278,9 +279,7 @@ bool has_read_disks(const Plan& plan, const RunReports& reports) {
 }
 
 bool awaits_a_count(const Plan& plan, const RunReports& reports) {
-  const auto is_in_doubt = [](const LogLayout& log) {
-    return log.catching_up() || log.tail.recovered;
-  };
+  const auto is_in_doubt = [](const LogLayout& log) { return log.catching_up() || log.tail.recovered; };
   if (plan.fenced_at == 0 || std::ranges::none_of(plan.logs, is_in_doubt)) return false;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.current(id);

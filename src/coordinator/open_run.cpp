@@ -29,7 +29,12 @@ void keep_to_graph(RunReport& report, const Graph& graph) {
 }  // namespace
 
 OpenRun::OpenRun(Loop& loop, Store& store, const Plan& plan)
-    : loop_(loop), run_(plan.run), fenced_at_(plan.fenced_at), opened_at_(loop.now()), note_(loop, store, plan.run), schedule_(loop, plan) {}
+    : loop_(loop),
+      run_(plan.run),
+      fenced_at_(plan.fenced_at),
+      opened_at_(loop.now()),
+      note_(loop, store, plan.run),
+      schedule_(loop, plan) {}
 
 void OpenRun::hear(Report& report, const Graph* graph) {
   if (graph == nullptr) report.runs.erase(run_);
@@ -80,8 +85,7 @@ std::vector<std::string> OpenRun::lapsed_pins(const Plan& plan) {
 
 void OpenRun::save_progress(const Plan& plan, std::function<void(bool outdated)> done) {
   if (!has_counts()) return done(false);
-  const bool is_recovering =
-      std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.tail.recovered; });
+  const bool is_recovering = std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.tail.recovered; });
   note_.save(steering_->progress(),
              [this, is_recovering, given = steering_->progress(), done = std::move(done)]() mutable {
                steering_->learn(note_.stored());

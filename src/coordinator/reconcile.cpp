@@ -9,7 +9,7 @@
 namespace tidelock {
 namespace {
 
-constexpr Incarnation kRestarted = 0;  // No process has it.
+constexpr Incarnation kRestarted = 0;          // No process has it.
 constexpr std::uint32_t kEpochLeap = 1 << 14;  // More than machines that are absent can have used.
 
 void fence(Tail& tail) {
@@ -22,17 +22,14 @@ void fence(Tail& tail) {
   tail.copy = {};
 }
 
-// Whether some log of `one` begins its tail beyond all that is known of the other's.
-bool is_further(const Plan& one, const Plan& other) {
-  return !std::ranges::equal(one.logs, other.logs, [](const LogLayout& ours, const LogLayout& theirs) {
-    return ours.tail.first <= std::max(theirs.tail.first, theirs.tail.seen_end);
-  });
-}
-
-bool has_unseen_epoch(const Plan& one, const Plan& other) {
-  return std::ranges::any_of(one.logs, [&](const LogLayout& log) {
-    return log.tail.state != TailState::idle && !other.seen.includes(log.tail.opened_in);
-  });
+// Whether its tail begins beyond all that is known of the other's, or is a later one that the other has not heard of.
+bool is_further(const Plan& one, const Plan& other, LogId log) {
+  const auto is_news = [log](const Plan& of, const Plan& to) {
+    return of.logs[log].tail.state != TailState::idle && !to.seen.includes(of.logs[log].tail.opened_in);
+  };
+  const Round first = one.logs[log].tail.first;
+  const Round their_end = std::max(other.logs[log].tail.first, other.logs[log].tail.seen_end);
+  return first > their_end || (first == their_end && is_news(one, other) && !is_news(other, one));
 }
 
 void absorb_orders(Plan& plan, const Plan& other) {
@@ -54,7 +51,8 @@ void absorb_orders(Plan& plan, const Plan& other) {
   // A pin goes only if a version that knew of it has let it go.
   std::erase_if(plan.pins, [&](const auto& pin) {
     const auto theirs = other.pins.find(pin.first);
-    return other.seen.includes(pin.second.made) && (theirs == other.pins.end() || theirs->second.made != pin.second.made);
+    return other.seen.includes(pin.second.made) &&
+           (theirs == other.pins.end() || theirs->second.made != pin.second.made);
   });
   for (const auto& [name, pin] : other.pins) {
     if (plan.seen.includes(pin.made)) continue;
@@ -107,10 +105,9 @@ void absorb_housekeeping(Plan& plan, const Plan& other) {
 
 // Nobody has shown how far the other's tail got. For a feed, a disk that has any of it will say so. An output is made
 // again that far.
-void leave_behind(Plan& plan, LogId id, const LogLayout& theirs) {
-  LogLayout& log = plan.logs[id];
+void leave_behind(LogLayout& log, const LogLayout& theirs, const Versions& seen, Round most_rounds) {
   const Tail& tail = theirs.tail;
-  const bool is_unknown = tail.state != TailState::idle && !plan.seen.includes(tail.opened_in);
+  const bool is_unknown = tail.state != TailState::idle && !seen.includes(tail.opened_in);
   if (log.is_feed) {
     if (is_unknown) log.epoch_ends.try_emplace(tail.epoch, EpochEnd{tail.first, true, true});
     for (const auto& [epoch, end] : theirs.epoch_ends) {
@@ -119,7 +116,7 @@ void leave_behind(Plan& plan, LogId id, const LogLayout& theirs) {
     return;
   }
   std::vector<Abandoned> tails = theirs.abandoned;
-  if (is_unknown) tails.push_back({tail.epoch, tail.ensemble, plan.most_rounds});
+  if (is_unknown) tails.push_back({tail.epoch, tail.ensemble, most_rounds});
   if (tail.first > log.tail.first) {
     Abandoned& sealed = tails.emplace_back(Abandoned{tail.epoch, tail.ensemble, tail.first});
     for (Member& member : sealed.ensemble.members) member.disk = 0;  // They cannot speak for earlier epochs.
@@ -178,18 +175,23 @@ Relation relation_of(const Plan& version, const Plan& plan) {
   if (has_input_beyond(plan, version)) return has_more ? Relation::forked : Relation::behind;
   if (has_more) return Relation::ahead;
   if (plan.seen.includes(version.last_served()) || version.logs.size() < plan.logs.size()) return Relation::behind;
-  const bool knows_better = version.seen.includes(plan.last_served()) || is_further(version, plan) ||
-                            (has_unseen_epoch(version, plan) && !has_unseen_epoch(plan, version) && !is_further(plan, version));
-  return knows_better ? Relation::ahead : Relation::behind;
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    if (is_further(version, plan, log)) return Relation::ahead;
+  }
+  return version.seen.includes(plan.last_served()) ? Relation::ahead : Relation::behind;
 }
 
-void absorb(Plan& plan, const Plan& other) {
+void absorb(Plan& plan, Plan other, Sequence at) {
   absorb_orders(plan, other);
   if (plan.has_started() && other.logs.size() == plan.logs.size()) {
     absorb_counts(plan, other);
+    for (LogId log = 0; log < plan.logs.size() && !plan.seen.includes(other.last_served()); ++log) {
+      // Both computed an output from the same input, and the checkpoints that are left may need the longer one.
+      const bool takes_theirs = plan.unproven && !plan.logs[log].is_feed && is_further(other, plan, log);
+      if (takes_theirs) std::swap(plan.logs[log], other.logs[log]), fence(plan, at);
+      leave_behind(plan.logs[log], other.logs[log], takes_theirs ? other.seen : plan.seen, plan.most_rounds);
+    }
     if (plan.unproven) absorb_housekeeping(plan, other);
-    for (LogId log = 0; log < plan.logs.size() && !plan.seen.includes(other.last_served()); ++log)
-      leave_behind(plan, log, other.logs[log]);
   }
   plan.least_epoch_number = std::max(plan.least_epoch_number, other.least_epoch_number);
   plan.seen.add(other.seen);
@@ -197,6 +199,7 @@ void absorb(Plan& plan, const Plan& other) {
 
 Plan as_fork(Plan version, RunId run) {
   version.forked_from = std::exchange(version.run, run);
+  version.submitted_at = 0;  // Or it could pass for the latest run.
   version.name += fmt::format("-fork-{:04x}", run >> kFamilyBits);
   version.enter(version.ended() ? version.state : RunState::stopped);
   return version;

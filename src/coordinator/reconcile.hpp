@@ -1,6 +1,7 @@
 // What becomes of a plan when a disk brings another version of it; cluster/versions.hpp compares the two.
 //
-// The logs always come whole from one version. Only what operators have ordered is taken from both.
+// The feeds all come from one version, and each output whole from one. Only what operators have ordered is taken from
+// both.
 #pragma once
 
 #include "cluster/plan_file.hpp"
@@ -20,8 +21,8 @@ enum class Relation : std::uint8_t {
 };
 Relation relation_of(const Plan& version, const Plan& plan);
 
-// `other` must be behind, and has its orders taken in.
-void absorb(Plan& plan, const Plan& other);
+// Takes in a version that has no input beyond the plan's. If that changes a log, the plan is fenced anew, `at`.
+void absorb(Plan& plan, Plan other, Sequence at);
 
 // That version as a run of its own, which has ended.
 Plan as_fork(Plan version, RunId run);

@@ -150,7 +150,8 @@ void Recovery::choose(const ClusterMap& map) {
       return;  // It may have tombstones.
     if (report == nullptr) continue;
     for (const PlanFileName& name : report->uncovered) {
-      const std::tuple offer{!name.deleted, passed_over_.contains({name.run, id}), name.run, ~name.version.sequence, name, id};
+      const std::tuple offer{
+          !name.deleted, passed_over_.contains({name.run, id}), name.run, ~name.version.sequence, name, id};
       if (!best || offer < *best) best = offer;
     }
   }
@@ -225,14 +226,16 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
   Plan lesser = std::exchange(plan, version);
   fence(plan, next.sequence() + 1);
   std::tie(plan.name, plan.switched_at) = std::pair(lesser.name, plan.fenced_at);
-  std::tie(plan.generation, plan.cuts) = std::max(std::pair(plan.generation, plan.cuts), {lesser.generation, lesser.cuts});
+  std::tie(plan.generation, plan.cuts) =
+      std::max(std::pair(plan.generation, plan.cuts), {lesser.generation, lesser.cuts});
   plan.orders = std::max(plan.orders, lesser.orders);
   plan.least_epoch_number = std::max(plan.least_epoch_number, lesser.least_epoch_number);
   add_fork(std::move(lesser), next);
 }
 
 // False if each has input that the other lacks.
-bool Recovery::reconcile(const Plan& version, RunId run, Proposal& next, const OpenRuns& runs) {
+bool Recovery::reconcile(Plan version, RunId run, Proposal& next, const OpenRuns& runs) {
+  if (run != version.run) version.submitted_at = 0;  // Nobody has submitted the fork.
   Plan& plan = next.runs.at(run);
   if (plan.state == RunState::deleted) return false;
   const RunSteering* steering = runs.contains(run) ? runs.at(run).steering() : nullptr;
@@ -246,7 +249,7 @@ bool Recovery::reconcile(const Plan& version, RunId run, Proposal& next, const O
   }
   const Relation relation = relation_of(version, present);
   if (relation == Relation::forked) return false;
-  if (relation == Relation::behind) return absorb(plan, version), true;
+  if (relation == Relation::behind) return absorb(plan, version, next.sequence() + 1), true;
   inquiry_->held = run;
   if (may_be_written) return loop_.now() - inquiry_->asked_at < kSealPatience;
 
@@ -255,7 +258,7 @@ bool Recovery::reconcile(const Plan& version, RunId run, Proposal& next, const O
   fence(older, plan.fenced_at);
   std::tie(plan.run, plan.name, plan.forked_from) = std::tie(older.run, older.name, older.forked_from);
   plan.switched_at = version.seen.includes(older.served) ? older.switched_at : plan.fenced_at;
-  absorb(plan, older);
+  absorb(plan, std::move(older), plan.fenced_at);
   return true;
 }
 

@@ -52,7 +52,7 @@ class Recovery {
   bool needs_graph(const Plan& offered) const;
   std::optional<std::vector<RunId>> open_family(RunId run, const ClusterMap& map);
   void take_in(const ClusterMap& map, Proposal& next, const OpenRuns& runs);
-  bool reconcile(const Plan& version, RunId run, Proposal& next, const OpenRuns& runs);
+  bool reconcile(Plan version, RunId run, Proposal& next, const OpenRuns& runs);
   void add_run(Plan plan, Proposal& next) const;
   void add_fork(Plan version, Proposal& next) const;
   void take_members(const ClusterRecord& then, Proposal& next);

@@ -1,8 +1,10 @@
 #include "coordinator/request_handler.hpp"
 
+#include <fmt/format.h>
+
+#include "coordinator/describe.hpp"
 #include "coordinator/pins.hpp"
 #include "coordinator/proof.hpp"
-#include "coordinator/describe.hpp"
 #include "coordinator/reruns.hpp"
 #include "coordinator/run_requests.hpp"
 
@@ -12,6 +14,7 @@ using Outcome = RequestHandler::Outcome;
 using Result = Outcome::Kind;
 
 constexpr Duration kLinger = 5s;  // A run stays open for so long after a question about it, since more tend to follow.
+constexpr Duration kForkPatience = 2s;  // Less than a client waits before it asks anew.
 constexpr Duration kRoomPatience = 10s;
 
 Outcome done_if(bool done) { return {done ? Result::done : Result::pending}; }
@@ -58,14 +61,15 @@ Outcome RequestHandler::try_once(const ClusterMap& map, Proposal& next) {
 Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Proposal& next) {
   if (request_.verb == Verb::remove) {
     if (plan.state == RunState::deleted) return await_disks(plan, map);
+    if (const auto held_up = vet_deletion(plan, map)) return *held_up;
     Outcome outcome = refused_if(remove(next.runs.at(plan.run), next));
     if (outcome.kind == Result::pending && next.latest == plan.run) next.latest = state_.index.submitted_last(next);
     return outcome;
   }
   if (plan.state == RunState::deleted) return refused_if("run " + plan.name + " has been deleted");
   if (request_.verb == Verb::stop) {
-    if (is_stopped(plan) || carried_out_) return await_disks(plan, map);
-    stop(next.runs.at(plan.run));
+    if (is_stopped(plan, map) || carried_out_) return await_disks(plan, map);
+    stop(next.runs.at(plan.run), next);
     return {};
   }
   OpenRun* run = state_.find(plan.run);
@@ -75,6 +79,21 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
   if (request_.verb == Verb::seal && request_.log) run->steering()->force_seal(*request_.log, request_.epoch);
   if (request_.verb == Verb::open && request_.log) run->steering()->open_feed(*request_.log);
   return {Result::done};
+}
+
+// Nothing if it may go. Machines that are away may have a fork's files only in the folder of the run that it has left.
+std::optional<Outcome> RequestHandler::vet_deletion(const Plan& plan, const ClusterMap& map) {
+  for (const IndexEntry& entry : state_.index.undeleted(map)) {
+    if (entry.run == plan.run || family_of(entry.run) != family_of(plan.run)) continue;
+    state_.working_set.need(entry.run);
+    const Plan* other = map.find(entry.run);
+    if (other != nullptr && other->forked_from != plan.run) continue;
+    const RunReports reports(state_.detector, map, entry.run);
+    if (other != nullptr && needs_of(*other, map, reports, state_.find(entry.run)).are_met()) continue;
+    if (age() < kForkPatience) return Outcome{};
+    return refused_if(fmt::format("run {0} may still need its files; see `tidelock status --run {0}`", entry.name));
+  }
+  return std::nullopt;
 }
 
 Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {

@@ -34,6 +34,7 @@ class RequestHandler {
   Outcome apply_submit(const ClusterMap& map, Proposal& next);
   Outcome apply_pin(const Plan& plan, OpenRun& run, const ClusterMap& map, Proposal& next);
   std::optional<Outcome> vet_rerun(const ClusterMap& next);
+  std::optional<Outcome> vet_deletion(const Plan& plan, const ClusterMap& map);
   Outcome look_for_graph(const ClusterMap& map);
   Outcome apply_standing(const ClusterMap& map, Proposal& next);
   Outcome apply_rebalance(const ClusterMap& map, Proposal& next);

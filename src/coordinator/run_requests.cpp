@@ -48,15 +48,17 @@ std::string submit(const Request& request, RunId named, ClusterMap& map) {
   // A re-run keeps the start that it had, whatever checkpoints its source has by now.
   if (!plan.options.rerun) plan.options = request.options;
   plan.most_rounds = std::max(plan.most_rounds, request.options.rounds);
-  if (plan.is_original()) map.latest = plan.run;  // Or the clients of a live run would turn to it.
+  if (plan.options.is_original()) map.latest = plan.run;  // Or the clients of a live run would turn to it.
   return {};
 }
 
 // A disk that is away may know of a resumption, so it takes an order since the recovery to outrank that.
-bool is_stopped(const Plan& plan) { return plan.ended() && (!plan.unproven || plan.orders > plan.fenced_at); }
+bool is_stopped(const Plan& plan, const ClusterRecord& cluster) {
+  return plan.ended() && (plan.orders > plan.fenced_at || (!plan.unproven && cluster.unheard.size() < 2));
+}
 
-void stop(Plan& plan) {
-  if (!is_stopped(plan)) plan.enter(RunState::stopped);
+void stop(Plan& plan, const ClusterRecord& cluster) {
+  if (!is_stopped(plan, cluster)) plan.enter(RunState::stopped);
 }
 
 std::string remove(Plan& plan, const ClusterMap& map) {

@@ -7,8 +7,8 @@ namespace tidelock {
 
 // `named` is the run that has the name already, which must be open, or 0.
 std::string submit(const Request& request, RunId named, ClusterMap& map);
-void stop(Plan& plan);
-bool is_stopped(const Plan& plan);
+void stop(Plan& plan, const ClusterRecord& cluster);
+bool is_stopped(const Plan& plan, const ClusterRecord& cluster);
 std::string remove(Plan& plan, const ClusterMap& map);
 
 }  // namespace tidelock

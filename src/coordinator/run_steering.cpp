@@ -64,7 +64,8 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
     }
   }
   if (plan.unproven && !ties.closes_feeds && is_end_proven(plan, *graph_, reports)) plan.unproven = false;
-  if (plan.state == RunState::starting && !plan.unproven && reports.alive() >= plan.options.machines && reports.workers() >= 2)
+  if (plan.state == RunState::starting && !plan.unproven && reports.alive() >= plan.options.machines &&
+      reports.workers() >= 2)
     start(plan, reports);
   if (!plan.has_started()) return;
   progress_.update(plan, *graph_, reports);
@@ -86,7 +87,8 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
   if (!plan.unproven) recomputation_.steer(plan, reports, progress_, cuts_);
   if (plan.options.rerun) fail_without_a_start(plan, reports, ties);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
-  if (plan.ended() || plan.unproven ? reports.all_in() : trim(plan, reports, ties.held)) plan.retained = cuts_.retained();
+  if (plan.ended() || plan.unproven ? reports.all_in() : trim(plan, reports, ties.held))
+    plan.retained = cuts_.retained();
   for (LogLayout& log : plan.logs) log.pinned = log.pinned.within(ties.held);
   if (stretches_.ready() && !plan.pins.empty()) steer_pins(plan, kept(plan), stretches_.safe(), reports.none_missing());
   for (auto& [name, pin] : plan.pins) {
@@ -162,8 +164,7 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
   if (loop_.now() - closed_since < kHolderGrace) return Remedy::wait;
   if (graph_->is_feed(log) || plan.unproven) return Remedy::spare;
   // After a recovery, the outputs of every run that has ended may be in doubt, and only those disks can settle it.
-  const bool would_run =
-      !plan.ended() || (!tail.recovered && plan.state != RunState::failed && is_fed(*graph_, log));
+  const bool would_run = !plan.ended() || (!tail.recovered && plan.state != RunState::failed && is_fed(*graph_, log));
   const bool can_replay = would_run && cuts_.usable(cuts_.shape().part[graph_->log(log).node]);
   const bool complete = progress_.committed(log) >= plan.most_rounds;
   return can_replay || complete ? Remedy::catch_up : Remedy::spare;

@@ -15,7 +15,7 @@ namespace tidelock {
 
 // How other runs bear on one.
 struct Ties {
-  RoundSet held;  // Its rounds that pins and re-runs need.
+  RoundSet held;              // Its rounds that pins and re-runs need.
   bool closes_feeds = false;  // A disk has come back with more of them.
   // For a re-run, once its lenders are being steered.
   const Plan* feeds = nullptr;

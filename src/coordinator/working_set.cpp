@@ -71,7 +71,8 @@ void WorkingSet::update(const ClusterMap& map, Proposal& next, const std::functi
   for (const auto& [run, opening] : opening_) wanted.insert(run);
   for (const RunId run : wanted) {
     const IndexEntry* entry = index_.find(run);
-    const bool has_room = next.runs.size() < kMostOpen || run == next.latest || borrower_of(run, next) != nullptr || needed_.contains(run);
+    const bool has_room = next.runs.size() < kMostOpen || run == next.latest || borrower_of(run, next) != nullptr ||
+                          needed_.contains(run);
     if (entry != nullptr && !next.runs.contains(run) && !damaged_.contains(run) && has_room) open(*entry, next);
   }
 

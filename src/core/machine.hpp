@@ -12,7 +12,7 @@ using RunId = std::uint64_t;        // Random, for each run, and never used agai
 using Incarnation = std::uint64_t;  // Random, for each start of an agent.
 using DiskId = std::uint64_t;       // Random, for each folder. An emptied folder gets a new one; an old copy does not.
 
-using ClusterId = std::uint64_t;    // Random.
+using ClusterId = std::uint64_t;  // Random.
 
 // If a run's history forks, the second version becomes a run whose id differs only in its top bits. The two share
 // files, so what is written into those is the rest.

@@ -6,8 +6,8 @@
 // is where a segment ends.
 #pragma once
 
-#include <map>
 #include <array>
+#include <map>
 
 #include <optional>
 #include "core/code.hpp"

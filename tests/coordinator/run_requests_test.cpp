@@ -77,13 +77,13 @@ TEST_F(RunRequests, AnotherNameIsAnotherRunAndLeavesTheFirstAlone) {
 
 TEST_F(RunRequests, StoppingDoesNotHideAFailure) {
   plan().state = RunState::failed;
-  stop(plan());
+  stop(plan(), map);
   EXPECT_EQ(plan().state, RunState::failed);
 }
 
 TEST_F(RunRequests, OnlyARunThatHasEndedIsDeletedAndItsIdIsNotUsedAgain) {
   EXPECT_THAT(remove(plan(), map), HasSubstr("under way"));
-  stop(plan());
+  stop(plan(), map);
   EXPECT_EQ(remove(plan(), map), "");
   EXPECT_THAT(submit(request(1, "a"), 0, map), HasSubstr("deleted"));
   EXPECT_EQ(plan().state, RunState::deleted);

@@ -128,7 +128,7 @@ class Histories {
     for (Round mark = kFirst; mark <= most_acknowledged; ++mark) {
       // A head that is left says how much it acknowledged. Any other may have gone as far as it could.
       holdings[0].committed = head_knows() ? mark : 0;
-      const auto last = choose_end(log_, members, readable, head_knows() ? 0 : mark, false);
+      const auto last = choose_end(log_, members, readable, head_knows() ? 0 : mark, Trust::none);
       check(last, mark, head_knows() ? mark : most_acknowledged, readable);
     }
   }

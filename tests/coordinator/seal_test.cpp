@@ -37,7 +37,7 @@ struct ChooseEnd : testing::Test {
       coverage.add(holding.copies[0].shard = code.shard_of(i), holding.copies[0].rounds);
       members[i].holding = &holding;
     }
-    const auto copy = choose_end(log, members, coverage.readable(), committed, forced);
+    const auto copy = choose_end(log, members, coverage.readable(), committed, forced ? Trust::operator_ : Trust::none);
     return copy ? std::to_string(copy->first) + ".." + std::to_string(copy->end) : "wait";
   }
   // Unless one of the two is still running, it must not matter which was the head.

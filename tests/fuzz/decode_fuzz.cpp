@@ -83,7 +83,7 @@ void use_plan_file(Draw& draw) {
   covers(known, offered);
   common_input(offered, known);
   if (relation_of(offered, known) == Relation::ahead) std::swap(known, offered);
-  absorb(known, offered);
+  absorb(known, offered, kForever);
   check_plan(known);
   use_plan(known, round);
 }

@@ -35,7 +35,7 @@ class StoredReading : public testing::Test {
   }
   // Says where it ended.
   Round read(Rounds rounds = {0, kForever}) {
-    folder.put("m2/" + PlanFileName::of(plan).path(),
+    folder.put("m2/" + PlanFileName::of({}, plan).path(),
                Buffer::join(encode_plan_file({.machines = plan.machines}, plan)).text());
     StoredReader reader(folder.path, "out", false, rounds);
     while (const auto frames = reader.next()) rounds.first = frames->end();

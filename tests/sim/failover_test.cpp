@@ -164,7 +164,8 @@ TEST_F(Failover, APlanThatDidNotFitOnADiskIsWrittenOnceThereIsRoom) {
   world.run_for(2s);
   for (Computer& each : world.computers()) each.drive().set_capacity(Drive::kAmpleBytes);
   world.run_for(1s);
-  const Buffer file(std::string(computer(1).drive().durable(PlanFileName::of(cluster.plan()).path()).value()));
+  const Buffer file(
+      std::string(computer(1).drive().durable(PlanFileName::of(cluster.map(), cluster.plan()).path()).value()));
   EXPECT_TRUE(decode_plan_file(file).value().plan == cluster.plan());
 }
 

@@ -69,13 +69,15 @@ void clone(Observatory& site, Plan plan, IndexEntry entry, RunId id, const std::
   const RunId original = std::exchange(plan.run, id);
   entry.run = id;
   entry.name = plan.name = fmt::format("night{}", id);
+  plan.seen.go_on_to(plan.stamp());
   Records records;
   entry.digest = to_records(plan, records);
   records[entry.key()] = encode(entry);
   for (const auto& [key, value] : records) site.world.etcd().put(key, value, kAnyRevision);
   for (std::size_t machine = 0; machine < originals.size(); ++machine) {
     Drive& drive = site.cluster.machines()[machine].computer().drive();
-    drive.plant(PlanFileName::of(plan).path(), Buffer::join(encode_plan_file(site.cluster.map(), plan)).text());
+    drive.plant(PlanFileName::of(site.cluster.map(), plan).path(),
+                Buffer::join(encode_plan_file(site.cluster.map(), plan)).text());
     plant_copy(drive, originals[machine], original, plan);
   }
 }

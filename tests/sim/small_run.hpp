@@ -31,6 +31,7 @@ output = [{ name = "out", from = "sum" }]
   Narrator narrator{world, false};
   SimCluster cluster{world};
   Computer& console = world.add_computer("clients");
+  RunChoice chosen;  // By its clients.
 
   // m0 coordinates.
   void start(std::uint32_t machines, RunOptions options = {}) {
@@ -46,18 +47,22 @@ output = [{ name = "out", from = "sum" }]
 
   std::pair<Process&, ClusterView&> client() {
     Process& process = console.spawn("client");
-    auto& view = process.emplace<ClusterView>(process.loop(), process.network(), process.store());
+    auto& view = process.emplace<ClusterView>(process.loop(), process.network(), process.store(), chosen);
     world.run_until([&] { return !view.plan().logs.empty(); }, world.now() + 1s);
     return {process, view};
   }
   // Says whether they were acknowledged.
   bool feed(Rounds rounds) {
-    const auto [process, view] = client();
+    std::string frames;
+    for (Round round = rounds.first; round < rounds.end; ++round) frames += fmt::format("{:16}", round);
+    return feed(rounds, std::move(frames));
+  }
+  bool feed(Rounds rounds, std::string frames) { return feed(client(), rounds, std::move(frames)); }
+  bool feed(std::pair<Process&, ClusterView&> from, Rounds rounds, std::string frames) {
+    const auto [process, view] = from;
     auto& feeder = process.emplace<FeedClient>(view, kFeed, rounds.first, kMiB);
     feeder.on_acked = [](const Acked&) {};
     feeder.on_refused = [](const Refused&) {};
-    std::string frames;
-    for (Round round = rounds.first; round < rounds.end; ++round) frames += fmt::format("{:16}", round);
     feeder.push(Buffer(std::move(frames)));
     const bool acknowledged = world.run_until([&] { return feeder.settled(); }, world.now() + 5s);
     process.kill();

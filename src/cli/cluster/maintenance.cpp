@@ -68,7 +68,7 @@ Action define_forget(CLI::App& app) {
   app.footer(
       "Nothing is deleted. If an agent of that name joins again, it is in service like any other.\n"
       "After `recover`, this also gives up the former disk of a machine that is up with another. That lets logs be\n"
-"closed without it, but proves nothing: no run goes on because of it.");
+      "closed without it, but proves nothing: no run goes on because of it.");
   return [options] { return set_standing(*options, Standing::forgotten); };
 }
 

@@ -35,7 +35,8 @@ void tell_of_run(ClientSession& session, const RunSummary& run, const ClusterOpt
     return status.cannot_go_on.empty() && (status.unproven || std::ranges::any_of(status.logs, is_closed));
   };
   Status status = session.ask({.run = run.run});
-  for (const Time deadline = session.loop().now() + kSealPatience; is_unsettled(status) && session.loop().now() < deadline;)
+  for (const Time deadline = session.loop().now() + kSealPatience;
+       is_unsettled(status) && session.loop().now() < deadline;)
     status = session.ask({.run = run.run});
   for (const std::string& problem : status.problems) {
     const bool of_a_log = problem.starts_with("feed ") || problem.starts_with("output ");
@@ -43,7 +44,8 @@ void tell_of_run(ClientSession& session, const RunSummary& run, const ClusterOpt
   }
   if (!status.unproven) return;
   fmt::print(
-      "run {0} can be read, but takes no more input until its end is proven. To go on with the night as a new run, from "
+      "run {0} can be read, but takes no more input until its end is proven. To go on with the night as a new run, "
+      "from "
       "round 0:\n  tidelock submit --like {0} --name {0}-2 {1}\n",
       run.name, fmt::join(cluster_arguments(cluster), " "));
 }
@@ -71,7 +73,8 @@ int recover(const Options& options) {
     const bool is_wanted = run.state < RunState::done || run.run == map.latest;
     is_wanted ? tell_of_run(session, run, options.cluster) : ended.push_back(run.name);
     if (const auto [first, is_new] = families.try_emplace(family_of(run.run), run.name); !is_new)
-      fmt::print("the disks disagree: {} and {} are two versions of one run, and both are kept\n", first->second, run.name);
+      fmt::print("the disks disagree: {} and {} are two versions of one run, and both are kept\n", first->second,
+                 run.name);
   }
   if (map.unheard.size() >= 2 && !ended.empty())
     fmt::print("these have ended and can be read, but take no more input either: {}\n", fmt::join(ended, ", "));

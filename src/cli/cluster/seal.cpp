@@ -48,7 +48,7 @@ Action define(CLI::App& app) {
       "cannot tell whether its disk is up to date. It also does when too many come back with old disks. Bring a\n"
       "missing machine or disk back if you can. If you cannot, this ends the segment at the last round that\n"
       "anything shows, and opens a new one. After `recover` it only ends the feed, so that it can be read and\n"
- "exported; the run takes no more input.\n\n"
+      "exported; the run takes no more input.\n\n"
       "An output reopens by itself and catches up, unless the input for that has been trimmed. But if it depends on\n"
       "no feed and the run has no last round, nothing shows when it has caught up, and `read` keeps failing at its\n"
       "end. This declares that it has.");
