@@ -12,5 +12,10 @@ add_test(NAME simulator_keeps_them_whatever_operators_do COMMAND tidelock_sim --
 set_tests_properties(simulator_keeps_the_promises_for_2000_seeds simulator_keeps_them_whatever_operators_do
                      PROPERTIES LABELS script PROCESSORS 2)
 
+add_test(NAME simulator_keeps_them_through_changes_of_shift
+         COMMAND tidelock_sim --operators --shifts --seed 1001 --seeds 500 --jobs 2)
+set_tests_properties(simulator_keeps_them_through_changes_of_shift PROPERTIES LABELS script PROCESSORS 2)
+add_test(NAME simulator_keeps_them_on_crowded_machines COMMAND tidelock_sim --crowded --seed 2001 --seeds 100 --jobs 2)
+set_tests_properties(simulator_keeps_them_on_crowded_machines PROPERTIES LABELS script PROCESSORS 2)
 add_test(NAME simulator_keeps_them_through_audits_and_pins COMMAND tidelock_sim --analysts --seeds 150 --jobs 2)
 set_tests_properties(simulator_keeps_them_through_audits_and_pins PROPERTIES LABELS script PROCESSORS 2)

@@ -32,18 +32,27 @@ bool Amnesia::follows_the_lost_records(const SimMachine& machine) const {
   return machine.running() && cluster_.map().history.has_lost(machine.map().history.now());
 }
 
+void Amnesia::restore(const Etcd::Image& image) {
+  ++strikes_;
+  lasts_ = may_suspend_ = restoring_ = true;
+  watches_.clear();
+  first_process_ = world_.processes_started() + 1;
+  cluster_.restore_etcd(image);
+  restoring_ = false;
+  phase_ = cluster_.map().phase;
+}
+
+void Amnesia::mislead_with(const Etcd::Image& snapshot) {
+  restore(snapshot);
+  has_dupe_ = is_served_ = true;
+}
+
 std::string Amnesia::strike() {
   Random& random = world_.random();
   const bool empty = snapshots_.empty() || random.chance(0.3);
   const std::size_t age = empty ? 0 : random.any_scale(1, snapshots_.size());
   const double restarts = static_cast<double>(random.below(3)) / 2;
-  ++strikes_;
-  lasts_ = may_suspend_ = restoring_ = true;
-  watches_.clear();
-  first_process_ = world_.processes_started() + 1;
-  cluster_.restore_etcd(empty ? Etcd::Image{} : snapshots_[snapshots_.size() - age]);
-  restoring_ = false;
-  phase_ = cluster_.map().phase;
+  restore(empty ? Etcd::Image{} : snapshots_[snapshots_.size() - age]);
   for (SimMachine& machine : cluster_.machines()) {
     if (!random.chance(restarts)) continue;
     machine.computer().cut_power();
@@ -58,8 +67,13 @@ std::string Amnesia::strike() {
 void Amnesia::hold_back_the_ignorant() {
   has_dupe_ = false;
   if (std::ranges::none_of(cluster_.machines(), std::bind_front(&Amnesia::knows_better, this))) return;
+  // Two that have never had a run would found another cluster between them, one strike after the other.
+  const auto is_blank = [](const SimMachine& each) {
+    return each.computer().drive().paths(PlanFileName::kFolder).empty();
+  };
+  const bool may_found = !cluster_.map().is_established && std::ranges::count_if(cluster_.machines(), is_blank) >= 2;
   for (SimMachine& machine : cluster_.machines()) {
-    if (disk_knows_better(machine) || !std::exchange(has_dupe_, true)) continue;
+    if (disk_knows_better(machine) || (!may_found && !std::exchange(has_dupe_, true))) continue;
     outages_.send_away(*held_back_.emplace_back(&machine));
   }
 }
@@ -92,6 +106,7 @@ void Amnesia::look() {
     const bool stays_off = anyone_knows && phase_ != Phase::suspended && !disk_knows_better(*machine);
     stays_off ? held_back_.push_back(machine) : outages_.bring_back(*machine);
   }
+  is_served_ &= lasts_;
   if (!lasts_) return watches_.clear();
   for (const SimMachine& machine : cluster_.machines()) {
     if (machine.running() && phase_ != Phase::recovering) watch(machine);

@@ -11,6 +11,9 @@ class Amnesia {
   Amnesia(SimCluster& cluster, Outages& outages, Tally& tally);
 
   std::string strike();
+  // Lets all the machines that know no better go on from the snapshot, as a cluster of their own.
+  void mislead_with(const Etcd::Image& snapshot);
+  bool is_old_etcd_served() const { return is_served_; }
   void on_new_map();
 
   // etcd lacks something that a machine has seen, or has not been recovered since it did.
@@ -34,6 +37,7 @@ class Amnesia {
   bool disk_knows_better(const SimMachine& machine) const;
   bool follows_the_lost_records(const SimMachine& machine) const;
   bool knows_better(const SimMachine& machine) const;
+  void restore(const Etcd::Image& image);
   void hold_back_the_ignorant();
   void look();
   void watch(const SimMachine& machine);
@@ -50,6 +54,7 @@ class Amnesia {
   std::uint64_t first_process_ = 0;  // Since the last strike.
   bool lasts_ = false;
   bool has_dupe_ = false;
+  bool is_served_ = false;
   bool may_suspend_ = false;
   bool restoring_ = false;
 };

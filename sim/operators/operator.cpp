@@ -13,8 +13,14 @@ namespace {
 constexpr std::size_t kMostRuns = 6;
 constexpr const char* kNames[] = {"dusk", "night", "dawn", "noon"};
 
-bool is_clean(const Status& status, const MachineStatus& /*machine*/) { return status.problems.empty(); }
+bool is_clean(const Status& status, const MachineStatus& /*machine*/) { return problems_of_redundancy(status).empty(); }
 }  // namespace
+
+std::vector<std::string> problems_of_redundancy(const Status& status) {
+  std::vector<std::string> problems = status.problems;
+  std::erase_if(problems, [](const std::string& problem) { return problem.starts_with("the disks disagree"); });
+  return problems;
+}
 
 Operator::Operator(SimCluster& cluster, Ledger& ledger, Outages& outages, const Amnesia& amnesia,
                    std::vector<Computer*> computers, Tally& tally)

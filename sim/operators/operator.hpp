@@ -6,6 +6,9 @@
 
 namespace tidelock::sim {
 
+// That two versions or namesakes of a run are kept says nothing of their redundancy, and lasts until one is deleted.
+std::vector<std::string> problems_of_redundancy(const Status& status);
+
 class Operator {
  public:
   Operator(SimCluster& cluster, Ledger& ledger, Outages& outages, const Amnesia& amnesia,

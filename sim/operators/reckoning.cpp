@@ -55,7 +55,8 @@ void Reckoning::await(const char* check_name, const std::function<std::string()>
 std::string Reckoning::problems_of_all_runs() {
   std::string text;
   for (const auto& [run, account] : ledger_.accounts()) {
-    const std::optional<Status> status = account.has_tombstone ? std::nullopt : cluster_.ask({.run = run}, 5s);
+    const std::optional<Status> status =
+        account.has_tombstone || account.doomed ? std::nullopt : cluster_.ask({.run = run}, 5s);
     if (status) text += fmt::format(" [{}: {}]", status->name, fmt::join(status->problems, "; "));
   }
   return text;
@@ -82,6 +83,8 @@ std::string Reckoning::forget_wiped_disks() {
 void Reckoning::delete_forks() {
   for (const RunSummary& run : ask({Verb::list}).runs) {
     if (ledger_.knows(run.run)) continue;
+    const Status status = ask({.run = run.run});
+    for (const auto& [name, pin] : status.pins) ask({.verb = Verb::unpin, .run = run.run, .name = name});
     ask({Verb::remove, run.run});
     ++tally_["forks deleted"];
   }
@@ -114,7 +117,7 @@ std::string Reckoning::any_problem() {
   try {
     const bool was_servicing = operator_.is_servicing();
     const Status status = ask({});
-    if (!status.problems.empty()) return status.problems[0];
+    if (const auto problems = problems_of_redundancy(status); !problems.empty()) return problems[0];
     return was_servicing ? "a machine's drain or replacement never ends" : "";
   } catch (const BadInput& refusal) {
     return refusal.what();  // The latest run may be being deleted.

@@ -20,10 +20,11 @@ Process& Traffic::start(const std::string& name, Account& account, std::function
     waiting.reset();
     main(process, view);
   });
-  process.on_failure = [&account, name](const std::string& message) {
+  process.on_failure = [this, &account, name](const std::string& message) {
     spdlog::info("a {} of {} gave up: {}", name, account.name, message);
-    const bool fair = message.ends_with("has been deleted")
-                          ? account.doomed
+    const bool fair = message.ends_with("has been deleted") ? account.doomed
+                      : message.starts_with("the disks disagree")
+                          ? amnesia_.strikes() > 0
                           : message.ends_with("were trimmed") || message.find("may have more") != std::string::npos;
     check(fair, "readable", "{}: {}", account.name, message);
   };

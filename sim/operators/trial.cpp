@@ -144,13 +144,14 @@ class Trial {
 
   std::string start_client(bool feeds) {
     Account* account = operator_.any_run();
-    if (account == nullptr || (feeds && account->graph()->feeds.empty())) return {};
+    if (account == nullptr || amnesia_.is_old_etcd_served() || (feeds && account->graph()->feeds.empty())) return {};
     const auto log = static_cast<LogId>(random_.below(feeds ? account->graph()->feeds.size() : account->logs.size()));
     const Account::Log& known = account->logs[log];
     const Round first = random_.between(std::min(known.trim_ordered, known.confirmed), known.confirmed);
     const Round end = std::min(kMostRounds - 20, account->first_unseen(log) + random_.any_scale(1, 32));
     Process& client = feeds ? traffic_.feed(*account, log, end, random_.any_scale(2ms, 100ms))
                             : traffic_.read(*account, log, first, random_.chance(0.6));
+    clients_.push_back(&client);
     world_.after(random_.any_scale(100ms, 8s), [&client] { client.kill(); });
     return account->title(log);
   }
@@ -174,7 +175,8 @@ class Trial {
     }));
   }
 
-  // Two machines miss some of the night. When they return the others leave, and etcd is lost.
+  // Two machines miss some of the night. When they return the others leave, and etcd is lost. If it is put back to when
+  // they left, they go on with it, and take orders. Nobody feeds them: tests/sim/forks_test.cpp does that.
   std::string change_shift() {
     if (!away_.empty() || cluster_.machines().size() < 4) return {};
     const std::size_t first = random_.below(cluster_.machines().size() - 1);
@@ -185,9 +187,14 @@ class Trial {
     };
     const Duration shift = random_.between(2s, 4s);
     leave(true, shift);
-    world_.after(shift - 1ms, storm_.guard([this, leave] {
+    const bool is_served = random_.chance(0.4) && !amnesia_.lasts();
+    world_.after(shift - 1ms, storm_.guard([this, leave, is_served, snapshot = world_.etcd().snapshot()] {
       leave(false, random_.between(5s, 10s));
-      spdlog::warn("ACT lose etcd: {}", amnesia_.strike());
+      if (!is_served) return spdlog::warn("ACT lose etcd: {}", amnesia_.strike());
+      spdlog::warn("ACT lose etcd: to when the two left");
+      ++tally_["old snapshots that were served"];
+      for (Process* client : std::exchange(clients_, {})) client->kill();
+      amnesia_.mislead_with(snapshot);
     }));
     return fmt::format("m{} and the next", first);
   }
@@ -241,6 +248,7 @@ class Trial {
   double chance_after_change_ = random_.chance(0.5) ? 0.1 : 0;
   std::deque<Stream> streams_;
   std::vector<SimMachine*> away_;
+  std::vector<Process*> clients_;
   ClusterMap narrated_;
   Lifetime storm_;
 };

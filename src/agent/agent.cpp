@@ -44,7 +44,7 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
 
 void Agent::join(DiskId disk) {
   self_.disk = disk;
-  plans_.emplace(context_.loop, context_.disk, map(), graphs_).on_saved = [this](const Plan& plan, bool durable) {
+  plans_.emplace(context_.loop, context_.disk, disk, map(), graphs_).on_saved = [this](const Plan& plan, bool durable) {
     RunShare* share = share_of(plan.run);
     if (share != nullptr && share->plan().fenced_at == plan.fenced_at) share->note_saved(plan, durable);
     session_->report_now();

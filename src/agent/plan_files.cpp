@@ -16,12 +16,12 @@ std::vector<PlanFileName> files_of(const std::set<PlanFileName>& files, RunId ru
 
 }  // namespace
 
-PlanFiles::PlanFiles(Loop& loop, Disk& disk, const ClusterMap& map, const RunGraphs& graphs)
-    : loop_(loop), disk_(disk), map_(map), graphs_(graphs) {
+PlanFiles::PlanFiles(Loop& loop, Disk& disk, DiskId id, const ClusterMap& map, const RunGraphs& graphs)
+    : loop_(loop), disk_(disk), id_(id), map_(map), graphs_(graphs) {
   for (const FileInfo& file : disk.list(PlanFileName::kFolder)) {
     const auto name = PlanFileName::parse(file.name);
     if (name) files_.insert(*name);
-    if (name && name->cluster != 0) cluster_ = name->cluster;
+    if (name && !is_established_) std::tie(cluster_, is_established_) = std::tie(name->cluster, name->is_established);
     if (name && name->deleted) to_free_.insert(name->run);  // The power may have gone before that was finished.
   }
   for (const std::string& name : disk.list_folders(kRunsFolder)) {
@@ -31,7 +31,7 @@ PlanFiles::PlanFiles(Loop& loop, Disk& disk, const ClusterMap& map, const RunGra
 }
 
 void PlanFiles::check_belongs_to(const ClusterRecord& cluster) const {
-  if (cluster_ == 0 || !cluster.is_established || cluster.id == cluster_) return;
+  if (cluster_ == 0 || !cluster.is_established || cluster.id == cluster_ || cluster.knows_disk(id_)) return;
   throw Failure(
       "this folder has the runs of another cluster, and nothing was changed; give this machine an empty folder, or "
       "give it that cluster's etcd");
@@ -39,7 +39,7 @@ void PlanFiles::check_belongs_to(const ClusterRecord& cluster) const {
 
 bool PlanFiles::knows_more_than(const ClusterRecord& cluster) const {
   check_belongs_to(cluster);
-  if (cluster_ != 0 && cluster.id != cluster_) return true;
+  if (is_established_ && cluster.id != cluster_ && !cluster.is_established) return true;
   return std::ranges::any_of(files_, [&](const PlanFileName& file) { return cluster.history.has_lost(file.version); });
 }
 
@@ -48,6 +48,7 @@ void PlanFiles::follow_map() {
   if (const Position before = std::exchange(vetted_, map_.history.now());
       before.sequence == 0 || !map_.history.includes(before)) {
     uncovered_ = files_;
+    forked_.clear();
     open_.clear();
   }
   std::erase_if(uncovered_, is_in_history);
@@ -60,11 +61,21 @@ void PlanFiles::follow_map() {
     const bool is_new = plan.state != RunState::deleted && files_of(files_, run).empty();
     if (is_new && std::ranges::count(planless_, run) == 0) planless_.push_back(run);
     if (!has_read(run, open_[run])) continue;
+    // A tail may have been written to since its file was read or saved.
+    if (const std::pair now(plan.fenced_at, plan.state == RunState::deleted);
+        std::exchange(open_[run].judged_by, now) != now) {
+      for (auto& [file, version] : open_[run].versions) note_seen_ends(*version);
+      if (open_[run].followed) note_seen_ends(*open_[run].followed);
+    }
     for (const auto& [file, version] : open_[run].versions) {
       // A power cut may bring back a file that a later one has replaced.
       const Plan& newest = *open_[run].versions.rbegin()->second;
       const bool is_replaced = &newest != &*version && newest.seen.includes(version->stamp());
-      is_replaced || plan_covering(*version) != nullptr ? void(uncovered_.erase(file)) : void(uncovered_.insert(file));
+      const Plan* covering = is_replaced ? &plan : plan_covering(*version);
+      if (covering != nullptr && covering != &plan) forked_.insert(file);
+      // The fork need not stay open until a recovery has ended, since no file is moved before that.
+      const bool is_covered = covering != nullptr || (map_.phase == Phase::recovering && forked_.contains(file));
+      is_covered ? void(uncovered_.erase(file)) : void(uncovered_.insert(file));
     }
   }
   if (map_.phase != Phase::normal) return;
@@ -134,6 +145,9 @@ bool PlanFiles::is_ready(const Plan& plan, OpenRun& open) {
     return !version.second || uncovered_.contains(version.first) || version.first.version > plan.version;
   };
   if (std::ranges::any_of(open.versions, is_unsettled)) return false;
+  const Plan* heir = open.followed ? plan_covering(*open.followed) : nullptr;
+  if (heir != nullptr && heir != &plan && !open_.at(heir->run).carried_from.contains(open.followed->stamp()))
+    return false;
   if (plan.state == RunState::deleted) return true;
 
   // A fork gets its files from the run that it has left, and that run waits until it has them.
@@ -144,14 +158,11 @@ bool PlanFiles::is_ready(const Plan& plan, OpenRun& open) {
     const bool is_due = plan_covering(*other.followed) == &plan || (run == plan.forked_from && !open.followed);
     if (is_due && !has_carried(*other.followed, plan, open)) return false;
   }
-  if (!open.followed) {
+  if (!open.followed || open.followed->state == RunState::deleted) {
     const std::vector<PlanFileName> parent = files_of(files_, plan.forked_from);
     if (!parent.empty() && !parent.back().deleted && !open_.contains(plan.forked_from)) return false;
     return open.fits = plan.version, true;
   }
-  const Plan* heir = plan_covering(*open.followed);
-  if (heir != nullptr && heir != &plan && !open_.at(heir->run).carried_from.contains(open.followed->stamp()))
-    return false;
 
   const auto is_all = [](Round end) { return end == kForever; };
   if (std::ranges::all_of(common_input(*open.followed, plan), is_all)) return open.fits = plan.version, true;
@@ -201,7 +212,7 @@ void PlanFiles::save(const Plan& plan, OpenRun& open) {
 
 void PlanFiles::supersede_others(const PlanFileName& kept) {
   files_.insert(kept);
-  if (kept.cluster != 0) cluster_ = kept.cluster;
+  std::tie(cluster_, is_established_) = std::tie(kept.cluster, kept.is_established);
   std::erase(planless_, kept.run);
   if (!map_.history.includes(kept.version)) uncovered_.insert(kept);  // etcd has gone back while it was being written.
   for (const PlanFileName& file : files_of(files_, kept.run)) {
@@ -213,8 +224,10 @@ void PlanFiles::supersede_others(const PlanFileName& kept) {
 
 void PlanFiles::free_room(RunId run) {
   const Plan* plan = map_.find(run);
-  // A tombstone that the records do not have yet is about to be taken in, and the run is then opened as deleted.
-  if (plan != nullptr && plan->state != RunState::deleted) return;
+  // A tombstone that the records do not have yet is about to be taken in, or overruled.
+  const auto is_uncovered = [&](const PlanFileName& file) { return uncovered_.contains(file); };
+  if (plan != nullptr ? plan->state != RunState::deleted : std::ranges::any_of(files_of(files_, run), is_uncovered))
+    return;
   disk_.remove_folder(run_folder(run));
   std::erase(planless_, run);
 }
@@ -233,7 +246,7 @@ void PlanFiles::read_offer(const PlanFileName& name, std::function<void(std::opt
 }
 
 void PlanFiles::report(Report& report) {
-  report.cluster = cluster_;
+  report.cluster = is_established_ ? cluster_ : 0;
   for (const auto& [run, open] : open_) {
     report.saved[run] = open.saved;
     report.disk_full |= open.full;

@@ -16,7 +16,7 @@ namespace tidelock {
 
 class PlanFiles {
  public:
-  PlanFiles(Loop& loop, Disk& disk, const ClusterMap& map, const RunGraphs& graphs);
+  PlanFiles(Loop& loop, Disk& disk, DiskId id, const ClusterMap& map, const RunGraphs& graphs);
 
   // Throws Failure if this disk is another cluster's.
   void check_belongs_to(const ClusterRecord& cluster) const;
@@ -44,6 +44,7 @@ class PlanFiles {
   struct OpenRun {
     std::map<PlanFileName, std::optional<Plan>> versions;  // Of its files, once they have been read.
     std::optional<Plan> followed;                          // By the folder. A full disk may not have it.
+    std::pair<Sequence, bool> judged_by;                   // The plan's fence, and whether it was deleted.
     Position fits;
     std::set<Position> carried_from;  // By their stamps: the versions whose folders it has had its files from.
     std::unique_ptr<CarryOver> carrying;
@@ -65,11 +66,14 @@ class PlanFiles {
 
   Loop& loop_;
   Disk& disk_;
+  DiskId id_;
   const ClusterMap& map_;
   const RunGraphs& graphs_;
   std::set<PlanFileName> files_;
   std::set<PlanFileName> uncovered_;
+  std::set<PlanFileName> forked_;  // A fork has been seen to cover them.
   ClusterId cluster_ = 0;
+  bool is_established_ = false;
   std::map<RunId, OpenRun> open_;
   std::set<RunId> to_free_;
   std::deque<RunId> planless_;  // The next to be mentioned comes first.

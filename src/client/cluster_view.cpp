@@ -1,5 +1,6 @@
 #include "client/cluster_view.hpp"
 #include "client/control_call.hpp"
+#include "cluster/versions.hpp"
 #include "core/codec.hpp"
 
 namespace tidelock {
@@ -10,6 +11,16 @@ constexpr Duration kOpeningPause = 500ms;
 constexpr Duration kRestingPeriodPerLog = 20ms;
 constexpr Duration kHurriedPeriodPerLog = 500us;
 constexpr std::uint64_t kPollsPerFullRead = 64;
+// A client cannot tell whether a tail was written to, so one that the plan never had counts.
+bool lacks_what_may_have_been_read(const Plan& plan, Plan before) {
+  for (LogId log = 0; log < std::min(before.logs.size(), plan.logs.size()); ++log) {
+    Tail& tail = before.logs[log].tail;
+    const auto end = plan.logs[log].epoch_ends.find(tail.epoch);
+    if (end == plan.logs[log].epoch_ends.end() || end->second.is_foreign) tail.seen_end = tail.first + 1;
+  }
+  return has_input_beyond(before, plan);
+}
+
 }  // namespace
 
 ClusterView::ClusterView(Loop& loop, Network& network, Store& store, RunChoice choice)
@@ -38,12 +49,15 @@ void ClusterView::choose(RunChoice choice) {
   loader_.reset();
   digest_.clear();
   plan_ = {};
-  current_ = deleted_ = false;
+  current_ = deleted_ = is_overruled_ = false;
   poll();
 }
 
 void ClusterView::check_run_exists() const {
   if (deleted_) throw Failure("run " + choice_.name + " has been deleted");
+  if (is_overruled_)
+    throw Failure("the disks disagree on the input of run " + choice_.name +
+                  ", and another version has that name now; see `tidelock status`");
   if (loader_ && loader_->damaged() && plan_.run == 0) {
     throw Failure("etcd has lost that run's records; `tidelock recover` rebuilds them");
   }
@@ -136,7 +150,9 @@ void ClusterView::take(Plan plan) {
   };
   const bool follows = plan.version.sequence >= plan_.version.sequence &&
                        (plan_.logs.empty() || std::ranges::equal(plan_.logs, plan.logs, goes_on));
-  if (deleted_ || !follows) return finish(true);
+  const bool lacks_rounds = plan.fenced_at != plan_.fenced_at && lacks_what_may_have_been_read(plan, plan_);
+  is_overruled_ = lacks_rounds && !plan.unproven && plan.version.sequence > plan_.version.sequence && !deleted_;
+  if (deleted_ || !follows || lacks_rounds) return finish(true);
   if (plan.version.sequence > cluster_.sequence())
     return finish(false);  // It may name machines that have joined since.
   plan.machines = cluster_.machines;

@@ -33,7 +33,7 @@ class ClusterView {
   const ClusterRecord& cluster() const { return cluster_; }
   const RunChoice& choice() const { return choice_; }  // Filled in as it becomes known.
   const Plan& plan() const { return plan_; }           // Empty until it has been read.
-  // Throws Failure if the run has been deleted, or etcd has lost its records.
+  // Throws Failure if the run has been deleted, etcd has lost its records, or it has gone on from another history.
   void check_run_exists() const;
 
   // Before any plan is in use.
@@ -67,6 +67,7 @@ class ClusterView {
   bool store_answered_ = false;
   bool current_ = false;
   bool deleted_ = false;
+  bool is_overruled_ = false;  // The history that it has followed is no longer the run's.
   std::uint64_t polls_ = 0;
   bool polling_ = false;
   Time polled_at_{};

@@ -1,6 +1,8 @@
 #include "cluster/cluster_map.hpp"
 
 #include <fmt/format.h>
+
+#include <ranges>
 #include "core/codec.hpp"
 
 namespace tidelock {
@@ -27,6 +29,18 @@ void ClusterRecord::give_up_disk(MachineId id) {
   const auto disk = unheard.extract(id);
   // One that is missing alone hides nothing, and must not count towards the next recovery's.
   if (disk && !(unheard.empty() && given_up.empty())) given_up[disk.mapped()] = sequence() + 1;
+}
+
+bool ClusterRecord::knows_disk(DiskId disk) const {
+  for (MachineId machine = 0; machine < machines.size(); ++machine) {
+    if (machines[machine].disk == disk && standing(machine) != Standing::forgotten) return true;
+  }
+  return given_up.contains(disk) || std::ranges::count(unheard | std::views::values, disk) > 0;
+}
+
+std::uint64_t ClusterRecord::next_order(const Plan& plan, Duration unix_time) {
+  const auto now_us = static_cast<std::uint64_t>(std::max(unix_time, 0ns) / 1us);
+  return last_order = std::max({now_us, last_order + 1, plan.orders + 1, history.recovered_at + 1});
 }
 
 void ClusterMap::share_machines() {

@@ -38,13 +38,14 @@ struct ClusterRecord {
   std::map<MachineId, Sequence> disturbed_at;  // When each last came, went or was drained. Its runs are then checked.
   std::map<MachineId, DiskId> unheard;         // Disks that the last recovery had to do without.
   std::map<DiskId, Sequence> given_up;         // When the operator gave up waiting for each of those.
+  std::uint64_t last_order = 0;
   ClusterId id = 0;
   bool is_established = false;  // A run has started. Until then this may be an etcd that has lost another cluster.
   RunId latest = 0;             // The original run that was submitted last.
   std::map<RunId, RecordHash> open;
   std::map<MachineId, Straggler> stragglers;
   TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open, stragglers,
-            given_up, id, is_established)
+            given_up, last_order, id, is_established)
   bool operator==(const ClusterRecord&) const = default;
 
   Sequence sequence() const { return history.sequence; }
@@ -52,6 +53,10 @@ struct ClusterRecord {
   // Those that are unheard, or have been given up since then.
   std::size_t disks_missing_since(Sequence then) const;
   void give_up_disk(MachineId id);
+  bool knows_disk(DiskId disk) const;
+  // A number for an operator's order to that run. It is the time, unless that would not be later than all before it.
+  // So of two histories that both took orders, the later order stands.
+  std::uint64_t next_order(const Plan& plan, Duration unix_time);
   // Of its share of nodes.
   int percent_kept(MachineId id) const { return stragglers.contains(id) ? stragglers.at(id).percent_kept : 100; }
   MachineId find_machine(const std::string& name) const { return tidelock::find_machine(machines, name); }

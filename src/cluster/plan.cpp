@@ -9,9 +9,14 @@
 
 namespace tidelock {
 
-Plan Plan::tombstone() const {
+Plan Plan::tombstone(std::uint64_t order) const {
   Plan rest{{run, RunState::deleted, machines}, name, version, graph};
   rest.fenced_at = fenced_at;
+  rest.submitted_at = order;
+  for (const LogLayout& log : logs) {
+    rest.submitted_at =
+        std::max({rest.submitted_at, log.tail.opened.at + 1, log.last_written.value_or(EpochStart{}).at + 1});
+  }
   return rest;
 }
 
@@ -53,6 +58,8 @@ std::string name_of_run(const std::string& name, const Graph& graph) {
   std::ranges::replace_if(chosen, is_odd, '-');  // A graph with no name has its file's.
   return chosen.empty() ? "graph" : chosen;
 }
+
+std::string name_beside(const std::string& name, RunId run) { return fmt::format("{}-{:08x}", name, run >> 32); }
 
 std::string meaning_of(Graph graph) {
   graph.name.clear();

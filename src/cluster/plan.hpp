@@ -44,9 +44,9 @@ struct Plan : Directory {
   std::string name;
   Position version;  // Of its last change.
   BlobName graph;
-  std::string meaning;           // A hash of all in the graph that a resumption must leave as it is.
-  std::uint64_t submission = 0;  // Lets a client repeat a request whose answer it missed.
-  Sequence submitted_at = 0;
+  std::string meaning;             // A hash of all in the graph that a resumption must leave as it is.
+  std::uint64_t submission = 0;    // Lets a client repeat a request whose answer it missed.
+  std::uint64_t submitted_at = 0;  // The number of that order, or of its deletion.
   RunOptions options;
   Round most_rounds = 0;  // That any submission has asked for. No output goes further.
   std::string failure;
@@ -70,7 +70,9 @@ struct Plan : Directory {
   std::uint64_t first_term = 0;          // In which it was asked for.
   std::uint32_t least_epoch_number = 0;  // Beyond those that other histories may have used.
   Sequence switched_at = 0;              // When another history last took the place of its own.
-  RunId forked_from = 0;                 // The run whose history this is a second version of.
+  Position lender_stamp;                 // Of a re-run: the version of the run whose feeds it was made from.
+  bool leaves_a_fork = false;  // Of a tombstone: its folders may have files of another version, which lives on.
+  RunId forked_from = 0;       // The run whose history this is a second version of.
 
   Round stride = kLongestStride;    // Fixed when it starts.
   std::map<std::string, Pin> pins;  // By name.
@@ -78,7 +80,7 @@ struct Plan : Directory {
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
-            forked_from)
+            forked_from, lender_stamp, leaves_a_fork)
   bool operator==(const Plan&) const = default;
 
   // A position that also tells the run, since a fork has versions of its own in the same terms.
@@ -97,14 +99,14 @@ struct Plan : Directory {
   Duration report_period() const { return tidelock::report_period(machines); }
   void enter(RunState next) {
     state = next;
-    orders = std::max(orders, fenced_at) + 1;
+    ++orders;
     for (LogLayout& log : logs) log.owed_end = 0;
   }
   // What the nodes are told. Those of a run that has ended have no schedule to keep.
   Round last_round() const { return ended() ? owed_end() : options.rounds; }
   ClockSettings clock() const;
   // All that is left of a run that has been deleted.
-  Plan tombstone() const;
+  Plan tombstone(std::uint64_t order) const;
 };
 
 // Both throw Malformed.
@@ -113,6 +115,8 @@ void check_plan(const Plan& plan, const Graph& graph);
 
 // `name`, or else the graph's. Throws BadInput.
 std::string name_of_run(const std::string& name, const Graph& graph);
+// For a run that is found on the disks when its name is in use.
+std::string name_beside(const std::string& name, RunId run);
 // The same for any two graph files that differ only in their names, comments and layout.
 std::string meaning_of(Graph graph);
 

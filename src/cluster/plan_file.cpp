@@ -17,14 +17,16 @@ struct Content {
 }  // namespace
 
 std::string PlanFileName::path() const {
-  return fmt::format("{}/{:016x}-{}-{:016x}-{:x}-{:08x}.{}", kFolder, run, version.sequence, version.term, cluster,
-                     checksum(encode(*this).view()), deleted ? "deleted" : "plan");
+  return fmt::format("{}/{:016x}-{}-{:016x}-{:x}-{:d}-{:08x}.{}", kFolder, run, version.sequence, version.term, cluster,
+                     is_established, checksum(encode(*this).view()), deleted ? "deleted" : "plan");
 }
 
 std::optional<PlanFileName> PlanFileName::parse(const std::string& name) {
   PlanFileName file{.deleted = name.ends_with(".deleted")};
-  std::sscanf(name.c_str(), "%" SCNx64 "-%" SCNu64 "-%" SCNx64 "-%" SCNx64, &file.run, &file.version.sequence,
-              &file.version.term, &file.cluster);
+  int is_established = 0;
+  std::sscanf(name.c_str(), "%" SCNx64 "-%" SCNu64 "-%" SCNx64 "-%" SCNx64 "-%d", &file.run, &file.version.sequence,
+              &file.version.term, &file.cluster, &is_established);
+  file.is_established = is_established != 0;
   return file.run != 0 && file.path() == fmt::format("{}/{}", kFolder, name) ? std::optional(file) : std::nullopt;
 }
 

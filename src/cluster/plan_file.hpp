@@ -15,13 +15,14 @@ struct PlanFileName {
 
   RunId run = 0;
   Position version;
-  bool deleted = false;   // It is a tombstone, and is kept for ever.
-  ClusterId cluster = 0;  // Once that is established.
-  TL_FIELDS(run, version, deleted, cluster)
+  bool deleted = false;  // It is a tombstone, and is kept for ever.
+  ClusterId cluster = 0;
+  bool is_established = false;
+  TL_FIELDS(run, version, deleted, cluster, is_established)
   auto operator<=>(const PlanFileName&) const = default;
 
   static PlanFileName of(const ClusterRecord& cluster, const Plan& plan) {
-    return {plan.run, plan.version, plan.state == RunState::deleted, cluster.is_established ? cluster.id : 0};
+    return {plan.run, plan.version, plan.state == RunState::deleted, cluster.id, cluster.is_established};
   }
   static std::optional<PlanFileName> parse(const std::string& name);
   std::string path() const;

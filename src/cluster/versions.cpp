@@ -5,25 +5,35 @@
 namespace tidelock {
 namespace {
 
-bool tail_is_beyond(const Plan& one, const Plan& other, LogId feed, const RoundSet& wanted) {
+bool tail_is_beyond(const Plan& one, const Plan& other, LogId feed) {
   const Tail& tail = one.logs[feed].tail;
   const LogLayout& theirs = other.logs[feed];
   if (tail.state == TailState::idle) return false;
   if (const auto end = theirs.epoch_ends.find(tail.epoch); end != theirs.epoch_ends.end()) {
     // A disk that was there when the end was chosen has had its say.
     if (!end->second.is_provisional || one.fenced_at == other.fenced_at) return false;
-    return theirs.end_is_guessed || wanted.overlaps({end->second.round, std::max(end->second.round, tail.seen_end)});
+    return theirs.end_is_guessed || tail.seen_end > end->second.round;
   }
-  return !other.seen.includes(tail.opened_in) && wanted.overlaps({tail.first, std::max(tail.first, tail.seen_end)});
+  return !other.seen.includes(tail.opened.in) && tail.seen_end > tail.first;
 }
 
-bool segments_are_beyond(const LogLayout& ours, const LogLayout& theirs, const RoundSet& wanted) {
-  const auto is_beyond = [&](const Segment& segment) {
+bool segments_are_beyond(const Plan& one, const Plan& other, LogId feed) {
+  const LogLayout& ours = one.logs[feed];
+  const LogLayout& theirs = other.logs[feed];
+  if (ours.tail.first > theirs.tail.first) return true;
+  if (ours.last_written && !other.seen.includes(ours.last_written->in)) return true;
+  // What `other` has trimmed of its own rounds is given up, unless it did not know of a pin.
+  RoundSet wanted = theirs.kept({0, kForever});
+  for (const auto& [name, pin] : one.pins) {
+    if (!other.seen.includes(pin.made)) wanted.add(ours.kept(pin.held));
+  }
+  return std::ranges::any_of(ours.sealed, [&](const Segment& segment) {
+    const auto end = theirs.epoch_ends.find(segment.epoch);
+    if (end != theirs.epoch_ends.end() && end->second.is_foreign) return end->second.is_provisional;
     const Segment* same = theirs.find_segment(segment.epoch);
     const Round shared_end = std::min(segment.rounds.end, same != nullptr ? same->rounds.end : segment.rounds.first);
-    return wanted.overlaps({shared_end, segment.rounds.end});
-  };
-  return ours.tail.first > theirs.tail.first || std::ranges::any_of(ours.sealed, is_beyond);
+    return !wanted.within(ours.kept({shared_end, segment.rounds.end})).empty();
+  });
 }
 
 // Where the last epoch that both have ends in either.
@@ -48,39 +58,51 @@ Round first_end_since(const LogLayout& ours, const LogLayout& theirs) {
   return first;
 }
 
+EpochStart last_fed(const Plan& plan) {
+  EpochStart last;
+  const auto note = [&](const EpochStart& start) { last = std::ranges::max(last, start, {}, &EpochStart::at); };
+  for (const LogLayout& log : plan.logs) {
+    if (log.is_feed && log.last_written) note(*log.last_written);
+    if (log.is_feed && log.tail.state != TailState::idle && log.tail.seen_end > log.tail.first) note(log.tail.opened);
+  }
+  return last;
+}
+
+std::vector<Round> by_feed(const Plan& version, const Plan& plan, Round end_of(const LogLayout&, const LogLayout&)) {
+  static const LogLayout kNone{.tail = {.state = TailState::idle}};
+  std::vector<Round> ends;
+  for (LogId feed = 0; feed < plan.logs.size() && plan.logs[feed].is_feed; ++feed)
+    ends.push_back(end_of(feed < version.logs.size() ? version.logs[feed] : kNone, plan.logs[feed]));
+  return ends;
+}
+
 }  // namespace
 
 bool has_input_beyond(const Plan& one, const Plan& other) {
   const bool is_seen = other.seen.includes(one.last_served());
   if (one.logs.size() != other.logs.size()) return !is_seen && other.logs.empty();
   for (LogId feed = 0; feed < one.logs.size() && one.logs[feed].is_feed; ++feed) {
-    if (is_seen && other.logs[feed].epoch_ends.empty()) continue;
-    // What `other` has trimmed is given up, unless it did not know of a pin.
-    RoundSet wanted = other.logs[feed].kept({0, kForever});
-    for (const auto& [name, pin] : one.pins) {
-      if (!other.seen.includes(pin.made)) wanted.add(pin.held);
-    }
-    wanted = wanted.within(one.logs[feed].kept({0, kForever}));
-    if (tail_is_beyond(one, other, feed, wanted)) return true;
-    if (!is_seen && segments_are_beyond(one.logs[feed], other.logs[feed], wanted)) return true;
+    if (tail_is_beyond(one, other, feed) || (!is_seen && segments_are_beyond(one, other, feed))) return true;
   }
   return false;
 }
 
+std::uint64_t last_fed_at(const Plan& plan) { return last_fed(plan).at; }
+Position last_fed_in(const Plan& plan) { return last_fed(plan).in; }
+
 bool covers(const Plan& plan, const Plan& version) {
-  if (plan.state == RunState::deleted || version.state == RunState::deleted)
-    return plan.state == RunState::deleted && plan.run == version.run;
+  if (plan.state == RunState::deleted)
+    return plan.run == version.run && last_fed_at(version) < (plan.leaves_a_fork ? 1 : plan.submitted_at);
+  if (version.state == RunState::deleted) return plan.run == version.run && last_fed_at(plan) >= version.submitted_at;
   return plan.seen.includes(version.stamp()) && !has_input_beyond(version, plan);
 }
 
+std::vector<Round> common_epochs_end(const Plan& version, const Plan& plan) {
+  return by_feed(version, plan, last_common_round);
+}
+
 std::vector<Round> common_input(const Plan& version, const Plan& plan) {
-  std::vector<Round> ends;
-  for (LogId feed = 0; feed < plan.logs.size() && plan.logs[feed].is_feed; ++feed) {
-    const LogLayout& ours = version.logs.size() == plan.logs.size() ? version.logs[feed] : LogLayout{};
-    ends.push_back(plan.seen.includes(version.last_served()) ? first_end_since(ours, plan.logs[feed])
-                                                             : last_common_round(ours, plan.logs[feed]));
-  }
-  return ends;
+  return by_feed(version, plan, plan.seen.includes(version.last_served()) ? first_end_since : last_common_round);
 }
 
 }  // namespace tidelock

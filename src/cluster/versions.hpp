@@ -13,9 +13,18 @@ namespace tidelock {
 // Whether `one` has input that `other` cannot give. A tail counts as far as its `seen_end`.
 bool has_input_beyond(const Plan& one, const Plan& other);
 
-// Whether the plan has taken in that version, and can give all of its input.
+// When the last epoch that has any input was opened, as operators' orders are numbered. 0 if none has.
+std::uint64_t last_fed_at(const Plan& plan);
+
+// The same, as the stamp of the plan that opened it.
+Position last_fed_in(const Plan& plan);
+
+// Whether the plan has taken in that version, and can give all of its input. A deletion covers all that was fed before
+// it, and is overruled by what another history has been fed since.
 bool covers(const Plan& plan, const Plan& version);
 
+// By feed: up to which round the two name the same epochs.
+std::vector<Round> common_epochs_end(const Plan& version, const Plan& plan);
 // By feed: up to which round anything that was computed under `version` had the plan's input. kForever if all of it.
 std::vector<Round> common_input(const Plan& version, const Plan& plan);
 

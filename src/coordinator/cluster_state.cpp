@@ -100,12 +100,13 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
   std::tie(status.name, status.state, status.failure) = std::tie(plan->name, plan->state, plan->failure);
   std::tie(status.options, status.generation) = std::tie(plan->options, plan->generation);
   const RunReports reports(detector, map, run);
+  status.unproven = plan->unproven;
+  if (plan->unproven) status.next_name = index.name_after(plan->name, map);
   if (find(run) != nullptr) {
     describe_run(*plan, reports, *find(run), *std::ranges::find(all, run, &RunNeeds::run), status);
   } else if (map.phase == Phase::normal && plan->state != RunState::deleted) {
     status.problems.emplace_back("the run is still being recovered");
   }
-  status.unproven = plan->unproven;
   if (!plan->computes() && !plan->unproven && std::ranges::any_of(plan->logs, &LogLayout::catching_up)) {
     status.problems.emplace_back("the run ended before its outputs had caught up; submit it again to finish that");
   }

@@ -9,13 +9,13 @@
 namespace tidelock {
 
 struct ClusterState {
-  ClusterState(Loop& loop, Store& store, const ClusterMap& map, Incarnation presumed_dead)
+  ClusterState(Loop& loop, Network& network, Store& store, const ClusterMap& map, Incarnation presumed_dead)
       : store(store),
         detector(loop, map, presumed_dead),
         history(loop, store),
         index(loop, store),
         working_set(loop, store, index),
-        recovery(loop, store, index, working_set, detector) {}
+        recovery(loop, network, store, index, working_set, detector) {}
 
   Store& store;
   FailureDetector detector;

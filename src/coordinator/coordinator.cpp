@@ -23,7 +23,7 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& 
       holder_(holder),
       graphs_(graphs),
       self_(map().coordinator.incarnation),
-      state_(loop, store, map(), presumed_dead),
+      state_(loop, network, store, map(), presumed_dead),
       patches_({map().history.now(), holder.encoded()}),
       expected_(map().history.now()),
       store_heard_at_(loop.now()),

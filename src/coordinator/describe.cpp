@@ -141,20 +141,26 @@ void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteeri
 
 }  // namespace
 
-std::string why_it_cannot_go_on(const Plan& plan, const ClusterRecord& cluster) {
+std::string why_it_cannot_go_on(const Plan& plan, const ClusterRecord& cluster, const std::string& next_name) {
   std::vector<MachineId> unheard;
   for (const auto& [id, disk] : cluster.unheard) unheard.push_back(id);
   std::string cause = "disks that were given up may have later rounds";
   if (unheard.size() >= 2) cause = "the disks of " + names_of(plan, unheard) + " may have later rounds";
   return fmt::format(
       "run {0} can be read, but takes no more input, since {1}; bring them back, or go on as a new run with "
-      "`tidelock submit --like {0} --name {0}-2`",
-      plan.name, cause);
+      "`tidelock submit --like {0} --name {2}`",
+      plan.name, cause, next_name);
 }
 
 void describe_forks(const std::vector<IndexEntry>& runs, Status& status) {
   std::map<RunId, std::set<std::string>> families;
-  for (const IndexEntry& entry : runs) families[family_of(entry.run)].insert(entry.name);
+  for (const IndexEntry& entry : runs) {
+    // Two histories may also each have begun a run of one name.
+    const auto is_namesake = [&](const IndexEntry& other) { return entry.name == name_beside(other.name, entry.run); };
+    const auto namesake =
+        entry.name.ends_with(name_beside("", entry.run)) ? std::ranges::find_if(runs, is_namesake) : runs.end();
+    families[family_of(namesake != runs.end() ? namesake->run : entry.run)].insert(entry.name);
+  }
   for (const auto& [family, names] : families) {
     if (names.size() < 2) continue;
     status.problems.push_back(
@@ -182,7 +188,7 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
     if (need.is_a_problem() && need.kind != Need::Kind::log) status.problems.push_back(problem_with(need, plan));
   }
   if (run.steering() != nullptr && awaits_disks(plan, run.steering()->graph(), reports.cluster()))
-    status.cannot_go_on = why_it_cannot_go_on(plan, reports.cluster());
+    status.cannot_go_on = why_it_cannot_go_on(plan, reports.cluster(), status.next_name);
   if (plan.unproven && !plan.ended())
     status.problems.push_back(status.cannot_go_on.empty() ? "the run waits until its feeds are sealed"
                                                           : status.cannot_go_on);

@@ -8,14 +8,16 @@ namespace {
 bool gives_up_waiting(Remedy remedy) { return remedy == Remedy::catch_up || remedy == Remedy::accept_loss; }
 }  // namespace
 
-LogSteering::LogSteering(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress)
+LogSteering::LogSteering(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
+                         Duration unix_time)
     : plan_(plan),
       graph_(graph),
       reports_(reports),
       progress_(progress),
       ensembles_(plan, graph, reports),
       segments_(plan, reports, ensembles_),
-      evidence_is_in_(all_evidence_is_in(plan, reports)) {}
+      evidence_is_in_(all_evidence_is_in(plan, reports)),
+      now_us_(std::max(unix_time, 0ns) / 1us) {}
 
 void LogSteering::create_all() {
   for (LogId log = 0; log < graph_.log_count(); ++log) {
@@ -72,7 +74,7 @@ void LogSteering::wake(LogId log, bool wanted, Remedy remedy) {
   const std::uint64_t opener = reports_.cluster().history.now().term ^ plan_.first_term;
   const std::uint32_t number = std::max(number_of(layout.tail.epoch), plan_.least_epoch_number);
   layout.tail.epoch = make_epoch(number, static_cast<std::uint32_t>(opener));
-  layout.tail.opened_in = plan_.stamp_at(reports_.cluster().history.next());
+  layout.tail.opened = {plan_.stamp_at(reports_.cluster().history.next()), std::max(now_us_, plan_.orders)};
   layout.tail.state = TailState::open;
 }
 
@@ -123,8 +125,7 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   const RoundSet readable = Survey(plan_, reports_, log, tail.as_segment(), {}).coverage.readable();
   std::optional<Rounds> last = choose_end(layout, *members, readable, progress_.committed(log), Trust::none);
   // One absent disk must not keep a recovered feed closed. If that does hide rounds, it is heard when it returns.
-  const bool is_provisional = !last && layout.is_feed && tail.recovered;
-  if (is_provisional && reports_.cluster().disks_missing_since(plan_.served.sequence) < 2)
+  if (!last && layout.is_feed && tail.recovered && reports_.cluster().disks_missing_since(plan_.served.sequence) < 2)
     last = choose_end(layout, *members, readable, progress_.committed(log), Trust::disks);
   // Where one disk is seen to be old another may be too, and an output need not take that chance.
   const bool doubts_disks =
@@ -141,9 +142,12 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
 
   Segment segment = tail.as_segment();
   segment.rounds.end = last->end;
+  if (!segment.rounds.empty()) layout.last_written = tail.opened;
   if (!segment.rounds.empty()) layout.sealed.push_back(std::move(segment));
-  if (layout.is_feed && (is_guessed || tail.recovered)) layout.epoch_ends[tail.epoch] = {last->end, is_provisional};
-  layout.end_is_guessed = is_guessed && is_provisional;
+  // Only processes that kept running know the end for certain. Disks may be old.
+  if (layout.is_feed && (is_guessed || !plan_.can_vouch(tail.ensemble)))
+    layout.epoch_ends[tail.epoch] = {last->end, tail.recovered};
+  layout.end_is_guessed = layout.is_feed && is_guessed && tail.recovered;
   begin_next_epoch(log, last->end, !proven && remedy == Remedy::catch_up, doubts_disks);
   wake(log, wanted, remedy);
 }

@@ -18,7 +18,7 @@ enum class Remedy : std::uint8_t {
 class LogSteering {
  public:
   // Changes `plan`, which the failure detector has just updated.
-  LogSteering(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress);
+  LogSteering(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress, Duration unix_time);
 
   void create_all();
   // A log that is not `wanted` is sealed, and left idle.
@@ -42,6 +42,7 @@ class LogSteering {
   Ensembles ensembles_;
   SegmentSteering segments_;
   bool evidence_is_in_;
+  std::uint64_t now_us_;
 };
 
 }  // namespace tidelock

@@ -25,7 +25,7 @@ void fence(Tail& tail) {
 // Whether its tail begins beyond all that is known of the other's, or is a later one that the other has not heard of.
 bool is_further(const Plan& one, const Plan& other, LogId log) {
   const auto is_news = [log](const Plan& of, const Plan& to) {
-    return of.logs[log].tail.state != TailState::idle && !to.seen.includes(of.logs[log].tail.opened_in);
+    return of.logs[log].tail.state != TailState::idle && !to.seen.includes(of.logs[log].tail.opened.in);
   };
   const Round first = one.logs[log].tail.first;
   const Round their_end = std::max(other.logs[log].tail.first, other.logs[log].tail.seen_end);
@@ -107,7 +107,7 @@ void absorb_housekeeping(Plan& plan, const Plan& other) {
 // again that far.
 void leave_behind(LogLayout& log, const LogLayout& theirs, const Versions& seen, Round most_rounds) {
   const Tail& tail = theirs.tail;
-  const bool is_unknown = tail.state != TailState::idle && !seen.includes(tail.opened_in);
+  const bool is_unknown = tail.state != TailState::idle && !seen.includes(tail.opened.in);
   if (log.is_feed) {
     if (is_unknown) log.epoch_ends.try_emplace(tail.epoch, EpochEnd{tail.first, true, true});
     for (const auto& [epoch, end] : theirs.epoch_ends) {
@@ -140,13 +140,14 @@ void fence(Plan& plan, Sequence at) {
 }
 
 Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
+  const bool is_foreign = cluster.is_established && file.cluster.id != cluster.id;
   std::vector<MachineId> ids;
   for (Machine machine : file.cluster.machines) {
     if (cluster.find_machine(machine.name) == kNoMachine) {
       const auto id = static_cast<MachineId>(cluster.machines.size());
       machine.up = false;
       cluster.machines.push_back(machine);
-      const bool is_gone = file.cluster.standing(ids.size()) == Standing::forgotten;
+      const bool is_gone = is_foreign || file.cluster.standing(ids.size()) == Standing::forgotten;
       is_gone ? void(cluster.standings[id] = Standing::forgotten) : void(cluster.unheard[id] = machine.disk);
     }
     ids.push_back(cluster.find_machine(machine.name));
@@ -176,7 +177,7 @@ Relation relation_of(const Plan& version, const Plan& plan) {
   if (has_more) return Relation::ahead;
   if (plan.seen.includes(version.last_served()) || version.logs.size() < plan.logs.size()) return Relation::behind;
   for (LogId log = 0; log < plan.logs.size(); ++log) {
-    if (is_further(version, plan, log)) return Relation::ahead;
+    if (is_further(version, plan, log) || version.logs[log].trimmed > plan.logs[log].trimmed) return Relation::ahead;
   }
   return version.seen.includes(plan.last_served()) ? Relation::ahead : Relation::behind;
 }
@@ -197,11 +198,26 @@ void absorb(Plan& plan, Plan other, Sequence at) {
   plan.seen.add(other.seen);
 }
 
+void overrule(Plan& plan, const Plan& fork) {
+  const std::vector<Round> common = common_epochs_end(fork, plan);
+  for (LogId feed = 0; feed < common.size() && feed < fork.logs.size(); ++feed) {
+    LogLayout& log = plan.logs[feed];
+    std::vector<Segment> chain = fork.logs[feed].sealed;
+    chain.push_back(fork.logs[feed].tail.as_segment());
+    for (const auto& [epoch, end] : fork.logs[feed].epoch_ends) chain.push_back({epoch});
+    for (const Segment& segment : chain) {
+      if (!log.has_epoch(segment.epoch)) log.epoch_ends.try_emplace(segment.epoch, EpochEnd{common[feed], false, true});
+      if (log.epoch_ends.contains(segment.epoch)) log.epoch_ends.at(segment.epoch).is_provisional = false;
+    }
+  }
+  plan.seen.add(fork.seen);
+}
+
 Plan as_fork(Plan version, RunId run) {
   version.forked_from = std::exchange(version.run, run);
   version.submitted_at = 0;  // Or it could pass for the latest run.
-  version.name += fmt::format("-fork-{:04x}", run >> kFamilyBits);
   version.enter(version.ended() ? version.state : RunState::stopped);
+  version.orders = std::max(version.orders, version.fenced_at);  // No version that comes later sets it going.
   return version;
 }
 

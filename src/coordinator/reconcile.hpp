@@ -24,6 +24,9 @@ Relation relation_of(const Plan& version, const Plan& plan);
 // Takes in a version that has no input beyond the plan's. If that changes a log, the plan is fenced anew, `at`.
 void absorb(Plan& plan, Plan other, Sequence at);
 
+// Notes that the fork has been given up, so that a disk that was away does not bring it back.
+void overrule(Plan& plan, const Plan& fork);
+
 // That version as a run of its own, which has ended.
 Plan as_fork(Plan version, RunId run);
 

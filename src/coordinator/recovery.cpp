@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include "cluster/versions.hpp"
 #include "coordinator/reconcile.hpp"
+#include "coordinator/run_requests.hpp"
 
 namespace tidelock {
 namespace {
@@ -18,21 +19,40 @@ Sequence beyond(Sequence newest, Loop& loop) {
   return now_us > newest ? now_us : newest + kLeap + loop.random() % kLeap;
 }
 
-// The most that any disk is known to have of its feeds.
-Round input_of(const Plan& plan) {
-  Round rounds = 0;
-  for (const LogLayout& log : plan.logs) rounds += log.is_feed ? std::max(log.tail.first, log.tail.seen_end) : 0;
-  return rounds;
+// With what the coordinator knows to have been written to its open tails.
+Plan with_progress(Plan plan, const OpenRuns& runs) {
+  const RunSteering* steering = runs.contains(plan.run) ? runs.at(plan.run).steering() : nullptr;
+  for (LogId log = 0; steering != nullptr && log < std::min(plan.logs.size(), steering->progress().logs.size());
+       ++log) {
+    Tail& tail = plan.logs[log].tail;
+    if (tail.state != TailState::idle) tail.seen_end = std::max(tail.seen_end, steering->progress().committed(log));
+  }
+  return plan;
+}
+
+using DisksByCluster = std::map<ClusterId, std::vector<MachineId>>;
+
+auto largest_of(const DisksByCluster& disks) {
+  return std::ranges::max_element(disks, {}, [](const auto& cluster) { return cluster.second.size(); });
+}
+
+bool is_a_tie(const DisksByCluster& disks) {
+  const auto is_largest = [&](const auto& cluster) {
+    return cluster.second.size() == largest_of(disks)->second.size();
+  };
+  return std::ranges::count_if(disks, is_largest) > 1;
 }
 
 // An etcd that is empty has no word on which cluster it is, so most of the disks decide. The others' agents then stop.
-void establish(Proposal& next, const std::map<ClusterId, std::vector<MachineId>>& disks) {
+void establish(Proposal& next, const DisksByCluster& disks) {
   if (next.is_established || disks.empty()) return;
-  next.id = std::ranges::max_element(disks, {}, [](const auto& cluster) { return cluster.second.size(); })->first;
+  next.id = largest_of(disks)->first;
   next.is_established = true;
   for (const auto& [cluster, machines] : disks) {
-    for (const MachineId id : cluster == next.id ? std::vector<MachineId>{} : machines)
+    for (const MachineId id : cluster == next.id ? std::vector<MachineId>{} : machines) {
       next.standings[id] = Standing::forgotten;
+      next.unheard.erase(id);
+    }
   }
 }
 
@@ -55,7 +75,7 @@ RecordCheck::Verdict Recovery::check_records(const ClusterMap& map) {
 bool Recovery::apply(const Request& request, const ClusterMap& map, Proposal& next) {
   Sequence newest = map.sequence();
   std::size_t present = 0;
-  std::map<ClusterId, std::vector<MachineId>> disks;
+  DisksByCluster disks;
   for (MachineId id = 0; id < map.machines.size(); ++id) {
     const Report* report = detector_.current(id);
     present += report != nullptr && map.has_admitted(report->machine) ? 1 : 0;
@@ -68,11 +88,13 @@ bool Recovery::apply(const Request& request, const ClusterMap& map, Proposal& ne
     if (verdict == RecordCheck::Verdict::pending) return false;
     if (verdict == RecordCheck::Verdict::sound) return all_heard(map) && (check_.reset(), true);
   }
-  establish(next, disks);
+  if (!next.is_established && is_a_tie(disks))
+    throw BadInput("these disks are of several clusters, and none has most of them; start more, or stop the strangers");
   next.history.disown(loop_.random());  // Then every plan on every disk is looked at.
   next.leap_to = next.history.recovered_at = beyond(newest, loop_);
   next.phase = Phase::recovering;
   for (MachineId id = 0; id < next.machines.size(); ++id) next.unheard.try_emplace(id, next.machines[id].disk);
+  establish(next, disks);
   return false;
 }
 
@@ -97,6 +119,7 @@ void Recovery::steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs
   if (inquiry_ && !inquiry_->file && is_withdrawn(*inquiry_)) inquiry_.reset();
   if (!inquiry_) choose(map);
   note_holdings(map, next);
+  check_forks(map, next, runs);
 
   const Plan* latest = map.find(next.latest);  // A machine that was absent may have brought its tombstone.
   if (latest != nullptr && latest->state == RunState::deleted) next.latest = index_.submitted_last(next);
@@ -105,6 +128,21 @@ void Recovery::steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs
   next.latest = index_.submitted_last(map);
   std::erase_if(next.unheard, [&](const auto& disk) { return next.standing(disk.first) == Standing::forgotten; });
   working_set_.forget_damage();
+}
+
+void Recovery::check_forks(const ClusterMap& map, Proposal& next, const OpenRuns& runs) {
+  std::erase_if(fork_checks_, [&](const auto& check) { return !runs.contains(check.first); });
+  for (const auto& [run, fork] : map.runs) {
+    if (!runs.contains(run) || !runs.contains(fork.forked_from) || fork.submitted_at != 0) continue;
+    const RunSteering* parent = runs.at(fork.forked_from).steering();
+    ForkCheck& check = fork_checks_.try_emplace(run, loop_, network_).first->second;
+    if (parent == nullptr || !check.is_redundant(fork, map.runs.at(fork.forked_from), parent->progress())) continue;
+    // Its pins are the run's too, unless somebody has made one for it.
+    Plan& doomed = next.runs.at(run);
+    std::erase_if(doomed.pins,
+                  [&](const auto& pin) { return map.runs.at(fork.forked_from).seen.includes(pin.second.made); });
+    if (!remove(doomed, next, loop_.unix_time()).empty()) doomed.pins = fork.pins;
+  }
 }
 
 void Recovery::note_holdings(const ClusterMap& map, Proposal& next) {
@@ -216,13 +254,28 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
   if (is_listed && std::ranges::any_of(*family, is_covered_by)) return inquiry_.reset();
 
   const Plan version = renumbered(*inquiry_->file, next);
-  if (map.phase == Phase::recovering) take_members(inquiry_->file->cluster, next);
+  const bool is_ours = !next.is_established || inquiry_->file->cluster.id == next.id;
+  if (map.phase == Phase::recovering && is_ours) take_members(inquiry_->file->cluster, next);
   if (!is_listed) return add_run(version, next);
   Plan& plan = next.runs.at(run);
-  if (plan.state == RunState::deleted || version.state == RunState::deleted) return void(plan = plan.tombstone());
+  if (version.state == RunState::deleted) {
+    // The machine that has the tombstone sees only the plan.
+    const Plan present = with_progress(plan, runs);
+    for (LogId log = 0; log < plan.logs.size(); ++log) {
+      const Tail& tail = present.logs[log].tail;
+      if (tail.state != TailState::idle && tail.seen_end > tail.first) plan.logs[log].last_written = tail.opened;
+    }
+    if (covers(plan, version)) return;
+    plan = plan.tombstone(0);
+    plan.submitted_at = version.submitted_at;  // A disk that has been fed since keeps that, as a fork.
+    plan.leaves_a_fork = version.leaves_a_fork;
+    return;
+  }
+  if (family->size() == 1 && map.phase == Phase::normal && std::exchange(plan.leaves_a_fork, false)) return;
   if (std::ranges::any_of(*family, [&](RunId id) { return reconcile(version, id, next, runs); })) return;
-  // While nobody has been served, the version with more input can still have the name.
-  if (map.phase == Phase::normal || input_of(version) <= input_of(plan)) return add_fork(version, next);
+  // While nobody is being served, the version that was fed last can still have the name.
+  if (map.phase == Phase::normal || plan.state == RunState::deleted || last_fed_at(version) <= last_fed_at(plan))
+    return add_fork(version, next);
   Plan lesser = std::exchange(plan, version);
   fence(plan, next.sequence() + 1);
   std::tie(plan.name, plan.switched_at) = std::pair(lesser.name, plan.fenced_at);
@@ -238,20 +291,14 @@ bool Recovery::reconcile(Plan version, RunId run, Proposal& next, const OpenRuns
   if (run != version.run) version.submitted_at = 0;  // Nobody has submitted the fork.
   Plan& plan = next.runs.at(run);
   if (plan.state == RunState::deleted) return false;
-  const RunSteering* steering = runs.contains(run) ? runs.at(run).steering() : nullptr;
-  Plan present = plan;
-  bool may_be_written = false;
-  for (LogId log = 0; log < present.logs.size(); ++log) {
-    Tail& tail = present.logs[log].tail;
-    if (steering != nullptr && log < steering->progress().logs.size() && tail.state != TailState::idle)
-      tail.seen_end = std::max(tail.seen_end, steering->progress().committed(log));
-    may_be_written |= present.logs[log].is_feed && tail.state != TailState::idle && !tail.recovered;
-  }
-  const Relation relation = relation_of(version, present);
+  const Relation relation = relation_of(version, with_progress(plan, runs));
   if (relation == Relation::forked) return false;
   if (relation == Relation::behind) return absorb(plan, version, next.sequence() + 1), true;
   inquiry_->held = run;
-  if (may_be_written) return loop_.now() - inquiry_->asked_at < kSealPatience;
+  const auto may_be_written = [](const LogLayout& log) {
+    return log.is_feed && log.tail.state != TailState::idle && !log.tail.recovered;
+  };
+  if (std::ranges::any_of(plan.logs, may_be_written)) return loop_.now() - inquiry_->asked_at < kSealPatience;
 
   Plan older = std::exchange(plan, version);
   fence(plan, next.sequence() + 1);
@@ -266,14 +313,17 @@ void Recovery::add_run(Plan plan, Proposal& next) const {
   fence(plan, next.sequence() + 1);
   // Two histories may each have a run of that name.
   const RunId namesake = plan.state == RunState::deleted ? 0 : index_.find(plan.name, next);
-  if (namesake != 0 && namesake != plan.run) plan.name += fmt::format("-{:08x}", plan.run >> 32);
+  if (namesake != 0 && namesake != plan.run) plan.name = name_beside(plan.name, plan.run);
   next.runs[plan.run] = std::move(plan);
 }
 
 void Recovery::add_fork(Plan version, Proposal& next) const {
-  RunId run = version.run ^ (version.version.term << kFamilyBits);
+  // If it has been forked before, on disks that have yet to be heard, it is given the same id again.
+  RunId run = version.run ^ (last_fed_in(version).term << kFamilyBits);
   while (run == 0 || index_.find(run) != nullptr || next.runs.contains(run)) run += RunId{1} << kFamilyBits;
   fence(version, next.sequence() + 1);
+  if (next.runs.at(version.run).state != RunState::deleted)
+    version.name += fmt::format("-fork-{:04x}", run >> kFamilyBits);
   add_run(as_fork(std::move(version), run), next);
 }
 
@@ -281,6 +331,7 @@ void Recovery::add_fork(Plan version, Proposal& next) const {
 void Recovery::take_members(const ClusterRecord& then, Proposal& next) {
   const bool is_latest = then.sequence() >= members_from_;
   members_from_ = std::max(members_from_, then.sequence());
+  next.last_order = std::max(next.last_order, then.last_order);
   next.given_up.insert(then.given_up.begin(), then.given_up.end());
   if (!next.is_established && then.machines.size() >= 2) next.id = then.id;
   for (MachineId old = 0; old < then.machines.size(); ++old) {

@@ -7,6 +7,7 @@
 
 #include "cluster/request.hpp"
 #include "coordinator/failure_detector.hpp"
+#include "coordinator/fork_check.hpp"
 #include "coordinator/open_run.hpp"
 #include "coordinator/record_check.hpp"
 #include "coordinator/working_set.hpp"
@@ -15,10 +16,11 @@ namespace tidelock {
 
 class Recovery {
  public:
-  Recovery(Loop& loop, Store& store, const RunIndex& index, WorkingSet& working_set, const FailureDetector& detector)
-      : loop_(loop), store_(store), index_(index), working_set_(working_set), detector_(detector) {}
+  Recovery(Loop& loop, Network& network, Store& store, const RunIndex& index, WorkingSet& working_set,
+           const FailureDetector& detector)
+      : loop_(loop), network_(network), store_(store), index_(index), working_set_(working_set), detector_(detector) {}
 
-  // Changes `next` as `recover` asks. True once there is nothing left to do.
+  // Changes `next` as `recover` asks. True once there is nothing left to do. Throws BadInput to refuse.
   bool apply(const Request& request, const ClusterMap& map, Proposal& next);
   // Changes `next`, which follows from `map`. The index must be ready.
   void steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs);
@@ -46,6 +48,7 @@ class Recovery {
 
   bool all_heard(const ClusterMap& map) const;
   RecordCheck::Verdict check_records(const ClusterMap& map);
+  void check_forks(const ClusterMap& map, Proposal& next, const OpenRuns& runs);
   void note_holdings(const ClusterMap& map, Proposal& next);
   bool is_withdrawn(const Inquiry& inquiry) const;
   void choose(const ClusterMap& map);
@@ -58,6 +61,7 @@ class Recovery {
   void take_members(const ClusterRecord& then, Proposal& next);
 
   Loop& loop_;
+  Network& network_;
   Store& store_;
   const RunIndex& index_;
   WorkingSet& working_set_;
@@ -65,6 +69,7 @@ class Recovery {
   std::optional<Inquiry> inquiry_;
   std::set<std::pair<RunId, MachineId>> passed_over_;  // They did not answer, or had no graph to give.
   Sequence members_from_ = 0;                          // The latest file that the machines' disks are known from.
+  std::map<RunId, ForkCheck> fork_checks_;
   std::set<RunId> unlisted_;
   std::optional<RecordCheck> check_;  // It outlasts a request, since a client that has waited for a while asks anew.
   Time check_wanted_at_{};

@@ -37,7 +37,11 @@ Outcome RequestHandler::try_once(const ClusterMap& map, Proposal& next) {
   const Verb verb = request_.verb;
   if (verb == Verb::recover) {
     has_recovered_ |= map.phase == Phase::recovering;
-    return done_if((has_recovered_ && map.phase == Phase::normal) || state_.recovery.apply(request_, map, next));
+    try {
+      return done_if((has_recovered_ && map.phase == Phase::normal) || state_.recovery.apply(request_, map, next));
+    } catch (const BadInput& refusal) {
+      return refused_if(refusal.what());
+    }
   }
   if (request_.run == 0 && request_.is_an_order_for_a_run()) return refused_if("that order names no run");
   if (map.phase != Phase::normal) {
@@ -62,14 +66,15 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
   if (request_.verb == Verb::remove) {
     if (plan.state == RunState::deleted) return await_disks(plan, map);
     if (const auto held_up = vet_deletion(plan, map)) return *held_up;
-    Outcome outcome = refused_if(remove(next.runs.at(plan.run), next));
+    Outcome outcome = refused_if(remove(next.runs.at(plan.run), next, loop_.unix_time()));
     if (outcome.kind == Result::pending && next.latest == plan.run) next.latest = state_.index.submitted_last(next);
     return outcome;
   }
   if (plan.state == RunState::deleted) return refused_if("run " + plan.name + " has been deleted");
   if (request_.verb == Verb::stop) {
-    if (is_stopped(plan, map) || carried_out_) return await_disks(plan, map);
-    stop(next.runs.at(plan.run), next);
+    if (plan.orders >= stop_order_ || carried_out_) return await_disks(plan, map);
+    stop(next.runs.at(plan.run), next, loop_.unix_time());
+    stop_order_ = std::min(stop_order_, next.last_order);
     return {};
   }
   OpenRun* run = state_.find(plan.run);
@@ -103,7 +108,8 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
     const bool was_used = state_.index.find(request_.submission) != nullptr;
     if (was_used) return refused_if("that run has been deleted since it was submitted");
     if (const auto held_up = vet_rerun(next)) return *held_up;
-    return graph_seen_in_ == map.history.now() ? refused_if(submit(request_, 0, next)) : look_for_graph(map);
+    return graph_seen_in_ == map.history.now() ? refused_if(submit(request_, 0, next, loop_.unix_time()))
+                                               : look_for_graph(map);
   }
   request_.run = named;
   if (state_.working_set.damaged().contains(named)) return kDamaged;
@@ -112,14 +118,15 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   if (plan->unproven && plan->meaning == request_.meaning) {
     const OpenRun* run = state_.find(named);
     if (run == nullptr || run->steering() == nullptr) return {};
-    if (awaits_disks(*plan, run->steering()->graph(), map)) return refused_if(why_it_cannot_go_on(*plan, map));
+    if (awaits_disks(*plan, run->steering()->graph(), map))
+      return refused_if(why_it_cannot_go_on(*plan, map, state_.index.name_after(plan->name, map)));
   }
   if (plan->submission == request_.submission && named == request_.submission) return {Result::done};
   // A resumption may lengthen the retention, and a recovery must not go back to trimming.
   if (plan->submission == request_.submission || carried_out_) return await_disks(*plan, map);
   if (plan->options.rerun && request_.options.rerun) request_.options.rerun->cuts = plan->options.rerun->cuts;
   if (const auto held_up = vet_rerun(next)) return *held_up;
-  return refused_if(submit(request_, named, next));
+  return refused_if(submit(request_, named, next, loop_.unix_time()));
 }
 
 // Nothing if it may be submitted. From that very map on, what it needs is held.

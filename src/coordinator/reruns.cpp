@@ -27,7 +27,16 @@ std::string obstacle(const Plan& lender, bool feeds, Rounds rounds) {
   return {};
 }
 
+std::string other_history(const Plan& borrower, const Plan& feeds) {
+  if (!borrower.options.rerun || feeds.state == RunState::deleted || feeds.seen.includes(borrower.lender_stamp))
+    return {};
+  return fmt::format(
+      "run {} was made from another version of run {}, which is now a run of its own; see `tidelock runs`",
+      borrower.name, feeds.name);
+}
+
 std::string obstacle(const Rerun& rerun, const Plan& source, const Plan& feeds) {
+  if (std::string reason = other_history(source, feeds); !reason.empty()) return reason;
   const Round end = rerun.ends.empty() ? 0 : std::ranges::max(rerun.ends);
   const std::string reason = obstacle(feeds, true, {rerun.cut(), end});
   return reason.empty() ? obstacle(source, false, {rerun.span.first, rerun.audit ? end : 0}) : reason;
@@ -63,6 +72,7 @@ std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape
   if (rerun.ends.size() != graph.nodes.size() || rerun.cuts.size() != shape.parts)
     return "the re-run was planned for another graph";
   if (ties.source == nullptr || ties.feeds == nullptr) return {};
+  if (std::string reason = other_history(plan, *ties.feeds); !reason.empty() && !ties.feeds->unproven) return reason;
   if (std::string reason = obstacle(rerun, *ties.source, *ties.feeds); !reason.empty()) return reason;
   for (const LogLayout& log : plan.logs) {
     const Plan& lender = log.is_feed ? *ties.feeds : *ties.source;

@@ -54,6 +54,12 @@ RunId RunIndex::find(const std::string& name, const ClusterMap& map) const {
   return found == all.end() ? 0 : found->run;
 }
 
+std::string RunIndex::name_after(const std::string& name, const ClusterMap& map) const {
+  for (int number = 2;; ++number) {
+    if (std::string next = name + "-" + std::to_string(number); find(next, map) == 0) return next;
+  }
+}
+
 RunId RunIndex::submitted_last(const ClusterMap& map) const {
   std::vector<IndexEntry> all = undeleted(map);
   std::erase_if(all, std::not_fn(&IndexEntry::is_original));

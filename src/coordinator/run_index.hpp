@@ -17,6 +17,7 @@ class RunIndex {
   std::vector<IndexEntry> undeleted(const ClusterMap& map) const;
   // Among those; 0 if there is none.
   RunId find(const std::string& name, const ClusterMap& map) const;
+  std::string name_after(const std::string& name, const ClusterMap& map) const;  // NAME-2, or the next that is free.
   RunId submitted_last(const ClusterMap& map) const;
 
   void note_written(const std::vector<IndexEntry>& entries);

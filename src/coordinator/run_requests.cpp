@@ -1,6 +1,7 @@
 #include "coordinator/run_requests.hpp"
 
 #include <fmt/format.h>
+#include "coordinator/reconcile.hpp"
 #include "coordinator/reruns.hpp"
 
 namespace tidelock {
@@ -19,7 +20,7 @@ std::string why_not_resumed(const Request& request, const Plan& plan) {
 
 }  // namespace
 
-std::string submit(const Request& request, RunId named, ClusterMap& map) {
+std::string submit(const Request& request, RunId named, ClusterMap& map, Duration unix_time) {
   if (request.submission == 0 || request.name.empty()) return "a submission needs an id and a name";
   if (named == 0) {
     if (map.runs.contains(request.submission)) return "that run has been deleted since it was submitted";
@@ -27,6 +28,11 @@ std::string submit(const Request& request, RunId named, ClusterMap& map) {
     fresh = {{request.submission, RunState::idle, map.machines}, request.name, {}, request.graph, request.meaning};
     fresh.fenced_at = map.history.recovered_at;
     fresh.first_term = request.term;
+    if (request.options.rerun && map.runs.contains(request.options.rerun->feeds))
+      fresh.lender_stamp = map.runs.at(request.options.rerun->feeds).last_served();
+    // It may have been carried out before the recovery, on disks that have not been heard.
+    fresh.unproven = request.term != 0 && std::ranges::count(map.history.terms, request.term, &Position::term) == 0;
+    fresh.served.sequence = map.history.recovered_at;
     named = fresh.run;
   } else if (map.runs.at(named).submission == request.submission) {
     return {};
@@ -44,7 +50,7 @@ std::string submit(const Request& request, RunId named, ClusterMap& map) {
   }
   plan.enter(plan.has_started() ? RunState::running : RunState::starting);
   plan.submission = request.submission;
-  plan.submitted_at = map.sequence() + 1;
+  plan.submitted_at = plan.orders = map.next_order(plan, unix_time);
   // A re-run keeps the start that it had, whatever checkpoints its source has by now.
   if (!plan.options.rerun) plan.options = request.options;
   plan.most_rounds = std::max(plan.most_rounds, request.options.rounds);
@@ -52,16 +58,13 @@ std::string submit(const Request& request, RunId named, ClusterMap& map) {
   return {};
 }
 
-// A disk that is away may know of a resumption, so it takes an order since the recovery to outrank that.
-bool is_stopped(const Plan& plan, const ClusterRecord& cluster) {
-  return plan.ended() && (plan.orders > plan.fenced_at || (!plan.unproven && cluster.unheard.size() < 2));
+// One that has ended is given the order too, since a disk that is away may know of a resumption.
+void stop(Plan& plan, ClusterRecord& cluster, Duration unix_time) {
+  if (!plan.ended()) plan.enter(RunState::stopped);
+  plan.orders = cluster.next_order(plan, unix_time);
 }
 
-void stop(Plan& plan, const ClusterRecord& cluster) {
-  if (!is_stopped(plan, cluster)) plan.enter(RunState::stopped);
-}
-
-std::string remove(Plan& plan, const ClusterMap& map) {
+std::string remove(Plan& plan, ClusterMap& map, Duration unix_time) {
   if (!plan.ended() && !plan.is_audit())  // That has nothing to lose.
     return fmt::format("run {0} is under way; end it with `tidelock stop --run {0}` first", plan.name);
   if (const Plan* other = borrower_of(plan.run, map))
@@ -70,7 +73,14 @@ std::string remove(Plan& plan, const ClusterMap& map) {
     return fmt::format("run {0} is pinned; `tidelock unpin --run {0} {1}` lets it go", plan.name,
                        plan.pins.begin()->first);
   }
-  plan = plan.tombstone();
+  bool leaves_a_fork = false;
+  for (auto& [run, other] : map.runs) {
+    if (run == plan.run || family_of(run) != family_of(plan.run) || !other.has_started()) continue;
+    overrule(other, plan);
+    leaves_a_fork |= other.forked_from == plan.run;
+  }
+  plan = plan.tombstone(map.next_order(plan, unix_time));
+  plan.leaves_a_fork = leaves_a_fork;
   return {};
 }
 

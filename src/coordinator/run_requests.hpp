@@ -6,9 +6,8 @@
 namespace tidelock {
 
 // `named` is the run that has the name already, which must be open, or 0.
-std::string submit(const Request& request, RunId named, ClusterMap& map);
-void stop(Plan& plan, const ClusterRecord& cluster);
-bool is_stopped(const Plan& plan, const ClusterRecord& cluster);
-std::string remove(Plan& plan, const ClusterMap& map);
+std::string submit(const Request& request, RunId named, ClusterMap& map, Duration unix_time);
+void stop(Plan& plan, ClusterRecord& cluster, Duration unix_time);
+std::string remove(Plan& plan, ClusterMap& map, Duration unix_time);
 
 }  // namespace tidelock

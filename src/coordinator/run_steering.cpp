@@ -99,7 +99,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
     for (LinkId link = 0; link < graph_->links.size(); ++link) plan.peaks[link] = progress_.peaks[link];
     plan.processes = progress_.processes;
   }
-  LogSteering logs(plan, *graph_, reports, progress_);
+  LogSteering logs(plan, *graph_, reports, progress_, loop_.unix_time());
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     std::erase_if(plan.logs[log].abandoned, [&](const Abandoned& tail) { return forced_.contains({log, tail.epoch}); });
     const bool is_closed = plan.unproven || (ties.closes_feeds && graph_->is_feed(log));
@@ -176,7 +176,7 @@ void RunSteering::start(Plan& plan, const RunReports& reports) const {
       place_beside_others(*graph_, machines, plan.options.rerun ? plan.options.rerun->seat : 0);
   plan.stride = std::min(plan.options.stride, kLongestStride);
   if (plan.stride == 0) plan.stride = choose_stride(*graph_, plan.options.clock.rate, plan.options.retain);
-  LogSteering(plan, *graph_, reports, progress_).create_all();
+  LogSteering(plan, *graph_, reports, progress_, loop_.unix_time()).create_all();
   plan.enter(RunState::running);
   retain_first_checkpoint(plan, cuts_.shape());
   if (plan.options.rerun) borrow_logs(plan, *graph_, cuts_.shape());

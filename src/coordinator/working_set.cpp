@@ -119,6 +119,8 @@ void WorkingSet::open(const IndexEntry& entry, Proposal& next) {
   if (entry.state == RunState::deleted) {
     // Without its graph, which was let go when it was first closed, and may have been sent again for another run.
     next.runs[entry.run] = {{entry.run, RunState::deleted, next.machines}, entry.name};
+    next.runs[entry.run].submitted_at = entry.submitted_at;
+    next.runs[entry.run].leaves_a_fork = entry.leaves_a_fork;
     return;
   }
   Opening& opening = opening_.try_emplace(entry.run, store_, entry.run).first->second;

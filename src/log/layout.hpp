@@ -72,6 +72,13 @@ enum class TailState : std::uint8_t {
   idle,  // Nobody writes, so the epoch has not been opened, and the log ends at `first`. The ensemble is only a wish.
 };
 
+struct EpochStart {
+  Position in;           // The stamp of the plan that opened an epoch,
+  std::uint64_t at = 0;  // and when, as operators' orders are numbered.
+  TL_FIELDS(in, at)
+  bool operator==(const EpochStart&) const = default;
+};
+
 // The last segment, whose end is not yet agreed.
 struct Tail {
   Epoch epoch = 0;
@@ -84,8 +91,8 @@ struct Tail {
   bool recovered = false;       // A recovery has rebuilt it from plans, and there may be later ones on absent disks.
   std::vector<Incarnation> writers;  // By member, once recovered: the processes that had the roles, and have lost them.
   Round seen_end = 0;  // Once recovered: some disk has records up to here, whether or not they were acknowledged.
-  Position opened_in;  // The stamp of the plan that opened it.
-  TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers, seen_end, opened_in)
+  EpochStart opened;
+  TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers, seen_end, opened)
   bool operator==(const Tail&) const = default;
 
   bool is_being_sealed() const { return state == TailState::sealing || state == TailState::copying; }
@@ -123,15 +130,16 @@ struct LogLayout {
   std::vector<Segment> sealed;
   Tail tail;
   RoundSet suspect;  // Rounds that seem lost. They are, if the holders still lack them once they have seen this.
-  std::vector<Abandoned> abandoned;  // Until the log has caught up with them.
-  RoundSet recompute;                // Sealed rounds of an output that no machine can give, and a replay will.
-  Round owed_end = 0;                // Once the run has ended: its nodes must still make the output up to here.
-  RoundSet pinned;                   // Before `trimmed`, and kept all the same. A round that leaves it is gone.
-  bool borrowed = false;             // A re-run reads it from another run, and it stays idle and empty here.
+  std::vector<Abandoned> abandoned;        // Until the log has caught up with them.
+  RoundSet recompute;                      // Sealed rounds of an output that no machine can give, and a replay will.
+  Round owed_end = 0;                      // Once the run has ended: its nodes must still make the output up to here.
+  RoundSet pinned;                         // Before `trimmed`, and kept all the same. A round that leaves it is gone.
+  bool borrowed = false;                   // A re-run reads it from another run, and it stays idle and empty here.
+  std::optional<EpochStart> last_written;  // Of the last epoch that is known to have rounds, trimmed or not.
   std::map<Epoch, EpochEnd> epoch_ends;
   bool end_is_guessed = false;  // After a recovery, by `seal --accept-loss`.
   TL_FIELDS(name, is_feed, frame_bytes, trimmed, lost, sealed, tail, suspect, abandoned, recompute, owed_end, pinned,
-            borrowed, epoch_ends, end_is_guessed)
+            borrowed, epoch_ends, end_is_guessed, last_written)
   bool operator==(const LogLayout&) const = default;
 
   RoundSet kept(Rounds rounds) const;  // Those of them that have not been trimmed.

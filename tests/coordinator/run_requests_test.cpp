@@ -10,7 +10,7 @@ using testing::HasSubstr;
 // A cluster in which submission 1 of graph "a" is running, as run "dusk".
 struct RunRequests : testing::Test {
   RunRequests() {
-    submit(request(1, "a"), 0, map);
+    submit(request(1, "a"), 0, map, {});
     plan().state = RunState::running;
     plan().halted = false;
     plan().origin_unix_ns = 5;
@@ -25,7 +25,7 @@ struct RunRequests : testing::Test {
   }
   std::string refusal(const Request& asked) {
     const ClusterMap before = map;
-    std::string why = submit(asked, 1, map);
+    std::string why = submit(asked, 1, map, {});
     EXPECT_TRUE(map == before);
     return why;
   }
@@ -39,13 +39,13 @@ TEST_F(RunRequests, ARepeatedSubmissionDoesNotRestartARunThatHasEndedSince) {
 }
 
 TEST_F(RunRequests, SubmittingTheRunningGraphAgainDoesNotDisturbIt) {
-  EXPECT_EQ(submit(request(2, "a", {.retain = 9}), 1, map), "");
+  EXPECT_EQ(submit(request(2, "a", {.retain = 9}), 1, map, {}), "");
   EXPECT_EQ(std::tuple(map.runs.size(), plan().submission, plan().options.retain), std::tuple(1U, 2U, 9U));
   EXPECT_FALSE(plan().halted);
 }
 
 TEST_F(RunRequests, ANewLengthOrRateTakesANewGenerationAndSchedule) {
-  submit(request(2, "a", {.rounds = 500}), 1, map);
+  submit(request(2, "a", {.rounds = 500}), 1, map, {});
   EXPECT_TRUE(plan().halted);
   EXPECT_EQ(plan().origin_unix_ns, 0);
 }
@@ -62,7 +62,7 @@ TEST_F(RunRequests, ARunThatHasEndedInAnyWayIsResumedWithItsLogs) {
   for (std::uint64_t id = 2; const RunState state : {RunState::stopped, RunState::done, RunState::failed}) {
     plan().state = state;
     plan().failure = "a stage crashed";
-    EXPECT_EQ(submit(request(id++, "a"), 1, map), "");
+    EXPECT_EQ(submit(request(id++, "a"), 1, map, {}), "");
     EXPECT_EQ(std::tuple(map.runs.size(), plan().state, plan().logs.size(), plan().failure),
               std::tuple(1U, RunState::running, 1U, ""));
   }
@@ -70,22 +70,22 @@ TEST_F(RunRequests, ARunThatHasEndedInAnyWayIsResumedWithItsLogs) {
 
 TEST_F(RunRequests, AnotherNameIsAnotherRunAndLeavesTheFirstAlone) {
   const Plan before = plan();
-  EXPECT_EQ(submit(request(2, "a", {}, "dawn"), 0, map), "");
+  EXPECT_EQ(submit(request(2, "a", {}, "dawn"), 0, map, {}), "");
   EXPECT_TRUE(plan() == before);
   EXPECT_EQ(std::tuple(map.latest, map.runs.at(2).state), std::tuple(2U, RunState::starting));
 }
 
 TEST_F(RunRequests, StoppingDoesNotHideAFailure) {
   plan().state = RunState::failed;
-  stop(plan(), map);
+  stop(plan(), map, {});
   EXPECT_EQ(plan().state, RunState::failed);
 }
 
 TEST_F(RunRequests, OnlyARunThatHasEndedIsDeletedAndItsIdIsNotUsedAgain) {
-  EXPECT_THAT(remove(plan(), map), HasSubstr("under way"));
-  stop(plan(), map);
-  EXPECT_EQ(remove(plan(), map), "");
-  EXPECT_THAT(submit(request(1, "a"), 0, map), HasSubstr("deleted"));
+  EXPECT_THAT(remove(plan(), map, {}), HasSubstr("under way"));
+  stop(plan(), map, {});
+  EXPECT_EQ(remove(plan(), map, {}), "");
+  EXPECT_THAT(submit(request(1, "a"), 0, map, {}), HasSubstr("deleted"));
   EXPECT_EQ(plan().state, RunState::deleted);
 }
 

@@ -208,7 +208,7 @@ TEST_F(CatchUp, HoldersThatMerelyRestartAreWaitedFor) {
   world.run_for(800ms);
   holder(1).start();
   world.run_for(2s);
-  EXPECT_EQ(output().tail.epoch, 1U);
+  EXPECT_EQ(number_of(output().tail.epoch), 1U);
 }
 
 }  // namespace

@@ -29,7 +29,8 @@ void tell_of_absent_disks(const ClusterMap& map) {
 }
 
 // Waits a little for the run's end to be proven, and says what is still amiss with it.
-void tell_of_run(ClientSession& session, const RunSummary& run, const ClusterOptions& cluster) {
+void tell_of_run(AnyCluster& cluster, const RunSummary& run, const ClusterOptions& where) {
+  ClientSession& session = cluster.session();
   const auto is_closed = [](const LogStatus& log) { return !log.open; };
   const auto is_unsettled = [&](const Status& status) {
     return status.cannot_go_on.empty() && (status.unproven || std::ranges::any_of(status.logs, is_closed));
@@ -43,11 +44,11 @@ void tell_of_run(ClientSession& session, const RunSummary& run, const ClusterOpt
     if (of_a_log) fmt::print("run {}: {}\n", run.name, problem);
   }
   if (!status.unproven) return;
+  const std::string command = cluster.was_stopped() ? "run GRAPH.toml" : "submit --like " + run.name;
   fmt::print(
-      "run {0} can be read, but takes no more input until its end is proven. To go on with the night as a new run, "
-      "from "
-      "round 0:\n  tidelock submit --like {0} --name {0}-2 {1}\n",
-      run.name, fmt::join(cluster_arguments(cluster), " "));
+      "run {} can be read, but takes no more input until its end is proven. To go on with the night as a new run, from "
+      "round 0:\n  tidelock {} --name {} {}\n",
+      run.name, command, status.next_name, fmt::join(cluster_arguments(where), " "));
 }
 
 int recover(const Options& options) {
@@ -64,17 +65,17 @@ int recover(const Options& options) {
     return 0;
   }
   const ClusterMap map = session.load_map();
-  const std::vector<RunSummary> runs = session.ask({Verb::list}).runs;
+  const Status listing = session.ask({Verb::list});
+  const std::vector<RunSummary>& runs = listing.runs;
   fmt::print("rebuilt from the disks:\n{}", to_text(runs));
   tell_of_absent_disks(map);
+  for (const std::string& problem : listing.problems) {
+    if (problem.starts_with("the disks disagree")) fmt::print("{}\n", problem);
+  }
   std::vector<std::string> ended;
-  std::map<RunId, std::string> families;
   for (const RunSummary& run : runs) {
     const bool is_wanted = run.state < RunState::done || run.run == map.latest;
-    is_wanted ? tell_of_run(session, run, options.cluster) : ended.push_back(run.name);
-    if (const auto [first, is_new] = families.try_emplace(family_of(run.run), run.name); !is_new)
-      fmt::print("the disks disagree: {} and {} are two versions of one run, and both are kept\n", first->second,
-                 run.name);
+    is_wanted ? tell_of_run(cluster, run, options.cluster) : ended.push_back(run.name);
   }
   if (map.unheard.size() >= 2 && !ended.empty())
     fmt::print("these have ended and can be read, but take no more input either: {}\n", fmt::join(ended, ", "));

@@ -180,7 +180,8 @@ void ClientSession::apply_before_agents(const Request& request) {
     next.history.begin_term(loop_.random());
     for (const auto& [run, plan] : map.runs) {
       if (plan.name != request.name || plan.state == RunState::deleted || !map.is_in_force(plan)) continue;
-      if (const std::string refusal = tidelock::submit(request, run, next); !refusal.empty()) throw BadInput(refusal);
+      if (const std::string refusal = tidelock::submit(request, run, next, loop_.unix_time()); !refusal.empty())
+        throw BadInput(refusal);
     }
     std::optional<bool> written;
     etcd.commit(map, next, [&](const std::optional<StoredMap>& result, const auto&) { written = result.has_value(); });

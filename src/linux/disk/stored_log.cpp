@@ -58,7 +58,11 @@ void StoredLog::find_end(const fs::path& dir, const Plan& plan) {
 }
 
 void StoredLog::check_end_is_known() const {
-  if (first_of_later_epochs() != kForever || layout_.tail.recovered) {
+  if (layout_.tail.recovered) {
+    throw Failure(fmt::format("{} may have more from round {} on, in another history or on disks that are away; {}",
+                              layout_.title(), end_, "see `tidelock recover --help`"));
+  }
+  if (first_of_later_epochs() != kForever) {
     throw Failure(fmt::format("{} may have more from round {} on, since a failover that no folder's plan shows; {}",
                               layout_.title(), end_, "start the cluster to read it"));
   }

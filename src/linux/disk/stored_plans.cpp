@@ -25,13 +25,13 @@ std::vector<Plan> stored_plans(const fs::path& dir) {
   }
   std::map<ClusterId, std::set<fs::path>> disks;
   for (const auto& [name, path] : files) {
-    if (name.cluster != 0) disks[name.cluster].insert(path.parent_path());
+    if (name.is_established) disks[name.cluster].insert(path.parent_path());
   }
   const auto most = std::ranges::max_element(disks, {}, [](const auto& cluster) { return cluster.second.size(); });
 
   std::vector<Plan> plans;
   for (const auto& [name, path] : files) {
-    if (name.cluster != 0 && name.cluster != most->first) continue;  // That folder is another cluster's.
+    if (name.is_established && name.cluster != most->first) continue;  // That folder is another cluster's.
     if (plans.empty() || plans.back().run != name.run) {
       if (auto file = decode_plan_file(read_if_possible(path))) plans.push_back(std::move(file->plan));
     } else if (Plan& plan = plans.back(); !plan.seen.includes(plan.stamp_at(name.version))) {

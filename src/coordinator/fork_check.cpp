@@ -1,0 +1,46 @@
+#include "coordinator/fork_check.hpp"
+
+#include "cluster/versions.hpp"
+
+namespace tidelock {
+
+bool ForkCheck::is_redundant(const Plan& fork, const Plan& run, const Progress& of_run) {
+  if (fork.unproven || fork.logs.size() != of_run.logs.size()) return false;
+  for (LogId log = 0; log < fork.logs.size(); ++log) {
+    const LogLayout& layout = fork.logs[log];
+    if (!layout.tail.is_final() || layout.tail.first > of_run.committed(log)) return false;
+    if (!run.logs[log].kept({0, kForever}).covers(layout.kept({0, layout.tail.first}))) return false;
+  }
+  fork_ = fork;
+  run_ = run;
+  if (std::exchange(has_begun_, true)) return is_same_;
+  for (const Round common : common_epochs_end(fork, run)) {
+    const LogLayout& layout = fork.logs[left_.size()];
+    left_.push_back({layout.kept({common, kForever}).next(0), layout.tail.first});
+  }
+  compare_next();
+  return false;
+}
+
+// It stops for good at a difference, or at a round that cannot be read.
+void ForkCheck::compare_next() {
+  for (; feed_ < left_.size() && left_[feed_].empty(); ++feed_) fork_reader_.reset();
+  if (feed_ == left_.size()) return void(is_same_ = true);
+  if (!fork_reader_) {
+    fork_reader_.emplace(LogAccess{loop_, network_, fork_}, feed_);
+    run_reader_.emplace(LogAccess{loop_, network_, run_}, feed_).note_committed(left_[feed_].end);
+  }
+  fork_reader_->read(left_[feed_], [this](const Frames& ours) {
+    if (ours.records.empty()) return;
+    run_reader_->read({ours.first, ours.end()}, [this, ours](const Frames& theirs) {
+      for (Round round = theirs.first; round < theirs.end(); ++round) {
+        if (!std::ranges::equal(ours.at(round), theirs.at(round))) return;
+      }
+      if (theirs.records.empty()) return;
+      left_[feed_].first = fork_.logs[feed_].kept({theirs.end(), kForever}).next(0);
+      loop_.post(life_.guard([this] { compare_next(); }));
+    });
+  });
+}
+
+}  // namespace tidelock
