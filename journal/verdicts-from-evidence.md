@@ -51,6 +51,21 @@ The price is that a folder with only an import needs `--run`; the refusal names 
 
 The coordinator took run 0 for the latest in any request. An order that is sent again after a failover could then fall on another run, so `stop`, `seal`, `delete`, `pin` and `unpin` must name theirs. A question still need not.
 
+## A second attack
+
+Random graphs were audited, replayed, exported and imported over random spans, with a plugin that differs in one round, and each verdict was checked against `reference`.
+No changed plugin passed, with or without machines dying. That, and reading the code, found six other faults.
+
+- **A checkpoint can undo a changed parameter.** An archive audited from the middle with another seed was `identical`, since a seed only makes the first state, which the checkpoint then replaced.
+  To refuse every `--graph` after round 0 would leave the archive of a span with no way to try another threshold. So both stages are built, and the command refuses only if their first states differ.
+- **An import began later than its archive.** The archive counts from where every output runs, and the cluster counted from the deepest node, with the latest cut of any part. An import shorter than that difference could not be audited at all.
+  Both now ask `first_output_round`.
+- **A replay within a pin** could not be audited without `--from`, because the earliest round was worked out from the trim alone.
+- **A replay of a live run could not be resumed,** since the end of its span was chosen afresh. It now remembers what was asked for.
+- **`--other-code` left no trace,** as built-in stages are no part of a graph's meaning. Under a name that was in use, the replay made with the old code passed for the new one.
+- **A silent feed held every re-run at its least pace,** 25 rounds a second on an idle cluster. Its lateness grows without end, so it was always above what had been usual. We first took it for a hang after a drain.
+  A feed that has not moved for 2 s now counts for nothing.
+
 ## Two more from the simulator's analysts
 
 Of about 2,000 seeds at 1807e1b, six failed.

@@ -37,10 +37,7 @@ Round first_round(const Graph& graph, const Checkpoint& checkpoint) {
   const CutShape shape = cut_shape(graph);
   if (checkpoint.cuts.size() != shape.parts)
     throw BadInput(fmt::format("the archive's checkpoint at round {} does not fit its graph", checkpoint.round()));
-  Round first = 0;
-  for (const LogSpec& output : graph.outputs)
-    first = std::max(first, shape.round_at(output.node, checkpoint.cuts[shape.part[output.node]]));
-  return first;
+  return first_output_round(graph, shape, checkpoint.cuts);
 }
 
 }  // namespace tidelock::archive

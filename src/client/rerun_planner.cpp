@@ -44,6 +44,7 @@ class Planner {
         graph_(graph),
         shape_(cut_shape(graph)),
         kept_(source_.kept),
+        asked_(wish.asked()),
         audit_(wish.audit),
         fits_(checkpoints_fit(original.graph, graph)),
         at_checkpoint_(fits_ || wish.at_checkpoint),
@@ -62,7 +63,9 @@ class Planner {
       const auto feed = std::ranges::find(graph.feeds, log.name, &LogSpec::name);
       if (log.is_feed && feed != graph.feeds.end()) feed_ends_[feed->node] = log.committed;
     }
-    if (!fits_) kept_.depth = shape_.depth();
+    if (fits_) return;
+    kept_.depth = shape_.depth();
+    kept_.first_outputs = last_of(kept_.first) + kept_.depth;  // New stages start at the same cut in every part.
   }
 
   Rounds span(const RerunWish& wish) const {
@@ -99,7 +102,7 @@ class Planner {
                                  earliest(),
                                  "before that it has been trimmed, or has no checkpoint on the machines that are up"));
     const std::vector<Round> cuts = fits_ ? kept_.cuts_at(*cut, shape_.parts) : std::vector(shape_.parts, *cut);
-    Rerun rerun{source_.run, source_.name, lender_.run, audit_, span, cuts, !fits_ || cut == kept_.blank};
+    Rerun rerun{source_.run, source_.name, lender_.run, audit_, span, asked_, cuts, !fits_ || cut == kept_.blank};
     // An audit goes on to the end of the stretch, if that is kept, to see that it arrives at the checkpoint there.
     const Round most =
         std::min({source_.progress(), kept_until(lender_, true, *cut), kept_until(source_, false, span.first)});
@@ -136,10 +139,13 @@ class Planner {
   }
 
   Round earliest() const {
-    const Round input = trimmed(lender_, true);
+    // A pin may keep a replay's input after trimming has passed it.
+    const std::optional<Rerun>& rerun = source_.options.rerun;
+    const bool is_kept = rerun && keeps(lender_, true, {rerun->cut(), rerun->span.end});
+    const Round input = is_kept ? rerun->cut() : trimmed(lender_, true);
     const std::optional<Round> cut = at_checkpoint_ ? kept_.from(input) : input;
     if (!cut) throw BadInput("run " + source_.name + " has been trimmed, and has no checkpoint in what is left");
-    const bool outputs_matter = audit_ || source_.options.rerun;
+    const bool outputs_matter = audit_ || rerun;
     return std::max(kept_.first_round(*cut), outputs_matter ? trimmed(source_, false) : 0);
   }
 
@@ -156,6 +162,7 @@ class Planner {
   const Graph& graph_;
   CutShape shape_;
   KeptCheckpoints kept_;
+  Rounds asked_;
   bool audit_;
   bool fits_;  // The source's checkpoints do.
   bool at_checkpoint_;

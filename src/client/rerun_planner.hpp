@@ -11,6 +11,8 @@ struct RerunWish {
   std::optional<Round> to;     // and all that has been saved.
   std::uint32_t at_once = 0;   // Into how many pieces an audit is divided, unless that is to follow from the room.
   bool at_checkpoint = false;  // Even new stages must start at a cut of which the source has a checkpoint.
+
+  Rounds asked() const { return {from.value_or(0), to.value_or(kForever)}; }
 };
 
 // The run that is to be repeated.

@@ -2,6 +2,11 @@
 
 namespace tidelock {
 
+Round KeptCheckpoints::first_round(Round cut) const {
+  if (!first.empty() && cut == last_of(first)) return first_outputs;
+  return cut == 0 ? 0 : cut + depth;
+}
+
 std::optional<Round> KeptCheckpoints::before(Round round) const {
   const RoundSet earlier = stretches.within(Rounds{1, (round - std::min(round, depth)) / stride + 1});
   if (!earlier.empty()) return (earlier.end() - 1) * stride;

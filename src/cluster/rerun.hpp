@@ -33,12 +33,14 @@ struct Rerun {
   RunId feeds = 0;  // The same, unless that is itself a replay.
   bool audit = false;
   Rounds span;              // Of the outputs.
+  Rounds asked;             // With 0 or kForever for an end that was left to the planner.
   std::vector<Round> cuts;  // By part. They are all the same, unless they are where its source began.
   bool blank = true;        // It starts there with new stages, and needs no checkpoint.
   std::vector<Round> ends;  // By node. The source has acknowledged all the input that they take.
   Rounds held;              // Of the source's rounds, while it is under way.
   std::uint32_t seat = 0;   // How many machines along its nodes are placed, to be clear of others that run beside it.
-  TL_FIELDS(source, source_name, feeds, audit, span, cuts, blank, ends, held, seat)
+  bool other_code = false;  // It was asked to use other built-in stages, which are no part of a graph's meaning.
+  TL_FIELDS(source, source_name, feeds, audit, span, asked, cuts, blank, ends, held, seat, other_code)
   bool operator==(const Rerun&) const = default;
   Round cut() const { return last_of(cuts); }
   void check() const {
@@ -82,12 +84,13 @@ struct KeptCheckpoints {
   RoundSet stretches;              // Those whose ends every node has a record of, on a machine that is up.
   std::optional<Round> blank = 0;  // The cut at which the run began, unless that took a checkpoint.
   std::vector<Round> first;        // By part: the checkpoint that it took, if a machine that is up has that.
-  TL_FIELDS(stride, depth, stretches, blank, first)
+  Round first_outputs = 0;         // The first round that every output has from that one, as its archive counts.
+  TL_FIELDS(stride, depth, stretches, blank, first, first_outputs)
   void check() const { well_formed(stride > 0, "a stride of nothing"); }
 
-  // The first round that every node runs, from that cut on.
-  Round first_round(Round cut) const { return cut == 0 ? 0 : cut + depth; }
-  // The latest cut from which every node runs `round`, and the earliest that is not before `cut`.
+  // The first round of a span that starts from that cut.
+  Round first_round(Round cut) const;
+  // The latest cut from which every output has `round`, and the earliest that is not before `cut`.
   std::optional<Round> before(Round round) const;
   std::optional<Round> from(Round cut) const;
   // By part, for a cut that one of those has given.

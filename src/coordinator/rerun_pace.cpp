@@ -48,6 +48,9 @@ void Lateness::update(Time now, const Plan& plan, const Graph& graph, const CutS
   backlog_.least = std::min(backlog_.least, kLongestBacklog);
   // While no input flows there is no backlog, which says nothing of what is usual.
   if (backlog > 0) excess_ = backlog_.excess(from_seconds(backlog / rate), elapsed);
+  // A feed that has fallen silent gets later all the time, however far re-runs give way.
+  if (std::exchange(fed_, fed) != fed) fed_at_ = now;
+  if (now - fed_at_ > kFeedPatience) wait_ = {};
   if (scheduled_rate > 0) excess_ += excess_wait(now, from_seconds((due - fed) / rate), elapsed);
 }
 

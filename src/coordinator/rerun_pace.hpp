@@ -28,6 +28,8 @@ class Lateness {
 
   Time updated_at_{};
   Time feeds_on_time_at_ = -kNever;
+  double fed_ = 0;      // The rounds that are due, and that every feed has had acknowledged,
+  Time fed_at_{};       // and when that last changed.
   UsualDelay backlog_;  // From a round's input being acknowledged to its output being saved,
   UsualDelay wait_;     // and from its being due to that acknowledgement.
   Duration excess_{};

@@ -12,9 +12,12 @@ std::string why_not_resumed(const Request& request, const Plan& plan) {
     return std::tuple(options.synthetic, options.replay, rerun.source, rerun.audit, rerun.span);
   };
   const bool same_feeds = purpose(plan.options) == purpose(request.options);
-  if (plan.meaning == request.meaning && same_feeds) return {};
+  const auto has_other_code = [](const RunOptions& options) { return options.rerun && options.rerun->other_code; };
+  const bool same_graph =
+      plan.meaning == request.meaning && has_other_code(plan.options) == has_other_code(request.options);
+  if (same_graph && same_feeds) return {};
   return fmt::format("there is already a run named {}, of {}; choose another with --name, or delete that one",
-                     plan.name, plan.meaning == request.meaning ? "this graph with other feeds" : "another graph");
+                     plan.name, same_graph ? "this graph with other feeds" : "another graph");
 }
 
 }  // namespace

@@ -122,7 +122,9 @@ void RunSteering::fail_without_a_start(Plan& plan, const RunReports& reports, co
 }
 
 KeptCheckpoints RunSteering::kept(const Plan& plan) const {
-  return {plan.stride, cuts_.shape().depth(), stretches_.complete(), plan.blank_cut(), cuts_.first(plan)};
+  KeptCheckpoints kept{plan.stride, cuts_.shape().depth(), stretches_.complete(), plan.blank_cut(), cuts_.first(plan)};
+  if (!kept.first.empty()) kept.first_outputs = first_output_round(*graph_, cuts_.shape(), kept.first);
+  return kept;
 }
 
 RoundSet RunSteering::stretches_within(const Pin& pin, const Plan& plan) const {

@@ -50,6 +50,15 @@ CutShape cut_shape(const Graph& graph) {
 }
 
 // A node comes to rest as far ahead of those that stop as its tightest chain of links allows: a shortest path.
+Round first_output_round(const Graph& graph, const CutShape& shape, const std::vector<Round>& cuts) {
+  Round first = 0;
+  for (NodeId node = 0; node < graph.nodes.size(); ++node) {
+    if (graph.outputs.empty() || !graph.nodes[node].outputs.empty())
+      first = std::max(first, shape.round_at(node, cuts.at(shape.part[node])));
+  }
+  return first;
+}
+
 std::vector<Round> resting_rounds(const Graph& graph, const std::vector<Round>& stops) {
   using Reached = std::pair<Round, NodeId>;
   std::priority_queue<Reached, std::vector<Reached>, std::greater<>> nearest;

@@ -35,6 +35,9 @@ struct CutShape {
 
 CutShape cut_shape(const Graph& graph);
 
+// The first round that every output runs from these cuts on, one for each part. With no output, that every node runs.
+Round first_output_round(const Graph& graph, const CutShape& shape, const std::vector<Round>& cuts);
+
 // By node: the furthest that it can get if none goes beyond its entry in `stops`. Either may be kForever.
 std::vector<Round> resting_rounds(const Graph& graph, const std::vector<Round>& stops);
 

@@ -234,6 +234,14 @@ class Archives(Case):
         graph.write_text(GRAPH.replace("delay = 7", "delay = 8"))
         self.assert_one_line(attempt("audit", graph.parent, "--graph", graph), 2, "other nodes, links or outputs")
 
+    def test_a_parameter_that_a_checkpoint_would_undo_is_not_identical(self):
+        graph = self.scratch / "graph.toml"
+        graph.write_text(GRAPH.replace("seed = 2", "seed = 7"))
+        for command in ("audit", "replay"):
+            self.assert_one_line(attempt(command, self.archive, "--graph", graph, "--from", 2000), 2, "node b begins with another state")
+        graph.write_text(GRAPH.replace("seed = 2", "seed = 2, work = 1"))
+        self.assertRegex(attempt("audit", self.archive, "--graph", graph, "--from", 2000).stdout, b"^different: node b ")
+
     def test_another_format_is_refused(self):
         archive = self.copy()
         rewrite_manifest(archive, lambda manifest: manifest.update(format=3), self.key)

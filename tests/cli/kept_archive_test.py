@@ -32,6 +32,13 @@ class KeptArchives(Case):
         tidelock("export", *cluster, "--to", self.scratch / "again")
         self.assertEqual(*({file.name for file in (archive / "code").iterdir()} for archive in (KEPT / "retired", self.scratch / "again")))
 
+    def test_a_rerun_with_this_programs_stages_is_not_taken_for_one_with_the_runs_own(self):
+        cluster = "--dir", self.scratch / "cluster", "--run", "old"
+        tidelock("import", KEPT / "retired", *TRUST, *cluster)
+        tidelock("replay", *cluster, "--name", "again")
+        self.assert_one_line(attempt("replay", *cluster, "--name", "again", "--other-code"), 2, "already a run named again")
+        self.assertRegex(attempt("audit", *cluster, "--other-code").stdout, b"^different: .*\n.*, with this tidelock's built-in stages\n")
+
 
 if __name__ == "__main__":
     unittest.main()

@@ -65,6 +65,44 @@ class Reruns(Nights):
         self.call("delete", "--run", "night")
         self.assertEqual(len(self.call("read", "--run", "other", "out")), 2000 * FRAME)
 
+    def test_an_import_is_audited_and_replayed_in_every_round_of_its_archive(self):
+        # A node that has no output lies much deeper than the one that has.
+        self.graph.write_text(GRAPH.replace("node = [", 'node = [{ name = "deep", stage = "mix", params = { seed = 2 } }, ')
+                              .replace("link = [", 'link = [{ from = "dish", to = "deep", delay = 600, bound = 700 }, '))
+        self.observe_synthetic(3900)
+        os.environ["XDG_CONFIG_HOME"] = str(self.root)
+        said = self.attempt("export", self.root / "archive", "--from", 2100, "--to", 2300).stderr
+        first = int(re.search(r"rounds (\d+) up to 2300", said)[1])
+        self.call("import", self.root / "archive", "--name", "back")
+        self.call("replay", "--run", "back", "--name", "again")
+        self.assertTrue(self.call("read", "--run", "again", "out", "--from", first) == self.reference(2300)[first * FRAME:])
+        for run in ("back", "again"):
+            self.assertRegex("\n".join(self.audit(run=run)), f"^identical\nrounds {first} up to 2300 ")
+
+    def test_a_replay_within_a_pin_is_audited_whole(self):
+        self.call("submit", self.graph, "--name", "night", "--retain", 500, "--checkpoint-every", 400)
+        self.call("pin", "--from", 1300, "--to", 1700)
+        self.feed_until_trimmed(4000, 2500)
+        self.call("stop")
+        self.call("replay", "--name", "burst", "--from", 1300, "--to", 1700)
+        self.assertRegex("\n".join(self.audit(run="burst")), "^identical\nrounds 1300 up to 1700 ")
+
+    def test_the_same_command_resumes_a_replay_of_a_run_that_has_moved_on(self):
+        self.call("submit", self.graph, "--name", "night", "--rate", "max")
+        for first, end in ((0, 500), (500, 1000)):
+            self.feed(first, end)
+            self.await_saved(end + 32)
+            self.call("replay", "--name", "again")
+            self.assertTrue(self.call("read", "--run", "again", "out") == self.reference(532))
+        self.assert_refused(self.attempt("replay", "--name", "again", "--to", 1000), "already a run named again")
+
+    def test_an_audit_does_not_give_way_to_a_run_whose_feed_is_silent(self):
+        # At the least pace, which is a twentieth of a stretch a second, this would take ten minutes.
+        self.call("submit", self.graph, "--name", "night", "--checkpoint-every", 100)
+        self.feed(0, 3000)
+        self.await_saved(3000)
+        self.assertEqual(self.audit()[0], "identical")
+
     def test_a_plugin_that_differs_in_one_round_is_named_with_that_round(self):
         self.build_plugin(".")
         (self.root / "suspect.toml").write_text(SUSPECT)

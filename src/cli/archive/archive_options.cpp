@@ -6,6 +6,7 @@
 #include "core/checksum.hpp"
 #include "graph/difference.hpp"
 #include "graph/graph_file.hpp"
+#include "graph/stage_state.hpp"
 #include "linux/graph/plugin.hpp"
 #include "linux/graph/stage_code.hpp"
 #include "linux/keys/signing_key.hpp"
@@ -47,6 +48,21 @@ Buffer signed_graph(const OpenArchive& open, const ArchiveOptions& options) {
       (open.folder.path() / archive::kGraphPath).string(), (open.folder.path() / archive::kSignedGraphPath).string()));
 }
 
+// The nodes whose new stages or parameters begin with another state.
+std::vector<NodeId> nodes_that_begin_otherwise(const Graph& observed, const LoadedGraph& loaded) {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < observed.nodes.size(); ++node) {
+    const NodeSpec& was = observed.nodes[node];
+    const NodeSpec& now = loaded.graph.nodes[node];
+    if (was.stage == now.stage && was.params == now.params) continue;
+    const auto first_state = [&](const Graph& graph) {
+      return save_state(*loaded.catalog.find(graph.nodes[node].stage)->make(setup_of(graph, node)));
+    };
+    if (first_state(observed) != first_state(loaded.graph)) nodes.push_back(node);
+  }
+  return nodes;
+}
+
 LoadedGraph load(OpenArchive& open, const ArchiveOptions& options) {
   const Buffer text = signed_graph(open, options);
   const std::vector<Plugin> built_in = read_code(open.archive, open.archive.manifest().built_in);
@@ -75,6 +91,7 @@ LoadedGraph load(OpenArchive& open, const ArchiveOptions& options) {
                    "it with; `tidelock import` the archive, and `replay` that run with this graph");
   }
   std::ranges::copy(changed_parameters(observed, loaded.graph), std::back_inserter(open.changes));
+  open.begin_otherwise = nodes_that_begin_otherwise(observed, loaded);
   return loaded;
 }
 
@@ -116,6 +133,14 @@ OpenArchive::OpenArchive(const ArchiveOptions& options)
   span = {from.value_or(first_round(loaded.graph, start)), to.value_or(manifest.rounds)};
   if (span.end > manifest.rounds) throw BadInput(fmt::format("the archive goes only up to round {}", manifest.rounds));
   if (to && span.empty()) throw BadInput(fmt::format("there are no rounds from {} up to {}", span.first, span.end));
+  const CutShape shape = cut_shape(loaded.graph);
+  for (const NodeId node : begin_otherwise) {
+    if (start.cuts.at(shape.part[node]) == 0) continue;
+    throw BadInput(fmt::format(
+        "node {} begins with another state in {}, and the checkpoint at round {} would undo that; start from round 0, "
+        "or `tidelock import` the archive, and `replay` that run with this graph",
+        loaded.graph.nodes[node].name, options.graph, start.round()));
+  }
 }
 
 int OpenArchive::report(const Verdict& verdict) const {

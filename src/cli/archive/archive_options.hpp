@@ -33,7 +33,8 @@ struct OpenArchive {
 
   ArchiveFolder folder;
   archive::Archive archive;
-  std::vector<std::string> changes;  // To the code or the graph, that the options ask for.
+  std::vector<std::string> changes;     // To the code or the graph, that the options ask for.
+  std::vector<NodeId> begin_otherwise;  // With another state than was observed, so no checkpoint serves them.
   LoadedGraph loaded;
   archive::Checkpoint start;
   Rounds span;  // That a verdict is about.

@@ -52,6 +52,7 @@ class Rerunner {
     wish_ = {audit, from, to, options.at_once};
     if (!options.graph.empty()) graph_ = load_graph(options.graph).graph;
     if (options.other_code) graph_.built_in = own_code_for(graph_);
+    other_built_ins_ = options.other_code && !is_own_code(original_.graph.built_in);
     for (const std::string& file : options.plugins) replace_plugin(graph_, file);
     std::ranges::copy_if(Handover::all(), std::back_inserter(handovers_), [&](const Handover* handover) {
       return !checkpoints_fit(original_.graph, graph_) && handover->is_needed(graph_);
@@ -67,7 +68,8 @@ class Rerunner {
       // Asked afterwards, it counts all the input that those outputs were made from.
       const std::optional<Rerun>& rerun = original_.status.options.rerun;
       original_.feeds = status_of(session_, rerun ? rerun->feeds : source_);
-      const std::vector<RunOptions> pieces = plan_reruns(original_, graph_, wish_);
+      std::vector<RunOptions> pieces = plan_reruns(original_, graph_, wish_);
+      for (RunOptions& piece : pieces) piece.rerun->other_code = other_built_ins_;
       try {
         const Graph graph = graph_from(pieces[0].rerun->cut());
         for (const RunOptions& options : pieces)
@@ -80,8 +82,17 @@ class Rerunner {
     }
   }
 
+  // An end that was left open moves with a live run, so the same command keeps the span that it was given at first.
+  void resume(const std::string& name) {
+    const std::vector<RunSummary> runs = session_.ask({Verb::list}).runs;
+    const auto named = std::ranges::find(runs, name, &RunSummary::name);
+    if (named == runs.end()) return;
+    const std::optional<Rerun> rerun = status_of(session_, named->run).options.rerun;
+    if (rerun && rerun->source == source_ && rerun->asked == wish_.asked()) keep_whole(rerun->span);
+  }
+
   // From now on it plans that span, in one piece.
-  void keep_whole(Rounds span) { wish_ = {wish_.audit, span.first, span.end, 1}; }
+  void keep_whole(Rounds span) { wish_ = {wish_.audit, span.first, span.end, 1, wish_.at_checkpoint}; }
 
   const Graph& graph() const { return graph_; }
   bool has_other_code() const { return meaning_of(graph_) != meaning_of(original_.graph); }
@@ -112,6 +123,7 @@ class Rerunner {
   Original original_;
   Graph graph_;
   RerunWish wish_;
+  bool other_built_ins_ = false;
   std::vector<const Handover*> handovers_;
 };
 
@@ -146,10 +158,11 @@ class Audit {
 
   int report(const Verdict& verdict, bool other_code) const {
     const Rerun& first = *pieces_[0].options.rerun;
-    fmt::print("{}\nrounds {} up to {} of run {}, from {}{}\n", verdict.headline(), span().first, span().end,
+    fmt::print("{}\nrounds {} up to {} of run {}, from {}{}{}\n", verdict.headline(), span().first, span().end,
                first.source_name,
                first.blank ? "its start" : fmt::format("its checkpoint at round {}, which was trusted", first.cut()),
-               other_code ? ", with other code for a plugin" : "");
+               other_code ? ", with other code for a plugin" : "",
+               first.other_code ? ", with this tidelock's built-in stages" : "");
     std::fflush(stdout);
     fmt::print(stderr, "{}", verdict.grounds());
     return verdict.is_identical() ? 0 : 1;
@@ -219,7 +232,9 @@ int replay_on_cluster(const ClusterRerun& options) {
   AnyCluster cluster(options.cluster);
   ClientSession& session = cluster.ready_session();
   std::vector<Request> requests;
-  Rerunner(session, options, false).submit([&](std::size_t) { return options.name; }, requests);
+  Rerunner rerunner(session, options, false);
+  rerunner.resume(options.name);
+  rerunner.submit([&](std::size_t) { return options.name; }, requests);
   Status status = status_of(session, requests[0].run);
   watch_run(session, status);
   if (cluster.was_stopped()) save_last_status(options.cluster.dir, status);
