@@ -45,9 +45,6 @@ void check_sequel(const LogLayout& before, const LogLayout& after) {
 void check_sequel(const Plan& before, const Plan& after) {
   if (after.state == RunState::deleted) return;
   TL_ASSERT(before.state != RunState::deleted && after.graph == before.graph);
-  if (after.generation < before.generation || after.orders < before.orders)
-    fprintf(stderr, "DBG %s %u %u %lu %lu %zu %zu\n", after.name.c_str(), before.generation, after.generation,
-            before.orders, after.orders, before.logs.size(), after.logs.size());
   TL_ASSERT(after.generation >= before.generation && after.orders >= before.orders);
   TL_ASSERT(before.logs.empty() || after.logs.size() == before.logs.size());
   if (after.fenced_at != before.fenced_at) return;  // A version from the disks may have taken its place.
@@ -65,9 +62,6 @@ void check_sequel(const ClusterMap& before, const ClusterMap& after) {
   std::set<std::string> names;
   for (const auto& [run, plan] : after.runs) {
     TL_ASSERT(run != 0 && plan.run == run);
-    if (plan.state != RunState::deleted && names.contains(plan.name))
-      for (auto& [r, q] : after.runs)
-        fprintf(stderr, "DBG %s %lx %d %d\n", q.name.c_str(), r, (int)q.state, (int)before.runs.contains(r));
     TL_ASSERT(plan.state == RunState::deleted || names.insert(plan.name).second);
     std::ranges::for_each(plan.logs, check_chain);
     if (const Plan* earlier = before.find(run)) check_sequel(*earlier, plan);

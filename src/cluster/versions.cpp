@@ -20,7 +20,9 @@ bool tail_is_beyond(const Plan& one, const Plan& other, LogId feed) {
 bool segments_are_beyond(const Plan& one, const Plan& other, LogId feed) {
   const LogLayout& ours = one.logs[feed];
   const LogLayout& theirs = other.logs[feed];
-  if (ours.tail.first > theirs.tail.first) return true;
+  const bool is_in_their_tail =
+      ours.last_written && theirs.tail.state != TailState::idle && ours.last_written->in == theirs.tail.opened.in;
+  if (ours.tail.first > theirs.tail.first && !is_in_their_tail) return true;
   if (ours.last_written && !other.seen.includes(ours.last_written->in)) return true;
   // What `other` has trimmed of its own rounds is given up, unless it did not know of a pin.
   RoundSet wanted = theirs.kept({0, kForever});
@@ -30,6 +32,7 @@ bool segments_are_beyond(const Plan& one, const Plan& other, LogId feed) {
   return std::ranges::any_of(ours.sealed, [&](const Segment& segment) {
     const auto end = theirs.epoch_ends.find(segment.epoch);
     if (end != theirs.epoch_ends.end() && end->second.is_foreign) return end->second.is_provisional;
+    if (is_in_their_tail && segment.epoch == theirs.tail.epoch) return false;
     const Segment* same = theirs.find_segment(segment.epoch);
     const Round shared_end = std::min(segment.rounds.end, same != nullptr ? same->rounds.end : segment.rounds.first);
     return !wanted.within(ours.kept({shared_end, segment.rounds.end})).empty();

@@ -72,8 +72,16 @@ std::vector<RunNeeds> ClusterState::needs(const ClusterMap& map) const {
   for (const auto& [run, entry] : index.entries()) {
     if (!map.runs.contains(run)) all.push_back(needs_of(entry, map, is_due(entry, map, disturbed_at)));
   }
-  for (const auto& [run, plan] : map.runs)
-    all.push_back(needs_of(plan, map, RunReports(detector, map, run), find(run)));
+  for (const auto& [run, plan] : map.runs) {
+    const RunReports reports(detector, map, run);
+    const IndexEntry* entry = index.find(run);
+    // What was found when it was closed still holds while it is being opened, for a reader or the scrub.
+    const bool is_opening = entry != nullptr && entry->digest == map.open.at(run) && find(run) != nullptr &&
+                            find(run)->age() < OpenRun::kWarmUp &&
+                            (find(run)->steering() == nullptr || !has_read_disks(plan, reports));
+    all.push_back(is_opening ? needs_of(*entry, map, is_due(*entry, map, disturbed_at))
+                             : needs_of(plan, map, reports, find(run)));
+  }
   return all;
 }
 

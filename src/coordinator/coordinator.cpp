@@ -11,7 +11,6 @@ constexpr Duration kPulsePeriod = 100ms;
 constexpr Duration kQuickPulsePeriod = 45ms;  // If its death would stop a graph, which then waits for its successor.
 constexpr Duration kStorePatience = 2s;
 constexpr Duration kProposalRetry = 50ms;
-constexpr Duration kWarmUp = 3s;
 constexpr Duration kLenderLinger = 5s;  // How long a run stays open after a re-run of it.
 }  // namespace
 
@@ -203,7 +202,7 @@ bool Coordinator::can_describe(RunId run, const ClusterMap& seen) const {
   if (open == nullptr) return true;
   const Plan& plan = map().runs.at(run);
   if (awaits_a_count(plan, RunReports(state_.detector, map(), run))) return false;
-  if (open->age() >= kWarmUp) return true;
+  if (open->age() >= OpenRun::kWarmUp) return true;
   const auto closed = [](const LogLayout& log) { return log.tail.is_being_sealed(); };
   // One that is reopening in this step has its count only once etcd has the new plan.
   if (std::ranges::any_of(seen.runs.at(run).logs, closed) || std::ranges::any_of(plan.logs, closed)) return false;

@@ -11,6 +11,8 @@ namespace tidelock {
 
 class OpenRun {
  public:
+  static constexpr Duration kWarmUp = 3s;  // By then, a machine that has not read its disk is news.
+
   OpenRun(Loop& loop, Store& store, const Plan& plan);
 
   // Throws Malformed. Steering indexes by the numbers in a report, so one that cannot be checked yet is dropped.

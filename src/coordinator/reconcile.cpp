@@ -91,6 +91,10 @@ void absorb_housekeeping(Plan& plan, const Plan& other) {
     for (Segment& segment : log.sealed) {
       if (const Segment* same = theirs.find_segment(segment.epoch)) unite(segment.holders, same->holders);
     }
+    const Segment* sealed_there = log.tail.state == TailState::idle ? nullptr : theirs.find_segment(log.tail.epoch);
+    for (const Holder& holder : sealed_there != nullptr ? sealed_there->holders : std::vector<Holder>{}) {
+      if (std::ranges::count(log.tail.as_segment().holders, holder) == 0) log.tail.helpers.push_back(holder);
+    }
     if (!same_tail) continue;
     unite(log.tail.helpers, theirs.tail.helpers);
     log.tail.seen_end = std::max(log.tail.seen_end, theirs.tail.seen_end);
@@ -176,6 +180,9 @@ Relation relation_of(const Plan& version, const Plan& plan) {
   if (has_input_beyond(plan, version)) return has_more ? Relation::forked : Relation::behind;
   if (has_more) return Relation::ahead;
   if (plan.seen.includes(version.last_served()) || version.logs.size() < plan.logs.size()) return Relation::behind;
+  for (LogId feed = 0; feed < plan.logs.size() && plan.logs[feed].is_feed; ++feed) {
+    if (plan.logs[feed].tail.first > version.logs[feed].tail.first) return Relation::behind;
+  }
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     if (is_further(version, plan, log) || version.logs[log].trimmed > plan.logs[log].trimmed) return Relation::ahead;
   }

@@ -156,12 +156,16 @@ class CodedFeed(Nights):
         self.lose_etcd_and(destroyed=1)
         self.assert_recovered()
 
-    def test_it_is_recovered_in_full_once_two_machines_that_were_lost_with_etcd_are_forgotten(self):
+    def test_it_is_read_in_full_but_takes_no_input_once_two_machines_that_were_lost_with_etcd_are_forgotten(self):
         gone = self.lose_etcd_and(destroyed=2)
         self.assertFalse(self.status()["inputs"][0]["open"])
         for machine in gone:
             self.call("forget", machine)
-        self.assert_recovered()
+        self.assertTrue(self.call("read", "--feed", "dish") == self.frames(1000))
+        self.assert_exact(1000)
+        self.assert_exact(1000, "--run", "done", seed=2)
+        self.assert_refused(self.attempt("submit", self.graph), "takes no more input")
+        self.assertFalse(self.status()["inputs"][0]["open"])
 
 
 if __name__ == "__main__":

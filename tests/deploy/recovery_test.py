@@ -4,7 +4,7 @@ import time
 import unittest
 
 from nights import FRAME, Nights
-from support import eventually
+from support import Cluster, attempt, eventually, tidelock
 
 
 class Recovery(Nights):
@@ -114,7 +114,7 @@ class Recovery(Nights):
         self.feed(0, 1000)
         self.assertCountEqual(self.status()["inputs"][0]["machines"], absent)
         self.restart_without_etcd(*others)
-        said = self.recover(2)
+        said = self.said = self.recover(2)
         for machine in others:
             self.call("drain", machine, "--undo")
         for machine in absent:
@@ -132,16 +132,50 @@ class Recovery(Nights):
         self.assert_exact(1500)
         self.await_redundancy()
 
-    def test_machines_that_return_after_their_feed_was_sealed_without_them_change_no_round(self):
+    def test_machines_that_return_after_their_feed_was_sealed_without_them_bring_back_every_round(self):
         absent = self.lose_etcd_and_a_feeds_machines()
         end = int(self.call("seal", "dish", "--accept-loss").split()[-1])
-        self.feed(end, 1500, seed=2)
+        self.assertTrue(self.call("read", "--feed", "dish") == self.frames(end))
+        self.assert_refused(self.attempt("submit", self.graph), "takes no more input")
+        self.assertFalse(self.status()["inputs"][0]["open"])
         for machine in absent:
             self.cluster.start(machine)
+        self.assert_refused(self.attempt("feed", "dish", "--from", 999, input=bytes(FRAME)), "other bytes")
+        self.feed(1000, 1500)
         self.await_redundancy()
         self.await_saved(1500)
-        self.assertTrue(self.call("read", "--feed", "dish") == self.frames(end) + self.frames(1500, 2)[end * FRAME:])
+        self.assert_exact(1500)
         self.assertEqual(self.audited_export("archive", "--rounds", 1500), range(1500))
+
+    def test_the_command_that_it_prints_goes_on_with_the_night_as_a_new_run(self):
+        absent = self.lose_etcd_and_a_feeds_machines()
+        command = next(line for line in self.said.splitlines() if line.startswith("  tidelock "))
+        tidelock(*command.split()[1:])
+        self.feed(0, 700, seed=2)
+        for machine in absent:
+            self.cluster.start(machine)
+        self.assert_exact(700, "--run", "chain-2", seed=2)
+        self.assert_exact(1000, "--run", "chain")
+
+    def test_a_disk_of_another_cluster_is_refused_and_harms_nothing(self):
+        for machines_awaited in (2, 9):  # Its run has started, or never has.
+            with self.subTest(machines_awaited), Cluster(2) as other:
+                self.start(3)
+                attempt("submit", self.graph, "--name", "trial", "--machines", machines_awaited, "--wait", 2, *other.address)
+                eventually(lambda: list(other.root.glob("m1/plans/*.plan")))
+                other.kill("m1")
+                self.call("submit", self.graph)
+                self.feed(0, 100)
+                self.cluster.kill("m1")
+                (self.root / "m1").rename(self.root / "aside")
+                (other.root / "m1").rename(self.root / "m1")
+                files = sorted((self.root / "m1").rglob("*.plan"))
+                self.cluster.start("m1")
+                self.assertEqual(self.cluster.groups["m1"].wait(60), 1)
+                self.assertIn("another cluster", (self.root / "m1.log").read_text())
+                self.feed(100, 200)
+                self.assertEqual(list(self.states()), ["chain"])
+                self.assertEqual(sorted((self.root / "m1").rglob("*.plan")), files)
 
 
 if __name__ == "__main__":

@@ -1,122 +1,13 @@
 // Two groups of machines each go on from one snapshot of etcd, and then meet.
-#include <gmock/gmock.h>
-
-#include "graph/reference_run.hpp"
-#include "small_run.hpp"
+#include "histories.hpp"
 
 namespace tidelock::sim {
 namespace {
 
 using testing::Contains;
+using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
-
-struct Histories : SmallRun {
-  static constexpr Round kCommon = 300;
-  using Group = std::vector<std::string>;
-
-  Graph graph = parse_graph(kGraph, "pair.toml", cluster.workload().catalog);
-  RunOptions options{.clock = {Pacing::greedy}, .stride = 100};
-  std::map<std::string, Round> saved;  // By input, where that is not all of it.
-
-  static std::string frames(Rounds rounds, char voice) {
-    std::string bytes;
-    for (Round round = rounds.first; round < rounds.end; ++round) bytes += fmt::format("{}{:15}", voice, round);
-    return bytes;
-  }
-
-  // What the graph makes of that input, for as many rounds.
-  std::string output_for(const std::string& input) {
-    ReferenceRun reference(graph, cluster.workload().catalog, [&](LogId, Round round, std::span<std::byte> to) {
-      std::memcpy(to.data(), input.data() + round * kFrameBytes, kFrameBytes);
-    });
-    std::string bytes;
-    while (bytes.size() < input.size()) {
-      reference.step();
-      bytes.append(reinterpret_cast<const char*>(reference.output(0).data()), kFrameBytes);
-    }
-    return bytes;
-  }
-
-  void leave_on(const Group& group) {
-    for (SimMachine& each : cluster.machines()) {
-      std::ranges::count(group, each.computer().name()) > 0 ? each.start() : each.computer().cut_power();
-    }
-    world.run_for(4s);
-  }
-
-  void restart_with(const Etcd::Image& etcd, const Group& group) {
-    cut_all_power();
-    cluster.restore_etcd(etcd);
-    leave_on(group);
-  }
-
-  Group all() {
-    Group names;
-    for (SimMachine& each : cluster.machines()) names.push_back(each.computer().name());
-    return names;
-  }
-
-  void resume(const std::string& name = "pair") {
-    ASSERT_TRUE(cluster.submit(graph, options, 20s, name));
-    world.run_for(1s);
-  }
-
-  // Leaves a run that has been stopped after kCommon rounds.
-  Etcd::Image begin(std::uint32_t machines) {
-    start(machines, options);
-    EXPECT_TRUE(feed({0, kCommon}, frames({0, kCommon}, 'c')));
-    world.run_for(1s);
-    EXPECT_TRUE(cluster.ask({Verb::stop, cluster.plan().run}, 10s));
-    world.run_for(1s);
-    return world.etcd().snapshot();
-  }
-
-  // Gives all of the input that the run then has.
-  std::string go_on(Round end, char voice) {
-    resume();
-    EXPECT_TRUE(end == kCommon || feed({kCommon, end}, frames({kCommon, end}, voice)));
-    world.run_for(2s);
-    saved[frames({0, kCommon}, 'c') + frames({kCommon, end}, voice)] = status().logs[kOutput].committed;
-    return frames({0, kCommon}, 'c') + frames({kCommon, end}, voice);
-  }
-
-  std::vector<std::string> names() {
-    std::vector<std::string> found;
-    const Status listing = cluster.ask({Verb::list}, 10s).value();
-    for (const RunSummary& run : listing.runs) found.push_back(run.name);
-    std::ranges::sort(found);
-    return found;
-  }
-
-  void expect_whole(const std::string& input) {
-    const auto expect_same = [&](const std::string& got, const std::string& wanted) {
-      const std::size_t same = std::ranges::mismatch(got, wanted).in1 - got.begin();
-      EXPECT_TRUE(got == wanted) << chosen.name << " differs from round " << same / kFrameBytes << " of "
-                                 << wanted.size() / kFrameBytes << ": "
-                                 << testing::PrintToString(got.substr(same, 150));
-    };
-    expect_same(read(kFeed), input);
-    const std::string output = read(kOutput).substr(0, input.size());
-    const std::size_t least = saved.contains(input) ? saved.at(input) * kFrameBytes : input.size();
-    expect_same(output, output_for(input).substr(0, std::max(least, output.size())));
-  }
-
-  // With every node and every checkpoint put to use.
-  void expect_to_go_on(std::string input) {
-    resume(chosen.name.empty() ? "pair" : chosen.name);
-    for (int step = 0; step < 12; ++step) {
-      const Rounds more{input.size() / kFrameBytes, input.size() / kFrameBytes + 50};
-      ASSERT_TRUE(feed(more, frames(more, 'z'))) << chosen.name;
-      input += frames(more, 'z');
-      world.run_for(300ms);
-      if (Process* node = cluster.node_process(kMixer)) node->kill();
-      world.run_for(300ms);
-    }
-    world.run_for(10s);
-    expect_whole(input);
-  }
-};
 
 // A seed decides the size of the cluster, who goes on with what, and in which order they come back.
 struct AnyTwoHistories : Histories, testing::WithParamInterface<int> {};
@@ -177,111 +68,156 @@ TEST_P(AnyTwoHistories, LoseNoAcknowledgedRoundAndGiveNoWrongOne) {
 }
 INSTANTIATE_TEST_SUITE_P(Seeds, AnyTwoHistories, testing::Range(1, 41));
 
-// The two that recover it have seen none of what the three acknowledged.
-struct TwoStaleDisks : Histories {
-  const Group present{"m3", "m4"};
-  std::string acknowledged;
+// The first history has been made on the east machines, and the second may be on the west ones.
+struct TwoWings : Histories {
+  const Group east{"m0", "m1", "m2"};
+  const Group west{"m3", "m4", "m5"};
+  Etcd::Image snapshot;
+  std::string first;
 
-  void SetUp() override {
-    begin(5);
-    leave_on({"m0", "m1", "m2"});
-    acknowledged = go_on(800, 'a');
-    restart_with({}, present);
-    recover(2);
+  void feed_the_east() {
+    snapshot = begin(6);
+    leave_on(east);
+    first = go_on(700, 'a');
+    order(Verb::stop, "pair");
   }
-
-  void expect_no_input() {
-    EXPECT_THROW(cluster.submit(graph, options), BadInput);
-    EXPECT_FALSE(feed({kCommon, 400}, frames({kCommon, 400}, 'b')));
-    EXPECT_THAT(status().cannot_go_on, HasSubstr("tidelock submit --like pair --name"));
+  void turn_to_the_west() { restart_with(snapshot, west); }
+  void meet() {
+    leave_on(all());
+    if (cluster.map().phase == Phase::suspended) recover(6);
+    world.run_for(10s);
   }
+  std::string fork_name() { return names().at(1); }
 };
 
-TEST_F(TwoStaleDisks, TakeNoInputUntilAllButOneOfTheOthersAreBack) {
-  expect_no_input();
-  leave_on({"m0", "m3", "m4"});
-  expect_no_input();
-  leave_on({"m0", "m1", "m3", "m4"});
-  expect_to_go_on(acknowledged);
+TEST_F(TwoWings, EpochsThatWereNeverWrittenToDoNotOutrankOneThatWas) {
+  feed_the_east();
+  turn_to_the_west();
+  go_on(kCommon, 'b');
+  for (int restart = 0; restart < 3; ++restart) restart_with(world.etcd().snapshot(), west);
+  meet();
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  expect_whole(first);
 }
 
-TEST_F(TwoStaleDisks, ProveNothingByForgettingTheOthersNotEvenToTheNextRecovery) {
-  for (const char* name : {"m0", "m1", "m2"})
-    ASSERT_TRUE(cluster.ask({.verb = Verb::set_standing, .machine = name, .standing = Standing::forgotten}, 10s));
-  world.run_for(3s);
-  expect_no_input();
-  EXPECT_EQ(read(kFeed), frames({0, kCommon}, 'c'));
-  restart_with({}, present);
-  recover(2);
-  expect_no_input();
-
-  leave_on(all());
-  expect_whole(acknowledged);
-  expect_to_go_on(acknowledged);
+TEST_F(TwoWings, AForkThatHasTheSameBytesIsDroppedWithoutAnAlarm) {
+  feed_the_east();
+  turn_to_the_west();
+  const std::string resent = go_on(800, 'a');
+  meet();
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  EXPECT_THAT(status().problems, IsEmpty());
+  expect_whole(resent);
 }
 
-TEST_F(Histories, AGuessedEndProvesNothingAndGivesWayToTheDisksThatComeBack) {
-  start(5, options);
-  const std::string acknowledged = frames({0, 800}, 'a');
-  for (const char* name : {"m3", "m4"})
-    ASSERT_TRUE(cluster.ask({.verb = Verb::set_standing, .machine = name, .standing = Standing::drained}, 10s));
-  world.run_for(2s);
-  ASSERT_TRUE(feed({0, 800}, acknowledged));
-  restart_with({}, {"m3", "m4"});
-  recover(2);
-  ASSERT_TRUE(
-      cluster.ask({.verb = Verb::seal, .run = cluster.plan().run, .log = kFeed, .epoch = log(kFeed).tail.epoch}, 10s));
-  world.run_for(3s);
-  ASSERT_TRUE(log(kFeed).tail.is_final());
-  ASSERT_LT(log(kFeed).tail.first, 800);
-  EXPECT_FALSE(feed({log(kFeed).tail.first, 800}, frames({log(kFeed).tail.first, 800}, 'b')));
-
-  leave_on(all());
-  EXPECT_EQ(read(kFeed), acknowledged);
-  EXPECT_THAT(names(), testing::ElementsAre("pair"));
-  expect_to_go_on(acknowledged);
+TEST_F(TwoWings, ADeletionSparesWhatAnotherHistoryHasBeenFedSince) {
+  feed_the_east();
+  order(Verb::remove, "pair");
+  turn_to_the_west();
+  const std::string second = go_on(800, 'b');
+  meet();
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  EXPECT_EQ(input_of("pair"), second);
 }
 
-// No recovery is involved. The machines come back with checkpoints of input that has been given up and filled anew.
-TEST_F(Histories, CheckpointsOfRoundsThatWereGivenUpAreNeverUsed) {
-  start(5, options);
-  for (const char* name : {"m3", "m4"})
-    ASSERT_TRUE(cluster.ask({.verb = Verb::set_standing, .machine = name, .standing = Standing::drained}, 10s));
-  world.run_for(2s);
-  cluster.machine("m3").computer().cut_power();
-  cluster.machine("m4").computer().cut_power();
-  world.run_for(2s);
-  const auto antenna = client();
-  world.etcd().set_up(false);  // So that no count is left behind.
-  ASSERT_TRUE(feed(antenna, {0, 800}, frames({0, 800}, 'a')));
-  world.run_for(3s);
-  cut_all_power();
-  world.etcd().set_up(true);
-  leave_on({"m3", "m4"});
-  ASSERT_TRUE(
-      cluster.ask({.verb = Verb::seal, .run = cluster.plan().run, .log = kFeed, .epoch = log(kFeed).tail.epoch}, 10s));
-  world.run_for(3s);
-  const std::string filled = frames({0, 250}, 'b');
-  ASSERT_TRUE(feed({0, 250}, filled));
-  leave_on(all());
-  expect_to_go_on(filled);
+TEST_F(TwoWings, OneHistorysRetentionTakesNoRoundOfTheOther) {
+  feed_the_east();
+  turn_to_the_west();
+  options.retain = 50;
+  go_on(1500, 'b');
+  ASSERT_TRUE(feed({1500, 1501}, frames({1500, 1501}, 'b')));
+  world.run_for(5s);
+  ASSERT_GT(log(kFeed).trimmed, 700);
+  meet();
+  EXPECT_EQ(input_of(fork_name()), first);
 }
 
-TEST_F(Histories, APinOutranksAHistoryThatNeverKnewOfIt) {
-  options.retain = 400;
-  const Etcd::Image snapshot = begin(5);
-  leave_on({"m0", "m1", "m2"});
-  ASSERT_TRUE(cluster.ask({.verb = Verb::pin, .run = cluster.plan().run, .name = "burst", .span = {150, 250}}, 10s));
-  restart_with(snapshot, {"m3", "m4"});
-  for (const char* name : {"one", "two", "three"}) {  // Its changes outnumber the other's.
-    ASSERT_TRUE(cluster.ask({.verb = Verb::pin, .run = cluster.plan().run, .name = name, .span = {260, 270}}, 10s));
-    ASSERT_TRUE(cluster.ask({.verb = Verb::unpin, .run = cluster.plan().run, .name = name}, 10s));
-    leave_on({"m3"});
-    leave_on({"m3", "m4"});
-  }
-  leave_on(all());
+TEST_F(TwoWings, TheSubmissionThatWasGivenLastStandsThoughTheOtherHistoryHasMoreChanges) {
+  snapshot = begin(6);
+  leave_on(east);
+  options.retain = 100'000;
+  for (int again = 0; again < 20; ++again) resume();
+  turn_to_the_west();
+  options.retain = kForever;
+  resume();
+  meet();
+  EXPECT_EQ(status().options.retain, kForever);
+}
+
+TEST_F(TwoWings, AFollowerIsNeverGivenRoundsOfBoth) {
+  feed_the_east();
+  const auto [process, view] = client();
+  std::string failure;
+  process.on_failure = [&](const std::string& message) { failure = message; };
+  process.emplace<ReadClient>(view, kFeed, Rounds{700, kForever}, true);
+  console.pause_all();
+  turn_to_the_west();
+  Computer& elsewhere = world.add_computer("antenna");
+  resume();
+  Process& antenna = elsewhere.spawn("feed");
+  auto& its_view = antenna.emplace<ClusterView>(antenna.loop(), antenna.network(), antenna.store());
+  world.run_for(1s);
+  ASSERT_TRUE(feed({antenna, its_view}, {kCommon, 800}, frames({kCommon, 800}, 'b')));
+  meet();
+  console.resume_all();
+  world.run_for(5s);
+  EXPECT_THAT(failure, HasSubstr("the disks disagree"));
+}
+
+TEST_F(TwoWings, AVersionThatWasDeletedIsNotBroughtBackByADiskThatWasAway) {
+  feed_the_east();
+  turn_to_the_west();
+  const std::string second = go_on(800, 'b');
+  leave_on({"m0", "m1", "m3", "m4", "m5"});
   recover(5);
-  EXPECT_THAT(status().pins, testing::ElementsAre(testing::Key("burst")));
+  ASSERT_EQ(input_of(fork_name()), first);
+  order(Verb::remove, fork_name());
+  chosen = {};
+  restart_with({}, all());
+  meet();
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  expect_to_go_on(second);
+}
+
+TEST_F(TwoWings, DisksThatComeLateAddToTheVersionThatWasKeptAfterTheOtherWasDeleted) {
+  feed_the_east();
+  leave_on({"m1", "m2"});
+  resume();
+  first += frames({700, 900}, 'a');
+  ASSERT_TRUE(feed({700, 900}, frames({700, 900}, 'a')));
+  turn_to_the_west();
+  go_on(800, 'b');
+  leave_on({"m0", "m3", "m4", "m5"});
+  recover(4);
+  set_standing({"m1", "m2"}, Standing::forgotten);
+  const std::string kept = fork_name();
+  order(Verb::stop, "pair");
+  order(Verb::remove, "pair");
+  meet();
+  EXPECT_THAT(names(), ElementsAre(kept));
+  EXPECT_EQ(input_of(kept), first);
+}
+
+TEST_F(TwoWings, ARecoveryEndsHoweverManyRunsHaveForked) {
+  constexpr int kRuns = 24;
+  cluster.add_machines(6);
+  world.run_for(1s);
+  const auto feed_each = [&](Rounds rounds, char voice) {
+    for (int run = 0; run < kRuns; ++run) {
+      chosen = {fmt::format("night{}", run)};
+      resume(chosen.name);
+      ASSERT_TRUE(feed(rounds, frames(rounds, voice)));
+      order(Verb::stop, chosen.name);
+    }
+  };
+  feed_each({0, 10}, 'c');
+  snapshot = world.etcd().snapshot();
+  leave_on(east);
+  feed_each({10, 20}, 'a');
+  turn_to_the_west();
+  feed_each({10, 20}, 'b');
+  meet();
+  EXPECT_EQ(names().size(), 2 * kRuns);
 }
 
 }  // namespace

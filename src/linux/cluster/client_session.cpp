@@ -179,7 +179,8 @@ void ClientSession::apply_before_agents(const Request& request) {
     next.coordinator = {};  // It is gone, and its port may be another cluster's by now.
     next.history.begin_term(loop_.random());
     for (const auto& [run, plan] : map.runs) {
-      if (plan.name != request.name || plan.state == RunState::deleted || !map.is_in_force(plan)) continue;
+      if (plan.name != request.name || plan.state == RunState::deleted || !map.is_in_force(plan) || plan.unproven)
+        continue;
       if (const std::string refusal = tidelock::submit(request, run, next, loop_.unix_time()); !refusal.empty())
         throw BadInput(refusal);
     }

@@ -1,0 +1,200 @@
+// When a run may go on after a recovery, and what a disk that comes back late may change.
+#include "histories.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+// The two that recover it have seen none of what the three acknowledged.
+struct TwoStaleDisks : Histories {
+  const Group present{"m3", "m4"};
+  std::string acknowledged;
+
+  void SetUp() override {
+    begin(5);
+    leave_on({"m0", "m1", "m2"});
+    acknowledged = go_on(800, 'a');
+    restart_with({}, present);
+    recover(2);
+  }
+
+  void expect_no_input() {
+    EXPECT_THROW(cluster.submit(graph, options), BadInput);
+    EXPECT_FALSE(feed({kCommon, 400}, frames({kCommon, 400}, 'b')));
+    EXPECT_THAT(status().cannot_go_on, HasSubstr("tidelock submit --like pair --name"));
+  }
+};
+
+TEST_F(TwoStaleDisks, TakeNoInputUntilAllButOneOfTheOthersAreBack) {
+  expect_no_input();
+  leave_on({"m0", "m3", "m4"});
+  expect_no_input();
+  leave_on({"m0", "m1", "m3", "m4"});
+  expect_to_go_on(acknowledged);
+}
+
+TEST_F(TwoStaleDisks, ProveNothingByForgettingTheOthersNotEvenToTheNextRecovery) {
+  set_standing({"m0", "m1", "m2"}, Standing::forgotten);
+  expect_no_input();
+  EXPECT_EQ(read(kFeed), frames({0, kCommon}, 'c'));
+  restart_with({}, present);
+  recover(2);
+  expect_no_input();
+
+  leave_on(all());
+  expect_whole(acknowledged);
+  expect_to_go_on(acknowledged);
+}
+
+TEST_F(Histories, AGuessedEndProvesNothingAndGivesWayToTheDisksThatComeBack) {
+  start(5, options);
+  const std::string acknowledged = frames({0, 800}, 'a');
+  set_standing({"m3", "m4"}, Standing::drained);
+  ASSERT_TRUE(feed({0, 800}, acknowledged));
+  restart_with({}, {"m3", "m4"});
+  recover(2);
+  accept_loss();
+  ASSERT_TRUE(log(kFeed).tail.is_final());
+  ASSERT_LT(log(kFeed).tail.first, 800);
+  EXPECT_FALSE(feed({log(kFeed).tail.first, 800}, frames({log(kFeed).tail.first, 800}, 'b')));
+
+  leave_on(all());
+  EXPECT_EQ(read(kFeed), acknowledged);
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  expect_to_go_on(acknowledged);
+}
+
+// No recovery is involved. The machines come back with checkpoints of input that has been given up and filled anew.
+TEST_F(Histories, CheckpointsOfRoundsThatWereGivenUpAreNeverUsed) {
+  start(5, options);
+  set_standing({"m3", "m4"}, Standing::drained);
+  cluster.machine("m3").computer().cut_power();
+  cluster.machine("m4").computer().cut_power();
+  world.run_for(2s);
+  const auto antenna = client();
+  world.etcd().set_up(false);  // So that no count is left behind.
+  ASSERT_TRUE(feed(antenna, {0, 800}, frames({0, 800}, 'a')));
+  world.run_for(3s);
+  cut_all_power();
+  world.etcd().set_up(true);
+  leave_on({"m3", "m4"});
+  accept_loss();
+  const std::string filled = frames({0, 250}, 'b');
+  ASSERT_TRUE(feed({0, 250}, filled));
+  leave_on(all());
+  expect_to_go_on(filled);
+}
+
+TEST_F(Histories, APinOutranksAHistoryThatNeverKnewOfIt) {
+  options.retain = 400;
+  const Etcd::Image snapshot = begin(5);
+  leave_on({"m0", "m1", "m2"});
+  ASSERT_TRUE(cluster.ask({.verb = Verb::pin, .run = cluster.plan().run, .name = "burst", .span = {150, 250}}, 10s));
+  restart_with(snapshot, {"m3", "m4"});
+  for (const char* name : {"one", "two", "three"}) {  // Its changes outnumber the other's.
+    ASSERT_TRUE(cluster.ask({.verb = Verb::pin, .run = cluster.plan().run, .name = name, .span = {260, 270}}, 10s));
+    ASSERT_TRUE(cluster.ask({.verb = Verb::unpin, .run = cluster.plan().run, .name = name}, 10s));
+    leave_on({"m3"});
+    leave_on({"m3", "m4"});
+  }
+  leave_on(all());
+  recover(5);
+  EXPECT_THAT(status().pins, ElementsAre(testing::Key("burst")));
+}
+
+TEST_F(Histories, ARunThatWasOnlySeenWaitingToStartDoesNotOpenAtRoundZero) {
+  cluster.add_machines(5);
+  world.run_for(1s);
+  options.machines = 6;
+  resume();
+  leave_on({"m0", "m1", "m2"});
+  options.machines = 3;
+  resume();
+  const std::string acknowledged = frames({0, 500}, 'a');
+  ASSERT_TRUE(feed({0, 500}, acknowledged));
+  restart_with({}, {"m3", "m4"});
+  recover(2);
+  options.machines = 2;
+  EXPECT_THROW(cluster.submit(graph, options), BadInput);
+  EXPECT_FALSE(cluster.plan().has_started());
+  leave_on(all());
+  expect_to_go_on(acknowledged);
+}
+
+TEST_F(Histories, ASubmissionThatIsRepeatedAfterARecoveryDoesNotBeginItsRunAgain) {
+  cluster.add_machines(5);
+  world.run_for(1s);
+  resume("earlier");
+  leave_on({"m0", "m1", "m2"});
+  resume();
+  const Plan first = cluster.plan();
+  const std::string acknowledged = frames({0, 500}, 'a');
+  ASSERT_TRUE(feed({0, 500}, acknowledged));
+  restart_with({}, {"m3", "m4"});
+  recover(2);
+  Request again{Verb::submit, 0, first.submission, first.name, first.graph, first.meaning, options};
+  again.term = first.first_term;
+  EXPECT_THROW(cluster.ask(again, 10s), BadInput);
+  world.run_for(2s);
+  EXPECT_FALSE(cluster.plan().has_started());
+  leave_on(all());
+  expect_to_go_on(acknowledged);
+}
+
+TEST_F(Histories, MachinesThatTheRecoveryHadNeverHeardOfAddTheirRounds) {
+  begin(3);
+  cluster.machine("m0").computer().cut_power();
+  cluster.machine("m1").computer().cut_power();
+  cluster.add_machines(2);
+  world.run_for(4s);
+  const std::string acknowledged = go_on(800, 'a');
+  restart_with({}, {"m0", "m1"});
+  recover(2);
+  EXPECT_FALSE(status().unproven);
+  leave_on(all());
+  expect_whole(acknowledged);
+  expect_to_go_on(acknowledged);
+}
+
+TEST_F(Histories, ARecoveryEndsHoweverManyRunsAreUnderWay) {
+  begin(3);
+  for (int night = 0; night < 32; ++night) resume(fmt::format("night{}", night));
+  const Etcd::Image snapshot = world.etcd().snapshot();
+  for (const char* name : {"night0", "night1", "night2"}) order(Verb::stop, name);
+  order(Verb::remove, "pair");
+  restart_with(snapshot, all());
+  recover(3);
+  EXPECT_EQ(names().size(), 32);
+}
+
+// etcd and every disk go back together, so nothing calls for a recovery.
+TEST_F(Histories, DisksThatArePutBackAfterABackupWasFedHaveTheirCheckpointsDropped) {
+  start(3, options);
+  ASSERT_TRUE(feed({0, kCommon}, frames({0, kCommon}, 'c')));
+  const auto images = [&] {
+    world.run_for(2s);
+    std::vector<Drive::Image> all;
+    for (SimMachine& each : cluster.machines()) all.push_back(each.computer().drive().snapshot());
+    return all;
+  };
+  const auto backups = images();
+  const Etcd::Image backup = world.etcd().snapshot();
+  ASSERT_TRUE(feed({kCommon, 800}, frames({kCommon, 800}, 'a')));
+  const auto originals = images();
+  cut_all_power();
+  for (std::size_t i = 0; i < 3; ++i) cluster.machines()[i].computer().drive().restore(backups[i]);
+  restart_with(backup, all());
+  for (std::size_t i = 0; i < 3; ++i) {
+    cluster.machines()[i].computer().cut_power();
+    cluster.machines()[i].computer().drive().restore(originals[i]);
+    leave_on(all());
+  }
+  expect_to_go_on(frames({0, kCommon}, 'c'));
+}
+
+}  // namespace
+}  // namespace tidelock::sim
