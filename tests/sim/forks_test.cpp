@@ -124,8 +124,11 @@ TEST_F(TwoWings, OneHistorysRetentionTakesNoRoundOfTheOther) {
   feed_the_east();
   turn_to_the_west();
   options.retain = 50;
-  go_on(1500, 'b');
-  ASSERT_TRUE(feed({1500, 1501}, frames({1500, 1501}, 'b')));
+  resume();
+  for (Rounds some{kCommon, kCommon + 10}; some.end < 1500; some = {some.end, some.end + 10}) {
+    ASSERT_TRUE(feed(some, frames(some, 'b')));
+    world.run_for(50ms);
+  }
   world.run_for(5s);
   ASSERT_GT(log(kFeed).trimmed, 700);
   meet();
