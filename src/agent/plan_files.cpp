@@ -142,47 +142,57 @@ const Plan* PlanFiles::plan_covering(const Plan& version) const {
 // Whether the plan may be saved. The folder is first made to fit it.
 bool PlanFiles::is_ready(const Plan& plan, OpenRun& open) {
   const auto is_unsettled = [&](const auto& version) {
-    return !version.second || uncovered_.contains(version.first) || version.first.version > plan.version;
+    return !version.second || version.first.version > plan.version;
   };
-  if (std::ranges::any_of(open.versions, is_unsettled)) return false;
-  const Plan* heir = open.followed ? plan_covering(*open.followed) : nullptr;
-  if (heir != nullptr && heir != &plan && !open_.at(heir->run).carried_from.contains(open.followed->stamp()))
-    return false;
+  // Rounds in the folder of one version may turn out to be another's, and the machine must not deny having them.
+  const auto is_kin = [&](const PlanFileName& file) { return family_of(file.run) == family_of(plan.run); };
+  if (std::ranges::any_of(open.versions, is_unsettled) || std::ranges::any_of(uncovered_, is_kin)) return false;
+  if (!has_given_to_fork(open, plan)) return false;
   if (plan.state == RunState::deleted) return true;
-
-  // A fork gets its files from the run that it has left, and that run waits until it has them.
-  for (auto& [run, other] : open_) {
-    if (run == plan.run || family_of(run) != family_of(plan.run)) continue;
-    if (!other.followed && !other.versions.empty()) return false;
-    if (!other.followed || other.followed->state == RunState::deleted) continue;
-    const bool is_due = plan_covering(*other.followed) == &plan || (run == plan.forked_from && !open.followed);
-    if (is_due && !has_carried(*other.followed, plan, open)) return false;
-  }
-  if (!open.followed || open.followed->state == RunState::deleted) {
-    const std::vector<PlanFileName> parent = files_of(files_, plan.forked_from);
-    if (!parent.empty() && !parent.back().deleted && !open_.contains(plan.forked_from)) return false;
-    return open.fits = plan.version, true;
-  }
+  if (!has_taken_from_kin(plan, open)) return false;
 
   const auto is_all = [](Round end) { return end == kForever; };
-  if (std::ranges::all_of(common_input(*open.followed, plan), is_all)) return open.fits = plan.version, true;
+  const bool is_new = !open.followed || open.followed->state == RunState::deleted;
+  if (is_new || std::ranges::all_of(common_input(*open.followed, plan), is_all)) return open.fits = plan.version, true;
   // It fits only once it is saved, or a restart would drop what has been computed since.
   return has_carried(*open.followed, plan, open);
 }
 
+// If the folder has followed what is now a fork.
+bool PlanFiles::has_given_to_fork(const OpenRun& open, const Plan& plan) const {
+  const Plan* fork = open.followed ? plan_covering(*open.followed) : nullptr;
+  return fork == nullptr || fork == &plan ||
+         open_.at(fork->run).carried.contains({open.followed->stamp(), fork->fenced_at});
+}
+
+// A fork gets its files from the run that it has left, and again whenever a late disk has added epochs to it.
+bool PlanFiles::has_taken_from_kin(const Plan& plan, OpenRun& open) {
+  const bool has_changed = !open.followed || open.followed->fenced_at != plan.fenced_at;
+  const std::vector<PlanFileName> parent = files_of(files_, plan.forked_from);
+  if (has_changed && !parent.empty() && !parent.back().deleted && !open_.contains(plan.forked_from)) return false;
+  for (auto& [run, kin] : open_) {
+    if (run == plan.run || family_of(run) != family_of(plan.run)) continue;
+    if (!kin.followed && !kin.versions.empty()) return false;
+    if (!kin.followed || kin.followed->state == RunState::deleted) continue;
+    const bool is_due = plan_covering(*kin.followed) == &plan || (run == plan.forked_from && has_changed);
+    if (is_due && !has_carried(*kin.followed, plan, open)) return false;
+  }
+  return true;
+}
+
 bool PlanFiles::has_carried(const Plan& version, const Plan& plan, OpenRun& open) {
   // Within one folder it holds for one plan only, since the next may have less in common.
-  const Position key = version.run == plan.run ? plan.stamp() : version.stamp();
-  if (open.carried_from.contains(key)) return true;
+  const std::pair key(version.stamp(), version.run == plan.run ? plan.version.sequence : plan.fenced_at);
+  if (open.carried.contains(key)) return true;
   const std::shared_ptr<const Graph> graph = graphs_.find(plan.run);
   if (open.carrying || !graph) return false;
   if (version.run == plan.run) on_foreign_rounds(plan.run, CarryOver::common_rounds(version, plan, *graph));
-  open.carrying =
-      std::make_unique<CarryOver>(loop_, disk_, version, map_.runs.at(version.run), plan, *graph, [this, &open, key] {
-        open.carried_from.insert(key);
-        open.carrying.reset();
-        on_change();
-      });
+  const auto done = [this, &open, key] {
+    open.carried.insert(key);
+    open.carrying.reset();
+    on_change();
+  };
+  open.carrying = std::make_unique<CarryOver>(loop_, disk_, version, map_.runs.at(version.run), plan, *graph, done);
   return false;
 }
 

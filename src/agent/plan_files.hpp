@@ -46,7 +46,7 @@ class PlanFiles {
     std::optional<Plan> followed;                          // By the folder. A full disk may not have it.
     std::pair<Sequence, bool> judged_by;                   // The plan's fence, and whether it was deleted.
     Position fits;
-    std::set<Position> carried_from;  // By their stamps: the versions whose folders it has had its files from.
+    std::set<std::pair<Position, Sequence>> carried;  // From which version, and to which plan.
     std::unique_ptr<CarryOver> carrying;
     Sequence saved = 0;
     bool saving = false;
@@ -59,6 +59,8 @@ class PlanFiles {
   void note_seen_ends(Plan& version) const;
   const Plan* plan_covering(const Plan& version) const;
   bool is_ready(const Plan& plan, OpenRun& open);
+  bool has_given_to_fork(const OpenRun& open, const Plan& plan) const;
+  bool has_taken_from_kin(const Plan& plan, OpenRun& open);
   bool has_carried(const Plan& version, const Plan& plan, OpenRun& open);
   void save(const Plan& plan, OpenRun& open);
   void supersede_others(const PlanFileName& kept);
