@@ -12,9 +12,9 @@ bool tail_is_beyond(const Plan& one, const Plan& other, LogId feed) {
   if (const auto end = theirs.epoch_ends.find(tail.epoch); end != theirs.epoch_ends.end()) {
     // A disk that was there when the end was chosen has had its say.
     if (!end->second.is_provisional || one.fenced_at == other.fenced_at) return false;
-    return theirs.end_is_guessed || tail.seen_end > end->second.round;
+    return theirs.end_is_guessed || one.logs[feed].written_end() > end->second.round;
   }
-  return !other.seen.includes(tail.opened.in) && tail.seen_end > tail.first;
+  return !other.seen.includes(tail.opened.in) && one.logs[feed].is_tail_written();
 }
 
 bool segments_are_beyond(const Plan& one, const Plan& other, LogId feed) {
@@ -61,12 +61,24 @@ Round first_end_since(const LogLayout& ours, const LogLayout& theirs) {
   return first;
 }
 
+// Until a plan knows that, another history could pass for having all of its input. One feed is enough to show it.
+bool shows_tail_written(const Plan& version, const Plan& plan) {
+  bool shows = false;
+  for (LogId feed = 0; feed < std::min(version.logs.size(), plan.logs.size()) && plan.logs[feed].is_feed; ++feed) {
+    const LogLayout& log = plan.logs[feed];
+    if (log.is_tail_written()) return false;
+    shows |= log.tail.recovered && log.has_epoch(log.tail.epoch) && version.logs[feed].tail.epoch == log.tail.epoch &&
+             version.logs[feed].is_tail_written();
+  }
+  return shows;
+}
+
 EpochStart last_fed(const Plan& plan) {
   EpochStart last;
   const auto note = [&](const EpochStart& start) { last = std::ranges::max(last, start, {}, &EpochStart::at); };
   for (const LogLayout& log : plan.logs) {
     if (log.is_feed && log.last_written) note(*log.last_written);
-    if (log.is_feed && log.tail.state != TailState::idle && log.tail.seen_end > log.tail.first) note(log.tail.opened);
+    if (log.is_feed && log.is_tail_written()) note(log.tail.opened);
   }
   return last;
 }
@@ -97,7 +109,7 @@ bool covers(const Plan& plan, const Plan& version) {
   if (plan.state == RunState::deleted)
     return plan.run == version.run && last_fed_at(version) < (plan.leaves_a_fork ? 1 : plan.submitted_at);
   if (version.state == RunState::deleted) return plan.run == version.run && last_fed_at(plan) >= version.submitted_at;
-  return plan.seen.includes(version.stamp()) && !has_input_beyond(version, plan);
+  return plan.seen.includes(version.stamp()) && !has_input_beyond(version, plan) && !shows_tail_written(version, plan);
 }
 
 std::vector<Round> common_epochs_end(const Plan& version, const Plan& plan) {

@@ -28,7 +28,7 @@ bool is_further(const Plan& one, const Plan& other, LogId log) {
     return of.logs[log].tail.state != TailState::idle && !to.seen.includes(of.logs[log].tail.opened.in);
   };
   const Round first = one.logs[log].tail.first;
-  const Round their_end = std::max(other.logs[log].tail.first, other.logs[log].tail.seen_end);
+  const Round their_end = other.logs[log].written_end();
   return first > their_end || (first == their_end && is_news(one, other) && !is_news(other, one));
 }
 
@@ -97,7 +97,7 @@ void absorb_housekeeping(Plan& plan, const Plan& other) {
     }
     if (!same_tail) continue;
     unite(log.tail.helpers, theirs.tail.helpers);
-    log.tail.seen_end = std::max(log.tail.seen_end, theirs.tail.seen_end);
+    log.tail.seen_end = std::max(log.tail.seen_end, theirs.written_end());
   }
   plan.retained.resize(std::max(plan.retained.size(), other.retained.size()));
   for (std::size_t part = 0; part < other.retained.size(); ++part) {
@@ -189,7 +189,15 @@ Relation relation_of(const Plan& version, const Plan& plan) {
   return version.seen.includes(plan.last_served()) ? Relation::ahead : Relation::behind;
 }
 
+bool has_unknown_tail(const Plan& one, const Plan& other) {
+  return std::ranges::any_of(one.logs, [&](const LogLayout& log) {
+    return log.is_feed && log.tail.state != TailState::idle && !other.seen.includes(log.tail.opened.in);
+  });
+}
+
 void absorb(Plan& plan, Plan other, Sequence at) {
+  // It may yet turn out to be a fork, whose retention was never meant for these rounds.
+  if (has_unknown_tail(other, plan)) other.options.retain = std::max(other.options.retain, plan.options.retain);
   absorb_orders(plan, other);
   if (plan.has_started() && other.logs.size() == plan.logs.size()) {
     absorb_counts(plan, other);

@@ -21,6 +21,9 @@ enum class Relation : std::uint8_t {
 };
 Relation relation_of(const Plan& version, const Plan& plan);
 
+// Whether `one` has opened an epoch of a feed that `other` has not heard of.
+bool has_unknown_tail(const Plan& one, const Plan& other);
+
 // Takes in a version that has no input beyond the plan's. If that changes a log, the plan is fenced anew, `at`.
 void absorb(Plan& plan, Plan other, Sequence at);
 

@@ -253,6 +253,12 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
   const bool is_listed = !family->empty() && family->front() == run;
   if (is_listed && std::ranges::any_of(*family, is_covered_by)) return inquiry_.reset();
 
+  // Only the members of a tail know whether it has been written to, so the other disks are heard first.
+  const Plan& offered = inquiry_->file->plan;
+  const Plan* known = map.find(run);
+  const bool is_in_doubt = known != nullptr && !offered.seen.includes(known->last_served()) && (has_unknown_tail(*known, offered) || has_unknown_tail(offered, *known));
+  if (is_in_doubt && passed_over_.emplace(run, inquiry_->machine).second) return inquiry_.reset();
+
   const Plan version = renumbered(*inquiry_->file, next);
   const bool is_ours = !next.is_established || inquiry_->file->cluster.id == next.id;
   if (map.phase == Phase::recovering && is_ours) take_members(inquiry_->file->cluster, next);
@@ -262,8 +268,7 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
     // The machine that has the tombstone sees only the plan.
     const Plan present = with_progress(plan, runs);
     for (LogId log = 0; log < plan.logs.size(); ++log) {
-      const Tail& tail = present.logs[log].tail;
-      if (tail.state != TailState::idle && tail.seen_end > tail.first) plan.logs[log].last_written = tail.opened;
+      if (present.logs[log].is_tail_written()) plan.logs[log].last_written = plan.logs[log].tail.opened;
     }
     if (covers(plan, version)) return;
     plan = plan.tombstone(0);

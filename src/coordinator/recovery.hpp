@@ -67,7 +67,7 @@ class Recovery {
   WorkingSet& working_set_;
   const FailureDetector& detector_;
   std::optional<Inquiry> inquiry_;
-  std::set<std::pair<RunId, MachineId>> passed_over_;  // They did not answer, or had no graph to give.
+  std::set<std::pair<RunId, MachineId>> passed_over_;  // They did not answer, had no graph to give, or can be judged better later.
   Sequence members_from_ = 0;                          // The latest file that the machines' disks are known from.
   std::map<RunId, ForkCheck> fork_checks_;
   std::set<RunId> unlisted_;

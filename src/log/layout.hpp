@@ -146,6 +146,9 @@ struct LogLayout {
   bool keeps(Rounds rounds) const { return pinned.covers(rounds.within({0, trimmed})); }
   // Moves `trimmed` on to `end`, if that is further, and gives up all before it that is not `held`.
   void trim(Round end, const RoundSet& held);
+  // How far the tail is known to have been written to.
+  Round written_end() const { return tail.state == TailState::idle ? tail.first : std::max({tail.first, tail.seen_end, trimmed}); }
+  bool is_tail_written() const { return written_end() > tail.first; }
   bool catching_up() const { return !abandoned.empty(); }
   // An end below this may be short of rounds that somebody has been given.
   Round least_sure_end() const;
