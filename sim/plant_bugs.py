@@ -121,7 +121,7 @@ OPERATORS_BUGS = {
     "leave a closed run on the few machines that there were": (
         "coordinator/working_set.cpp", "entry.workers < machines_to_spread_over(cluster)", "false"),
     "obey an etcd that is older than the disk": (
-        "agent/plan_files.cpp", "return history.has_lost(file.version);", "return false;"),
+        "agent/plan_files.cpp", "return cluster.history.has_lost(file.version);", "return false;"),
     "a follower ends at a stop's last frames": (
         "client/read_client.cpp", "(answer->last || !must_be_last)", "true"),
     "a reader ends at the rounds last asked for": (
@@ -131,22 +131,20 @@ OPERATORS_BUGS = {
     "confirm an order before the disks have it": (
         "coordinator/request_handler.cpp", "return done_if(saves.enough());", "return done_if(true);"),
     "a machine that was away keeps a deleted run": (
-        "coordinator/recovery.cpp", "working_set_.want(held, kWhileNeeded);", "{}"),
+        "coordinator/recovery.cpp", "!map.runs.contains(held)) working_set_.need(held);", "false) {}"),
     "a recovery ignores tombstones": (
-        "coordinator/merge.cpp", "if (plan.state == RunState::deleted || other.state == RunState::deleted)",
-        "if (plan.state != RunState::deleted && other.state == RunState::deleted) return;\n"
-        "if (plan.state == RunState::deleted)"),
+        "coordinator/recovery.cpp", "    plan = plan.tombstone(0);\n", "    return;\n"),
     "a recovery keeps etcd's state": (
-        "coordinator/merge.cpp", "other.orders > plan.orders", "false"),
+        "coordinator/reconcile.cpp", "if (other.orders > plan.orders) {", "if (false) {"),
     "a recovery keeps etcd's epochs": (
-        "coordinator/merge.cpp", "if (age(other.tail) > age(log.tail)) std::swap(log, other);", ""),
+        "coordinator/recovery.cpp", "if (relation == Relation::behind)", "if (true)"),
     "a recovery forgets a trim": (
-        "coordinator/merge.cpp", "log.trim(other.trimmed, other.kept({0, kForever}));",
-        "log.trimmed = std::min(log.trimmed, other.trimmed), log.pinned = {};"),
-    "reopen a feed whose end absent machines may hide": (
-        "coordinator/run_reports.cpp", "unheard.size() >= 2 &&", "false &&"),
+        "coordinator/recovery.cpp", "  fence(older, plan.fenced_at);\n",
+        "  fence(older, plan.fenced_at);\n"
+        "  for (LogLayout& log : plan.logs) log.trimmed = 0, log.pinned = {};\n"),
     "recover a current etcd": (
-        "coordinator/recovery.cpp", "map.phase == Phase::normal && !damaged", "false"),
+        "coordinator/recovery.cpp", "map.phase == Phase::normal && working_set_.damaged().empty() && unlisted_.empty()",
+        "false"),
     "take up old roles from a snapshot": (
         "agent/map_follower.cpp", "return has_old_roles ||", "return"),
     "one run's failure halts them all": (
@@ -158,18 +156,25 @@ OPERATORS_BUGS = {
         " return broken && !other.second.ended() && !other.second.halted; }));"),
 }
 
+# These need a recovery that hears only disks that are behind.
+SHIFTS_BUGS = {
+    "reopen a feed whose end absent machines may hide": (
+        "coordinator/proof.cpp", "cluster.disks_missing_since(plan.served.sequence) >= 2", "false"),
+}
+
 ANALYSTS_BUGS = {
     "audit further than the input is known to go": (
         "client/rerun_planner.cpp", "std::min(source_.progress(), computable());", "source_.progress();"),
 }
 
 # By the simulator's option for the trials that can show them.
-KINDS = {"": BUGS, "--crowded": CROWDED_BUGS, "--operators": OPERATORS_BUGS, "--analysts": ANALYSTS_BUGS}
+KINDS = {"": BUGS, "--crowded": CROWDED_BUGS, "--operators": OPERATORS_BUGS,
+         "--operators --shifts": SHIFTS_BUGS, "--analysts": ANALYSTS_BUGS}
 
 
 def misfits(root=ROOT):
     """The names of the bugs whose text is not in their file exactly once."""
-    return [name for name, (path, right, _) in (BUGS | CROWDED_BUGS | OPERATORS_BUGS | ANALYSTS_BUGS).items()
+    return [name for bugs in KINDS.values() for name, (path, right, _) in bugs.items()
             if not (file := root / "src" / path).exists() or file.read_text().count(right) != 1]
 
 

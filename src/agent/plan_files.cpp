@@ -30,8 +30,12 @@ PlanFiles::PlanFiles(Loop& loop, Disk& disk, DiskId id, const ClusterMap& map, c
   }
 }
 
+bool PlanFiles::is_stranger_to(const ClusterRecord& cluster) const {
+  return is_established_ && cluster.is_established && cluster.id != cluster_ && !cluster.knows_disk(id_);
+}
+
 void PlanFiles::check_belongs_to(const ClusterRecord& cluster) const {
-  if (cluster_ == 0 || !cluster.is_established || cluster.id == cluster_ || cluster.knows_disk(id_)) return;
+  if (!is_stranger_to(cluster)) return;
   throw Failure(
       "this folder has the runs of another cluster, and nothing was changed; give this machine an empty folder, or "
       "give it that cluster's etcd");

@@ -18,6 +18,7 @@ class PlanFiles {
  public:
   PlanFiles(Loop& loop, Disk& disk, DiskId id, const ClusterMap& map, const RunGraphs& graphs);
 
+  bool is_stranger_to(const ClusterRecord& cluster) const;
   // Throws Failure if this disk is another cluster's.
   void check_belongs_to(const ClusterRecord& cluster) const;
   bool knows_more_than(const ClusterRecord& cluster) const;

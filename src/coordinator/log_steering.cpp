@@ -74,7 +74,9 @@ void LogSteering::wake(LogId log, bool wanted, Remedy remedy) {
   const std::uint64_t opener = reports_.cluster().history.now().term ^ plan_.first_term;
   const std::uint32_t number = std::max(number_of(layout.tail.epoch), plan_.least_epoch_number);
   layout.tail.epoch = make_epoch(number, static_cast<std::uint32_t>(opener));
-  layout.tail.opened = {plan_.stamp_at(reports_.cluster().history.next()), std::max(now_us_, plan_.orders)};
+  // A deletion covers the epochs before it, so their times never go back, whatever the clocks do.
+  layout.tail.opened = {plan_.stamp_at(reports_.cluster().history.next()),
+                        std::max({now_us_, plan_.orders, layout.last_written.value_or(EpochStart{}).at + 1})};
   layout.tail.state = TailState::open;
 }
 

@@ -206,20 +206,22 @@ std::optional<PlanFileName> Recovery::wanted_from(MachineId machine) const {
 // That a run is listed does not show that etcd has its graph, once etcd is known to have lost something.
 bool Recovery::needs_graph(const Plan& offered) const {
   const IndexEntry* listed = index_.find(offered.run);
-  if (offered.state == RunState::deleted || (listed != nullptr && listed->state == RunState::deleted)) return false;
+  if (offered.state == RunState::deleted) return false;
+  if (listed != nullptr && listed->state == RunState::deleted)  // Then only if it is to be kept as a fork.
+    return last_fed_at(offered) >= (listed->leaves_a_fork ? 1 : listed->submitted_at);
   return listed == nullptr || (graphs_written_ && !graphs_written_->contains(offered.graph.sha256));
 }
 
 void Recovery::hear(const PlanOffer& offer) {
   std::optional<PlanFile> file = decode_plan_file(offer.file);
   if (!file || !inquiry_ || inquiry_->file || PlanFileName::of(file->cluster, file->plan) != inquiry_->name) return;
+  for (LogId log = 0; log < std::min(offer.seen_ends.size(), file->plan.logs.size()); ++log)
+    file->plan.logs[log].tail.seen_end = std::min(offer.seen_ends[log], kForever);
   const bool wants_graph = needs_graph(file->plan);
   // Another machine may have the graph. If none has, the plan is taken all the same when this one's turn comes again.
   if (wants_graph && offer.graph.empty() && passed_over_.emplace(file->plan.run, inquiry_->machine).second) {
     return inquiry_.reset();
   }
-  for (LogId log = 0; log < std::min(offer.seen_ends.size(), file->plan.logs.size()); ++log)
-    file->plan.logs[log].tail.seen_end = std::min(offer.seen_ends[log], kForever);
   inquiry_->file = std::move(file);
   inquiry_->uploaded = !wants_graph || offer.graph.empty();
   if (inquiry_->uploaded) return;
@@ -317,8 +319,9 @@ bool Recovery::reconcile(Plan version, RunId run, Proposal& next, const OpenRuns
 void Recovery::add_run(Plan plan, Proposal& next) const {
   fence(plan, next.sequence() + 1);
   // Two histories may each have a run of that name.
-  const RunId namesake = plan.state == RunState::deleted ? 0 : index_.find(plan.name, next);
-  if (namesake != 0 && namesake != plan.run) plan.name = name_beside(plan.name, plan.run);
+  const auto is_taken = [&](RunId holder) { return holder != 0 && holder != plan.run; };
+  while (plan.state != RunState::deleted && is_taken(index_.find(plan.name, next)))
+    plan.name = name_beside(plan.name, plan.run);
   next.runs[plan.run] = std::move(plan);
 }
 
