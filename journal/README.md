@@ -11,6 +11,7 @@ present ones. Begin with the first four.
 - [One plan in etcd, and a coordinator with no lease](one-plan-and-a-coordinator.md)
 - [A run's records are a Merkle tree, and an ended run is closed](runs-and-their-records.md), which replaced [When the plan fills up](when-the-plan-fills.md)
 - [The disks are the truth: noticing an old etcd, and rebuilding it](the-disks-are-the-truth.md)
+- [Histories are not merged: prove where a run ends, or keep both versions](histories-are-not-merged.md)
 - [What one absent machine can hide from a mirror](one-absent-mirror.md)
 - [Model-checking the log's seal](log-seal-model.md)
 - [The quorum log: code each frame, and never wait for the slowest](quorum-log.md)

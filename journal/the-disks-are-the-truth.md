@@ -1,5 +1,7 @@
 # The disks are the truth: noticing an old etcd, and rebuilding it
 
+The sections on absent machines and on merging were replaced by [Histories are not merged](histories-are-not-merged.md), which says where they failed.
+
 ## The problem
 
 After an etcd snapshot was restored, agents deleted both copies of 100,000 acknowledged rounds, because the old plan gave those rounds to other machines.
@@ -46,7 +48,7 @@ It is cautious for ended runs: with two machines absent, any of them might have 
 ## Merging
 
 An agent names its plans that etcd's history lacks, and neither replaces nor overrules one until the run's record says that it has been merged.
-The merge is a join ([merge.hpp](../src/coordinator/merge.hpp)), so order and repetition do not matter, a coordinator can die halfway, and a machine that returns a week later
+The merge is a join, so order and repetition do not matter, a coordinator can die halfway, and a machine that returns a week later
 is heard by the same code. We had first planned for the coordinator to pull every machine's files, which is 60 GB for 1,000 runs on 600 machines.
 Naming a version by its position means that each is sent once.
 

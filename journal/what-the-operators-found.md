@@ -95,7 +95,7 @@ More seeds, of this trial and the first, also found faults of the system:
 ## A change of shift
 
 With `--shifts`, two machines are away for some seconds. As they return, all the others leave and etcd is lost, so the recovery hears only disks that
-are behind. Five of the first 1,000 seeds failed, and 3 of 600 at e10b4b7 (7, 141 and 356), and **none of them has been mended**. What their traces suggest:
+are behind. Five of the first 1,000 seeds failed, and 3 of 600 at e10b4b7 (7, 141 and 356), and they led to [a new design](histories-are-not-merged.md). What their traces suggested:
 
 | seed | check | likely cause |
 |---|---|---|

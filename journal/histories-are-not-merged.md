@@ -1,0 +1,74 @@
+# Histories are not merged: prove where a run ends, or keep both versions
+
+## The problem
+
+[The first `recover`](the-disks-are-the-truth.md) joined whatever plans the disks offered, field by field, and reopened a feed unless a rule said that an absent
+disk might hide its end. Each rule was sound for the history that we had in mind. Reviews then found histories that we had not:
+
+- Two stale disks, told to `forget` the others, reopened a feed at round 300 though 600 had been acknowledged. When the others returned, the join took
+  the higher epoch, and their 300 rounds were deleted.
+- Two machines that have seen nothing since a snapshot will serve it, and nothing inside the cluster can tell them. Both histories then opened "epoch 3",
+  so one file name stood for two sets of bytes.
+- Checkpoints computed from one history's input were used with the other's, which is wrong output.
+- With `--shifts` the simulator failed 5 of 1,000 seeds, and we had left that mode out of CI.
+
+They have one cause. A join assumes that its arguments are two views of one history. Once two sets of machines have each acknowledged other bytes for a round,
+there is no right answer for a join to give.
+
+## What we chose
+
+Three rules. Everything else follows from them.
+
+1. **No two histories share an epoch.** An epoch is its number and the term of the coordinator that opened it. A file's name thus says whose bytes it holds.
+2. **A run goes on only when its end is proven** ([proof.hpp](../src/coordinator/proof.hpp)): at most one disk is unheard, every plan on the others has been taken in, and each feed is sealed.
+   An operator's word is no evidence, so a disk that was forgotten still counts as unheard. A run that cannot be proven can be read, and its successor is a new run.
+3. **Versions are compared, and never mixed** ([versions.hpp](../src/cluster/versions.hpp)). Each plan has a version vector. If one version has all of the other's input, it is the run.
+   If each has input that the other lacks, both are kept, one as a *fork* under another name, until a person deletes one. The agent, the coordinator and the client use the same comparison.
+
+## The options
+
+The designs were weighed by looking for a history that breaks them, and then by the simulator. Those marked † were built first, and failed there or under review.
+
+| question | option | what happens |
+|---|---|---|
+| A disk returns with rounds that the run has replaced. | Delete them.† | It is the bug. |
+| | Refuse to start its agent. | Nothing is lost, but the machine is out, with every other run on it, and the rounds cannot be read. |
+| | Keep only the disputed rounds aside. | They cannot be read or audited without what came before, so it needs a second kind of run. |
+| | **Keep the version as a run.** | `read`, `export`, `audit`, `delete` and the repairer work unchanged. Common files are hard links, so it costs no room. |
+| Checkpoints of another history. | Tag each with its timeline. | A plan that lags gives the wrong tag, and that is just the case in hand. |
+| | **Drop them before obeying the new plan** ([carry_over.hpp](../src/agent/carry_over.hpp)). | The agent has both versions, and knows the first round at which they differ. |
+| Telling files apart. | A folder for each history. | Every recovery would move every file, and a served snapshot does not know that it is a new history. |
+| | **Unique epochs.** | Only a name changes. |
+| One mirror of a feed is absent. | Keep the feed closed.† | Among 600 machines one is always away, so no recovery would end. |
+| | **Go on, and call the end provisional.** | The disk that is present has every acknowledged round, unless it is old too. Then the other's return makes a fork. |
+| Who keeps the name. | The version with more input.† | A stale pair that had been fed for longer took the name from the live run. |
+| | **The one that was fed last**, and only during a recovery. | Once clients are being served, the name never changes hands. |
+| Which order is the later. | Sequence numbers.† | Two histories count alike. A stop in one outranked a later resumption in the other. |
+| | **A hybrid clock.** | It is causal within a history, and follows the wall clock between them. Two histories have nothing else in common. |
+
+A fork that has the same bytes as its run, as when an antenna has resent what it had, is compared and deleted ([fork_check.hpp](../src/coordinator/fork_check.hpp)).
+Without that, most forks were of that kind, and an operator would have learnt to delete them unread.
+
+## What it cost
+
+We had hoped for less code. `recover` decides less: the rule for open tails, the wait for a saved fence, and the effect of `forget` are gone. But it is longer,
+since a fork has to be made, given its files, and described. The cost to an operator is that with two disks gone for good, a run can no longer be talked into going on.
+
+## Wrong guesses
+
+- *That a version which is not yet known to differ may be taken in at once.* Only a tail's members know whether it was written to. A plan from a bystander looked harmless,
+  and its trim and its retention were applied to the other history's rounds. Such an offer now waits until the other disks have spoken.
+- *That a plan file which has been replaced is gone.* A power cut brings it back, and it looked like a fork.
+- *That a fork gets its files once.* A late disk adds epochs to it, and they must be linked too.
+- *That the time of a run's last epoch is its greatest.* After a clock had jumped back, a deletion did not cover an earlier epoch, and the deleted run came back as a fork with no files.
+- *That a deleted run needs no graph.* Its fork does.
+- *That a cluster's id settles whose a disk is.* An etcd that is emptied before any run has started is given a new id, so one cluster can have two. A disk is
+  refused only if the cluster has never heard of it, and not while a recovery may still hear of it from another.
+
+Some failures of the invariants on generations and orders ceased when orders were given the hybrid clock. We did not trace them to their cause.
+
+## What is left
+
+If etcd and every disk are put back from a backup and run without `recover`, nothing shows that a history has ended. Should the original disks return later, their extra rounds may not be kept.
+
+A deletion is weighed against the time at which the other history opened its last written epoch, not the time of its last round.
