@@ -5,8 +5,8 @@
 [The first `recover`](the-disks-are-the-truth.md) joined whatever plans the disks offered, field by field, and reopened a feed unless a rule said that an absent
 disk might hide its end. Each rule was sound for the history that we had in mind. Reviews then found histories that we had not:
 
-- Two stale disks, told to `forget` the others, reopened a feed at round 300 though 600 had been acknowledged. When the others returned, the join took
-  the higher epoch, and their 300 rounds were deleted.
+- Two stale disks, told to `forget` the others, reopened a feed short of what had been acknowledged. When the others returned, the join took
+  the higher epoch, and their rounds were deleted.
 - Two machines that have seen nothing since a snapshot will serve it, and nothing inside the cluster can tell them. Both histories then opened "epoch 3",
   so one file name stood for two sets of bytes.
 - Checkpoints computed from one history's input were used with the other's, which is wrong output.
@@ -47,7 +47,7 @@ The designs were weighed by looking for a history that breaks them, and then by 
 | | **A hybrid clock.** | It is causal within a history, and follows the wall clock between them. Two histories have nothing else in common. |
 
 A fork that has the same bytes as its run, as when an antenna has resent what it had, is compared and deleted ([fork_check.hpp](../src/coordinator/fork_check.hpp)).
-Without that, most forks were of that kind, and an operator would have learnt to delete them unread.
+Otherwise an operator would learn to delete forks unread.
 
 ## What it cost
 

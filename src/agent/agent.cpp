@@ -53,12 +53,13 @@ void Agent::join(DiskId disk) {
   plans_->on_foreign_rounds = [this](RunId run, const std::vector<Round>& common) {
     if (share_of(run) != nullptr && share_of(run)->has_checkpoint_beyond(common)) shares_.erase(run);
   };
-  follower_.disk_is_stranger = [this](const ClusterRecord& cluster) { return plans_->is_stranger_to(cluster); };
   follower_.disk_knows_more = [this](const ClusterRecord& cluster) { return plans_->knows_more_than(cluster); };
   follower_.on_change = [this](bool afresh) { on_new_map(afresh); };
   session_ = std::make_unique<CoordinatorSession>(context_.loop, context_.network, store_, follower_, self_);
-  // Without the graph it can run nothing, and the others would wait for it.
-  session_->make_report = [this] { return graphs_.stuck() ? std::nullopt : std::optional(make_report()); };
+  // Without the graph it can run nothing, and the others would wait for it. Another cluster's plans are not offered.
+  session_->make_report = [this] {
+    return graphs_.stuck() || plans_->is_stranger_to(map()) ? std::nullopt : std::optional(make_report());
+  };
   session_->on_directive = [this](const Directive& directive) { obey(directive); };
 }
 

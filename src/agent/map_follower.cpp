@@ -48,8 +48,6 @@ void MapFollower::refresh(std::function<void(bool)> done) {
 void MapFollower::weigh(StoredMap found, Position asked_at) {
   const Position mine = map_.history.now();
   if (mine != asked_at && !found.history.includes(mine)) return;  // The answer may merely have been overtaken.
-  // A recovery may yet learn from the other disks that this one belongs with them.
-  if (found.phase == Phase::recovering && disk_is_stranger(found) && !found.has_admitted(self_)) return;
   const bool is_news = found.history.now() != mine || mine.sequence == 0;
   const bool lost = (is_news && (disk_knows_more(found) || is_past(found))) || found.damaged;
   // If it went on with its term from an earlier point, one position would name two maps.

@@ -26,7 +26,6 @@ class MapFollower final : public MapHolder {
   // Makes this agent the coordinator, unless somebody else writes first.
   void take_over(Task done);
 
-  std::function<bool(const ClusterRecord&)> disk_is_stranger;
   std::function<bool(const ClusterRecord&)> disk_knows_more;  // Throws Failure if the disk is another cluster's.
   // With `afresh`, the map does not follow from the last, and nothing that was built on that may stay.
   std::function<void(bool afresh)> on_change;

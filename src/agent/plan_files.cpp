@@ -35,7 +35,8 @@ bool PlanFiles::is_stranger_to(const ClusterRecord& cluster) const {
 }
 
 void PlanFiles::check_belongs_to(const ClusterRecord& cluster) const {
-  if (!is_stranger_to(cluster)) return;
+  // A recovery may yet learn from the other disks that this one belongs with them.
+  if (!is_stranger_to(cluster) || cluster.phase == Phase::recovering) return;
   throw Failure(
       "this folder has the runs of another cluster, and nothing was changed; give this machine an empty folder, or "
       "give it that cluster's etcd");
@@ -43,6 +44,7 @@ void PlanFiles::check_belongs_to(const ClusterRecord& cluster) const {
 
 bool PlanFiles::knows_more_than(const ClusterRecord& cluster) const {
   check_belongs_to(cluster);
+  if (is_stranger_to(cluster)) return false;
   if (is_established_ && cluster.id != cluster_ && !cluster.is_established) return true;
   return std::ranges::any_of(files_, [&](const PlanFileName& file) { return cluster.history.has_lost(file.version); });
 }

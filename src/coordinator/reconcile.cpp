@@ -22,14 +22,16 @@ void fence(Tail& tail) {
   tail.copy = {};
 }
 
-// Whether its tail begins beyond all that is known of the other's, or is a later one that the other has not heard of.
+// Whether its tail begins beyond all that is known of the other's, or is a later one that begins there.
 bool is_further(const Plan& one, const Plan& other, LogId log) {
   const auto is_news = [log](const Plan& of, const Plan& to) {
     return of.logs[log].tail.state != TailState::idle && !to.seen.includes(of.logs[log].tail.opened.in);
   };
-  const Round first = one.logs[log].tail.first;
-  const Round their_end = other.logs[log].written_end();
-  return first > their_end || (first == their_end && is_news(one, other) && !is_news(other, one));
+  const Tail& tail = one.logs[log].tail;
+  const Tail& theirs = other.logs[log].tail;
+  const bool has_sealed_theirs = theirs.state != TailState::idle && theirs.epoch != tail.epoch;
+  const bool is_later = !is_news(other, one) && (is_news(one, other) || has_sealed_theirs);
+  return tail.first > other.logs[log].written_end() || (tail.first == other.logs[log].written_end() && is_later);
 }
 
 void absorb_orders(Plan& plan, const Plan& other) {

@@ -21,8 +21,7 @@ void tell_of_absent_disks(const ClusterMap& map) {
     fmt::print("not heard: machine {}, which {}\n", machine.name,
                machine.up ? "has another disk than it had" : "is absent");
     if (map.standing(id) == Standing::drained && !machine.up) {
-      fmt::print(
-          "  it is drained, but would have taken work if few others were up; if it was off, `tidelock forget` it\n");
+      fmt::print("  it is drained, but would have taken work if few others were up; start it, so that it is heard\n");
     }
   }
   if (map.unheard.size() >= 2) fmt::print("a run, a stop or a deletion that only those disks knew of is missing\n");
