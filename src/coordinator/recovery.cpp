@@ -151,6 +151,8 @@ void Recovery::note_holdings(const ClusterMap& map, Proposal& next) {
     const Report* report = detector_.current(id);
     if (in_service && map.standing(id) == Standing::forgotten) next.give_up_disk(id);
     if (report == nullptr) continue;
+    // It took part in a recovery by a clock that was ahead, and obeys no plan that is numbered below its own.
+    if (report->newest_seen > next.sequence()) next.leap_to = std::max(next.leap_to, report->newest_seen + 1);
     const bool same_disk = next.unheard.contains(id) && next.unheard.at(id) == report->machine.disk;
     if (report->uncovered.empty() && (in_service || all_heard(map))) {
       if (same_disk) next.unheard.erase(id);
