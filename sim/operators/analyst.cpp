@@ -199,16 +199,23 @@ void Analyst::await_jobs() {
   check(cluster_.world().run_until(all_ended, cluster_.world().now() + kPatience), "finishes", "a re-run never ends");
 }
 
+// Before which every log has its rounds.
+static Round saved_end(const Status& status) { return std::ranges::min(status.logs, {}, &LogStatus::committed).committed; }
+
 void Analyst::reckon() {
   await_jobs();
   for (const auto& [run, account] : ledger_.accounts()) {
     if (account.doomed) continue;
     const Status status = cluster_.ask({.run = run}, kPatience).value();
-    const bool is_whole = std::ranges::none_of(status.logs, &LogStatus::trimmed);
+    if (!status.cannot_go_on.empty() && status.logs.empty()) continue;  // It will never start.
+    const bool is_whole = std::ranges::none_of(status.logs, &LogStatus::trimmed) &&
+                          (status.cannot_go_on.empty() || saved_end(status) > 0);
     check(submit(account, status, {.audit = true}, true) || !is_whole, "audit", "{} cannot be audited", account.name);
     for (const Pinned& pinned : pins_) {
       if (pinned.run != &account || !pinned.pin.cut) continue;
-      const bool is_audited = submit(account, status, {true, pinned.pin.span.first, pinned.pin.span.end}, true);
+      // A pin may reach into the future, and a run that cannot go on never gets there.
+      const Rounds span = status.cannot_go_on.empty() ? pinned.pin.span : pinned.pin.span.within({0, saved_end(status)});
+      const bool is_audited = span.empty() || submit(account, status, {true, span.first, span.end}, true);
       check(is_audited, "pinned", "{} of {} cannot be audited", pinned.name, account.name);
       tally_["pins audited behind the trimming"] += status.logs[0].trimmed > pinned.pin.span.first ? 1 : 0;
     }
