@@ -63,6 +63,12 @@ void absorb_orders(Plan& plan, const Plan& other) {
   }
 }
 
+Round input_trimmed(const Plan& plan) {
+  Round sum = 0;
+  for (const LogLayout& log : plan.logs) sum += log.is_feed ? log.trimmed : 0;
+  return sum;
+}
+
 // Status has shown these, and they never go back.
 void absorb_counts(Plan& plan, const Plan& other) {
   plan.findings.add(other.findings);
@@ -204,8 +210,10 @@ void absorb(Plan& plan, Plan other, Sequence at) {
   if (plan.has_started() && other.logs.size() == plan.logs.size()) {
     absorb_counts(plan, other);
     for (LogId log = 0; log < plan.logs.size() && !plan.seen.includes(other.last_served()); ++log) {
-      // Both computed an output from the same input, and the checkpoints that are left may need the longer one.
-      const bool takes_theirs = plan.unproven && !plan.logs[log].is_feed && is_further(other, plan, log);
+      // Both computed an output from the same input, and the checkpoints that are left may need the longer one. An open
+      // tail may be longer than is known, so a version that has let more input go keeps its own.
+      const bool takes_theirs = plan.unproven && !plan.logs[log].is_feed && is_further(other, plan, log) &&
+                                input_trimmed(other) >= input_trimmed(plan);
       if (takes_theirs) std::swap(plan.logs[log], other.logs[log]), fence(plan, at);
       leave_behind(plan.logs[log], other.logs[log], takes_theirs ? other.seen : plan.seen, plan.most_rounds);
     }
