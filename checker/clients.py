@@ -6,6 +6,7 @@ import contextlib
 import fcntl
 import itertools
 import json
+import shutil
 import subprocess
 import threading
 import time
@@ -16,14 +17,20 @@ PIPE_BYTES = 1 << 20
 
 
 class Journal:
-    def __init__(self, folder, graph):
+    def __init__(self, folder, graph, past=None):
+        """Begins as a copy of the journal `past`, if there is one."""
         folder.mkdir(parents=True, exist_ok=True)
+        for path in [past.pool.path, *past.folder.glob("*.crc")] if past else ():
+            shutil.copy(path, folder)
         (folder / "graph.toml").write_text(graph.text)
         self.folder, self.graph, self.pool = folder, graph, Pool(folder, graph)
         self.ids = itertools.count()
         self.durable = dict.fromkeys(graph.frame_bytes, 0)  # The most that anybody was told, by feed or output.
         self._events = open(folder / "events.jsonl", "w", buffering=1)
         self._lock = threading.Lock()
+        if past:
+            self.ids, self.durable = past.ids, dict(past.durable)
+            self._events.write((past.folder / "events.jsonl").read_text())
 
     def note(self, kind, **fields):
         with self._lock:

@@ -96,6 +96,11 @@ class History:
     def next_resume(self, t):
         return min((event.t for event in self.events["resume"] if event.t > t), default=float("inf"))
 
+    def is_given_up(self, status):
+        """Whether it was asked for after the operator gave up disks, and before those were back and had been heard."""
+        backs = [event.t for event in self.events["taken_back"]] + [float("inf")]
+        return any(given.t < status.t and status.asked < back for given, back in zip(self.events["given_up"], backs))
+
     def lost(self, log):
         """The rounds of which the test itself destroyed every copy."""
         return {round_ for loss in self.events["loss"] if loss.log == log for round_ in range(loss.first, loss.end)}
@@ -142,9 +147,9 @@ class History:
         """For each feed and output, the digest that each round must have."""
         voices = {feed: [voice or 0 for voice in chosen] for feed, chosen in self.voices.items()}
         # An output may be ahead of the last news of a feed, by rounds that only the antenna can have sent.
-        for voice, feed in enumerate(self.graph.feeds):
-            sent = max(each.exit.sent for each in self.feeders if (each.log, each.role) == (feed, "antenna"))
-            voices[feed] += [voice] * (sent - len(voices[feed]))
+        for feed in self.graph.feeds:
+            antennas = [each for each in self.feeders if (each.log, each.role) == (feed, "antenna")]
+            voices[feed] += [antennas[-1].voice] * (max(each.exit.sent for each in antennas) - len(voices[feed]))
         offsets = {feed: array("I", map(self.pool.offset, chosen, itertools.count()))
                    for feed, chosen in voices.items()}
         right = right_digests(self.graph, self.pool, offsets, max(map(self.durable, self.graph.outputs)))

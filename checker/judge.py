@@ -112,7 +112,7 @@ def forward(h):
         return any("the recovery has not heard" in problem and problem.split()[1] == log["name"]
                    for problem in event.status["problems"])
     yield from going_back((event, f"status of {log['name']}", count) for event, log, count in h.status_logs()
-                          if not unheard(event, log))
+                          if not unheard(event, log) and not h.is_given_up(event))
     for feeder in h.feeders:
         for before, after in itertools.pairwise([feeder.first] + [step.end for step in feeder.steps]):
             if after < before:

@@ -30,11 +30,11 @@ def in_want(status):
 class Recorder:
     """For each feed an antenna that sends every round once, for each output a follower, status calls, and mischief."""
 
-    def __init__(self, program, cluster_options, graph, folder, seed, patience_s=30, name="checked"):
-        self.on_cluster = lambda verb: [str(program), verb, *map(str, cluster_options)]
+    def __init__(self, program, cluster_options, graph, folder, seed, patience_s=30, name="checked", past=None):
+        self.cluster_options = cluster_options
         self.name = name  # Of the run.
         self.program, self.graph, self.patience_s, self.rng = program, graph, patience_s, random.Random(seed)
-        self.journal = Journal(folder, graph)
+        self.journal = Journal(folder, graph, past)
         self.antennas, self.followers, self.visitors = {}, {}, []
         self.rounds = self.limit = None
         self.lead_s = 0  # How far the antennas run ahead of the schedule.
@@ -45,15 +45,18 @@ class Recorder:
         self._over = threading.Event()
         self._held_until = dict.fromkeys(graph.feeds, 0)
 
+    def on_cluster(self, verb):
+        return [str(self.program), verb, *map(str, self.cluster_options)]
+
     def command(self, verb):
         return [*self.on_cluster(verb), "--run", self.name]
 
-    def submit(self, machines, rounds=None, retain=None, pacing="elastic"):
-        """Without `rounds`, the run lasts until finish()."""
+    def submit(self, machines, rounds=None, retain=None, pacing="elastic", like=None):
+        """Without `rounds`, the run lasts until finish(). `like` names a run to take the graph from."""
         self.journal.note("submit", rounds=rounds, retain=retain, pacing=pacing)
         self.rounds, self.limit = rounds, rounds or FOREVER
         flags = {"name": self.name, "machines": machines, "rounds": rounds, "retain": retain, "pacing": pacing}
-        self._submission = [*self.on_cluster("submit"), self.journal.folder / "graph.toml",
+        self._submission = [*self.on_cluster("submit"), f"--like={like}" if like else self.journal.folder / "graph.toml",
                             *(f"--{flag}={value}" for flag, value in flags.items() if value)]
         subprocess.run(self._submission, check=True)
 
@@ -62,18 +65,29 @@ class Recorder:
         self._await_clients(self.followers.values())
         self.journal.note("resume")
         subprocess.run(self._submission, check=True)
+        self.limit = self.rounds or FOREVER
         for output, follower in self.followers.items():
             self._follow(output, follower.end)
+
+    def branch(self, name):
+        """After dismiss(): a recorder of another history of this run, whose record is the same up to now."""
+        other = Recorder(self.program, self.cluster_options, Graph(self.graph.text), self.journal.folder / name,
+                         self.rng.random(), self.patience_s, self.name, self.journal)
+        other._submission, other.rounds = self._submission, self.rounds
+        return other
 
     def _follow(self, output, first):
         self.followers[output] = Reader(self.journal, self.command, output, "follower", first, follow=True)
 
-    def begin(self):
-        self.began = time.time()
+    def begin(self, first_voice=0):
+        """Starts the clients, each where its log is known to have got to."""
+        durable = self.journal.durable
+        self.began = time.time() - max(durable[feed] for feed in self.graph.feeds) / self.graph.rate
+        self._over.clear()
         for output in self.graph.outputs:
-            self._follow(output, 0)
-        for voice, feed in enumerate(self.graph.feeds):
-            self.antennas[feed] = Feeder(self.journal, self.command, feed, 0, voice, "antenna")
+            self._follow(output, durable[output])
+        for voice, feed in enumerate(self.graph.feeds, first_voice):
+            self.antennas[feed] = Feeder(self.journal, self.command, feed, durable[feed], voice, "antenna")
         self._threads = [in_background(self._transmit, feed) for feed in self.graph.feeds]
         self._threads += [in_background(self._watch), in_background(self._make_mischief)]
 
@@ -268,13 +282,18 @@ class Recorder:
                 ends, since = now, time.time()
         self.expect("progress", "clients that hang", [], [client.id for client in clients if client.running()])
 
-    def close(self):
+    def dismiss(self):
+        """Ends all clients, until begin()."""
         self._over.set()
         for _ in range(2):  # Killing them frees the threads, which may have started one more meanwhile.
             for client in [*self.antennas.values(), *self.followers.values(), *self.visitors]:
                 client.kill()
             for thread in getattr(self, "_threads", []):
                 thread.join(4)
+        self.followers = {}
+
+    def close(self):
+        self.dismiss()
         self.journal.close()
 
 

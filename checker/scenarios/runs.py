@@ -9,19 +9,22 @@ from record import Recorder
 from scenarios.quorums import destroy, two_of
 from scenarios.storms import squall
 from scenarios.story import black_out, coded, scenario, survive
-from shapes import Shape, draw
+from shapes import Graph, Shape, draw
 
 
 @contextmanager
-def another_run(n, name):
-    """Yields a nemesis for a run with a graph, clients and a record of its own. It must end inside the `with`."""
-    graph = draw(n.rng, Shape(n.graph.rate // 2, feeds=2, mixers=3))
+def another_run(n, name, like=False):
+    """Yields a nemesis for a run with a graph, clients and a record of its own. It must end inside the `with`.
+
+    With `like`, it is submitted as a copy of n's run.
+    """
+    graph = Graph(n.graph.text) if like else draw(n.rng, Shape(n.graph.rate // 2, feeds=2, mixers=3))
     recorder = Recorder(n.recorder.program, n.lab.cluster_options, graph, n.journal.folder / name, n.rng.random(),
                         name=name)
     other = Nemesis(n.lab, recorder, n.rng)
     try:
         n.announce(f"submit {name}")
-        recorder.submit(2)
+        recorder.submit(2, like=n.recorder.name if like else None)
         recorder.begin()
         other.settle()
         yield other
@@ -134,6 +137,7 @@ def deletion(n):
 def recover(n):
     done = attempt(n, "recover", "--machines", str(sum(bool(machine.process) for machine in n.lab.machines)))
     n.recorder.expect("progress", f"the exit code of recover ({done.stderr.strip()})", 0, done.returncode)
+    return done.stdout
 
 
 def expect_halt(n):
