@@ -40,7 +40,9 @@ def late_disks(n):
             with n.killed(*n.lab.members, why="erase the disk of"):
                 n.lab.members[0].disk.erase()
         n.recorder.expect("messages", "recover prints how to go on", True, "submit --like checked" in recover(n))
+        readers = [n.recorder.read(log, "the end") for log in n.graph.frame_bytes]  # None may exit 0 short of the end.
         expect_no_input(n)
+        n.eventually(lambda: not any(reader.running() for reader in readers))
         n.recorder.dismiss()  # A client may now be told, rightly, that its rounds are gone.
         n.journal.note("given_up")
         for machine in late:
