@@ -1,28 +1,55 @@
 # Sealing without a pause
 
-**This is an open fault.** A log is also sealed when none of its members has failed: to take a machine in, to widen its code, or to follow its node.
-A seal takes two writes to etcd, and the head stops between them. If etcd dies just then, a healthy log stays closed until etcd is back. Nothing is lost.
-`tests/sim/etcd_during_a_seal_test.cpp` has it, as a disabled test that fails.
+A log was also sealed when none of its members had failed: to take a machine in, to widen its code, or to follow its node. A seal takes two writes to etcd,
+and the head stops between them. If etcd died just then, a healthy log stayed closed until etcd was back. Nothing was lost.
+`tests/sim/etcd_during_a_seal_test.cpp` showed it.
 
-## What does not cure it
+Taking a machine in and widening a code no longer stop the head. **Moving the head still does,** and so does draining a member.
 
-None of these was built.
+## What was built
 
+1. The first write names a **successor**: an epoch, and a wider ensemble with the same head. The tail stays open.
+2. The head writes every round from its next one, F, to both epochs, and acknowledges only what both have committed. Once all before F is committed, it reports F.
+3. The second write ends the old epoch at F, and makes the successor the tail. The head lets go of the old epoch when it hears that.
+
+Whichever write was the last to land, the tail that etcd names has every acknowledged round. So a failure at any step leads to the ordinary seal of one epoch,
+and that seal drops a successor that has not become the tail. The seal's rule is unchanged, and so is the model in `model/`, which already lets a head
+acknowledge as late as it likes. The model does not cover the steps above; the simulator does.
+
+Four details keep it safe.
+
+- A recovery that finds only the first plan ends the log where the old ensemble does. So a member counts towards a tail's quorum only once it has said that the plan
+  on its disk has that epoch as the tail. A successor's members sync records before that, so holding back their writes is no longer enough.
+- For the same reason, a seal that takes in unacknowledged rounds of a former successor waits until its members have saved the fence.
+- Both epochs' records carry the same commit mark, which is the lesser of the two.
+- A process remembers how far it got in a successor too. The next plan that it sees may already have that epoch as the tail, and fenced.
+
+Clients learnt plans only from etcd, and a resting one asks every two seconds. If etcd died after the second write, a reader would have asked for the old epoch for ever.
+That held after any seal. A client that is held up, and gets no answer from etcd, now asks the coordinator for the plan.
+
+## What it costs
+
+The head sends and the disks take each round twice between the two writes. That is a report period or two, or as long as etcd is away. The old epoch's copies of those
+rounds stay until they are trimmed. Folders that are read without a cluster in that state give the rounds before F, and say that there may be more.
+
+A wider ensemble used to put the head beside its node at once. Now the head stays, and follows its node by an ordinary seal after ten calm seconds.
+
+## What is left
+
+- A head that moves has to stop, since two processes must never both take appends.
+- If a member of the successor fails, the tail is sealed in the ordinary way.
+- Agents get plans from the coordinator, and from etcd only when they are out of touch with it. If such a member alone reads the second write before etcd dies, it
+  leaves the old epoch, and counts as a failed member until etcd is back.
+
+## What was weighed, and not built
+
+- **One write, and the head switches by itself** at a round M that a later write records. Nothing is written twice. But rounds are then acknowledged in an epoch that is
+  not the plan's tail. A seal would weigh two epochs in turn and need both ensembles, and the recovery, the comparing of histories, trimming and every reader would have
+  to know of a tail whose first round is in no plan. With both epochs written, none of them needs to know of a successor.
+- **Start the successor at a round that is already committed,** as this page first proposed. The head would have to read those rounds back and send them again.
+  Letting the head choose F needs no catching up.
+- **Do without these seals.** A pair would stay a pair, and a mirror would never be coded. A head that did not follow its node would send every frame across the network once more, for good.
 - **Go on in the old epoch after a while.** The second write may have landed without an answer. Another head could then give the same round another value.
 - **Stop the head by a message, and write once,** or choose the end in advance. The head still has to stand at that end until it knows the fate of one write.
 - **Open the next epoch without etcd.** The disks would then know more than etcd, and another coordinator could seal the old epoch at another round.
-- **Wait for calm,** as a head that follows its node does. That makes it rarer, but leaves a log short of members for longer.
 - **Add a member to the open epoch.** It serves only a mirror that goes from two to three, since a code's width fixes its shards.
-
-## What should
-
-Never stop the head, and let both plans be true at once.
-
-1. The first write names a successor: an epoch, an ensemble with the same head, and a first round that is already committed. The old epoch stays open.
-2. The head sends every round from there to both ensembles. Once the new one has caught up, it acknowledges only what both have committed, and reports that.
-3. The second write ends the old epoch at that first round, and makes the successor the tail.
-
-Whichever write was the last to land, the tail that etcd names has every acknowledged round, so a seal after a failure still weighs one epoch.
-
-It needs a head with two quorums, a member with two roles, and a model in Promela. A recovery must also still be able to prove where the log ends, so the head may leave the old ensemble only once
-its members have the second plan on disk. To move the head takes more again. That is a change to the core of the log, and should not be made together with one to the identity of epochs.

@@ -16,13 +16,15 @@ ROOT = Path(__file__).resolve().parent.parent
 # Name: the file under src/, the text that is there, and what takes its place.
 BUGS = {
     "head acknowledges before its own fsync": (
-        "log/head.cpp", "member == 0 ? std::max(tail_.first, replica_.synced_end())", "member == 0 ? end_"),
+        "log/fanout.cpp", "member == 0 ? std::max(tail_.first, replica_.synced_end())", "member == 0 ? end_"),
     "follower acknowledges before fsync": (
-        "log/follower.hpp", "std::max(tail_.first, replica_.synced_end())", "received_"),
+        "log/follower.hpp", "std::max(*first_, replica_.synced_end())", "received_"),
     "acknowledge with one copy": (
-        "log/head.cpp", "ends[tail_.ensemble.code.w - 1]", "ends[tail_.ensemble.code.w - 2]"),
+        "log/fanout.cpp", "ends[tail_.ensemble.code.w - 1]", "ends[tail_.ensemble.code.w - 2]"),
     "acknowledge with one spare shard": (
-        "log/head.cpp", "ends[tail_.ensemble.code.w - 1]", "ends[tail_.ensemble.code.k]"),
+        "log/fanout.cpp", "ends[tail_.ensemble.code.w - 1]", "ends[tail_.ensemble.code.k]"),
+    "acknowledge what the successor lacks": (
+        "log/head.cpp", "if (successor_) synced = std::min(synced, successor_->quorum_end(false));", ""),
     "let one laggard deny a round": (
         "coordinator/seal.cpp", "set_aside) >= code_.veto()", "set_aside) >= 1"),
     "trust an old disk": (

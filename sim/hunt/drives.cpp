@@ -140,6 +140,9 @@ bool Drives::each_loss(const Stocks& now, const Stocks& after, const Verdict& is
     for (const Abandoned& old : plan.logs[log].abandoned) {
       segments.push_back({old.epoch, {plan.logs[log].trimmed, kForever}, old.ensemble.holders(), old.ensemble.code});
     }
+    if (const auto& next = plan.logs[log].tail.successor)
+      segments.push_back(
+          {next->epoch, {plan.logs[log].trimmed, kForever}, next->ensemble.holders(), next->ensemble.code});
     for (const Segment& segment : segments) {
       const auto history = records_.find({log, segment.epoch});
       const Round end = history == records_.end() ? 0 : std::min(segment.rounds.end, history->second.size());

@@ -25,6 +25,7 @@ std::string describe(const Plan& plan, const LogLayout& log) {
   for (const Segment& segment : log.sealed) text += describe(plan, segment);
   for (const Abandoned& old : log.abandoned) text += fmt::format(" | e{:x} abandoned below {}", old.epoch, old.ceiling);
   text += describe(plan, tail.as_segment()) + " " + kStates[static_cast<int>(tail.state)];
+  if (tail.successor) text += fmt::format(", to be followed by e{:x}", tail.successor->epoch);
   return tail.state == TailState::copying ? fmt::format("{} {}-{}", text, tail.copy.first, tail.copy.end) : text;
 }
 

@@ -14,11 +14,13 @@ void PlanJudge::judge_plan(const Plan& before) {
           layout.lost.to_string());
     judge_catching_up(before.logs[log], layout);
     if (layout.tail.epoch == before.logs[log].tail.epoch) continue;
-    ++tally_["seals"];
+    ++tally_[layout.tail.predecessor ? "successors that became the tail" : "seals"];
+    // A successor has been written to already, and the drives must show that it has the rest.
+    const Round end = layout.tail.predecessor ? referee_.saved_end_of_tail(log) : layout.tail.first;
     if (layout.catching_up()) ++tally_["seals with catching up to do"];
-    if (layout.tail.first < confirmed) ++tally_["seals after which saved output was made again"];
-    check(std::max(layout.tail.first, layout.least_sure_end()) >= confirmed, "never-lost",
-          "{} was sealed at {} with {} confirmed", layout.title(), layout.tail.first, confirmed);
+    if (end < confirmed) ++tally_["seals after which saved output was made again"];
+    check(std::max(end, layout.least_sure_end()) >= confirmed, "never-lost", "{} was sealed at {} with {} confirmed",
+          layout.title(), end, confirmed);
   }
 }
 

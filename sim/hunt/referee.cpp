@@ -89,6 +89,13 @@ void Referee::check_links(NodeId node, const Assignment& assignment, Round round
   }
 }
 
+Round Referee::saved_end_of_tail(LogId log) const {
+  const Tail& tail = cluster_.plan().logs[log].tail;
+  Round end = tail.first;
+  while (drives_.was_redundant({log, tail.epoch}, end)) ++end;
+  return end;
+}
+
 std::vector<RoundSet> Referee::short_of(const Drives::Losses& losses) const {
   std::vector<RoundSet> rounds = drives_.held(losses);
   for (LogId log = 0; log < rounds.size(); ++log) {

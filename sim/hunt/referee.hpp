@@ -18,6 +18,7 @@ class Referee {
   void confirm_status(const Status& status);
 
   Round confirmed(LogId log) const { return confirmed_[log]; }                       // One past the last such round.
+  Round saved_end_of_tail(LogId log) const;                                          // By the drives.
   const Buffer& frame(LogId log, Round round) const { return frames_[log][round]; }  // Empty if nobody has seen it.
   Round compared() const { return reference_.round(); }  // Rounds of output that the reference has vouched for.
   std::uint64_t borrowing_turns() const { return borrowing_turns_; }

@@ -127,11 +127,14 @@ bool PlanFiles::has_read(RunId run, OpenRun& open) {
 void PlanFiles::note_seen_ends(Plan& version) const {
   for (const FileInfo& file : disk_.list(LogFileName::folder(version.run))) {
     const auto name = LogFileName::parse(file.name);
-    if (!name || name->log >= version.logs.size() || name->epoch != version.logs[name->log].tail.epoch) continue;
+    if (!name || name->log >= version.logs.size()) continue;
     LogLayout& log = version.logs[name->log];
+    const bool is_successor = log.tail.successor && name->epoch == log.tail.successor->epoch;
+    if (name->epoch != log.tail.epoch && !is_successor) continue;
+    Round& seen_end = is_successor ? log.tail.successor->seen_end : log.tail.seen_end;
     const ReplicaPlace place{version.run, name->log, name->epoch, log.frame_bytes, name->shard, name->k};
     if (const Round count = file.size / place.format().record_bytes(); count > 0 && log.is_feed)
-      log.tail.seen_end = std::max(log.tail.seen_end, std::min(name->first + count, kForever));
+      seen_end = std::max(seen_end, std::min(name->first + count, kForever));
   }
 }
 
@@ -253,7 +256,10 @@ void PlanFiles::read_offer(const PlanFileName& name, std::function<void(std::opt
   read(name, life_, [this, done = std::move(done)](const Buffer& file, const std::optional<Plan>& version) {
     if (!version) return done(std::nullopt);
     PlanOffer offer{file};
-    for (const LogLayout& log : version->logs) offer.seen_ends.push_back(log.tail.seen_end);
+    for (const LogLayout& log : version->logs) {
+      offer.seen_ends.push_back(log.tail.seen_end);
+      offer.successors_seen_ends.push_back(log.tail.successor ? log.tail.successor->seen_end : 0);
+    }
     RunGraphs::read(disk_, version->run, version->graph, life_.guard([offer, done](const Buffer& graph) mutable {
       offer.graph = graph;
       done(offer);

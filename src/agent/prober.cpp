@@ -28,6 +28,9 @@ void add_peers(const Graph& graph, const Plan& plan, MachineId self, std::set<Ma
     const Tail& tail = plan.logs[log].tail;
     const std::vector<Holder> holders = tail.as_segment().holders;
     if (tail.state == TailState::open) join(plan.placement[graph.log(log).node], tail.head());
+    if (tail.state == TailState::open && tail.successor) {
+      for (const Member& member : tail.successor->ensemble.members) join(tail.head(), member.machine);
+    }
     for (const Holder& holder : holders) {
       if (tail.state == TailState::open) join(tail.head(), holder.machine);
       if (tail.state != TailState::copying) continue;

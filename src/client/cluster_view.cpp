@@ -8,11 +8,14 @@ namespace {
 constexpr Duration kRestingPeriod = 2s;
 constexpr Duration kHurriedPeriod = 20ms;
 constexpr Duration kOpeningPause = 500ms;
+constexpr Duration kAskingPause = 500ms;
 constexpr Duration kRestingPeriodPerLog = 20ms;
 constexpr Duration kHurriedPeriodPerLog = 500us;
 constexpr std::uint64_t kPollsPerFullRead = 64;
 // A client cannot tell whether a tail was written to, so one that the plan never had counts.
-bool lacks_what_may_have_been_read(const Plan& plan, Plan before) {
+bool lacks_what_may_have_been_read(const Plan& plan, const Plan& followed) {
+  if (plan.fenced_at == followed.fenced_at) return false;
+  Plan before = followed;
   for (LogId log = 0; log < std::min(before.logs.size(), plan.logs.size()); ++log) {
     Tail& tail = before.logs[log].tail;
     const auto end = plan.logs[log].epoch_ends.find(tail.epoch);
@@ -47,6 +50,7 @@ void ClusterView::choose(RunChoice choice) {
   choice_ = std::move(choice);
   life_.renew();
   loader_.reset();
+  asking_.reset();
   digest_.clear();
   plan_ = {};
   current_ = deleted_ = is_overruled_ = false;
@@ -67,6 +71,23 @@ void ClusterView::hurry() {
   next_poll_ = std::min(next_poll_, polled_at_ + hurried_period());
   if (!polling_ && loop_.now() >= next_poll_) poll();
   if (current_ && choice_.run != 0 && !deleted_ && !cluster_.open.contains(choice_.run)) ask_to_open(std::nullopt);
+  if (store_is_silent_ && plan_.run != 0) ask_for_plan();
+}
+
+void ClusterView::ask_for_plan() {
+  if (asking_ || loop_.now() < ask_again_at_) return;
+  ask_again_at_ = loop_.now() + kAskingPause;
+  const Request request{.verb = Verb::plan, .run = plan_.run, .known = plan_.version.sequence};
+  asking_ = std::make_unique<ControlCall>(*this, request, [this](const Answer& answer) {
+    asking_.reset();
+    if (answer.plan.empty()) return;
+    ClusterRecord cluster = decode_record(answer.cluster);
+    auto plan = decode<Plan>(answer.plan);
+    if (!cluster.history.includes(cluster_.history.now()) || plan.run != plan_.run || !follows(plan)) return;
+    cluster_ = std::move(cluster);
+    digest_.clear();
+    adopt(std::move(plan));
+  });
 }
 
 void ClusterView::wake_feed(LogId log) {
@@ -90,7 +111,9 @@ void ClusterView::poll() {
   // After a restore, the same revision may have another record.
   if (++polls_ % kPollsPerFullRead == 0 || (loader_ && loader_->has_missed())) revision_ = kAbsent;
   store_.get(kClusterKey, revision_, life_.guard([this](const std::optional<Stored>& stored) {
+    store_is_silent_ = !stored;
     if (!stored) return finish(current_);
+    asking_.reset();
     store_answered_ = true;
     if (std::exchange(revision_, stored->revision) != revision_ || revision_ == kAbsent) {
       cluster_ = revision_ == kAbsent ? ClusterRecord{} : decode_record(stored->value);
@@ -142,24 +165,32 @@ void ClusterView::load(const RecordHash& digest) {
 }
 
 // Readers trust that what they know to be committed is in the plan, so it never goes back, whatever etcd does.
-void ClusterView::take(Plan plan) {
-  choice_.name = plan.name;
-  deleted_ |= plan.state == RunState::deleted;
+bool ClusterView::follows(const Plan& plan) const {
   const auto goes_on = [](const LogLayout& before, const LogLayout& now) {
     return now.tail.epoch >= before.tail.epoch;
   };
-  const bool follows = plan.version.sequence >= plan_.version.sequence &&
-                       (plan_.logs.empty() || std::ranges::equal(plan_.logs, plan.logs, goes_on));
-  const bool lacks_rounds = plan.fenced_at != plan_.fenced_at && lacks_what_may_have_been_read(plan, plan_);
-  is_overruled_ = lacks_rounds && !plan.unproven && plan.version.sequence > plan_.version.sequence && !deleted_;
-  if (deleted_ || !follows || lacks_rounds) return finish(true);
+  return plan.state != RunState::deleted && plan.version.sequence >= plan_.version.sequence &&
+         (plan_.logs.empty() || std::ranges::equal(plan_.logs, plan.logs, goes_on)) &&
+         !lacks_what_may_have_been_read(plan, plan_);
+}
+
+void ClusterView::take(Plan plan) {
+  choice_.name = plan.name;
+  deleted_ |= plan.state == RunState::deleted;
+  is_overruled_ = !deleted_ && !plan.unproven && plan.version.sequence > plan_.version.sequence &&
+                  lacks_what_may_have_been_read(plan, plan_);
+  if (deleted_ || !follows(plan)) return finish(true);
   if (plan.version.sequence > cluster_.sequence())
     return finish(false);  // It may name machines that have joined since.
+  adopt(std::move(plan));
+  finish(true);
+}
+
+void ClusterView::adopt(Plan plan) {
   plan.machines = cluster_.machines;
   plan.machines.resize(std::max(plan.machines.size(), plan_.machines.size()));
   check_plan(plan);
   plan_ = std::move(plan);
-  finish(true);
 }
 
 }  // namespace tidelock

@@ -1,5 +1,6 @@
 // A client's copy of the cluster's record and of one run's plan. They come from etcd, and are refreshed quickly only
 // while the client is held up, so a thousand clients that are getting on well cost etcd next to nothing.
+// While etcd does not answer, the coordinator is asked, since the machines may have acted on a later plan.
 #pragma once
 
 #include "cluster/index_entry.hpp"
@@ -51,6 +52,9 @@ class ClusterView {
   void look_up(const std::string& key, std::function<void(std::optional<IndexEntry>)> done);
   void load(const RecordHash& digest);
   void take(Plan plan);
+  bool follows(const Plan& plan) const;
+  void adopt(Plan plan);
+  void ask_for_plan();
   void finish(bool current);
   void ask_to_open(std::optional<LogId> feed);
 
@@ -74,6 +78,9 @@ class ClusterView {
   Time next_poll_{};
   std::unique_ptr<ControlCall> opening_;
   Time open_again_at_ = -kNever;
+  bool store_is_silent_ = false;
+  std::unique_ptr<ControlCall> asking_;
+  Time ask_again_at_ = -kNever;
   Ticker ticker_;
   Lifetime life_;
 };

@@ -21,6 +21,8 @@ void check_chain(const LogLayout& log) {
   TL_ASSERT(members.size() >= 2 && std::set(members.begin(), members.end()).size() == log.tail.ensemble.code.n);
   TL_ASSERT(log.is_feed || log.tail.ensemble.code.is_mirror());
   TL_ASSERT(!log.is_feed || (log.abandoned.empty() && log.recompute.empty()));
+  if (const auto& next = log.tail.successor)
+    TL_ASSERT(next->epoch > log.tail.epoch && next->ensemble.head().machine == log.tail.head());
   TL_ASSERT(log.recompute.end() <= log.tail.first);
 }
 
@@ -32,7 +34,9 @@ void check_sequel(const LogLayout& before, const LogLayout& after) {
   if (after.tail.epoch == before.tail.epoch && before.tail.state != TailState::idle) {
     TL_ASSERT(after.tail.first == before.tail.first && after.tail.ensemble.holders() == before.tail.ensemble.holders());
     TL_ASSERT(after.tail.state != TailState::idle);
-    TL_ASSERT(after.tail.state != TailState::open || after.tail == before.tail);
+    Tail same = before.tail;
+    if (!same.successor) same.successor = after.tail.successor;
+    TL_ASSERT(after.tail.state != TailState::open || after.tail == same);
   }
   // A sealed segment stays as it is until it has been trimmed.
   for (const Segment& segment : before.sealed) {

@@ -89,6 +89,7 @@ void check_plan(const Plan& plan) {
     well_formed(
         is_known(log.tail.ensemble) && is_placed(log.tail.as_segment()) && std::ranges::all_of(log.sealed, is_placed),
         "a plan that puts a log on no machine");
+    well_formed(!log.tail.successor || is_known(log.tail.successor->ensemble), "a plan that takes a log to no machine");
     well_formed(std::ranges::all_of(log.abandoned, is_known, &Abandoned::ensemble),
                 "a plan that left a log on no machine");
   }

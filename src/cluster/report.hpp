@@ -133,7 +133,8 @@ struct PlanOffer {
   Buffer file;
   Buffer graph;                  // Empty if its copy is damaged.
   std::vector<Round> seen_ends;  // By log; see Tail.
-  TL_FIELDS(file, graph, seen_ends)
+  std::vector<Round> successors_seen_ends;
+  TL_FIELDS(file, graph, seen_ends, successors_seen_ends)
 };
 
 // Have these snapshots in memory, and perhaps on disk.

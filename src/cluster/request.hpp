@@ -18,6 +18,7 @@ enum class Verb : std::uint8_t {
   open,  // Somebody wants to read a run that has ended, or to append to its feed.
   pin,
   unpin,
+  plan,  // A client that gets no answer from etcd asks for the run's plan, if there is one after `known`.
 };
 
 struct Request {
@@ -38,14 +39,18 @@ struct Request {
   Rounds span;  // Of a pin, which goes by `name`.
   bool leased = false;
   std::uint64_t term = 0;  // In which it was first sent.
-  TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing, span, leased, term)
+  Sequence known = 0;
+  TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing, span, leased, term,
+            known)
 
   // It must name its run. Sent again, to this coordinator or the next, "the latest" could be another.
   bool is_an_order_for_a_run() const {
     return verb == Verb::stop || verb == Verb::seal || verb == Verb::remove || verb == Verb::pin ||
            verb == Verb::unpin || (verb == Verb::open && log);
   }
-  bool only_reads() const { return verb == Verb::status || verb == Verb::list || (verb == Verb::open && !log); }
+  bool only_reads() const {
+    return verb == Verb::status || verb == Verb::list || verb == Verb::plan || (verb == Verb::open && !log);
+  }
 };
 
 inline constexpr const char* kNeedsRecovery =
@@ -58,7 +63,9 @@ struct Answer {
   std::string refusal;
   Status status;
   std::string failure;  // It was a fair request, but could not be seen through.
-  TL_FIELDS(refusal, status, failure)
+  Buffer cluster;       // With `plan`: the cluster's record and the run's plan, as etcd last gave them.
+  Buffer plan;
+  TL_FIELDS(refusal, status, failure, cluster, plan)
 };
 
 }  // namespace tidelock

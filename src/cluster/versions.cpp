@@ -9,12 +9,19 @@ bool tail_is_beyond(const Plan& one, const Plan& other, LogId feed) {
   const Tail& tail = one.logs[feed].tail;
   const LogLayout& theirs = other.logs[feed];
   if (tail.state == TailState::idle) return false;
-  if (const auto end = theirs.epoch_ends.find(tail.epoch); end != theirs.epoch_ends.end()) {
+  const Round written_end = one.logs[feed].written_end();
+  const auto passes_end_of = [&](Epoch epoch, Round seen_end) {
+    const EpochEnd& end = theirs.epoch_ends.at(epoch);
     // A disk that was there when the end was chosen has had its say.
-    if (!end->second.is_provisional || one.fenced_at == other.fenced_at) return false;
-    return theirs.end_is_guessed || one.logs[feed].written_end() > end->second.round;
-  }
-  return !other.seen.includes(tail.opened.in) && one.logs[feed].is_tail_written();
+    if (!end.is_provisional || one.fenced_at == other.fenced_at) return false;
+    return theirs.end_is_guessed || seen_end > end.round;
+  };
+  if (theirs.epoch_ends.contains(tail.epoch)) return passes_end_of(tail.epoch, written_end);
+  if (!other.seen.includes(tail.opened.in)) return one.logs[feed].is_tail_written();
+  // There the successor became the tail. What was acknowledged before this disk heard so is in both epochs.
+  const auto& next = tail.successor;
+  return next && theirs.epoch_ends.contains(next->epoch) &&
+         passes_end_of(next->epoch, std::max(written_end, next->seen_end));
 }
 
 bool segments_are_beyond(const Plan& one, const Plan& other, LogId feed) {

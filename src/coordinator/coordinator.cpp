@@ -54,8 +54,15 @@ void Coordinator::receive(Session& session, const Message& message) {
   well_formed(session.connection->queued_bytes() == 0, "a client that does not read");
   const auto request = expect<Request>(message);
   if (!request.only_reads() && !session.connection->may_write()) return send(*session.connection, Answer{kReadOnlyKey});
+  if (request.verb == Verb::plan) return send(*session.connection, plan_for(request));
   session.request.emplace(loop_, state_, request).on_news = [this] { step_soon(); };
   if (request.verb != Verb::status) step_soon();  // For that, the next step is soon enough, and serves all who ask.
+}
+
+Answer Coordinator::plan_for(const Request& request) const {
+  const Plan* plan = map().find(request.run);
+  if (plan == nullptr || map().phase != Phase::normal || plan->version.sequence <= request.known) return {};
+  return {.cluster = encode(static_cast<const ClusterRecord&>(map())), .plan = encode(*plan)};
 }
 
 void Coordinator::hear(Session& session, Report report) {

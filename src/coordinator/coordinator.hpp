@@ -30,6 +30,7 @@ class Coordinator {
 
   const StoredMap& map() const { return holder_.map(); }
   void receive(Session& session, const Message& message);
+  Answer plan_for(const Request& request) const;
   void hear(Session& session, Report report);
   void send_map(Session& session);
   void follow_runs();

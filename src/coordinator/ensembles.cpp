@@ -70,15 +70,20 @@ Ensemble Ensembles::choose(const LogLayout& log, MachineId beside) {
   return ensemble;
 }
 
-bool Ensembles::can_improve(const LogLayout& log, MachineId beside) const {
-  const Ensemble& ensemble = log.tail.ensemble;
+bool Ensembles::needs_seal(const LogLayout& log, MachineId beside) const {
+  const Tail& tail = log.tail;
   const auto serves = [&](const Member& member) { return plan_.is_present(member) && !is_bad(member.machine); };
-  // A newcomer must prove itself first, unless the log would survive one more loss with it.
-  const bool is_safer = ensemble.code.is_mirror() && !Code::choose(log.is_feed, roomy_).is_mirror();
   // The log stays closed if etcd fails during the seal, which is likeliest soon after other trouble.
-  const bool follows_node = ensemble.head().machine != beside && is_fit(beside) && reports_.is_calm();
-  return is_safer || follows_node || !std::ranges::all_of(ensemble.members, serves) ||
-         Code::choose(log.is_feed, settled_).n > ensemble.code.n;
+  const bool follows_node = tail.head() != beside && is_fit(beside) && reports_.is_calm();
+  return follows_node || !std::ranges::all_of(tail.ensemble.members, serves) ||
+         (tail.successor && !std::ranges::all_of(tail.successor->ensemble.members, serves));
+}
+
+bool Ensembles::can_widen(const LogLayout& log) const {
+  const Code code = log.tail.ensemble.code;
+  // A newcomer must prove itself first, unless the log would survive one more loss with it.
+  const bool is_safer = code.is_mirror() && !Code::choose(log.is_feed, roomy_).is_mirror();
+  return is_safer || Code::choose(log.is_feed, settled_).n > code.n;
 }
 
 MachineId Ensembles::pick_helper(const std::vector<MachineId>& taken, double bytes) {

@@ -14,8 +14,10 @@ class Ensembles {
 
   // It keeps what it can of the log's last. A head beside its node saves the frames a trip across the network.
   Ensemble choose(const LogLayout& log, MachineId beside);
-  // Whether that would give one that is better enough to seal the tail for.
-  bool can_improve(const LogLayout& log, MachineId beside) const;
+  // Whether the tail has to stop, because a member cannot go on or the head should move.
+  bool needs_seal(const LogLayout& log, MachineId beside) const;
+  // Whether there are machines for an ensemble that is wide enough to be worth a new epoch.
+  bool can_widen(const LogLayout& log) const;
   // The least loaded machine that has room and is none of those, or kNoMachine.
   MachineId pick_helper(const std::vector<MachineId>& taken, double bytes);
   std::size_t roomy() const { return roomy_; }

@@ -6,6 +6,13 @@
 namespace tidelock {
 namespace {
 bool gives_up_waiting(Remedy remedy) { return remedy == Remedy::catch_up || remedy == Remedy::accept_loss; }
+
+void end_tail(LogLayout& layout, Round end) {
+  if (end <= layout.tail.first) return;
+  layout.sealed.emplace_back(layout.tail.as_segment()).rounds.end = end;
+  layout.last_written = layout.tail.opened;
+}
+
 }  // namespace
 
 LogSteering::LogSteering(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
@@ -44,10 +51,13 @@ void LogSteering::watch(LogId log, bool wanted) {
   const Holding* head = reports_.holding(tail.head(), log);
   // A node that is about to be placed afresh is not worth following.
   const MachineId node = plan_.halted || plan_.ended() ? tail.head() : beside(log);
-  if (!wanted || ensembles_.can_improve(plan_.logs[log], node) || (head != nullptr && head->laggard != kNoMachine)) {
+  if (!wanted || ensembles_.needs_seal(plan_.logs[log], node) || (head != nullptr && head->laggard != kNoMachine)) {
     tail.state = TailState::sealing;
     return;
   }
+  if (tail.successor && head != nullptr && head->successor_first)
+    return switch_to_successor(log, *head->successor_first);
+  if (!tail.successor && ensembles_.can_widen(plan_.logs[log]) && !reports_.calling_roll()) return name_successor(log);
   Rounds only_on_disks{tail.first, kForever};  // Later rounds cannot have been lost.
   for (const Member& member : tail.ensemble.members) {
     const Holding* holding = reports_.holding(member.machine, log);
@@ -61,6 +71,36 @@ void LogSteering::watch(LogId log, bool wanted) {
   if (survey.all_answered && !survey.coverage.readable().covers(kept)) tail.state = TailState::sealing;
 }
 
+void LogSteering::name_successor(LogId log) {
+  Tail& tail = plan_.logs[log].tail;
+  Ensemble ensemble = ensembles_.choose(plan_.logs[log], tail.head());
+  if (ensemble.head() != tail.ensemble.head()) return void(tail.state = TailState::sealing);
+  tail.successor = Successor{epoch_numbered(number_of(tail.epoch) + 1), std::move(ensemble)};
+}
+
+// The head has committed all before `first` in the tail, and commits nothing from there on that the successor lacks.
+void LogSteering::switch_to_successor(LogId log, Round first) {
+  Tail& tail = plan_.logs[log].tail;
+  end_tail(plan_.logs[log], first);
+  tail = {.epoch = tail.successor->epoch,
+          .first = first,
+          .ensemble = tail.successor->ensemble,
+          .opened = this_moment(log),
+          .predecessor = tail.epoch};
+}
+
+// A deletion covers the epochs before it, so their times never go back, whatever the clocks do.
+EpochStart LogSteering::this_moment(LogId log) const {
+  const std::uint64_t last = plan_.logs[log].last_written.value_or(EpochStart{}).at;
+  return {plan_.stamp_at(reports_.cluster().history.next()), std::max({now_us_, plan_.orders, last + 1})};
+}
+
+// The first coordinator's epochs are simply counted.
+Epoch LogSteering::epoch_numbered(std::uint32_t number) const {
+  const std::uint64_t opener = reports_.cluster().history.now().term ^ plan_.first_term;
+  return make_epoch(std::max(number, plan_.least_epoch_number), static_cast<std::uint32_t>(opener));
+}
+
 void LogSteering::wake(LogId log, bool wanted, Remedy remedy) {
   LogLayout& layout = plan_.logs[log];
   if (layout.tail.recovered) {
@@ -70,13 +110,8 @@ void LogSteering::wake(LogId log, bool wanted, Remedy remedy) {
   }
   if (!wanted || reports_.calling_roll()) return;  // Until all have called, the cluster seems smaller than it is.
   layout.tail.ensemble = ensembles_.choose(layout, beside(log));
-  // The first coordinator's epochs are simply counted.
-  const std::uint64_t opener = reports_.cluster().history.now().term ^ plan_.first_term;
-  const std::uint32_t number = std::max(number_of(layout.tail.epoch), plan_.least_epoch_number);
-  layout.tail.epoch = make_epoch(number, static_cast<std::uint32_t>(opener));
-  // A deletion covers the epochs before it, so their times never go back, whatever the clocks do.
-  layout.tail.opened = {plan_.stamp_at(reports_.cluster().history.next()),
-                        std::max({now_us_, plan_.orders, layout.last_written.value_or(EpochStart{}).at + 1})};
+  layout.tail.epoch = epoch_numbered(number_of(layout.tail.epoch));
+  layout.tail.opened = this_moment(log);
   layout.tail.state = TailState::open;
 }
 
@@ -127,7 +162,8 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   const RoundSet readable = Survey(plan_, reports_, log, tail.as_segment(), {}).coverage.readable();
   std::optional<Rounds> last = choose_end(layout, *members, readable, progress_.committed(log), Trust::none);
   // One absent disk must not keep a recovered feed closed. If that does hide rounds, it is heard when it returns.
-  if (!last && layout.is_feed && tail.recovered && reports_.cluster().disks_missing_since(plan_.served.sequence) < 2)
+  const bool has_heard_enough = tail.recovered && reports_.cluster().disks_missing_since(plan_.served.sequence) < 2;
+  if (!last && layout.is_feed && has_heard_enough)
     last = choose_end(layout, *members, readable, progress_.committed(log), Trust::disks);
   // Where one disk is seen to be old another may be too, and an output need not take that chance.
   const bool doubts_disks =
@@ -142,13 +178,13 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   if (is_guessed) last = choose_end(layout, *members, readable, progress_.committed(log), Trust::operator_);
   if (!last->empty() && !spread(log, *last)) return;
 
-  Segment segment = tail.as_segment();
-  segment.rounds.end = last->end;
-  if (!segment.rounds.empty()) layout.last_written = tail.opened;
-  if (!segment.rounds.empty()) layout.sealed.push_back(std::move(segment));
+  end_tail(layout, last->end);
   // Only processes that kept running know the end for certain. Disks may be old.
   if (layout.is_feed && (is_guessed || !plan_.can_vouch(tail.ensemble)))
     layout.epoch_ends[tail.epoch] = {last->end, tail.recovered};
+  // The absent disk may have the successor as its tail. That acknowledged nothing alone, and so ends here too.
+  if (layout.is_feed && tail.successor && has_heard_enough)
+    layout.epoch_ends[tail.successor->epoch] = {last->end, true};
   layout.end_is_guessed = layout.is_feed && is_guessed && tail.recovered;
   begin_next_epoch(log, last->end, !proven && remedy == Remedy::catch_up, doubts_disks);
   wake(log, wanted, remedy);
@@ -160,10 +196,11 @@ bool LogSteering::spread(LogId log, Rounds rounds) {
   const Code code = tail.ensemble.code;
   const Survey survey(plan_, reports_, log, tail.as_segment(), rounds);
   const std::size_t enough = survey.wants_wholes ? 2 : std::clamp<std::size_t>(ensembles_.roomy(), code.k + 1, code.w);
-  // A recovery must be able to find them, so a helper counts once its own disk says that it is one.
+  // A recovery must be able to find them, so a helper counts once its own disk says that it is one. So does a
+  // member of a former successor, which may have synced them before its disk said that this is the tail.
   const std::size_t complete = std::ranges::count_if(survey.complete, [&](const Holder& holder) {
-    return tail.ensemble.includes(holder.machine) || reports_.holding(holder.machine, log)->fence_saved ||
-           reports_.short_of_disk(holder.machine);
+    return (tail.ensemble.includes(holder.machine) && !tail.predecessor) ||
+           reports_.holding(holder.machine, log)->fence_saved || reports_.short_of_disk(holder.machine);
   });
   if (complete >= enough && !reports_.calling_roll()) return true;
   // They fetch only what the plan lists, so that must include all that is waited for.
@@ -195,7 +232,8 @@ void LogSteering::begin_next_epoch(LogId log, Round first, bool abandoning, bool
     for (Member& member : old.ensemble.members) member.disk = hidden || doubts_disks ? 0 : member.disk;
   }
   // After a recovery it leaps past every epoch that an absent machine may hold.
-  const Epoch epoch = make_epoch(std::max(number_of(tail.epoch) + 1, plan_.least_epoch_number));
+  const Epoch last = tail.successor ? tail.successor->epoch : tail.epoch;
+  const Epoch epoch = make_epoch(std::max(number_of(last) + 1, plan_.least_epoch_number));
   tail = {.epoch = epoch, .first = first, .ensemble = tail.ensemble, .state = TailState::idle};
 }
 

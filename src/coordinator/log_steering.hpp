@@ -1,4 +1,5 @@
 // Keeps every log that is written to open on live machines, by sealing its tail and opening the next.
+// A tail that only needs more members gets a successor instead, and does not stop.
 #pragma once
 
 #include "coordinator/progress.hpp"
@@ -27,6 +28,10 @@ class LogSteering {
  private:
   MachineId beside(LogId log) const { return plan_.placement[graph_.log(log).node]; }
   void watch(LogId log, bool wanted);
+  void name_successor(LogId log);
+  void switch_to_successor(LogId log, Round first);
+  EpochStart this_moment(LogId log) const;
+  Epoch epoch_numbered(std::uint32_t number) const;
   void wake(LogId log, bool wanted, Remedy remedy);
   std::optional<std::vector<Testimony>> hear_members(LogId log) const;
   bool has_an_old_disk(LogId log, std::span<const Testimony> members) const;

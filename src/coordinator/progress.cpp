@@ -14,7 +14,11 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
 
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const Tail& tail = plan.logs[log].tail;
-    if (logs[log].epoch != tail.epoch) logs[log] = {tail.epoch, 0, logs[log].most()};
+    // After a recovery, another history may have gone further in that epoch.
+    const std::optional<Epoch> predecessor = tail.recovered ? std::nullopt : tail.predecessor;
+    if (logs[log].epoch != tail.epoch)
+      logs[log] = {tail.epoch, logs[log].epoch == predecessor ? logs[log].committed : 0, logs[log].most()};
+    logs[log].predecessor = predecessor;
     logs[log].committed = std::max({logs[log].committed, tail.first, plan.logs[log].trimmed});
   }
   for (NodeId node = 0; node < plan.processes.size(); ++node) {
@@ -66,7 +70,8 @@ bool Progress::learn(const Progress& shown) {
   };
   for (LogId log = 0; log < std::min(logs.size(), shown.logs.size()); ++log) {
     const Mark& theirs = shown.logs[log];
-    if (theirs.epoch == logs[log].epoch) raise(logs[log].committed, theirs.committed);
+    if (theirs.epoch == logs[log].epoch || theirs.epoch == logs[log].predecessor)
+      raise(logs[log].committed, theirs.committed);
     if (theirs.most() > logs[log].most()) raise(logs[log].most_before, theirs.most());
   }
   for (std::size_t i = 0; i < std::min(peaks.size(), shown.peaks.size()); ++i) raise(peaks[i], shown.peaks[i]);

@@ -11,8 +11,9 @@ struct Progress {
   struct Mark {
     Epoch epoch = 0;
     Round committed = 0;
-    Round most_before = 0;  // In earlier epochs, which is more only if one of them was cut short.
-    TL_FIELDS(epoch, committed, most_before)
+    Round most_before = 0;             // In earlier epochs, which is more only if one of them was cut short.
+    std::optional<Epoch> predecessor;  // As in the tail.
+    TL_FIELDS(epoch, committed, most_before, predecessor)
 
     Round most() const { return std::max(committed, most_before); }
   };

@@ -173,6 +173,7 @@ Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
     for (Abandoned& old : log.abandoned) renumber_each(old.ensemble.members);
     renumber_each(log.tail.ensemble.members);
     renumber_each(log.tail.helpers);
+    if (log.tail.successor) renumber_each(log.tail.successor->ensemble.members);
   }
   return plan;
 }

@@ -219,6 +219,10 @@ void Recovery::hear(const PlanOffer& offer) {
   if (!file || !inquiry_ || inquiry_->file || PlanFileName::of(file->cluster, file->plan) != inquiry_->name) return;
   for (LogId log = 0; log < std::min(offer.seen_ends.size(), file->plan.logs.size()); ++log)
     file->plan.logs[log].tail.seen_end = std::min(offer.seen_ends[log], kForever);
+  for (LogId log = 0; log < std::min(offer.successors_seen_ends.size(), file->plan.logs.size()); ++log) {
+    if (auto& next = file->plan.logs[log].tail.successor)
+      next->seen_end = std::min(offer.successors_seen_ends[log], kForever);
+  }
   const bool wants_graph = needs_graph(file->plan);
   // Another machine may have the graph. If none has, the plan is taken all the same when this one's turn comes again.
   if (wants_graph && offer.graph.empty() && passed_over_.emplace(file->plan.run, inquiry_->machine).second) {

@@ -9,12 +9,19 @@ namespace tidelock {
 
 class Follower {
  public:
-  Follower(const Tail& tail, Replica& replica) : tail_(tail), replica_(replica), received_(tail.first) {}
+  // A successor's first round is not in the plan, and comes with the head's first message.
+  Follower(Replica& replica, std::optional<Round> first)
+      : replica_(replica), first_(first), received_(first.value_or(0)) {}
 
   Replica& replica() const { return replica_; }
-  Epoch epoch() const { return tail_.epoch; }
+  Epoch epoch() const { return replica_.place().epoch; }
+
+  void note_plan(bool has_plan) {
+    if (std::exchange(has_plan_, has_plan) != has_plan) answer();
+  }
 
   void adopt(ConnectionPtr connection, const Message& first) {
+    if (!first_) first_ = received_ = std::min(expect<Replicate>(first).first, kForever);
     connection_ = std::move(connection);
     connection_->on_message = [this](const Message& message) { receive(message); };
     connection_->on_close = [this](const std::string&) { connection_.reset(); };
@@ -23,22 +30,24 @@ class Follower {
   }
 
   void answer() {
-    if (connection_) send(*connection_, Replicated{std::max(tail_.first, replica_.synced_end()), replica_.disk_full()});
+    if (connection_)
+      send(*connection_, Replicated{std::max(*first_, replica_.synced_end()), replica_.disk_full(), has_plan_});
   }
 
  private:
   void receive(const Message& message) {
     const auto batch = expect<Replicate>(message);
-    well_formed(batch.epoch == tail_.epoch && batch.first <= received_, "records out of order");
+    well_formed(batch.epoch == epoch() && batch.first <= received_, "records out of order");
     const Round end = batch.first + replica_.format().count(message.body);
     if (end <= received_) return;  // The head repeats itself on a new connection.
     replica_.store(received_, replica_.format().slice(message.body, received_ - batch.first));
     received_ = end;
   }
 
-  Tail tail_;
   Replica& replica_;
+  std::optional<Round> first_;
   Round received_;
+  bool has_plan_ = false;
   ConnectionPtr connection_;
 };
 

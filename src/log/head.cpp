@@ -1,145 +1,60 @@
 #include "log/head.hpp"
 
-#include <fmt/format.h>
-
 namespace tidelock {
-namespace {
-constexpr Duration kBusyPeriod = 20ms;
-constexpr Duration kQuietPeriod = 250ms;
-constexpr Duration kLagWindow = 1s;
-constexpr Duration kMostHeldUp =
-    200ms;  // In each window. Under overload some member is always the slowest, but not by so much.
-constexpr Round kLeastBacklog = 4;
-constexpr int kLeastLagPercent = 10;  // That is worth reporting.
-constexpr std::size_t kMirrorMemoryBytes = 16 * kMiB;
-
-// A mirror's head reads from its own disk's cache. A coded one has no whole frames there, and would have to ask k
-// machines.
-std::size_t memory_for(const Tail& tail, const Directory& directory, const LogTuning& tuning) {
-  if (tail.ensemble.code.is_mirror()) return kMirrorMemoryBytes;
-  const auto is_beside = [&](const LogLayout& log) { return log.is_feed && log.tail.head() == tail.head(); };
-  return tuning.memory_bytes / std::max<std::size_t>(1, std::ranges::count_if(directory.logs, is_beside));
-}
-
-}  // namespace
 
 Head::Head(LogAccess access, const LogTuning& tuning, LogId log, Replica& replica, const Round& furthest_read,
            Task on_change)
     : access_(access),
-      tail_(access.directory.logs[log].tail),
-      coder_(access.directory.run, log, tail_.epoch, access.directory.logs[log].frame_bytes, tail_.ensemble.code),
-      replica_(replica),
+      tuning_(tuning),
+      log_(log),
       furthest_read_(furthest_read),
       on_change_(std::move(on_change)),
-      most_backlog_(std::max<Round>(kLeastBacklog, tuning.backlog_bytes / frame_bytes())),
-      end_(tail_.first),
-      committed_(tail_.first),
-      recent_(memory_for(tail_, access.directory, tuning)),
-      ticker_(access.loop, kQuietPeriod, [this] { tick(); }) {
-  // Only a forged plan can ask for this, and to obey would give one round two values.
-  if (replica.synced_end() != 0) throw Failure("the plan opens an epoch of a log that this machine has written before");
-  for (const Member& member : std::span(tail_.ensemble.members).subspan(1)) {
-    links_.emplace_back(access, member.machine, Replicate{access.directory.run, log, tail_.epoch, tail_.first},
-                        on_change_);
-  }
+      committed_(layout().tail.first),
+      tail_(open(layout().tail, replica)) {}
+
+std::unique_ptr<Fanout> Head::open(const Tail& tail, Replica& replica) const {
+  return std::make_unique<Fanout>(access_, tuning_, log_, tail, replica, committed_, furthest_read_, on_change_);
 }
 
-Round Head::synced_end(std::size_t member) const {
-  return member == 0 ? std::max(tail_.first, replica_.synced_end()) : links_[member - 1].synced_end();
+bool Head::has_room() const {
+  return (end() - committed_) * layout().frame_bytes < kLogWindowBytes && !tail_->backlog_is_full() &&
+         !(successor_ && successor_->backlog_is_full());
 }
 
-// Of those that are still sent anything.
-std::size_t Head::slowest() const {
-  std::size_t slowest = laggard_ == 0 ? 1 : 0;
-  for (std::size_t member = slowest + 1; member <= links_.size(); ++member) {
-    if (member != laggard_ && synced_end(member) < synced_end(slowest)) slowest = member;
-  }
-  return slowest;
+std::string Head::notice() const {
+  const std::string notice = tail_->notice();
+  return notice.empty() && successor_ ? successor_->notice() : notice;
 }
 
-bool Head::backlog_is_full() const { return end_ - synced_end(slowest()) >= most_backlog_; }
-
-bool Head::has_room() const { return (end_ - committed_) * frame_bytes() < kLogWindowBytes && !backlog_is_full(); }
+MachineId Head::laggard() const {
+  return tail_->laggard() == kNoMachine && successor_ ? successor_->laggard() : tail_->laggard();
+}
 
 void Head::append(ByteView frames) {
-  const RecordFormat& format = coder_.format(kWhole);
-  const Frames batch{end_, format, format.make(end_, frames, committed_)};
-  end_ = batch.end();
-  uncommitted_.push_back({{batch.first, end_}, access_.loop.now()});
-  const std::vector<Frames> shards = coder_.encode(batch);
-  for (std::size_t member = 0; member < shards.size(); ++member) {
-    if (member == laggard_) continue;
-    member == 0 ? replica_.store(batch.first, shards[0].records) : links_[member - 1].send_records(shards[member]);
-  }
-  recent_.add(batch);
-  shed();
-  if (backlog_is_full()) ticker_.set_period(kBusyPeriod);
-}
-
-std::array<Round, Code::kWidest> Head::synced_ends() const {
-  std::array<Round, Code::kWidest> ends{};
-  for (std::size_t member = 0; member <= links_.size(); ++member) ends[member] = synced_end(member);
-  std::ranges::sort(ends, std::greater());
-  return ends;
-}
-
-// Against the middle member, so that a head that is itself slow to send blames nobody.
-void Head::add_member_lags(std::vector<MemberLag>& lags) const {
-  const Round middle = synced_ends()[tail_.ensemble.code.n / 2];
-  for (std::size_t member = 0; member <= links_.size(); ++member) {
-    const Round behind = std::min(most_backlog_, middle - std::min(middle, synced_end(member)));
-    const auto percent = static_cast<std::uint8_t>(100 * behind / most_backlog_);
-    if (percent >= kLeastLagPercent) lags.push_back({tail_.ensemble.members[member].machine, percent});
-  }
+  const Round first = end();
+  tail_->append(frames);
+  if (successor_) successor_->append(frames);
+  uncommitted_.push_back({{first, end()}, access_.loop.now()});
 }
 
 void Head::commit(LatencyHistogram& latency) {
-  const auto ends = synced_ends();
-  committed_ = ends[tail_.ensemble.code.w - 1];
-  TL_ASSERT(committed_ <= end_);
+  Round synced = tail_->quorum_end(true);
+  if (successor_) synced = std::min(synced, successor_->quorum_end(false));
+  committed_ = std::max(committed_, synced);
+  TL_ASSERT(committed_ <= end());
   for (; !uncommitted_.empty() && uncommitted_.front().rounds.end <= committed_; uncommitted_.pop_front()) {
     const auto& [rounds, time] = uncommitted_.front();
     latency.add(access_.loop.now() - time, rounds.end - rounds.first);
   }
 }
 
-RecentRecords Head::bequeath() {
-  recent_.truncate(tail_.ensemble.code.is_mirror() ? 0 : committed_);
-  return std::move(recent_);
+void Head::begin_successor(const Successor& successor, Replica& replica) {
+  successor_ = open({.epoch = successor.epoch, .first = end(), .ensemble = successor.ensemble}, replica);
 }
 
-void Head::inherit(RecentRecords earlier) {
-  if (earlier.end() == tail_.first && end_ == tail_.first) recent_.inherit(std::move(earlier));
-}
-
-// A coded log keeps what its node has yet to read, and some of what a rewind would read again.
-void Head::shed() {
-  const Round cushion = recent_.most_bytes() / 8 / frame_bytes();
-  const Round read = tail_.ensemble.code.is_mirror() ? kForever : furthest_read_ - std::min(furthest_read_, cushion);
-  recent_.shed(std::min(committed_, read), access_.loop.now());
-}
-
-void Head::tick() {
-  shed();
-  const Time now = access_.loop.now();
-  if (now - held_up_since_ > kLagWindow) std::tie(held_up_, held_up_since_) = std::pair(0ms, now);
-  if (!backlog_is_full()) return ticker_.set_period(held_up_ > 0ms ? kBusyPeriod : kQuietPeriod);
-  // If all is committed, the others are idle, and only one member is being waited for.
-  if (committed_ < end_ || laggard_ || (held_up_ += kBusyPeriod) < kMostHeldUp) return;
-  laggard_ = slowest();
-  if (laggard_ != 0) links_[*laggard_ - 1].cut_off();
-  on_change_();
-}
-
-std::string Head::notice() const {
-  std::vector<MachineId> full;
-  for (std::size_t member = 0; member <= links_.size(); ++member) {
-    if (member == 0 ? replica_.disk_full() : links_[member - 1].disk_full())
-      full.push_back(tail_.ensemble.members[member].machine);
-  }
-  if (full.empty() || full.size() + (laggard_ ? 1 : 0) < tail_.ensemble.code.veto()) return {};
-  return fmt::format("the disk of machine {} is full; nothing more is acknowledged until there is room",
-                     access_.directory.machines[full.front()].name);
+void Head::switch_to_successor() {
+  successor_->inherit(tail_->bequeath(successor_->first()));
+  tail_ = std::move(successor_);
 }
 
 }  // namespace tidelock

@@ -1,14 +1,9 @@
-// The one writer of an epoch. It sends each member its shard of each round, itself included, and a round is committed
-// when any w of them have synced it. It lives while the plan shows the epoch open, and is never made twice for one
-// epoch.
+// The one writer of a log's tail, and of its successor if it has one. A round is committed when w members of each have
+// synced it. It lives while the plan shows one of its epochs open.
 #pragma once
 
-#include "core/lag.hpp"
-#include "log/erasure_coder.hpp"
+#include "log/fanout.hpp"
 #include "log/latency.hpp"
-#include "log/member_link.hpp"
-#include "log/recent_records.hpp"
-#include "log/replica.hpp"
 
 namespace tidelock {
 
@@ -18,30 +13,37 @@ class Head {
   Head(LogAccess access, const LogTuning& tuning, LogId log, Replica& replica, const Round& furthest_read,
        Task on_change);
 
-  Epoch epoch() const { return tail_.epoch; }
-  Replica& replica() const { return replica_; }
-  Round end() const { return end_; }
+  Epoch epoch() const { return tail_->epoch(); }
+  Replica& replica() const { return tail_->replica(); }
+  Round end() const { return tail_->end(); }
   Round committed() const { return committed_; }
   bool has_room() const;
   std::string notice() const;  // Why nothing is being committed, if the reason is known.
-  MachineId laggard() const { return laggard_ ? tail_.ensemble.members[*laggard_].machine : kNoMachine; }
-  void add_member_lags(std::vector<MemberLag>& lags) const;
+  MachineId laggard() const;
+  void add_member_lags(std::vector<MemberLag>& lags) const { tail_->add_member_lags(lags); }
 
   Round heard() const { return heard_; }
   void note_heard(Round end) { heard_ = std::max(heard_, std::min(end, committed())); }
 
   void append(ByteView frames);
+  // Whether the plan on its own disk has its epoch as the tail.
+  void note_plan(bool has_plan) { tail_->note_plan(has_plan); }
   // Call when its own replica or a member may have synced more. Counts the time that it took.
   void commit(LatencyHistogram& latency);
 
+  // From the next round on, it writes that epoch too.
+  void begin_successor(const Successor& successor, Replica& replica);
+  const Fanout* successor() const { return successor_.get(); }
+  // The plan has made the successor the tail.
+  void switch_to_successor();
+
   // Whole committed records from `wanted.first` on, if they are still in memory.
-  Buffers recent(Rounds wanted) const { return recent_.find(wanted.within({0, committed()})); }
-  // A rewind follows most seals, and reads the last rounds again. From shards that takes seven machines' disks.
-  RecentRecords bequeath();
-  void inherit(RecentRecords earlier);
+  Buffers recent(Rounds wanted) const { return tail_->recent().find(wanted.within({0, committed()})); }
+  RecentRecords bequeath() { return tail_->bequeath(committed_); }
+  void inherit(RecentRecords earlier) { tail_->inherit(std::move(earlier)); }
   Duration commit_wait() const { return uncommitted_.empty() ? 0ns : access_.loop.now() - uncommitted_.front().time; }
-  Round in_memory_from() const { return recent_.first(); }
-  void note_audience() { recent_.note_audience(access_.loop.now()); }
+  Round in_memory_from() const { return tail_->recent().first(); }
+  void note_audience() { tail_->recent().note_audience(access_.loop.now()); }
 
  private:
   struct Arrival {
@@ -49,31 +51,19 @@ class Head {
     Time time{};
   };
 
-  std::size_t frame_bytes() const { return coder_.format(kWhole).frame_bytes(); }
-  Round synced_end(std::size_t member) const;
-  std::array<Round, Code::kWidest> synced_ends() const;  // The furthest first.
-  std::size_t slowest() const;
-  bool backlog_is_full() const;
-  void shed();
-  void tick();
+  const LogLayout& layout() const { return access_.directory.logs[log_]; }
+  std::unique_ptr<Fanout> open(const Tail& tail, Replica& replica) const;
 
   LogAccess access_;
-  Tail tail_;
-  ErasureCoder coder_;
-  Replica& replica_;
+  const LogTuning& tuning_;
+  LogId log_;
   const Round& furthest_read_;
   Task on_change_;
-  std::deque<MemberLink> links_;  // To the members after the first.
-  Round most_backlog_;
-  Round end_;
   Round committed_;
   Round heard_ = 0;
   std::deque<Arrival> uncommitted_;
-  RecentRecords recent_;
-  std::optional<std::size_t> laggard_;
-  Duration held_up_{};  // By the slowest member alone, since `held_up_since_`.
-  Time held_up_since_{};
-  Ticker ticker_;
+  std::unique_ptr<Fanout> tail_;
+  std::unique_ptr<Fanout> successor_;
 };
 
 }  // namespace tidelock

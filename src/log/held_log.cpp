@@ -36,12 +36,19 @@ std::optional<std::size_t> HeldLog::membership() const {
 void HeldLog::follow_layout() {
   for (const Duty& duty : duties()) open(duty.id(), duty.segment.code.k);
   take_roles();
+  take_successor_role();
   const Tail& tail = layout().tail;
-  const bool unsaved =
-      tail.state == TailState::open && (saved().tail.epoch != tail.epoch || saved().tail.state == TailState::idle);
-  for (auto& [id, replica] : replicas_) replica.hold(unsaved && id.first == tail.epoch, saved().disk_full);
+  const auto is_unsaved = [&](Epoch epoch) {
+    if (tail.successor && tail.successor->epoch == epoch) return !saved().names(epoch);
+    return tail.epoch == epoch && !saved().has_tail(epoch);
+  };
+  for (auto& [id, replica] : replicas_)
+    replica.hold(tail.state == TailState::open && is_unsaved(id.first), saved().disk_full);
   trim();
-  for (AppendSession& writer : writers_) writer.advance();
+  if (follower_) follower_->note_plan(saved().has_tail(tail.epoch));
+  if (!head_) return;
+  head_->note_plan(saved().has_tail(tail.epoch));
+  commit();
 }
 
 // A role belongs to a process, not a machine: after a restart, the disk may have gone back in time.
@@ -51,6 +58,11 @@ void HeldLog::take_roles() {
   const std::optional<std::size_t> member = membership();
   const bool has_role =
       member && tail.state == TailState::open && tail.ensemble.members[*member].incarnation == host_.incarnation;
+  if (successor_follower_ && successor_follower_->epoch() == tail.epoch) follower_ = std::move(successor_follower_);
+  if (head_ && head_->successor() != nullptr && head_->successor()->epoch() == tail.epoch) {
+    head_->switch_to_successor();
+    wake_readers();
+  }
   const auto fence = [&](auto& role) {
     if (!role || (has_role && role->epoch() == tail.epoch)) return;
     writers_.clear();
@@ -66,7 +78,22 @@ void HeldLog::take_roles() {
   if (member == 0)
     head_ = std::make_unique<Head>(host_.access, host_.tuning, log_, replica, furthest_read_, [this] { on_change(); });
   if (head_ && bequest) head_->inherit(std::move(*bequest));
-  if (member != 0) follower_ = std::make_unique<Follower>(tail, replica);
+  if (member != 0) follower_ = std::make_unique<Follower>(replica, tail.first);
+}
+
+void HeldLog::take_successor_role() {
+  const Tail& tail = layout().tail;
+  const bool is_open = tail.state == TailState::open && tail.successor;
+  if (successor_follower_ && !(is_open && successor_follower_->epoch() == tail.successor->epoch))
+    successor_follower_.reset();
+  if (!is_open) return;
+  const Ensemble& ensemble = tail.successor->ensemble;
+  const auto self = std::ranges::find(ensemble.members, host_.access.self, &Member::machine);
+  if (self == ensemble.members.end() || self->incarnation != host_.incarnation) return;
+  const std::size_t member = self - ensemble.members.begin();
+  Replica& replica = replicas_.at({tail.successor->epoch, ensemble.code.shard_of(member)});
+  if (member == 0 && head_ && head_->successor() == nullptr) head_->begin_successor(*tail.successor, replica);
+  if (member != 0 && !successor_follower_) successor_follower_ = std::make_unique<Follower>(replica, std::nullopt);
 }
 
 void HeldLog::release(CopyId id) {
@@ -112,6 +139,9 @@ std::vector<Duty> HeldLog::duties() const {
     for (const Holder& holder : old.ensemble.holders()) add({old.epoch, {}, {}, old.ensemble.code}, {}, holder, false);
   }
   const Tail& tail = layout().tail;
+  // A successor's members fetch nothing either, until it is the tail.
+  for (const Holder& holder : tail.successor ? tail.successor->ensemble.holders() : std::vector<Holder>{})
+    add({tail.successor->epoch, {}, {}, tail.successor->ensemble.code}, {}, holder, false);
   const Segment segment = tail.as_segment();
   for (const Holder& holder : segment.holders) {
     if (holder.machine != host_.access.self) continue;
@@ -125,27 +155,38 @@ std::vector<Duty> HeldLog::duties() const {
 
 void HeldLog::on_change() {
   if (follower_) follower_->answer();
-  if (const Replica* tail = tail_replica())
-    role_.synced_end = {head_ ? head_->epoch() : follower_->epoch(), tail->synced_end()};
+  if (successor_follower_) successor_follower_->answer();
+  if (const Replica* tail = tail_replica()) role_.synced_end = {tail->place().epoch, tail->synced_end()};
+  if (const Replica* next = successor_replica()) role_.successor_synced_end = {next->place().epoch, next->synced_end()};
   evict_the_past();
   if (layout().tail.is_being_sealed()) host_.on_news();
-  if (!head_) return;
+  if (head_) commit();
+}
+
+void HeldLog::commit() {
   head_->commit(layout().is_feed ? host_.latencies->feeds : host_.latencies->outputs);
   const bool has_moved = std::exchange(role_.committed, {head_->epoch(), head_->committed()}) != role_.committed;
+  if (const Fanout* next = head_->successor()) role_.successor_committed = {next->epoch(), head_->committed()};
   for (AppendSession& writer : writers_) writer.advance();
   if (has_moved) wake_readers();
 }
 
 // A log would otherwise fill all memory with what nobody reads again, and each write would have to find new pages.
 void HeldLog::evict_the_past() {
-  Replica* tail = tail_replica();
-  if (tail == nullptr) return;
-  tail->evict_behind(head_ && layout().is_feed ? std::min(furthest_read_, tail->synced_end()) : tail->synced_end());
+  const Round wanted_from = head_ && layout().is_feed ? furthest_read_ : kForever;
+  for (Replica* copy : {tail_replica(), successor_replica()}) {
+    if (copy != nullptr) copy->evict_behind(std::min(wanted_from, copy->synced_end()));
+  }
 }
 
 Replica* HeldLog::tail_replica() const {
   if (head_) return &head_->replica();
   return follower_ ? &follower_->replica() : nullptr;
+}
+
+Replica* HeldLog::successor_replica() const {
+  if (head_ && head_->successor() != nullptr) return &head_->successor()->replica();
+  return successor_follower_ ? &successor_follower_->replica() : nullptr;
 }
 
 void HeldLog::wake_readers() {
@@ -156,6 +197,7 @@ void HeldLog::tick() {
   std::erase_if(writers_, [](const AppendSession& writer) { return writer.closed(); });
   for (AppendSession& writer : writers_) writer.keep_alive();
   if (follower_) follower_->answer();
+  if (successor_follower_) successor_follower_->answer();
   wake_readers();
   trim();
 }
@@ -170,14 +212,16 @@ void HeldLog::adopt_writer(ConnectionPtr connection, const Message& first) {
 }
 
 void HeldLog::adopt_head(ConnectionPtr connection, const Message& first) {
-  if (follower_ && follower_->epoch() == expect<Replicate>(first).epoch && connection->may_write()) {
-    follower_->adopt(std::move(connection), first);
+  for (Follower* follower : {follower_.get(), successor_follower_.get()}) {
+    if (follower != nullptr && follower->epoch() == expect<Replicate>(first).epoch && connection->may_write())
+      return follower->adopt(std::move(connection), first);
   }
 }
 
 Holding HeldLog::holding() const {
   const Tail& tail = layout().tail;
-  Holding holding{.log = log_, .committed = role_.committed.first == tail.epoch ? role_.committed.second : 0};
+  const auto in_tail = [&](std::pair<Epoch, Round> mark) { return mark.first == tail.epoch ? mark.second : 0; };
+  Holding holding{.log = log_, .committed = std::max(in_tail(role_.committed), in_tail(role_.successor_committed))};
   holding.fence_saved = saved().tail.epoch == tail.epoch && saved().tail.is_being_sealed() &&
                         saved().tail.as_segment().is_held_by(host_.access.self);
   holding.has_gone_on = role_.synced_end.first > tail.epoch;
@@ -185,6 +229,8 @@ Holding HeldLog::holding() const {
   if (head_)
     std::tie(holding.heard, holding.in_memory_from, holding.laggard) =
         std::tuple(head_->heard(), head_->in_memory_from(), head_->laggard());
+  if (const Fanout* next = head_ ? head_->successor() : nullptr; next != nullptr && head_->committed() >= next->first())
+    holding.successor_first = next->first();
   const std::optional<std::size_t> member = membership();
   for (const auto& [id, replica] : replicas_) {
     if (!replica.loaded()) continue;
@@ -194,7 +240,7 @@ Holding HeldLog::holding() const {
     // A write that is still on its way can no longer be acknowledged by this machine, so there is no need to wait.
     holding.fenced = tail.state != TailState::open;
     holding.decayed = replica.decayed();
-    holding.synced_end = std::max(tail.first, role_.synced_end.first == tail.epoch ? role_.synced_end.second : 0);
+    holding.synced_end = std::max({tail.first, in_tail(role_.synced_end), in_tail(role_.successor_synced_end)});
   }
   return holding;
 }

@@ -17,6 +17,9 @@ struct SavedLog {
   Round trimmed = 0;
   RoundSet pinned;
   bool disk_full = false;  // A later plan did not fit.
+
+  bool has_tail(Epoch epoch) const { return tail.epoch == epoch && tail.state != TailState::idle; }
+  bool names(Epoch epoch) const { return has_tail(epoch) || (tail.successor && tail.successor->epoch == epoch); }
 };
 
 // How far a process got in its last role in a log. It outlives the run's share, which a recovery replaces.
@@ -24,6 +27,9 @@ struct RoleMemory {
   std::pair<Epoch, Round> committed;  // By the last head that was here, also once it has been fenced.
   // As it stood at the fence. What is rebuilt afterwards may leave holes, and was acknowledged to nobody.
   std::pair<Epoch, Round> synced_end;
+  // The same for a successor, which may have become the tail and been fenced by the time that this process hears.
+  std::pair<Epoch, Round> successor_committed;
+  std::pair<Epoch, Round> successor_synced_end;
 };
 using RoleMemories = std::map<std::pair<RunId, LogId>, RoleMemory>;
 
@@ -97,9 +103,12 @@ class HeldLog {
   std::optional<std::size_t> membership() const;
   Replica& open(CopyId id, std::uint8_t k, const FileSizes& found = {});
   Replica* tail_replica() const;  // While it has a role.
+  Replica* successor_replica() const;
   void take_roles();
+  void take_successor_role();
   void trim();
   void on_change();
+  void commit();
   void evict_the_past();
   void wake_readers();
 
@@ -109,6 +118,7 @@ class HeldLog {
   std::optional<RecentRecords> bequest_;  // Of its last head, while the tail is being sealed.
   std::unique_ptr<Head> head_;
   std::unique_ptr<Follower> follower_;
+  std::unique_ptr<Follower> successor_follower_;
   std::list<AppendSession> writers_;
   std::vector<Task> readers_;
   RoleMemory& role_;

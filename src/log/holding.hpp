@@ -25,8 +25,10 @@ struct Holding {
   bool has_writers = false;         // From the head.
   MachineId laggard = kNoMachine;   // From the head: a member that held the others up, and is sent no more.
   bool has_gone_on = false;         // It has had a role in a later epoch, so `synced_end` says nothing.
+  // From the head: the successor has taken all from there, and all before is committed.
+  std::optional<Round> successor_first;
   TL_FIELDS(log, copies, committed, fenced, synced_end, decayed, heard, in_memory_from, fence_saved, has_writers,
-            laggard, has_gone_on)
+            laggard, has_gone_on, successor_first)
 
   const RoundSet* copy_of(Epoch epoch, Shard shard) const {
     const auto key = [](const EpochCopy& copy) { return std::pair(copy.epoch, copy.shard); };

@@ -38,7 +38,7 @@ void LogLayout::trim(Round end, const RoundSet& held) {
 }
 
 bool LogLayout::is_held_by(MachineId id) const {
-  return tail.as_segment().is_held_by(id) ||
+  return tail.as_segment().is_held_by(id) || (tail.successor && tail.successor->ensemble.includes(id)) ||
          std::ranges::any_of(sealed, [&](const Segment& each) { return each.is_held_by(id); });
 }
 

@@ -79,6 +79,17 @@ struct EpochStart {
   bool operator==(const EpochStart&) const = default;
 };
 
+// The epoch that is to follow an open tail without a pause, under the same head. The head writes each round to both,
+// and acknowledges what both have, so whichever is the tail has it all. Until it becomes the tail it counts for
+// nothing, and a seal drops it. journal/sealing-without-a-pause.md has the reasons.
+struct Successor {
+  Epoch epoch = 0;
+  Ensemble ensemble;
+  Round seen_end = 0;  // As in the tail.
+  TL_FIELDS(epoch, ensemble, seen_end)
+  bool operator==(const Successor&) const = default;
+};
+
 // The last segment, whose end is not yet agreed.
 struct Tail {
   Epoch epoch = 0;
@@ -92,7 +103,10 @@ struct Tail {
   std::vector<Incarnation> writers;  // By member, once recovered: the processes that had the roles, and have lost them.
   Round seen_end = 0;  // Once recovered: some disk has records up to here, whether or not they were acknowledged.
   EpochStart opened;
-  TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers, seen_end, opened)
+  std::optional<Successor> successor;
+  std::optional<Epoch> predecessor;  // If it was that epoch's successor. What was committed there is committed here.
+  TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers, seen_end, opened, successor,
+            predecessor)
   bool operator==(const Tail&) const = default;
 
   bool is_being_sealed() const { return state == TailState::sealing || state == TailState::copying; }

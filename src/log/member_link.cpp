@@ -59,7 +59,9 @@ void MemberLink::receive(const Message& message) {
   answer_ = answer;
   ticker_.set_period(kQuietPeriod);
   heard_at_ = access_.loop.now();
-  while (!unsynced_.empty() && unsynced_.front().end() <= answer_.end) unsynced_.pop_front();
+  // While it still has to say that it has the plan, one batch stays, so that a broken connection is made again.
+  const std::size_t kept = answer_.has_plan ? 0 : 1;
+  while (unsynced_.size() > kept && unsynced_.front().end() <= answer_.end) unsynced_.pop_front();
   on_answer_();
 }
 

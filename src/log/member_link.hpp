@@ -15,6 +15,7 @@ class MemberLink {
 
   Round synced_end() const { return answer_.end; }
   bool disk_full() const { return answer_.disk_full; }
+  bool has_plan() const { return answer_.has_plan; }
 
   void send_records(const Frames& batch);
   // For good: its member keeps a prefix, as the seal needs.

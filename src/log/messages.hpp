@@ -59,7 +59,8 @@ struct Replicated {
   static constexpr std::uint8_t kType = 5;
   Round end = 0;
   bool disk_full = false;
-  TL_FIELDS(end, disk_full)
+  bool has_plan = false;  // The plan on its disk has this epoch as the tail.
+  TL_FIELDS(end, disk_full, has_plan)
 };
 
 // Reader to holder; one at a time.

@@ -29,10 +29,10 @@ class RecentRecords {
     }
   }
 
-  // Takes over an earlier epoch's records, which end where this one's will begin.
+  // Takes over an earlier epoch's records, which end where this one's begin.
   void inherit(RecentRecords earlier) {
-    batches_ = std::move(earlier.batches_);
-    bytes_ = earlier.bytes_;
+    batches_.insert(batches_.begin(), earlier.batches_.begin(), earlier.batches_.end());
+    bytes_ += earlier.bytes_;
   }
 
   void note_audience(Time now) { audience_until_ = now + 1s; }
