@@ -27,6 +27,24 @@ Four details keep it safe.
 Clients learnt plans only from etcd, and a resting one asks every two seconds. If etcd died after the second write, a reader would have asked for the old epoch for ever.
 That held after any seal. A client that is held up, and gets no answer from etcd, now asks the coordinator for the plan.
 
+## What it showed
+
+The test file has a pair that becomes a mirror of three, a mirror that becomes coded, and a code that widens, each at five moments after either write. At each, it kills
+etcd, the head, a member, the newcomer, or everything with etcd's data. All 150 cases hold. Tests fail if members count without the plan on their disks, or if clients do not ask the coordinator.
+A head that acknowledges what the successor lacks is caught by the simulator at seed 294.
+
+| failing seeds | before | after |
+|---|---|---|
+| plain, 1 to 5,000 | 1 | 1 |
+| `--operators`, 1 to 5,000 | 21 | 33 |
+| `--operators --shifts`, 1 to 5,000 | 26 | 36 |
+| `--operators`, 5,001 to 6,600 | 10 | 6 |
+
+The plain seeds made 2,344 successors the tail. Most failures with operators, before and after, are one invariant of the recovery, which was being rebuilt at the time.
+Of the 36, 8 ever named a successor, as did 12 of the first 40 seeds with operators. So the difference looks like chance, but that is not proven.
+
+The first version made a client forget etcd's revision while a read was under way, and so decode an empty answer. The simulator found that at seed 280.
+
 ## What it costs
 
 The head sends and the disks take each round twice between the two writes. That is a report period or two, or as long as etcd is away. The old epoch's copies of those
