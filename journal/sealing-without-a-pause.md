@@ -27,6 +27,18 @@ Four details keep it safe.
 Clients learnt plans only from etcd, and a resting one asks every two seconds. If etcd died after the second write, a reader would have asked for the old epoch for ever.
 That held after any seal. A client that is held up, and gets no answer from etcd, now asks the coordinator for the plan.
 
+## Successors and histories
+
+A successor counts as opened by the second write, and not by the first. So a version that has only the first plan has not seen it, and a disk with the second is news to it.
+A fence keeps the successor's name until the seal, which numbers the next epoch beyond it. One disk may be away during a recovery, and be on the other side of the second write.
+
+- **It alone has the second plan.** The recovery ends the old epoch beyond F, and the disk has the same rounds in another epoch, which looked like a fork, to clients as well.
+  The seal now records its end for the successor too. It does so only if at most one disk is missing, since with two the successor may have acknowledged rounds by itself.
+- **It has only the first plan.** The recovery ends the successor, perhaps on the word of old disks. The late disk's records of both epochs are measured against that end.
+
+If such a disk does have rounds beyond the end, both versions may be kept, as two runs, since neither's epochs are known to give all of the other's rounds.
+A fork that turns out to have no bytes of its own is then dropped, like any other.
+
 ## What it showed
 
 The test file has a pair that becomes a mirror of three, a mirror that becomes coded, and a code that widens, each at five moments after either write. At each, it kills

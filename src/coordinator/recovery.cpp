@@ -264,7 +264,8 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
   // Only the members of a tail know whether it has been written to, so the other disks are heard first.
   const Plan& offered = inquiry_->file->plan;
   const Plan* known = map.find(run);
-  const bool is_in_doubt = known != nullptr && !offered.seen.includes(known->last_served()) && (has_unknown_tail(*known, offered) || has_unknown_tail(offered, *known));
+  const bool is_in_doubt = known != nullptr && !offered.seen.includes(known->last_served()) &&
+                           (has_unknown_tail(*known, offered) || has_unknown_tail(offered, *known));
   if (is_in_doubt && passed_over_.emplace(run, inquiry_->machine).second) return inquiry_.reset();
 
   const Plan version = renumbered(*inquiry_->file, next);

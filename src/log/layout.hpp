@@ -80,8 +80,8 @@ struct EpochStart {
 };
 
 // The epoch that is to follow an open tail without a pause, under the same head. The head writes each round to both,
-// and acknowledges what both have, so whichever is the tail has it all. Until it becomes the tail it counts for
-// nothing, and a seal drops it. journal/sealing-without-a-pause.md has the reasons.
+// and acknowledges what both have, so whichever is the tail has it all. Until it becomes the tail it has not been
+// opened, and a seal drops it. journal/sealing-without-a-pause.md has the reasons.
 struct Successor {
   Epoch epoch = 0;
   Ensemble ensemble;
@@ -161,7 +161,9 @@ struct LogLayout {
   // Moves `trimmed` on to `end`, if that is further, and gives up all before it that is not `held`.
   void trim(Round end, const RoundSet& held);
   // How far the tail is known to have been written to.
-  Round written_end() const { return tail.state == TailState::idle ? tail.first : std::max({tail.first, tail.seen_end, trimmed}); }
+  Round written_end() const {
+    return tail.state == TailState::idle ? tail.first : std::max({tail.first, tail.seen_end, trimmed});
+  }
   bool is_tail_written() const { return written_end() > tail.first; }
   bool catching_up() const { return !abandoned.empty(); }
   // An end below this may be short of rounds that somebody has been given.

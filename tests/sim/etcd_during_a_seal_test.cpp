@@ -1,4 +1,5 @@
 // A log whose members are all healthy takes a machine in, and something dies at each step of that.
+#include "cluster/versions.hpp"
 #include "small_run.hpp"
 
 namespace tidelock::sim {
@@ -27,7 +28,37 @@ struct EtcdDuringASeal : SmallRun {
     return world.run_until([&] { return feeder->settled(); }, world.now() + 10s);
   }
 
+  // Those machines' disks miss the plan that makes the successor the tail. All is then recovered without the head's.
+  void recover_from_between_the_plans(std::initializer_list<const char*> behind) {
+    ASSERT_NO_FATAL_FAILURE(lose_etcd_while_a_machine_is_taken_back_in());
+    ASSERT_TRUE(is_acknowledged());
+    first_plan = cluster.plan();
+    for (const char* name : behind) cluster.machine(name).computer().drive().hang(Drive::Hang::writes);
+    world.etcd().set_up(true);
+    ASSERT_TRUE(world.run_until([&] { return log(kFeed).tail.predecessor.has_value(); }, world.now() + 5s));
+    second_plan = cluster.plan();
+    world.run_for(300ms);
+    cut_all_power();
+    for (const char* name : behind) cluster.machine(name).computer().drive().hang(Drive::Hang::nothing);
+    lose_etcd();
+    for (const char* name : {"m0", "m2"}) cluster.machine(name).start();
+    world.run_for(2s);
+    recover(2);
+    ASSERT_EQ(log(kFeed).tail.first, 200U);
+  }
+  void expect_the_late_disk_to_change_nothing() {
+    const Sequence fenced_at = cluster.plan().fenced_at;
+    start_all();
+    world.run_for(10s);
+    EXPECT_EQ(cluster.plan().fenced_at, fenced_at);
+    EXPECT_FALSE(cluster.plan().unproven);
+    EXPECT_EQ(cluster.ask({.verb = Verb::list}, 5s).value().runs.size(), 1U);
+    EXPECT_EQ(read(kFeed).size(), 200 * kFrameBytes);
+  }
+
   FeedClient* feeder = nullptr;
+  Plan first_plan;
+  Plan second_plan;
 };
 
 TEST_F(EtcdDuringASeal, TheFeedGoesOnWithoutEtcd) {
@@ -59,6 +90,26 @@ TEST_F(EtcdDuringASeal, TheSuccessorAloneIsNotEnoughUntilDisksSayThatItIsTheTail
   EXPECT_EQ(feeder->acked(), 200U);
   for (SimMachine& each : cluster.machines()) each.computer().drive().hang(Drive::Hang::nothing);
   EXPECT_TRUE(is_acknowledged());
+}
+
+TEST_F(EtcdDuringASeal, ALateDiskThatAloneHasTheSuccessorAsItsTailIsNoFork) {
+  ASSERT_NO_FATAL_FAILURE(recover_from_between_the_plans({"m0", "m2"}));
+  Round& seen_end = second_plan.logs[kFeed].tail.seen_end;
+  seen_end = 200;
+  EXPECT_FALSE(has_input_beyond(second_plan, cluster.plan()));
+  seen_end = 201;
+  EXPECT_TRUE(has_input_beyond(second_plan, cluster.plan()));
+  expect_the_late_disk_to_change_nothing();
+}
+
+TEST_F(EtcdDuringASeal, ALateDiskThatOnlyNamesTheSuccessorIsHeardIfItHasMore) {
+  ASSERT_NO_FATAL_FAILURE(recover_from_between_the_plans({"m1"}));
+  Round& seen_end = first_plan.logs[kFeed].tail.successor.value().seen_end;
+  seen_end = 200;
+  EXPECT_FALSE(has_input_beyond(first_plan, cluster.plan()));
+  seen_end = 201;
+  EXPECT_TRUE(has_input_beyond(first_plan, cluster.plan()));
+  expect_the_late_disk_to_change_nothing();
 }
 
 // The machines: the third makes a pair a mirror of three, the fifth makes a mirror coded, and the sixth widens a code.
