@@ -219,6 +219,10 @@ void Recovery::hear(const PlanOffer& offer) {
   if (!file || !inquiry_ || inquiry_->file || PlanFileName::of(file->cluster, file->plan) != inquiry_->name) return;
   for (LogId log = 0; log < std::min(offer.seen_ends.size(), file->plan.logs.size()); ++log)
     file->plan.logs[log].tail.seen_end = std::min(offer.seen_ends[log], kForever);
+  for (LogId log = 0; log < std::min(offer.successors_seen_ends.size(), file->plan.logs.size()); ++log) {
+    if (auto& next = file->plan.logs[log].tail.successor)
+      next->seen_end = std::min(offer.successors_seen_ends[log], kForever);
+  }
   const bool wants_graph = needs_graph(file->plan);
   // Another machine may have the graph. If none has, the plan is taken all the same when this one's turn comes again.
   if (wants_graph && offer.graph.empty() && passed_over_.emplace(file->plan.run, inquiry_->machine).second) {
@@ -260,7 +264,8 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
   // Only the members of a tail know whether it has been written to, so the other disks are heard first.
   const Plan& offered = inquiry_->file->plan;
   const Plan* known = map.find(run);
-  const bool is_in_doubt = known != nullptr && !offered.seen.includes(known->last_served()) && (has_unknown_tail(*known, offered) || has_unknown_tail(offered, *known));
+  const bool is_in_doubt = known != nullptr && !offered.seen.includes(known->last_served()) &&
+                           (has_unknown_tail(*known, offered) || has_unknown_tail(offered, *known));
   if (is_in_doubt && passed_over_.emplace(run, inquiry_->machine).second) return inquiry_.reset();
 
   const Plan version = renumbered(*inquiry_->file, next);

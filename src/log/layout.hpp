@@ -79,6 +79,17 @@ struct EpochStart {
   bool operator==(const EpochStart&) const = default;
 };
 
+// The epoch that is to follow an open tail without a pause, under the same head. The head writes each round to both,
+// and acknowledges what both have, so whichever is the tail has it all. Until it becomes the tail it has not been
+// opened, and a seal drops it. journal/sealing-without-a-pause.md has the reasons.
+struct Successor {
+  Epoch epoch = 0;
+  Ensemble ensemble;
+  Round seen_end = 0;  // As in the tail.
+  TL_FIELDS(epoch, ensemble, seen_end)
+  bool operator==(const Successor&) const = default;
+};
+
 // The last segment, whose end is not yet agreed.
 struct Tail {
   Epoch epoch = 0;
@@ -92,7 +103,10 @@ struct Tail {
   std::vector<Incarnation> writers;  // By member, once recovered: the processes that had the roles, and have lost them.
   Round seen_end = 0;  // Once recovered: some disk has records up to here, whether or not they were acknowledged.
   EpochStart opened;
-  TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers, seen_end, opened)
+  std::optional<Successor> successor;
+  std::optional<Epoch> predecessor;  // If it was that epoch's successor. What was committed there is committed here.
+  TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers, seen_end, opened, successor,
+            predecessor)
   bool operator==(const Tail&) const = default;
 
   bool is_being_sealed() const { return state == TailState::sealing || state == TailState::copying; }
@@ -147,7 +161,9 @@ struct LogLayout {
   // Moves `trimmed` on to `end`, if that is further, and gives up all before it that is not `held`.
   void trim(Round end, const RoundSet& held);
   // How far the tail is known to have been written to.
-  Round written_end() const { return tail.state == TailState::idle ? tail.first : std::max({tail.first, tail.seen_end, trimmed}); }
+  Round written_end() const {
+    return tail.state == TailState::idle ? tail.first : std::max({tail.first, tail.seen_end, trimmed});
+  }
   bool is_tail_written() const { return written_end() > tail.first; }
   bool catching_up() const { return !abandoned.empty(); }
   // An end below this may be short of rounds that somebody has been given.
