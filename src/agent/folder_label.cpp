@@ -30,10 +30,25 @@ void check_is_for(const std::string& machine, const FolderLabel& label) {
   }
 }
 
+// The file has the label twice. A disk that counts as new cannot deny having had a round, and a few such disks make a
+// write that was never acknowledged look like a loss, so one flipped bit must not be enough for that.
+Buffer encode_label(const FolderLabel& label) {
+  const Buffer copy = Buffer::join(encode_file(label));
+  return Buffer::join(Buffers{copy, copy});
+}
+
+// Other formats may have it only once.
+std::optional<FolderLabel> decode_label(const Buffer& file) {
+  for (const Buffer& copy : {file.slice(0, file.size() / 2), file.slice(file.size() / 2), file}) {
+    if (auto label = decode_file<FolderLabel>(copy)) return label;
+  }
+  return std::nullopt;
+}
+
 // Runs `tried` after the first try, and goes on trying for as long as the disk is full.
 void write_label(Loop& loop, Disk& disk, Lifetime& life, const FolderLabel& label, const Task& tried) {
   const Task again = life.guard([&loop, &disk, &life, label] { write_label(loop, disk, life, label, [] {}); });
-  disk.replace(kPath, encode_file(label), life.guard([&loop, again, tried](DiskResult result) {
+  disk.replace(kPath, {encode_label(label)}, life.guard([&loop, again, tried](DiskResult result) {
     if (result == DiskResult::full) loop.after(kFullDiskRetry, again);
     tried();
   }));
@@ -43,10 +58,11 @@ void write_label(Loop& loop, Disk& disk, Lifetime& life, const FolderLabel& labe
 
 void claim_folder(Loop& loop, Disk& disk, const FolderLabel& fresh, Lifetime& life, std::function<void(DiskId)> done) {
   disk.read(kPath, 0, kMostBytes, life.guard([&loop, &disk, &life, fresh, done = std::move(done)](const Buffer& file) {
-    const std::optional<FolderLabel> found = decode_file<FolderLabel>(file);
+    const std::optional<FolderLabel> found = decode_label(file);
     found ? check_is_for(fresh.machine, *found) : check_was_read_whole(disk, file);
-    if (found) return done(found->disk);
-    write_label(loop, disk, life, fresh, [done, id = fresh.disk] { done(id); });
+    const FolderLabel label = found.value_or(fresh);
+    if (std::ranges::equal(file.view(), encode_label(label).view())) return done(label.disk);
+    write_label(loop, disk, life, label, [done, id = label.disk] { done(id); });
   }));
 }
 

@@ -193,6 +193,20 @@ TEST_F(Failover, ALabelAndAGraphThatDidNotFitOnADiskAreWrittenOnceThereIsRoom) {
   EXPECT_EQ(disk(), while_full);
 }
 
+TEST_F(Failover, AFlippedBitInALabelIsMendedAndDoesNotMakeTheDiskNew) {
+  start(3);
+  const auto disk = [&] { return cluster.plan().machines[cluster.plan().find_machine("m1")].disk; };
+  const DiskId before = disk();
+  const std::size_t bits = 8 * computer(1).drive().durable("label").value().size();
+  for (const std::size_t bit : {std::size_t{0}, bits - 1}) {
+    computer(1).cut_power();
+    computer(1).drive().flip_bit("label", bit);
+    cluster.machines()[1].start();
+    world.run_for(2s);
+    EXPECT_EQ(disk(), before);
+  }
+}
+
 // The failure is reported under the old submission, when the plan has the new one already.
 TEST_F(Failover, ANodeThatFailsJustAsItsGraphIsSubmittedAgainDoesNotLeaveTheRunHanging) {
   start(3);
