@@ -32,7 +32,8 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                 }),
       checkpoint_lane_(network, Lane::checkpoint,
                        [this](RunId run, ConnectionPtr connection, const Message& first) {
-                         if (RunShare* share = share_of(run)) share->snapshots().adopt(std::move(connection), first);
+                         SnapshotServer* server = share_of(run) != nullptr ? share_of(run)->snapshots() : nullptr;
+                         if (server != nullptr) server->adopt(std::move(connection), first);
                        }),
       scrubs_(loop, config_.log_tuning.scrub_pause, [this] { scrub(); }),
       adjustments_(loop, Throttle::kPeriod, [this] { adjust_throttle(); }) {
@@ -51,7 +52,7 @@ void Agent::join(DiskId disk) {
   };
   plans_->on_change = [this] { follow_runs(); };
   plans_->on_foreign_rounds = [this](RunId run, const std::vector<Round>& common) {
-    if (share_of(run) != nullptr && share_of(run)->has_checkpoint_beyond(common)) shares_.erase(run);
+    if (RunShare* share = share_of(run)) share->forget_beyond(common);
   };
   follower_.disk_knows_more = [this](const ClusterRecord& cluster) { return plans_->knows_more_than(cluster); };
   follower_.on_change = [this](bool afresh) { on_new_map(afresh); };
@@ -100,7 +101,9 @@ void Agent::follow_runs() {
 
 void Agent::obey(const Directive& directive) {
   for (const auto& [run, part] : directive.runs) {
-    if (RunShare* share = share_of(run)) share->obey(part, map().coordinator.incarnation);
+    // Until its folder fits the plan, a checkpoint that it took could be counted on, and then be dropped.
+    if (RunShare* share = share_of(run); share != nullptr && plans_->may_obey(map().runs.at(run)))
+      share->obey(part, map().coordinator.incarnation);
     for (const SnapshotOrder& order : part.orders) {
       if (order.source != map().find_machine(self_.name)) prober_.also_watch(order.source);
     }

@@ -8,13 +8,19 @@ RunShare::RunShare(const Context& context, Plan plan, MachineId self)
       access_{context.loop, context.network, plan_, self, true},
       logs_({access_, context.disk, context.incarnation, context.log_tuning, context.on_news, context.latencies,
              context.roles, context.throttle}),
-      checkpoints_(context.loop, context.disk, *context.throttle, plan_.run, [this] { run_nodes(); }),
-      stretches_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
-      counters_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }),
-      snapshots_(context.loop, plan_.run, plan_.stride, checkpoints_, stretches_),
-      replicator_(context.loop, context.network, plan_, self, checkpoints_, stretches_, [this] { run_nodes(); }) {}
+      computed_(std::make_unique<Computed>(*this)),
+      counters_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }) {}
+
+RunShare::Computed::Computed(RunShare& share)
+    : checkpoints(share.context_.loop, share.context_.disk, *share.context_.throttle, share.plan_.run,
+                  [&share] { share.run_nodes(); }),
+      stretches(share.context_.loop, share.context_.disk, share.plan_.run, [&share] { share.run_nodes(); }),
+      server(share.context_.loop, share.plan_.run, share.plan_.stride, checkpoints, stretches),
+      replicator(share.context_.loop, share.context_.network, share.plan_, share.access_.self, checkpoints, stretches,
+                 [&share] { share.run_nodes(); }) {}
 
 void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<const Graph> graph) {
+  if (!computed_) computed_ = std::make_unique<Computed>(*this);
   if (plan.options.rerun) follow_lenders(map);
   if (graph == graph_ && plan.version == plan_.version && plan.machines == plan_.machines) return;
   // What runs here refers to machines, logs and nodes by number.
@@ -51,10 +57,11 @@ void RunShare::note_saved(const Plan& version, bool durable) {
 }
 
 void RunShare::run_nodes() {
-  if (!graph_ || !checkpoints_.loaded() || !stretches_.loaded() || !counters_.loaded()) return;
+  if (!graph_ || !computed_ || !counters_.loaded()) return;
+  if (!computed_->checkpoints.loaded() || !computed_->stretches.loaded()) return;
   if (!runner_) {
-    runner_ = std::make_unique<Runner>(access_, context_.host, plan_, lenders_, graph_, checkpoints_, stretches_,
-                                       context_.on_news);
+    runner_ = std::make_unique<Runner>(access_, context_.host, plan_, lenders_, graph_, computed_->checkpoints,
+                                       computed_->stretches, spent_, context_.on_news);
     context_.on_news();
   }
   runner_->follow_plan();
@@ -63,13 +70,20 @@ void RunShare::run_nodes() {
 void RunShare::obey(const RunDirective& directive, Incarnation coordinator) {
   if (!runner_) return;
   runner_->obey(directive, coordinator);
-  replicator_.obey(directive);
-  if (stretches_wanted_) stretches_.keep_only(*stretches_wanted_);
+  computed_->replicator.obey(directive);
+  if (stretches_wanted_) computed_->stretches.keep_only(*stretches_wanted_);
   for (const auto [log, epoch, shard] : directive.releases) logs_.release(log, {epoch, shard});
 }
 
 void RunShare::pump() {
   if (runner_) runner_->pump();
+}
+
+void RunShare::forget_beyond(const std::vector<Round>& rounds) {
+  if (!has_checkpoint_beyond(rounds)) return;
+  if (runner_) spent_ = runner_->started();
+  runner_.reset();
+  computed_.reset();
 }
 
 bool RunShare::has_checkpoint_beyond(const std::vector<Round>& rounds) const {
@@ -79,10 +93,10 @@ bool RunShare::has_checkpoint_beyond(const std::vector<Round>& rounds) const {
     return std::ranges::any_of(
         nodes, [&](NodeId node) { return node < rounds.size() && shape.round_at(node, cut) > rounds[node]; });
   };
-  for (const StoredCut& stored : checkpoints_.inventory()) {
+  for (const StoredCut& stored : computed_->checkpoints.inventory()) {
     if (is_beyond(stored.nodes, stored.cut)) return true;
   }
-  return std::ranges::any_of(stretches_.inventory(), [&](const StoredStretches& stored) {
+  return std::ranges::any_of(computed_->stretches.inventory(), [&](const StoredStretches& stored) {
     const StretchId end = stored.stretches.within(Rounds{0, kUnfinished}).end();
     return end > 0 && is_beyond(stored.nodes, (end - 1) * plan_.stride);
   });
@@ -92,14 +106,14 @@ Strain RunShare::strain() { return {logs_.write_latency(), runner_ ? runner_->sh
 
 std::optional<RunReport> RunShare::report() {
   if (!runner_) return std::nullopt;
-  RunReport report{.holdings = logs_.holdings(), .checkpoints = checkpoints_.inventory()};
+  RunReport report{.holdings = logs_.holdings(), .checkpoints = computed_->checkpoints.inventory()};
   report.members = logs_.member_lags();
   report.commit_wait_ms = logs_.commit_wait_ms();
   report.loading = logs_.loading();
   report.in_use = logs_.in_use();
   report.scrubbed = logs_.scrubbed();
-  report.stretches = stretches_.inventory();
-  report.spoiled = checkpoints_.spoiled_nodes();
+  report.stretches = computed_->stretches.inventory();
+  report.spoiled = computed_->checkpoints.spoiled_nodes();
   runner_->report(report);
   counters_.reconcile(report);
   return report;

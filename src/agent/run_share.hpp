@@ -29,7 +29,7 @@ class RunShare {
 
   const Plan& plan() const { return plan_; }
   LogService& logs() { return logs_; }
-  SnapshotServer& snapshots() { return snapshots_; }
+  SnapshotServer* snapshots() { return computed_ ? &computed_->server : nullptr; }
 
   // `graph` is null until it has been loaded. Throws Malformed if the plan does not follow from the last.
   void follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<const Graph> graph);
@@ -41,10 +41,22 @@ class RunShare {
 
   // Nothing until it has looked at what its disk holds.
   std::optional<RunReport> report();
-  bool has_checkpoint_beyond(const std::vector<Round>& rounds) const;  // By node.
-  bool disk_full() const { return logs_.disk_full() || checkpoints_.disk_full(); }
+  // If it has a checkpoint beyond these rounds, by node, it stops its nodes and forgets all checkpoints, and reads the
+  // folder again with the next plan. The logs go on, since a process must not take up a role in one epoch twice.
+  void forget_beyond(const std::vector<Round>& rounds);
+  bool disk_full() const { return logs_.disk_full() || (computed_ && computed_->checkpoints.disk_full()); }
 
  private:
+  // What nodes have computed, and its exchange with other machines.
+  struct Computed {
+    explicit Computed(RunShare& share);
+    CheckpointStore checkpoints;
+    StretchStore stretches;
+    SnapshotServer server;
+    SnapshotReplicator replicator;
+  };
+
+  bool has_checkpoint_beyond(const std::vector<Round>& rounds) const;
   void run_nodes();
   void follow_lenders(const ClusterMap& map);
 
@@ -54,13 +66,11 @@ class RunShare {
   std::shared_ptr<const Graph> graph_;
   LogAccess access_;
   LogService logs_;
-  CheckpointStore checkpoints_;
-  StretchStore stretches_;
+  std::unique_ptr<Computed> computed_;
   std::optional<RoundSet> stretches_wanted_;
   CounterFile counters_;
-  SnapshotServer snapshots_;
-  SnapshotReplicator replicator_;
   std::unique_ptr<Runner> runner_;
+  Generation spent_ = 0;  // The last that a former runner began.
   Lifetime life_;
 };
 

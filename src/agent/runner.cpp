@@ -31,7 +31,8 @@ std::string suspects(const Graph& graph, NodeId node) {
 }  // namespace
 
 Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& lenders,
-               std::shared_ptr<const Graph> graph, CheckpointStore& checkpoints, StretchStore& stretches, Task on_news)
+               std::shared_ptr<const Graph> graph, CheckpointStore& checkpoints, StretchStore& stretches,
+               Generation spent, Task on_news)
     : access_(access),
       host_(host),
       plan_(plan),
@@ -42,6 +43,8 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& le
       on_news_(std::move(on_news)),
       supervisor_(access.loop, host, graph_, shape_, plan),
       recorder_(stretches),
+      started_(spent),
+      broken_(spent),
       feeder_(access.loop, host) {
   supervisor_.on_snapshot = [this](const Snapshot& snapshot) {
     is_record_key(snapshot.cut) ? record(snapshot) : keep(snapshot);

@@ -11,9 +11,12 @@ namespace tidelock {
 
 class Runner {
  public:
-  // `on_news` runs when the coordinator should hear at once.
+  // `on_news` runs when the coordinator should hear at once. `spent` is the last generation that an earlier runner of
+  // this process began. It is not begun again, since the other machines' nodes have gone on in it.
   Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& lenders, std::shared_ptr<const Graph> graph,
-         CheckpointStore& checkpoints, StretchStore& stretches, Task on_news);
+         CheckpointStore& checkpoints, StretchStore& stretches, Generation spent, Task on_news);
+
+  Generation started() const { return started_; }
 
   // Does whatever the plan and the checkpoint store now allow.
   void follow_plan();
