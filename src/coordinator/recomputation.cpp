@@ -47,12 +47,16 @@ std::vector<RoundSet> missing_input(const Plan& plan, const Graph& graph, const 
   return gaps;
 }
 
-// The rounds that a node would run in a replay from that cut.
-Rounds reach_of(const Plan& plan, const Graph& graph, const CutShape& shape, const std::vector<RoundSet>& gaps,
+// The rounds that a node would run in a replay from that cut. The other parts of the graph start from their own.
+Rounds reach_of(const Plan& plan, const Graph& graph, const CutKeeper& cuts, const std::vector<RoundSet>& gaps,
                 NodeId node, Round cut) {
+  const CutShape& shape = cuts.shape();
   std::vector<Round> stops(graph.nodes.size(), kForever);
-  for (LogId feed = 0; feed < gaps.size(); ++feed)
-    stops[graph.log(feed).node] = gaps[feed].next(shape.round_at(graph.log(feed).node, cut));
+  for (LogId feed = 0; feed < gaps.size(); ++feed) {
+    const NodeId input = graph.log(feed).node;
+    const Round start = shape.part[input] == shape.part[node] ? cut : cuts.usable(shape.part[input]).value_or(cut);
+    stops[input] = gaps[feed].next(shape.round_at(input, start));
+  }
   const bool in_step = plan.clock().pacing == Pacing::barrier;
   return {shape.round_at(node, cut), in_step ? std::ranges::min(stops) : resting_rounds(graph, stops)[node]};
 }
@@ -79,7 +83,7 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
     const NodeId node = graph_->log(log).node;
     const PartId part = cuts.shape().part[node];
     if (gaps.empty()) gaps = missing_input(plan, *graph_, reports.lenient(), progress);
-    const auto reach_from = [&](Round cut) { return reach_of(plan, *graph_, cuts.shape(), gaps, node, cut); };
+    const auto reach_from = [&](Round cut) { return reach_of(plan, *graph_, cuts, gaps, node, cut); };
     RoundSet within_reach;
     Round from = 0;
     for (const Round cut : cuts.starts(part)) {
