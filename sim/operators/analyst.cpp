@@ -200,7 +200,9 @@ void Analyst::await_jobs() {
 }
 
 // Before which every log has its rounds.
-static Round saved_end(const Status& status) { return std::ranges::min(status.logs, {}, &LogStatus::committed).committed; }
+static Round saved_end(const Status& status) {
+  return std::ranges::min(status.logs, {}, &LogStatus::committed).committed;
+}
 
 void Analyst::reckon() {
   await_jobs();
@@ -214,7 +216,8 @@ void Analyst::reckon() {
     for (const Pinned& pinned : pins_) {
       if (pinned.run != &account || !pinned.pin.cut) continue;
       // A pin may reach into the future, and a run that cannot go on never gets there.
-      const Rounds span = status.cannot_go_on.empty() ? pinned.pin.span : pinned.pin.span.within({0, saved_end(status)});
+      const Rounds span =
+          status.cannot_go_on.empty() ? pinned.pin.span : pinned.pin.span.within({0, saved_end(status)});
       const bool is_audited = span.empty() || submit(account, status, {true, span.first, span.end}, true);
       check(is_audited, "pinned", "{} of {} cannot be audited", pinned.name, account.name);
       tally_["pins audited behind the trimming"] += status.logs[0].trimmed > pinned.pin.span.first ? 1 : 0;

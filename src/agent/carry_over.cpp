@@ -1,5 +1,6 @@
 #include "agent/carry_over.hpp"
 
+#include "agent/counter_file.hpp"
 #include "checkpoint/bundle.hpp"
 #include "checkpoint/checkpoint_store.hpp"
 #include "checkpoint/stretch_store.hpp"
@@ -25,7 +26,11 @@ CarryOver::CarryOver(Loop& loop, Disk& disk, const Plan& version, const Plan& pr
       offsets_(cut_shape(graph).offset),
       common_(common_rounds(version, plan, graph)),
       done_(std::move(done)) {
-  if (from_ != to_) link_logs(present, plan);
+  if (from_ != to_) {
+    link_logs(present, plan);
+    steps_.emplace_back(
+        [this](const Disk::Done& done) { disk_.link(CounterFile::path(from_), CounterFile::path(to_), done); });
+  }
   const std::vector<Round> ends = common_input(version, plan);
   const Round last_common_cut = ends.empty() ? kForever : std::ranges::min(ends);
   // The name of either kind of file begins with its cut, in rounds or in strides.

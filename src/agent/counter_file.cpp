@@ -4,14 +4,13 @@
 
 namespace tidelock {
 namespace {
-constexpr const char* kName = "counters";
 constexpr Duration kPause = 100ms;  // After a write. As a run starts, some peak rises in every report.
 }  // namespace
 
 CounterFile::CounterFile(Loop& loop, Disk& disk, RunId run, Task on_loaded)
-    : loop_(loop), disk_(disk), path_(run_folder(run) + "/" + kName) {
+    : loop_(loop), disk_(disk), path_(path(run)) {
   const std::vector<FileInfo> files = disk.list(run_folder(run));
-  const auto file = std::ranges::find(files, kName, &FileInfo::name);
+  const auto file = std::ranges::find_if(files, [&](const FileInfo& each) { return path_.ends_with("/" + each.name); });
   if (file == files.end()) return;
   loaded_ = false;
   disk.read(path_, 0, file->size, life_.guard([this, on_loaded = std::move(on_loaded)](const Buffer& bytes) {

@@ -12,6 +12,8 @@ class CounterFile {
   // `on_loaded` runs later, and only if there is a file to read.
   CounterFile(Loop& loop, Disk& disk, RunId run, Task on_loaded);
 
+  static std::string path(RunId run) { return run_folder(run) + "/counters"; }
+
   bool loaded() const { return loaded_; }
   // Raises each of the report and the file to the other.
   void reconcile(RunReport& report);

@@ -67,8 +67,9 @@ class Recovery {
   WorkingSet& working_set_;
   const FailureDetector& detector_;
   std::optional<Inquiry> inquiry_;
-  std::set<std::pair<RunId, MachineId>> passed_over_;  // They did not answer, had no graph to give, or can be judged better later.
-  Sequence members_from_ = 0;                          // The latest file that the machines' disks are known from.
+  std::set<std::pair<RunId, MachineId>>
+      passed_over_;            // They did not answer, had no graph to give, or can be judged better later.
+  Sequence members_from_ = 0;  // The latest file that the machines' disks are known from.
   std::map<RunId, ForkCheck> fork_checks_;
   std::set<RunId> unlisted_;
   std::optional<RecordCheck> check_;  // It outlasts a request, since a client that has waited for a while asks anew.
