@@ -23,6 +23,7 @@ class Outages {
   std::string sicken();
   std::string stutter();
   std::string jump_clock();
+  bool has_clock_jumped() const { return has_clock_jumped_; }
   std::string stop_etcd();
   std::string cut_from_etcd();
   std::string fill_disk();
@@ -55,6 +56,7 @@ class Outages {
   std::vector<Computer*> client_computers_;
   Duration longest_fault_;
   bool raging_ = true;
+  bool has_clock_jumped_ = false;
 };
 
 }  // namespace tidelock::sim

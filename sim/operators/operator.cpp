@@ -81,6 +81,9 @@ Account* Operator::any_run() {
   return runs.empty() ? nullptr : random_.pick(runs);
 }
 
+// Only the clocks can rank an order above those that the records lacked when it was given.
+bool Operator::can_be_ranked(bool sound) const { return sound || !outages_.has_clock_jumped(); }
+
 RunOptions Operator::draw_options() {
   RunOptions options{.rounds = random_.between(10, kMostRounds - 20), .stride = stride};
   options.clock = {random_.chance(0.5) ? Pacing::elastic : Pacing::greedy,
@@ -110,7 +113,7 @@ void Operator::submit(const std::string& name, std::shared_ptr<const Graph> grap
     if (answer.status.run == 0 || answer.status.run == request.submission)
       return;  // Only a resumption undoes anything.
     Account& account = ledger_.accounts().at(answer.status.run);
-    account.submit_asked_at = std::max(account.submit_asked_at, asked_at);
+    if (can_be_ranked(sound)) account.submit_asked_at = std::max(account.submit_asked_at, asked_at);
   });
 }
 
@@ -142,7 +145,7 @@ void Operator::stop(Account& of) {
     check(answer.refusal.empty() || !sound || account->doomed || !account->has_rounds(), "refusal", "{}",
           answer.refusal);
     if (!answer.refusal.empty()) return;
-    account->stop_asked_at = std::max(account->stop_asked_at, asked_at);
+    if (can_be_ranked(sound)) account->stop_asked_at = std::max(account->stop_asked_at, asked_at);
     ++tally_["stops confirmed"];
   });
 }

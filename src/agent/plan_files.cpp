@@ -31,7 +31,7 @@ PlanFiles::PlanFiles(Loop& loop, Disk& disk, DiskId id, const ClusterMap& map, c
 }
 
 bool PlanFiles::is_stranger_to(const ClusterRecord& cluster) const {
-  return is_established_ && cluster.is_established && cluster.id != cluster_ && !cluster.knows_disk(id_);
+  return cluster_ != 0 && cluster.is_established && cluster.id != cluster_ && !cluster.knows_disk(id_);
 }
 
 void PlanFiles::check_belongs_to(const ClusterRecord& cluster) const {

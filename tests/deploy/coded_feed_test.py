@@ -162,10 +162,13 @@ class CodedFeed(Nights):
         for machine in gone:
             self.call("forget", machine)
         self.assertTrue(self.call("read", "--feed", "dish") == self.frames(1000))
-        self.assert_exact(1000)
         self.assert_exact(1000, "--run", "done", seed=2)
         self.assert_refused(self.attempt("submit", self.graph), "takes no more input")
         self.assertFalse(self.status()["inputs"][0]["open"])
+        # The power may have gone before all of the output was computed. A replay gives the rest.
+        self.assert_exact(self.status()["outputs"][0]["saved"])
+        self.call("replay", "--to", 1000, "--name", "again")
+        self.assertTrue(self.call("read", "out", "--run", "again") == self.reference(1000, 1))
 
 
 if __name__ == "__main__":
