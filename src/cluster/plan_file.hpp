@@ -22,7 +22,9 @@ struct PlanFileName {
   auto operator<=>(const PlanFileName&) const = default;
 
   static PlanFileName of(const ClusterRecord& cluster, const Plan& plan) {
-    return {plan.run, plan.version, plan.state == RunState::deleted, cluster.id, cluster.is_established};
+    // A machine that is alone can confirm nothing, and may be a blank one that has met an etcd that was emptied.
+    const ClusterId owner = cluster.machines.size() >= 2 ? cluster.id : 0;
+    return {plan.run, plan.version, plan.state == RunState::deleted, owner, cluster.is_established};
   }
   static std::optional<PlanFileName> parse(const std::string& name);
   std::string path() const;
