@@ -101,3 +101,4 @@ Eleven of the first 8,000 or so seeds from 100,000 failed at d56b988.
 | 100700, 103296, and 8 like them | A feed was sealed with no process to vouch for its end, and a hung disk could not save that plan. Its machine ran on, and took checkpoints beyond the end. To drop those it forgot the whole run, and then began the same generation, and its roles in the same epochs, a second time. | It forgets only its checkpoints and nodes, and asks for a new generation. It takes no directives until its folder fits the plan. |
 | 1808, crowded | Flipped bits in their labels made four of seven disks count as new. They could not deny rounds that had never been acknowledged, so those were called lost. | The label is kept twice, and mended at the start. |
 | 105556 | Under a barrier, an output was said for ever to be being computed again. Another part of the graph stood at lost input, and held the replay back. | The reach of a replay counts each other part from its own cut. |
+| 704224 | A checkpoint was being written to a hung disk when such a seal had the folder sifted. The half-written file was removed, and the write then reported it durable. | A machine that is writing one forgets its checkpoints too, and reads the folder again. |

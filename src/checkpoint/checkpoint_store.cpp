@@ -107,6 +107,10 @@ std::vector<StoredCut> CheckpointStore::inventory() const {
   return cuts;
 }
 
+bool CheckpointStore::is_writing() const {
+  return std::ranges::any_of(snapshots_, [](const auto& kept) { return kept.second.on_disk == OnDisk::writing; });
+}
+
 void CheckpointStore::mark(const std::vector<Key>& keys, OnDisk on_disk) {
   for (const Key& key : keys) {
     if (const auto found = snapshots_.find(key); found != snapshots_.end()) found->second.on_disk = on_disk;

@@ -27,6 +27,7 @@ class CheckpointStore {
   static std::string path_for(RunId run, Round cut, std::uint64_t random);
 
   bool loaded() const { return unread_files_ == 0; }
+  bool is_writing() const;
   // It lapses, since nothing may ever ask for another try.
   bool disk_full() const { return loop_.now() < full_until_; }
   const Snapshot* find(Round cut, NodeId node) const;
