@@ -11,6 +11,7 @@ class Account {
  public:
   struct Log {
     Buffers frames = Buffers(kMostRounds);  // Empty if nobody has seen it.
+    Round sent = 0;                         // No client has sent a round from here on.
     Round confirmed = 0;
     Round trim_ordered = 0;      // In etcd, at any time.
     Round owed_from = kForever;  // The plan owns that it must make the output again from here.
@@ -41,6 +42,7 @@ class Account {
   bool deleted = false;            // And has been told that it is done.
   bool stays_short = false;        // It will make no more of any output that it owes, until it is resumed.
   bool has_tombstone = false;      // In etcd, at any time.
+  bool is_barred = false;          // The reckoning has found that it cannot go on, and with good reason.
   Time stop_asked_at = -kNever;    // For the last stop that has been confirmed,
   Time submit_asked_at = -kNever;  // and the last submission.
   Round retain = kForever;         // As etcd last had it.

@@ -25,6 +25,23 @@ struct PlantedMix final : Stage {
   Round at;
 };
 
+// A wrong bit takes at least a round to reach another node.
+bool may_follow_from(const Discrepancy& found, const Discrepancy& planted) {
+  return found.round > planted.round || (found.round == planted.round && found.node == planted.node);
+}
+
+// How far a run that cannot go on has got. Its outputs may be ahead of its input, by the delays between them.
+Round saved_end(const Account& account, const Status& status) {
+  Round end = kMostRounds;
+  for (LogId log = 0; log < account.logs.size(); ++log) {
+    if (account.graph()->is_feed(log) && !account.graph()->outputs.empty()) continue;
+    const Account::Log& known = account.logs[log];
+    const Round shown = status.logs.empty() ? 0 : status.logs[log].committed;
+    end = std::min(end, std::max(shown, std::min(known.confirmed, known.owed_from)));
+  }
+  return end;
+}
+
 }  // namespace
 
 Analyst::Analyst(SimCluster& cluster, Ledger& ledger, Operator& person, const Amnesia& amnesia, Tally& tally)
@@ -126,7 +143,9 @@ void Analyst::judge_map() {
   for (auto& [run, job] : jobs_) {
     const Plan* plan = map.find(run);
     if (plan == nullptr) continue;
-    check(job.planted || !plan->findings.first, "false-alarm", "{} finds a difference", plan->name);
+    const std::optional<Discrepancy>& found = plan->findings.first;
+    check(!found || (job.planted && may_follow_from(*found, *job.planted)), "false-alarm", "{} finds a difference",
+          plan->name);
     // Each of these loses something that it needs: a disk its checkpoint, and etcd the word that its rounds are held.
     const bool is_excused =
         !job.must_succeed &&
@@ -199,26 +218,20 @@ void Analyst::await_jobs() {
   check(cluster_.world().run_until(all_ended, cluster_.world().now() + kPatience), "finishes", "a re-run never ends");
 }
 
-// Before which every log has its rounds.
-static Round saved_end(const Status& status) {
-  return std::ranges::min(status.logs, {}, &LogStatus::committed).committed;
-}
-
 void Analyst::reckon() {
   await_jobs();
   for (const auto& [run, account] : ledger_.accounts()) {
     if (account.doomed) continue;
     const Status status = cluster_.ask({.run = run}, kPatience).value();
-    if (!status.cannot_go_on.empty() && status.logs.empty()) continue;  // It will never start.
-    const bool is_whole = std::ranges::none_of(status.logs, &LogStatus::trimmed) &&
-                          (status.cannot_go_on.empty() || saved_end(status) > 0);
+    const Rounds saved{0, account.is_barred ? saved_end(account, status) : kMostRounds};
+    const bool is_whole = std::ranges::none_of(status.logs, &LogStatus::trimmed) && !saved.empty();
     check(submit(account, status, {.audit = true}, true) || !is_whole, "audit", "{} cannot be audited", account.name);
     for (const Pinned& pinned : pins_) {
       if (pinned.run != &account || !pinned.pin.cut) continue;
       // A pin may reach into the future, and a run that cannot go on never gets there.
-      const Rounds span =
-          status.cannot_go_on.empty() ? pinned.pin.span : pinned.pin.span.within({0, saved_end(status)});
-      const bool is_audited = span.empty() || submit(account, status, {true, span.first, span.end}, true);
+      const Rounds span = pinned.pin.span.within(saved);
+      if (span.empty()) continue;
+      const bool is_audited = submit(account, status, {true, span.first, span.end}, true);
       check(is_audited, "pinned", "{} of {} cannot be audited", pinned.name, account.name);
       tally_["pins audited behind the trimming"] += status.logs[0].trimmed > pinned.pin.span.first ? 1 : 0;
     }

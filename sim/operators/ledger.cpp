@@ -9,11 +9,20 @@ Submission& Ledger::note(Submission submission) {
   return submissions_[id] = std::move(submission);
 }
 
-void Ledger::judge_map(bool complete) {
+Account* Ledger::origin_of(RunId fork) {
+  const auto found =
+      std::ranges::find(accounts_, family_of(fork), [](const auto& run) { return family_of(run.first); });
+  return found == accounts_.end() ? nullptr : &found->second;
+}
+
+void Ledger::judge_map(const Amnesia& amnesia) {
   const ClusterMap& map = cluster_.map();
+  const bool complete = amnesia.knows_all_orders();
+  for (const Machine& machine : map.machines) owners_[machine.disk] = machine.name;
+  for (auto& [id, submission] : submissions_) submission.has_met_recovery |= map.phase == Phase::recovering;
   for (const auto& [run, plan] : map.runs) {
-    if (!knows(run)) continue;                                 // A fork, which the reckoning judges.
-    if (submissions_.at(run).request.options.rerun) continue;  // The analyst judges those.
+    if (!knows(run)) judge_fork(plan, amnesia);
+    if (!knows(run) || submissions_.at(run).request.options.rerun) continue;  // The analyst judges re-runs.
     Account& account =
         accounts_.try_emplace(run, run, submissions_.at(run).graph, cluster_.workload().catalog).first->second;
     account.name = plan.name;
@@ -33,6 +42,13 @@ void Ledger::judge_map(bool complete) {
     }
     if (complete && map.is_in_force(plan)) judge_orders(plan, account);
   }
+}
+
+void Ledger::judge_fork(const Plan& fork, const Amnesia& amnesia) {
+  check(amnesia.strikes() > 0, "false-alarm", "{} has appeared, and etcd has never been lost", fork.name);
+  Account* origin = origin_of(fork.run);
+  check(origin != nullptr && !origin->graph()->feeds.empty(), "false-alarm", "{} is a fork of no run that takes input",
+        fork.name);
 }
 
 void Ledger::judge_orders(const Plan& plan, const Account& account) const {

@@ -13,14 +13,11 @@ namespace {
 constexpr std::size_t kMostRuns = 6;
 constexpr const char* kNames[] = {"dusk", "night", "dawn", "noon"};
 
-bool is_clean(const Status& status, const MachineStatus& /*machine*/) { return problems_of_redundancy(status).empty(); }
-}  // namespace
-
-std::vector<std::string> problems_of_redundancy(const Status& status) {
-  std::vector<std::string> problems = status.problems;
-  std::erase_if(problems, [](const std::string& problem) { return problem.starts_with("the disks disagree"); });
-  return problems;
+// A disagreement says nothing of redundancy.
+bool is_clean(const Status& status, const MachineStatus& /*machine*/) {
+  return std::ranges::all_of(status.problems, is_disagreement);
 }
+}  // namespace
 
 Operator::Operator(SimCluster& cluster, Ledger& ledger, Outages& outages, const Amnesia& amnesia,
                    std::vector<Computer*> computers, Tally& tally)
@@ -84,6 +81,16 @@ Account* Operator::any_run() {
 // Only the clocks can rank an order above those that the records lacked when it was given.
 bool Operator::can_be_ranked(bool sound) const { return sound || !outages_.has_clock_jumped(); }
 
+bool Operator::may_be_barred(const Account& account) const {
+  const ClusterMap& map = cluster_.map();
+  const auto is_wiped = [&](const auto& entry) {
+    const DiskId disk = entry.first;
+    return has_wiped(ledger_.owner_of(disk)) && std::ranges::count(map.machines, disk, &Machine::disk) == 0;
+  };
+  return ledger_.submission(account.run()).has_met_recovery && !account.graph()->feeds.empty() &&
+         std::ranges::count_if(map.given_up, is_wiped) >= 2;
+}
+
 RunOptions Operator::draw_options() {
   RunOptions options{.rounds = random_.between(10, kMostRounds - 20), .stride = stride};
   options.clock = {random_.chance(0.5) ? Pacing::elastic : Pacing::greedy,
@@ -105,8 +112,8 @@ void Operator::submit(const std::string& name, std::shared_ptr<const Graph> grap
     submission.answered_at = world_.now();
     if (sound && holder != nullptr && !holder->doomed && holder->name == name) {
       const bool resumes = meaning_of(*holder->graph()) == request.meaning;
-      const bool may_be_barred = cluster_.map().given_up.size() >= 2 && answer.status.run == 0;
-      check(may_be_barred || answer.status.run == (resumes ? holder->run() : 0), "names",
+      const bool is_barred = answer.refusal.find("takes no more input") != std::string::npos && may_be_barred(*holder);
+      check(is_barred || answer.status.run == (resumes ? holder->run() : 0), "names",
             "{} was neither resumed nor refused", name);
     }
     ++tally_[answer.refusal.empty() ? "submissions confirmed" : "submissions refused"];

@@ -6,8 +6,8 @@
 
 namespace tidelock::sim {
 
-// That two versions or namesakes of a run are kept says nothing of their redundancy, and lasts until one is deleted.
-std::vector<std::string> problems_of_redundancy(const Status& status);
+// The problem that two versions or namesakes of a run are kept. It lasts until one is deleted.
+inline bool is_disagreement(const std::string& problem) { return problem.starts_with("the disks disagree"); }
 
 class Operator {
  public:
@@ -31,6 +31,8 @@ class Operator {
   void forget(const std::string& machine);
   bool has_wiped(const std::string& machine) const { return wiped_.contains(machine); }
   bool has_wiped_any() const { return !wiped_.empty(); }
+  // Whether a recovery has had cause to keep the run from going on.
+  bool may_be_barred(const Account& account) const;
   bool has_orders_out() const { return orders_ > 0; }
   bool is_servicing() const { return servicing_; }
   // Whether a disk has been wiped without warning, and status has not been clean since.

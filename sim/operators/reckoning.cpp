@@ -20,7 +20,7 @@ void Reckoning::run(const Amnesia& amnesia) {
   await("frees-room", [&] { return room_not_freed(); });
   ++tally_[needs_resuming() ? "trials that ended with output to be made again" : "trials that ended clean"];
   read_all();
-  std::erase_if(kept_, [&](const Account* account) { return unprovable_.contains(account->run()); });
+  std::erase_if(kept_, std::mem_fn(&Account::is_barred));
   resume_all();
   kill_one_stage();
   finish_all();
@@ -79,8 +79,18 @@ std::string Reckoning::forget_wiped_disks() {
 }
 
 // Nobody has fed two histories here, so all that was confirmed is in the run itself. A fork has at most some records
-// that no quorum had, since a disk cannot tell those from the rest.
+// that no quorum had, since a disk cannot tell those from the rest. The run is read once its forks have gone, so that
+// none can stand in for it.
 void Reckoning::delete_forks() {
+  await("false-alarm", [&] {
+    for (const RunSummary& run : ask({Verb::list}).runs) {
+      if (ledger_.knows(run.run)) continue;
+      const std::optional<Status> fork = status_unless_deleted(run.run);
+      if (fork && !may_have_input_of_its_own(*fork, *ledger_.origin_of(run.run)))
+        return run.name + " is kept, and has nothing that its run lacks";
+    }
+    return std::string();
+  });
   for (const RunSummary& run : ask({Verb::list}).runs) {
     if (ledger_.knows(run.run)) continue;
     const Status status = ask({.run = run.run});
@@ -90,13 +100,47 @@ void Reckoning::delete_forks() {
   }
 }
 
+// By the drives' own bytes. The two cannot be compared where the run has been trimmed, or the fork's end is not known.
+bool Reckoning::may_have_input_of_its_own(const Status& fork, const Account& origin) {
+  if (origin.doomed || !fork.cannot_go_on.empty()) return true;
+  const Status run = ask({.run = origin.run()});
+  const Stock stock(cluster_, fork.run, *origin.graph());
+  for (LogId feed = 0; feed < fork.logs.size() && origin.graph()->is_feed(feed); ++feed) {
+    for (Round round = fork.logs[feed].trimmed; round < fork.logs[feed].committed; ++round) {
+      if (run.logs.empty() || round < run.logs[feed].trimmed || round >= run.logs[feed].committed) return true;
+      const Buffer& seen = origin.logs[feed].frames[round];
+      if (seen.empty() || stock.copies_of_round(feed, round, seen.view()) == 0) return true;
+    }
+  }
+  return false;
+}
+
 // Only the loss of two disks for good may keep a run from going on. It must still be read in full.
 void Reckoning::set_aside_unprovable_runs() {
   for (const RunSummary& run : ask({Verb::list}).runs) {
     if (cluster_.map().given_up.size() < 2 || ask({.run = run.run}).cannot_go_on.empty()) continue;
+    Account& account = ledger_.accounts().at(run.run);
+    check(operator_.may_be_barred(account), "stranded", "{} cannot go on, and has no cause", run.name);
+    account.name = run.name;
+    check_takes_no_input(account);
     ask({Verb::stop, run.run});
-    unprovable_.insert(run.run);
+    account.is_barred = true;
     ++tally_["runs that could not go on"];
+  }
+}
+
+void Reckoning::check_takes_no_input(Account& account) {
+  const std::vector<Account::Log> before = account.logs;
+  const Time resumed_at = account.submit_asked_at;
+  operator_.submit(account.name, account.graph(), {.rounds = kMostRounds, .retain = account.retain});
+  await_commands();
+  check(account.submit_asked_at == resumed_at, "barred", "{} cannot go on, and has been resumed", account.name);
+  for (LogId feed = 0; account.graph()->is_feed(feed); ++feed) {
+    Process& feeder = traffic_.feed(account, feed, kMostRounds, 1ms);
+    world_.run_for(3s);
+    feeder.kill();
+    // Rounds that it already has may be acknowledged again.
+    check(account.logs[feed].confirmed <= before[feed].sent, "barred", "{} has taken more input", account.title(feed));
   }
 }
 
@@ -113,11 +157,35 @@ Status Reckoning::ask(const Request& request) {
   return std::move(status).value();
 }
 
+std::optional<Status> Reckoning::status_unless_deleted(RunId run) {
+  try {
+    return ask({.run = run});
+  } catch (const BadInput&) {
+    return std::nullopt;
+  }
+}
+
+// Two runs that were submitted under one name, with a loss of etcd between them, are both kept, and status says so.
+bool Reckoning::is_about_namesakes(const std::string& problem) {
+  if (!is_disagreement(problem)) return false;
+  std::set<std::string> names;  // As operators chose them, without what a recovery has added.
+  for (const RunSummary& run : ask({Verb::list}).runs) {
+    const bool is_named = problem.find(" " + run.name + " and ") != std::string::npos ||
+                          problem.find(" and " + run.name + ";") != std::string::npos;
+    if (!is_named || !ledger_.accounts().contains(run.run)) continue;
+    const std::string& name = ledger_.submission(run.run).request.name;
+    if (!names.insert(name.substr(0, name.find('-'))).second) return true;
+  }
+  return false;
+}
+
 std::string Reckoning::any_problem() {
   try {
     const bool was_servicing = operator_.is_servicing();
     const Status status = ask({});
-    if (const auto problems = problems_of_redundancy(status); !problems.empty()) return problems[0];
+    for (const std::string& problem : status.problems) {
+      if (!is_about_namesakes(problem)) return problem;
+    }
     return was_servicing ? "a machine's drain or replacement never ends" : "";
   } catch (const BadInput& refusal) {
     return refusal.what();  // The latest run may be being deleted.

@@ -25,9 +25,13 @@ class Reckoning {
   void await_commands();
   std::string forget_wiped_disks();
   void delete_forks();
+  bool may_have_input_of_its_own(const Status& fork, const Account& origin);
   void set_aside_unprovable_runs();
+  void check_takes_no_input(Account& account);
+  bool is_about_namesakes(const std::string& problem);
   bool needs_resuming() const;
   Status ask(const Request& request);
+  std::optional<Status> status_unless_deleted(RunId run);
   std::string any_problem();
   std::string room_not_freed() const;
   void list_runs();
@@ -44,7 +48,6 @@ class Reckoning {
   Traffic& traffic_;
   Tally& tally_;
   std::vector<Account*> kept_;
-  std::set<RunId> unprovable_;
 };
 
 }  // namespace tidelock::sim

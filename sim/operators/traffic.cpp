@@ -55,6 +55,7 @@ Process& Traffic::feed(Account& account, LogId log, Round end, Duration pause) {
     process.emplace<Ticker>(process.loop(), pause, [=, &account, &known, &client, &sent] {
       const Round round = client.end();
       if (round >= end) return;
+      account.logs[log].sent = std::max(known.sent, round + 1);
       const auto fill = [&](std::span<std::byte> to) { reference::fill_noise(seed, round, to); };
       const Buffer& seen = known.frames[round];
       client.push(sent[round] = seen.empty() ? Buffer::build(account.graph()->log(log).frame_bytes, fill) : seen);

@@ -220,14 +220,14 @@ class Trial {
     const ClusterMap& map = cluster_.map();
     narrate(narrated_, map);
     amnesia_.on_new_map();
-    ledger_.judge_map(amnesia_.knows_all_orders());
+    ledger_.judge_map(amnesia_);
     if (analyst_) analyst_->judge_map();
     if (streams_.empty() || !random_.chance(chance_after_change_)) return;
     world_.after(random_.any_scale(10us, 50ms), storm_.guard([this] { act(random_.pick(streams_)); }));
   }
 
   void look_now_and_then() {
-    ledger_.judge_map(amnesia_.knows_all_orders());
+    ledger_.judge_map(amnesia_);
     ledger_.check_copies(operator_.mending() ? 1 : 2, "never-lost");
     traffic_.check_followers();
     if (analyst_) analyst_->check_pins(operator_.mending() ? 1 : 2);

@@ -1,0 +1,45 @@
+// Blank machines cannot know that an empty etcd has lost a cluster, so they may found one of their own on it.
+#include "histories.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using AnotherCluster = Histories;
+
+TEST_F(AnotherCluster, RefusesTheRealDisksAndLeavesThemFitToRecover) {
+  begin(4);
+  const std::string input = go_on(500, 'a');
+  cut_all_power();
+  std::map<std::string, Drive::Image> disks;
+  for (const std::string& name : all()) disks[name] = cluster.machine(name).computer().drive().snapshot();
+
+  const Group blank{"m1", "m2"};
+  for (const std::string& name : blank) cluster.machine(name).computer().drive().wipe();
+  restart_with({}, blank);
+  resume();
+  ASSERT_TRUE(feed({0, 100}, frames({0, 100}, 'b')));
+
+  for (const std::string name : {"m0", "m3"}) {
+    SimMachine& real = cluster.machine(name);
+    std::string refusal;
+    real.on_failure = [&](const std::string& message) { refusal = message; };
+    real.start();
+    world.run_for(10s);
+    real.on_failure = {};
+    EXPECT_THAT(refusal, testing::HasSubstr("another cluster")) << name;
+    real.computer().cut_power();
+    EXPECT_TRUE(real.computer().drive().snapshot() == disks[name]) << name << " has been written to";
+  }
+  EXPECT_EQ(cluster.map().phase, Phase::normal);
+  expect_whole(frames({0, 100}, 'b'));
+
+  cut_all_power();
+  for (const std::string& name : blank) cluster.machine(name).computer().drive().restore(disks[name]);
+  restart_with({}, all());
+  recover(4);
+  EXPECT_THAT(names(), testing::ElementsAre("pair"));
+  expect_to_go_on(input);
+}
+
+}  // namespace
+}  // namespace tidelock::sim
