@@ -72,3 +72,6 @@ Some failures of the invariants on generations and orders ceased when orders wer
 If etcd and every disk are put back from a backup and run without `recover`, nothing shows that a history has ended. Should the original disks return later, their extra rounds may not be kept.
 
 A deletion is weighed against the time at which the other history opened its last written epoch, not the time of its last round.
+
+A client that has seen an epoch opened, which etcd then lost before any disk had it, cannot tell that from a fork, and gives up. No byte is wrong, but it need not have stopped.
+Trusting the recovery's proof instead would let it splice two histories if two disks were old, so it must remember what it was told. That is not built, and the simulator still excuses it.
