@@ -214,9 +214,9 @@ void Outages::flap(Computer& computer, Duration stands, Duration runs, std::shar
 }
 
 std::string Outages::jump_clock() {
-  has_clock_jumped_ = true;
   Computer& computer = any_computer();
   const Duration jump = random_.any_scale(1ms, 24h);
+  clocks_jumped_ += jump;
   computer.jump_unix_time(random_.chance(0.5) ? jump : -jump);
   return computer.name();
 }

@@ -23,7 +23,7 @@ class Outages {
   std::string sicken();
   std::string stutter();
   std::string jump_clock();
-  bool has_clock_jumped() const { return has_clock_jumped_; }
+  Duration clocks_jumped() const { return clocks_jumped_; }  // In all, either way.
   std::string stop_etcd();
   std::string cut_from_etcd();
   std::string fill_disk();
@@ -56,7 +56,7 @@ class Outages {
   std::vector<Computer*> client_computers_;
   Duration longest_fault_;
   bool raging_ = true;
-  bool has_clock_jumped_ = false;
+  Duration clocks_jumped_{};
 };
 
 }  // namespace tidelock::sim

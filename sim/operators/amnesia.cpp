@@ -33,6 +33,7 @@ bool Amnesia::follows_the_lost_records(const SimMachine& machine) const {
 }
 
 void Amnesia::restore(const Etcd::Image& image) {
+  struck_at_ = world_.now();
   ++strikes_;
   lasts_ = may_suspend_ = restoring_ = true;
   watches_.clear();

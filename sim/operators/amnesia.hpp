@@ -22,6 +22,7 @@ class Amnesia {
   bool knows_all_orders() const;
   // Changes whenever an answer that is on its way may have come from records that lacked something.
   std::uint64_t strikes() const { return strikes_; }
+  Time struck_at() const { return struck_at_; }
   // A machine that knows no better is free to follow the old records meanwhile.
   bool may_mislead() const { return lasts_ && has_dupe_; }
 
@@ -46,6 +47,7 @@ class Amnesia {
   World& world_;
   Outages& outages_;
   Tally& tally_;
+  Time struck_at_{};
   std::vector<Etcd::Image> snapshots_;
   std::vector<SimMachine*> held_back_;
   std::map<const Process*, Watch> watches_;

@@ -79,7 +79,11 @@ Account* Operator::any_run() {
 }
 
 // Only the clocks can rank an order above those that the records lacked when it was given.
-bool Operator::can_be_ranked(bool sound) const { return sound || !outages_.has_clock_jumped(); }
+// Those were given before etcd was lost, so it takes a jump of about the time since then to get that wrong.
+bool Operator::can_be_ranked(bool sound, Time asked_at) const {
+  const Duration error = outages_.clocks_jumped();
+  return sound || error == 0s || asked_at - amnesia_.struck_at() > error;
+}
 
 bool Operator::may_be_barred(const Account& account) const {
   const ClusterMap& map = cluster_.map();
@@ -120,7 +124,7 @@ void Operator::submit(const std::string& name, std::shared_ptr<const Graph> grap
     if (answer.status.run == 0 || answer.status.run == request.submission)
       return;  // Only a resumption undoes anything.
     Account& account = ledger_.accounts().at(answer.status.run);
-    if (can_be_ranked(sound)) account.submit_asked_at = std::max(account.submit_asked_at, asked_at);
+    if (can_be_ranked(sound, asked_at)) account.submit_asked_at = std::max(account.submit_asked_at, asked_at);
   });
 }
 
@@ -152,7 +156,7 @@ void Operator::stop(Account& of) {
     check(answer.refusal.empty() || !sound || account->doomed || !account->has_rounds(), "refusal", "{}",
           answer.refusal);
     if (!answer.refusal.empty()) return;
-    if (can_be_ranked(sound)) account->stop_asked_at = std::max(account->stop_asked_at, asked_at);
+    if (can_be_ranked(sound, asked_at)) account->stop_asked_at = std::max(account->stop_asked_at, asked_at);
     ++tally_["stops confirmed"];
   });
 }

@@ -47,7 +47,7 @@ class Operator {
   Round stride = 0;  // Of the runs that it submits.
 
  private:
-  bool can_be_ranked(bool sound) const;
+  bool can_be_ranked(bool sound, Time asked_at) const;
   RunOptions draw_options();
   void recover_when_suspended();
   void await_status(SimMachine& machine, std::function<bool(const Status&, const MachineStatus&)> wanted, Task then);

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 
-#include <ranges>
 #include "core/codec.hpp"
 
 namespace tidelock {
@@ -35,7 +34,7 @@ bool ClusterRecord::knows_disk(DiskId disk) const {
   for (MachineId machine = 0; machine < machines.size(); ++machine) {
     if (machines[machine].disk == disk && standing(machine) != Standing::forgotten) return true;
   }
-  return given_up.contains(disk) || std::ranges::count(unheard | std::views::values, disk) > 0;
+  return given_up.contains(disk) || std::ranges::any_of(unheard, [&](const auto& each) { return each.second == disk; });
 }
 
 std::uint64_t ClusterRecord::next_order(const Plan& plan, Duration unix_time) {

@@ -1,6 +1,6 @@
 #include "cluster/versions.hpp"
 
-#include <ranges>
+#include <algorithm>
 
 namespace tidelock {
 namespace {
@@ -50,7 +50,8 @@ bool segments_are_beyond(const Plan& one, const Plan& other, LogId feed) {
 Round last_common_round(const LogLayout& ours, const LogLayout& theirs) {
   std::vector<Segment> chain = ours.sealed;
   if (ours.tail.state != TailState::idle) chain.push_back(ours.tail.as_segment());
-  for (const Segment& segment : chain | std::views::reverse) {
+  std::ranges::reverse(chain);
+  for (const Segment& segment : chain) {
     if (!theirs.has_epoch(segment.epoch)) continue;
     const Segment* same = theirs.find_segment(segment.epoch);
     return std::min(segment.rounds.end, same != nullptr ? same->rounds.end : kForever);

@@ -136,11 +136,11 @@ void Recovery::check_forks(const ClusterMap& map, Proposal& next, const OpenRuns
     if (!runs.contains(run) || !runs.contains(fork.forked_from) || fork.submitted_at != 0) continue;
     const RunSteering* parent = runs.at(fork.forked_from).steering();
     ForkCheck& check = fork_checks_.try_emplace(run, loop_, network_).first->second;
-    if (parent == nullptr || !check.is_redundant(fork, map.runs.at(fork.forked_from), parent->progress())) continue;
+    const Plan& origin = map.runs.at(fork.forked_from);
+    if (parent == nullptr || !check.is_redundant(fork, origin, parent->progress())) continue;
     // Its pins are the run's too, unless somebody has made one for it.
     Plan& doomed = next.runs.at(run);
-    std::erase_if(doomed.pins,
-                  [&](const auto& pin) { return map.runs.at(fork.forked_from).seen.includes(pin.second.made); });
+    std::erase_if(doomed.pins, [&](const auto& pin) { return origin.seen.includes(pin.second.made); });
     if (!remove(doomed, next, loop_.unix_time()).empty()) doomed.pins = fork.pins;
   }
 }
