@@ -166,7 +166,8 @@ class CodedFeed(Nights):
         self.assert_refused(self.attempt("submit", self.graph), "takes no more input")
         self.assertFalse(self.status()["inputs"][0]["open"])
         # The power may have gone before all of the output was computed. A replay gives the rest.
-        self.assert_exact(self.status()["outputs"][0]["saved"])
+        saved = self.status()["outputs"][0]["saved"]
+        self.assertTrue(self.call("read", "out", "--to", saved) == self.reference(saved))
         self.call("replay", "--to", 1000, "--name", "again")
         self.assertTrue(self.call("read", "out", "--run", "again") == self.reference(1000, 1))
 
