@@ -124,7 +124,7 @@ class CodedFeed(Nights):
         expected = self.reference(6000)[5000 * FRAME:]
         self.assertTrue(self.call("read", "out", "--follow", "--from", 5000, "--to", 6000) == expected)
 
-    def lose_etcd_and(self, destroyed):
+    def lose_etcd_and(self, destroyed, first=lambda: None):
         """With a run that is done, and one under way."""
         cluster = self.start(6)
         self.submit(6, "--rounds", 1000, name="done")
@@ -134,6 +134,7 @@ class CodedFeed(Nights):
         self.submit(6)
         self.feed(0, 1000)
         self.assert_coded_over(cluster.machines)
+        first()
         holders = self.holders()
         self.cut_power()
         self.lose_etcd()
@@ -155,6 +156,11 @@ class CodedFeed(Nights):
     def test_it_is_recovered_when_etcd_and_its_head_are_lost(self):
         self.lose_etcd_and(destroyed=1)
         self.assert_recovered()
+
+    def test_output_that_was_saved_is_read_in_place_after_etcd_and_two_machines_are_lost(self):
+        for machine in self.lose_etcd_and(destroyed=2, first=lambda: (self.assert_exact(1000), self.await_redundancy())):
+            self.call("forget", machine)
+        self.assert_exact(1000)
 
     def test_it_is_read_in_full_but_takes_no_input_once_two_machines_that_were_lost_with_etcd_are_forgotten(self):
         gone = self.lose_etcd_and(destroyed=2)
