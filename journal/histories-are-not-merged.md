@@ -64,7 +64,7 @@ since a fork has to be made, given its files, and described. The cost to an oper
 - *That a deleted run needs no graph.* Its fork does.
 - *That a cluster's id settles whose a disk is.* An etcd that is emptied before any run has started is given a new id, so one cluster can have two. A disk is
   refused only if the cluster has never heard of it, and not while a recovery may still hear of it from another. Our first try at that let every stranger
-  wait, even one that the recovery had judged, and the checker saw it taken in when a plan file restored its machine's standing.
+  wait, even one that the recovery had judged, and the checker saw it taken in when a plan file restored its machine's standing. The second stopped it once, and it got in when it was restarted. The record now names the disk.
 
 Some failures of the invariants on generations and orders ceased when orders were given the hybrid clock. We did not trace them to their cause.
 

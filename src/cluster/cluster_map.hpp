@@ -5,6 +5,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include "cluster/plan.hpp"
 #include "cluster/straggler.hpp"
 
@@ -38,6 +39,7 @@ struct ClusterRecord {
   std::map<MachineId, Sequence> disturbed_at;  // When each last came, went or was drained. Its runs are then checked.
   std::map<MachineId, DiskId> unheard;         // Disks that the last recovery had to do without.
   std::map<DiskId, Sequence> given_up;         // When the operator gave up waiting for each of those.
+  std::set<DiskId> strangers;                  // Another cluster's, which had joined before a recovery told them apart.
   std::uint64_t last_order = 0;
   ClusterId id = 0;
   bool is_established = false;  // A run has started. Until then this may be an etcd that has lost another cluster.
@@ -45,7 +47,7 @@ struct ClusterRecord {
   std::map<RunId, RecordHash> open;
   std::map<MachineId, Straggler> stragglers;
   TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open, stragglers,
-            given_up, last_order, id, is_established)
+            given_up, last_order, id, is_established, strangers)
   bool operator==(const ClusterRecord&) const = default;
 
   Sequence sequence() const { return history.sequence; }

@@ -11,6 +11,7 @@ constexpr Duration kOfferPatience = 3s;
 constexpr Duration kSealPatience = 10s;
 constexpr Duration kCheckLinger = 1s;
 constexpr Sequence kLeap = Sequence{1} << 32;
+constexpr Sequence kBeyondAnyClock = Sequence{1} << 62;  // Only a damaged name has it, and counting on would overflow.
 
 // Absent machines may have counted further, but not faster than one change in a microsecond. If the clock is no help,
 // two recoveries from one snapshot must at least not choose the same number.
@@ -51,6 +52,7 @@ void establish(Proposal& next, const DisksByCluster& disks) {
   for (const auto& [cluster, machines] : disks) {
     for (const MachineId id : cluster == next.id ? std::vector<MachineId>{} : machines) {
       next.standings[id] = Standing::forgotten;
+      next.strangers.insert(next.machines[id].disk);
       next.unheard.erase(id);
     }
   }
@@ -152,7 +154,8 @@ void Recovery::note_holdings(const ClusterMap& map, Proposal& next) {
     if (in_service && map.standing(id) == Standing::forgotten) next.give_up_disk(id);
     if (report == nullptr) continue;
     // It took part in a recovery by a clock that was ahead, and obeys no plan that is numbered below its own.
-    if (report->newest_seen > next.sequence()) next.leap_to = std::max(next.leap_to, report->newest_seen + 1);
+    if (report->newest_seen > next.sequence() && report->newest_seen < kBeyondAnyClock)
+      next.leap_to = std::max(next.leap_to, report->newest_seen + 1);
     const bool same_disk = next.unheard.contains(id) && next.unheard.at(id) == report->machine.disk;
     if (report->uncovered.empty() && (in_service || all_heard(map))) {
       if (same_disk) next.unheard.erase(id);
