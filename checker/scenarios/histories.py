@@ -163,6 +163,13 @@ def foreign_disk(n):
         n.recorder.expect("messages", f"the exit code of {machine.name}, and whether it says why", [1, True],
                           [machine.kill(), b"another cluster" in machine.log.read_bytes()[said:]])
         n.flows()
+        said = machine.log.stat().st_size
+        n.announce(f"start {machine.name} again on the stranger's disk")
+        machine.start()
+        n.eventually(lambda: machine.process.poll() is not None)
+        n.recorder.expect("messages", f"the second exit code of {machine.name} (recovery: {in_recovery}), and whether it says why",
+                          [1, True], [machine.kill(), b"another cluster" in machine.log.read_bytes()[said:]])
+        n.flows()
         expect_runs(n, checked="running")
         n.recorder.expect("kept", "the stranger's files that were changed, added or deleted", [],
                           sorted({path for path, _ in before.items() ^ contents(machine.disk.folder).items()}))
