@@ -72,6 +72,8 @@ Some failures of the invariants on generations and orders ceased when orders wer
 
 If etcd and every disk are put back from a backup and run without `recover`, nothing shows that a history has ended. Should the original disks return later, their extra rounds may not be kept.
 
+`recover` judges only the disks that are reporting. A stranger that has joined the empty etcd and is down just then is taken in when it returns. Each machine's record should say which cluster its disk is of.
+
 A deletion is weighed against the time at which the other history opened its last written epoch, not the time of its last round.
 
 A client that has seen an epoch opened, which etcd then lost before any disk had it, cannot tell that from a fork, and gives up. No byte is wrong, but it need not have stopped.
