@@ -64,15 +64,14 @@ since a fork has to be made, given its files, and described. The cost to an oper
 - *That a deleted run needs no graph.* Its fork does.
 - *That a cluster's id settles whose a disk is.* An etcd that is emptied before any run has started is given a new id, so one cluster can have two. A disk is
   refused only if the cluster has never heard of it, and not while a recovery may still hear of it from another. Our first try at that let every stranger
-  wait, even one that the recovery had judged, and the checker saw it taken in when a plan file restored its machine's standing. The second stopped it once, and it got in when it was restarted. The record now names the disk.
+  wait, even one that the recovery had judged, and the checker saw it taken in when a plan file restored its machine's standing. The second stopped it once, and it got in when it was restarted. The third named the disks that
+  `recover` had judged, and missed one that was down just then. The record now notes whose each disk is as it joins, so the verdict needs nobody to be present.
 
 Some failures of the invariants on generations and orders ceased when orders were given the hybrid clock. We did not trace them to their cause.
 
 ## What is left
 
 If etcd and every disk are put back from a backup and run without `recover`, nothing shows that a history has ended. Should the original disks return later, their extra rounds may not be kept.
-
-`recover` judges only the disks that are reporting. A stranger that has joined the empty etcd and is down just then is taken in when it returns. Each machine's record should say which cluster its disk is of.
 
 A deletion is weighed against the time at which the other history opened its last written epoch, not the time of its last round.
 

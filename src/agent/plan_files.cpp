@@ -36,7 +36,7 @@ bool PlanFiles::is_stranger_to(const ClusterRecord& cluster) const {
 
 void PlanFiles::check_belongs_to(const ClusterRecord& cluster) const {
   // A recovery that has not judged this disk may yet learn from the others that it belongs with them.
-  if (!is_stranger_to(cluster) || (cluster.phase == Phase::recovering && !cluster.strangers.contains(id_))) return;
+  if (!is_stranger_to(cluster) || (cluster.phase == Phase::recovering && !cluster.is_foreign(id_))) return;
   throw Failure(
       "this folder has the runs of another cluster, and nothing was changed; give this machine an empty folder, or "
       "give it that cluster's etcd");

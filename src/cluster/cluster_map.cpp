@@ -31,7 +31,7 @@ void ClusterRecord::give_up_disk(MachineId id) {
 }
 
 bool ClusterRecord::knows_disk(DiskId disk) const {
-  if (strangers.contains(disk)) return false;
+  if (is_foreign(disk)) return false;
   for (MachineId machine = 0; machine < machines.size(); ++machine) {
     if (machines[machine].disk == disk && standing(machine) != Standing::forgotten) return true;
   }

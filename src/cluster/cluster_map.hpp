@@ -11,7 +11,7 @@
 
 namespace tidelock {
 
-inline constexpr std::uint32_t kRecordFormat = 4;
+inline constexpr std::uint32_t kRecordFormat = 5;
 
 using RecordHash = std::string;  // Of a run's records; see cluster/records.hpp.
 
@@ -39,7 +39,7 @@ struct ClusterRecord {
   std::map<MachineId, Sequence> disturbed_at;  // When each last came, went or was drained. Its runs are then checked.
   std::map<MachineId, DiskId> unheard;         // Disks that the last recovery had to do without.
   std::map<DiskId, Sequence> given_up;         // When the operator gave up waiting for each of those.
-  std::set<DiskId> strangers;                  // Another cluster's, which had joined before a recovery told them apart.
+  std::map<DiskId, ClusterId> owners;  // Of the disks that joined before it was established which cluster this is.
   std::uint64_t last_order = 0;
   ClusterId id = 0;
   bool is_established = false;  // A run has started. Until then this may be an etcd that has lost another cluster.
@@ -47,7 +47,7 @@ struct ClusterRecord {
   std::map<RunId, RecordHash> open;
   std::map<MachineId, Straggler> stragglers;
   TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open, stragglers,
-            given_up, last_order, id, is_established, strangers)
+            given_up, last_order, id, is_established, owners)
   bool operator==(const ClusterRecord&) const = default;
 
   Sequence sequence() const { return history.sequence; }
@@ -55,6 +55,7 @@ struct ClusterRecord {
   // Those that are unheard, or have been given up since then.
   std::size_t disks_missing_since(Sequence then) const;
   void give_up_disk(MachineId id);
+  bool is_foreign(DiskId disk) const { return is_established && owners.contains(disk) && owners.at(disk) != id; }
   bool knows_disk(DiskId disk) const;
   // A number for an operator's order to that run. It is the time, unless that would not be later than all before it.
   // So of two histories that both took orders, the later order stands.

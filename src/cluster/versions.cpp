@@ -114,8 +114,7 @@ std::uint64_t last_fed_at(const Plan& plan) { return last_fed(plan).at; }
 Position last_fed_in(const Plan& plan) { return last_fed(plan).in; }
 
 bool covers(const Plan& plan, const Plan& version) {
-  if (plan.state == RunState::deleted)
-    return plan.run == version.run && last_fed_at(version) < (plan.leaves_a_fork ? 1 : plan.submitted_at);
+  if (plan.state == RunState::deleted) return plan.run == version.run && !outlives(version, plan);
   if (version.state == RunState::deleted) return plan.run == version.run && last_fed_at(plan) >= version.submitted_at;
   return plan.seen.includes(version.stamp()) && !has_input_beyond(version, plan) && !shows_tail_written(version, plan);
 }

@@ -19,6 +19,11 @@ std::uint64_t last_fed_at(const Plan& plan);
 // The same, as the stamp of the plan that opened it.
 Position last_fed_in(const Plan& plan);
 
+// Whether the version has been fed since the deletion. That is a tombstone, or its entry in the index.
+bool outlives(const Plan& version, const auto& deletion) {
+  return last_fed_at(version) >= (deletion.leaves_a_fork ? 1 : deletion.submitted_at);
+}
+
 // Whether the plan has taken in that version, and can give all of its input. A deletion covers all that was fed before
 // it, and is overruled by what another history has been fed since.
 bool covers(const Plan& plan, const Plan& version);

@@ -137,6 +137,8 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
         replaced_.insert(machine.incarnation);
       }
       machine = by_id_[id]->report.machine;
+      const ClusterId owner = by_id_[id]->report.cluster;
+      if (owner != 0 && !cluster.is_established) cluster.owners[machine.disk] = owner;
       continue;
     }
     const bool missed =

@@ -31,31 +31,23 @@ Plan with_progress(Plan plan, const OpenRuns& runs) {
   return plan;
 }
 
-using DisksByCluster = std::map<ClusterId, std::vector<MachineId>>;
-
-auto largest_of(const DisksByCluster& disks) {
-  return std::ranges::max_element(disks, {}, [](const auto& cluster) { return cluster.second.size(); });
-}
-
-bool is_a_tie(const DisksByCluster& disks) {
-  const auto is_largest = [&](const auto& cluster) {
-    return cluster.second.size() == largest_of(disks)->second.size();
-  };
-  return std::ranges::count_if(disks, is_largest) > 1;
-}
-
 // An etcd that is empty has no word on which cluster it is, so most of the disks decide. The others' agents then stop.
-void establish(Proposal& next, const DisksByCluster& disks) {
-  if (next.is_established || disks.empty()) return;
-  next.id = largest_of(disks)->first;
-  next.is_established = true;
-  for (const auto& [cluster, machines] : disks) {
-    for (const MachineId id : cluster == next.id ? std::vector<MachineId>{} : machines) {
-      next.standings[id] = Standing::forgotten;
-      next.strangers.insert(next.machines[id].disk);
-      next.unheard.erase(id);
-    }
+void establish(Proposal& next) {
+  if (next.is_established) return;
+  std::map<ClusterId, int> present;
+  std::map<ClusterId, int> absent;
+  for (const Machine& machine : next.machines) {
+    if (next.owners.contains(machine.disk)) ++(machine.up ? present : absent)[next.owners.at(machine.disk)];
   }
+  const std::map<ClusterId, int>& votes = present.empty() ? absent : present;
+  if (votes.empty()) return;
+  const auto count = [](const auto& cluster) { return cluster.second; };
+  const auto [winner, most] = *std::ranges::max_element(votes, {}, count);
+  if (std::ranges::count(votes, most, count) > 1)
+    throw BadInput("these disks are of several clusters, and none has most of them; start more, or stop the strangers");
+  next.id = winner;
+  next.is_established = true;
+  std::erase_if(next.owners, [&](const auto& disk) { return !next.is_foreign(disk.first); });
 }
 
 }  // namespace
@@ -77,12 +69,10 @@ RecordCheck::Verdict Recovery::check_records(const ClusterMap& map) {
 bool Recovery::apply(const Request& request, const ClusterMap& map, Proposal& next) {
   Sequence newest = map.sequence();
   std::size_t present = 0;
-  DisksByCluster disks;
   for (MachineId id = 0; id < map.machines.size(); ++id) {
     const Report* report = detector_.current(id);
     present += report != nullptr && map.has_admitted(report->machine) ? 1 : 0;
     if (report != nullptr) newest = std::max(newest, report->newest_seen);
-    if (report != nullptr && report->cluster != 0) disks[report->cluster].push_back(id);
   }
   if (present < request.options.machines || !index_.ready() || map.phase == Phase::recovering) return false;
   if (map.phase == Phase::normal && working_set_.damaged().empty() && unlisted_.empty()) {
@@ -90,13 +80,14 @@ bool Recovery::apply(const Request& request, const ClusterMap& map, Proposal& ne
     if (verdict == RecordCheck::Verdict::pending) return false;
     if (verdict == RecordCheck::Verdict::sound) return all_heard(map) && (check_.reset(), true);
   }
-  if (!next.is_established && is_a_tie(disks))
-    throw BadInput("these disks are of several clusters, and none has most of them; start more, or stop the strangers");
+  establish(next);
   next.history.disown(loop_.random());  // Then every plan on every disk is looked at.
   next.leap_to = next.history.recovered_at = beyond(newest, loop_);
   next.phase = Phase::recovering;
-  for (MachineId id = 0; id < next.machines.size(); ++id) next.unheard.try_emplace(id, next.machines[id].disk);
-  establish(next, disks);
+  for (MachineId id = 0; id < next.machines.size(); ++id) {
+    const DiskId disk = next.machines[id].disk;
+    next.is_foreign(disk) ? void(next.standings[id] = Standing::forgotten) : void(next.unheard.try_emplace(id, disk));
+  }
   return false;
 }
 
@@ -213,7 +204,7 @@ bool Recovery::needs_graph(const Plan& offered) const {
   const IndexEntry* listed = index_.find(offered.run);
   if (offered.state == RunState::deleted) return false;
   if (listed != nullptr && listed->state == RunState::deleted)  // Then only if it is to be kept as a fork.
-    return last_fed_at(offered) >= (listed->leaves_a_fork ? 1 : listed->submitted_at);
+    return outlives(offered, *listed);
   return listed == nullptr || (graphs_written_ && !graphs_written_->contains(offered.graph.sha256));
 }
 
@@ -350,6 +341,7 @@ void Recovery::take_members(const ClusterRecord& then, Proposal& next) {
   const bool is_latest = then.sequence() >= members_from_;
   members_from_ = std::max(members_from_, then.sequence());
   next.last_order = std::max(next.last_order, then.last_order);
+  next.owners.insert(then.owners.begin(), then.owners.end());
   next.given_up.insert(then.given_up.begin(), then.given_up.end());
   if (!next.is_established && then.machines.size() >= 2) next.id = then.id;
   for (MachineId old = 0; old < then.machines.size(); ++old) {

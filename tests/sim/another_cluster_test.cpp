@@ -41,5 +41,36 @@ TEST_F(AnotherCluster, RefusesTheRealDisksAndLeavesThemFitToRecover) {
   expect_to_go_on(input);
 }
 
+TEST_F(AnotherCluster, ADiskThatJoinedAnEmptyEtcdAndMissedTheRecoveryIsRefused) {
+  begin(4);
+  cut_all_power();
+  SimMachine& machine = cluster.machine("m3");
+  const Drive::Image foreign = machine.computer().drive().snapshot();
+  for (SimMachine& each : cluster.machines()) each.computer().drive().wipe();
+  restart_with({}, all());
+  resume("ours");
+  chosen = {"ours"};
+  ASSERT_TRUE(feed({0, 100}, frames({0, 100}, 'b')));
+
+  cut_all_power();
+  machine.computer().drive().restore(foreign);
+  const Group others{"m0", "m1", "m2"};
+  restart_with({}, all());
+  leave_on(others);
+  recover(3);
+  for (const bool is_etcd_lost_again : {false, true}) {
+    if (is_etcd_lost_again) restart_with({}, others), recover(3);
+    std::string refusal;
+    machine.on_failure = [&](const std::string& message) { refusal = message; };
+    machine.start();
+    world.run_for(10s);
+    machine.on_failure = {};
+    machine.computer().cut_power();
+    EXPECT_THAT(refusal, testing::HasSubstr("another cluster"));
+    EXPECT_TRUE(machine.computer().drive().snapshot() == foreign);
+    EXPECT_THAT(names(), testing::ElementsAre("ours"));
+  }
+}
+
 }  // namespace
 }  // namespace tidelock::sim
