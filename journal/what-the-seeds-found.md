@@ -102,3 +102,15 @@ Eleven of the first 8,000 or so seeds from 100,000 failed at d56b988.
 | 1808, crowded | Flipped bits in their labels made four of seven disks count as new. They could not deny rounds that had never been acknowledged, so those were called lost. | The label is kept twice, and mended at the start. |
 | 105556 | Under a barrier, an output was said for ever to be being computed again. Another part of the graph stood at lost input, and held the replay back. | The reach of a replay counts each other part from its own cut. |
 | 704224 | A checkpoint was being written to a hung disk when such a seal had the folder sifted. The half-written file was removed, and the write then reported it durable. | A machine that is writing one forgets its checkpoints too, and reads the folder again. |
+
+Three more were found at c6f60ef.
+
+| seed | what happened | the fix |
+|---|---|---|
+| 706509, 715712 | Three or more of a coded feed's disks were new. Too few were left to deny rounds that had never been acknowledged, or to decode them, so they were called lost. The graph then stood there for good, though the writer still had them. | The feed waits, as it does when a member is away. `seal --accept-loss` ends it at what can be read, and the writer sends the rest again. |
+| 800211, crowded | 32 rounds of an output were damaged on every copy. A replay compares a round or two at a time, so it met them one by one, with a rewind for each. | A replica that meets damage reads on until a batch is sound. |
+
+The first is seed 1808 again, whose fix had removed only one way to get new disks. The check could have been called wrong, since three losses are more than is promised.
+But nothing that had been acknowledged was gone, and in 706509 the rounds could be decoded four seconds later. Ending the feed short without asking was no option: the same
+reports fit rounds that were acknowledged. Rounds that are known to be committed are still named as lost at once.
+For the second, reading the whole file again as at a start would have held up the replica's writes and reports meanwhile.

@@ -18,6 +18,7 @@ class Hearing {
   }
 
   std::size_t absent() const { return code_.n - answers_.size(); }
+  bool has_too_many_new_disks() const { return answers_.size() - count(&Answer::same_disk) + code_.k > code_.w; }
 
   // The first round from there on that cannot have been acknowledged.
   std::optional<Round> first_vetoed(Round from) const {
@@ -81,7 +82,8 @@ std::optional<Rounds> end_shown_by(const Hearing& hearing, const LogLayout& log,
   if (!end || (!accounted_for && hearing.has_forgotten(committed))) return std::nullopt;
   // These may have been acknowledged, and have decayed since. That is a loss to report, and not a torn tail to drop.
   const RoundSet unreadable = readable.missing({committed, *end});
-  if (!unreadable.empty() && hearing.absent() > 0) return std::nullopt;
+  // But new disks cannot deny even rounds that only one member ever had, and that their writer could send again.
+  if (!unreadable.empty() && (hearing.absent() > 0 || hearing.has_too_many_new_disks())) return std::nullopt;
   return Rounds{std::max(committed, unreadable.end()), *end};
 }
 

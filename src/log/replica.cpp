@@ -116,6 +116,8 @@ void Replica::read_sound(Rounds rounds, Source source, std::function<void(Buffer
     if (reached < rounds.end && file.contains(reached)) {
       spdlog::warn("{} is damaged at round {}", files_.path(file), reached);
       if (is_blank(format_.slice(records, reached - rounds.first, 1))) distrust(file, {rounds.first, reached});
+      // Damage comes in stretches, and each find may cost a rewind. A read that failed says nothing of the next.
+      if (format_.count(records) == rounds.count()) scrub({durable_.next(rounds.end), kForever}, [] {});
     }
     done(sound);
   });

@@ -168,5 +168,13 @@ TEST_F(ChooseCodedEnd, ARoundThatMayHaveBeenAcknowledgedAndCannotBeReadIsWaitedF
   EXPECT_EQ(choose_among({absent, absent, absent, running(150), running(140)}), "wait");
 }
 
+TEST_F(ChooseCodedEnd, ThreeNewDisksDoNotShowThatRoundsWhichCannotBeReadWereAcknowledged) {
+  const std::vector<Testimony> members{emptied(), emptied(), emptied(), running(150), running(110)};
+  EXPECT_EQ(choose_among(members), "wait");
+  EXPECT_EQ(choose_among(members, 0, true), "100..110");
+  EXPECT_EQ(choose_among(members, 150), "150..150");  // Known to be committed, and so lost.
+  EXPECT_EQ(choose_among({emptied(), emptied(), emptied(), running(150), running(150)}), "100..150");
+}
+
 }  // namespace
 }  // namespace tidelock

@@ -155,6 +155,15 @@ TEST(Replica, ForgetsADamagedRecordOnReadingItAndTakesItAgain) {
   EXPECT_TRUE(holder.replica->decayed().empty());
 }
 
+TEST(Replica, FindsTheWholeOfADamagedStretchOnMeetingItsFirstRecord) {
+  Holder holder;
+  holder.store({0, 50});
+  for (Round round = 7; round < 24; ++round) holder.damage(round / 10 * 10, round);
+  holder.damage(40, 45);  // Beyond a sound file, and so left to the scrub.
+  EXPECT_TRUE(holder.read({7, 8}).empty());
+  EXPECT_EQ(holder.replica->durable().missing({0, 50}).to_string(), "7 to 23");
+}
+
 TEST(Replica, TellsALastRecordThatDecayedFromOneThatWasTorn) {
   Holder holder;
   holder.store({0, 7});
