@@ -7,8 +7,8 @@
 namespace tidelock {
 namespace {
 constexpr std::size_t kDigestDigits = 32;
-constexpr std::uint32_t kEpochsPerPage =
-    512;  // By epoch and not by count, so that trimming changes only the first page.
+// By epoch and not by count, so that trimming changes only the first page.
+constexpr std::uint32_t kEpochsPerPage = 512;
 
 struct LogRecord {
   LogLayout layout;  // With only the last page of its segments.

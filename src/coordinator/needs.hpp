@@ -1,5 +1,4 @@
-// What each run needs on the disks, and where that has been seen. Both verdicts that an operator acts on follow from
-// it:
+// What each run needs on the disks, and where that has been seen. Both verdicts for an operator follow from it:
 //
 //   - status is clean only if every need is met;
 //   - a drained machine can be switched off only if no need relies on it.
@@ -42,8 +41,7 @@ struct Need {
   Finding finding = Finding::unknown;
   MachineSet relies_on;
   std::string name;  // The log's title, or the pin's name.
-  // Without it no data is lost, and there is only more to compute. A drain moves it, but does not wait for it to turn
-  // up.
+  // Without it no data is lost, and there is only more to compute. A drain moves it, but does not wait for it.
   bool is_optional = false;
 
   bool is_a_problem() const { return finding != Finding::met && !is_optional; }

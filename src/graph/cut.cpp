@@ -49,7 +49,6 @@ CutShape cut_shape(const Graph& graph) {
   return shape;
 }
 
-// A node comes to rest as far ahead of those that stop as its tightest chain of links allows: a shortest path.
 Round first_output_round(const Graph& graph, const CutShape& shape, const std::vector<Round>& cuts) {
   Round first = 0;
   for (NodeId node = 0; node < graph.nodes.size(); ++node) {
@@ -59,6 +58,7 @@ Round first_output_round(const Graph& graph, const CutShape& shape, const std::v
   return first;
 }
 
+// A node comes to rest as far ahead of those that stop as its tightest chain of links allows: a shortest path.
 std::vector<Round> resting_rounds(const Graph& graph, const std::vector<Round>& stops) {
   using Reached = std::pair<Round, NodeId>;
   std::priority_queue<Reached, std::vector<Reached>, std::greater<>> nearest;

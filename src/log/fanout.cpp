@@ -7,8 +7,8 @@ namespace {
 constexpr Duration kBusyPeriod = 20ms;
 constexpr Duration kQuietPeriod = 250ms;
 constexpr Duration kLagWindow = 1s;
-constexpr Duration kMostHeldUp =
-    200ms;  // In each window. Under overload some member is always the slowest, but not by so much.
+// In each window. Under overload some member is always the slowest, but not by so much.
+constexpr Duration kMostHeldUp = 200ms;
 constexpr Round kLeastBacklog = 4;
 constexpr int kLeastLagPercent = 10;  // That is worth reporting.
 constexpr std::size_t kMirrorMemoryBytes = 16 * kMiB;
