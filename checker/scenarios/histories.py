@@ -140,12 +140,17 @@ def contents(folder):
             for part in ("plans", "runs") for path in (folder / part).rglob("*") if path.is_file()}
 
 
-@scenario(machines=5)
-def foreign_disk(n):
-    """A machine starts on its namesake's disk from another cluster, which ran the same graph: in service, and in a recovery."""
+def run_another_cluster(n):
     elsewhere = n.lab.key.with_name("elsewhere")
     subprocess.run([n.recorder.program, "run", n.journal.folder / "graph.toml", "--dir", elsewhere, "--machines", "5",
                     "--rounds", "500", "--synthetic", "1", "--rate", "max"], check=True, capture_output=True)
+    return elsewhere
+
+
+@scenario(machines=5)
+def foreign_disk(n):
+    """A machine starts on its namesake's disk from another cluster, which ran the same graph: in service, and in a recovery."""
+    elsewhere = run_another_cluster(n)
     for in_recovery in (False, True):
         n.settle()
         machine = n.victim()
@@ -178,3 +183,33 @@ def foreign_disk(n):
         machine.start()
     n.settle()
     black_out(n)
+
+
+@scenario(machines=5)
+def absent_stranger(n):
+    """The stranger joins the empty etcd, is down during recover, and then starts."""
+    elsewhere = run_another_cluster(n)
+    n.settle()
+    machine = n.victim()
+    with n.killed(*n.lab.members, why="erase the disk of"):
+        n.lab.members[0].disk.erase()
+        with n.killed(machine, why="put another cluster's disk into"):
+            machine.disk.put_aside()
+            shutil.copytree(elsewhere / machine.name, machine.disk.folder, ignore=shutil.ignore_patterns("sockets"))
+            before, said = contents(machine.disk.folder), machine.log.stat().st_size
+    time.sleep(6)
+    with n.killed(machine):
+        time.sleep(3)
+        recover(n)
+        n.flows()
+    deadline = time.time() + 15
+    n.eventually(lambda: machine.process.poll() is not None or time.time() > deadline)
+    n.recorder.expect("messages", f"the exit code of {machine.name}, and whether it says why", [1, True],
+                      [machine.kill(), b"another cluster" in machine.log.read_bytes()[said:]])
+    n.flows()
+    expect_runs(n, checked="running")
+    n.recorder.expect("kept", "the stranger's files that were changed, added or deleted", [],
+                      sorted({path for path, _ in before.items() ^ contents(machine.disk.folder).items()}))
+    machine.disk.bring_back()
+    machine.start()
+    n.settle()
