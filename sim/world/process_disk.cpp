@@ -23,10 +23,12 @@ std::function<void(Result)> ProcessDisk::timed(std::function<void(Result)> done)
 }
 
 Disk::Done ProcessDisk::checked(const std::string& path, Done done) {
-  return timed<DiskResult>([path, done = std::move(done)](DiskResult result) {
-    stop_if_failed(result, path);
-    done(result);
-  });
+  return timed<DiskResult>(
+      [this, path, entry = writing_.insert(writing_.end(), path), done = std::move(done)](DiskResult result) {
+        writing_.erase(entry);
+        stop_if_failed(result, path);
+        done(result);
+      });
 }
 
 Duration ProcessDisk::longest_wait() { return under_way_.empty() ? 0s : process_.world().now() - under_way_.front(); }
@@ -63,6 +65,10 @@ std::vector<std::string> ProcessDisk::list_folders(const std::string& folder) {
     if (name != below && (names.empty() || names.back() != name)) names.push_back(name);
   }
   return names;
+}
+
+bool ProcessDisk::is_writing_in(const std::string& folder) {
+  return std::ranges::any_of(writing_, [&](const std::string& path) { return path.starts_with(folder + '/'); });
 }
 
 void ProcessDisk::read(const std::string& path, std::uint64_t offset, std::size_t size,

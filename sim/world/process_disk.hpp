@@ -17,6 +17,7 @@ class ProcessDisk final : public Disk {
 
   std::vector<FileInfo> list(const std::string& folder) override;
   std::vector<std::string> list_folders(const std::string& folder) override;
+  bool is_writing_in(const std::string& folder) override;
   void read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) override;
   // Throws BrokenInvariant if this process was told that a write to the file failed.
   void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
@@ -48,7 +49,8 @@ class ProcessDisk final : public Disk {
 
   Process& process_;
   Drive& drive_;
-  std::list<Time> under_way_;  // Since when, oldest first.
+  std::list<Time> under_way_;       // Since when, oldest first.
+  std::list<std::string> writing_;  // Paths.
 };
 
 }  // namespace tidelock::sim

@@ -9,12 +9,12 @@
 #include "log/file_name.hpp"
 
 namespace tidelock {
+namespace {
+constexpr Duration kSettlePause = 5ms;
+}
 
 std::vector<Round> CarryOver::common_rounds(const Plan& version, const Plan& plan, const Graph& graph) {
-  std::vector<Round> stops(graph.nodes.size(), kForever);
-  const std::vector<Round> ends = common_input(version, plan);
-  for (LogId feed = 0; feed < ends.size() && graph.is_feed(feed); ++feed) stops[graph.log(feed).node] = ends[feed];
-  return resting_rounds(graph, stops);
+  return rounds_from_input(graph, common_input(version, plan));
 }
 
 CarryOver::CarryOver(Loop& loop, Disk& disk, const Plan& version, const Plan& present, const Plan& plan,
@@ -32,11 +32,19 @@ CarryOver::CarryOver(Loop& loop, Disk& disk, const Plan& version, const Plan& pr
         [this](const Disk::Done& done) { disk_.link(CounterFile::path(from_), CounterFile::path(to_), done); });
   }
   const std::vector<Round> ends = common_input(version, plan);
-  const Round last_common_cut = ends.empty() ? kForever : std::ranges::min(ends);
+  list_checkpoints(ends.empty() ? kForever : std::ranges::min(ends), version.stride);
+}
+
+void CarryOver::list_checkpoints(Round last_common_cut, Round stride) {
+  // A write outlives the store that began it, and what it left after the listing would never be judged.
+  const bool is_settled =
+      !disk_.is_writing_in(CheckpointStore::folder(to_)) && !disk_.is_writing_in(StretchStore::folder(to_));
+  if (from_ == to_ && !is_settled)
+    return loop_.after(kSettlePause, life_.guard([=, this] { list_checkpoints(last_common_cut, stride); }));
   // The name of either kind of file begins with its cut, in rounds or in strides.
   for (const auto& [folder, unit] :
-       {std::pair(CheckpointStore::folder(from_), Round{1}), std::pair(StretchStore::folder(from_), version.stride)}) {
-    for (const FileInfo& file : disk.list(folder)) {
+       {std::pair(CheckpointStore::folder(from_), Round{1}), std::pair(StretchStore::folder(from_), stride)}) {
+    for (const FileInfo& file : disk_.list(folder)) {
       const std::string path = folder + "/" + file.name;
       if (std::strtoull(file.name.c_str(), nullptr, 10) > last_common_cut / unit) {
         steps_.emplace_back([this, path, size = file.size](const Disk::Done& done) { sift(path, size, done); });
@@ -45,7 +53,7 @@ CarryOver::CarryOver(Loop& loop, Disk& disk, const Plan& version, const Plan& pr
       }
     }
   }
-  loop.post(life_.guard([this] { go_on(); }));
+  loop_.post(life_.guard([this] { go_on(); }));
 }
 
 void CarryOver::link_logs(const Plan& present, const Plan& plan) {

@@ -27,6 +27,7 @@ class CarryOver {
   using Step = std::function<void(const Disk::Done&)>;
 
   void link_logs(const Plan& present, const Plan& plan);
+  void list_checkpoints(Round last_common_cut, Round stride);
   void sift(const std::string& path, std::uint64_t size, const Disk::Done& done);
   bool is_common(const Snapshot& snapshot) const;
   std::string moved(const std::string& path) const { return run_folder(to_) + path.substr(run_folder(from_).size()); }

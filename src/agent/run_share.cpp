@@ -81,7 +81,8 @@ void RunShare::pump() {
 
 void RunShare::forget_beyond(const std::vector<Round>& rounds) {
   // A file that is half written cannot be judged, so it is removed, and must not be counted on afterwards.
-  if (!has_checkpoint_beyond(rounds) && !computed_->checkpoints.is_writing()) return;
+  if (!has_checkpoint_beyond(rounds) && !computed_->checkpoints.is_writing() && !computed_->stretches.is_writing())
+    return;
   if (runner_) spent_ = runner_->started();
   runner_.reset();
   computed_.reset();

@@ -27,6 +27,7 @@ class StretchStore {
   static std::string folder(RunId run) { return run_folder(run) + "/stretches"; }
   static std::string path_for(RunId run, const std::vector<Snapshot>& records);  // Of one stretch, by node.
   bool loaded() const { return unread_groups_ == 0; }
+  bool is_writing() const { return writes_ > 0; }
   bool has(StretchId id, NodeId node) const;  // Or is writing.
   std::vector<StoredStretches> inventory() const;
 

@@ -42,6 +42,8 @@ class Disk {
   // It blocks, so it is for start-up.
   virtual std::vector<FileInfo> list(const std::string& folder) = 0;
   virtual std::vector<std::string> list_folders(const std::string& folder) = 0;
+  // Whether a file below `folder` is being written or replaced, and so may yet appear in a list, or change.
+  virtual bool is_writing_in(const std::string& folder) = 0;
 
   // Gives fewer bytes if the file is shorter, missing or unreadable. Does not wait behind writes.
   virtual void read(const std::string& path, std::uint64_t offset, std::size_t size,

@@ -76,4 +76,11 @@ std::vector<Round> resting_rounds(const Graph& graph, const std::vector<Round>& 
   return rounds;
 }
 
+std::vector<Round> rounds_from_input(const Graph& graph, const std::vector<Round>& feed_ends) {
+  std::vector<Round> stops(graph.nodes.size(), kForever);
+  for (LogId feed = 0; feed < feed_ends.size() && graph.is_feed(feed); ++feed)
+    stops[graph.log(feed).node] = feed_ends[feed];
+  return resting_rounds(graph, stops);
+}
+
 }  // namespace tidelock

@@ -40,5 +40,7 @@ Round first_output_round(const Graph& graph, const CutShape& shape, const std::v
 
 // By node: the furthest that it can get if none goes beyond its entry in `stops`. Either may be kForever.
 std::vector<Round> resting_rounds(const Graph& graph, const std::vector<Round>& stops);
+// The same, if the feeds end at these rounds.
+std::vector<Round> rounds_from_input(const Graph& graph, const std::vector<Round>& feed_ends);
 
 }  // namespace tidelock

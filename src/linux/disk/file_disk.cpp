@@ -184,6 +184,13 @@ void FileDisk::finish(const std::string& path, DiskResult result) {
   for (const Done& done : change.callbacks) report(done);
 }
 
+bool FileDisk::is_writing_in(const std::string& folder) {
+  return std::ranges::any_of(changes_, [&](const auto& file) {
+    const auto is_write = [](const Change& change) { return change.kind != Kind::remove; };
+    return file.first.starts_with(folder + '/') && std::ranges::any_of(file.second, is_write);
+  });
+}
+
 bool FileDisk::being_removed(const std::string& path) const {
   const auto found = changes_.find(path);
   return found != changes_.end() && std::ranges::count(found->second, Kind::remove, &Change::kind) > 0;

@@ -18,6 +18,7 @@ class FileDisk final : public Disk {
 
   std::vector<FileInfo> list(const std::string& folder) override;
   std::vector<std::string> list_folders(const std::string& folder) override;
+  bool is_writing_in(const std::string& folder) override;
   void read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) override;
   void read_afresh(const std::string& path, std::uint64_t offset, std::size_t size,
                    std::function<void(Buffer)> done) override;
