@@ -25,6 +25,7 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
     processes[node] = std::max(processes[node], plan.processes[node]);
   }
   compared.add(plan.findings.compared);
+  note(plan.findings.first);
   for (const auto& [link, peak] : plan.peaks) peaks.at(link) = std::max(peaks.at(link), peak);
   for (MachineId machine = 0; machine < plan.machines.size(); ++machine) {
     const RunReport* report = reports.latest(machine);
@@ -38,6 +39,7 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
       if (node < audited.size()) audited[node] = std::max(audited[node], round);
     }
     compared.add(report->compared);
+    note(report->difference);
     for (const auto& [node, count] : report->former_processes) processes.at(node) = std::max(processes.at(node), count);
     for (const LinkReport& link : report->links) {
       peaks.at(link.link) = std::max(peaks.at(link.link), link.peak);
@@ -80,6 +82,10 @@ bool Progress::learn(const Progress& shown) {
   return is_news;
 }
 
+void Progress::note(const std::optional<Discrepancy>& found) {
+  if (found && found->node < audited.size()) difference = std::min(difference.value_or(*found), *found);
+}
+
 bool Progress::lacks_epochs_of(const Progress& other) const {
   return is_of_same_history(other) && other.logs.size() == logs.size() &&
          !std::ranges::equal(logs, other.logs, std::greater_equal(), &Mark::epoch, &Mark::epoch);
@@ -102,6 +108,7 @@ void Progress::raise_to(const Progress& other) {
   raise(furthest, other.furthest);
   raise(audited, other.audited);
   compared.add(other.compared);
+  note(other.difference);
 }
 
 }  // namespace tidelock

@@ -20,13 +20,14 @@ struct Progress {
 
   RunId run = 0;
   std::vector<Mark> logs;
-  std::vector<std::uint32_t> peaks;      // By link.
-  std::vector<std::uint32_t> processes;  // By node.
-  std::vector<Round> furthest;           // By node.
-  std::vector<Round> audited;            // By node, in an audit: the plan has all that there is to find before.
-  Compared compared;                     // What that audit had something to compare with.
-  Sequence switched_at = 0;              // As in the plan. The counts of another history say nothing of this one.
-  TL_FIELDS(run, logs, peaks, processes, furthest, audited, compared, switched_at)
+  std::vector<std::uint32_t> peaks;       // By link.
+  std::vector<std::uint32_t> processes;   // By node.
+  std::vector<Round> furthest;            // By node.
+  std::vector<Round> audited;             // By node, in an audit: the plan has all that there is to find before.
+  Compared compared;                      // What that audit had something to compare with.
+  std::optional<Discrepancy> difference;  // The plan's, since this may outlast the plan when etcd is lost.
+  Sequence switched_at = 0;               // As in the plan. The counts of another history say nothing of this one.
+  TL_FIELDS(run, logs, peaks, processes, furthest, audited, compared, difference, switched_at)
 
   // Not stored: the latest figures, kept for when their machine no longer gives any.
   std::vector<NodeReport> nodes;
@@ -36,6 +37,7 @@ struct Progress {
   void raise_to(const Progress& other);  // Wherever that is of the same run, and further on.
   // Takes in what another coordinator has shown. Says whether that was more than this would show.
   bool learn(const Progress& shown);
+  void note(const std::optional<Discrepancy>& found);
   bool lacks_epochs_of(const Progress& other) const;
   bool is_of_same_history(const Progress& other) const { return other.run == run && other.switched_at == switched_at; }
   Round front() const { return furthest.empty() ? 0 : std::ranges::max(furthest); }

@@ -79,6 +79,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
 
   follow_catch_up(plan, *graph_, reports, progress_);
   if (plan.computes()) heed_reports(plan, reports);
+  if (plan.computes() && progress_.difference) plan.findings.add(*progress_.difference);
   if (plan.state == RunState::running && !plan.unproven && finished(plan)) {
     plan.enter(RunState::done);
     note_compared(plan, progress_);
@@ -205,7 +206,6 @@ void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
     const RunReport* report = reports.latest(id);
     if (report == nullptr) continue;
     plan.halted |= report->broken == plan.generation;
-    if (report->difference) plan.findings.add(*report->difference);
     if (!report->failure.empty() && report->submission == plan.submission) {
       plan.enter(RunState::failed);
       plan.failure = report->failure;
