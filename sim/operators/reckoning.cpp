@@ -86,7 +86,7 @@ void Reckoning::delete_forks() {
     for (const RunSummary& run : ask({Verb::list}).runs) {
       if (ledger_.knows(run.run)) continue;
       const std::optional<Status> fork = status_unless_deleted(run.run);
-      if (fork && !may_have_input_of_its_own(*fork, *ledger_.origin_of(run.run)))
+      if (fork && !may_have_rounds_of_its_own(*fork, *ledger_.origin_of(run.run)))
         return run.name + " is kept, and has nothing that its run lacks";
     }
     return std::string();
@@ -101,9 +101,13 @@ void Reckoning::delete_forks() {
 }
 
 // By the drives' own bytes. The two cannot be compared where the run has been trimmed, or the fork's end is not known.
-bool Reckoning::may_have_input_of_its_own(const Status& fork, const Account& origin) {
+bool Reckoning::may_have_rounds_of_its_own(const Status& fork, const Account& origin) {
   if (origin.doomed || !fork.cannot_go_on.empty()) return true;
   const Status run = ask({.run = origin.run()});
+  // The run could compute those rounds, but until it has, the fork has the only saved copies.
+  for (LogId log = origin.graph()->feeds.size(); log < std::min(fork.logs.size(), run.logs.size()); ++log) {
+    if (fork.logs[log].committed > run.logs[log].committed) return true;
+  }
   const Stock stock(cluster_, fork.run, *origin.graph());
   for (LogId feed = 0; feed < fork.logs.size() && origin.graph()->is_feed(feed); ++feed) {
     for (Round round = fork.logs[feed].trimmed; round < fork.logs[feed].committed; ++round) {
@@ -264,8 +268,10 @@ void Reckoning::kill_one_stage() {
   const auto is_home = [](const auto& run) {
     return run.second.ended() || (!run.second.halted && run.second.placement == run.second.home);
   };
-  world_.run_for(1s);
+  world_.run_for(800ms);
   const auto before = generations();
+  world_.run_for(200ms);
+  if (generations() != before) return;  // One rewind may lead to another, once a later checkpoint has been seen.
   Process* node = cluster_.node_process(0);
   if (operator_.is_servicing() || before.size() < 2 || node == nullptr ||
       !std::ranges::all_of(cluster_.map().runs, is_home))

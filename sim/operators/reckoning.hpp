@@ -25,7 +25,7 @@ class Reckoning {
   void await_commands();
   std::string forget_wiped_disks();
   void delete_forks();
-  bool may_have_input_of_its_own(const Status& fork, const Account& origin);
+  bool may_have_rounds_of_its_own(const Status& fork, const Account& origin);
   void set_aside_unprovable_runs();
   void check_takes_no_input(Account& account);
   bool is_about_namesakes(const std::string& problem);
