@@ -45,6 +45,10 @@ class Planner {
     for (Round& round : furthest_) round = std::min(round, end_);
     if (span_.from.value_or(0) >= end_)
       throw BadInput(fmt::format("there is nothing to export from round {} up to {}", span_.from.value_or(0), end_));
+    if (span_.end != kForever && end_ < span_.end) {
+      throw BadInput(fmt::format("run {} can be exported only up to round {}; give --to {}, or leave it out",
+                                 observation_.plan().name, end_, end_));
+    }
   }
 
   Rounds rounds_of(LogId log, Round cut) const {
