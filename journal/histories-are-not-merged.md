@@ -49,6 +49,22 @@ The designs were weighed by looking for a history that breaks them, and then by 
 A fork that has the same bytes as its run, as when an antenna has resent what it had, is compared and deleted ([fork_check.hpp](../src/coordinator/fork_check.hpp)).
 Otherwise an operator would learn to delete forks unread.
 
+## Clients
+
+At first a client took any epoch that it had seen, and the recovered plan lacked, for written. In about one seed in 1,000 etcd lost an epoch that no disk had heard of, and a client gave up
+for nothing. The same rule erred the other way too: if old disks ended a known epoch short, a follower went on with the other history's rounds.
+Trusting the recovery's proof would have kept that. A client now notes how far it has been told that each log is committed, and goes on if all of that
+comes from input that the plan has. Machines keep checkpoints by the same rule. An output runs ahead of its feeds by the links' delays, so its
+reader fetches the graph when the ends alone leave doubt. Putting those leads into the plan would have cost a number for every pair of a feed and an output.
+
+## Outputs that have ended
+
+A late disk may name an epoch of an output that the recovery never heard of. Such an output used to be computed again as far as the input went, so a stopped run's grew after
+followers had been told its end. If that disk is the only one missing, it now adds nothing unless it holds later rounds. Never to lengthen would be simpler, but a round
+on that disk alone may have been saved, if its other disk is old, and nothing tells that from one that was not. To keep followers waiting while any disk is unheard would be for ever among 600 machines.
+
+For the same reason a fork with the run's own input stays for as long as it has saved more of an output than the run has.
+
 ## What it cost
 
 We had hoped for less code. `recover` decides less: the rule for open tails, the wait for a saved fence, and the effect of `forget` are gone. But it is longer,
@@ -74,6 +90,3 @@ Some failures of the invariants on generations and orders ceased when orders wer
 If etcd and every disk are put back from a backup and run without `recover`, nothing shows that a history has ended. Should the original disks return later, their extra rounds may not be kept.
 
 A deletion is weighed against the time at which the other history opened its last written epoch, not the time of its last round.
-
-A client that has seen an epoch opened, which etcd then lost before any disk had it, cannot tell that from a fork, and gives up. No byte is wrong, but it need not have stopped.
-Trusting the recovery's proof instead would let it splice two histories if two disks were old, so it must remember what it was told. That is not built, and the simulator still excuses it.

@@ -42,6 +42,7 @@ class Account {
   bool deleted = false;            // And has been told that it is done.
   bool stays_short = false;        // It will make no more of any output that it owes, until it is resumed.
   bool has_tombstone = false;      // In etcd, at any time.
+  bool has_had_fork = false;       // Likewise.
   bool is_barred = false;          // The reckoning has found that it cannot go on, and with good reason.
   Time stop_asked_at = -kNever;    // For the last stop that has been confirmed,
   Time submit_asked_at = -kNever;  // and the last submission.

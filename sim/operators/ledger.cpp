@@ -49,6 +49,7 @@ void Ledger::judge_fork(const Plan& fork, const Amnesia& amnesia) {
   Account* origin = origin_of(fork.run);
   check(origin != nullptr && !origin->graph()->feeds.empty(), "false-alarm", "{} is a fork of no run that takes input",
         fork.name);
+  origin->has_had_fork = true;
 }
 
 void Ledger::judge_orders(const Plan& plan, const Account& account) const {

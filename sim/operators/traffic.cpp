@@ -24,7 +24,7 @@ Process& Traffic::start(const std::string& name, Account& account, std::function
     spdlog::info("a {} of {} gave up: {}", name, account.name, message);
     const bool fair = message.ends_with("has been deleted") ? account.doomed
                       : message.starts_with("the disks disagree")
-                          ? amnesia_.strikes() > 0
+                          ? account.has_had_fork
                           : message.ends_with("were trimmed") || message.find("may have more") != std::string::npos;
     check(fair, "readable", "{}: {}", account.name, message);
   };

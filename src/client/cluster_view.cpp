@@ -2,6 +2,7 @@
 #include "client/control_call.hpp"
 #include "cluster/versions.hpp"
 #include "core/codec.hpp"
+#include "graph/cut.hpp"
 
 namespace tidelock {
 namespace {
@@ -12,22 +13,25 @@ constexpr Duration kAskingPause = 500ms;
 constexpr Duration kRestingPeriodPerLog = 20ms;
 constexpr Duration kHurriedPeriodPerLog = 500us;
 constexpr std::uint64_t kPollsPerFullRead = 64;
-// A client cannot tell whether a tail was written to, so one that the plan never had counts.
-bool lacks_what_may_have_been_read(const Plan& plan, const Plan& followed) {
-  if (plan.fenced_at == followed.fenced_at) return false;
-  Plan before = followed;
-  for (LogId log = 0; log < std::min(before.logs.size(), plan.logs.size()); ++log) {
-    Tail& tail = before.logs[log].tail;
-    const auto end = plan.logs[log].epoch_ends.find(tail.epoch);
-    if (end == plan.logs[log].epoch_ends.end() || end->second.is_foreign) tail.seen_end = tail.first + 1;
+
+// A recovery notes records that it has seen on some disk, acknowledged or not. No client was told of those.
+Plan without_seen_ends(Plan plan) {
+  for (LogLayout& log : plan.logs) {
+    log.tail.seen_end = 0;
+    if (log.tail.successor) log.tail.successor->seen_end = 0;
   }
-  return has_input_beyond(before, plan);
+  return plan;
 }
 
 }  // namespace
 
 ClusterView::ClusterView(Loop& loop, Network& network, Store& store, RunChoice choice)
-    : loop_(loop), network_(network), store_(store), choice_(std::move(choice)), ticker_(loop, 25ms, [this] {
+    : loop_(loop),
+      network_(network),
+      store_(store),
+      choice_(std::move(choice)),
+      graphs_(loop, store, [] {}),
+      ticker_(loop, 25ms, [this] {
         if (!polling_ && loop_.now() >= next_poll_) poll();
       }) {
   poll();
@@ -53,6 +57,7 @@ void ClusterView::choose(RunChoice choice) {
   asking_.reset();
   digest_.clear();
   plan_ = {};
+  told_.clear();
   current_ = deleted_ = is_overruled_ = false;
   poll();
 }
@@ -83,7 +88,8 @@ void ClusterView::ask_for_plan() {
     if (answer.plan.empty()) return;
     ClusterRecord cluster = decode_record(answer.cluster);
     auto plan = decode<Plan>(answer.plan);
-    if (!cluster.history.includes(cluster_.history.now()) || plan.run != plan_.run || !follows(plan)) return;
+    if (!cluster.history.includes(cluster_.history.now()) || plan.run != plan_.run) return;
+    if (!is_later(plan) || has_all_told(plan) != true) return;
     cluster_ = std::move(cluster);
     digest_.clear();
     adopt(std::move(plan));
@@ -164,22 +170,40 @@ void ClusterView::load(const RecordHash& digest) {
   });
 }
 
-// Readers trust that what they know to be committed is in the plan, so it never goes back, whatever etcd does.
-bool ClusterView::follows(const Plan& plan) const {
-  const auto goes_on = [](const LogLayout& before, const LogLayout& now) {
-    return now.tail.epoch >= before.tail.epoch;
+// Readers trust that what they know to be committed is in the plan, so it never goes back, whatever etcd does. Only a
+// recovery may drop an epoch.
+bool ClusterView::is_later(const Plan& plan) const {
+  const auto goes_on = [&](const LogLayout& before, const LogLayout& now) {
+    return now.tail.epoch >= before.tail.epoch || plan.fenced_at > plan_.fenced_at;
   };
   return plan.state != RunState::deleted && plan.version.sequence >= plan_.version.sequence &&
-         (plan_.logs.empty() || std::ranges::equal(plan_.logs, plan.logs, goes_on)) &&
-         !lacks_what_may_have_been_read(plan, plan_);
+         (plan_.logs.empty() || std::ranges::equal(plan_.logs, plan.logs, goes_on));
+}
+
+// Whether all that this client has been told comes from input that the plan has too. It is the rule by which machines
+// keep their checkpoints. Nothing while the graph is being fetched, which says how far an output runs ahead of a feed.
+std::optional<bool> ClusterView::has_all_told(const Plan& plan) {
+  if (plan_.logs.empty() || (plan.fenced_at == plan_.fenced_at && !plan_.unproven)) return true;
+  if (plan.fenced_at != plan_.fenced_at && has_input_beyond(without_seen_ends(plan_), plan)) return false;
+  const std::vector<Round> ends = common_input_told(plan_, plan);
+  for (const auto& [log, told] : told_) {
+    if (ends.empty() || told <= (log < ends.size() ? ends[log] : std::ranges::min(ends))) continue;
+    if (log < ends.size()) return false;
+    const std::shared_ptr<const Graph> graph = graphs_.get(plan.graph);
+    if (!graph) return std::nullopt;
+    if (told > rounds_from_input(*graph, ends)[graph->log(log).node]) return false;
+  }
+  return true;
 }
 
 void ClusterView::take(Plan plan) {
   choice_.name = plan.name;
   deleted_ |= plan.state == RunState::deleted;
-  is_overruled_ = !deleted_ && !plan.unproven && plan.version.sequence > plan_.version.sequence &&
-                  lacks_what_may_have_been_read(plan, plan_);
-  if (deleted_ || !follows(plan)) return finish(true);
+  is_overruled_ = false;
+  if (deleted_ || !is_later(plan)) return finish(true);
+  const std::optional<bool> has_all = has_all_told(plan);
+  is_overruled_ = has_all == false && !plan.unproven;
+  if (has_all != true) return finish(has_all.has_value());
   if (plan.version.sequence > cluster_.sequence())
     return finish(false);  // It may name machines that have joined since.
   adopt(std::move(plan));

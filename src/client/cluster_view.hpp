@@ -25,7 +25,7 @@ class ClusterView {
   Loop& loop() const { return loop_; }
   Network& network() const { return network_; }
   Store& store() const { return store_; }
-  LogAccess access() const { return {loop_, network_, plan_, machine_}; }
+  LogAccess access() { return {loop_, network_, plan_, machine_, false, &told_}; }
   void sit_on(MachineId machine) { machine_ = machine; }  // Its copies are then read first.
 
   bool store_answered() const { return store_answered_; }
@@ -52,7 +52,8 @@ class ClusterView {
   void look_up(const std::string& key, std::function<void(std::optional<IndexEntry>)> done);
   void load(const RecordHash& digest);
   void take(Plan plan);
-  bool follows(const Plan& plan) const;
+  bool is_later(const Plan& plan) const;
+  std::optional<bool> has_all_told(const Plan& plan);
   void adopt(Plan plan);
   void ask_for_plan();
   void finish(bool current);
@@ -68,6 +69,8 @@ class ClusterView {
   std::optional<PlanLoader> loader_;
   RecordHash digest_;  // Of the plan.
   Plan plan_;
+  std::map<LogId, Round> told_;  // By its readers and writers.
+  GraphCache graphs_;
   bool store_answered_ = false;
   bool current_ = false;
   bool deleted_ = false;

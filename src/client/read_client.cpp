@@ -60,8 +60,8 @@ void ReadClient::ask_coordinator() {
     ask_status_at_ = view_.loop().now() + 1s;
     if (answer.status.run != view_.plan().run || log_ >= answer.status.logs.size()) return;
     if (answer.status.state == RunState::done) done_in_ = answer.status.generation;
-    // A later epoch's rounds must not be sought in this one, which may have other bytes for them, never acknowledged.
-    if (answer.status.logs[log_].epoch > view_.plan().logs[log_].tail.epoch) return;
+    // Another epoch's rounds must not be sought in this one, which may have other bytes for them, never acknowledged.
+    if (answer.status.logs[log_].epoch != view_.plan().logs[log_].tail.epoch) return;
     committed_ = answer.status.logs[log_].committed;
     reader_.note_committed(committed_);
     go_on();

@@ -64,7 +64,6 @@ struct Plan : Directory {
       peaks;                    // Those whose machines may lose them: of links that have moved, and all at the end.
   std::uint64_t rebalance = 0;  // The request that chose the homes, so that a repeat of it does nothing.
 
-  Sequence fenced_at = 0;                // By a recovery. Nobody obeys it until it has been through the last.
   Versions seen;                         // The stamps of all the versions that it follows from, or has taken in.
   Position served;                       // While it is unproven: the stamp of the last version that could take input.
   std::uint64_t first_term = 0;          // In which it was asked for.
@@ -77,10 +76,11 @@ struct Plan : Directory {
   Round stride = kLongestStride;    // Fixed when it starts.
   std::map<std::string, Pin> pins;  // By name.
   Findings findings;                // An audit's.
+  bool is_confirmed = false;        // Of one that was made from an archive: its outputs are the archive's.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
-            forked_from, lender_stamp, leaves_a_fork)
+            forked_from, lender_stamp, leaves_a_fork, is_confirmed)
   bool operator==(const Plan&) const = default;
 
   // A position that also tells the run, since a fork has versions of its own in the same terms.
@@ -88,6 +88,7 @@ struct Plan : Directory {
   Position stamp() const { return stamp_at(version); }
   Position last_served() const { return unproven ? served : stamp(); }
   bool has_started() const { return !placement.empty(); }
+  bool awaits_comparison() const { return options.replay && !is_confirmed; }
   bool is_audit() const { return options.rerun && options.rerun->audit; }
   Round end_of(NodeId node) const { return options.rerun ? options.rerun->ends.at(node) : last_round(); }
   // The cut that it can start from without a checkpoint, if there is one.

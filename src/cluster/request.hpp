@@ -18,7 +18,8 @@ enum class Verb : std::uint8_t {
   open,  // Somebody wants to read a run that has ended, or to append to its feed.
   pin,
   unpin,
-  plan,  // A client that gets no answer from etcd asks for the run's plan, if there is one after `known`.
+  plan,     // A client that gets no answer from etcd asks for the run's plan, if there is one after `known`.
+  confirm,  // The outputs of a run that was made from an archive have been found identical to the archive's.
 };
 
 struct Request {
@@ -46,7 +47,7 @@ struct Request {
   // It must name its run. Sent again, to this coordinator or the next, "the latest" could be another.
   bool is_an_order_for_a_run() const {
     return verb == Verb::stop || verb == Verb::seal || verb == Verb::remove || verb == Verb::pin ||
-           verb == Verb::unpin || (verb == Verb::open && log);
+           verb == Verb::unpin || verb == Verb::confirm || (verb == Verb::open && log);
   }
   bool only_reads() const {
     return verb == Verb::status || verb == Verb::list || verb == Verb::plan || (verb == Verb::open && !log);

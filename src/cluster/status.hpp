@@ -97,13 +97,14 @@ struct Status {
   KeptCheckpoints kept;
   std::map<std::string, Pin> pins;
   Findings findings;
-  Round audited = 0;         // The least round that an audit has compared any node up to.
-  bool unproven = false;     // A recovery has yet to prove where it ends.
-  std::string cannot_go_on;  // Why that has to wait for disks, if it has.
-  std::string next_name;     // One that is free, to go on under meanwhile.
+  Round audited = 0;            // The least round that an audit has compared any node up to.
+  bool unproven = false;        // A recovery has yet to prove where it ends.
+  std::string cannot_go_on;     // Why that has to wait for disks, if it has.
+  std::string next_name;        // One that is free, to go on under meanwhile.
+  bool has_start_time = false;  // Its graph says when round 0 was sampled.
   TL_FIELDS(name, run, state, failure, options, coordinator, generation, started, scheduled, checkpoint, machines,
             nodes, links, logs, problems, cuts, events, unix_ms, held_back_by, phase, runs, on_disks, others_in_doubt,
-            kept, pins, findings, audited, feed_lag_s, overloaded, unproven, cannot_go_on, next_name)
+            kept, pins, findings, audited, feed_lag_s, overloaded, unproven, cannot_go_on, next_name, has_start_time)
 
   void check() const;
 

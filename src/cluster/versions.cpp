@@ -127,4 +127,14 @@ std::vector<Round> common_input(const Plan& version, const Plan& plan) {
   return by_feed(version, plan, plan.seen.includes(version.last_served()) ? first_end_since : last_common_round);
 }
 
+std::vector<Round> common_input_told(const Plan& version, const Plan& plan) {
+  std::vector<Round> ends = by_feed(version, plan, first_end_since);
+  for (LogId feed = 0; feed < std::min(ends.size(), version.logs.size()); ++feed) {
+    const Tail& tail = version.logs[feed].tail;
+    const bool is_known = plan.seen.includes(tail.opened.in) || plan.logs[feed].epoch_ends.contains(tail.epoch);
+    if (tail.state != TailState::idle && !is_known) ends[feed] = std::min(ends[feed], tail.first);
+  }
+  return ends;
+}
+
 }  // namespace tidelock

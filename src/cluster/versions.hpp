@@ -32,5 +32,8 @@ bool covers(const Plan& plan, const Plan& version);
 std::vector<Round> common_epochs_end(const Plan& version, const Plan& plan);
 // By feed: up to which round anything that was computed under `version` had the plan's input. kForever if all of it.
 std::vector<Round> common_input(const Plan& version, const Plan& plan);
+// By feed: up to which round a client that has followed `version`, which has no input beyond the plan, can have been
+// told of input that is the plan's too. kForever if all of it.
+std::vector<Round> common_input_told(const Plan& version, const Plan& plan);
 
 }  // namespace tidelock

@@ -118,6 +118,11 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
   if (!plan->computes() && !plan->unproven && std::ranges::any_of(plan->logs, &LogLayout::catching_up)) {
     status.problems.emplace_back("the run ended before its outputs had caught up; submit it again to finish that");
   }
+  if (plan->state == RunState::done && plan->awaits_comparison()) {
+    status.problems.emplace_back(
+        "its outputs have not been found identical to its archive's; if `tidelock import` was interrupted, run it "
+        "again");
+  }
   const auto is_sealed = [](const LogLayout& log) { return log.is_feed || log.tail.state == TailState::idle; };
   status.on_disks =
       plan->ended() && std::ranges::all_of(plan->logs, is_sealed) && reports.saves(plan->version.sequence).enough();

@@ -141,15 +141,18 @@ void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteeri
 
 }  // namespace
 
-std::string why_it_cannot_go_on(const Plan& plan, const ClusterRecord& cluster, const std::string& next_name) {
+std::string why_it_cannot_go_on(const Plan& plan, const Graph& graph, const ClusterRecord& cluster,
+                                const std::string& next_name) {
   std::vector<MachineId> unheard;
   for (const auto& [id, disk] : cluster.unheard) unheard.push_back(id);
   std::string cause = "disks that were given up may have later rounds";
   if (unheard.size() >= 2) cause = "the disks of " + names_of(plan, unheard) + " may have later rounds";
+  const bool is_dated = start_time_of(graph).has_value();
   return fmt::format(
-      "run {0} can be read, but takes no more input, since {1}; bring them back, or go on as a new run with "
-      "`tidelock submit --like {0} --name {2}`",
-      plan.name, cause, next_name);
+      "run {} can be read, but takes no more input, since {}; bring them back, or go on as a new run with "
+      "`tidelock submit {} --name {}`{}",
+      plan.name, cause, is_dated ? "GRAPH.toml" : "--like " + plan.name, next_name,
+      is_dated ? ", once the graph has been written again with a new start time" : "");
 }
 
 void describe_forks(const std::vector<IndexEntry>& runs, Status& status) {
@@ -187,8 +190,9 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   for (const Need& need : needs.needs) {
     if (need.is_a_problem() && need.kind != Need::Kind::log) status.problems.push_back(problem_with(need, plan));
   }
+  status.has_start_time = run.steering() != nullptr && start_time_of(run.steering()->graph());
   if (run.steering() != nullptr && awaits_disks(plan, run.steering()->graph(), reports.cluster()))
-    status.cannot_go_on = why_it_cannot_go_on(plan, reports.cluster(), status.next_name);
+    status.cannot_go_on = why_it_cannot_go_on(plan, run.steering()->graph(), reports.cluster(), status.next_name);
   if (plan.unproven && !plan.ended())
     status.problems.push_back(status.cannot_go_on.empty() ? "the run waits until its feeds are sealed"
                                                           : status.cannot_go_on);

@@ -17,7 +17,8 @@ std::string describe(const Reliance& reliance, bool is_up);
 // Those that are versions of one run.
 void describe_forks(const std::vector<IndexEntry>& runs, Status& status);
 // For a run that awaits disks; see coordinator/proof.hpp.
-std::string why_it_cannot_go_on(const Plan& plan, const ClusterRecord& cluster, const std::string& next_name);
+std::string why_it_cannot_go_on(const Plan& plan, const Graph& graph, const ClusterRecord& cluster,
+                                const std::string& next_name);
 // Whether every machine that is up has said what it holds of the run.
 bool has_read_disks(const Plan& plan, const RunReports& reports);
 // Whether a machine that has just come is still reading a disk that may raise the count of a log whose end is in doubt.

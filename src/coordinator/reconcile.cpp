@@ -72,6 +72,7 @@ Round input_trimmed(const Plan& plan) {
 // Status has shown these, and they never go back.
 void absorb_counts(Plan& plan, const Plan& other) {
   plan.findings.add(other.findings);
+  plan.is_confirmed |= other.is_confirmed;
   if (other.generation > plan.generation) {
     std::tie(plan.generation, plan.cuts) = std::tie(other.generation, other.cuts);
     plan.halted = true;
@@ -202,6 +203,16 @@ bool has_unknown_tail(const Plan& one, const Plan& other) {
   return std::ranges::any_of(one.logs, [&](const LogLayout& log) {
     return log.is_feed && log.tail.state != TailState::idle && !other.seen.includes(log.tail.opened.in);
   });
+}
+
+void keep_ended_outputs(Plan& version, const std::vector<Round>& seen_ends, const Plan& plan) {
+  if (plan.unproven || !plan.ended() || version.logs.size() != plan.logs.size() || has_input_beyond(version, plan))
+    return;
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const LogLayout& ours = plan.logs[log];
+    const bool has_more = std::max(version.logs[log].written_end(), seen_ends[log]) > ours.tail.first;
+    if (!ours.is_feed && ours.tail.is_final() && !has_more) version.logs[log] = ours;
+  }
 }
 
 void absorb(Plan& plan, Plan other, Sequence at) {

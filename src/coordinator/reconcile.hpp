@@ -24,6 +24,11 @@ Relation relation_of(const Plan& version, const Plan& plan);
 // Whether `one` has opened an epoch of a feed that `other` has not heard of.
 bool has_unknown_tail(const Plan& one, const Plan& other);
 
+// For the version of the only disk that a recovery did not hear. Followers have been told where the plan's outputs end,
+// so the version is given those, unless it has more input or that disk has later rounds, which may have been saved.
+// `seen_ends` says, by log, how far the disk has records of the version's tail.
+void keep_ended_outputs(Plan& version, const std::vector<Round>& seen_ends, const Plan& plan);
+
 // Takes in a version that has no input beyond the plan's. If that changes a log, the plan is fenced anew, `at`.
 void absorb(Plan& plan, Plan other, Sequence at);
 

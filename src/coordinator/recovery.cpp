@@ -211,8 +211,10 @@ bool Recovery::needs_graph(const Plan& offered) const {
 void Recovery::hear(const PlanOffer& offer) {
   std::optional<PlanFile> file = decode_plan_file(offer.file);
   if (!file || !inquiry_ || inquiry_->file || PlanFileName::of(file->cluster, file->plan) != inquiry_->name) return;
-  for (LogId log = 0; log < std::min(offer.seen_ends.size(), file->plan.logs.size()); ++log)
-    file->plan.logs[log].tail.seen_end = std::min(offer.seen_ends[log], kForever);
+  inquiry_->seen_ends = offer.seen_ends;
+  inquiry_->seen_ends.resize(file->plan.logs.size());
+  for (LogId log = 0; log < file->plan.logs.size() && file->plan.logs[log].is_feed; ++log)
+    file->plan.logs[log].tail.seen_end = std::min(inquiry_->seen_ends[log], kForever);
   for (LogId log = 0; log < std::min(offer.successors_seen_ends.size(), file->plan.logs.size()); ++log) {
     if (auto& next = file->plan.logs[log].tail.successor)
       next->seen_end = std::min(offer.successors_seen_ends[log], kForever);
@@ -299,6 +301,7 @@ bool Recovery::reconcile(Plan version, RunId run, Proposal& next, const OpenRuns
   if (run != version.run) version.submitted_at = 0;  // Nobody has submitted the fork.
   Plan& plan = next.runs.at(run);
   if (plan.state == RunState::deleted) return false;
+  if (next.disks_missing_since(plan.served.sequence) < 2) keep_ended_outputs(version, inquiry_->seen_ends, plan);
   const Relation relation = relation_of(version, with_progress(plan, runs));
   if (relation == Relation::forked) return false;
   if (relation == Relation::behind) return absorb(plan, version, next.sequence() + 1), true;

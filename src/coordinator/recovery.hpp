@@ -41,6 +41,7 @@ class Recovery {
     MachineId machine = kNoMachine;
     Time asked_at;
     std::optional<PlanFile> file;
+    std::vector<Round> seen_ends;      // By log: how far that disk has records of the tail.
     std::optional<BlobUpload> upload;  // Of its graph, until that is done.
     bool uploaded = false;
     RunId held = 0;

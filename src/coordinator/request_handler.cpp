@@ -30,7 +30,14 @@ const Outcome kDamaged{Result::failed, "etcd has lost that run's records; `tidel
 Outcome RequestHandler::apply(const ClusterMap& map, Proposal& next) {
   if (outcome_.kind == Result::pending) outcome_ = try_once(map, next);
   if (request_.run != 0 && map.phase == Phase::normal) state_.working_set.want(request_.run, kLinger);
-  return outcome_;
+  return outcome_.kind == Result::done && has_closed(map) ? Outcome{} : outcome_;
+}
+
+// The write that closes a run may be under way when a question comes. The answer then waits until it is open again.
+bool RequestHandler::has_closed(const ClusterMap& map) const {
+  const IndexEntry* entry = state_.index.find(request_.run);
+  return map.phase == Phase::normal && !map.runs.contains(request_.run) && entry != nullptr &&
+         entry->state != RunState::deleted && !state_.working_set.damaged().contains(request_.run);
 }
 
 Outcome RequestHandler::try_once(const ClusterMap& map, Proposal& next) {
@@ -77,6 +84,10 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
     stop_order_ = std::min(stop_order_, next.last_order);
     return {};
   }
+  if (request_.verb == Verb::confirm) {
+    next.runs.at(plan.run).is_confirmed = true;
+    return plan.is_confirmed ? await_disks(plan, map) : Outcome{};
+  }
   OpenRun* run = state_.find(plan.run);
   if (run == nullptr || run->steering() == nullptr) return {};
   if (request_.verb == Verb::pin || request_.verb == Verb::unpin) return apply_pin(plan, *run, map, next);
@@ -119,7 +130,8 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
     const OpenRun* run = state_.find(named);
     if (run == nullptr || run->steering() == nullptr) return {};
     if (awaits_disks(*plan, run->steering()->graph(), map))
-      return refused_if(why_it_cannot_go_on(*plan, map, state_.index.name_after(plan->name, map)));
+      return refused_if(
+          why_it_cannot_go_on(*plan, run->steering()->graph(), map, state_.index.name_after(plan->name, map)));
   }
   if (plan->submission == request_.submission && named == request_.submission) return {Result::done};
   // A resumption may lengthen the retention, and a recovery must not go back to trimming.

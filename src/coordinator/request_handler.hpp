@@ -29,6 +29,7 @@ class RequestHandler {
   Duration age() const { return loop_.now() - asked_at_; }
 
  private:
+  bool has_closed(const ClusterMap& map) const;
   Outcome try_once(const ClusterMap& map, Proposal& next);
   Outcome apply_to_run(const Plan& plan, const ClusterMap& map, Proposal& next);
   Outcome apply_submit(const ClusterMap& map, Proposal& next);

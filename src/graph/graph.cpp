@@ -14,6 +14,15 @@ Setup setup_of(const Graph& graph, NodeId node) {
   return setup;
 }
 
+std::optional<std::int64_t> start_time_of(const Graph& graph) {
+  for (const NodeSpec& node : graph.nodes) {
+    const auto start = node.params.find("start");
+    if (start != node.params.end() && std::holds_alternative<std::int64_t>(start->second) && graph.rate > 0)
+      return std::get<std::int64_t>(start->second);
+  }
+  return std::nullopt;
+}
+
 std::vector<bool> upstream_of(const Graph& graph, std::vector<NodeId> nodes) {
   std::vector<bool> reaches(graph.nodes.size());
   while (!nodes.empty()) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -78,6 +79,9 @@ struct Graph {
 
 // What the node's stage is made from. An `input` node has one input: its feed.
 Setup setup_of(const Graph& graph, NodeId node);
+
+// When round 0 was sampled, in seconds since 1970. Stages that know have it as their parameter `start`.
+std::optional<std::int64_t> start_time_of(const Graph& graph);
 
 // By node: whether it is one of `nodes`, or its frames reach one.
 std::vector<bool> upstream_of(const Graph& graph, std::vector<NodeId> nodes);

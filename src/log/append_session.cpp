@@ -134,7 +134,8 @@ void AppendSession::consume(Round count) {
 }
 
 void AppendSession::acknowledge() {
-  Acked ack{std::min(next_, head_.committed()), furthest_read_, head_.notice(), head_.epoch()};
+  Acked ack{std::min(next_, head_.committed()), furthest_read_, head_.notice(), head_.epoch(),
+            access_.directory.fenced_at};
   if (ack.notice.empty() && reader_) ack.notice = reader_->obstacle(next_).value_or("");
   if (last_ack_ == ack) return;
   send(*connection_, ack);

@@ -186,7 +186,8 @@ struct Directory {
   RunState state = RunState::idle;
   std::vector<Machine> machines;
   std::vector<LogLayout> logs;
-  bool unproven = false;  // Since a recovery. It can be read, but takes no input; see coordinator/proof.hpp.
+  Sequence fenced_at = 0;  // By a recovery. Nobody obeys it until it has been through the last.
+  bool unproven = false;   // Since a recovery. It can be read, but takes no input; see coordinator/proof.hpp.
   bool operator==(const Directory&) const = default;
 
   bool ended() const { return state >= RunState::done; }

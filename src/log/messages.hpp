@@ -19,11 +19,12 @@ struct Append {
 // Head to writer.
 struct Acked {
   static constexpr std::uint8_t kType = 2;
-  Round end = 0;       // All rounds below it are committed, and those that this writer sent have its bytes.
-  Round read = 0;      // How far readers have got.
-  std::string notice;  // Why nothing more can be acknowledged for now, if that is so.
-  Epoch epoch = 0;     // The head's, which may be later than any that the writer's plan shows.
-  TL_FIELDS(end, read, notice, epoch)
+  Round end = 0;           // All rounds below it are committed, and those that this writer sent have its bytes.
+  Round read = 0;          // How far readers have got.
+  std::string notice;      // Why nothing more can be acknowledged for now, if that is so.
+  Epoch epoch = 0;         // The head's, which may be later than any that the writer's plan shows.
+  Sequence fenced_at = 0;  // Of the head's plan.
+  TL_FIELDS(end, read, notice, epoch, fenced_at)
   bool operator==(const Acked&) const = default;
 };
 

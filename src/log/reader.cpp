@@ -28,6 +28,7 @@ void LogReader::read(Rounds wanted, std::function<void(Frames)> done) {
 void LogReader::note_committed(Round end) {
   const bool awaits_head = busy() && fetcher_.busy() && wanted_.first >= committed_;
   committed_ = std::max(committed_, end);
+  access_.note_told(log_, end);
   if (awaits_head && wanted_.first < end) fetcher_.give_up_on_source();  // Any holder will do now.
 }
 

@@ -41,8 +41,16 @@ void LogWriter::push(Buffer frames) {
   if (gathered_.size() == 1) access_.loop.after(wait, gathering_.guard([this] { send_gathered(); }));
 }
 
+// A later recovery may never have heard of that epoch, and may go on with a lower one.
+Epoch LogWriter::acked_in() const { return acked_under_ < access_.directory.fenced_at ? 0 : acked_in_; }
+
+// What a later head has acknowledged says nothing about the plan's epochs, so it waits until the plan has caught up.
+void LogWriter::note_told() const {
+  if (accepted_ && acked_in() <= layout().tail.epoch) access_.note_told(log_, acked_);
+}
+
 Append LogWriter::append_from(Round first) const {
-  return {access_.directory.run, log_, first, acked_, std::max(epoch_, acked_in_)};
+  return {access_.directory.run, log_, first, acked_, std::max(epoch_, acked_in())};
 }
 
 void LogWriter::send_gathered() {
@@ -58,6 +66,7 @@ void LogWriter::send_gathered() {
 void LogWriter::keep_connected() {
   const Tail& tail = layout().tail;
   const Time now = access_.loop.now();
+  note_told();
   if (epoch_ != tail.epoch || now - heard_at_ > kPatience) connection_.reset();
   // A tail that is being sealed mostly reopens under the same head, and sooner than this hears of it.
   if (connection_ || refused_ || tail.state == TailState::idle) return;
@@ -94,6 +103,7 @@ void LogWriter::receive(const Message& message) {
   const auto acked = expect<Acked>(message);
   well_formed(acked.end <= sent_, "more was acknowledged than sent");
   acked_in_ = acked.epoch;
+  acked_under_ = acked.fenced_at;
   accepted_ |= acked.end >= acked_;
   while (acked_ < acked.end) {
     Buffer& oldest = unacked_.front();
@@ -103,6 +113,7 @@ void LogWriter::receive(const Message& message) {
     acked_ += count;
     progress_at_ = heard_at_;
   }
+  note_told();
   on_acked({acked_, acked.read, acked.notice});
 }
 

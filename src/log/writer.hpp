@@ -33,6 +33,8 @@ class LogWriter {
 
  private:
   const LogLayout& layout() const { return access_.directory.logs[log_]; }
+  Epoch acked_in() const;
+  void note_told() const;
   Append append_from(Round first) const;
   void keep_connected();
   void send_gathered();
@@ -54,8 +56,9 @@ class LogWriter {
   std::size_t detours_ = 0;  // The followers take turns, since one of them may be cut off too.
   bool on_detour_ = false;
   ConnectionPtr connection_;
-  Epoch epoch_ = 0;     // That the connection was made for.
-  Epoch acked_in_ = 0;  // Of the last head that answered.
+  Epoch epoch_ = 0;           // That the connection was made for.
+  Epoch acked_in_ = 0;        // Of the last head that answered,
+  Sequence acked_under_ = 0;  // and the recovery that its plan had been through.
   Time progress_at_;
   Time heard_at_;     // Or when the connection was made.
   Time answered_at_;  // Or when the epoch began.

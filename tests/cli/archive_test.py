@@ -255,6 +255,15 @@ class Archives(Case):
         self.assertTrue(tidelock("read", "--dir", self.scratch / "new", "--run", "night", "--feed", "dish") == self.fed)
         self.assert_one_line(attempt("read", "--dir", self.scratch / "new", "out"), 2, "--run night")
 
+    def test_outputs_pass_for_an_archives_only_once_they_have_been_found_identical(self):
+        run = "--dir", self.scratch / "other", "--run", "again"
+        self.assertEqual(attempt("replay", self.archive, "--plugin", self.other_plugin, *run[:2], "--name", "again").returncode, 1)
+        self.assertIn("have not been found identical", attempt("status", *run).stdout.decode())
+        self.assert_one_line(attempt("export", *run, self.scratch / "archive"), 2, "have not been found identical")
+        run = "--dir", self.scratch / "same", "--run", "again"
+        tidelock("import", self.archive, *run)
+        self.assertEqual(json.loads(tidelock("status", *run, "--json"))["problems"], [])
+
     def test_an_import_takes_no_name_that_is_in_use(self):
         cluster = shutil.copytree(self.cluster, self.scratch / "cluster")
         self.assert_one_line(attempt("import", self.archive, "--dir", cluster), 2, "already a run named night")
@@ -302,6 +311,10 @@ class Archives(Case):
         for name, words in (("a", ["a", "--to", 2000]), ("b", ["--to", 2000, "--to", "b"]), ("c", ["--to", "c", "--until", 2000])):
             tidelock(*export, *words, cwd=self.scratch)
             self.assertEqual(json.loads((self.scratch / name / "manifest.json").read_text())["rounds"], 2000)
+
+    def test_an_export_never_ends_before_the_round_that_was_asked_for(self):
+        self.assert_one_line(attempt("export", "--dir", self.cluster, self.scratch / "a", "--to", ROUNDS + 1), 2, f"only up to round {ROUNDS}")
+        tidelock("export", "--dir", self.cluster, self.scratch / "a", "--quick", "--to", ROUNDS)
 
     def test_nothing_is_written_over(self):
         self.assert_one_line(attempt("export", "--dir", self.cluster, "--to", self.archive), 2, "not empty")

@@ -197,5 +197,22 @@ TEST(LargeRecords, ARunOfMoreThanAMiBIsRunMendedAndRecovered) {
   EXPECT_TRUE(site.has_two_copies(run, graph));
 }
 
+TEST(ManyRuns, AQuestionThatCrossesTheClosingOfItsRunIsAnsweredInFull) {
+  Observatory site(3);
+  const RunId run = site.observe(site.graph_of(1), "first");
+  site.observe(site.graph_of(1), "second");
+  Process& client = site.world.add_computer("client").spawn("status");
+  auto& view = client.emplace<ClusterView>(client.loop(), client.network(), client.store());
+  ASSERT_EQ(site.cluster.ask({.run = run}, 10s).value().name, "first");
+  site.world.weather().etcd.least = 50ms;  // The coordinator is slow to hear that etcd has taken its write.
+  ASSERT_TRUE(site.world.run_until([&] { return !site.cluster.map().runs.contains(run); }, site.world.now() + 60s));
+  site.world.run_for(30ms);
+
+  std::string name = "no answer";
+  client.emplace<ControlCall>(view, Request{.run = run}, [&](const Answer& answer) { name = answer.status.name; });
+  site.world.run_for(5s);
+  EXPECT_EQ(name, "first");
+}
+
 }  // namespace
 }  // namespace tidelock::sim

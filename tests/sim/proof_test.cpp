@@ -1,4 +1,5 @@
 // When a run may go on after a recovery, and what a disk that comes back late may change.
+#include "coordinator/describe.hpp"
 #include "histories.hpp"
 
 namespace tidelock::sim {
@@ -35,6 +36,13 @@ TEST_F(TwoStaleDisks, TakeNoInputUntilAllButOneOfTheOthersAreBack) {
   expect_no_input();
   leave_on({"m0", "m1", "m3", "m4"});
   expect_to_go_on(acknowledged);
+}
+
+TEST_F(TwoStaleDisks, AreNotToldToCopyAGraphThatHasAStartTime) {
+  graph.rate = 1000;
+  graph.nodes[kMixer].params["start"] = std::int64_t{1'800'000'000};
+  const std::string advice = why_it_cannot_go_on(cluster.plan(), graph, cluster.map(), "pair-2");
+  EXPECT_THAT(advice, HasSubstr("`tidelock submit GRAPH.toml --name pair-2`, once the graph has been written again"));
 }
 
 TEST_F(TwoStaleDisks, ProveNothingByForgettingTheOthersNotEvenToTheNextRecovery) {

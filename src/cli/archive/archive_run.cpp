@@ -9,8 +9,8 @@
 
 namespace tidelock::cli {
 
-Status run_archive(const OpenArchive& open, const ClusterLocation& cluster, ClientSession& session,
-                   const ArchiveRun& run) {
+ArchiveOutcome run_archive(const OpenArchive& open, const ClusterLocation& cluster, ClientSession& session,
+                           const ArchiveRun& run) {
   constexpr std::size_t kMostWorkersHere = 4;
   const Graph& graph = open.loaded.graph;
   const std::vector<Snapshot> snapshots = snapshots_of(open.archive, graph, open.start);
@@ -32,14 +32,14 @@ Status run_archive(const OpenArchive& open, const ClusterLocation& cluster, Clie
   workers.add_here(std::min(inputs.size(), is_large(inputs) ? kMostWorkersHere : 1), [&] { return processes.start(); });
   if (is_large(inputs)) workers.add_machines(1, session.view());
   const archive::Seeder seeder(session.view(), snapshots);
-  watch_run(session, status);
+  watch_until_ended(session, status);
   if (status.state == RunState::failed) throw Failure(status.failure);
   if (status.state != RunState::done) throw Failure("run " + run.name + " was stopped before its end");
-  return status;
-}
 
-Verdict compare_with_archive(const OpenArchive& open, ClientSession& session) {
-  return audit(open.archive, open.start, open.span, *served_observation(session));
+  Verdict verdict = audit(open.archive, open.start, open.span, *served_observation(session));
+  if (verdict.is_identical()) status = session.ask({Verb::confirm, status.run}, 300s);
+  await_seals(session, status);
+  return {std::move(status), std::move(verdict)};
 }
 
 }  // namespace tidelock::cli

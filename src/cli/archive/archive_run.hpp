@@ -12,11 +12,14 @@ struct ArchiveRun {
   std::uint32_t machines = 2;
 };
 
-// Submits it, has it fed, and returns once it is done. Throws Failure if it ends otherwise.
-Status run_archive(const OpenArchive& open, const ClusterLocation& cluster, ClientSession& session,
-                   const ArchiveRun& run);
+struct ArchiveOutcome {
+  Status status;
+  Verdict verdict;
+};
 
-// Compares what that saved with the archive.
-Verdict compare_with_archive(const OpenArchive& open, ClientSession& session);
+// Submits it, has it fed, and once it is done compares what it saved with the archive. Throws Failure if it ends
+// otherwise.
+ArchiveOutcome run_archive(const OpenArchive& open, const ClusterLocation& cluster, ClientSession& session,
+                           const ArchiveRun& run);
 
 }  // namespace tidelock::cli

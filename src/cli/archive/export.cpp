@@ -63,6 +63,11 @@ class Export {
     if (const auto& rerun = observation_->plan().options.rerun)
       throw BadInput(
           fmt::format("run {} has no input of its own; export run {}", observation_->plan().name, rerun->source_name));
+    if (observation_->plan().awaits_comparison()) {
+      throw BadInput(fmt::format(
+          "the outputs of run {} have not been found identical to its archive's; finish its `tidelock import` first",
+          observation_->plan().name));
+    }
     observation_->graph();  // While the cluster is surely there.
   }
 

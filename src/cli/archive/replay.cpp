@@ -39,8 +39,8 @@ int replay_and_compare(const Options& options) {
   const std::string name = !options.name.empty()
                                ? options.name
                                : fmt::format("{}-replay-{:08x}", name_of_run({}, open.loaded.graph), id >> 32);
-  const auto report = [&](ClientSession& session) {
-    const int code = open.report(compare_with_archive(open, session));
+  const auto report = [&](const Verdict& verdict) {
+    const int code = open.report(verdict);
     if (!options.cluster.etcd.urls.empty() || !options.cluster.dir.empty())
       fmt::print(stderr, "its outputs stay, and are read with --run {}\n", name);
     return code;
@@ -48,8 +48,7 @@ int replay_and_compare(const Options& options) {
 
   if (!options.cluster.etcd.urls.empty()) {
     ClientSession session(options.cluster.resolve(), &loop);
-    run_archive(open, options.cluster, session, {name, id, options.machines.value_or(2)});
-    return report(session);
+    return report(run_archive(open, options.cluster, session, {name, id, options.machines.value_or(2)}).verdict);
   }
 
   std::optional<ScratchFolder> scratch;
@@ -63,8 +62,9 @@ int replay_and_compare(const Options& options) {
   cluster.on_ready = [&] { loop.stop(); };
   loop.run();
   ClientSession session(cluster.access(), &loop);
-  save_last_status(dir, run_archive(open, {.dir = dir}, session, {name, id, machines}));
-  return report(session);
+  const auto [status, verdict] = run_archive(open, {.dir = dir}, session, {name, id, machines});
+  save_last_status(dir, status);
+  return report(verdict);
 }
 
 Action define(CLI::App& app) {

@@ -43,11 +43,13 @@ void tell_of_run(AnyCluster& cluster, const RunSummary& run, const ClusterOption
     if (of_a_log) fmt::print("run {}: {}\n", run.name, problem);
   }
   if (!status.unproven) return;
-  const std::string command = cluster.was_stopped() ? "run GRAPH.toml" : "submit --like " + run.name;
+  std::string command = status.has_start_time ? "submit GRAPH.toml" : "submit --like " + run.name;
+  if (cluster.was_stopped()) command = "run GRAPH.toml";
   fmt::print(
       "run {} can be read, but takes no more input until its end is proven. To go on with the night as a new run, from "
-      "round 0:\n  tidelock {} --name {} {}\n",
-      run.name, command, status.next_name, fmt::join(cluster_arguments(where), " "));
+      "round 0{}:\n  tidelock {} --name {} {}\n",
+      run.name, status.has_start_time ? ", write its graph again with a new start time, and then" : "", command,
+      status.next_name, fmt::join(cluster_arguments(where), " "));
 }
 
 int recover(const Options& options) {

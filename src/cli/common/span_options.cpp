@@ -29,13 +29,9 @@ struct Timeline {
   double rate = 0;
 };
 
-// Stages that know when their input was sampled have it as `start`. Otherwise a round's time is when it was due.
+// Unless the graph says when its input was sampled, a round's time is when it was due.
 Timeline timeline_of(const Plan& plan, const Graph& graph) {
-  for (const NodeSpec& node : graph.nodes) {
-    const auto start = node.params.find("start");
-    if (start == node.params.end() || !std::holds_alternative<std::int64_t>(start->second) || graph.rate <= 0) continue;
-    return {from_seconds(static_cast<double>(std::get<std::int64_t>(start->second))) / 1s * 1s, graph.rate};
-  }
+  if (const auto start = start_time_of(graph)) return {from_seconds(static_cast<double>(*start)) / 1s * 1s, graph.rate};
   if (plan.options.clock.rate > 0 && plan.origin_unix_ns != 0 && plan.submission == plan.run)
     return {Duration(plan.origin_unix_ns), plan.options.clock.rate};
   throw BadInput(fmt::format(

@@ -27,7 +27,7 @@ inline void await_seals(ClientSession& session, Status& status) {
 }
 
 // Keeps `status` up to date until the observation ends.
-inline void watch_run(ClientSession& session, Status& status) {
+inline void watch_until_ended(ClientSession& session, Status& status) {
   ProgressLine progress;
   Phase phase = Phase::normal;
   while (status.state == RunState::starting || status.state == RunState::running) {
@@ -39,6 +39,10 @@ inline void watch_run(ClientSession& session, Status& status) {
     status = std::move(latest);
     progress.show(status, session.loop().now());
   }
+}
+
+inline void watch_run(ClientSession& session, Status& status) {
+  watch_until_ended(session, status);
   await_seals(session, status);
 }
 

@@ -26,6 +26,12 @@ std::pair<Graph, RunOptions> copy_of_run(const Options& options) {
   if (!session.run_until([&] { return session.view().plan().run != 0; }, ClientSession::kPatience))
     throw Failure("cannot fetch the plan of run " + options.like);
   const Graph graph = session.graph();
+  if (start_time_of(graph)) {
+    fmt::print(stderr,
+               "the new run keeps the start time of run {}, which suits a recording; live input needs a graph with a "
+               "new one\n",
+               options.like);
+  }
   RunOptions run = options.run.resolve(graph);
   if (options.run.rate.empty()) run.clock.rate = old.clock.rate;
   if (run.retain == kForever) run.retain = old.retain;
