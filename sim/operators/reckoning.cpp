@@ -24,6 +24,7 @@ void Reckoning::run(const Amnesia& amnesia) {
   resume_all();
   kill_one_stage();
   finish_all();
+  delete_forks();  // A disk that a recovery heard, but that missed the seal, may have made one since.
   await("finishes", [&] { return any_problem(); });
   for (const Account* account : kept_) check(!account->owes_output(), "stranded", "{} never caught up", account->name);
   read_all();
