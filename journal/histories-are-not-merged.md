@@ -54,7 +54,9 @@ Otherwise an operator would learn to delete forks unread.
 At first a client took any epoch that it had seen, and the recovered plan lacked, for written. In about one seed in 1,000 etcd lost an epoch that no disk had heard of, and a client gave up
 for nothing. The same rule erred the other way too: if old disks ended a known epoch short, a follower went on with the other history's rounds.
 Trusting the recovery's proof would have kept that. A client now notes how far it has been told that each log is committed, and goes on if all of that
-comes from input that the plan has. Machines keep checkpoints by the same rule. An output runs ahead of its feeds by the links' delays, so its
+comes from input that the plan has. Machines keep checkpoints by the same rule.
+It holds as well against machines that serve an old snapshot with no recovery, whose plan a client used to take once its numbers were higher. There it waits, since they may yet be overruled.
+An output runs ahead of its feeds by the links' delays, so its
 reader fetches the graph when the ends alone leave doubt. Putting those leads into the plan would have cost a number for every pair of a feed and an output.
 
 ## Outputs that have ended

@@ -20,7 +20,7 @@ Process& Traffic::start(const std::string& name, Account& account, std::function
     waiting.reset();
     main(process, view);
   });
-  process.on_failure = [this, &account, name](const std::string& message) {
+  process.on_failure = [&account, name](const std::string& message) {
     spdlog::info("a {} of {} gave up: {}", name, account.name, message);
     const bool fair = message.ends_with("has been deleted") ? account.doomed
                       : message.starts_with("the disks disagree")

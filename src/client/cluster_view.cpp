@@ -183,8 +183,9 @@ bool ClusterView::is_later(const Plan& plan) const {
 // Whether all that this client has been told comes from input that the plan has too. It is the rule by which machines
 // keep their checkpoints. Nothing while the graph is being fetched, which says how far an output runs ahead of a feed.
 std::optional<bool> ClusterView::has_all_told(const Plan& plan) {
-  if (plan_.logs.empty() || (plan.fenced_at == plan_.fenced_at && !plan_.unproven)) return true;
-  if (plan.fenced_at != plan_.fenced_at && has_input_beyond(without_seen_ends(plan_), plan)) return false;
+  const bool is_descendant = plan.fenced_at == plan_.fenced_at && plan.seen.includes(plan_.stamp());
+  if (plan_.logs.empty() || (is_descendant && !plan_.unproven)) return true;
+  if (!is_descendant && has_input_beyond(without_seen_ends(plan_), plan)) return false;
   const std::vector<Round> ends = common_input_told(plan_, plan);
   for (const auto& [log, told] : told_) {
     if (ends.empty() || told <= (log < ends.size() ? ends[log] : std::ranges::min(ends))) continue;
@@ -202,7 +203,8 @@ void ClusterView::take(Plan plan) {
   is_overruled_ = false;
   if (deleted_ || !is_later(plan)) return finish(true);
   const std::optional<bool> has_all = has_all_told(plan);
-  is_overruled_ = has_all == false && !plan.unproven;
+  // Machines that serve an old snapshot may yet be overruled themselves, so only a recovery settles it.
+  is_overruled_ = has_all == false && !plan.unproven && (plan.fenced_at != plan_.fenced_at || plan_.unproven);
   if (has_all != true) return finish(has_all.has_value());
   if (plan.version.sequence > cluster_.sequence())
     return finish(false);  // It may name machines that have joined since.

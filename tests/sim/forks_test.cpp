@@ -167,6 +167,22 @@ TEST_F(TwoWings, AFollowerIsNeverGivenRoundsOfBoth) {
   EXPECT_THAT(failure, HasSubstr("the disks disagree"));
 }
 
+TEST_F(TwoWings, AFollowerTakesNoRoundFromMachinesThatServeAnOldSnapshot) {
+  snapshot = begin(6);
+  leave_on(east);
+  go_on(700, 'a');
+  const auto [process, view] = client();
+  auto& reader = process.emplace<ReadClient>(view, kFeed, Rounds{700, kForever}, true);
+  reader.next([](const std::optional<Frames>&) {});
+  world.run_for(1s);
+  turn_to_the_west();
+  for (int restart = 0; restart < 5; ++restart) resume(), order(Verb::stop, "pair");
+  go_on(800, 'b');
+  ASSERT_GE(cluster.plan().version.sequence, view.plan().version.sequence);
+  world.run_for(5s);
+  EXPECT_EQ(reader.position(), 700U);
+}
+
 TEST_F(TwoWings, AVersionThatWasDeletedIsNotBroughtBackByADiskThatWasAway) {
   feed_the_east();
   turn_to_the_west();
