@@ -5,10 +5,8 @@
 namespace tidelock::sim {
 namespace {
 
-using testing::Contains;
 using testing::ElementsAre;
 using testing::HasSubstr;
-using testing::IsEmpty;
 
 // The two that recover it have seen none of what the three acknowledged.
 struct TwoStaleDisks : Histories {
