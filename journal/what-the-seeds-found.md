@@ -114,3 +114,9 @@ The first is seed 1808 again, whose fix had removed only one way to get new disk
 But nothing that had been acknowledged was gone, and in 706509 the rounds could be decoded four seconds later. Ending the feed short without asking was no option: the same
 reports fit rounds that were acknowledged. Rounds that are known to be committed are still named as lost at once.
 For the second, reading the whole file again as at a start would have held up the replica's writes and reports meanwhile.
+
+One of the next 20,000 failed, 4004530: damaged output was said for ever to be being computed again. Tracing it showed two causes, and each now has a test in `DuringAReplay`.
+
+- A round was put back, and damaged again before the plan had shown it mended. The head put each round back only once. It now does so whenever its copy lacks the round.
+- The coordinator noted that it had begun a replay anew as soon as it had drafted that plan. A draft is dropped if etcd is down, or another write is in flight.
+  It now halts the outdated generation at every step, until that is over. We first took this for the seed's cause, but the other fix alone made it pass.

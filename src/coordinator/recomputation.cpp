@@ -71,6 +71,8 @@ bool feeds_are_known(const Plan& plan) {
 
 void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress& progress, const CutKeeper& cuts) {
   if (!reports.all_in() || reports.calling_roll()) return;
+  if (!generation_ && recomputes(plan)) outdated_ = plan.generation;  // The last coordinator may have thought so.
+  if (std::exchange(generation_, plan.generation) != plan.generation) restart_at_ = loop_.now() + kRestartPause;
   bool can_rewind = plan.state != RunState::failed;
   for (PartId part = 0; part < cuts.shape().parts; ++part) can_rewind &= cuts.usable(part).has_value();
   std::vector<RoundSet> gaps;
@@ -96,10 +98,8 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
       const bool is_astray = wanted.empty()
                                  ? cuts.usable(part) > progress.nodes[node].round
                                  : plan.cuts.empty() || !reach_from(plan.cuts[part]).contains(wanted.next(0));
-      const bool is_first = layout.recompute.empty();
-      owes_restart_ = (owes_restart_ || has_grown) && !(is_first && !recomputes(plan));
-      if (is_first && has_grown) restart_at_ = loop_.now() + kRestartPause;
-      plan.halted |= (is_first && has_grown) || is_astray;
+      if (has_grown) outdated_ = plan.generation;
+      plan.halted |= (layout.recompute.empty() && has_grown) || is_astray;
     }
     layout.recompute = wanted;
     for (const Rounds run : wanted.runs()) layout.lost.remove(run), layout.suspect.remove(run);
@@ -111,11 +111,8 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
     const Round owed_end = std::max(wanted.end(), catches_up && ceiling < kForever ? ceiling : 0);
     plan.halted |= owed_end > std::exchange(layout.owed_end, owed_end);
   }
-  if (!owes_restart_ || loop_.now() < restart_at_) return;
-  owes_restart_ = false;
-  if (!recomputes(plan)) return;
-  plan.halted = true;
-  restart_at_ = loop_.now() + kRestartPause;
+  // At every step until the generation is over, since this plan may never be written.
+  plan.halted |= outdated_ == plan.generation && recomputes(plan) && loop_.now() >= restart_at_;
 }
 
 bool recomputes(const Plan& plan) {

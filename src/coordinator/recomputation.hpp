@@ -25,8 +25,8 @@ class Recomputation {
   Loop& loop_;
   std::shared_ptr<const Graph> graph_;
   std::map<LogId, Time> missing_since_;
-  bool owes_restart_ =
-      true;  // For rounds that were found missing during a replay. The last coordinator may have owed one.
+  std::optional<Generation> generation_;  // At the last step.
+  std::optional<Generation> outdated_;    // Rounds were found missing during its replay, which may have passed them.
   Time restart_at_{};
 };
 

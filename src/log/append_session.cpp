@@ -91,6 +91,9 @@ bool AppendSession::settle_known_rounds() {
 // They are not acknowledged until the plan shows that they can be read again, so the writer keeps them for a new head.
 void AppendSession::restore() {
   reader_.reset();
+  // What it has stored may be damaged again before the plan shows it.
+  const Replica* own = own_copy_(layout().segment_of(next_).epoch);
+  if (own != nullptr && own->idle() && !own->durable().covers({next_, next_ + 1})) restored_end_ = next_;
   Round first = next_;
   for (const Buffer& frames : waiting_) {
     const std::size_t frame_bytes = layout().frame_bytes;

@@ -89,6 +89,55 @@ TEST_F(Recomputation, TheGraphLeapsToItsLatestCheckpointOnceAnEarlyRoundIsMended
   EXPECT_THAT(status().problems, IsEmpty());
 }
 
+// The mixer is slow, so that its replay towards a damaged round takes some seconds.
+struct DuringAReplay : Recomputation {
+  static constexpr Round kDamaged = 1500;
+  std::string saved;
+  Time began{};
+
+  void SetUp() override {
+    start(3);
+    trickle({0, 2000});
+    saved = read(kOutput);
+    damage_every_copy(kOutput, kDamaged);
+    cluster.workload().round_cost = [](NodeId node) { return node == kMixer ? 4ms : 10us; };
+    cut_all_power();
+    start_all();
+    ASSERT_TRUE(await_recomputing(kDamaged));
+    began = world.now();
+    world.run_for(300ms);
+    ASSERT_FALSE(log(kOutput).recompute.empty());
+  }
+  bool await_recomputing(Round round) {
+    return world.run_until([&] { return log(kOutput).recompute.next(round) == round; }, world.now() + 10s);
+  }
+  void expect_all_mended() {
+    world.etcd().set_up(true);
+    world.run_for(30s);
+    EXPECT_THAT(status().problems, IsEmpty());
+    EXPECT_TRUE(read(kOutput) == saved);
+  }
+};
+
+TEST_F(DuringAReplay, DamageBehindItIsMendedThoughEtcdIsDownWhenItShouldBeginAgain) {
+  const Generation replay = cluster.plan().generation;
+  damage_every_copy(kOutput, 10);
+  ASSERT_TRUE(await_recomputing(10));
+  world.run_for(began + 950ms - world.now());
+  ASSERT_EQ(cluster.plan().generation, replay);
+  world.etcd().set_up(false);
+  world.run_for(150ms);  // Too short for another machine to take over.
+  expect_all_mended();
+}
+
+TEST_F(DuringAReplay, ARoundThatIsDamagedAgainBeforeThePlanShowsItMendedIsMendedAgain) {
+  world.etcd().set_up(false);
+  world.run_for(10s);
+  damage_every_copy(kOutput, kDamaged);
+  world.run_for(5s);
+  expect_all_mended();
+}
+
 TEST_F(Recomputation, ARunThatHasEndedIsMendedAndStaysAsItEnded) {
   start(3);
   trickle({0, 2000});
