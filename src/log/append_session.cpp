@@ -27,13 +27,13 @@ AppendSession::AppendSession(LogAccess access, LogId log, Head& head, const Roun
   if (!connection_->may_write()) {
     refuse(Refusal::read_only, next_);
   } else if (next_ > head.end()) {
-    refuse(Refusal::gap, head.end());
+    gap_ = Gap{head.end(), head.probe()};
   }
   receive(first);
 }
 
 void AppendSession::receive(const Message& message) {
-  if (refused_) return;
+  if (refused_ || gap_) return;
   const std::size_t frame_bytes = layout().frame_bytes;
   const auto append = expect<Append>(message);
   head_.note_heard(append.heard);
@@ -47,6 +47,7 @@ void AppendSession::receive(const Message& message) {
 
 void AppendSession::advance() {
   if (closed() || refused_) return;
+  if (gap_) return head_.was_head_at(gap_->probe) ? refuse(Refusal::gap, gap_->end) : void();
   while (!waiting_.empty() && settle_known_rounds() && head_.has_room()) {
     reader_.reset();
     head_.append(waiting_.front().view());

@@ -24,6 +24,12 @@ class AppendSession {
   void keep_alive();
 
  private:
+  // The writer has begun beyond the log's end. It is told so once the probe has been answered.
+  struct Gap {
+    Round end = 0;
+    std::uint64_t probe = 0;
+  };
+
   const LogLayout& layout() const { return access_.directory.logs[log_]; }
   void receive(const Message& message);
   bool settle_known_rounds();
@@ -46,6 +52,7 @@ class AppendSession {
   std::unique_ptr<LogReader> reader_;
   Time asked_at_{};
   std::optional<Acked> last_ack_;
+  std::optional<Gap> gap_;
   bool refused_ = false;
 };
 

@@ -98,6 +98,17 @@ Round Fanout::quorum_end(bool is_tail) const {
   return ends[tail_.ensemble.code.w - 1];
 }
 
+void Fanout::send_probe(std::uint64_t probe) {
+  for (std::size_t member = 1; member <= links_.size(); ++member) {
+    if (member != laggard_) links_[member - 1].send_probe(probe);
+  }
+}
+
+bool Fanout::has_quorum_for(std::uint64_t probe) const {
+  const auto has_answered = [&](const MemberLink& link) { return link.probe_answered() >= probe; };
+  return 1 + std::ranges::count_if(links_, has_answered) >= tail_.ensemble.code.w;
+}
+
 RecentRecords Fanout::bequeath(Round end) {
   recent_.truncate(tail_.ensemble.code.is_mirror() ? 0 : end);
   return std::move(recent_);

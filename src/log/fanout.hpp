@@ -30,6 +30,8 @@ class Fanout {
   // might not hear of it.
   Round quorum_end(bool is_tail) const;
   void note_plan(bool has_plan) { has_plan_ = has_plan; }  // Of the head's own disk.
+  void send_probe(std::uint64_t probe);
+  bool has_quorum_for(std::uint64_t probe) const;
 
   RecentRecords& recent() { return recent_; }
   // A rewind follows most seals, and reads the last rounds again. From shards that takes seven machines' disks.

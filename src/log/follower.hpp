@@ -31,13 +31,14 @@ class Follower {
 
   void answer() {
     if (connection_)
-      send(*connection_, Replicated{std::max(*first_, replica_.synced_end()), replica_.disk_full(), has_plan_});
+      send(*connection_, Replicated{std::max(*first_, replica_.synced_end()), replica_.disk_full(), has_plan_, probe_});
   }
 
  private:
   void receive(const Message& message) {
     const auto batch = expect<Replicate>(message);
     well_formed(batch.epoch == epoch() && batch.first <= received_, "records out of order");
+    if (std::exchange(probe_, batch.probe) != probe_) answer();
     const Round end = batch.first + replica_.format().count(message.body);
     if (end <= received_) return;  // The head repeats itself on a new connection.
     replica_.store(received_, replica_.format().slice(message.body, received_ - batch.first));
@@ -48,6 +49,7 @@ class Follower {
   std::optional<Round> first_;
   Round received_;
   bool has_plan_ = false;
+  std::uint64_t probe_ = 0;
   ConnectionPtr connection_;
 };
 

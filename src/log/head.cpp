@@ -48,6 +48,11 @@ void Head::commit(LatencyHistogram& latency) {
   }
 }
 
+std::uint64_t Head::probe() {
+  tail_->send_probe(++probes_);
+  return probes_;
+}
+
 void Head::begin_successor(const Successor& successor, Replica& replica) {
   successor_ = open({.epoch = successor.epoch, .first = end(), .ensemble = successor.ensemble}, replica);
 }
@@ -55,6 +60,7 @@ void Head::begin_successor(const Successor& successor, Replica& replica) {
 void Head::switch_to_successor() {
   successor_->inherit(tail_->bequeath(successor_->first()));
   tail_ = std::move(successor_);
+  if (probes_ > 0) tail_->send_probe(probes_);
 }
 
 }  // namespace tidelock

@@ -31,6 +31,11 @@ class Head {
   // Call when its own replica or a member may have synced more. Counts the time that it took.
   void commit(LatencyHistogram& latency);
 
+  // A head that has been deposed may not know it, and takes the log to end where it was left. So it asks its members:
+  // once w of them have answered a probe, no later epoch had been opened when that was sent.
+  std::uint64_t probe();
+  bool was_head_at(std::uint64_t probe) const { return tail_->has_quorum_for(probe); }
+
   // From the next round on, it writes that epoch too.
   void begin_successor(const Successor& successor, Replica& replica);
   const Fanout* successor() const { return successor_.get(); }
@@ -61,6 +66,7 @@ class Head {
   Task on_change_;
   Round committed_;
   Round heard_ = 0;
+  std::uint64_t probes_ = 0;
   std::deque<Arrival> uncommitted_;
   std::unique_ptr<Fanout> tail_;
   std::unique_ptr<Fanout> successor_;

@@ -23,19 +23,26 @@ void MemberLink::send_records(const Frames& batch) {
   sent_end_ = unsynced_.emplace_back(batch).end();
   if (unsynced_.size() == 1) heard_at_ = access_.loop.now();
   if (connection_) {
-    replicate(batch);
+    replicate(batch.first, {batch.records});
   } else if (unsynced_.size() == 1) {
     connect();
   }
 }
 
+void MemberLink::send_probe(std::uint64_t probe) {
+  if (!awaits_answer()) heard_at_ = access_.loop.now();
+  opening_.probe = probe;
+  connection_ ? replicate(sent_end_, {}) : connect();
+}
+
 void MemberLink::cut_off() {
+  opening_.probe = answer_.probe;
   connection_.reset();
   unsynced_.clear();
 }
 
 void MemberLink::tick() {
-  if (!unsynced_.empty() && (!connection_ || access_.loop.now() - heard_at_ > kPatience)) connect();
+  if (awaits_answer() && (!connection_ || access_.loop.now() - heard_at_ > kPatience)) connect();
 }
 
 void MemberLink::connect() {
@@ -46,11 +53,12 @@ void MemberLink::connect() {
     ticker_.set_period(kRedialPeriod);
     connection_.reset();
   };
-  for (const Frames& batch : unsynced_) replicate(batch);
+  for (const Frames& batch : unsynced_) replicate(batch.first, {batch.records});
+  if (unsynced_.empty()) replicate(sent_end_, {});
 }
 
-void MemberLink::replicate(const Frames& batch) {
-  send(*connection_, Replicate{opening_.run, opening_.log, opening_.epoch, batch.first}, {batch.records});
+void MemberLink::replicate(Round first, Buffers records) {
+  send(*connection_, Replicate{opening_.run, opening_.log, opening_.epoch, first, opening_.probe}, std::move(records));
 }
 
 void MemberLink::receive(const Message& message) {

@@ -16,20 +16,23 @@ class MemberLink {
   Round synced_end() const { return answer_.end; }
   bool disk_full() const { return answer_.disk_full; }
   bool has_plan() const { return answer_.has_plan; }
+  std::uint64_t probe_answered() const { return answer_.probe; }
 
   void send_records(const Frames& batch);
+  void send_probe(std::uint64_t probe);
   // For good: its member keeps a prefix, as the seal needs.
   void cut_off();
 
  private:
+  bool awaits_answer() const { return !unsynced_.empty() || answer_.probe < opening_.probe; }
   void tick();
   void connect();
-  void replicate(const Frames& batch);
+  void replicate(Round first, Buffers records);
   void receive(const Message& message);
 
   LogAccess access_;
   MachineId machine_;
-  Replicate opening_;
+  Replicate opening_;  // With the latest probe.
   Task on_answer_;
   Replicated answer_;
   Round sent_end_;

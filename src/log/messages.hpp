@@ -52,7 +52,8 @@ struct Replicate {
   LogId log = 0;
   Epoch epoch = 0;
   Round first = 0;
-  TL_FIELDS(run, log, epoch, first)
+  std::uint64_t probe = 0;  // The member repeats it, to show that it still follows this head.
+  TL_FIELDS(run, log, epoch, first, probe)
 };
 
 // That member to the head.
@@ -61,7 +62,8 @@ struct Replicated {
   Round end = 0;
   bool disk_full = false;
   bool has_plan = false;  // The plan on its disk has this epoch as the tail.
-  TL_FIELDS(end, disk_full, has_plan)
+  std::uint64_t probe = 0;
+  TL_FIELDS(end, disk_full, has_plan, probe)
 };
 
 // Reader to holder; one at a time.

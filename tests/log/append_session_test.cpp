@@ -30,12 +30,12 @@ struct Resending : testing::Test {
     feed('x');
   }
 
-  void feed(char byte) {
+  void feed(char byte, Round first = 0) {
     Connection& connection = client.own(client.network().dial(head.address(), Lane::log));
     connection.on_message = [this](const Message& message) {
       if (message.type == Refused::kType) refusals.push_back(expect<Refused>(message).reason);
     };
-    send(connection, Append{directory.run}, {Buffer(std::string(kFed * kFrameBytes, byte))});
+    send(connection, Append{directory.run, 0, first}, {Buffer(std::string(kFed * kFrameBytes, byte))});
     world.run_for(100ms);
   }
 
@@ -55,6 +55,16 @@ struct Resending : testing::Test {
 TEST_F(Resending, OtherBytesAreRefused) {
   feed('y');
   EXPECT_EQ(refusals, std::vector{Refusal::conflict});
+}
+
+TEST_F(Resending, AGapIsRefusedOnlyByAHeadThatAQuorumStillFollows) {
+  world.fabric().cut(head.computer(), backup.computer());
+  feed('x', kFed + 1);
+  world.run_for(1s);
+  EXPECT_TRUE(refusals.empty());
+  world.fabric().heal_all();
+  world.run_for(10s);
+  EXPECT_EQ(refusals, std::vector{Refusal::gap});
 }
 
 TEST_F(Resending, RoundsThatAreTrimmedWhileTheyAreBeingReadAreNotComparedAfterAll) {
