@@ -16,9 +16,8 @@ std::string key_of(const BlobName& name, std::size_t chunk) { return blob_prefix
 
 }  // namespace
 
-// Chunks are written in order and removed together, so an upload that has finished lacks the first if it lacks any.
 void find_blob(Store& store, const BlobName& name, std::function<void(std::optional<bool>)> done) {
-  store.get(key_of(name, 0), kAbsent, [done = std::move(done)](const std::optional<Stored>& stored) {
+  store.get(first_key_of(name), kAbsent, [done = std::move(done)](const std::optional<Stored>& stored) {
     done(stored ? std::optional(stored->revision != kAbsent) : std::nullopt);
   });
 }

@@ -16,6 +16,8 @@ struct BlobName {
 };
 
 inline std::string blob_prefix(const BlobName& name) { return "blobs/" + name.sha256 + "/"; }
+// Chunks are written in order and removed together, so an upload that has finished lacks the first if it lacks any.
+inline std::string first_key_of(const BlobName& name) { return blob_prefix(name) + "0"; }
 
 // Whether etcd has it, or nothing if there was no answer.
 void find_blob(Store& store, const BlobName& name, std::function<void(std::optional<bool>)> done);

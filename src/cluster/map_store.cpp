@@ -79,6 +79,8 @@ Difference stamp(const ClusterMap& base, Proposal& next) {
     difference.together[term_key(next.history)] = {Change::Kind::put, term_key(next.history)};
   }
   for (const BlobName& graph : next.unused_graphs) difference.remove(blob_prefix(graph), Change::Kind::remove_prefix);
+  for (const BlobName& graph : next.needed_graphs)
+    difference.together[first_key_of(graph)] = {Change::Kind::require, first_key_of(graph)};
   return difference;
 }
 

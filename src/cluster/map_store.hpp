@@ -16,7 +16,8 @@ struct StoredMap : ClusterMap {
 struct Proposal : ClusterMap {
   std::vector<IndexEntry> entries;  // Of the runs that it closes. Committing adds those whose name or state changes.
   std::vector<BlobName> unused_graphs;
-  Sequence leap_to = 0;  // Instead of the next sequence.
+  std::vector<BlobName> needed_graphs;  // Of the runs that it submits. It is not written unless etcd has them.
+  Sequence leap_to = 0;                 // Instead of the next sequence.
 };
 
 // Its calls may overlap, but only one load at a time. `done` may destroy it.

@@ -119,8 +119,10 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
     const bool was_used = state_.index.find(request_.submission) != nullptr;
     if (was_used) return refused_if("that run has been deleted since it was submitted");
     if (const auto held_up = vet_rerun(next)) return *held_up;
-    return graph_seen_in_ == map.history.now() ? refused_if(submit(request_, 0, next, loop_.unix_time()))
-                                               : look_for_graph(map);
+    look_for_graph();
+    if (!has_seen_graph_) return {};
+    next.needed_graphs.push_back(request_.graph);
+    return refused_if(submit(request_, 0, next, loop_.unix_time()));
   }
   request_.run = named;
   if (state_.working_set.damaged().contains(named)) return kDamaged;
@@ -172,17 +174,16 @@ Outcome RequestHandler::apply_pin(const Plan& plan, OpenRun& run, const ClusterM
   return refused_if(pin(request_, run.steering()->kept(plan), map.history.next(), next.runs.at(plan.run)));
 }
 
-// Since it was uploaded, the last run that had the same graph may have been deleted, or etcd restored. Both change the
-// map, so what is seen here holds for any proposal that follows from it.
-Outcome RequestHandler::look_for_graph(const ClusterMap& map) {
-  if (std::exchange(looking_for_graph_, true)) return {};
-  find_blob(state_.store, request_.graph, life_.guard([this, position = map.history.now()](std::optional<bool> found) {
+// Since it was uploaded, the last run that had the same graph may have been deleted, or etcd restored. etcd would then
+// refuse every proposal that has the run, so this goes on looking until one has been written.
+void RequestHandler::look_for_graph() {
+  if (std::exchange(looking_for_graph_, true)) return;
+  find_blob(state_.store, request_.graph, life_.guard([this](std::optional<bool> found) {
     looking_for_graph_ = false;
-    if (found == true) graph_seen_in_ = position;
+    has_seen_graph_ |= found == true;
     if (found == false) outcome_ = {Result::failed, "the graph has gone from etcd since it was sent; submit it again"};
     on_news();
   }));
-  return {};
 }
 
 Outcome RequestHandler::apply_standing(const ClusterMap& map, Proposal& next) {

@@ -36,7 +36,7 @@ class RequestHandler {
   Outcome apply_pin(const Plan& plan, OpenRun& run, const ClusterMap& map, Proposal& next);
   std::optional<Outcome> vet_rerun(const ClusterMap& next);
   std::optional<Outcome> vet_deletion(const Plan& plan, const ClusterMap& map);
-  Outcome look_for_graph(const ClusterMap& map);
+  void look_for_graph();
   Outcome apply_standing(const ClusterMap& map, Proposal& next);
   Outcome apply_rebalance(const ClusterMap& map, Proposal& next);
   Outcome await_disks(const Plan& plan, const ClusterMap& map);
@@ -50,7 +50,7 @@ class RequestHandler {
   bool forgets_disk_ = false;
   std::uint64_t stop_order_ = UINT64_MAX;                 // As first proposed. Any later order stands in for it.
   std::optional<std::pair<Sequence, Time>> carried_out_;  // In which version of the plan, and when.
-  std::optional<Position> graph_seen_in_;
+  bool has_seen_graph_ = false;
   bool looking_for_graph_ = false;
   Lifetime life_;
 };

@@ -1,6 +1,7 @@
 // An order falls only on the run that it names, and only if it is not refused.
 #include "client/control_call.hpp"
 #include "client/rerun_planner.hpp"
+#include "core/codec.hpp"
 #include "small_run.hpp"
 
 namespace tidelock::sim {
@@ -64,9 +65,31 @@ output = [{ name = "out", from = "dish" }])",
   EXPECT_THAT(refusal_of(replay), testing::HasSubstr("no longer has its checkpoint at round 100"));
 }
 
-// The replay is sent first, and waits for etcd to show its graph. At some offsets the deletion is on its way by then.
 struct RacingOrders : Orders, testing::WithParamInterface<int> {};
 
+// The snapshot is of the present map, but from before the graph was sent. At some offset the coordinator has just seen
+// the graph there.
+TEST_P(RacingOrders, ARunIsNotSubmittedToAnEtcdThatHasJustLostItsGraph) {
+  cluster.add_machines(3);
+  world.run_for(3s);
+  const Etcd::Image snapshot = world.etcd().snapshot();
+  Process& process = console.spawn("upload");
+  BlobName graph;
+  process.emplace<BlobUpload>(process.loop(), process.store(), encode(pair()), [&](BlobName name) { graph = name; });
+  world.run_for(1s);
+  world.weather().etcd = {10ms, 1ms};
+  std::optional<Answer> answer;
+  const Time at = world.now() + 3s;
+  send({Verb::submit, 0, 77, "pair", graph, meaning_of(pair())}, answer, at);
+  world.run_for(at - world.now() + GetParam() * 5ms);
+  cluster.restore_etcd(snapshot);
+  world.run_for(10s);
+  EXPECT_TRUE(cluster.map().runs.empty());
+  ASSERT_TRUE(answer);
+  EXPECT_NE(answer->failure, "");
+}
+
+// The replay is sent first, and waits for etcd to show its graph. At some offsets the deletion is on its way by then.
 TEST_P(RacingOrders, ADeletionThatIsRefusedDoesNotHappen) {
   start(3);
   ASSERT_TRUE(feed({0, 100}));
