@@ -100,7 +100,7 @@ void ReadClient::learn_end() {
     if (answer && (answer->last || !must_be_last)) end = answer->committed;
     // With no word from any machine, the plan may be from an etcd that has gone back to before a resumption.
     const bool is_whole = (answer || done_in_ == plan.generation) && plan.most_rounds == plan.options.rounds &&
-                          !plan.logs[log_].tail.recovered;
+                          !plan.logs[log_].tail.recovered && plan.logs[log_].least_sure_end() <= plan.options.rounds;
     if (plan.state == RunState::done && !plan.logs[log_].is_feed && (end || is_whole)) {
       end = std::max(end.value_or(0), plan.options.rounds);
     }

@@ -29,6 +29,10 @@ void History::begin_term(std::uint64_t term) {
   if (terms.size() > kMostTerms) terms.erase(terms.begin());
 }
 
+bool History::has_lost_term(std::uint64_t term) const {
+  return term != 0 && std::ranges::count(terms, term, &Position::term) == 0;
+}
+
 bool History::includes(Position position) const {
   if (position.sequence == 0 || position.sequence > sequence) return position.sequence == 0;
   const auto later = std::ranges::upper_bound(terms, position.sequence, {}, &Position::sequence);

@@ -38,6 +38,7 @@ struct History {
   bool includes(Position position) const;
   // They do not, and no recovery has allowed for that.
   bool has_lost(Position position) const { return !includes(position) && position.sequence >= recovered_at; }
+  bool has_lost_term(std::uint64_t term) const;  // 0 stands for none.
   // Afterwards it includes nothing from before.
   void disown(std::uint64_t term) { terms = {{0, term}}; }
 };

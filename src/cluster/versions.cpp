@@ -46,23 +46,31 @@ bool segments_are_beyond(const Plan& one, const Plan& other, LogId feed) {
   });
 }
 
-// Where the last epoch that both have ends in either.
-Round last_common_round(const LogLayout& ours, const LogLayout& theirs) {
+std::optional<Segment> last_shared_segment(const LogLayout& ours, const LogLayout& theirs) {
   std::vector<Segment> chain = ours.sealed;
   if (ours.tail.state != TailState::idle) chain.push_back(ours.tail.as_segment());
   std::ranges::reverse(chain);
   for (const Segment& segment : chain) {
-    if (!theirs.has_epoch(segment.epoch)) continue;
-    const Segment* same = theirs.find_segment(segment.epoch);
-    return std::min(segment.rounds.end, same != nullptr ? same->rounds.end : kForever);
+    if (theirs.has_epoch(segment.epoch)) return segment;
   }
-  return 0;
+  return std::nullopt;
+}
+
+// Where the last epoch that both have ends in either.
+Round last_common_round(const LogLayout& ours, const LogLayout& theirs) {
+  const std::optional<Segment> shared = last_shared_segment(ours, theirs);
+  if (!shared) return 0;
+  const Segment* same = theirs.find_segment(shared->epoch);
+  return std::min(shared->rounds.end, same != nullptr ? same->rounds.end : kForever);
 }
 
 // A machine may have run nodes on epochs that began after its plan was saved, so every later end counts.
 Round first_end_since(const LogLayout& ours, const LogLayout& theirs) {
+  // An epoch that the plan has trimmed away passes for foreign, but not if it leads up to one that the plan still has.
+  const std::optional<Segment> shared = last_shared_segment(ours, theirs);
   Round first = kForever;
   for (const auto& [epoch, end] : theirs.epoch_ends) {
+    if (end.is_foreign && shared && epoch < shared->epoch) continue;
     const bool is_ours = end.is_foreign ? ours.has_epoch(epoch) : !ours.epoch_ends.contains(epoch);
     if (is_ours) first = std::min(first, end.round);
   }

@@ -59,11 +59,13 @@ void recall_saved(const Plan& plan, const RunReports& reports, Progress& progres
 void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress) {
   if (std::ranges::none_of(plan.logs, &LogLayout::catching_up)) return;
   const std::vector<Round> from_input = ceilings_from_input(plan, graph, reports);
+  // Two disks that have not been heard may know of a submission that asked for more.
+  const Round from_orders = reports.unheard().size() < 2 && reports.all_plans_taken_in() ? plan.most_rounds : kForever;
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     std::vector<Abandoned>& abandoned = plan.logs[log].abandoned;
     for (Abandoned& tail : abandoned) {
-      tail.ceiling =
-          std::min({tail.ceiling, from_input[graph.log(log).node], ceiling_from_members(plan, reports, log, tail)});
+      tail.ceiling = std::min(
+          {tail.ceiling, from_orders, from_input[graph.log(log).node], ceiling_from_members(plan, reports, log, tail)});
       tail.ceiling = std::max(tail.ceiling, progress.logs[log].most());  // Status has shown that much.
     }
     std::erase_if(abandoned, [&](const Abandoned& tail) { return tail.ceiling <= progress.committed(log); });

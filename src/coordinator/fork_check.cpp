@@ -9,7 +9,8 @@ bool ForkCheck::is_redundant(const Plan& fork, const Plan& run, const Progress& 
   for (LogId log = 0; log < fork.logs.size(); ++log) {
     const LogLayout& layout = fork.logs[log];
     if (!layout.tail.is_final() || layout.tail.first > of_run.committed(log)) return false;
-    if (!run.logs[log].kept({0, kForever}).covers(layout.kept({0, layout.tail.first}))) return false;
+    // Output that the run has trimmed is given up, as it is when a version is taken in. Input could not be compared.
+    if (layout.is_feed && !run.logs[log].kept({0, kForever}).covers(layout.kept({0, layout.tail.first}))) return false;
   }
   fork_ = fork;
   run_ = run;

@@ -27,10 +27,14 @@ LogSteering::LogSteering(Plan& plan, const Graph& graph, const RunReports& repor
       now_us_(std::max(unix_time, 0ns) / 1us) {}
 
 void LogSteering::create_all() {
+  // A run from before a recovery may have been started already, on disks that have not been heard.
+  const bool may_have_begun = reports_.unheard().size() >= 2 && !plan_.options.rerun &&
+                              reports_.cluster().history.has_lost_term(plan_.first_term);
   for (LogId log = 0; log < graph_.log_count(); ++log) {
     const LogSpec& spec = graph_.log(log);
     LogLayout layout{.name = spec.name, .is_feed = graph_.is_feed(log), .frame_bytes = spec.frame_bytes};
     layout.tail = {.ensemble = ensembles_.choose(layout, beside(log)), .state = TailState::idle};
+    layout.tail.recovered = may_have_begun && !layout.is_feed;
     plan_.logs.push_back(std::move(layout));
   }
 }
@@ -89,9 +93,12 @@ void LogSteering::switch_to_successor(LogId log, Round first) {
           .predecessor = tail.epoch};
 }
 
-// A deletion covers the epochs before it, so their times never go back, whatever the clocks do.
+// A deletion covers the epochs before it, and the version that was fed last keeps the name. So within one history
+// their times never go back, whatever the clocks do. An epoch that seemed empty counts, since a disk may have some of
+// it.
 EpochStart LogSteering::this_moment(LogId log) const {
-  const std::uint64_t last = plan_.logs[log].last_written.value_or(EpochStart{}).at;
+  std::uint64_t last = plan_.logs[log].last_written.value_or(EpochStart{}).at;
+  for (const LogLayout& each : plan_.logs) last = std::max(last, each.tail.opened.at);
   return {plan_.stamp_at(reports_.cluster().history.next()), std::max({now_us_, plan_.orders, last + 1})};
 }
 
@@ -226,15 +233,20 @@ void LogSteering::begin_next_epoch(LogId log, Round first, bool abandoning, bool
   LogLayout& layout = plan_.logs[log];
   Tail& tail = layout.tail;
   if (abandoning) {
-    Abandoned& old = layout.abandoned.emplace_back(Abandoned{tail.epoch, tail.ensemble, plan_.most_rounds});
-    // Its members cannot say how far some later epoch has got, or what they have forgotten.
     const bool hidden = !reports_.may_hide_end_of(tail).empty();
+    Abandoned& old =
+        layout.abandoned.emplace_back(Abandoned{tail.epoch, tail.ensemble, hidden ? kForever : plan_.most_rounds});
+    // Its members cannot say how far some later epoch has got, or what they have forgotten.
     for (Member& member : old.ensemble.members) member.disk = hidden || doubts_disks ? 0 : member.disk;
   }
   // After a recovery it leaps past every epoch that an absent machine may hold.
   const Epoch last = tail.successor ? tail.successor->epoch : tail.epoch;
   const Epoch epoch = make_epoch(std::max(number_of(last) + 1, plan_.least_epoch_number));
-  tail = {.epoch = epoch, .first = first, .ensemble = tail.ensemble, .state = TailState::idle};
+  tail = {.epoch = epoch,
+          .first = first,
+          .ensemble = tail.ensemble,
+          .state = TailState::idle,
+          .opened = {.at = tail.opened.at}};
 }
 
 }  // namespace tidelock

@@ -22,7 +22,8 @@ void fence(Tail& tail) {
   tail.copy = {};
 }
 
-// Whether its tail begins beyond all that is known of the other's, or is a later one that begins there.
+// Whether its tail begins, or has been trimmed, beyond all that is known of the other's, or is a later one that begins
+// there.
 bool is_further(const Plan& one, const Plan& other, LogId log) {
   const auto is_news = [log](const Plan& of, const Plan& to) {
     return of.logs[log].tail.state != TailState::idle && !to.seen.includes(of.logs[log].tail.opened.in);
@@ -31,6 +32,7 @@ bool is_further(const Plan& one, const Plan& other, LogId log) {
   const Tail& theirs = other.logs[log].tail;
   const bool has_sealed_theirs = theirs.state != TailState::idle && theirs.epoch != tail.epoch;
   const bool is_later = !is_news(other, one) && (is_news(one, other) || has_sealed_theirs);
+  if (tail.epoch != theirs.epoch && one.logs[log].trimmed > other.logs[log].written_end()) return true;
   return tail.first > other.logs[log].written_end() || (tail.first == other.logs[log].written_end() && is_later);
 }
 

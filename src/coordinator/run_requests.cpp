@@ -34,7 +34,7 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
     if (request.options.rerun && map.runs.contains(request.options.rerun->feeds))
       fresh.lender_stamp = map.runs.at(request.options.rerun->feeds).last_served();
     // It may have been carried out before the recovery, on disks that have not been heard.
-    fresh.unproven = request.term != 0 && std::ranges::count(map.history.terms, request.term, &Position::term) == 0;
+    fresh.unproven = map.history.has_lost_term(request.term);
     fresh.served.sequence = map.history.recovered_at;
     named = fresh.run;
   } else if (map.runs.at(named).submission == request.submission) {

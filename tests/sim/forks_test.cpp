@@ -147,6 +147,51 @@ TEST_F(TwoWings, TheSubmissionThatWasGivenLastStandsThoughTheOtherHistoryHasMore
   EXPECT_EQ(status().options.retain, kForever);
 }
 
+// Or a record that was never acknowledged, on a disk that the seal did without, could take the name from the run.
+TEST_F(Histories, AnEpochIsLaterThanAnEmptyOneBeforeItThoughTheClocksHaveGoneBack) {
+  start(3);
+  const auto reopen_after_a_jump = [&](Duration by) {
+    for (SimMachine& each : cluster.machines()) each.computer().jump_unix_time(by);
+    restart_with(world.etcd().snapshot(), all());
+    return log(kFeed).tail.opened.at;
+  };
+  const std::uint64_t empty_at = reopen_after_a_jump(1h);
+  EXPECT_GT(reopen_after_a_jump(-1h), empty_at);
+}
+
+// The parameter says whether the west has seen the run start.
+struct UnfedWings : TwoWings, testing::WithParamInterface<bool> {};
+
+TEST_P(UnfedWings, AnOutputHasNoEndWhileUnheardDisksMayKnowOfALongerSubmission) {
+  graph = parse_graph(R"(
+name = "pair"
+defaults = { frame = 16 }
+node = [{ name = "dish", stage = "noise", params = { seed = 1 } }]
+output = [{ name = "out", from = "dish" }])",
+                      "lone.toml", cluster.workload().catalog);
+  cluster.add_machines(6);
+  options.rounds = 100;
+  options.machines = GetParam() ? 6 : 7;
+  resume();
+  leave_on(east);
+  options.rounds = 200;
+  options.machines = 2;
+  resume();
+  world.run_for(5s);
+  const std::string all_saved = read(0);
+  ASSERT_EQ(all_saved.size(), 200 * kFrameBytes);
+  restart_with({}, west);
+  recover(3);
+  options.rounds = 100;
+  resume();
+  world.run_for(5s);
+  EXPECT_TRUE(read(0).find("may have more") != std::string::npos);
+  meet();
+  EXPECT_TRUE(read(0) == all_saved);
+}
+
+INSTANTIATE_TEST_SUITE_P(Started, UnfedWings, testing::Bool());
+
 TEST_F(TwoWings, AFollowerIsNeverGivenRoundsOfBoth) {
   feed_the_east();
   const auto [process, view] = client();

@@ -1,0 +1,57 @@
+#include "coordinator/reconcile.hpp"
+
+#include <gtest/gtest.h>
+
+#include "cluster/versions.hpp"
+#include "coordinator/fork_check.hpp"
+#include "world/world.hpp"
+
+namespace tidelock {
+namespace {
+
+// The last change of one log's plan, made in that term, has opened its tail.
+Plan version_with(LogLayout log, std::uint64_t term) {
+  Plan plan;
+  plan.version = {10, term};
+  plan.placement = {0};
+  plan.seen.go_on_to(plan.stamp());
+  log.tail.opened.in = plan.stamp();
+  plan.logs = {std::move(log)};
+  return plan;
+}
+
+TEST(Reconcile, AnOutputThatWasTrimmedBeyondTheOtherHistorysEndStaysTrimmed) {
+  Plan plan = version_with({.sealed = {{0, {0, 40}}}, .tail = {.epoch = make_epoch(1, 1), .first = 40}}, 1);
+  fence(plan, 20);
+  absorb(plan, version_with({.trimmed = 120, .tail = {.epoch = make_epoch(1, 2), .first = 10}}, 2), 21);
+  EXPECT_EQ(plan.logs[0].trimmed, 120);
+  EXPECT_TRUE(plan.logs[0].catching_up());
+}
+
+TEST(Reconcile, DeletingAForkCostsNoCheckpointsOfEpochsThatTheRunHasTrimmedAway) {
+  const Plan fork =
+      version_with({.is_feed = true, .sealed = {{0, {0, 5}}}, .tail = {.epoch = make_epoch(1, 2), .first = 5}}, 2);
+  const Plan followed =
+      version_with({.is_feed = true, .sealed = {{0, {0, 5}}}, .tail = {.epoch = make_epoch(1, 1), .first = 5}}, 1);
+  Plan plan = followed;
+  plan.logs[0].trimmed = 10;
+  plan.logs[0].sealed.clear();
+  overrule(plan, fork);
+  EXPECT_EQ(common_input(followed, plan), std::vector{kForever});
+  EXPECT_LE(common_input(fork, plan)[0], 5);
+}
+
+TEST(Reconcile, AForkIsNotKeptForOutputThatTheRunHasTrimmed) {
+  const Plan fork = version_with({.sealed = {{0, {0, 50}}}, .tail = {.first = 50, .state = TailState::idle}}, 2);
+  const Plan run = version_with({.trimmed = 80, .tail = {.epoch = make_epoch(1, 1), .first = 60}}, 1);
+  Progress progress;
+  progress.logs.emplace_back().committed = 90;
+  sim::World world{1, sim::Weather{}};
+  sim::Process& process = world.add_computer("m0").spawn("agent");
+  ForkCheck check(process.loop(), process.network());
+  check.is_redundant(fork, run, progress);
+  EXPECT_TRUE(check.is_redundant(fork, run, progress));
+}
+
+}  // namespace
+}  // namespace tidelock
