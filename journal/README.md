@@ -28,6 +28,7 @@ present ones. Begin with the first four.
 - [Background work gets what is left over](what-is-left-over.md)
 - [Checkpoints of a stage that has threads](stages-with-threads.md)
 - [A drain is a failure that still answers](drain-as-a-failure.md)
+- [A machine that has been released takes no work again](a-release-is-final.md)
 - [Partitions that leave the coordinator in touch](rifts-and-minorities.md)
 - [A hung disk is a machine that is down, unless all disks are slow](hung-disks.md)
 - [Stragglers: look where the frames pile up](stragglers.md)

@@ -10,6 +10,7 @@ trusted, nothing has to be copied before the log reopens, and nobody waits for a
 drained coordinator writes its successor's name into the plan.
 
 A drain gives way when fewer than two other machines are up: stalling the observation to honour it would help nobody.
+That no longer holds once the operator [has been told to switch it off](a-release-is-final.md).
 
 `bench/maintenance.py`, one run each, on a host that others kept at a load of 40 to 140 on 32 cores. The longest gaps, in
 seconds, in output and then in acknowledgements; every byte was right.

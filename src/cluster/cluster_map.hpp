@@ -18,7 +18,7 @@ using RecordHash = std::string;  // Of a run's records; see cluster/records.hpp.
 // What the operator has said about a machine.
 enum class Standing : std::uint8_t {
   in_service,
-  drained,    // It gets work only if fewer than two others are up, and may be switched off once it has none.
+  drained,    // It gets work only if fewer than two others are up, and none at all once it has been released.
   forgotten,  // It is gone for good, and status leaves it out. Should it come back, it is in service again.
 };
 
@@ -46,12 +46,15 @@ struct ClusterRecord {
   RunId latest = 0;             // The original run that was submitted last.
   std::map<RunId, RecordHash> open;
   std::map<MachineId, Straggler> stragglers;
+  // Agents of drained machines that an operator may have been told to switch off. That holds until they restart.
+  std::set<Incarnation> released;
   TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open, stragglers,
-            given_up, last_order, id, is_established, owners)
+            given_up, last_order, id, is_established, owners, released)
   bool operator==(const ClusterRecord&) const = default;
 
   Sequence sequence() const { return history.sequence; }
   Standing standing(MachineId id) const { return standings.contains(id) ? standings.at(id) : Standing::in_service; }
+  bool is_released(MachineId id) const { return released.contains(machines[id].incarnation); }
   // Those that are unheard, or have been given up since then.
   std::size_t disks_missing_since(Sequence then) const;
   void give_up_disk(MachineId id);

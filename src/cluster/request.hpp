@@ -35,7 +35,7 @@ struct Request {
 
   std::optional<LogId> log;
   Epoch epoch = 0;
-  std::string machine;
+  std::string machine;  // In a question: release it, if it is drained and no longer needed.
   Standing standing = Standing::in_service;
   Rounds span;  // Of a pin, which goes by `name`.
   bool leased = false;

@@ -14,7 +14,8 @@ struct MachineStatus {
   std::string needed_for;  // Why a drained machine cannot be switched off yet.
   std::string page;        // The URL of its web page and metrics.
   std::optional<Straggler> straggler;
-  TL_FIELDS(machine, pid, free_bytes, standing, needed_for, page, straggler)
+  bool is_released = false;  // It will take no work again, so an empty `needed_for` can be acted on.
+  TL_FIELDS(machine, pid, free_bytes, standing, needed_for, page, straggler, is_released)
 };
 
 struct NodeStatus {

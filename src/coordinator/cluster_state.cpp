@@ -13,10 +13,13 @@ void describe_machine(const ClusterMap& map, const FailureDetector& detector, Ma
   const auto problem = [&](std::string text) { status.problems.push_back(std::move(text)); };
   entry.machine.up = detector.is_alive(id);
   entry.standing = map.standing(id);
+  entry.is_released = map.is_released(id);
   const Report* report = detector.last_words(name);
   if (report != nullptr)
     std::tie(entry.pid, entry.free_bytes, entry.page) = std::tie(report->pid, report->free_bytes, report->page);
   if (!entry.machine.up && entry.standing == Standing::in_service) problem(fmt::format("machine {} is down", name));
+  if (entry.machine.up && map.is_released(id) && detector.workers() < 2)
+    problem(fmt::format("fewer than two machines take work; `tidelock drain {0} --undo` lets {0} help", name));
   if (const auto& aside = detector.partitions().set_aside(); aside.contains(id) && aside.at(id) < map.machines.size()) {
     problem(fmt::format("machine {} is set aside while it is cut off from {}", name, map.machines[aside.at(id)].name));
   }
@@ -85,6 +88,13 @@ std::vector<RunNeeds> ClusterState::needs(const ClusterMap& map) const {
   return all;
 }
 
+void ClusterState::release(const std::string& machine, const ClusterMap& map, ClusterRecord& next) const {
+  const MachineId id = map.find_machine(machine);
+  if (id == kNoMachine || map.standing(id) != Standing::drained || map.is_released(id) || detector.takes_work(id))
+    return;
+  if (!first_reliance_on(id, needs(map))) next.released.insert(map.machines[id].incarnation);
+}
+
 Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) const {
   const Plan* plan = map.find(run);
   Status status{.run = plan == nullptr ? 0 : run,
@@ -99,6 +109,8 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
       status.machines[id].needed_for = "coordinating";
     } else if (const std::optional<Reliance> reliance = first_reliance_on(id, all)) {
       status.machines[id].needed_for = describe(*reliance, detector.is_alive(id));
+    } else if (detector.takes_work(id)) {
+      status.machines[id].needed_for = "work, since fewer than two others are up";
     }
   }
   status.runs = list_runs(*this, map, all_runs);

@@ -30,6 +30,9 @@ struct ClusterState {
   Ties ties_of(const Plan& plan, const ClusterMap& map) const;
   // Of every run, open or closed, and first of those that cannot even be listed.
   std::vector<RunNeeds> needs(const ClusterMap& map) const;
+  // If it is drained, and nothing relies on it. `drain` returns only once etcd has that, so that its answer stays true
+  // while it is on its way and the operator acts on it.
+  void release(const std::string& machine, const ClusterMap& map, ClusterRecord& next) const;
   // Of the machines, and of that run if it is open. With `all_runs` it lists the closed ones too.
   Status status(const ClusterMap& map, RunId run, bool all_runs) const;
 };

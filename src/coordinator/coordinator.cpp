@@ -243,6 +243,8 @@ void Coordinator::serve_clients(Proposal& next) {
       send(*session.connection, answer);
       session.request.reset();
     } else if (session.request->age() >= map().report_period() * 5 / 4 && can_describe(session.request->run(), next)) {
+      if (session.request->request().only_reads() && session.connection->may_write())
+        state_.release(session.request->request().machine, map(), next);
       served[{session.request->run(), verb == Verb::list}].push_back(&session);
     }
   }

@@ -256,6 +256,11 @@ void FailureDetector::set_aside(MachineId id, const ClusterRecord& cluster) {
 void FailureDetector::heed_standings(ClusterRecord& cluster) {
   std::erase_if(cluster.standings,
                 [&](const auto& entry) { return entry.second == Standing::forgotten && is_alive(entry.first); });
+  std::erase_if(cluster.released, [&](Incarnation agent) {
+    const auto machine = std::ranges::find(cluster.machines, agent, &Machine::incarnation);
+    return machine == cluster.machines.end() ||
+           cluster.standing(machine - cluster.machines.begin()) != Standing::drained;
+  });
   // By the plan, not by who has called: a new coordinator that has heard few machines must not undo a drain.
   std::size_t in_service = 0;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
@@ -266,7 +271,7 @@ void FailureDetector::heed_standings(ClusterRecord& cluster) {
   takes_work_.resize(cluster.machines.size());
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
     takes_work_[id] = is_alive(id) && cluster.machines[id].cores > 0 &&
-                      (cluster.standing(id) == Standing::in_service || in_service < 2);
+                      (cluster.standing(id) == Standing::in_service || (in_service < 2 && !cluster.is_released(id)));
   }
 }
 

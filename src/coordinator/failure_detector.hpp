@@ -33,7 +33,7 @@ class FailureDetector {
   std::size_t alive() const { return alive_; }
   bool calling_roll() const { return calling_roll_; }  // Some machine has yet to find this coordinator.
   bool is_alive(MachineId id) const { return by_id_[id] != nullptr; }
-  // Alive, and not drained. A drain gives way when fewer than two machines would be left.
+  // Alive, and not drained. A drain gives way when fewer than two machines would be left, unless it is complete.
   bool takes_work(MachineId id) const { return takes_work_[id]; }
   std::size_t workers() const { return std::ranges::count(takes_work_, true); }
   bool is_leaving(MachineId id) const { return is_alive(id) && !takes_work(id); }

@@ -61,6 +61,20 @@ TEST_F(Redundancy, AClosedRunIsSpreadAgainWhenDrainedMachinesReturn) {
   EXPECT_TRUE(std::ranges::any_of(found.cuts(), [&](Round cut) { return found.copies_of_snapshot(cut, kMixer) >= 3; }));
 }
 
+TEST_F(Redundancy, AMachineThatHasBeenReleasedTakesNoWorkUntilItIsPutBack) {
+  start(3);
+  ASSERT_TRUE(feed({0, 100}));
+  set_standing("m1", Standing::drained);
+  const Time deadline = world.now() + 20s;
+  while (!cluster.ask({.machine = "m1"}, 10s).value().machines[1].is_released) ASSERT_LT(world.now(), deadline);
+  cluster.machine("m2").computer().cut_power();
+  world.run_for(2s);
+  EXPECT_FALSE(feed({100, 200}));
+  EXPECT_THAT(status().problems, testing::Contains(HasSubstr("`tidelock drain m1 --undo`")));
+  set_standing("m1", Standing::in_service);
+  EXPECT_TRUE(feed({100, 200}));
+}
+
 TEST_F(Redundancy, ARunThatWasClosedWhileADrainGaveWayIsMovedOnceThereIsAnotherMachine) {
   cluster.add_machines(3);
   world.run_for(1s);

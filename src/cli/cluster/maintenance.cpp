@@ -15,14 +15,14 @@ struct Options {
 };
 
 void await_drained(ClientSession& session, const std::string& name, Status status) {
-  for (Time tell_at = session.loop().now() + 2s;; status = session.ask({Verb::list})) {
+  for (Time tell_at = session.loop().now() + 2s;; status = session.ask({.verb = Verb::list, .machine = name})) {
     const auto named = [&](const MachineStatus& each) { return each.machine.name == name; };
     const auto machine = std::ranges::find_if(status.machines, named);
     if (machine == status.machines.end() || machine->standing == Standing::in_service) {
       throw Failure(fmt::format("somebody has put {} back in service", name));
     }
-    if (machine->needed_for.empty()) return;
-    if (session.loop().now() >= tell_at) {
+    if (machine->needed_for.empty() && machine->is_released) return;
+    if (session.loop().now() >= tell_at && !machine->needed_for.empty()) {
       fmt::print(stderr, "{} is still needed for {}\n", name, machine->needed_for);
       tell_at = session.loop().now() + 10s;
     }
@@ -58,6 +58,7 @@ Action define_drain(CLI::App& app) {
   app.add_flag("--undo", options->undo, "Put it back in service; its nodes return to it");
   app.footer(
       "Returns once all that the machine had is on two others. Interrupting the wait does not stop the drain.\n"
+      "From then on it takes no work, whatever fails, until its agent restarts.\n"
       "For a machine that is away, it waits until all that any run needs has been seen on the others.\n"
       "The machine stays drained through restarts and later runs, until --undo.");
   return [options] { return set_standing(*options, options->undo ? Standing::in_service : Standing::drained); };
