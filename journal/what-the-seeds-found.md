@@ -120,3 +120,18 @@ One of the next 20,000 failed, 4004530: damaged output was said for ever to be b
 - A round was put back, and damaged again before the plan had shown it mended. The head put each round back only once. It now does so whenever its copy lacks the round.
 - The coordinator noted that it had begun a replay anew as soon as it had drafted that plan. A draft is dropped if etcd is down, or another write is in flight.
   It now halts the outdated generation at every step, until that is over. We first took this for the seed's cause, but the other fix alone made it pass.
+
+## With operators, at cf54fdf and after
+
+| seed | what happened | the fix |
+|---|---|---|
+| 903090 | A machine took work again after `drain` had released it, and was wiped. | [It takes none](a-release-is-final.md). |
+| 900096 | A head that had been deposed while it was paused told a writer that the feed ended earlier than it did. Nothing was lost. | A head refuses a gap only once a quorum of its members has answered it afresh. Reading etcd again would not do, since that had been put back too. |
+| 3001885, shifts | A fork was deleted as its run trimmed away an epoch that both had. That epoch was then taken for the fork's own, and every machine dropped the checkpoints that stood in for the trimmed input. | An epoch is not foreign to a version in which it leads up to one that the run has. |
+| 3032981, shifts | A fast clock opened an epoch that was sealed as empty. One disk had unacknowledged records of it, and at the next recovery those counted as fed last, and took the name. | An epoch's time is later than that of every epoch before it, empty or not. |
+| 3006950, 3013052, shifts | Two unheard disks knew that a run with no feed had been started, or resumed with more rounds. Readers were told of an end before that. | The run's last round is no ceiling while two disks are unheard. |
+| 900429, shifts | An output had been trimmed beyond the start of the other history's tail, and the other's was kept. The trim was undone. | What has been trimmed counts towards which output is further. |
+| 3000393, shifts | etcd was put back to the same map, but from before a graph was uploaded. The run was written without it, and never started. | The transaction requires the graph's key. |
+| 3016381, shifts | A fork with no input of its own was kept, for output that its run had trimmed. | Only input must still be there to compare. |
+| 903247, 902498 | A stop was missing while one of two disks had just been wiped and the other was unheard. | The check was wrong: that is two missing disks. |
+| 3103682 | Two machines that had never had a run were recovered without the rest, and founded another cluster. | The simulator already held such machines back, but not if the snapshot itself was suspended. |

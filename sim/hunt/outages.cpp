@@ -216,8 +216,13 @@ void Outages::flap(Computer& computer, Duration stands, Duration runs, std::shar
 std::string Outages::jump_clock() {
   Computer& computer = any_computer();
   const Duration jump = random_.any_scale(1ms, 24h);
-  clocks_jumped_ += jump;
-  computer.jump_unix_time(random_.chance(0.5) ? jump : -jump);
+  const Duration by = random_.chance(0.5) ? jump : -jump;
+  computer.jump_unix_time(by);
+  if (std::ranges::count(client_computers_, &computer) == 0) {
+    const Duration error = clock_errors_[&computer] += by;
+    most_ahead_ = std::max(most_ahead_, error);
+    most_behind_ = std::max(most_behind_, -error);
+  }
   return computer.name();
 }
 

@@ -23,7 +23,8 @@ class Outages {
   std::string sicken();
   std::string stutter();
   std::string jump_clock();
-  Duration clocks_jumped() const { return clocks_jumped_; }  // In all, either way.
+  // How far jumps have put the machines' wall clocks apart, between any two moments.
+  Duration clock_spread() const { return most_ahead_ + most_behind_; }
   std::string stop_etcd();
   std::string cut_from_etcd();
   std::string fill_disk();
@@ -56,7 +57,9 @@ class Outages {
   std::vector<Computer*> client_computers_;
   Duration longest_fault_;
   bool raging_ = true;
-  Duration clocks_jumped_{};
+  std::map<const Computer*, Duration> clock_errors_;
+  Duration most_ahead_{};
+  Duration most_behind_{};
 };
 
 }  // namespace tidelock::sim

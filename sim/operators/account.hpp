@@ -1,6 +1,7 @@
 // All that anybody has been told about one run's rounds. Whoever first sees a round fixes its bytes.
 #pragma once
 
+#include "cluster/request.hpp"
 #include "operators/stock.hpp"
 
 namespace tidelock::sim {
@@ -16,6 +17,13 @@ class Account {
     Round trim_ordered = 0;      // In etcd, at any time.
     Round owed_from = kForever;  // The plan owns that it must make the output again from here.
     Round trim_shown = 0;        // By status.
+  };
+
+  // A stop or a resumption that has been confirmed.
+  struct Order {
+    Verb verb = Verb::stop;
+    Time asked_at{};
+    std::uint64_t yields_from = UINT64_MAX;  // An earlier order may prevail if wrong clocks gave it such a number.
   };
 
   Account(RunId run, std::shared_ptr<const Graph> graph, const Catalog& catalog);
@@ -37,16 +45,17 @@ class Account {
   void check_copies(const Stock& stock, int copies, const char* check_name) const;
 
   std::vector<Log> logs;
-  std::string name;                // As etcd last had it.
-  bool doomed = false;             // Somebody has asked for its deletion, and has not been refused.
-  bool deleted = false;            // And has been told that it is done.
-  bool stays_short = false;        // It will make no more of any output that it owes, until it is resumed.
-  bool has_tombstone = false;      // In etcd, at any time.
-  bool has_had_fork = false;       // Likewise.
-  bool is_barred = false;          // The reckoning has found that it cannot go on, and with good reason.
-  Time stop_asked_at = -kNever;    // For the last stop that has been confirmed,
-  Time submit_asked_at = -kNever;  // and the last submission.
-  Round retain = kForever;         // As etcd last had it.
+  std::vector<Order> orders;
+  std::string name;                     // As etcd last had it.
+  bool doomed = false;                  // Somebody has asked for its deletion, and has not been refused.
+  bool deleted = false;                 // And has been told that it is done.
+  bool stays_short = false;             // It will make no more of any output that it owes, until it is resumed.
+  bool has_tombstone = false;           // In etcd, at any time.
+  bool has_had_fork = false;            // Likewise.
+  bool is_barred = false;               // The reckoning has found that it cannot go on, and with good reason.
+  Round retain = kForever;              // As etcd last had it,
+  std::uint64_t last_order = 0;         // and the numbers of its last order
+  std::uint64_t last_submitted_at = 0;  // and submission.
 
  private:
   void compare(LogId log, Round round, ByteView frame, const char* who);

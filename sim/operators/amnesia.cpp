@@ -3,6 +3,17 @@
 #include "world/violation.hpp"
 
 namespace tidelock::sim {
+namespace {
+
+bool has_had_a_run(const SimMachine& machine) {
+  const Drive& drive = machine.computer().drive();
+  return std::ranges::any_of(drive.paths(PlanFileName::kFolder), [&](const std::string& path) {
+    const auto file = PlanFileName::parse(path.substr(path.find('/') + 1));
+    return file && drive.durable(path) && file->is_established;
+  });
+}
+
+}  // namespace
 
 Amnesia::Amnesia(SimCluster& cluster, Outages& outages, Tally& tally)
     : cluster_(cluster), world_(cluster.world()), outages_(outages), tally_(tally) {
@@ -93,7 +104,11 @@ void Amnesia::on_new_map() {
 }
 
 bool Amnesia::knows_all_orders() const {
-  return !lasts_ && cluster_.map().phase == Phase::normal && cluster_.map().unheard.size() < (disks_fill ? 1 : 2);
+  std::set<DiskId> missing;
+  for (const auto& [id, disk] : cluster_.map().unheard) missing.insert(disk);
+  if (wiped_disk) missing.insert(*wiped_disk);
+  const bool may_hide_one = !cluster_.map().unheard.empty() && missing.size() >= (disks_fill ? 1U : 2U);
+  return !lasts_ && cluster_.map().phase == Phase::normal && !may_hide_one;
 }
 
 void Amnesia::look() {
@@ -102,9 +117,13 @@ void Amnesia::look() {
   if (!lasts_) return;
   const bool anyone_knows = std::ranges::any_of(cluster_.machines(), std::bind_front(&Amnesia::knows_better, this));
   lasts_ = anyone_knows || phase_ != Phase::normal;
+  // A snapshot may be of an empty etcd that had been suspended, and that does not yet say which cluster it is for.
+  const bool lacks_id = !cluster_.map().is_established && cluster_.map().owners.empty() &&
+                        std::ranges::any_of(cluster_.machines(), has_had_a_run);
+  const bool has_said_so = phase_ == Phase::suspended && !lacks_id;
   for (SimMachine* machine : std::exchange(held_back_, {})) {
     // A plan that was being written may have outlived the power cut, and then this may be the only one that knows.
-    const bool stays_off = anyone_knows && phase_ != Phase::suspended && !disk_knows_better(*machine);
+    const bool stays_off = anyone_knows && !has_said_so && !disk_knows_better(*machine);
     stays_off ? held_back_.push_back(machine) : outages_.bring_back(*machine);
   }
   is_served_ &= lasts_;

@@ -27,6 +27,8 @@ class Amnesia {
   bool may_mislead() const { return lasts_ && has_dupe_; }
 
   bool disks_fill = false;  // An order may then be on one disk alone.
+  // Without warning, and status has not been clean since. It is missing as much as one that is unheard.
+  std::optional<DiskId> wiped_disk;
 
  private:
   // An agent that must neither acknowledge nor delete.

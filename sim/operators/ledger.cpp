@@ -25,7 +25,8 @@ void Ledger::judge_map(const Amnesia& amnesia) {
     if (!knows(run) || submissions_.at(run).request.options.rerun) continue;  // The analyst judges re-runs.
     Account& account =
         accounts_.try_emplace(run, run, submissions_.at(run).graph, cluster_.workload().catalog).first->second;
-    account.name = plan.name;
+    std::tie(account.name, account.last_order, account.last_submitted_at) =
+        std::tie(plan.name, plan.orders, plan.submitted_at);
     const auto is_out_of_reach = [&plan = plan](const LogLayout& log) {
       return log.least_sure_end() > plan.options.rounds;
     };
@@ -55,9 +56,14 @@ void Ledger::judge_fork(const Plan& fork, const Amnesia& amnesia) {
 void Ledger::judge_orders(const Plan& plan, const Account& account) const {
   const Time submitted_by = submissions_.at(plan.submission).answered_at;
   check(!account.deleted, "orders-last", "{} is back after its deletion", plan.name);
-  check(plan.ended() || account.stop_asked_at < submitted_by, "orders-last", "{} goes on after its stop", plan.name);
-  check(account.submit_asked_at < submitted_by, "orders-last", "{} has the options of an earlier submission",
-        plan.name);
+  for (const auto& [verb, asked_at, yields_from] : account.orders) {
+    if (asked_at < submitted_by) continue;
+    if (verb == Verb::stop) {
+      check(plan.ended() || plan.orders >= yields_from, "orders-last", "{} goes on after its stop", plan.name);
+    } else {
+      check(plan.submitted_at >= yields_from, "orders-last", "{} has the options of an earlier submission", plan.name);
+    }
+  }
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     check(plan.logs[log].trimmed >= account.logs[log].trim_shown, "orders-last", "a trim of {} has been undone",
           account.title(log));

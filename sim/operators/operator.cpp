@@ -19,7 +19,7 @@ bool is_clean(const Status& status, const MachineStatus& /*machine*/) {
 }
 }  // namespace
 
-Operator::Operator(SimCluster& cluster, Ledger& ledger, Outages& outages, const Amnesia& amnesia,
+Operator::Operator(SimCluster& cluster, Ledger& ledger, Outages& outages, Amnesia& amnesia,
                    std::vector<Computer*> computers, Tally& tally)
     : cluster_(cluster),
       world_(cluster.world()),
@@ -80,9 +80,12 @@ Account* Operator::any_run() {
 
 // Only the clocks can rank an order above those that the records lacked when it was given.
 // Those were given before etcd was lost, so it takes a jump of about the time since then to get that wrong.
-bool Operator::can_be_ranked(bool sound, Time asked_at) const {
-  const Duration error = outages_.clocks_jumped();
-  return sound || error == 0s || asked_at - amnesia_.struck_at() > error;
+// Even then it gives way only to a rival with a higher number.
+void Operator::note_order(Account& account, Verb verb, Time asked_at, bool sound) const {
+  Account::Order& order = account.orders.emplace_back(Account::Order{verb, asked_at});
+  const Duration spread = outages_.clock_spread();
+  if (!sound && spread > 0s && asked_at - amnesia_.struck_at() <= spread)
+    order.yields_from = verb == Verb::stop ? account.last_order : account.last_submitted_at;
 }
 
 bool Operator::may_be_barred(const Account& account) const {
@@ -123,8 +126,7 @@ void Operator::submit(const std::string& name, std::shared_ptr<const Graph> grap
     ++tally_[answer.refusal.empty() ? "submissions confirmed" : "submissions refused"];
     if (answer.status.run == 0 || answer.status.run == request.submission)
       return;  // Only a resumption undoes anything.
-    Account& account = ledger_.accounts().at(answer.status.run);
-    if (can_be_ranked(sound, asked_at)) account.submit_asked_at = std::max(account.submit_asked_at, asked_at);
+    note_order(ledger_.accounts().at(answer.status.run), Verb::submit, asked_at, sound);
   });
 }
 
@@ -156,7 +158,7 @@ void Operator::stop(Account& of) {
     check(answer.refusal.empty() || !sound || account->doomed || !account->has_rounds(), "refusal", "{}",
           answer.refusal);
     if (!answer.refusal.empty()) return;
-    if (can_be_ranked(sound, asked_at)) account->stop_asked_at = std::max(account->stop_asked_at, asked_at);
+    note_order(*account, Verb::stop, asked_at, sound);
     ++tally_["stops confirmed"];
   });
 }
@@ -206,16 +208,17 @@ void Operator::recover_when_suspended() {
 // taking longer.
 void Operator::await_status(SimMachine& machine, std::function<bool(const Status&, const MachineStatus&)> wanted,
                             Task then) {
-  ask({}, [=, this, &machine, strikes = amnesia_.strikes()](const Answer& answer, bool) {
-    const bool fresh = !amnesia_.lasts() && strikes == amnesia_.strikes() && answer.status.phase == Phase::normal;
-    for (const MachineStatus& each : answer.status.machines) {
-      if (!fresh || each.machine.name != machine.computer().name()) continue;
-      const bool is_known =
-          machine.running() ? each.pid == static_cast<int>(machine.agent().id()) : !each.machine.up && is_off_;
-      if (is_known && wanted(answer.status, each)) return then();
-    }
-    world_.after(random_.any_scale(10ms, 500ms), [=, this, &machine] { await_status(machine, wanted, then); });
-  });
+  ask({.machine = machine.computer().name()},
+      [=, this, &machine, strikes = amnesia_.strikes()](const Answer& answer, bool) {
+        const bool fresh = !amnesia_.lasts() && strikes == amnesia_.strikes() && answer.status.phase == Phase::normal;
+        for (const MachineStatus& each : answer.status.machines) {
+          if (!fresh || each.machine.name != machine.computer().name()) continue;
+          const bool is_known =
+              machine.running() ? each.pid == static_cast<int>(machine.agent().id()) : !each.machine.up && is_off_;
+          if (is_known && wanted(answer.status, each)) return then();
+        }
+        world_.after(random_.any_scale(10ms, 500ms), [=, this, &machine] { await_status(machine, wanted, then); });
+      });
 }
 
 void Operator::wipe(SimMachine& machine) {
@@ -242,7 +245,7 @@ std::string Operator::drain(bool off) {
   if (off) outages_.send_away(machine);
   const auto may_go = std::make_shared<bool>();
   const auto is_over = [may_go](const Status&, const MachineStatus& each) {
-    *may_go = each.standing == Standing::drained && each.needed_for.empty();
+    *may_go = each.standing == Standing::drained && each.needed_for.empty() && each.is_released;
     return *may_go || each.standing != Standing::drained;  // Refused, or lost with etcd.
   };
   set_standing(machine, Standing::drained, [=, this, &machine] {
@@ -263,10 +266,13 @@ std::string Operator::replace_disk() {
   if (std::exchange(servicing_, true)) return {};
   SimMachine& machine = outages_.victim();
   await_status(machine, is_clean, [this, &machine] {
+    const MachineId id = cluster_.map().find_machine(machine.computer().name());
+    const DiskId disk = id == kNoMachine ? 0 : cluster_.map().machines[id].disk;
     wipe(machine);
-    mending_ = true;
+    amnesia_.wiped_disk = disk;
     await_status(machine, is_clean, [this] {
-      servicing_ = mending_ = false;
+      servicing_ = false;
+      amnesia_.wiped_disk.reset();
       ledger_.check_copies(2, "clean-status");
       ++tally_["disks replaced without a drain"];
     });

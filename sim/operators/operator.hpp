@@ -11,8 +11,8 @@ inline bool is_disagreement(const std::string& problem) { return problem.starts_
 
 class Operator {
  public:
-  Operator(SimCluster& cluster, Ledger& ledger, Outages& outages, const Amnesia& amnesia,
-           std::vector<Computer*> computers, Tally& tally);
+  Operator(SimCluster& cluster, Ledger& ledger, Outages& outages, Amnesia& amnesia, std::vector<Computer*> computers,
+           Tally& tally);
 
   // Each gives what it did, or nothing if it could not.
   std::string submit_new();
@@ -36,7 +36,7 @@ class Operator {
   bool has_orders_out() const { return orders_ > 0; }
   bool is_servicing() const { return servicing_; }
   // Whether a disk has been wiped without warning, and status has not been clean since.
-  bool mending() const { return mending_; }
+  bool mending() const { return amnesia_.wiped_disk.has_value(); }
   std::vector<RunId> running() const;
   Account* any_run();  // That nobody has asked to delete, if there is one.
 
@@ -47,7 +47,7 @@ class Operator {
   Round stride = 0;  // Of the runs that it submits.
 
  private:
-  bool can_be_ranked(bool sound, Time asked_at) const;
+  void note_order(Account& account, Verb verb, Time asked_at, bool sound) const;
   RunOptions draw_options();
   void recover_when_suspended();
   void await_status(SimMachine& machine, std::function<bool(const Status&, const MachineStatus&)> wanted, Task then);
@@ -59,7 +59,7 @@ class Operator {
   Random& random_;
   Ledger& ledger_;
   Outages& outages_;
-  const Amnesia& amnesia_;
+  Amnesia& amnesia_;
   std::vector<Computer*> computers_;
   Tally& tally_;
   std::vector<std::shared_ptr<const Graph>> graphs_;
@@ -69,7 +69,6 @@ class Operator {
   int recoveries_ = 0;      // Under way.
   bool servicing_ = false;  // One machine at a time.
   bool is_off_ = false;     // That one has been switched off on purpose.
-  bool mending_ = false;
 };
 
 }  // namespace tidelock::sim

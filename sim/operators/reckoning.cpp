@@ -136,10 +136,10 @@ void Reckoning::set_aside_unprovable_runs() {
 
 void Reckoning::check_takes_no_input(Account& account) {
   const std::vector<Account::Log> before = account.logs;
-  const Time resumed_at = account.submit_asked_at;
+  const std::size_t orders = account.orders.size();
   operator_.submit(account.name, account.graph(), {.rounds = kMostRounds, .retain = account.retain});
   await_commands();
-  check(account.submit_asked_at == resumed_at, "barred", "{} cannot go on, and has been resumed", account.name);
+  check(account.orders.size() == orders, "barred", "{} cannot go on, and has been resumed", account.name);
   for (LogId feed = 0; account.graph()->is_feed(feed); ++feed) {
     Process& feeder = traffic_.feed(account, feed, kMostRounds, 1ms);
     world_.run_for(3s);
