@@ -55,10 +55,23 @@ class Maintenance(unittest.TestCase):
             eventually(lambda: "m3" in {node["machine"] for node in cluster.status()["nodes"]})
             check_every_byte(cluster, run)
 
-    def test_a_drain_gives_way_when_another_machine_dies(self):
+    def test_a_machine_that_can_be_switched_off_takes_no_work_until_it_is_put_back(self):
         with Cluster(3) as cluster:
             run = Observation(cluster, small_graph(), ENDLESS, rate=RATE)
             cluster.call("drain", "m0")
+            cluster.kill("m1")
+            eventually(lambda: any("drain m0 --undo" in problem for problem in cluster.status()["problems"]))
+            self.assertNotIn("m0", workers(cluster.status()))
+            cluster.call("drain", "m0", "--undo")
+            eventually(lambda: workers(cluster.status()) == {"m0", "m2"})
+            check_every_byte(cluster, run)
+
+    def test_a_drained_machine_that_has_restarted_works_when_another_dies(self):
+        with Cluster(3) as cluster:
+            run = Observation(cluster, small_graph(), ENDLESS, rate=RATE)
+            cluster.call("drain", "m0")
+            cluster.kill("m0")
+            cluster.start("m0")
             cluster.kill("m1")
             eventually(lambda: workers(cluster.status()) == {"m0", "m2"})
             check_every_byte(cluster, run)
