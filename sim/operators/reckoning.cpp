@@ -74,7 +74,8 @@ std::string Reckoning::forget_wiped_disks() {
   for (const auto& [id, disk] : map.unheard) {
     const std::string& name = map.machines[id].name;
     if (map.unheard.size() < 2 || !operator_.has_wiped(name) || disk == map.machines[id].disk) continue;
-    if (!operator_.has_orders_out()) operator_.forget(name);
+    // Until the machine is back the records may name an earlier disk, and the unheard one may be the one that it has.
+    if (map.machines[id].up && cluster_.machine(name).running() && !operator_.has_orders_out()) operator_.forget(name);
   }
   return "disks that are back stay unheard";
 }
