@@ -135,3 +135,5 @@ One of the next 20,000 failed, 4004530: damaged output was said for ever to be b
 | 3016381, shifts | A fork with no input of its own was kept, for output that its run had trimmed. | Only input must still be there to compare. |
 | 903247, 902498 | A stop was missing while one of two disks had just been wiped and the other was unheard. | The check was wrong: that is two missing disks. |
 | 3103682 | Two machines that had never had a run were recovered without the rest, and founded another cluster. | The simulator already held such machines back, but not if the snapshot itself was suspended. |
+| 3060558, shifts | The simulated operator forgot a machine that was on its way back, taking its disk for one that had been wiped. | It waits until the machine is up. |
+| 3061309, shifts | Two new machines served a snapshot that listed only one other, and gave a second run the first one's name. | The check was wrong: machines that the records do not list are missing too. |

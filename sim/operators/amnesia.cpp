@@ -104,11 +104,12 @@ void Amnesia::on_new_map() {
 }
 
 bool Amnesia::knows_all_orders() const {
-  std::set<DiskId> missing;
-  for (const auto& [id, disk] : cluster_.map().unheard) missing.insert(disk);
-  if (wiped_disk) missing.insert(*wiped_disk);
-  const bool may_hide_one = !cluster_.map().unheard.empty() && missing.size() >= (disks_fill ? 1U : 2U);
-  return !lasts_ && cluster_.map().phase == Phase::normal && !may_hide_one;
+  const ClusterMap& map = cluster_.map();
+  // Records from while the cluster was forming may not even list a machine.
+  const std::size_t unheard = map.unheard.size() + cluster_.machines().size() - map.machines.size();
+  const bool is_one_wiped =
+      wiped_disk && std::ranges::none_of(map.unheard, [&](const auto& each) { return each.second == *wiped_disk; });
+  return !lasts_ && map.phase == Phase::normal && unheard < (disks_fill || is_one_wiped ? 1 : 2);
 }
 
 void Amnesia::look() {
