@@ -14,8 +14,8 @@ struct LogAccess {
   const Directory& directory;
   MachineId self = kNoMachine;  // Whose copies are nearest.
   bool urgent = false;          // A live run waits for what it reads.
-  std::map<LogId, Round>* told =
-      nullptr;  // A client's note of how far each log is committed, by all that it has heard.
+  // A client's note of how far each log is committed, by all that it has heard.
+  std::map<LogId, Round>* told = nullptr;
 
   void note_told(LogId log, Round end) const {
     if (told != nullptr) (*told)[log] = std::max((*told)[log], end);
