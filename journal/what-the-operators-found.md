@@ -83,6 +83,10 @@ At e10b4b7 the follower's bug is caught by seed 322. With `--shifts`, the reopen
 a client that resends what had been acknowledged; `sim/plant_bugs.py` cannot use that option until its seeds all pass. **The drain's bug is still missed** in 1,000 seeds,
 and it is not harmless.
 
+At a91ed78 the script caught 63 of its 64 bugs, the drain's among them, by seed 868 at the latest. It missed an audit that goes further than its input is known to, in some 2,000 seeds.
+That takes a status whose count of a feed is older than that of the outputs. A stricter check alone did not help, nor did auditing while the run was being fed: none of the statuses of 60 seeds was like that.
+Now the feeds' heads also report late meanwhile, and seed 40 catches it. The script used to try the first 500 seeds with nothing planted, which says nothing of seed 868. It now tries each seed that catches a bug.
+
 More seeds, of this trial and the first, also found faults of the system:
 
 | what happened | why | now |

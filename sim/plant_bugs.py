@@ -198,9 +198,9 @@ def build(tree, jobs):
         sys.exit(made.stdout[-3000:])
 
 
-def hunt(tree, seeds, jobs, kind=""):
+def hunt(simulator, seeds, jobs, kind, first=1):
     """The lowest seed that fails and why, or None. Seeds start in order, so none below it is left out."""
-    command = [tree / "build/tidelock_sim", "--seeds", str(seeds), "--jobs", str(jobs), "--most-failures", "1"]
+    command = [simulator, "--seed", str(first), "--seeds", str(seeds), "--jobs", str(jobs), "--most-failures", "1"]
     command += kind.split()
     found = re.findall(r"^seed (\d+): (.*)", subprocess.run(command, capture_output=True, text=True).stdout, re.M)
     return min(((int(seed), why) for seed, why in found), default=None)
@@ -219,17 +219,19 @@ def main():
     missed = 0
     tree = copy_tree()
     build(tree, options.jobs)
-    for kind in {kind for kind, _, _ in chosen}:
-        if unplanted := hunt(tree, 500 if kind else 2000, options.jobs, kind):
-            sys.exit("seed {} fails with nothing planted: {}".format(*unplanted))
+    planted = tree / "build/tidelock_sim"
+    unplanted = shutil.copy(planted, tree / "build/unplanted_sim")
     print("| bug | first seed | caught by |\n|---|---|---|", flush=True)
     for kind, name, (path, right, wrong) in chosen:
         file = tree / "src" / path
         sound = file.read_text()
         file.write_text(sound.replace(right, wrong))
         build(tree, options.jobs)
-        caught = hunt(tree, options.seeds, options.jobs, kind)
+        caught = hunt(planted, options.seeds, options.jobs, kind)
         file.write_text(sound)
+        # Two jobs, since only a worker's crash is reported.
+        if caught and (anyway := hunt(unplanted, 1, 2, kind, first=caught[0])):
+            sys.exit("seed {} fails with nothing planted: {}".format(*anyway))
         missed += caught is None
         print("| {} | {} | {} |".format(name, *(caught or ("", f"MISSED in {options.seeds} seeds"))), flush=True)
     sys.exit(1 if missed else 0)

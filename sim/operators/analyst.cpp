@@ -55,8 +55,7 @@ Analyst::Analyst(SimCluster& cluster, Ledger& ledger, Operator& person, const Am
   person.stride = random_.any_scale(4, 64);
 }
 
-std::string Analyst::rerun(bool audit) {
-  const Account* source = operator_.any_run();
+std::string Analyst::rerun(const Account* source, bool audit) {
   if (source == nullptr || jobs_.size() >= kMostJobs) return {};
   operator_.ask({Verb::status, source->run()}, [=, this](const Answer& answer, bool) {
     if (answer.status.run != source->run()) return;
@@ -77,6 +76,12 @@ bool Analyst::submit(const Account& source, const Status& status, const RerunWis
     return false;
   }
   for (const RunOptions& options : pieces) {
+    // Checked here, since a loss of etcd may later excuse its verdict.
+    const Rerun& rerun = options.rerun.value();
+    for (const LogSpec& output : source.graph()->outputs) {
+      check(rerun.ends[output.node] >= rerun.span.end, "audit", "a re-run of {} up to round {} would stop at {}",
+            source.name, rerun.span.end, rerun.ends[output.node]);
+    }
     const RunId run = random_.next() | 1;
     Job& job = jobs_[run] = {.source = &source, .options = options, .must_succeed = must_succeed};
     Graph graph = *source.graph();

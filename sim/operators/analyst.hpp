@@ -12,8 +12,8 @@ class Analyst {
   Analyst(SimCluster& cluster, Ledger& ledger, Operator& person, const Amnesia& amnesia, Tally& tally);
 
   // Each gives what it did, or nothing if it could not.
-  std::string audit() { return rerun(true); }
-  std::string replay() { return rerun(false); }
+  std::string audit(const Account* source) { return rerun(source, true); }
+  std::string replay(const Account* source) { return rerun(source, false); }
   std::string pin();
   std::string unpin();
 
@@ -39,7 +39,7 @@ class Analyst {
     Pin pin;
   };
 
-  std::string rerun(bool audit);
+  std::string rerun(const Account* source, bool audit);
   bool submit(const Account& source, const Status& status, const RerunWish& wish, bool must_succeed);
   void plant(Job& job, Graph& graph);
   void judge_verdict(const Plan& plan, const Job& job);

@@ -83,8 +83,9 @@ class Trial {
   }
 
   std::vector<Stream::Kind> analyses() {
-    return {{"audit", 1, [this] { return analyst_->audit(); }},
-            {"replay", 0.7, [this] { return analyst_->replay(); }},
+    return {{"audit", 1, [this] { return analyst_->audit(operator_.any_run()); }},
+            {"audit under feeders", 0.5, [this] { return audit_under_feeders(); }},
+            {"replay", 0.7, [this] { return analyst_->replay(operator_.any_run()); }},
             {"pin", 0.8, [this] { return analyst_->pin(); }},
             {"unpin", 0.4, [this] { return analyst_->unpin(); }}};
   }
@@ -212,6 +213,23 @@ class Trial {
       world_.weather().lane_delay.erase(Lane::control);
       follower.kill();
     });
+    return account.name;
+  }
+
+  // The feeds' heads report late, so a status counts an output's rounds and not yet the input for them.
+  std::string audit_under_feeders() {
+    const std::vector<RunId> running = operator_.running();
+    if (running.empty() || amnesia_.is_old_etcd_served()) return {};
+    Account& account = ledger_.accounts().at(random_.pick(running));
+    const Plan& plan = cluster_.map().runs.at(account.run());
+    for (LogId feed = 0; feed < plan.logs.size() && plan.logs[feed].is_feed; ++feed) {
+      Sickness& head = cluster_.machine(plan.machines[plan.logs[feed].tail.head()].name).computer().sickness;
+      head.report_delay = 200ms;
+      const Round end = std::min(kMostRounds - 20, account.first_unseen(feed) + 16);
+      Process& feeder = *clients_.emplace_back(&traffic_.feed(account, feed, end, 20ms));
+      world_.after(1s, [&feeder, &head] { feeder.kill(), head.report_delay = 0s; });
+    }
+    world_.after(random_.between(50ms, 300ms), storm_.guard([this, &account] { analyst_->audit(&account); }));
     return account.name;
   }
 

@@ -13,6 +13,7 @@ class Sickness {
  public:
   std::uint64_t card_bytes_per_second = 0;  // For all its connections together, in and out; 0 for no limit.
   Duration delay{};                         // Of all that it sends.
+  Duration report_delay{};                  // Of what it sends on the control lane.
   double loss = 0;                          // Of what it sends, which is sent again after a timeout.
   Duration disk_step{};                     // Added to each, and they take turns.
   double slowdown = 1;                      // Of its nodes' rounds.

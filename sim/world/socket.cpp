@@ -76,6 +76,7 @@ void Socket::enqueue(Packet packet) {
   packet.arrival = wire_busy_until_ + weather.network.draw(world_.random());
   if (weather.lane_delay.contains(lane_)) packet.arrival += weather.lane_delay.at(lane_);
   if (&peer_->computer_ != &computer_) packet.arrival += peer_->computer_.sickness.draw_delay(world_.random());
+  if (lane_ == Lane::control) packet.arrival += peer_->computer_.sickness.report_delay;
   inbox_.push_back(std::move(packet));
   await_next();
 }
