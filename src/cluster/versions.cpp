@@ -136,7 +136,13 @@ std::vector<Round> common_input(const Plan& version, const Plan& plan) {
 }
 
 std::vector<Round> common_input_told(const Plan& version, const Plan& plan) {
-  std::vector<Round> ends = by_feed(version, plan, first_end_since);
+  // A client's plan may lag, so it may have read output that was made after an ordinary seal of its own history.
+  Plan later = plan;
+  for (LogLayout& log : later.logs) {
+    const auto is_ordinary = [](const auto& end) { return !end.second.is_foreign && !end.second.is_recovered; };
+    if (plan.seen.includes(version.last_served())) std::erase_if(log.epoch_ends, is_ordinary);
+  }
+  std::vector<Round> ends = by_feed(version, later, first_end_since);
   for (LogId feed = 0; feed < std::min(ends.size(), version.logs.size()); ++feed) {
     const Tail& tail = version.logs[feed].tail;
     const bool is_known = plan.seen.includes(tail.opened.in) || plan.logs[feed].epoch_ends.contains(tail.epoch);

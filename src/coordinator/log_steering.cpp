@@ -188,10 +188,10 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   end_tail(layout, last->end);
   // Only processes that kept running know the end for certain. Disks may be old.
   if (layout.is_feed && (is_guessed || !plan_.can_vouch(tail.ensemble)))
-    layout.epoch_ends[tail.epoch] = {last->end, tail.recovered};
+    layout.epoch_ends[tail.epoch] = {last->end, tail.recovered, false, tail.recovered};
   // The absent disk may have the successor as its tail. That acknowledged nothing alone, and so ends here too.
   if (layout.is_feed && tail.successor && has_heard_enough)
-    layout.epoch_ends[tail.successor->epoch] = {last->end, true};
+    layout.epoch_ends[tail.successor->epoch] = {last->end, true, false, true};
   layout.end_is_guessed = layout.is_feed && is_guessed && tail.recovered;
   begin_next_epoch(log, last->end, !proven && remedy == Remedy::catch_up, doubts_disks);
   wake(log, wanted, remedy);

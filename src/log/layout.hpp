@@ -131,7 +131,8 @@ struct EpochEnd {
   Round round = 0;
   bool is_provisional = false;  // A disk that comes back with later records is heard. Otherwise they are given up.
   bool is_foreign = false;      // The epoch is of a history that this one has overruled.
-  TL_FIELDS(round, is_provisional, is_foreign)
+  bool is_recovered = false;    // A recovery chose it, so clients may have been told of later rounds.
+  TL_FIELDS(round, is_provisional, is_foreign, is_recovered)
   bool operator==(const EpochEnd&) const = default;
 };
 

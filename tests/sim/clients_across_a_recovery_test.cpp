@@ -1,4 +1,5 @@
 // Clients that outlive etcd. They go on if the run still has all that they were told, and only then.
+#include "cluster/versions.hpp"
 #include "histories.hpp"
 
 namespace tidelock::sim {
@@ -135,6 +136,17 @@ TEST_F(ClientsAcrossARecovery, GoOnWithoutRecordsThatOnlyAnEarlierRecoveryHadSee
   world.run_for(1s);
   EXPECT_EQ(of_feed.failure, "");
   EXPECT_EQ(of_feed.got.size(), 400 * kFrameBytes);
+}
+
+TEST_F(ClientsAcrossARecovery, AreNotHeldToTheEndOfAnEpochThatAnOrdinarySealChose) {
+  start(3, options);
+  ASSERT_TRUE(feed({0, kCommon}, frames({0, kCommon}, 'c')));
+  const Plan lagging = cluster.plan();
+  restart_with(world.etcd().snapshot(), all());
+  ASSERT_TRUE(log(kFeed).epoch_ends.contains(lagging.logs[kFeed].tail.epoch));
+  ASSERT_TRUE(feed({kCommon, 400}, frames({kCommon, 400}, 'c')));
+  lose_all_that_no_disk_has(3);
+  EXPECT_THAT(common_input_told(lagging, cluster.plan()), ElementsAre(400));
 }
 
 TEST_F(ClientsAcrossARecovery, GiveUpIfOldDisksEndAnEpochShortOfWhatTheyWereTold) {
