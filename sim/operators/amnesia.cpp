@@ -46,6 +46,7 @@ bool Amnesia::follows_the_lost_records(const SimMachine& machine) const {
 void Amnesia::restore(const Etcd::Image& image) {
   struck_at_ = world_.now();
   ++strikes_;
+  struck_from_.push_back(cluster_.map().history.now());
   lasts_ = may_suspend_ = restoring_ = true;
   watches_.clear();
   first_process_ = world_.processes_started() + 1;
@@ -99,7 +100,10 @@ void Amnesia::on_new_map() {
   if (phase == Phase::recovering) watches_.clear();
   if (phase != Phase::normal || before != Phase::recovering) return;
   const bool all_known = std::ranges::none_of(cluster_.machines(), std::bind_front(&Amnesia::knows_better, this));
-  lasts_ = may_suspend_ = !all_known;  // The snapshot may have been of a recovery that was under way.
+  lasts_ = !all_known;  // The snapshot may have been of a recovery that was under way.
+  // Then a change that it lacks may also be on its way to a machine that is paused.
+  may_suspend_ =
+      lasts_ || std::ranges::any_of(struck_from_, std::bind_front(&History::has_lost, cluster_.map().history));
   ++tally_[fmt::format("recoveries without {} of the disks", cluster_.map().unheard.size())];
 }
 

@@ -51,6 +51,7 @@ class Amnesia {
   Tally& tally_;
   Time struck_at_{};
   std::vector<Etcd::Image> snapshots_;
+  std::vector<Position> struck_from_;  // What etcd had just before each strike.
   std::vector<SimMachine*> held_back_;
   std::map<const Process*, Watch> watches_;
   Phase phase_ = Phase::normal;
