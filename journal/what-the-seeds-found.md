@@ -138,3 +138,4 @@ One of the next 20,000 failed, 4004530: damaged output was said for ever to be b
 | 3060558, shifts | The simulated operator forgot a machine that was on its way back, taking its disk for one that had been wiped. | It waits until the machine is up. |
 | 3061309, shifts | Two new machines served a snapshot that listed only one other, and gave a second run the first one's name. | The check was wrong: machines that the records do not list are missing too. |
 | 3319983 | etcd was put back to the middle of a recovery. The change that it lost reached a paused machine afterwards, which suspended the cluster again. | The check was wrong: etcd was not current. |
+| 3400485, shifts | A wiped machine was put back in service before it was seen to be down, a feed was opened on it, and another member was wiped. The feed waited. | That is two losses, so waiting is right. The simulated operator now sees one machine back before wiping the next. |

@@ -256,7 +256,11 @@ std::string Operator::drain(bool off) {
         ++tally_[off ? "machines drained while off, and wiped" : "drained machines wiped"];
       }
       if (std::exchange(is_off_, false)) outages_.bring_back(machine);
-      set_standing(machine, Standing::in_service, [this] { servicing_ = false; });
+      // Until its new disk has been seen, a log may be opened on the old one. Wiping another would be a second loss.
+      set_standing(machine, Standing::in_service, [this, &machine] {
+        await_status(
+            machine, [](const Status&, const MachineStatus&) { return true; }, [this] { servicing_ = false; });
+      });
     });
   });
   return machine.computer().name();
