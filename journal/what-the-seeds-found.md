@@ -139,3 +139,7 @@ One of the next 20,000 failed, 4004530: damaged output was said for ever to be b
 | 3061309, shifts | Two new machines served a snapshot that listed only one other, and gave a second run the first one's name. | The check was wrong: machines that the records do not list are missing too. |
 | 3319983 | etcd was put back to the middle of a recovery. The change that it lost reached a paused machine afterwards, which suspended the cluster again. | The check was wrong: etcd was not current. |
 | 3400485, shifts | A wiped machine was put back in service before it was seen to be down, a feed was opened on it, and another member was wiped. The feed waited. | That is two losses, so waiting is right. The simulated operator now sees one machine back before wiping the next. |
+
+Two crowded seeds of 20,000 had a card that stayed too slow for the reports that crossed it. An agent queued up to 1 MiB of them, so its machine seemed alive while all that it said was minutes old.
+It now skips a report if 16 KiB are waiting, which mends 4011979. **4010369 is still open**: there the slow card is the coordinator's. No generation is seen to have started, so the run's pace is never
+known and nobody is suspected. The machine with the largest reports is called dead again and again, and its nodes come home each time. Nothing measures how old a report is, which would show the coordinator that it should give way.

@@ -13,7 +13,8 @@ constexpr Duration kTurnLength = 150ms;
 constexpr int kFirstTurns = 8;            // The rest follow each other closely.
 constexpr std::size_t kFewMachines = 20;  // That can all ask etcd at every tick.
 constexpr Duration kRedial = 2s;
-constexpr int kLongestRestPeriods = 12;  // Less than a new coordinator waits for the next machine to call.
+constexpr std::size_t kMostQueuedBytes = 16 * kKiB;  // Room for a few that are made in one turn of the loop.
+constexpr int kLongestRestPeriods = 12;              // Less than a new coordinator waits for the next machine to call.
 }  // namespace
 
 CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower,
@@ -93,7 +94,8 @@ void CoordinatorSession::report(bool urgent) {
     const auto trunk = std::ranges::find(share.trunks, coordinator, &TrunkLag::peer);
     if (trunk != share.trunks.end()) trunk_ = *trunk;
   }
-  if (!connection_ || connection_->queued_bytes() > kMiB) return;
+  // Each report is whole, so on a slow path a queue of them would only make all that arrive out of date.
+  if (!connection_ || connection_->queued_bytes() > kMostQueuedBytes) return;
   report->urgent = urgent;
   report->hears_coordinator = loop_.now() - heard_at_ < 4 * follower_.map().report_period();
   report->stall_ms = static_cast<std::uint32_t>(1000 * stall_s_.at(loop_.now()));
