@@ -110,6 +110,8 @@ bool Reckoning::may_have_rounds_of_its_own(const Status& fork, const Account& or
   for (LogId log = origin.graph()->feeds.size(); log < std::min(fork.logs.size(), run.logs.size()); ++log) {
     if (fork.logs[log].committed > run.logs[log].committed) return true;
   }
+  // Nothing that is pinned is deleted, and the operator may have pinned it in the other history.
+  if (std::ranges::any_of(fork.pins, [&](const auto& pin) { return !run.pins.contains(pin.first); })) return true;
   const Stock stock(cluster_, fork.run, *origin.graph());
   for (LogId feed = 0; feed < fork.logs.size() && origin.graph()->is_feed(feed); ++feed) {
     for (Round round = fork.logs[feed].trimmed; round < fork.logs[feed].committed; ++round) {

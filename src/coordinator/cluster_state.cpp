@@ -113,6 +113,10 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
       status.machines[id].needed_for = "work, since fewer than two others are up";
     }
   }
+  for (const MachineId id : detector.late()) {
+    if (id < map.machines.size() && map.standing(id) == Standing::in_service)
+      status.problems.push_back(fmt::format("machine {} is late with its report", map.machines[id].name));
+  }
   status.runs = list_runs(*this, map, all_runs);
   describe_other_runs(all, status);
   describe_forks(index.undeleted(map), status);

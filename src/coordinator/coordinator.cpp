@@ -222,6 +222,13 @@ bool Coordinator::may_yet_be_written(const ClusterMap& next) const {
   return proposed_on_ == map().history.now() && (proposing_ || next != map());
 }
 
+// Since a question of that age. A machine that has just lost its power seems well, so a status waits until each has
+// either reported or is known to be late.
+bool Coordinator::has_next_reports(Duration age) const {
+  return age >= map().report_period() * 5 / 4 &&
+         (age >= state_.detector.lateness_limit() || state_.detector.unheard_since(loop_.now() - age).empty());
+}
+
 // A status is never behind an acknowledgement that came before the question, since it waits for the next reports. Nor
 // is it ever behind an earlier status, even another coordinator's, since its counts go to etcd before it goes out, and
 // it is made afresh if etcd had more.
@@ -242,8 +249,8 @@ void Coordinator::serve_clients(Proposal& next) {
       (kind == Kind::refused ? answer.refusal : answer.failure) = reason;
       send(*session.connection, answer);
       session.request.reset();
-    } else if (session.request->age() >= map().report_period() * 5 / 4 && can_describe(session.request->run(), next)) {
-      if (session.request->request().only_reads() && session.connection->may_write())
+    } else if (has_next_reports(session.request->age()) && can_describe(session.request->run(), next)) {
+      if (session.request->request().only_reads() && session.connection->may_write() && state_.detector.late().empty())
         state_.release(session.request->request().machine, map(), next);
       served[{session.request->run(), verb == Verb::list}].push_back(&session);
     }

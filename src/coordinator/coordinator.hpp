@@ -40,6 +40,7 @@ class Coordinator {
   void pace_reruns();
   void direct_agents(const ClusterMap& seen);
   bool may_yet_be_written(const ClusterMap& next) const;
+  bool has_next_reports(Duration age) const;
   void serve_clients(Proposal& next);
   bool can_describe(RunId run, const ClusterMap& seen) const;
   void propose(Proposal next);

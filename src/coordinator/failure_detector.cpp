@@ -280,6 +280,14 @@ const Report* FailureDetector::current(MachineId id) const {
   return report != nullptr && report->position.sequence == sequence_ ? report : nullptr;
 }
 
+std::vector<MachineId> FailureDetector::unheard_since(Time then) const {
+  std::vector<MachineId> silent;
+  for (MachineId id = 0; id < by_id_.size(); ++id) {
+    if (is_alive(id) && by_id_[id]->heard_at < then) silent.push_back(id);
+  }
+  return silent;
+}
+
 const Report* FailureDetector::last_words(const std::string& name) const {
   const auto found = members_.find(name);
   return found == members_.end() ? nullptr : &found->second.report;

@@ -49,6 +49,10 @@ class FailureDetector {
   bool gives_way() const;
   // How late a report may be, from a machine that its peers miss too.
   Duration tolerance() const;
+  Duration lateness_limit() const { return report_period_ + tolerance(); }
+  // Those that count as alive, on the word of a report that came before then.
+  std::vector<MachineId> unheard_since(Time then) const;
+  std::vector<MachineId> late() const { return unheard_since(loop_.now() - lateness_limit()); }
   // Takes effect at the next update.
   void accuse(const Accusation& accusation) { stragglers_.accuse(accusation); }
 
@@ -77,7 +81,6 @@ class FailureDetector {
   Duration moment() const;
   bool lives(const Member& member) const;
   void allow_for_own_pause();
-  Duration lateness_limit() const { return report_period_ + tolerance(); }
   void weigh_lateness(const ClusterRecord& cluster);
   void hear_witnesses();
   void count_heads(const ClusterRecord& cluster);

@@ -218,16 +218,17 @@ void keep_ended_outputs(Plan& version, const std::vector<Round>& seen_ends, cons
 }
 
 void absorb(Plan& plan, Plan other, Sequence at) {
-  // It may yet turn out to be a fork, whose retention was never meant for these rounds.
-  if (has_unknown_tail(other, plan)) other.options.retain = std::max(other.options.retain, plan.options.retain);
+  // Then its retention was never meant for these rounds, and its outputs may have been made from other input.
+  const bool may_be_a_fork = has_unknown_tail(other, plan);
+  if (may_be_a_fork) other.options.retain = std::max(other.options.retain, plan.options.retain);
   absorb_orders(plan, other);
   if (plan.has_started() && other.logs.size() == plan.logs.size()) {
     absorb_counts(plan, other);
     for (LogId log = 0; log < plan.logs.size() && !plan.seen.includes(other.last_served()); ++log) {
       // Both computed an output from the same input, and the checkpoints that are left may need the longer one. An open
       // tail may be longer than is known, so a version that has let more input go keeps its own.
-      const bool takes_theirs = plan.unproven && !plan.logs[log].is_feed && is_further(other, plan, log) &&
-                                input_trimmed(other) >= input_trimmed(plan);
+      const bool takes_theirs = plan.unproven && !may_be_a_fork && !plan.logs[log].is_feed &&
+                                is_further(other, plan, log) && input_trimmed(other) >= input_trimmed(plan);
       if (takes_theirs) std::swap(plan.logs[log], other.logs[log]), fence(plan, at);
       leave_behind(plan.logs[log], other.logs[log], takes_theirs ? other.seen : plan.seen, plan.most_rounds);
     }

@@ -133,7 +133,11 @@ void Recovery::check_forks(const ClusterMap& map, Proposal& next, const OpenRuns
     if (parent == nullptr || !check.is_redundant(fork, origin, parent->progress())) continue;
     // Its pins are the run's too, unless somebody has made one for it.
     Plan& doomed = next.runs.at(run);
-    std::erase_if(doomed.pins, [&](const auto& pin) { return origin.seen.includes(pin.second.made); });
+    std::erase_if(doomed.pins, [&](const auto& pin) {
+      const auto twin = origin.pins.find(pin.first);  // The request may have been sent again after the recovery.
+      return origin.seen.includes(pin.second.made) ||
+             (twin != origin.pins.end() && twin->second.span == pin.second.span);
+    });
     if (!remove(doomed, next, loop_.unix_time()).empty()) doomed.pins = fork.pins;
   }
 }

@@ -110,6 +110,19 @@ TEST_F(TwoWings, AForkThatHasTheSameBytesIsDroppedWithoutAnAlarm) {
   expect_whole(resent);
 }
 
+TEST_F(TwoWings, APinThatBothHistoriesHaveMadeKeepsNoFork) {
+  const auto pin = [&] {
+    ASSERT_TRUE(cluster.ask({.verb = Verb::pin, .run = cluster.plan().run, .name = "burst", .span = {150, 250}}, 10s));
+  };
+  feed_the_east();
+  pin();
+  turn_to_the_west();
+  go_on(800, 'a');
+  pin();
+  meet();
+  EXPECT_THAT(names(), ElementsAre("pair"));
+}
+
 TEST_F(TwoWings, ADeletionSparesWhatAnotherHistoryHasBeenFedSince) {
   feed_the_east();
   order(Verb::remove, "pair");

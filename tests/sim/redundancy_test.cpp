@@ -45,6 +45,15 @@ struct Redundancy : SmallRun {
   }
 };
 
+TEST_F(Redundancy, AStatusAskedForJustAfterASilentPowerCutIsNotClean) {
+  start(4);
+  ASSERT_TRUE(feed({0, 100}));
+  stop();
+  const std::string victim = cluster.map().coordinator.name == "m0" ? "m1" : "m0";
+  cluster.machine(victim).computer().cut_power();
+  EXPECT_THAT(status().problems, testing::Contains(HasSubstr(victim)));
+}
+
 TEST_F(Redundancy, AClosedRunIsSpreadAgainWhenDrainedMachinesReturn) {
   start(5, {.retain = 500});
   trickle({0, 3000});
