@@ -138,10 +138,10 @@ One of the next 20,000 failed, 4004530: damaged output was said for ever to be b
 | 3060558, shifts | The simulated operator forgot a machine that was on its way back, taking its disk for one that had been wiped. | It waits until the machine is up. |
 | 3061309, shifts | Two new machines served a snapshot that listed only one other, and gave a second run the first one's name. | The check was wrong: machines that the records do not list are missing too. |
 | 3319983 | etcd was put back to the middle of a recovery. The change that it lost reached a paused machine afterwards, which suspended the cluster again. | The check was wrong: etcd was not current. |
-| 3400485, shifts | A wiped machine was put back in service before it was seen to be down, a feed was opened on it, and another member was wiped. The feed waited. | That is two losses, so waiting is right. The simulated operator now sees one machine back before wiping the next. |
+| 3400485, shifts | A wiped machine was put back in service before it was seen to be down, a feed was opened on it, and another member was released and wiped. The feed waited. | We first called that two losses, and made the simulated operator wait. A review showed it to be the next fault, and we undid that. |
+| 2027322, analysts | A machine lost its power in silence. For the half second until it was taken for dead, status was clean on the word of its last report, and the operator replaced a second disk. | A status waits for a report from every machine that came after the question, and names a machine whose report is late. |
+| 2025657, analysts | A pin was asked for again after a recovery, so both histories had one of their own, and that kept a fork with the same bytes. | A pin that the run has too, with the same span, does not keep a fork. One that only the fork has does, and the check now allows that. |
 
 Two crowded seeds of 20,000 had a card that stayed too slow for the reports that crossed it. An agent queued up to 1 MiB of them, so its machine seemed alive while all that it said was minutes old.
 It now skips a report if 16 KiB are waiting, which mends 4011979. **4010369 is still open**: there the slow card is the coordinator's. No generation is seen to have started, so the run's pace is never
 known and nobody is suspected. The machine with the largest reports is called dead again and again, and its nodes come home each time. Nothing measures how old a report is, which would show the coordinator that it should give way.
-| 2027322, analysts | A machine lost its power in silence. For the half second until it was taken for dead, status was clean on the word of its last report, and the operator replaced a second disk. | A status waits for a report from every machine that came after the question, and names a machine whose report is late. |
-| 2025657, analysts | A pin was asked for again after a recovery, so both histories had one of their own, and that kept a fork with the same bytes. | A pin that the run has too, with the same span, does not keep a fork. One that only the fork has does, and the check now allows that. |

@@ -96,23 +96,28 @@ void Amnesia::on_new_map() {
   const Phase phase = cluster_.map().phase;
   const Phase before = std::exchange(phase_, phase);
   if (phase == Phase::suspended && before != phase) ++tally_["suspensions"];
+  const bool all_known = std::ranges::none_of(cluster_.machines(), std::bind_front(&Amnesia::knows_better, this));
+  // A change that etcd lost may reach a machine that was paused only after the recovery.
+  if (phase == Phase::suspended && !all_known &&
+      std::ranges::any_of(struck_from_, std::bind_front(&History::has_lost, cluster_.map().history)))
+    lasts_ = may_suspend_ = true;
   check(phase == Phase::normal || may_suspend_, "current", "a cluster whose etcd is current has left service");
   if (phase == Phase::recovering) watches_.clear();
   if (phase != Phase::normal || before != Phase::recovering) return;
-  const bool all_known = std::ranges::none_of(cluster_.machines(), std::bind_front(&Amnesia::knows_better, this));
-  lasts_ = !all_known;  // The snapshot may have been of a recovery that was under way.
-  // Then a change that it lacks may also be on its way to a machine that is paused.
-  may_suspend_ =
-      lasts_ || std::ranges::any_of(struck_from_, std::bind_front(&History::has_lost, cluster_.map().history));
+  lasts_ = may_suspend_ = !all_known;  // The snapshot may have been of a recovery that was under way.
   ++tally_[fmt::format("recoveries without {} of the disks", cluster_.map().unheard.size())];
 }
 
 bool Amnesia::knows_all_orders() const {
   const ClusterMap& map = cluster_.map();
   // Records from while the cluster was forming may not even list a machine.
-  const std::size_t unheard = map.unheard.size() + cluster_.machines().size() - map.machines.size();
+  const auto is_unlisted = [&](const SimMachine& machine) {
+    return map.find_machine(machine.computer().name()) == kNoMachine && has_had_a_run(machine);
+  };
+  const std::size_t unheard = map.unheard.size() + std::ranges::count_if(cluster_.machines(), is_unlisted);
   const bool is_one_wiped =
-      wiped_disk && std::ranges::none_of(map.unheard, [&](const auto& each) { return each.second == *wiped_disk; });
+      wiped_disk && wiped_at <= struck_at_ &&
+      std::ranges::none_of(map.unheard, [&](const auto& each) { return each.second == *wiped_disk; });
   return !lasts_ && map.phase == Phase::normal && unheard < (disks_fill || is_one_wiped ? 1 : 2);
 }
 

@@ -29,6 +29,7 @@ class Amnesia {
   bool disks_fill = false;  // An order may then be on one disk alone.
   // Without warning, and status has not been clean since. It is missing as much as one that is unheard.
   std::optional<DiskId> wiped_disk;
+  Time wiped_at{};
 
  private:
   // An agent that must neither acknowledge nor delete.

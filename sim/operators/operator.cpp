@@ -256,11 +256,7 @@ std::string Operator::drain(bool off) {
         ++tally_[off ? "machines drained while off, and wiped" : "drained machines wiped"];
       }
       if (std::exchange(is_off_, false)) outages_.bring_back(machine);
-      // Until its new disk has been seen, a log may be opened on the old one. Wiping another would be a second loss.
-      set_standing(machine, Standing::in_service, [this, &machine] {
-        await_status(
-            machine, [](const Status&, const MachineStatus&) { return true; }, [this] { servicing_ = false; });
-      });
+      set_standing(machine, Standing::in_service, [this] { servicing_ = false; });
     });
   });
   return machine.computer().name();
@@ -273,7 +269,7 @@ std::string Operator::replace_disk() {
     const MachineId id = cluster_.map().find_machine(machine.computer().name());
     const DiskId disk = id == kNoMachine ? 0 : cluster_.map().machines[id].disk;
     wipe(machine);
-    amnesia_.wiped_disk = disk;
+    std::tie(amnesia_.wiped_disk, amnesia_.wiped_at) = std::pair(disk, world_.now());
     await_status(machine, is_clean, [this] {
       servicing_ = false;
       amnesia_.wiped_disk.reset();

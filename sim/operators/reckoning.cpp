@@ -95,6 +95,7 @@ void Reckoning::delete_forks() {
   });
   for (const RunSummary& run : ask({Verb::list}).runs) {
     if (ledger_.knows(run.run)) continue;
+    check(deleted_forks_.insert(run.run).second, "orders-last", "{} is back after its deletion", run.name);
     const Status status = ask({.run = run.run});
     for (const auto& [name, pin] : status.pins) ask({.verb = Verb::unpin, .run = run.run, .name = name});
     ask({Verb::remove, run.run});
@@ -111,7 +112,11 @@ bool Reckoning::may_have_rounds_of_its_own(const Status& fork, const Account& or
     if (fork.logs[log].committed > run.logs[log].committed) return true;
   }
   // Nothing that is pinned is deleted, and the operator may have pinned it in the other history.
-  if (std::ranges::any_of(fork.pins, [&](const auto& pin) { return !run.pins.contains(pin.first); })) return true;
+  const Plan* plan = cluster_.map().find(origin.run());
+  const auto is_its_own = [&](const auto& pin) {
+    return plan != nullptr && !plan->seen.includes(pin.second.made) && !run.pins.contains(pin.first);
+  };
+  if (std::ranges::any_of(fork.pins, is_its_own)) return true;
   const Stock stock(cluster_, fork.run, *origin.graph());
   for (LogId feed = 0; feed < fork.logs.size() && origin.graph()->is_feed(feed); ++feed) {
     for (Round round = fork.logs[feed].trimmed; round < fork.logs[feed].committed; ++round) {
@@ -272,10 +277,13 @@ void Reckoning::kill_one_stage() {
   const auto is_home = [](const auto& run) {
     return run.second.ended() || (!run.second.halted && run.second.placement == run.second.home);
   };
-  world_.run_for(800ms);
-  const auto before = generations();
-  world_.run_for(200ms);
-  if (generations() != before) return;  // One rewind may lead to another, once a later checkpoint has been seen.
+  world_.run_for(750ms);
+  // One rewind may lead to another, once a later checkpoint has been seen.
+  std::map<RunId, Generation> before;
+  await("apart", [&] {
+    const auto earlier = std::exchange(before, generations());
+    return earlier == before ? "" : "a run keeps rewinding";
+  });
   Process* node = cluster_.node_process(0);
   if (operator_.is_servicing() || before.size() < 2 || node == nullptr ||
       !std::ranges::all_of(cluster_.map().runs, is_home))

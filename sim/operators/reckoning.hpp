@@ -48,6 +48,7 @@ class Reckoning {
   Traffic& traffic_;
   Tally& tally_;
   std::vector<Account*> kept_;
+  std::set<RunId> deleted_forks_;
 };
 
 }  // namespace tidelock::sim
