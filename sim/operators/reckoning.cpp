@@ -56,9 +56,11 @@ void Reckoning::await(const char* check_name, const std::function<std::string()>
 std::string Reckoning::problems_of_all_runs() {
   std::string text;
   for (const auto& [run, account] : ledger_.accounts()) {
-    const std::optional<Status> status =
-        account.has_tombstone || account.doomed ? std::nullopt : cluster_.ask({.run = run}, 5s);
-    if (status) text += fmt::format(" [{}: {}]", status->name, fmt::join(status->problems, "; "));
+    try {
+      if (const std::optional<Status> status = cluster_.ask({.run = run}, 5s))
+        text += fmt::format(" [{}: {}]", status->name, fmt::join(status->problems, "; "));
+    } catch (const BadInput&) {  // It has been deleted, or was lost before it had any rounds.
+    }
   }
   return text;
 }

@@ -61,8 +61,11 @@ void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, 
   const std::vector<Round> from_input = ceilings_from_input(plan, graph, reports);
   // Two disks that have not been heard may know of a submission that asked for more.
   const Round from_orders = reports.unheard().size() < 2 && reports.all_plans_taken_in() ? plan.most_rounds : kForever;
+  // Their plans have then brought whatever tails they knew of.
+  const bool all_heard = reports.cluster().disks_missing_since(0) == 0 && reports.all_plans_taken_in();
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     std::vector<Abandoned>& abandoned = plan.logs[log].abandoned;
+    if (all_heard) std::erase_if(abandoned, std::mem_fn(&Abandoned::was_idle));
     for (Abandoned& tail : abandoned) {
       tail.ceiling = std::min(
           {tail.ceiling, from_orders, from_input[graph.log(log).node], ceiling_from_members(plan, reports, log, tail)});

@@ -236,6 +236,7 @@ void LogSteering::begin_next_epoch(LogId log, Round first, bool abandoning, bool
     const bool hidden = !reports_.may_hide_end_of(tail).empty();
     Abandoned& old =
         layout.abandoned.emplace_back(Abandoned{tail.epoch, tail.ensemble, hidden ? kForever : plan_.most_rounds});
+    old.was_idle = tail.state == TailState::idle;
     // Its members cannot say how far some later epoch has got, or what they have forgotten.
     for (Member& member : old.ensemble.members) member.disk = hidden || doubts_disks ? 0 : member.disk;
   }

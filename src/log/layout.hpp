@@ -122,7 +122,8 @@ struct Abandoned {
   Epoch epoch = 0;
   Ensemble ensemble;
   Round ceiling = kForever;  // It saved nothing from here on.
-  TL_FIELDS(epoch, ensemble, ceiling)
+  bool was_idle = false;     // Then only disks that a recovery had not heard can have more.
+  TL_FIELDS(epoch, ensemble, ceiling, was_idle)
   bool operator==(const Abandoned&) const = default;
 };
 

@@ -173,17 +173,20 @@ TEST_F(Histories, AnEpochIsLaterThanAnEmptyOneBeforeItThoughTheClocksHaveGoneBac
 }
 
 // The parameter says whether the west has seen the run start.
-struct UnfedWings : TwoWings, testing::WithParamInterface<bool> {};
-
-TEST_P(UnfedWings, AnOutputHasNoEndWhileUnheardDisksMayKnowOfALongerSubmission) {
-  graph = parse_graph(R"(
+struct UnfedWings : TwoWings, testing::WithParamInterface<bool> {
+  UnfedWings() {
+    graph = parse_graph(R"(
 name = "pair"
 defaults = { frame = 16 }
 node = [{ name = "dish", stage = "noise", params = { seed = 1 } }]
 output = [{ name = "out", from = "dish" }])",
-                      "lone.toml", cluster.workload().catalog);
-  cluster.add_machines(6);
-  options.rounds = 100;
+                        "lone.toml", cluster.workload().catalog);
+    cluster.add_machines(6);
+    options.rounds = 100;
+  }
+};
+
+TEST_P(UnfedWings, AnOutputHasNoEndWhileUnheardDisksMayKnowOfALongerSubmission) {
   options.machines = GetParam() ? 6 : 7;
   resume();
   leave_on(east);
@@ -201,6 +204,21 @@ output = [{ name = "out", from = "dish" }])",
   EXPECT_TRUE(read(0).find("may have more") != std::string::npos);
   meet();
   EXPECT_TRUE(read(0) == all_saved);
+}
+
+TEST_F(UnfedWings, NoDoubtIsLeftOnceTheUnheardDisksHaveBroughtNothing) {
+  options.machines = 6;
+  resume();
+  world.run_for(5s);
+  restart_with({}, west);
+  recover(3);
+  options = {.clock = {Pacing::greedy, 100}, .stride = 100};
+  resume();
+  world.run_for(5s);
+  ASSERT_TRUE(log(0).catching_up());
+  order(Verb::stop, "pair");
+  meet();
+  EXPECT_THAT(status().problems, IsEmpty());
 }
 
 INSTANTIATE_TEST_SUITE_P(Started, UnfedWings, testing::Bool());
