@@ -151,3 +151,7 @@ known and nobody is suspected. The machine with the largest reports is called de
 | seed | what happened | the fix |
 |---|---|---|
 | 7008609, shifts | An idle output was reopened while two disks were unheard. They came back with nothing, and status still said for ever that more might have been saved. | That doubt ends when every disk has been heard. |
+| 7006112, analysts | As 3000393, but the graph had been uploaded by a recovery. A new disk could then never get it. | That transaction requires the graph too, and the recovery uploads it again. |
+| 7012323, analysts | A follower ended after a stop, and the run was resumed from a second graph that happened to be the same. | The check was wrong: it compared the graphs' addresses, and the cluster compares their meaning. |
+| 7017942 | A late disk brought a version whose rounds belonged to a fork, and a resumption that had been meant for the run. The fork was set going. | A fork takes no order from a version of another run. |
+| 7008918 | etcd was emptied, the agents left service, and etcd was then put back as it had been. They asked for a `recover`, as they should. | The simulator took the cluster for sound, and began its reckoning too soon. |

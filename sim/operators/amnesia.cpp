@@ -40,7 +40,11 @@ bool Amnesia::knows_better(const SimMachine& machine) const {
 
 // A coordinator that was left running has them still, and until it notices it may hand them on.
 bool Amnesia::follows_the_lost_records(const SimMachine& machine) const {
-  return machine.running() && cluster_.map().history.has_lost(machine.map().history.now());
+  if (!machine.running()) return false;
+  const History& history = cluster_.map().history;
+  const Position known = machine.map().history.now();
+  // One that has left service under other records may refuse to take up its roles again.
+  return history.has_lost(known) || (machine.map().phase == Phase::suspended && !history.includes(known));
 }
 
 void Amnesia::restore(const Etcd::Image& image) {

@@ -104,7 +104,7 @@ void Ledger::check_copies(int copies, const char* check_name) {
 
 bool Ledger::may_have_resumed(const Account& account, Time since) const {
   return std::ranges::any_of(submissions_, [&](const auto& entry) {
-    return entry.second.graph == account.graph() && entry.second.answered_at >= since;
+    return entry.second.answered_at >= since && meaning_of(*entry.second.graph) == meaning_of(*account.graph());
   });
 }
 

@@ -16,7 +16,7 @@ struct StoredMap : ClusterMap {
 struct Proposal : ClusterMap {
   std::vector<IndexEntry> entries;  // Of the runs that it closes. Committing adds those whose name or state changes.
   std::vector<BlobName> unused_graphs;
-  std::vector<BlobName> needed_graphs;  // Of the runs that it submits. It is not written unless etcd has them.
+  std::vector<BlobName> needed_graphs;  // Of the runs that it adds. It is not written unless etcd has them.
   Sequence leap_to = 0;                 // Instead of the next sequence.
 };
 

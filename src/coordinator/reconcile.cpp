@@ -257,7 +257,6 @@ Plan as_fork(Plan version, RunId run) {
   version.forked_from = std::exchange(version.run, run);
   version.submitted_at = 0;  // Or it could pass for the latest run.
   version.enter(version.ended() ? version.state : RunState::stopped);
-  version.orders = std::max(version.orders, version.fenced_at);  // No version that comes later sets it going.
   return version;
 }
 

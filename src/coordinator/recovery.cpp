@@ -237,6 +237,19 @@ void Recovery::hear(const PlanOffer& offer) {
   });
 }
 
+// etcd may be put back to before the upload and yet have the same map. Then the inquiry begins again.
+void Recovery::insist_on_graph(Proposal& next) {
+  const BlobName& graph = inquiry_->file->plan.graph;
+  next.needed_graphs.push_back(graph);
+  if (std::exchange(inquiry_->is_looking, true)) return;
+  find_blob(store_, graph, inquiry_->life.guard([this, hash = graph.sha256](std::optional<bool> found) {
+    inquiry_->is_looking = false;
+    if (found != false) return;
+    if (graphs_written_) graphs_written_->erase(hash);
+    inquiry_.reset();
+  }));
+}
+
 // The run and its forks, as far as etcd has them, with the run first. Nothing until they are all open and fenced.
 std::optional<std::vector<RunId>> Recovery::open_family(RunId run, const ClusterMap& map) {
   std::vector<RunId> family;
@@ -268,6 +281,7 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
                            (has_unknown_tail(*known, offered) || has_unknown_tail(offered, *known));
   if (is_in_doubt && passed_over_.emplace(run, inquiry_->machine).second) return inquiry_.reset();
 
+  if (inquiry_->upload) insist_on_graph(next);
   const Plan version = renumbered(*inquiry_->file, next);
   const bool is_ours = !next.is_established || inquiry_->file->cluster.id == next.id;
   if (map.phase == Phase::recovering && is_ours) take_members(inquiry_->file->cluster, next);
@@ -302,7 +316,7 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
 
 // False if each has input that the other lacks.
 bool Recovery::reconcile(Plan version, RunId run, Proposal& next, const OpenRuns& runs) {
-  if (run != version.run) version.submitted_at = 0;  // Nobody has submitted the fork.
+  if (run != version.run) version.submitted_at = version.orders = 0;  // Those orders were not given to the fork.
   Plan& plan = next.runs.at(run);
   if (plan.state == RunState::deleted) return false;
   if (next.disks_missing_since(plan.served.sequence) < 2) keep_ended_outputs(version, inquiry_->seen_ends, plan);

@@ -44,7 +44,9 @@ class Recovery {
     std::vector<Round> seen_ends;      // By log: how far that disk has records of the tail.
     std::optional<BlobUpload> upload;  // Of its graph, until that is done.
     bool uploaded = false;
+    bool is_looking = false;  // Whether etcd still has that.
     RunId held = 0;
+    Lifetime life;
   };
 
   bool all_heard(const ClusterMap& map) const;
@@ -54,6 +56,7 @@ class Recovery {
   bool is_withdrawn(const Inquiry& inquiry) const;
   void choose(const ClusterMap& map);
   bool needs_graph(const Plan& offered) const;
+  void insist_on_graph(Proposal& next);
   std::optional<std::vector<RunId>> open_family(RunId run, const ClusterMap& map);
   void take_in(const ClusterMap& map, Proposal& next, const OpenRuns& runs);
   bool reconcile(Plan version, RunId run, Proposal& next, const OpenRuns& runs);

@@ -110,6 +110,21 @@ TEST_F(TwoWings, AForkThatHasTheSameBytesIsDroppedWithoutAnAlarm) {
   expect_whole(resent);
 }
 
+TEST_F(TwoWings, AResumptionOnALateDiskDoesNotSetTheForkGoing) {
+  feed_the_east();
+  leave_on({"m1", "m2"});
+  for (SimMachine& each : cluster.machines()) each.computer().jump_unix_time(1h);
+  resume();
+  for (SimMachine& each : cluster.machines()) each.computer().jump_unix_time(-1h);
+  turn_to_the_west();
+  go_on(800, 'b');
+  leave_on({"m0", "m3", "m4", "m5"});
+  recover(4);
+  ASSERT_EQ(names().size(), 2);
+  meet();
+  EXPECT_EQ(cluster.ask({.run = id_of(fork_name())}, 10s).value().state, RunState::stopped);
+}
+
 TEST_F(TwoWings, APinThatBothHistoriesHaveMadeKeepsNoFork) {
   const auto pin = [&] {
     ASSERT_TRUE(cluster.ask({.verb = Verb::pin, .run = cluster.plan().run, .name = "burst", .span = {150, 250}}, 10s));
@@ -170,6 +185,24 @@ TEST_F(Histories, AnEpochIsLaterThanAnEmptyOneBeforeItThoughTheClocksHaveGoneBac
   };
   const std::uint64_t empty_at = reopen_after_a_jump(1h);
   EXPECT_GT(reopen_after_a_jump(-1h), empty_at);
+}
+
+TEST_F(Histories, AGraphThatEtcdLosesJustAfterARecoveryHasUploadedItIsUploadedAgain) {
+  begin(3);
+  const BlobName graph = cluster.plan().graph;
+  restart_with({}, all());
+  const auto has_graph = [&] { return world.etcd().peek(first_key_of(graph)).revision != kAbsent; };
+  world.weather().etcd = {10ms, 1ms};
+  Etcd::Image before;
+  bool is_done = false;
+  Process& watcher = cluster.machine("m0").computer().spawn("watcher");
+  watcher.emplace<Ticker>(watcher.loop(), 1ms, [&] {
+    if (!has_graph()) return void(before = world.etcd().snapshot());
+    if (!std::exchange(is_done, true)) cluster.restore_etcd(before);
+  });
+  recover(3);
+  world.run_for(2s);
+  EXPECT_TRUE(has_graph());
 }
 
 // The parameter says whether the west has seen the run start.
