@@ -155,3 +155,7 @@ known and nobody is suspected. The machine with the largest reports is called de
 | 7012323, analysts | A follower ended after a stop, and the run was resumed from a second graph that happened to be the same. | The check was wrong: it compared the graphs' addresses, and the cluster compares their meaning. |
 | 7017942 | A late disk brought a version whose rounds belonged to a fork, and a resumption that had been meant for the run. The fork was set going. | A fork takes no order from a version of another run. |
 | 7008918 | etcd was emptied, the agents left service, and etcd was then put back as it had been. They asked for a `recover`, as they should. | The simulator took the cluster for sound, and began its reckoning too soon. |
+| 8101000, shifts | A wiped disk was given up while its successor's tombstone was still to be taken in, and one more disk was unheard. | The check was wrong: those are two missing disks. |
+| 8106300, shifts | Two machines served a snapshot from before any run, and so founded a second cluster. A disk of the first was refused, as it should be. | The simulator serves only snapshots that have had a run. |
+| 8110389, shifts | One unheard disk had an order that was never confirmed, by a clock that was two hours fast. It outranked a later one. | The check was wrong: that is the limit on clocks in the promises. |
+| 8110793, shifts | etcd lost a write just before its answer came, and the order was judged before any machine had noticed. | The check was wrong: etcd was not current. |

@@ -118,7 +118,11 @@ bool Amnesia::knows_all_orders() const {
   const auto is_unlisted = [&](const SimMachine& machine) {
     return map.find_machine(machine.computer().name()) == kNoMachine && has_had_a_run(machine);
   };
-  const std::size_t unheard = map.unheard.size() + std::ranges::count_if(cluster_.machines(), is_unlisted);
+  std::size_t unheard = map.unheard.size() + std::ranges::count_if(cluster_.machines(), is_unlisted);
+  // The disk that has taken the place of one that was given up may have orders too, and is heard along with the last.
+  if (unheard > 0) unheard += map.disks_missing_since(map.history.recovered_at) - map.unheard.size();
+  // A write that etcd has lost may have been answered after the last look.
+  if (std::ranges::any_of(cluster_.machines(), std::bind_front(&Amnesia::knows_better, this))) return false;
   const bool is_one_wiped =
       wiped_disk && wiped_at <= struck_at_ &&
       std::ranges::none_of(map.unheard, [&](const auto& each) { return each.second == *wiped_disk; });

@@ -84,7 +84,8 @@ Account* Operator::any_run() {
 void Operator::note_order(Account& account, Verb verb, Time asked_at, bool sound) const {
   Account::Order& order = account.orders.emplace_back(Account::Order{verb, asked_at});
   const Duration spread = outages_.clock_spread();
-  if (!sound && spread > 0s && asked_at - amnesia_.struck_at() <= spread)
+  // Even one disk may have an order that was never confirmed.
+  if ((!sound || !cluster_.map().unheard.empty()) && spread > 0s && asked_at - amnesia_.struck_at() <= spread)
     order.yields_from = verb == Verb::stop ? account.last_order : account.last_submitted_at;
 }
 

@@ -188,7 +188,8 @@ class Trial {
     };
     const Duration shift = random_.between(2s, 4s);
     leave(true, shift);
-    const bool is_served = random_.chance(0.4) && !amnesia_.lasts();
+    // Two machines that have never had a run would found another cluster.
+    const bool is_served = random_.chance(0.4) && !amnesia_.lasts() && cluster_.map().is_established;
     world_.after(shift - 1ms, storm_.guard([this, leave, is_served, snapshot = world_.etcd().snapshot()] {
       leave(false, random_.between(5s, 10s));
       if (!is_served) return spdlog::warn("ACT lose etcd: {}", amnesia_.strike());
