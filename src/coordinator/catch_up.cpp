@@ -65,8 +65,8 @@ void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, 
   const bool all_heard = reports.cluster().disks_missing_since(0) == 0 && reports.all_plans_taken_in();
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     std::vector<Abandoned>& abandoned = plan.logs[log].abandoned;
-    if (all_heard) std::erase_if(abandoned, std::mem_fn(&Abandoned::was_idle));
     for (Abandoned& tail : abandoned) {
+      if (all_heard && tail.was_idle) tail.ceiling = 0;
       tail.ceiling = std::min(
           {tail.ceiling, from_orders, from_input[graph.log(log).node], ceiling_from_members(plan, reports, log, tail)});
       tail.ceiling = std::max(tail.ceiling, progress.logs[log].most());  // Status has shown that much.

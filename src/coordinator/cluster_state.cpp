@@ -34,6 +34,20 @@ void describe_machine(const ClusterMap& map, const FailureDetector& detector, Ma
   }
 }
 
+// Two of them may have a run, or rounds, that nobody else knows of. Only the disks that are here can be waited for.
+Need unheard_disks(const ClusterMap& map, const FailureDetector& detector) {
+  Need need{Need::Kind::unheard, Finding::met};
+  for (MachineId id = 0; id < map.machines.size(); ++id) {
+    const Report* report = detector.latest(id);
+    const bool is_unheard = map.unheard.contains(id);
+    const bool is_being_heard =
+        report != nullptr && (!report->uncovered.empty() || (is_unheard && map.unheard.at(id) == report->machine.disk));
+    if (is_being_heard) need.finding = Finding::unknown;
+    if (is_being_heard || (is_unheard && map.unheard.size() >= 2)) need.relies_on.add(id);
+  }
+  return need;
+}
+
 std::vector<RunSummary> list_runs(const ClusterState& state, const ClusterMap& map, bool all) {
   std::vector<RunSummary> runs;
   for (const IndexEntry& entry : state.index.undeleted(map)) {
@@ -71,6 +85,7 @@ std::vector<RunNeeds> ClusterState::needs(const ClusterMap& map) const {
   if (map.phase != Phase::normal) add_unlisted(Need::Kind::recovery);
   if (!working_set.damaged().empty() || !recovery.unlisted().empty()) add_unlisted(Need::Kind::lost_records);
   if (!index.ready()) add_unlisted(Need::Kind::index);
+  if (map.phase == Phase::normal) all.push_back({.needs = {unheard_disks(map, detector)}});
   const Sequence disturbed_at = last_disturbance(map);
   for (const auto& [run, entry] : index.entries()) {
     if (!map.runs.contains(run)) all.push_back(needs_of(entry, map, is_due(entry, map, disturbed_at)));

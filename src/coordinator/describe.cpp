@@ -96,6 +96,7 @@ std::string subject_of(const Need& need) {
     case Need::Kind::whole_run: return "the files";
     case Need::Kind::recovery: return "the recovery";
     case Need::Kind::lost_records: return "runs whose records etcd has lost";
+    case Need::Kind::unheard: return "whatever the recovery has yet to hear from its disk";
     case Need::Kind::index: return "runs that are still being counted";
   }
   return {};
@@ -248,7 +249,9 @@ void describe_other_runs(const std::vector<RunNeeds>& runs, Status& status) {
       return void(status.problems.emplace_back(
           "etcd has lost the records of a run that is on the disks; `tidelock recover` rebuilds them"));
     }
-    if (problem->kind == Need::Kind::index) {
+    if (problem->kind == Need::Kind::unheard) {
+      status.problems.emplace_back("the plans on some disks are still being taken in");
+    } else if (problem->kind == Need::Kind::index) {
       status.problems.emplace_back("the runs that have ended are still being counted");
     } else if (problem->kind == Need::Kind::tombstone) {
       deleted.push_back(run.name);

@@ -34,7 +34,8 @@ struct Need {
     // Whatever the runs need that cannot be listed, since:
     recovery,      // etcd is older than the disks;
     lost_records,  // it has lost some of them;
-    index,         // the index is still being read.
+    index,         // the index is still being read;
+    unheard,       // a recovery has yet to hear some disks.
   };
 
   Kind kind = Kind::whole_run;

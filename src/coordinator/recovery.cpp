@@ -301,8 +301,8 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
   }
   if (family->size() == 1 && map.phase == Phase::normal && std::exchange(plan.leaves_a_fork, false)) return;
   if (std::ranges::any_of(*family, [&](RunId id) { return reconcile(version, id, next, runs); })) return;
-  // While nobody is being served, the version that was fed last can still have the name.
-  if (map.phase == Phase::normal || plan.state == RunState::deleted || last_fed_at(version) <= last_fed_at(plan))
+  // Until the run goes on, the version that was fed last can still have the name.
+  if (!plan.unproven || plan.state == RunState::deleted || last_fed_at(version) <= last_fed_at(plan))
     return add_fork(version, next);
   Plan lesser = std::exchange(plan, version);
   fence(plan, next.sequence() + 1);
