@@ -62,7 +62,8 @@ void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, 
   // Two disks that have not been heard may know of a submission that asked for more.
   const Round from_orders = reports.unheard().size() < 2 && reports.all_plans_taken_in() ? plan.most_rounds : kForever;
   // Their plans have then brought whatever tails they knew of.
-  const bool all_heard = reports.cluster().disks_missing_since(0) == 0 && reports.all_plans_taken_in();
+  const bool all_heard = reports.cluster().disks_missing_since(0) == 0 && reports.all_plans_taken_in() &&
+                         reports.all_current() && reports.none_missing();
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     std::vector<Abandoned>& abandoned = plan.logs[log].abandoned;
     for (Abandoned& tail : abandoned) {

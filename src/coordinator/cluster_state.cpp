@@ -41,7 +41,8 @@ Need unheard_disks(const ClusterMap& map, const FailureDetector& detector) {
     const Report* report = detector.latest(id);
     const bool is_unheard = map.unheard.contains(id);
     const bool is_being_heard =
-        report != nullptr && (!report->uncovered.empty() || (is_unheard && map.unheard.at(id) == report->machine.disk));
+        report != nullptr && (!map.has_admitted(report->machine) || !report->uncovered.empty() ||
+                              (is_unheard && map.unheard.at(id) == report->machine.disk));
     if (is_being_heard) need.finding = Finding::unknown;
     if (is_being_heard || (is_unheard && map.unheard.size() >= 2)) need.relies_on.add(id);
   }
