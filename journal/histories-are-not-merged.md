@@ -42,7 +42,7 @@ The designs were weighed by looking for a history that breaks them, and then by 
 | One mirror of a feed is absent. | Keep the feed closed.† | Among 600 machines one is always away, so no recovery would end. |
 | | **Go on, and call the end provisional.** | The disk that is present has every acknowledged round, unless it is old too. Then the other's return makes a fork. |
 | Who keeps the name. | The version with more input.† | A stale pair that had been fed for longer took the name from the live run. |
-| | **The one that was fed last**, and only during a recovery. | Once clients are being served, the name never changes hands. |
+| | **The one that was fed last**, and only until the run goes on. | Once it takes input again, the name never changes hands. |
 | Which order is the later. | Sequence numbers.† | Two histories count alike. A stop in one outranked a later resumption in the other. |
 | | **A hybrid clock.** | It is causal within a history, and follows the wall clock between them. Two histories have nothing else in common. |
 

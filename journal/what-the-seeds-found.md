@@ -159,3 +159,8 @@ known and nobody is suspected. The machine with the largest reports is called de
 | 8106300, shifts | Two machines served a snapshot from before any run, and so founded a second cluster. A disk of the first was refused, as it should be. | The simulator serves only snapshots that have had a run. |
 | 8110389, shifts | One unheard disk had an order that was never confirmed, by a clock that was two hours fast. It outranked a later one. | The check was wrong: that is the limit on clocks in the promises. |
 | 8110793, shifts | etcd lost a write just before its answer came, and the order was judged before any machine had noticed. | The check was wrong: etcd was not current. |
+| 9105955, shifts | **Data loss:** two disks were unheard, and only they had a run's rounds. `drain` released one, since no run that it knew of relied on it. | A disk that is one of several unheard is needed. |
+| 9118220, shifts; 9202190 | Status was clean while a disk's plans were still being taken in, or before the map had a restarted agent. | Neither is clean now. |
+| 9113989, shifts | Two machines left in the middle of a recovery. When they returned, their acknowledged rounds became the fork, and four unacknowledged ones kept the name. | The name can change hands until the run goes on. |
+| 9106240, 9108433, 9115360, shifts; 9310004 | Our fix for 7008609 ended the doubt although status had counted a round beyond the end. | It ends only at that count, and once every machine has reported. |
+| 9107512, shifts | A machine dropped its checkpoints for a plan that it had already followed, and then never started its nodes. | It starts them. |

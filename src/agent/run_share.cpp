@@ -20,9 +20,10 @@ RunShare::Computed::Computed(RunShare& share)
                  [&share] { share.run_nodes(); }) {}
 
 void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<const Graph> graph) {
-  if (!computed_) computed_ = std::make_unique<Computed>(*this);
+  const bool has_forgotten = !computed_;
+  if (has_forgotten) computed_ = std::make_unique<Computed>(*this);
   if (plan.options.rerun) follow_lenders(map);
-  if (graph == graph_ && plan.version == plan_.version && plan.machines == plan_.machines) return;
+  if (!has_forgotten && graph == graph_ && plan.version == plan_.version && plan.machines == plan_.machines) return;
   // What runs here refers to machines, logs and nodes by number.
   well_formed(plan.machines.size() >= plan_.machines.size() && plan.logs.size() == plan_.logs.size() &&
                   plan.graph == plan_.graph && plan.stride == plan_.stride,
