@@ -108,7 +108,11 @@ void Amnesia::on_new_map() {
   check(phase == Phase::normal || may_suspend_, "current", "a cluster whose etcd is current has left service");
   if (phase == Phase::recovering) watches_.clear();
   if (phase != Phase::normal || before != Phase::recovering) return;
-  lasts_ = may_suspend_ = !all_known;  // The snapshot may have been of a recovery that was under way.
+  lasts_ = !all_known;  // The snapshot may have been of a recovery that was under way.
+  // One that has merely yet to hear of the recovery has no cause.
+  may_suspend_ = std::ranges::any_of(cluster_.machines(), [&](const SimMachine& each) {
+    return disk_knows_better(each) || (each.running() && cluster_.map().history.has_lost(each.map().history.now()));
+  });
   ++tally_[fmt::format("recoveries without {} of the disks", cluster_.map().unheard.size())];
 }
 

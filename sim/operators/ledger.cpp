@@ -104,7 +104,9 @@ void Ledger::check_copies(int copies, const char* check_name) {
 
 bool Ledger::may_have_resumed(const Account& account, Time since) const {
   return std::ranges::any_of(submissions_, [&](const auto& entry) {
-    return entry.second.answered_at >= since && meaning_of(*entry.second.graph) == meaning_of(*account.graph());
+    const Submission& each = entry.second;
+    if (each.answered_at != kNever) return each.answered_at >= since && each.run == account.run();
+    return meaning_of(*each.graph) == meaning_of(*account.graph());
   });
 }
 

@@ -10,6 +10,7 @@ struct Submission {
   Request request;
   std::shared_ptr<const Graph> graph;
   Time answered_at = kNever;
+  RunId run = 0;                  // That the answer named.
   bool has_met_recovery = false;  // One has been under way since it was first sent.
 };
 

@@ -118,6 +118,7 @@ void Operator::submit(const std::string& name, std::shared_ptr<const Graph> grap
   ask(request, [=, this, &submission, asked_at = world_.now()](const Answer& answer, bool sound) {
     spdlog::warn("SUBMITTED {} as {:x}: {}", name, answer.status.run, answer.refusal);
     submission.answered_at = world_.now();
+    submission.run = answer.status.run;
     if (sound && holder != nullptr && !holder->doomed && holder->name == name) {
       const bool resumes = meaning_of(*holder->graph()) == request.meaning;
       const bool is_barred = answer.refusal.find("takes no more input") != std::string::npos && may_be_barred(*holder);

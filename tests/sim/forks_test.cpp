@@ -125,6 +125,17 @@ TEST_F(TwoWings, AResumptionOnALateDiskDoesNotSetTheForkGoing) {
   EXPECT_EQ(cluster.ask({.run = id_of(fork_name())}, 10s).value().state, RunState::stopped);
 }
 
+TEST_F(TwoWings, TheVersionThatWasFedLastGetsTheNameIfItIsHeardBeforeTheRunGoesOn) {
+  feed_the_east();
+  turn_to_the_west();
+  const std::string second = go_on(800, 'b');
+  restart_with({}, east);
+  recover(3);
+  meet();
+  EXPECT_EQ(input_of("pair"), second);
+  EXPECT_EQ(input_of(fork_name()), first);
+}
+
 TEST_F(TwoWings, APinThatBothHistoriesHaveMadeKeepsNoFork) {
   const auto pin = [&] {
     ASSERT_TRUE(cluster.ask({.verb = Verb::pin, .run = cluster.plan().run, .name = "burst", .span = {150, 250}}, 10s));

@@ -36,6 +36,21 @@ TEST_F(TwoStaleDisks, TakeNoInputUntilAllButOneOfTheOthersAreBack) {
   expect_to_go_on(acknowledged);
 }
 
+TEST_F(Histories, ADrainDoesNotReleaseOneOfTwoUnheardDisksThatAloneHaveARun) {
+  cluster.add_machines(4);
+  world.run_for(2s);
+  resume("earlier");
+  order(Verb::stop, "earlier");
+  order(Verb::remove, "earlier");
+  leave_on({"m0", "m1"});
+  resume();
+  restart_with({}, {"m2", "m3"});
+  recover(2);
+  set_standing({"m0"}, Standing::drained);
+  const Status answer = cluster.ask({.machine = "m0"}, 10s).value();
+  EXPECT_THAT(answer.machines[cluster.map().find_machine("m0")].needed_for, HasSubstr("yet to hear"));
+}
+
 TEST_F(TwoStaleDisks, AreNotToldToCopyAGraphThatHasAStartTime) {
   graph.rate = 1000;
   graph.nodes[kMixer].params["start"] = std::int64_t{1'800'000'000};
