@@ -77,7 +77,8 @@ since a fork has to be made, given its files, and described. The cost to an oper
 - *That a version which is not yet known to differ may be taken in at once.* Only a tail's members know whether it was written to. A plan from a bystander looked harmless,
   and its trim and its retention were applied to the other history's rounds. Such an offer now waits until the other disks have spoken.
 - *That the longer of two outputs is the better.* A bystander's plan can show an output that was made from rounds which it does not know to have been fed. No output is now
-  taken from a version that has opened an epoch of its own. We found that by reading; no seed had.
+  taken from a version that has opened an epoch of its own while a quorum of that epoch's members is away. We found that by reading; no seed had.
+  Our first rule did not ask who was away, and three seeds then showed it dropping saved output.
 - *That a plan file which has been replaced is gone.* A power cut brings it back, and it looked like a fork.
 - *That a fork gets its files once.* A late disk adds epochs to it, and they must be linked too.
 - *That the time of a run's last epoch is its greatest.* After a clock had jumped back, a deletion did not cover an earlier epoch, and the deleted run came back as a fork with no files.

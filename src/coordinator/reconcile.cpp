@@ -22,6 +22,10 @@ void fence(Tail& tail) {
   tail.copy = {};
 }
 
+bool is_unknown_tail(const LogLayout& log, const Plan& to) {
+  return log.is_feed && log.tail.state != TailState::idle && !to.seen.includes(log.tail.opened.in);
+}
+
 // Whether its tail begins, or has been trimmed, beyond all that is known of the other's, or is a later one that begins
 // there.
 bool is_further(const Plan& one, const Plan& other, LogId log) {
@@ -118,6 +122,15 @@ void absorb_housekeeping(Plan& plan, const Plan& other) {
   }
 }
 
+// Only the members of a tail know that it was written to. If a quorum of them is away, its outputs may come from it.
+bool may_have_had_other_input(const Plan& version, const Plan& plan) {
+  const auto is_away = [&](const Member& member) { return !plan.machines.at(member.machine).up; };
+  return std::ranges::any_of(version.logs, [&](const LogLayout& log) {
+    return is_unknown_tail(log, plan) &&
+           std::ranges::count_if(log.tail.ensemble.members, is_away) >= log.tail.ensemble.code.w;
+  });
+}
+
 // Nobody has shown how far the other's tail got. For a feed, a disk that has any of it will say so. An output is made
 // again that far.
 void leave_behind(LogLayout& log, const LogLayout& theirs, const Versions& seen, Round most_rounds) {
@@ -202,9 +215,7 @@ Relation relation_of(const Plan& version, const Plan& plan) {
 }
 
 bool has_unknown_tail(const Plan& one, const Plan& other) {
-  return std::ranges::any_of(one.logs, [&](const LogLayout& log) {
-    return log.is_feed && log.tail.state != TailState::idle && !other.seen.includes(log.tail.opened.in);
-  });
+  return std::ranges::any_of(one.logs, [&](const LogLayout& log) { return is_unknown_tail(log, other); });
 }
 
 void keep_ended_outputs(Plan& version, const std::vector<Round>& seen_ends, const Plan& plan) {
@@ -218,16 +229,16 @@ void keep_ended_outputs(Plan& version, const std::vector<Round>& seen_ends, cons
 }
 
 void absorb(Plan& plan, Plan other, Sequence at) {
-  // Then its retention was never meant for these rounds, and its outputs may have been made from other input.
-  const bool may_be_a_fork = has_unknown_tail(other, plan);
-  if (may_be_a_fork) other.options.retain = std::max(other.options.retain, plan.options.retain);
+  // It may yet turn out to be a fork, whose retention was never meant for these rounds.
+  if (has_unknown_tail(other, plan)) other.options.retain = std::max(other.options.retain, plan.options.retain);
   absorb_orders(plan, other);
   if (plan.has_started() && other.logs.size() == plan.logs.size()) {
     absorb_counts(plan, other);
+    const bool is_in_doubt = may_have_had_other_input(other, plan);
     for (LogId log = 0; log < plan.logs.size() && !plan.seen.includes(other.last_served()); ++log) {
       // Both computed an output from the same input, and the checkpoints that are left may need the longer one. An open
       // tail may be longer than is known, so a version that has let more input go keeps its own.
-      const bool takes_theirs = plan.unproven && !may_be_a_fork && !plan.logs[log].is_feed &&
+      const bool takes_theirs = plan.unproven && !is_in_doubt && !plan.logs[log].is_feed &&
                                 is_further(other, plan, log) && input_trimmed(other) >= input_trimmed(plan);
       if (takes_theirs) std::swap(plan.logs[log], other.logs[log]), fence(plan, at);
       leave_behind(plan.logs[log], other.logs[log], takes_theirs ? other.seen : plan.seen, plan.most_rounds);

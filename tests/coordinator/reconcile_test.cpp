@@ -31,7 +31,7 @@ TEST(Reconcile, AnOutputThatWasTrimmedBeyondTheOtherHistorysEndStaysTrimmed) {
 // Only the members of a tail know that it was written to, and this version comes from a bystander.
 TEST(Reconcile, NoOutputIsTakenFromAVersionThatMayHaveHadOtherInput) {
   const auto history = [](std::uint32_t term, Round fed, Round saved) {
-    const Tail tail{.epoch = make_epoch(1, term), .first = 5, .seen_end = fed};
+    const Tail tail{.epoch = make_epoch(1, term), .first = 5, .ensemble = {.members = {{0}, {1}}}, .seen_end = fed};
     Plan plan = version_with({.is_feed = true, .sealed = {{0, {0, 5}}}, .tail = tail}, term);
     const Tail output{.epoch = make_epoch(2, term), .first = saved};
     plan.logs.push_back(version_with({.sealed = {{make_epoch(1, term), {0, saved}}}, .tail = output}, term).logs[0]);
@@ -41,8 +41,12 @@ TEST(Reconcile, NoOutputIsTakenFromAVersionThatMayHaveHadOtherInput) {
   const Plan other = history(2, 0, 100);
   fence(plan, 20);
   ASSERT_EQ(relation_of(other, plan), Relation::behind);
-  absorb(plan, other, 21);
-  EXPECT_EQ(plan.logs[1].sealed.at(0).epoch, make_epoch(1, 1));
+  for (const bool members_are_up : {false, true}) {
+    Plan merged = plan;
+    merged.machines = {{.up = members_are_up}, {.up = members_are_up}};
+    absorb(merged, other, 21);
+    EXPECT_EQ(merged.logs[1].sealed.at(0).epoch, make_epoch(1, members_are_up ? 2 : 1));
+  }
 }
 
 TEST(Reconcile, DeletingAForkCostsNoCheckpointsOfEpochsThatTheRunHasTrimmedAway) {
