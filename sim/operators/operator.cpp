@@ -86,7 +86,7 @@ void Operator::note_order(Account& account, Verb verb, Time asked_at, bool sound
   const Duration spread = outages_.clock_spread();
   // Even one disk may have an order that was never confirmed.
   if ((!sound || !cluster_.map().unheard.empty()) && spread > 0s && asked_at - amnesia_.struck_at() <= spread)
-    order.yields_from = verb == Verb::stop ? account.last_order : account.last_submitted_at;
+    order.yields_from = verb == Verb::stop ? account.last_order + 1 : account.last_submitted_at;
 }
 
 bool Operator::may_be_barred(const Account& account) const {

@@ -47,6 +47,7 @@ struct Plan : Directory {
   std::string meaning;             // A hash of all in the graph that a resumption must leave as it is.
   std::uint64_t submission = 0;    // Lets a client repeat a request whose answer it missed.
   std::uint64_t submitted_at = 0;  // The number of that order, or of its deletion.
+  Position submitted_in;           // The stamp of the version that took it.
   RunOptions options;
   Round most_rounds = 0;  // That any submission has asked for. No output goes further.
   std::string failure;
@@ -80,7 +81,7 @@ struct Plan : Directory {
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
-            forked_from, lender_stamp, leaves_a_fork, is_confirmed)
+            forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in)
   bool operator==(const Plan&) const = default;
 
   // A position that also tells the run, since a fork has versions of its own in the same terms.

@@ -209,7 +209,10 @@ bool Coordinator::can_describe(RunId run, const ClusterMap& seen) const {
   if (open == nullptr) return true;
   const Plan& plan = map().runs.at(run);
   if (awaits_a_count(plan, RunReports(state_.detector, map(), run))) return false;
-  if (open->age() >= OpenRun::kWarmUp) return true;
+  // etcd has lost its counts, and with every disk heard, only time is needed for the seals to find them again.
+  const auto is_recounted = [](const LogLayout& log) { return log.tail.recovered && log.tail.is_being_sealed(); };
+  const bool is_recounting = map().unheard.empty() && std::ranges::any_of(plan.logs, is_recounted);
+  if (open->age() >= (is_recounting ? 4 : 1) * OpenRun::kWarmUp) return true;
   const auto closed = [](const LogLayout& log) { return log.tail.is_being_sealed(); };
   // One that is reopening in this step has its count only once etcd has the new plan.
   if (std::ranges::any_of(seen.runs.at(run).logs, closed) || std::ranges::any_of(plan.logs, closed)) return false;

@@ -46,12 +46,18 @@ void absorb_orders(Plan& plan, const Plan& other) {
     std::tie(plan.state, plan.orders, plan.failure) = std::tie(other.state, other.orders, other.failure);
     plan.halted = true;
   }
+  // Only clocks rank two submissions of which neither knew the other, and no round may be deleted on their word.
+  const bool are_rivals = !plan.seen.includes(other.submitted_in) && !other.seen.includes(plan.submitted_in);
+  const Round least_retain =
+      are_rivals || other.submitted_at == plan.submitted_at ? std::max(plan.options.retain, other.options.retain) : 0;
   // Apart from the state, since a stop that was given to a restored etcd carries the options of long ago.
   if (other.submitted_at > plan.submitted_at) {
     std::tie(plan.submission, plan.submitted_at, plan.options, plan.origin_unix_ns) =
         std::tie(other.submission, other.submitted_at, other.options, other.origin_unix_ns);
+    plan.submitted_in = other.submitted_in;
     plan.halted = true;
   }
+  plan.options.retain = std::max(plan.options.retain, least_retain);
   if (plan.state == RunState::done && ended_under < plan.submitted_at) plan.state = RunState::stopped;
   if (plan.has_started() && plan.state == RunState::starting) plan.state = RunState::running;
   plan.most_rounds = std::max(plan.most_rounds, other.most_rounds);

@@ -54,6 +54,7 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
   plan.enter(plan.has_started() ? RunState::running : RunState::starting);
   plan.submission = request.submission;
   plan.submitted_at = plan.orders = map.next_order(plan, unix_time);
+  plan.submitted_in = plan.stamp_at(map.history.next());
   // A re-run keeps the start that it had, whatever checkpoints its source has by now.
   if (!plan.options.rerun) plan.options = request.options;
   plan.most_rounds = std::max(plan.most_rounds, request.options.rounds);

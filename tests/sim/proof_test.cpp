@@ -127,6 +127,32 @@ TEST_F(Histories, APinOutranksAHistoryThatNeverKnewOfIt) {
   EXPECT_THAT(status().pins, ElementsAre(testing::Key("burst")));
 }
 
+// The power fails at each moment of the first resumption, before and after the disks have it.
+struct AResumptionByFastClocks : Histories, testing::WithParamInterface<int> {};
+INSTANTIATE_TEST_SUITE_P(CutShort, AResumptionByFastClocks, testing::Range(20, 28));
+
+TEST_P(AResumptionByFastClocks, TrimsNothingThatALaterOneMeantToKeep) {
+  const Group east{"m0", "m1", "m2"};
+  const auto snapshot = begin(6);
+  leave_on(east);
+  for (const std::string& name : east) cluster.machine(name).computer().jump_unix_time(2h);
+  options.retain = 50;
+  cluster.submit(graph, options, GetParam() * 1ms, "pair");
+  cut_all_power();
+  restart_with(snapshot, {"m3", "m4", "m5"});
+  options.retain = kForever;
+  resume();
+  for (Rounds rounds{kCommon, kCommon + 10}; rounds.end < 1500; rounds = {rounds.end, rounds.end + 10}) {
+    ASSERT_TRUE(feed(rounds, frames(rounds, 'b')));
+    world.run_for(50ms);
+  }
+  leave_on(all());
+  if (cluster.map().phase == Phase::suspended) recover(6);
+  world.run_for(30s);
+  EXPECT_EQ(status().options.retain, kForever);
+  for (const LogId log : {kFeed, kOutput}) EXPECT_LE(status().logs[log].trimmed, kCommon);
+}
+
 TEST_F(Histories, ARunThatWasOnlySeenWaitingToStartDoesNotOpenAtRoundZero) {
   cluster.add_machines(5);
   world.run_for(1s);
