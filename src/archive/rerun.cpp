@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "core/checksum.hpp"
+#include "graph/fingerprint.hpp"
 #include "graph/stage_state.hpp"
 
 namespace tidelock::archive {
@@ -111,9 +112,7 @@ void Rerun::run_round(NodeId id, Round round) {
     throw Failure(fmt::format("node {} failed in round {}: {}", spec.name, round, error.what()));
   }
 
-  std::uint32_t sum = ~0U;
-  for (const PortFrame& frame : node.ports) sum = checksum(frame.as<std::byte>(), sum);
-  node.sums[round % stride_] = sum;
+  node.sums[round % stride_] = fingerprint<std::byte>(node.ports);
 }
 
 Rounds Rerun::step() {

@@ -3,7 +3,7 @@
 
 #include <fmt/format.h>
 
-#include "core/checksum.hpp"
+#include "graph/fingerprint.hpp"
 #include "node/assignment.hpp"
 #include "node/control_block.hpp"
 
@@ -14,13 +14,8 @@ struct Nondeterminism : Failure {
 };
 
 inline void audit_round(const NodeSetup& node, Fingerprints& record, const Step& step, Round round) {
-  const auto sum = [&](const auto& frames) {
-    std::uint32_t total = ~0U;
-    for (const auto& frame : frames) total = checksum({frame.later(round - step.round).data, frame.size}, total);
-    return total;
-  };
-  const std::uint32_t inputs = sum(step.inputs);
-  const std::uint32_t ports = sum(step.ports);
+  const std::uint32_t inputs = fingerprint(step.inputs, round - step.round);
+  const std::uint32_t ports = fingerprint(step.ports, round - step.round);
   Fingerprint& first = record[round % record.size()];
   if (first.round_plus_one != round + 1) {
     // The process may be killed between any two of these.

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "checkpoint/stretch_record.hpp"
+#include "graph/fingerprint.hpp"
 #include "node/control_block.hpp"
 
 namespace tidelock {
@@ -28,12 +29,12 @@ class FingerprintRing {
   }
 
   void add(const Step& step) {
-    for (std::size_t later = 0; later < step.rounds; ++later) {
-      std::uint32_t sum = ~0U;
-      for (const PortFrame& frame : step.ports) sum = checksum({frame.later(later).data, frame.size}, sum);
-      ring_[next_] = sum;
-      if (++next_ == ring_.size()) next_ = 0;
-    }
+    const std::size_t before_wrap = std::min(step.rounds, ring_.size() - next_);
+    fingerprint(step.ports, 0, ring_.subspan(next_, before_wrap));
+    next_ += before_wrap;
+    if (next_ < ring_.size()) return;
+    next_ = step.rounds - before_wrap;
+    fingerprint(step.ports, before_wrap, ring_.first(next_));
   }
 
   // The beginning of that stretch's record, as far as the node has got.
