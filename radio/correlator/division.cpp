@@ -35,12 +35,14 @@ Division divide_among_engines(const Design& design) {
   if (design.engines != 0) return {channels, design.engines};
 
   const std::size_t needed = engines_for_real_time(design);
-  const std::size_t engines =
-      design.machines == 0 ? std::bit_ceil(needed) : divide_up(needed, design.machines) * design.machines;
+  // Spare machines take their share of the bytes as shards. More engines would only make the links thinner.
+  const std::size_t inputs = design.layout.size() * design.polarisations;
+  const std::size_t machines = needed <= inputs ? std::min(design.machines, inputs) : design.machines;
+  const std::size_t engines = machines == 0 ? std::bit_ceil(needed) : divide_up(needed, machines) * machines;
   Division division = {channels, std::min(engines, channels)};
   // Each slice multiplies the links, so there are no more than keep an engine's traffic near the mean of the machines.
   // That mean counts a spectrum at both ends, so engines on two machines in five are enough.
-  const std::size_t least = std::max(needed, 2 * design.machines / 5);
+  const std::size_t least = std::max(needed, 2 * machines / 5);
   while (channels * division.time_slices < least && can_slice(design, 2 * division.time_slices))
     division.time_slices *= 2;
   return division;

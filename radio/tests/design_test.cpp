@@ -7,7 +7,6 @@
 #include "graph/determinism.hpp"
 #include "graph/graph_file.hpp"
 #include "graph/placement.hpp"
-#include "graph/traffic.hpp"
 #include "radio/correlator/integrations.hpp"
 
 namespace tidelock::radio {
@@ -82,15 +81,20 @@ TEST(Design, ASpectrumCrossesTheNetworkOnceAndNoMachineCarriesMuchMoreThanTheMea
     const Graph graph = graph_of({.layout = spiral_layout(inputs, 500), .channels = channels, .machines = count});
     std::vector<Candidate> machines;
     for (std::size_t index = 0; index < count; ++index) machines.push_back({std::to_string(index), 4, true});
-    const Traffic traffic = traffic_of(graph, place(graph, machines, {}), count);
-    double on_links = 0, total = 0;
-    for (const auto& [pair, bytes] : traffic.link_bytes) on_links += bytes;
-    for (const MachineTraffic& machine : traffic.machines) total += machine.bytes();
+    const std::vector<MachineId> where = place(graph, machines, {});
+    Account account(graph, machines);
+    account.add_nodes(where);
+    account.add_ensembles(where);
+    double on_links = 0, total = 0, most = 0;
+    for (const LinkSpec& link : graph.links) on_links += where[link.from] != where[link.to] ? link.frame_bytes : 0;
+    for (const MachineId id : account.usable()) {
+      total += account.load(id).wire_bytes();
+      most = std::max(most, account.load(id).wire_bytes());
+    }
     double results = 0;  // From two slices of time, and then their sum.
     for (const LogSpec& output : graph.outputs) results += output.frame_bytes;
     EXPECT_LE(on_links, inputs * channels * sizeof(Cell) + 3 * results) << inputs << " on " << count;
-    EXPECT_LE(std::ranges::max(traffic.machines, {}, &MachineTraffic::bytes).bytes(), 1.5 * total / count)
-        << inputs << " on " << count;
+    EXPECT_LE(most, 1.5 * total / count) << inputs << " on " << count;
   }
 }
 

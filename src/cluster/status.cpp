@@ -164,6 +164,23 @@ std::size_t Status::machines_up() const {
   return std::ranges::count_if(machines, [](const MachineStatus& each) { return each.machine.up; });
 }
 
+std::vector<MachineId> Status::standing_by() const {
+  if (state != RunState::running) return {};
+  std::vector<bool> works(machines.size());
+  for (const NodeStatus& node : nodes) works.at(node.machine) = true;
+  for (const LogStatus& log : logs) {
+    for (const MachineId id : log.machines) works.at(id) = true;
+  }
+  std::vector<MachineId> idle;
+  for (MachineId id = 0; id < machines.size(); ++id) {
+    const MachineStatus& each = machines[id];
+    if (!works[id] && each.machine.up && each.machine.cores > 0 && each.standing == Standing::in_service &&
+        !each.straggler)
+      idle.push_back(id);
+  }
+  return idle;
+}
+
 std::size_t Status::machines_down() const {
   return std::ranges::count_if(
       machines, [](const MachineStatus& each) { return !each.machine.up && each.standing == Standing::in_service; });
@@ -208,6 +225,7 @@ std::string to_json(const Status& status) {
             {"checkpoint_every", status.kept.stride},
             {"kept_checkpoints", status.kept.stretches.count()},
             {"pins", to_json(status.pins)},
+            {"standing_by", names_of(status, status.standing_by())},
             {"rerun", rerun_of(status)},
             {"history_bytes", 0}};  // A frame that has been read is never kept: a replay computes it again.
   for (const char* list : {"machines", "nodes", "links", "inputs", "outputs", "events"}) json[list] = Json::array();
@@ -283,6 +301,9 @@ std::string to_text(const Status& status) {
     text += fmt::format("machine {} is {}{}\n", each.machine.name,
                         each.needed_for.empty() ? "drained" : "draining, and still needed for ", each.needed_for);
   }
+  if (const std::vector<MachineId> idle = status.standing_by(); !idle.empty())
+    text +=
+        fmt::format("standing by, with no node and no log of this run: {}\n", fmt::join(names_of(status, idle), ", "));
   if (const auto& rerun = status.options.rerun) {
     text += fmt::format("{} rounds {} up to {} of run {}\n", rerun->audit ? "audits" : "replays", rerun->span.first,
                         rerun->span.end, rerun->source_name);

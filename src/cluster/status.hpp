@@ -114,6 +114,7 @@ struct Status {
   // How far that is behind the schedule of a running observation.
   double lag_s() const;
   std::vector<RunSummary> others_under_way() const;
+  std::vector<MachineId> standing_by() const;  // They could work for the run, and have none of its nodes or logs.
   std::size_t machines_up() const;
   std::size_t machines_down() const;  // Of those in service.
 };

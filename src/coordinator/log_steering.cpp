@@ -33,10 +33,12 @@ void LogSteering::create_all() {
   for (LogId log = 0; log < graph_.log_count(); ++log) {
     const LogSpec& spec = graph_.log(log);
     LogLayout layout{.name = spec.name, .is_feed = graph_.is_feed(log), .frame_bytes = spec.frame_bytes};
-    layout.tail = {.ensemble = ensembles_.choose(layout, beside(log)), .state = TailState::idle};
+    layout.tail = {.state = TailState::idle};
     layout.tail.recovered = may_have_begun && !layout.is_feed;
     plan_.logs.push_back(std::move(layout));
   }
+  for (const LogId log : heaviest_logs_first(graph_, reports_.workers()))
+    plan_.logs[log].tail.ensemble = ensembles_.choose(plan_.logs[log], beside(log));
 }
 
 void LogSteering::steer(LogId log, bool wanted, Remedy remedy) {

@@ -19,18 +19,6 @@ constexpr Duration kTimeToCatchUp = 1s;
 constexpr Duration kLastNodesGrace = 300ms;  // For nodes on which the last saved round did not depend.
 constexpr Duration kStartPatience = 10s;
 
-std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports) {
-  std::vector<Candidate> machines;
-  machines.reserve(plan.machines.size());
-  for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    const Machine& machine = plan.machines[id];
-    const std::string host = machine.address.substr(0, machine.address.rfind(':'));
-    machines.push_back({machine.name, machine.cores, reports.takes_work(id), host, machine.bandwidth,
-                        reports.percent_kept(id) / 100.0});
-  }
-  return machines;
-}
-
 // Orphans should go where there is room to spare, and a machine's queues show how much it has.
 std::vector<Candidate> by_their_queues(std::vector<Candidate> machines, const RunReports& reports) {
   constexpr double kQuickUs = 1000;  // Shorter round trips say nothing of the load.

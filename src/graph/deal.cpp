@@ -1,4 +1,4 @@
-// Seats nodes by their work. In depth-first order, whatever flows into a node sits just before it. So the line is dealt
+// Seats units by their work. In depth-first order, whatever flows into a node sits just before it. So the line is dealt
 // out in one run for each machine, and a run ends where few links cross.
 #include <algorithm>
 #include <cmath>
@@ -13,15 +13,17 @@ constexpr double kSlack = 0.15;  // How far from its share of the work a machine
 
 // The work for each machine that brings the least loaded ones up to one level, least loaded first.
 std::vector<std::pair<MachineId, double>> shares(const Seating& seating, double work_ns, std::size_t most_machines) {
-  const auto level_of = [&](MachineId machine) { return seating.load(machine).work_ns / seating.speed(machine); };
+  const auto level_of = [&](MachineId machine) {
+    return seating.account().load(machine).work_ns / seating.speed(machine);
+  };
   std::vector<MachineId> order = seating.usable();
-  std::ranges::sort(order, {}, [&](MachineId m) { return std::tuple(level_of(m), seating.strain(m), m); });
+  std::ranges::sort(order, {}, [&](MachineId m) { return std::tuple(level_of(m), seating.account().strain(m), m); });
   std::vector<std::pair<MachineId, double>> shares;
   double total_speed = 0;
   for (const MachineId machine : order) {
     if (shares.size() == most_machines || (!shares.empty() && level_of(machine) >= work_ns / total_speed)) break;
     shares.emplace_back(machine, 0);
-    work_ns += seating.load(machine).work_ns;
+    work_ns += seating.account().load(machine).work_ns;
     total_speed += seating.speed(machine);
   }
   for (auto& [machine, share] : shares) share = (work_ns / total_speed - level_of(machine)) * seating.speed(machine);
@@ -29,7 +31,7 @@ std::vector<std::pair<MachineId, double>> shares(const Seating& seating, double 
 }
 
 // Entry i is the cost of the links between line[0, i) and the rest of the line.
-std::vector<double> crossings(const Seating& seating, const std::vector<NodeId>& line) {
+std::vector<double> crossings(const Seating& seating, const std::vector<UnitId>& line) {
   std::vector<std::size_t> position(seating.where().size(), SIZE_MAX);
   for (std::size_t i = 0; i < line.size(); ++i) position[line[i]] = i;
   std::vector<double> costs(line.size() + 1);
@@ -37,7 +39,8 @@ std::vector<double> crossings(const Seating& seating, const std::vector<NodeId>&
     const auto [first, last] = std::minmax(position[link.from], position[link.to]);
     if (last == SIZE_MAX) continue;
     // Whole numbers add up exactly, so ties are ties.
-    const double cost = std::round(seating.capacity(seating.usable()[0]).network_ns(crossing(link)));
+    const double cost =
+        std::round(seating.account().capacity(seating.usable()[0]).network_ns(sending(link.frame_bytes)));
     costs[first + 1] += cost;
     costs[last + 1] -= cost;
   }
@@ -47,16 +50,16 @@ std::vector<double> crossings(const Seating& seating, const std::vector<NodeId>&
 
 }  // namespace
 
-void deal(Seating& seating, const std::vector<NodeId>& line) {
+void deal(Seating& seating, const std::vector<UnitId>& line) {
   std::vector<double> before{0};  // Entry i is the work of line[0, i).
-  for (const NodeId node : line) before.push_back(before.back() + seating.apart(node).work_ns);
+  for (const UnitId unit : line) before.push_back(before.back() + seating.apart(unit).work_ns);
   const std::vector<double> cut_cost = crossings(seating, line);
   const auto runs = shares(seating, before.back(), line.size());
   double shares_left = before.back();
   std::size_t next = 0;
   for (std::size_t run = 0; run < runs.size(); ++run) {
     const auto [machine, planned] = runs[run];
-    const std::size_t latest = line.size() - (runs.size() - 1 - run);  // Leaves a node for every later run.
+    const std::size_t latest = line.size() - (runs.size() - 1 - run);  // Leaves a unit for every later run.
     const double share = (before.back() - before[next]) * planned / std::max(shares_left, planned);
     const double least = (1 - kSlack) * share;
     const double most = std::max(share, (1 + kSlack) * planned);  // Short runs must not add up to a long one.

@@ -33,18 +33,59 @@ auto links_cut(const Graph& graph, const Placement& where) {
   return std::ranges::count_if(graph.links, [&](const LinkSpec& link) { return where[link.from] != where[link.to]; });
 }
 
-// The most frames that one machine sends and receives in a round, for links and logs.
+// By machine, in frames of 4 KiB.
+std::vector<double> frames(const Graph& graph, const std::vector<Candidate>& machines, const Placement& where,
+                           const std::function<double(const Load&)>& bytes) {
+  Account account(graph, machines);
+  account.add_nodes(where);
+  account.add_ensembles(where);
+  std::vector<double> each;
+  for (MachineId id = 0; id < machines.size(); ++id) each.push_back(bytes(account.load(id)) / 4096);
+  return each;
+}
+
+double most(const Graph& graph, const std::vector<Candidate>& machines,
+            const std::function<double(const Load&)>& bytes) {
+  return std::ranges::max(frames(graph, machines, place(graph, machines, {}), bytes));
+}
+
+// The most frames that one machine sends and receives in a round, for links, and for logs as if each had one other copy
+// and one client.
 int busiest_wire(const Graph& graph, const std::vector<Candidate>& machines) {
   const Placement where = place(graph, machines, {});
-  Placement ends = place_backups(graph, machines, where);
-  for (LogId log = 0; log < graph.log_count(); ++log) {
-    EXPECT_NE(ends[log], where[graph.log(log).node]);
-    ends.insert(ends.end(), 2, where[graph.log(log).node]);
-  }
+  Placement ends;
+  for (LogId log = 0; log < graph.log_count(); ++log) ends.insert(ends.end(), 2, where[graph.log(log).node]);
   for (const LinkSpec& link : graph.links) {
     if (where[link.from] != where[link.to]) ends.insert(ends.end(), {where[link.from], where[link.to]});
   }
   return std::ranges::max(tally(ends, machines.size()));
+}
+
+// Feed i is node 2i, and its filter is the next. There are as many engines.
+Graph corner_turn(std::uint32_t feeds) {
+  graphs::Builder builder;
+  std::vector<NodeId> filters, engines;
+  while (filters.size() < feeds) filters.push_back(builder.row(builder.node("input"), 1)[0]);
+  while (engines.size() < feeds) engines.push_back(builder.mix(filters));
+  const NodeId last = builder.mix(engines);
+  Graph graph = builder.graph();
+  for (LinkSpec& link : graph.links)
+    link.frame_bytes = link.to == last ? 4 : link.to >= engines[0] ? 4096 / feeds : 4096;
+  graph.outputs[0].frame_bytes = 64;
+  graph.rate = 20'000;
+  return graph;
+}
+
+std::vector<int> feeds_by_machine(const Graph& graph, const Placement& where, std::size_t machines) {
+  Placement heads;
+  for (const LogSpec& feed : graph.feeds) heads.push_back(where[feed.node]);
+  return tally(heads, machines);
+}
+
+std::vector<Candidate> declaring(const std::vector<std::uint32_t>& mbit_s) {
+  std::vector<Candidate> machines = network(static_cast<int>(mbit_s.size()), 4);
+  for (std::size_t id = 0; id < machines.size(); ++id) machines[id].bandwidth.network_mbit_s = mbit_s[id];
+  return machines;
 }
 
 TEST(Placement, AChainIsCutOnceBetweenEachPairOfMachines) {
@@ -94,14 +135,102 @@ TEST(Placement, LargeStatesAreKeptApart) {
   EXPECT_THAT(tally(where, 4), Each(1));
 }
 
-TEST(Placement, BothCopiesOfTheLogsAreSpreadOverTheDisks) {
-  for (const auto& [feeds, machines, most] : {std::tuple(8, 8, 3), {8, 3, 6}, {512, 8, 135}, {512, 600, 2}}) {
+TEST(Placement, TheLogsAreSpreadOverTheDisks) {
+  for (const auto& [feeds, machines] : {std::pair(8, 8), {8, 3}, {512, 8}, {512, 600}}) {
     const Graph graph = graphs::observatory(feeds, "input");
-    const Placement where = place(graph, cluster(machines), {});
-    Placement copies = place_backups(graph, cluster(machines), where);
-    for (LogId log = 0; log < graph.log_count(); ++log) copies.push_back(where[graph.log(log).node]);
-    EXPECT_THAT(tally(copies, machines), Each(Le(most)));
+    const Code code = Code::choose(true, machines);
+    const double mean = (1.0 * feeds * code.n / code.k + 3) / machines;
+    EXPECT_LE(most(graph, cluster(machines), &Load::disk_bytes), mean + 1) << feeds << " on " << machines;
   }
+}
+
+TEST(Placement, SpareMachinesRelieveTheOthersAndAreNoFunnels) {
+  for (const auto& [feeds, count] : {std::pair(16, 19), {32, 38}, {64, 75}, {16, 40}}) {
+    const Graph graph = corner_turn(feeds);
+    const double even = most(graph, network(feeds, 4), &Load::bytes_out);
+    EXPECT_NEAR(even, 1 + 9.0 / 7, 0.1);
+    for (const std::vector<Candidate>& machines : {network(count, 4), network(count, 1), cluster(count)}) {
+      EXPECT_LE(most(graph, machines, &Load::bytes_in), 1.05 * even) << count;
+      EXPECT_LE(most(graph, machines, &Load::bytes_out), 1.05 * even) << count;
+    }
+    EXPECT_LE(most(graph, network(count, 4), &Load::wire_bytes), 0.95 * 2 * even) << count;
+  }
+}
+
+TEST(Placement, AFeedStaysWithItsFilterAndMovesToAMachineThatHasNone) {
+  const Graph graph = corner_turn(16);
+  for (std::vector<Candidate> machines : {network(19, 4), cluster(19)}) {
+    Placement where = place(graph, machines, {});
+    for (NodeId lost = 0; lost < 6; lost += 2) {
+      machines[where[lost]].usable = false;
+      where = place(graph, machines, where);
+      EXPECT_THAT(feeds_by_machine(graph, where, 19), Each(Le(1)));
+      for (const LogSpec& feed : graph.feeds) EXPECT_EQ(where[feed.node], where[feed.node + 1]);
+    }
+  }
+}
+
+TEST(Placement, TheSlowestMachinesStandByUntilAFeedNeedsOne) {
+  const Graph graph = corner_turn(16);
+  std::vector<std::uint32_t> mbit_s(19, 4000);
+  mbit_s[0] = 2000, mbit_s[7] = 2400, mbit_s[11] = 2200, mbit_s[12] = 3000;
+  std::vector<Candidate> machines = declaring(mbit_s);
+  const Placement where = place(graph, machines, {});
+  const std::vector<double> moved = frames(graph, machines, where, &Load::wire_bytes);
+  for (MachineId id = 0; id < 19; ++id) EXPECT_EQ(moved[id] == 0, mbit_s[id] < 3000) << id;
+  machines[where[0]].usable = false;
+  EXPECT_EQ(place(graph, machines, where)[0], 7);
+}
+
+TEST(Placement, ASlowMachineWorksIfItsCoresAreNeeded) {
+  Graph graph = graphs::chain(15);
+  for (NodeSpec& node : graph.nodes) node.round_ns = 1e6;
+  EXPECT_THAT(tally(place(graph, declaring({4000, 4000, 4000, 1000}), {}), 4), Each(4));
+}
+
+TEST(Placement, AMachineThatClaimsToBeALittleFasterGetsAFeedButLittleMore) {
+  const Graph graph = corner_turn(16);
+  std::vector<std::uint32_t> mbit_s(19, 4000);
+  mbit_s[3] = mbit_s[17] = mbit_s[18] = 4800;
+  mbit_s[0] = mbit_s[1] = mbit_s[9] = 3400;
+  const std::vector<Candidate> machines = declaring(mbit_s);
+  const Placement where = place(graph, machines, {});
+  const std::vector<int> feeds = feeds_by_machine(graph, where, 19);
+  for (MachineId id = 0; id < 19; ++id) EXPECT_EQ(feeds[id], mbit_s[id] >= 4000) << id;
+  const std::vector<double> taken = frames(graph, machines, where, &Load::bytes_in);
+  EXPECT_LE(taken[18], taken[5] + 0.2);  // A shard is a seventh.
+}
+
+// Two pairs that a thin link joins, with one back if `back_delay` is given. Says whether that is cut on 2 machines.
+bool is_cut(std::uint32_t bound, std::uint32_t back_delay = 0) {
+  graphs::Builder builder;
+  const NodeId left = builder.row(builder.node("noise"), 1)[0];
+  const NodeId right = builder.row(builder.node("noise"), 1)[0];
+  builder.link(left, right, 1, bound);
+  if (back_delay > 0) builder.link(right, left, back_delay, bound);
+  Graph graph = builder.graph();
+  for (LinkSpec& link : std::span(graph.links).subspan(2)) link.frame_bytes = 4;
+  graph.outputs[0].frame_bytes = 64;
+  const Placement where = place(graph, cluster(2), {});
+  return where[left] != where[right];
+}
+
+TEST(Placement, ALinkWithLittleSlackIsNotCutHoweverThinItIs) {
+  EXPECT_TRUE(is_cut(64));
+  EXPECT_FALSE(is_cut(2));
+  EXPECT_TRUE(is_cut(64, 32));
+  EXPECT_FALSE(is_cut(64, 1));
+}
+
+TEST(Placement, TightLinksAreCutIfOneMachineWouldBeSlowerOrTheRateAllowsIt) {
+  Graph graph = graphs::chain(7);
+  graph.outputs[0].frame_bytes = 64;
+  for (LinkSpec& link : graph.links) link.delay = 1, link.bound = 2;
+  const auto cut_at = [&](double rate) { return graph.rate = rate, links_cut(graph, place(graph, network(2, 4), {})); };
+  EXPECT_EQ(cut_at(5000), 0);
+  EXPECT_EQ(cut_at(100), 1);
+  for (NodeSpec& node : graph.nodes) node.round_ns = 80e3;
+  EXPECT_EQ(cut_at(5000), 1);
 }
 
 TEST(Placement, MoreCoresGetMoreNodes) {
@@ -114,22 +243,27 @@ TEST(Placement, MoreCoresGetMoreNodes) {
 // By machine, with 64 on 8.
 std::vector<int> feeds_on(const std::vector<Candidate>& machines) {
   const Graph graph = graphs::observatory(64, "input");
-  const Placement where = place(graph, machines, {});
-  Placement heads;
-  for (const LogSpec& feed : graph.feeds) heads.push_back(where[feed.node]);
-  return tally(heads, machines.size());
+  return feeds_by_machine(graph, place(graph, machines, {}), machines.size());
 }
 
-TEST(Placement, AMachineWithASlowNetworkOrDiskGetsFewerFeeds) {
+TEST(Placement, AMachineWithASlowNetworkGetsFewerFeeds) {
   std::vector<Candidate> machines = network(8, 16);
   for (Candidate& machine : machines) machine.bandwidth = {.network_mbit_s = 10'000, .disk_mb_s = 1000};
   EXPECT_THAT(feeds_on(machines), Each(Ge(6)));
   machines[2].bandwidth.network_mbit_s = 2500;
-  machines[5].bandwidth.disk_mb_s = 200;
   const std::vector<int> feeds = feeds_on(machines);
   EXPECT_LE(feeds[2], 3);
-  EXPECT_LE(feeds[5], 3);
   EXPECT_THAT(feeds, Each(Le(12)));
+}
+
+// On ten machines or fewer each holds a shard of every feed, wherever its head is.
+TEST(Placement, AMachineWithASlowDiskWritesLess) {
+  const Graph graph = graphs::observatory(64, "input");
+  std::vector<Candidate> machines = network(16, 16);
+  for (Candidate& machine : machines) machine.bandwidth = {.network_mbit_s = 10'000, .disk_mb_s = 1000};
+  machines[5].bandwidth.disk_mb_s = 200;
+  const std::vector<double> written = frames(graph, machines, place(graph, machines, {}), &Load::disk_bytes);
+  EXPECT_LE(written[5], 3.0 / 8 * (64 * 10 / 7.0 / 16));
 }
 
 TEST(Placement, AHubGoesWhereTheNetworkIsFast) {

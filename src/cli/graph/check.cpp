@@ -8,12 +8,12 @@
 #include <set>
 
 #include "cli/command.hpp"
+#include "cli/graph/traffic.hpp"
 #include "clock/ticks.hpp"
 #include "core/code.hpp"
 #include "graph/best_rate.hpp"
 #include "graph/placement.hpp"
 #include "graph/skew.hpp"
-#include "graph/traffic.hpp"
 #include "linux/graph/load_graph.hpp"
 
 namespace tidelock::cli {
@@ -25,6 +25,7 @@ struct Options {
   double hiccup_ms = 10;
   std::uint32_t machines = 0;
   std::uint32_t cores = 4;
+  std::vector<std::uint32_t> network_mbit_s;
 };
 
 std::string in_units(double bytes) {
@@ -51,52 +52,16 @@ void print_resources(const Graph& graph, std::size_t machines) {
 
 using Placement = std::vector<MachineId>;  // Empty without a number of machines.
 
-Placement place_on_machines(const Graph& graph, const Options& options) {
+std::vector<Candidate> machines_of(const Options& options) {
+  const std::vector<std::uint32_t>& speeds = options.network_mbit_s;
+  if (speeds.size() > options.machines || (speeds.size() > 1 && speeds.size() < options.machines))
+    throw BadInput("give --machines, and one --network-mbit for all of them or one for each");
   std::vector<Candidate> machines;
-  for (std::uint32_t i = 0; i < options.machines; ++i) machines.push_back({fmt::format("m{}", i), options.cores, true});
-  return machines.empty() ? Placement{} : place(graph, machines, {});
-}
-
-std::string contents(const Graph& graph, const MachineTraffic& machine) {
-  constexpr std::size_t kShown = 5;
-  std::vector<std::string> names;
-  for (const NodeId node : machine.nodes) {
-    if (names.size() < kShown) names.push_back(graph.nodes[node].name);
+  for (std::uint32_t i = 0; i < options.machines; ++i) {
+    machines.push_back({fmt::format("m{}", i), options.cores, true});
+    if (!speeds.empty()) machines.back().bandwidth.network_mbit_s = speeds[i % speeds.size()];
   }
-  if (machine.nodes.size() > kShown) names.push_back(fmt::format("{} more", machine.nodes.size() - kShown));
-  return fmt::format("{}", fmt::join(names, ", "));
-}
-
-void print_traffic(const Graph& graph, const Placement& where, std::size_t count) {
-  const double rate = graph.rate > 0 ? graph.rate : 1000;
-  const auto gbits = [&](double bytes) { return bytes * rate * 8e-9; };
-  const auto cores = [&](double work_ns) { return work_ns * rate * 1e-9; };
-  const Traffic traffic = traffic_of(graph, where, count);
-  double all_bytes = 0, all_ns = 0, link_bytes = 0;
-  for (const MachineTraffic& machine : traffic.machines) {
-    all_bytes += machine.bytes();
-    all_ns += machine.work_ns;
-  }
-  for (const auto& [pair, bytes] : traffic.link_bytes) link_bytes += bytes;
-  const auto machines = static_cast<double>(count);
-
-  const auto busiest = std::ranges::max_element(traffic.machines, {}, &MachineTraffic::bytes);
-  fmt::print("network at {:g} rounds/s, links carry {:.3g} Gbit/s between {} machines\n", rate, gbits(link_bytes),
-             count);
-  fmt::print(
-      "        busiest machine, with its logs: m{} ({}), {:.3g} Gbit/s in and {:.3g} out, {:.2f} times the mean\n",
-      busiest - traffic.machines.begin(), contents(graph, *busiest), gbits(busiest->bytes_in),
-      gbits(busiest->bytes_out), busiest->bytes() * machines / all_bytes);
-  if (!traffic.link_bytes.empty()) {
-    const auto& [pair, bytes] =
-        *std::ranges::max_element(traffic.link_bytes, {}, [](const auto& entry) { return entry.second; });
-    fmt::print("        busiest pair, by its links: m{} to m{}, {:.3g} Gbit/s\n", pair.first, pair.second,
-               gbits(bytes));
-  }
-  const auto hardest = std::ranges::max_element(traffic.machines, {}, &MachineTraffic::work_ns);
-  fmt::print("cores   busiest machine, before the network's cost: m{} ({}), {:.2g} cores; the mean is {:.2g}\n",
-             hardest - traffic.machines.begin(), contents(graph, *hardest), cores(hardest->work_ns),
-             cores(all_ns / machines));
+  return machines;
 }
 
 // By link. Without a placement, every link is taken to cross the network.
@@ -206,8 +171,9 @@ int check(const Options& options) {
              graph.links.size(), graph.feeds.size(), graph.outputs.size());
   for (const Plugin& plugin : graph.plugins) fmt::print("plugin  {}, SHA-256 {}\n", plugin.name, plugin.sha256);
   print_resources(graph, options.machines == 0 ? Code::kMirrors : std::max(options.machines, 2U));
-  const Placement where = place_on_machines(graph, options);
-  if (!where.empty()) print_traffic(graph, where, options.machines);
+  const std::vector<Candidate> machines = machines_of(options);
+  const Placement where = machines.empty() ? Placement{} : place(graph, machines, {});
+  if (!where.empty()) print_traffic(graph, machines, where);
   print_rate(graph, where, options);
   print_clocks(graph, where, options);
   warn_of_slow_stage(graph);
@@ -229,6 +195,8 @@ Action define(CLI::App& app) {
   app.add_option("--machines", options->machines, "Place the graph on this many; otherwise every link crosses machines")
       ->check(CLI::Range(1, 100'000));
   app.add_option("--cores", options->cores, "That each of them has")->capture_default_str()->check(CLI::Range(1, 4096));
+  app.add_option("--network-mbit", options->network_mbit_s, "That their agents declare: one figure, or one for each")
+      ->delimiter(',');
   return [options] { return check(*options); };
 }
 
