@@ -159,7 +159,10 @@ Report Agent::make_report() {
   plans_->report(report);
   for (auto& [run, share] : shares_) {
     report.disk_full |= share.disk_full();
-    if (auto of_run = share.report()) report.runs[run] = std::move(*of_run);
+    std::optional<RunReport> of_run = share.report();
+    if (!of_run) continue;
+    of_run->is_behind = map().find(run) == nullptr || share.plan().version != map().find(run)->version;
+    report.runs[run] = std::move(*of_run);
   }
   return report;
 }

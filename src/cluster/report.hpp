@@ -67,9 +67,10 @@ struct RunReport {
   std::map<PartId, std::vector<Round>> missed_cuts;  // Asked for when a node was already past them.
   std::map<LogId, Round> fetched;  // By feed: how much has been read for its node, and so was committed.
   ScheduleReport schedule;
-  bool loading = false;   // Some copies are not yet in `holdings`.
-  bool in_use = false;    // Somebody has read from it lately.
-  bool scrubbed = false;  // All of it, since it was opened.
+  bool is_behind = false;  // It still follows an earlier plan, until its folder has been made to fit the latest.
+  bool loading = false;    // Some copies are not yet in `holdings`.
+  bool in_use = false;     // Somebody has read from it lately.
+  bool scrubbed = false;   // All of it, since it was opened.
   std::vector<TrunkLag> trunks;
   std::vector<MemberLag> members;               // Of the logs that it is the head of; only those that lag.
   std::optional<std::uint32_t> commit_wait_ms;  // Of the feeds that it is the head of.
@@ -78,9 +79,9 @@ struct RunReport {
   std::optional<Discrepancy> difference;  // In an audit.
   std::map<NodeId, Round> audited;        // The plan has all that there is to find before these rounds,
   Compared compared;                      // and in this.
-  TL_FIELDS(started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled, holdings,
-            checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference, audited,
-            compared, trunks, members, commit_wait_ms, ready_nodes)
+  TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
+            holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,
+            audited, compared, trunks, members, commit_wait_ms, ready_nodes)
 
   const Holding* holding(LogId log) const {
     const auto found = std::ranges::lower_bound(holdings, log, {}, &Holding::log);

@@ -28,7 +28,11 @@ class RunReports {
   // Null unless the machine is up and has looked at its share of the run.
   const RunReport* latest(MachineId id) const { return share_in(detector_.latest(id)); }
   // Also null if it has not yet seen the present plan, and so may be about to act on it.
-  const RunReport* current(MachineId id) const { return lenient_ ? latest(id) : share_in(detector_.current(id)); }
+  const RunReport* current(MachineId id) const {
+    if (lenient_) return latest(id);
+    const RunReport* report = share_in(detector_.current(id));
+    return report != nullptr && report->is_behind ? nullptr : report;
+  }
   // Whether every machine that is up has given such a report.
   bool all_in() const { return all(&RunReports::latest); }
   bool all_current() const { return all(&RunReports::current); }
