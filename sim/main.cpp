@@ -22,6 +22,7 @@ struct Options {
   bool operators = false;
   bool shifts = false;
   bool analysts = false;
+  bool sources = false;
   bool verbose = false;
 };
 
@@ -41,6 +42,7 @@ struct Board {
 
 // What went wrong, if anything. Every eighth seed runs a second time, on crowded machines.
 std::string try_seed(std::uint64_t seed, const Options& options, Tally& tally) {
+  if (options.sources) return run_sources_trial(seed, tally, options.verbose).violation;
   if (options.analysts) return run_analysts_trial(seed, tally, options.verbose).violation;
   if (options.operators) return run_operators_trial(seed, options.shifts, tally, options.verbose).violation;
   if (!options.only_crowded) {
@@ -105,6 +107,7 @@ int main(int argc, char** argv) {
   app.add_flag("--shifts", options.shifts,
                "With --operators: also recover from two machines that were away, without the rest");
   app.add_flag("--analysts", options.analysts, "As --operators, with pins, audits and replays too");
+  app.add_flag("--sources", options.sources, "Have the cluster start sources, and senders draw heads");
   app.add_flag("--verbose", options.verbose, "Show every fault, plan and log line, with simulated times");
   CLI11_PARSE(app, argc, argv);
   return tidelock::sim::hunt(options);

@@ -169,9 +169,16 @@ ANALYSTS_BUGS = {
         "client/rerun_planner.cpp", "std::min(source_.progress(), computable());", "source_.progress();"),
 }
 
+SOURCES_BUGS = {
+    "take frames from a source that was given up": (
+        "log/append_session.cpp", "sender_.token != 0 && sender_.token != token", "false"),
+    "take what a command prints from round 0 for the log's next rounds": (
+        "agent/sources.cpp", "? state.first : 0;", "? state.first : state.first;"),
+}
+
 # By the simulator's option for the trials that can show them.
 KINDS = {"": BUGS, "--crowded": CROWDED_BUGS, "--operators": OPERATORS_BUGS,
-         "--operators --shifts": SHIFTS_BUGS, "--analysts": ANALYSTS_BUGS}
+         "--operators --shifts": SHIFTS_BUGS, "--analysts": ANALYSTS_BUGS, "--sources": SOURCES_BUGS}
 
 
 def misfits(root=ROOT):
@@ -208,7 +215,7 @@ def hunt(simulator, seeds, jobs, kind, first=1):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("words", nargs="*", help="plant only the bugs whose names contain one of these, or the 'crowded', 'operators' or 'analysts' ones")
+    parser.add_argument("words", nargs="*", help="plant only the bugs whose names contain one of these, or the 'crowded', 'operators', 'analysts' or 'sources' ones")
     parser.add_argument("--seeds", type=int, default=20000)
     parser.add_argument("--jobs", type=int, default=len(os.sched_getaffinity(0)))
     options = parser.parse_args()

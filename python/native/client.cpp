@@ -14,8 +14,7 @@ Client::Client(const ClusterAccess& access, Task pause)
 
 Feeder::Feeder(ClusterLocation cluster, const std::string& node, Round first, Task pause)
     : cluster_(std::move(cluster)), client_(cluster_.resolve(), std::move(pause)) {
-  client_.await_observation();
-  const LogId log = client_.view().plan().find_log(node, true);
+  const LogId log = client_.await_feed(node);
   frame_bytes_ = client_.view().plan().logs[log].frame_bytes;
   feed_.emplace(client_.view(), log, first);
   feed_->on_refused = [](const Refused& refused) { throw BadInput(explain(refused)); };

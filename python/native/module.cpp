@@ -34,13 +34,15 @@ void stop(const ClusterLocation& cluster) { Client(cluster.resolve(), Unlocked::
 // Returns the run's name.
 std::string submit(const ClusterLocation& cluster, const std::string& path, std::optional<Round> rounds,
                    std::optional<double> rate, Pacing pacing, std::optional<std::uint32_t> synthetic,
-                   std::optional<Round> retain, std::uint32_t machines, double timeout_s) {
+                   std::optional<Round> retain, std::uint32_t machines, bool fixed_heads, double timeout_s) {
   const Graph graph = load_graph(path).graph;
   const RunOptions options{.rounds = std::min(rounds.value_or(kForever), kForever),
                            .clock = {.pacing = pacing, .rate = rate.value_or(graph.rate)},
                            .synthetic = synthetic,
                            .retain = std::min(retain.value_or(kForever), kForever),
-                           .machines = machines};
+                           .machines = machines,
+                           .sources = graph.sources,
+                           .fixed_heads = fixed_heads};
   Client client(cluster.resolve(), Unlocked::heed_signals);
   return client.submit(graph, cluster.run.name, options, from_seconds(timeout_s)).name;
 }

@@ -65,7 +65,7 @@ class Cluster:
         self._options = [f"--{option}={value}" for option, value in options.items() if value]
 
     def submit(self, graph, *, name=None, rounds=None, rate=None, pacing="elastic", synthetic=None, retain=None,
-               machines=None, timeout=300):
+               machines=None, fixed_heads=False, timeout=300):
         """Starts or resumes a Graph or a graph file, as `tidelock submit` does. Returns the run's name once it runs."""
         pacings = _native.Pacing.__members__
         if pacing not in pacings:
@@ -74,7 +74,7 @@ class Cluster:
             raise BadInput("the rate must be a positive number of rounds per second, or 'max'")
         with graph_file(graph) as path:
             name = self._of(name).submit(path, rounds, 0 if rate == "max" else rate, pacings[pacing], synthetic, retain,
-                                         machines or self._machines, timeout)
+                                         machines or self._machines, fixed_heads, timeout)
         self._await_state({"running", "done"}, timeout, name)
         return name
 

@@ -1,27 +1,30 @@
-// The attendant, which the agent that holds a correlator's control feed keeps running.
+// The attendant, which is the source of a correlator's control feed.
 #include <spdlog/spdlog.h>
 
-#include "cli/common/feed_attendant.hpp"
+#include "cli/command.hpp"
 #include "radio/cli/cluster_feeds.hpp"
 #include "radio/correlator/attendant.hpp"
 
 namespace tidelock::cli {
 namespace {
 
-bool attend(ClientSession& session, const Graph& graph) {
-  if (!radio::Correlator::is_in(graph)) return false;
+int attend() {
+  ClientSession session(ClusterLocation{}.resolve());
+  session.await_observation();
+  const Graph graph = session.graph(kNever);
+  if (!radio::Correlator::is_in(graph) || radio::Correlator::in(graph).control.empty())
+    throw BadInput("only a correlator's control feed can be attended; give this one a source instead");
   const auto correlator = radio::Correlator::in(graph);
-  if (correlator.control.empty()) return false;
   std::optional<radio::Attendant> attendant;
   ClusterFeeds feeds(
       session, correlator, [&](radio::Progress progress) { attendant->observe(std::move(progress)); },
       [&] { attendant->advance(); });
   attendant.emplace(correlator, feeds.opener(), [](const std::string& line) { spdlog::warn("{}", line); });
   session.run_until([] { return false; });
-  return true;
+  return 0;
 }
 
-const FeedAttendant kAttendant(attend);
+const Command kCommand(Group::hidden, "attend", "", [](CLI::App&) { return Action(attend); });
 
 }  // namespace
 }  // namespace tidelock::cli

@@ -9,11 +9,12 @@ constexpr Duration kStatusPeriod = 50ms;
 
 class ClusterFeed : public radio::FeedWriter {
  public:
-  ClusterFeed(ClusterView& view, const std::string& feed, Round from, const Task& on_acked)
+  ClusterFeed(ClusterView& view, const std::string& feed, Round from, bool sends_flags, const Task& on_acked)
       : client_(view, view.plan().find_log(feed, true), from) {
+    if (sends_flags) client_.flag(RoundSet().missing({from, kForever}));
     client_.on_acked = [on_acked](const Acked&) { on_acked(); };
     client_.on_refused = [this](const Refused& refused) {
-      if (refused.reason == Refusal::read_only) throw BadInput(explain(refused));
+      if (refused.reason == Refusal::read_only || refused.reason == Refusal::fenced) throw BadInput(explain(refused));
       refused_at_ = refused.round;
     };
   }
@@ -41,7 +42,7 @@ radio::OpenFeed ClusterFeeds::opener() {
   return [this](const std::string& feed, Round from) {
     // Not at once: the news may close the very writer that is reporting.
     const Task tell_soon = [this] { session_.loop().post(life_.guard([this] { on_news_(); })); };
-    return std::make_unique<ClusterFeed>(session_.view(), feed, from, tell_soon);
+    return std::make_unique<ClusterFeed>(session_.view(), feed, from, feed != correlator_.control, tell_soon);
   };
 }
 

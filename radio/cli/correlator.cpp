@@ -177,6 +177,12 @@ void define_night(CLI::App& app, Options& options) {
   auto* simulate = app.add_flag("--simulate", options.simulate, "Make the antennas sky stages, not logged feeds");
   app.add_option("--sky", options.sky, "The sources, as JSON; by default, three near the centre")->needs(simulate);
   app.add_option("--seed", design.seed, "Of the simulated noise")->needs(simulate);
+  auto* source = app.add_option("--source", design.source,
+                                "What the cluster starts to supply each antenna, such as 'tidelock receive --listen "
+                                "{239.10.0.1+input}:7148'; also with {antenna} and {polarisation}")
+                     ->type_name("COMMAND")
+                     ->excludes(simulate);
+  app.add_flag("--standby", design.standby, "Keep a second one running where each feed would go next")->needs(source);
 }
 
 void define_graph(CLI::App& app, Options& options) {

@@ -6,6 +6,7 @@
 #include "cli/common/cluster_options.hpp"
 #include "linux/cluster/client_session.hpp"
 #include "linux/cluster/last_status.hpp"
+#include "linux/host/source_environment.hpp"
 #include "radio/cli/intake.hpp"
 #include "radio/packets/forwarder.hpp"
 
@@ -26,7 +27,9 @@ class Progress {
       : json_(json), intake_(intake), backlog_(backlog), forwarder_(forwarder) {}
 
   void print() {
-    if (json_) {
+    if (SourceEnvironment::of_this_process() != nullptr) {
+      // What a source prints is taken for frames.
+    } else if (json_) {
       const nlohmann::ordered_json line = {{"acked", forwarder_.acked()},
                                            {"held_bytes", backlog_.bytes()},
                                            {"conflicts", forwarder_.conflicts()},
@@ -64,8 +67,7 @@ bool ended_after(Duration unix_time, const ClusterLocation& cluster) {
 int receive(const Options& options) {
   ClientSession session(options.cluster.resolve());
   Intake intake(options.packets);
-  session.await_observation();
-  const LogId log = session.view().plan().find_log(options.node, true);
+  const LogId log = session.await_feed(options.node);
   const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;
   const Graph graph = session.graph();
 
@@ -103,7 +105,7 @@ int receive(const Options& options) {
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->cluster.add_to(app);
-  app.add_option("node", options->node, "The input node")->required();
+  app.add_option("node", options->node, "The input node")->required(SourceEnvironment::of_this_process() == nullptr);
   app.add_flag("--json", options->json, "Print the counts of packets each second");
   options->packets.add_to(app);
   app.footer("It goes on from the feed's last round. Two receivers of one stream may run at once, and either may die.");

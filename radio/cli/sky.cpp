@@ -2,7 +2,9 @@
 
 #include "cli/command.hpp"
 #include "graph/frame_ring.hpp"
+#include "linux/cluster/client_session.hpp"
 #include "linux/graph/load_graph.hpp"
+#include "linux/host/source_environment.hpp"
 #include "linux/os/fd.hpp"
 #include "radio/correlator/correlator.hpp"
 #include "radio/correlator/sky_model.hpp"
@@ -21,12 +23,20 @@ struct Options {
   double rate = 0;
 };
 
+// A source need not name them, since its machine may not have the graph's file.
+std::pair<Graph, std::string> graph_and_antenna(const Options& options) {
+  if (!options.graph.empty()) return {load_graph(options.graph).graph, options.antenna};
+  ClientSession session(ClusterLocation{}.resolve());
+  const LogId feed = session.await_feed("");
+  return {session.graph(kNever), session.view().plan().logs[feed].name};
+}
+
 // The stage that `correlator --simulate` would have put in the antenna's place.
 Setup sky_setup(const Options& options) {
-  const Graph graph = load_graph(options.graph).graph;
+  const auto [graph, antenna] = graph_and_antenna(options);
   const auto correlator = radio::Correlator::in(graph);
   if (correlator.real) throw BadInput("the simulated sky has complex voltages only; write the graph without --real");
-  const Setup filter = setup_of(graph, correlator.inputs[correlator.input_named(options.antenna)].filter_bank);
+  const Setup filter = setup_of(graph, correlator.inputs[correlator.input_named(antenna)].filter_bank);
   Setup setup = {filter.params, {}, {filter.input_bytes[0]}};
   setup.params["seed"] = options.seed;
   const radio::SkyModel sky = options.sky.empty() ? radio::default_sky(radio::first_centre(correlator.scans))
@@ -64,8 +74,9 @@ int print_frames(const Options& options) {
 
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
-  app.add_option("graph", options->graph, "A correlator's graph file")->required();
-  app.add_option("antenna", options->antenna, "One of its antennas")->required();
+  const bool is_source = SourceEnvironment::of_this_process() != nullptr;
+  app.add_option("graph", options->graph, "A correlator's graph file")->required(!is_source);
+  app.add_option("antenna", options->antenna, "One of its antennas")->required(!is_source);
   app.add_option("--sky", options->sky, "The sources, as JSON; by default, three near the centre");
   app.add_option("--seed", options->seed, "Of the noise. Give all antennas the same");
   app.add_option("--from", options->from, "The first round")->check(is_round());

@@ -44,6 +44,9 @@ struct Design {
   std::optional<SkyModel> simulated;  // With a sky, the antennas are stages. Without, they are logged feeds.
   std::uint32_t seed = 0;
 
+  std::string source;  // Of every logged antenna; see source_template.hpp.
+  bool standby = false;
+
   bool control = false;
   double lead_s = 0.5;       // By which the control feed is kept ahead of the antennas.
   double flag_silent_s = 0;  // After which a silent antenna is flagged; 0 for never. It needs the control feed.

@@ -6,6 +6,7 @@
 #include "core/checksum.hpp"
 #include "core/types.hpp"
 #include "radio/correlator/division.hpp"
+#include "radio/correlator/source_template.hpp"
 #include "radio/stages/control.hpp"
 
 namespace tidelock::radio {
@@ -44,6 +45,16 @@ std::string table_of(std::span<const double> values, std::size_t columns) {
     rows += fmt::format("  {},\n", fmt::join(values.subspan(at, columns), ", "));
   }
   return rows + "]";
+}
+
+std::string as_toml(const std::string& text) {
+  std::string escaped;
+  for (const char letter : text) {
+    if (letter == '"' || letter == '\\') escaped += '\\';
+    escaped +=
+        static_cast<unsigned char>(letter) < ' ' ? fmt::format("\\u{:04x}", int{letter}) : std::string(1, letter);
+  }
+  return '"' + escaped + '"';
 }
 
 class Writer {
@@ -121,6 +132,9 @@ class Writer {
                        design_.simulated->beam_deg, design_.seed));
     } else {
       node(name, "input", "");
+      if (!design_.source.empty())
+        nodes_ += fmt::format("source = {}\n", as_toml(source_of_input(design_.source, input, design_.polarisations)));
+      if (design_.standby) nodes_ += "standby = true\n";
     }
     const Node voltages = add_user_stages({name}, design_.voltage_stages, "voltages", input);
     Node filter = {"filter_" + name, voltages.path + hop_};

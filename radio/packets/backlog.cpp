@@ -49,6 +49,19 @@ Buffer Backlog::frames(Round first, Round count) const {
   });
 }
 
+RoundSet Backlog::flagged(Rounds rounds) const {
+  RoundSet flagged;
+  Position next = position_of_round(rounds.first, round_bytes_);
+  const Position to = position_of_round(rounds.end, round_bytes_);
+  const auto flag_before = [&](Position end) {
+    if (next < end) flagged.add({static_cast<Round>(next) / round_bytes_, divide_up(end, round_bytes_)});
+  };
+  auto stretch = std::ranges::upper_bound(stretches_, next, {}, &Stretch::end);
+  for (; stretch != stretches_.end() && stretch->position < to; next = stretch++->end()) flag_before(stretch->position);
+  flag_before(to);
+  return flagged;
+}
+
 void Backlog::forget_before(Round round) {
   begin_ = std::max(begin_, position_of_round(round, round_bytes_));
   while (!outages_.empty() && outages_.front().end <= round) outages_.pop_front();

@@ -25,6 +25,7 @@ class Backlog {
   // False if it is full, and has flagged them instead.
   [[nodiscard]] bool append(Buffer values);
   Buffer frames(Round first, Round count) const;
+  RoundSet flagged(Rounds rounds) const;  // Those of them that lack any samples.
   void forget_before(Round round);
 
  private:

@@ -5,6 +5,7 @@ namespace {
 
 constexpr Duration kSendPeriod = 4ms;
 constexpr int kMostBatches = 4;  // At a time, since packets wait in the kernel meanwhile.
+constexpr Duration kStandbyPeriod = 100ms;
 constexpr Duration kRetry = 20ms;
 constexpr Duration kCatchUpPeriod = 250ms;
 
@@ -30,7 +31,7 @@ Forwarder::Forwarder(ClusterView& view, LogId log, Backlog& backlog)
 }
 
 void Forwarder::open() {
-  refused_ = false;
+  lacks_end_ = false;
   client_.emplace(view_, log_, acked_);
   client_->on_acked = [this](const Acked& acked) {
     notice_ = acked.notice;
@@ -39,7 +40,7 @@ void Forwarder::open() {
   client_->on_refused = [this](const Refused& refused) {
     if (refused.reason != Refusal::conflict && refused.reason != Refusal::trimmed) throw BadInput(explain(refused));
     ++conflicts_;
-    refused_ = true;
+    lacks_end_ = true;
     catch_up();
   };
 }
@@ -50,12 +51,23 @@ void Forwarder::note_acked(Round end) {
 }
 
 void Forwarder::send() {
-  if (refused_) return;
+  if (client_->stands_by()) return stand_by();
+  if (lacks_end_) return catch_up();
   const Round end = std::min(backlog_.ready(), next_outage().value_or(Rounds{kForever}).first);
   for (int batch = 0; batch < kMostBatches && client_->end() < end && client_->room() > 0; ++batch) {
-    client_->push(backlog_.frames(client_->end(), std::min(client_->room(), end - client_->end())));
+    const Round count = std::min(client_->room(), end - client_->end());
+    client_->flag(backlog_.flagged({client_->end(), client_->end() + count}));
+    client_->push(backlog_.frames(client_->end(), count));
   }
   if (client_->end() < backlog_.ready() && view_.loop().now() - found_at_ > kCatchUpPeriod) catch_up();
+}
+
+// A log that stands still while packets come may be about to move here.
+void Forwarder::stand_by() {
+  lacks_end_ = true;
+  const Time now = view_.loop().now();
+  if (now - found_at_ > kStandbyPeriod) catch_up();
+  if (backlog_.ready() > acked_ && now - grew_at_ > kCatchUpPeriod) view_.hurry();
 }
 
 // Skips what others have logged. Sending it too would be harmless, but a receiver that is behind would stay behind.
@@ -65,8 +77,10 @@ void Forwarder::catch_up() {
     finding_ = false;
     // A slow answer means that the log had no head, and the others may not have found the new one yet.
     const bool prompt = view_.loop().now() - std::exchange(found_at_, view_.loop().now()) < 2 * kCatchUpPeriod;
+    if (end > found_) grew_at_ = found_at_;
     const bool still = std::exchange(found_, end) == end && prompt;
-    if (refused_ || end > client_->end()) {
+    if (client_->stands_by()) return note_acked(end);
+    if (lacks_end_ || end > client_->end()) {
       note_acked(end);
       open();
     }

@@ -6,6 +6,9 @@
 //
 // But one that has just started, or has been cut off, must not put flags where another has the samples and is only
 // behind. So before it flags an outage, it waits until the log has stopped growing, or grows only by flags.
+//
+// One that the cluster keeps as a standby writes nothing, and only drops what the log has. When the head comes to its
+// machine, it goes on from the log's end.
 #pragma once
 
 #include "client/feed_client.hpp"
@@ -38,6 +41,7 @@ class Forwarder {
  private:
   void open();
   void send();
+  void stand_by();
   void catch_up();
   void consider_flagging(Rounds outage, Round log_end, bool log_is_still);
   void note_acked(Round end);
@@ -50,9 +54,10 @@ class Forwarder {
   EndFinder finder_;
   LogReader reader_;
   std::optional<FeedClient> client_;
-  bool refused_ = false;
+  bool lacks_end_ = false;  // It has been refused or has stood by, and must find where to go on from.
   bool finding_ = false;
   Time found_at_{};
+  Time grew_at_{};
   Round found_ = 0;
   Round conceded_ = 0;  // No other writer has samples for the outages below this.
   std::uint64_t conflicts_ = 0;

@@ -1,34 +1,10 @@
 #include "cluster/sim_host.hpp"
 
-#include <list>
-
-#include "client/synthetic_feed.hpp"
 #include "cluster/sim_memory.hpp"
 #include "cluster/sim_node.hpp"
+#include "cluster/sim_source.hpp"
 
 namespace tidelock::sim {
-namespace {
-
-class SimFeeder final : public FeederProcess {
- public:
-  SimFeeder(Computer& computer, RunId run, const std::vector<LogId>& logs, const FeedSource& source)
-      : process_(computer.spawn("feeder")) {
-    auto& view =
-        process_.emplace<ClusterView>(process_.loop(), process_.network(), process_.store(), RunChoice{.run = run});
-    auto& feeds = process_.emplace<std::list<SyntheticFeed>>();
-    process_.emplace<Ticker>(process_.loop(), 20ms, [&view, &feeds, logs, source] {
-      if (!feeds.empty() || view.plan().logs.empty()) return;
-      for (const LogId log : logs) feeds.emplace_back(view, log, source);
-    });
-  }
-  ~SimFeeder() override { process_.kill(); }
-  bool crashed() const override { return !process_.alive(); }
-
- private:
-  Process& process_;
-};
-
-}  // namespace
 
 SimHost::SimHost(Process& agent, const Workload& workload)
     : agent_(agent),
@@ -71,8 +47,8 @@ std::unique_ptr<NodeProcess> SimHost::start_node(const NodeSetup& setup, const s
   return node;
 }
 
-std::unique_ptr<FeederProcess> SimHost::start_feeder(RunId run, const std::vector<LogId>& feeds) {
-  return std::make_unique<SimFeeder>(agent_.computer(), run, feeds, workload_.synthetic);
+std::unique_ptr<SourceProcess> SimHost::start_source(const SourceJob& job) {
+  return std::make_unique<SimSource>(agent_, workload_, job);
 }
 
 void SimHost::start_relay(RelayJob job) {

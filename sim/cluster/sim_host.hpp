@@ -1,4 +1,4 @@
-// The Host in the simulator. Nodes, feeders and the real Relay are processes of their own, and die with the agent.
+// The Host in the simulator. Nodes, sources and the real Relay are processes of their own, and die with the agent.
 #pragma once
 
 #include "cluster/workload.hpp"
@@ -19,7 +19,7 @@ class SimHost final : public Host {
   std::shared_ptr<SharedMemory> make_control_block(std::size_t bytes) override;
   std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
                                           const std::shared_ptr<SharedMemory>& control) override;
-  std::unique_ptr<FeederProcess> start_feeder(RunId run, const std::vector<LogId>& feeds) override;
+  std::unique_ptr<SourceProcess> start_source(const SourceJob& job) override;
   void start_relay(RelayJob job) override;
 
  private:

@@ -5,11 +5,13 @@
 #include "graph/catalog.hpp"
 #include "graph/reference_run.hpp"
 #include "node/assignment.hpp"
+#include "node/host.hpp"
 #include "world/weather.hpp"
 
 namespace tidelock::sim {
 
 class Process;
+class SimSource;
 
 struct Workload {
   Catalog catalog = built_in_stages();
@@ -17,7 +19,9 @@ struct Workload {
   std::function<Duration(NodeId)> round_cost = [](NodeId) { return 10us; };
   Latency wake_up{5us, 10us};  // From a bell or a timer to the sleeper's next instruction.
   Latency process_start{1ms, 2ms};
-  FeedSource synthetic;  // What feeders send.
+  FeedSource synthetic;  // What is sent under --synthetic.
+  // Plays the command of any other source.
+  std::function<void(const SourceJob&, SimSource&)> run_source;
 
   // An input node has read this frame of its feed.
   std::function<void(NodeId, Round, ByteView frame)> on_input;

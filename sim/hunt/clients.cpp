@@ -36,6 +36,7 @@ void Clients::keep_posts_manned() {
   cluster_.world().after(100ms, [this] { keep_posts_manned(); });
   for (LogId log = 0; log < posts_.size(); ++log) {
     Post& post = posts_[log];
+    post.finished |= scenario_.options.sources.contains(log);
     if (post.finished || (post.process != nullptr && post.process->alive())) continue;
     if (!scenario_.graph.is_feed(log)) {
       follow(log);
@@ -86,6 +87,7 @@ void Clients::request(const Request& request) {
 
 void Clients::feed(Process& process, ClusterView& view, LogId log, Round first, std::uint32_t rival) {
   const std::size_t frame_bytes = scenario_.graph.log(log).frame_bytes;
+  if (scenario_.has_hosts) view.send_as(log, {.host = random_.between(1, scenario_.options.machines)});
   auto& client = process.emplace<FeedClient>(view, log, first, frame_bytes * random_.any_scale(4, 256));
   auto& unacked = process.emplace<std::deque<Buffer>>();
   client.on_acked = [=, this, &unacked, &client](const Acked& acked) {

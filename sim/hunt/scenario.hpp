@@ -21,6 +21,7 @@ struct Scenario {
   bool rivals = false;               // Clients compete for the feeds, with different bytes.
   bool erasure = false;              // Every copy of some rounds is destroyed.
   bool lasting = false;              // One fault does not end until the run has. The others are mild.
+  bool has_hosts = false;  // Each machine is a host of its own, and each client says that it is on one of them.
 
   // A crowded one has enough nodes on a machine for them to take turns, and for their links to borrow memory.
   static Scenario draw(Random& random, const Catalog& catalog, bool crowded);

@@ -1,6 +1,7 @@
 #include "hunt/trial.hpp"
 
 #include "hunt/aftermath.hpp"
+#include "hunt/antennas.hpp"
 #include "hunt/narrator.hpp"
 #include "hunt/plan_judge.hpp"
 #include "world/violation.hpp"
@@ -19,8 +20,10 @@ class Trial {
     for (Computer& computer : world_.computers()) computer.kill_all();
   }
 
-  void run(bool crowded) {
+  void run(bool crowded, bool with_sources) {
     scenario_ = Scenario::draw(world_.random(), cluster_.workload().catalog, crowded);
+    if (with_sources) Antennas::add_sources(scenario_, world_.random());
+    antennas_.emplace(cluster_, scenario_, tally_);
     spdlog::info("{}", scenario_.describe());
     add_machines();
     referee_.emplace(cluster_, scenario_);
@@ -53,6 +56,7 @@ class Trial {
     for (std::uint32_t i = 0; i < scenario_.options.machines; ++i) {
       if (scenario_.cores_are == Cores::each_machines_own) config.core_set = i + 1;
       if (scenario_.cores_are == Cores::shared_by_all) config.core_set = 1;
+      if (scenario_.has_hosts) config.host = i + 1;
       cluster_.add_machines(1, config);
     }
   }
@@ -66,6 +70,8 @@ class Trial {
     narrate(cluster_.map(), before, plan());
     if (nemesis_) nemesis_->on_new_plan();
     judge_->judge_plan(before);
+    if (before.has_started() && before.home != plan().home && before.rebalance == plan().rebalance)
+      ++tally_["feeds drawn to senders"];
     if (!nemesis_ || !nemesis_->has_struck()) judge_->judge_codes();
     const Generation rewinds = nemesis_ ? plan().generation - nemesis_->generation_at_last_fault() : 0;
     check(rewinds <= kMostRewinds, "settles", "{} rewinds since the last fault", rewinds);
@@ -97,6 +103,7 @@ class Trial {
   Tally& tally_;
   SimCluster cluster_;
   Scenario scenario_;
+  std::optional<Antennas> antennas_;
   std::optional<Referee> referee_;
   std::optional<PlanJudge> judge_;
   std::optional<Clients> clients_;
@@ -106,7 +113,11 @@ class Trial {
 }  // namespace
 
 Verdict run_trial(std::uint64_t seed, bool crowded, Tally& tally, bool verbose) {
-  return verdict_on<Trial>(seed, tally, verbose, crowded);
+  return verdict_on<Trial>(seed, tally, verbose, crowded, false);
+}
+
+Verdict run_sources_trial(std::uint64_t seed, Tally& tally, bool verbose) {
+  return verdict_on<Trial>(seed, tally, verbose, false, true);
 }
 
 }  // namespace tidelock::sim

@@ -19,6 +19,7 @@ struct AgentConfig {
   std::string page;            // The URL at which it can be watched.
   std::uint64_t core_set = 0;  // See Machine.
   Bandwidth bandwidth;
+  HostId host = 0;
 };
 
 class Agent {

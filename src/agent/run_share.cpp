@@ -8,6 +8,7 @@ RunShare::RunShare(const Context& context, Plan plan, MachineId self)
       access_{context.loop, context.network, plan_, self, true},
       logs_({access_, context.disk, context.incarnation, context.log_tuning, context.on_news, context.latencies,
              context.roles, context.throttle}),
+      sources_(access_, context.host, plan_, logs_, [this] { return runner_ ? runner_->schedule_age() : 0s; }),
       computed_(std::make_unique<Computed>(*this)),
       counters_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }) {}
 
@@ -35,6 +36,7 @@ void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<c
   plan_ = plan;
   graph_ = std::move(graph);
   logs_.follow_directory();
+  if (graph_) sources_.follow(*graph_);
   run_nodes();
 }
 
@@ -112,6 +114,7 @@ std::optional<RunReport> RunShare::report() {
   RunReport report{.holdings = logs_.holdings(), .checkpoints = computed_->checkpoints.inventory()};
   report.members = logs_.member_lags();
   report.commit_wait_ms = logs_.commit_wait_ms();
+  report.sources = sources_.report();
   report.loading = logs_.loading();
   report.in_use = logs_.in_use();
   report.scrubbed = logs_.scrubbed();

@@ -4,6 +4,7 @@
 #include "agent/counter_file.hpp"
 #include "agent/runner.hpp"
 #include "agent/snapshot_replicator.hpp"
+#include "agent/sources.hpp"
 #include "checkpoint/exchange.hpp"
 #include "log/service.hpp"
 
@@ -66,6 +67,7 @@ class RunShare {
   std::shared_ptr<const Graph> graph_;
   LogAccess access_;
   LogService logs_;
+  Sources sources_;
   std::unique_ptr<Computed> computed_;
   std::optional<RoundSet> stretches_wanted_;
   CounterFile counters_;

@@ -44,8 +44,7 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& le
       supervisor_(access.loop, host, graph_, shape_, plan),
       recorder_(stretches),
       started_(spent),
-      broken_(spent),
-      feeder_(access.loop, host) {
+      broken_(spent) {
   supervisor_.on_snapshot = [this](const Snapshot& snapshot) {
     is_record_key(snapshot.cut) ? record(snapshot) : keep(snapshot);
   };
@@ -60,11 +59,9 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& le
 void Runner::follow_plan() {
   const bool running = plan_.computes();
   if (data_path_ && (!running || plan_.halted || data_path_->generation() != plan_.generation)) end_generation();
-  if (plan_.ended()) feeder_.stop();
   if (plan_.ended() && std::exchange(has_end_to_record_, false)) record_the_end();
   if (!running) {
     supervisor_.dismiss();
-    feeder_.stop();
     shortage_.clear();
     return;
   }
@@ -96,7 +93,6 @@ void Runner::employ() {
   supervisor_.employ(mine, plan_.processes);
   for (const NodeId node : mine) nodes_[shape_.part[node]].push_back(node);
   if (nodes_ != before) recorder_.flush();
-  if (!plan_.ended()) feeder_.follow(plan_, *graph_, access_.self);
 }
 
 void Runner::begin_generation() {
@@ -173,7 +169,6 @@ void Runner::pump() {
 
 void Runner::obey(const RunDirective& directive, Incarnation coordinator) {
   if (directive.schedule_age_ns) keep_schedule(Duration(*directive.schedule_age_ns), coordinator);
-  if (feeder_.crashed()) feeder_.follow(plan_, *graph_, access_.self);
   if (data_path_) data_path_->set_ceiling(std::min(directive.ceiling, kForever));
   if (auditor_) go_on_auditing(directive);
   if (directive.cuts.size() != shape_.parts) return;
@@ -210,6 +205,11 @@ void Runner::keep_schedule(Duration age, Incarnation coordinator) {
   }
   schedule_.origin = std::min(schedule_.origin + kClockDriftPerDirective, access_.loop.now() - age);
   if (data_path_) data_path_->set_schedule_origin(schedule_.origin);
+}
+
+Duration Runner::schedule_age() const {
+  const bool is_known = schedule_.origin_unix_ns == plan_.origin_unix_ns && schedule_.origin != kNever;
+  return is_known ? access_.loop.now() - schedule_.origin : 0s;
 }
 
 void Runner::keep(const Snapshot& snapshot) {

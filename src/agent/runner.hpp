@@ -3,7 +3,6 @@
 
 #include "agent/auditor.hpp"
 #include "agent/data_path.hpp"
-#include "agent/feeder.hpp"
 #include "agent/recorder.hpp"
 #include "agent/supervisor.hpp"
 
@@ -17,6 +16,8 @@ class Runner {
          CheckpointStore& checkpoints, StretchStore& stretches, Generation spent, Task on_news);
 
   Generation started() const { return started_; }
+
+  Duration schedule_age() const;  // Since round 0 was due; 0 until it has been told.
 
   // Does whatever the plan and the checkpoint store now allow.
   void follow_plan();
@@ -78,7 +79,6 @@ class Runner {
   std::vector<CutDirective> cuts_;
   Schedule schedule_;
   std::pair<Time, Round> last_paced_;
-  Feeder feeder_;
   Lifetime life_;
 };
 

@@ -1,10 +1,12 @@
 #include <fmt/format.h>
 #include <spdlog/sinks/stdout_sinks.h>
 #include <spdlog/spdlog.h>
+#include <sys/prctl.h>
 
 #include "cli/command.hpp"
 #include "cli/help.hpp"
 #include "core/error.hpp"
+#include "linux/host/source_environment.hpp"
 #include "linux/network/handshake.hpp"
 #include "linux/os/fd.hpp"
 
@@ -65,6 +67,8 @@ int main(int argc, char** argv) {
   try {
     spdlog::set_default_logger(spdlog::stderr_logger_mt("tidelock"));
     spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");
+    if (tidelock::SourceEnvironment::of_this_process() != nullptr)
+      prctl(PR_SET_NAME, "tidelock");  // See kRunningProgram.
     return tidelock::cli::dispatch(argc, argv);
   } catch (const tidelock::BadInput& error) {
     fmt::print(stderr, "{}\n", error.what());

@@ -28,6 +28,10 @@ class ClusterView {
   LogAccess access() { return {loop_, network_, plan_, machine_, false, &told_}; }
   void sit_on(MachineId machine) { machine_ = machine; }  // Its copies are then read first.
 
+  // Who this client is to that feed's head.
+  void send_as(LogId feed, Sender sender) { senders_[feed] = std::move(sender); }
+  Sender sender_of(LogId feed) const { return senders_.contains(feed) ? senders_.at(feed) : Sender{}; }
+
   bool store_answered() const { return store_answered_; }
   // All that follows has been looked up, for the cluster's record as it was last read.
   bool is_current() const { return current_; }
@@ -64,6 +68,7 @@ class ClusterView {
   Store& store_;
   RunChoice choice_;
   MachineId machine_ = kNoMachine;
+  std::map<LogId, Sender> senders_;
   ClusterRecord cluster_;
   Revision revision_ = kAbsent;
   std::optional<PlanLoader> loader_;

@@ -9,8 +9,11 @@ namespace tidelock {
 class FeedClient : public LogWriter {
  public:
   FeedClient(ClusterView& view, LogId log, Round first, std::size_t window_bytes = kLogWindowBytes)
-      : LogWriter(view.access(), log, first, window_bytes), ticker_(view.loop(), 25ms, [this, &view, log] {
+      : LogWriter(view.access(), log, first, window_bytes, view.sender_of(log)),
+        ticker_(view.loop(), 25ms, [this, &view, log] {
           view.check_run_exists();
+          if (stands_by() && view.plan().standby_of(log) == view.plan().find_machine(view.sender_of(log).machine))
+            return;
           if (finds_log_idle()) view.wake_feed(log);
           // Hundreds of feeds on a saturated disk all wait a little. Those that have lost their head wait for ever.
           if (!connected() || waited() > 4 * view.plan().report_period()) view.hurry();
@@ -34,6 +37,8 @@ inline std::string explain(const Refused& refused) {
     case Refusal::trimmed:
       return "rounds below " + round +
              " were acknowledged and have been trimmed, so they cannot be compared; use --from " + round;
+    case Refusal::fenced:
+      return "the cluster has started another source for this feed, and takes no more from this one";
     default: return "this key is read-only";
   }
 }

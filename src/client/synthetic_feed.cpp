@@ -3,7 +3,6 @@
 namespace tidelock {
 namespace {
 constexpr std::size_t kAllWindowsBytes = 512 * kMiB;
-constexpr std::size_t kLeadBytes = 256 * kMiB;  // Ahead of the graph; or a slow graph would let it fill the disk.
 }  // namespace
 
 SyntheticFeed::SyntheticFeed(ClusterView& view, LogId log, FeedSource source, Round end)
@@ -37,11 +36,8 @@ void SyntheticFeed::find_end() {
 
 Round SyntheticFeed::allowed() const {
   const Plan& plan = view_.plan();
-  const Round end = std::min(this->end(), read_ + std::max<Round>(2, kLeadBytes / frame_bytes_));
-  if (plan.options.clock.rate == 0) return end;
-  if (plan.origin_unix_ns == 0) return view_.hurry(), 0;
-  const double due = to_seconds(view_.loop().unix_time() - Duration(plan.origin_unix_ns)) * plan.options.clock.rate;
-  return static_cast<Round>(std::clamp(due, 0.0, static_cast<double>(end)));
+  if (plan.options.clock.rate > 0 && plan.origin_unix_ns == 0) view_.hurry();
+  return std::min(end_, plan.rounds_due(log_, read_, view_.loop().unix_time() - Duration(plan.origin_unix_ns)));
 }
 
 void SyntheticFeed::send_more() {

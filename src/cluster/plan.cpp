@@ -48,6 +48,24 @@ ClockSettings Plan::clock() const {
   return clock;
 }
 
+const Source* Plan::source_of(const Graph& its_graph, LogId feed) const {
+  static const Source kNoise{kSynthesize};
+  static const Source kAttendant{"tidelock attend"};
+  if (!options.is_original()) return nullptr;
+  if (options.synthetic) return &kNoise;
+  if (options.sources.contains(feed)) return &options.sources.at(feed);
+  return its_graph.nodes[its_graph.log(feed).node].is_attended() ? &kAttendant : nullptr;
+}
+
+Round Plan::rounds_due(LogId feed, Round read, Duration schedule_age) const {
+  constexpr std::size_t kLeadBytes = 256 * kMiB;  // Or a slow graph would let it fill the disk.
+  const Round end = std::min(options.rounds, read + std::max<Round>(2, kLeadBytes / logs[feed].frame_bytes));
+  if (options.clock.rate == 0) return end;
+  if (origin_unix_ns == 0) return 0;
+  const double due = to_seconds(schedule_age) * options.clock.rate;
+  return static_cast<Round>(std::clamp(due, 0.0, static_cast<double>(end)));
+}
+
 std::string name_of_run(const std::string& name, const Graph& graph) {
   constexpr std::size_t kLongestName = 200;
   const auto is_odd = [](unsigned char letter) { return std::isalnum(letter) == 0 && letter != '_' && letter != '-'; };
@@ -76,6 +94,8 @@ void check_plan(const Plan& plan) {
   };
   well_formed(known(plan.placement) && known(plan.home), "a plan that puts a node on no machine");
   well_formed(plan.home.size() == plan.placement.size(), "a plan with a node that has no home");
+  for (const auto& [feed, machine] : plan.standbys)
+    well_formed(feed < plan.logs.size() && machine < plan.machines.size(), "a plan with a standby on no machine");
   well_formed(plan.stride > 0 && plan.stride <= kLongestStride, "a plan with an absurd stride");
   for (const LogLayout& log : plan.logs) {
     well_formed(log.frame_bytes > 0 && log.frame_bytes <= kMaxFrameBytes, "a plan with an absurd frame size");

@@ -9,6 +9,7 @@
 #include "cluster/blob.hpp"
 #include "cluster/history.hpp"
 #include "cluster/rerun.hpp"
+#include "core/source.hpp"
 #include "graph/stretch.hpp"
 #include "link/relay_job.hpp"
 #include "log/layout.hpp"
@@ -32,7 +33,9 @@ struct RunOptions {
   std::optional<Replay> replay;
   Round stride = 0;  // Between the checkpoints that are kept, unless the cluster is to choose.
   std::optional<Rerun> rerun;
-  TL_FIELDS(rounds, clock, synthetic, retain, machines, replay, stride, rerun)
+  SourcesByFeed sources;
+  bool fixed_heads = false;  // Senders do not draw them.
+  TL_FIELDS(rounds, clock, synthetic, retain, machines, replay, stride, rerun, sources, fixed_heads)
   bool operator==(const RunOptions&) const = default;
 
   // It was given to `submit` or `run`, and is no audit, replay or import. Only such a run is ever the latest.
@@ -60,6 +63,7 @@ struct Plan : Directory {
   std::vector<std::vector<Round>> retained;  // By part: older checkpoints, kept since their input has been trimmed.
   std::vector<MachineId> placement;          // By node.
   std::vector<MachineId> home;               // By node: where it runs when all is well.
+  std::map<LogId, MachineId> standbys;       // Where a second source runs, and so where the head goes next.
   std::vector<std::uint32_t> processes;  // By node: how many it had had when the generation began, or the run ended.
   std::map<LinkId, std::uint32_t>
       peaks;                    // Those whose machines may lose them: of links that have moved, and all at the end.
@@ -81,7 +85,7 @@ struct Plan : Directory {
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
-            forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in)
+            forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, standbys)
   bool operator==(const Plan&) const = default;
 
   // A position that also tells the run, since a fork has versions of its own in the same terms.
@@ -98,6 +102,11 @@ struct Plan : Directory {
   std::vector<Round> first_cuts() const;
   // Those whose records are worth keeping, since some log still has the rounds at their ends.
   RoundSet stretches_wanted() const;
+  MachineId standby_of(LogId log) const { return standbys.contains(log) ? standbys.at(log) : kNoMachine; }
+  // What the cluster starts to supply a feed, or null. Audits, replays and imports have their input already.
+  const Source* source_of(const Graph& graph, LogId feed) const;
+  // How far a source that can wait is to have got: on schedule, and not much beyond the round that readers have `read`.
+  Round rounds_due(LogId feed, Round read, Duration schedule_age) const;
   Duration report_period() const { return tidelock::report_period(machines); }
   void enter(RunState next) {
     state = next;
@@ -110,6 +119,8 @@ struct Plan : Directory {
   // All that is left of a run that has been deleted.
   Plan tombstone(std::uint64_t order) const;
 };
+
+inline constexpr const char* kSynthesize = "tidelock synthesize";  // The source of every feed, under --synthetic.
 
 // Both throw Malformed.
 void check_plan(const Plan& plan);

@@ -51,6 +51,16 @@ struct ScheduleReport {
   void check() const { well_formed(is_sane_time(age_ns), "an absurd time"); }
 };
 
+// A source that this machine keeps running, at the head or as the standby.
+struct SourceReport {
+  LogId feed = 0;
+  int pid = 0;
+  bool is_warm = false;   // It has run for long enough to hold all that is not yet acknowledged.
+  std::string failure;    // How the last one ended, until its successor is seen to work.
+  std::string complaint;  // What it last said, if it runs at the head and has yet to supply anything.
+  TL_FIELDS(feed, pid, is_warm, failure, complaint)
+};
+
 // A machine's share of one run, once it has looked at what its disk holds of it.
 struct RunReport {
   Generation started = 0;        // The last for which it had all the snapshots.
@@ -79,10 +89,15 @@ struct RunReport {
   std::optional<Discrepancy> difference;  // In an audit.
   std::map<NodeId, Round> audited;        // The plan has all that there is to find before these rounds,
   Compared compared;                      // and in this.
+  std::vector<SourceReport> sources;
   TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
             holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,
-            audited, compared, trunks, members, commit_wait_ms, ready_nodes)
+            audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources)
 
+  const SourceReport* source(LogId feed) const {
+    const auto found = std::ranges::find(sources, feed, &SourceReport::feed);
+    return found != sources.end() ? &*found : nullptr;
+  }
   const Holding* holding(LogId log) const {
     const auto found = std::ranges::lower_bound(holdings, log, {}, &Holding::log);
     return found != holdings.end() && found->log == log ? &*found : nullptr;

@@ -99,15 +99,29 @@ Json to_json(const Status& status, const NodeStatus& node) {
 }
 
 Json to_json(const Status& status, const LogStatus& log) {
-  return {{"name", log.name},
-          {log.is_feed ? "acked" : "saved", log.committed},
-          {"node", status.nodes.at(log.node).name},
-          {"machines", names_of(status, log.machines)},
-          {"open", log.open && !(log.is_feed && status.unproven)},
-          {"first", log.trimmed},
-          {"pinned", to_json(log.pinned)},
-          {"one_copy", to_json(log.one_copy)},
-          {"no_copy", to_json(log.no_copy)}};
+  Json json = {{"name", log.name},
+               {log.is_feed ? "acked" : "saved", log.committed},
+               {"node", status.nodes.at(log.node).name},
+               {"machines", names_of(status, log.machines)},
+               {"open", log.open && !(log.is_feed && status.unproven)},
+               {"first", log.trimmed},
+               {"pinned", to_json(log.pinned)},
+               {"one_copy", to_json(log.one_copy)},
+               {"no_copy", to_json(log.no_copy)}};
+  if (!log.is_feed) return json;
+  json["flagged"] = log.flagged;
+  json["source_pid"] = log.source_pid;
+  json["standby"] = log.standby == kNoMachine ? Json() : Json(status.machines[log.standby].machine.name);
+  return json;
+}
+
+std::string describe_flags(const Status& status) {
+  Round all = 0;
+  for (const LogStatus& log : status.logs) all += log.flagged;
+  if (all == 0) return {};
+  const LogStatus& worst = *std::ranges::max_element(status.logs, {}, &LogStatus::flagged);
+  return fmt::format("flagged, for want of samples: {} rounds of feed {}{}\n", worst.flagged, worst.name,
+                     all > worst.flagged ? fmt::format(", and {} of others", all - worst.flagged) : "");
 }
 
 // A line for each thing that some clock is doing.
@@ -132,6 +146,7 @@ void Status::check() const {
   for (const LogStatus& log : logs) {
     well_formed(log.node < nodes.size(), "a log of no node");
     well_formed(log.machines.size() >= 2, "a log on fewer than two machines");
+    well_formed(log.standby == kNoMachine || log.standby < machines.size(), "a standby on no machine");
     for (const MachineId id : log.machines) well_formed(id < machines.size(), "a log on no machine");
   }
   well_formed(!findings.first || findings.first->node < nodes.size(), "a difference in no node");
@@ -296,6 +311,7 @@ std::string to_text(const Status& status) {
         fmt::format("  {:6} {:20} {} {:>12}  on {}\n", log.is_feed ? "feed" : "output", log.name,
                     log.is_feed ? "acked" : "saved", log.committed, fmt::join(names_of(status, log.machines), ", "));
   }
+  text += describe_flags(status);
   for (const MachineStatus& each : status.machines) {
     if (each.standing != Standing::drained) continue;
     text += fmt::format("machine {} is {}{}\n", each.machine.name,

@@ -43,10 +43,13 @@ struct LogStatus {
   RoundSet one_copy;                // On the machines that are up.
   RoundSet no_copy;
   std::uint32_t one_copy_segments = 0;
-  Epoch epoch = 0;  // In which `committed` was reached.
-  RoundSet pinned;  // Before `trimmed`.
+  Epoch epoch = 0;                 // In which `committed` was reached.
+  RoundSet pinned;                 // Before `trimmed`.
+  Round flagged = 0;               // At least so many of a feed's rounds have flags for samples that nobody could send.
+  int source_pid = 0;              // On the head's machine.
+  MachineId standby = kNoMachine;  // Once it is warm.
   TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments, epoch,
-            pinned)
+            pinned, flagged, source_pid, standby)
 
   bool keeps(Rounds rounds) const { return pinned.covers(rounds.within({0, trimmed})); }
 };

@@ -139,6 +139,7 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
   if (plan == nullptr) return status;
   std::tie(status.name, status.state, status.failure) = std::tie(plan->name, plan->state, plan->failure);
   std::tie(status.options, status.generation) = std::tie(plan->options, plan->generation);
+  status.options.sources.clear();  // There may be hundreds, and status is asked for often.
   const RunReports reports(detector, map, run);
   status.unproven = plan->unproven;
   if (plan->unproven) status.next_name = index.name_after(plan->name, map);

@@ -50,6 +50,7 @@ LogStatus describe_log(const Plan& plan, const RunSteering& run, LogId log, cons
   }
   entry.epoch = run.progress().logs[log].epoch;
   entry.pinned = layout.pinned;
+  entry.flagged = run.progress().logs[log].flagged;
   if (layout.borrowed && layout.is_feed) entry.committed = plan.end_of(entry.node);
   std::tie(entry.no_copy, entry.one_copy, entry.one_copy_segments) =
       std::tie(count.no_copy, count.one_copy, count.one_copy_segments);
@@ -80,6 +81,30 @@ void list_log_problems(const Plan& plan, const RunReports& reports, LogId log, c
     problem("may have more rounds than are counted, as the recovery has not heard " +
             names_of(plan, reports.unheard()));
   if (count.is_closed) problem(why_closed(plan, reports, log, count));
+}
+
+// Hundreds of feeds may fail alike, and then one line says so.
+void describe_sources(const Plan& plan, const RunReports& reports, Status& status) {
+  std::vector<std::string> failures;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (reports.latest(id) == nullptr) continue;
+    for (const SourceReport& source : reports.latest(id)->sources) {
+      const bool is_standby = plan.standby_of(source.feed) == id;
+      if (is_standby && source.is_warm) status.logs[source.feed].standby = id;
+      if (plan.logs[source.feed].tail.head() == id) status.logs[source.feed].source_pid = source.pid;
+      if (source.failure.empty() && source.complaint.empty()) continue;
+      const std::string trouble = source.failure.empty() ? "has supplied nothing, and last said: " + source.complaint
+                                                         : "is being started again; it " + source.failure;
+      failures.push_back(fmt::format("the {} of {} on {} {}", is_standby ? "standby source" : "source",
+                                     plan.logs[source.feed].title(), plan.machines[id].name, trouble));
+    }
+  }
+  constexpr std::size_t kMostNamed = 4;
+  if (failures.size() > kMostNamed) {
+    failures[kMostNamed - 1] = fmt::format("{} more sources are in trouble", failures.size() - kMostNamed + 1);
+    failures.resize(kMostNamed);
+  }
+  std::ranges::move(failures, std::back_inserter(status.problems));
 }
 
 std::string subject_of(const Need& need) {
@@ -215,6 +240,7 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
     }
     status.logs.back().trimmed = run.trimmed(plan, log);
   }
+  describe_sources(plan, reports, status);
   std::tie(status.kept, status.pins, status.findings) = std::tuple(steering.kept(plan), plan.pins, plan.findings);
   status.audited = kForever;
   for (NodeId node = 0; node < steering.progress().audited.size(); ++node) {

@@ -57,7 +57,8 @@ void LogSteering::watch(LogId log, bool wanted) {
   const Holding* head = reports_.holding(tail.head(), log);
   // A node that is about to be placed afresh is not worth following.
   const MachineId node = plan_.halted || plan_.ended() ? tail.head() : beside(log);
-  if (!wanted || ensembles_.needs_seal(plan_.logs[log], node) || (head != nullptr && head->laggard != kNoMachine)) {
+  if (!wanted || ensembles_.needs_seal(plan_.logs[log], node) || (head != nullptr && head->laggard != kNoMachine) ||
+      must_hand_over(plan_, reports_, log)) {
     tail.state = TailState::sealing;
     return;
   }

@@ -5,6 +5,7 @@
 #include "coordinator/progress.hpp"
 #include "coordinator/seal.hpp"
 #include "coordinator/segment_steering.hpp"
+#include "coordinator/standbys.hpp"
 
 namespace tidelock {
 
@@ -26,7 +27,7 @@ class LogSteering {
   void steer(LogId log, bool wanted, Remedy remedy);
 
  private:
-  MachineId beside(LogId log) const { return plan_.placement[graph_.log(log).node]; }
+  MachineId beside(LogId log) const { return place_for_head(plan_, graph_, reports_, log); }
   void watch(LogId log, bool wanted);
   void name_successor(LogId log);
   void switch_to_successor(LogId log, Round first);

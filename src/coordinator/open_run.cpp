@@ -13,6 +13,7 @@ void keep_to_graph(RunReport& report, const Graph& graph) {
   for (const LinkReport& link : report.links) well_formed(link.link < graph.links.size(), "an unknown link");
   for (const Holding& holding : report.holdings) well_formed(holding.log < graph.log_count(), "an unknown log");
   for (const auto& [feed, end] : report.fetched) well_formed(graph.is_feed(feed) && end < kForever, "an unknown feed");
+  for (const SourceReport& source : report.sources) well_formed(graph.is_feed(source.feed), "a source of no feed");
   well_formed(!report.difference || report.difference->node < graph.nodes.size(), "a difference in no node");
   std::erase_if(report.former_processes, [&](const auto& count) { return count.first >= graph.nodes.size(); });
   std::erase_if(report.spoiled, [&](NodeId id) { return id >= graph.nodes.size(); });

@@ -16,8 +16,8 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
     const Tail& tail = plan.logs[log].tail;
     // After a recovery, another history may have gone further in that epoch.
     const std::optional<Epoch> predecessor = tail.recovered ? std::nullopt : tail.predecessor;
-    if (logs[log].epoch != tail.epoch)
-      logs[log] = {tail.epoch, logs[log].epoch == predecessor ? logs[log].committed : 0, logs[log].most()};
+    if (Mark& mark = logs[log]; mark.epoch != tail.epoch)
+      mark = {tail.epoch, mark.epoch == predecessor ? mark.committed : 0, mark.most(), {}, mark.flagged, mark.flagged};
     logs[log].predecessor = predecessor;
     logs[log].committed = std::max({logs[log].committed, tail.first, plan.logs[log].trimmed});
   }
@@ -47,7 +47,9 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
     }
     if (reports.current(machine) == nullptr) continue;  // Its marks may be of an earlier epoch.
     for (const Holding& holding : report->holdings) {
-      logs.at(holding.log).committed = std::max(logs.at(holding.log).committed, holding.committed);
+      Mark& mark = logs.at(holding.log);
+      mark.committed = std::max(mark.committed, holding.committed);
+      mark.flagged = std::max(mark.flagged, mark.flagged_before + holding.flagged);
     }
   }
   // To an audit, comparing an output is what saving it is to any other run.

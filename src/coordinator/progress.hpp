@@ -13,7 +13,9 @@ struct Progress {
     Round committed = 0;
     Round most_before = 0;             // In earlier epochs, which is more only if one of them was cut short.
     std::optional<Epoch> predecessor;  // As in the tail.
-    TL_FIELDS(epoch, committed, most_before, predecessor)
+    Round flagged = 0;                 // How many rounds in all,
+    Round flagged_before = 0;          // and in earlier epochs.
+    TL_FIELDS(epoch, committed, most_before, predecessor, flagged, flagged_before)
 
     Round most() const { return std::max(committed, most_before); }
   };

@@ -196,6 +196,7 @@ Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
   plan.machines = cluster.machines;
   renumber(plan.placement);
   renumber(plan.home);
+  for (auto& [feed, machine] : plan.standbys) machine = ids[machine];
   for (LogLayout& log : plan.logs) {
     for (Segment& segment : log.sealed) renumber_each(segment.holders);
     for (Abandoned& old : log.abandoned) renumber_each(old.ensemble.members);

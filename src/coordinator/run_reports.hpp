@@ -49,6 +49,9 @@ class RunReports {
     const Holding* held = holding(holder.machine, log);
     return held == nullptr ? nullptr : held->copy_of(epoch, holder.shard);
   }
+  const SourceReport* source(MachineId id, LogId feed) const {
+    return latest(id) == nullptr ? nullptr : latest(id)->source(feed);
+  }
   // The same reports, but all count as current. That is good enough for status, which then does not flicker.
   RunReports lenient() const {
     RunReports reports = *this;

@@ -7,7 +7,7 @@
 #include "coordinator/proof.hpp"
 #include "coordinator/reruns.hpp"
 #include "core/median.hpp"
-#include "graph/placement.hpp"
+#include "graph/drawing.hpp"
 
 namespace tidelock {
 namespace {
@@ -42,7 +42,8 @@ RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progres
       graph_(std::move(graph)),
       progress_(std::move(progress)),
       cuts_(loop, graph_),
-      recomputation_(loop, graph_) {}
+      recomputation_(loop, graph_),
+      senders_(loop, *graph_) {}
 
 void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties) {
   if (plan.options.rerun && !plan.ended()) {
@@ -72,6 +73,8 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
     plan.enter(RunState::done);
     note_compared(plan, progress_);
   }
+  if (plan.state == RunState::running && plan.computes() && senders_.is_time_to_draw(plan, reports))
+    draw_feeds(plan, reports);
   if (plan.computes()) rewind_if_needed(plan, reports);
   if (!plan.unproven) recomputation_.steer(plan, reports, progress_, cuts_);
   if (plan.options.rerun) fail_without_a_start(plan, reports, ties);
@@ -94,6 +97,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
     const bool is_closed = plan.unproven || (ties.closes_feeds && graph_->is_feed(log));
     logs.steer(log, !is_closed && is_wanted(plan, reports, log), remedy_for(plan, log));
   }
+  steer_standbys(plan, *graph_, reports);
 }
 
 // A re-run waits for machines that are away, but not for a checkpoint that no disk has.
@@ -186,7 +190,24 @@ void RunSteering::start(Plan& plan, const RunReports& reports) const {
 // Nodes go to their new homes as they would after a repair, and the heads of their logs follow them.
 void RunSteering::rebalance(Plan& plan, const RunReports& reports) {
   failed_homes_.clear();
-  plan.home = place(*graph_, candidates(plan, reports), {});
+  const std::vector<Candidate> machines = candidates(plan, reports);
+  plan.home = place(*graph_, machines, {});
+  plan.home = place_inputs(*graph_, machines, plan.home, senders_.inputs(plan, reports, plan.home));
+}
+
+// Nodes and heads move at once, so that the feeds and the graph stop at the same time.
+void RunSteering::draw_feeds(Plan& plan, const RunReports& reports) const {
+  const Senders::Inputs inputs = senders_.inputs(plan, reports, plan.placement);
+  const std::vector<MachineId> drawn = place_inputs(*graph_, candidates(plan, reports), plan.placement, inputs);
+  for (NodeId node = 0; node < drawn.size(); ++node) {
+    if (drawn[node] != plan.placement[node] || inputs.contains(node)) plan.home[node] = drawn[node];
+  }
+  plan.halted = true;
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    Tail& tail = plan.logs[log].tail;
+    const NodeId node = graph_->log(log).node;
+    if (tail.state == TailState::open && drawn[node] != plan.placement[node]) tail.state = TailState::sealing;
+  }
 }
 
 void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {

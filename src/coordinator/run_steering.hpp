@@ -8,6 +8,7 @@
 #include "coordinator/cut_keeper.hpp"
 #include "coordinator/log_steering.hpp"
 #include "coordinator/recomputation.hpp"
+#include "coordinator/senders.hpp"
 #include "coordinator/stretch_keeper.hpp"
 #include "coordinator/suspects.hpp"
 
@@ -50,6 +51,7 @@ class RunSteering {
  private:
   void start(Plan& plan, const RunReports& reports) const;
   void heed_reports(Plan& plan, const RunReports& reports) const;
+  void draw_feeds(Plan& plan, const RunReports& reports) const;
   std::vector<MachineId> placement_now(Plan& plan, const RunReports& reports) const;
   void seat_by_snapshots(std::vector<MachineId>& placement, const Plan& plan, const RunReports& reports) const;
   void rewind_if_needed(Plan& plan, const RunReports& reports);
@@ -68,6 +70,7 @@ class RunSteering {
   CutKeeper cuts_;
   StretchKeeper stretches_;
   Recomputation recomputation_;
+  Senders senders_;
   std::set<std::pair<LogId, Epoch>> forced_;
   std::map<LogId, Time> closed_since_;
   std::map<LogId, Time> asked_at_;

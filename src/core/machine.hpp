@@ -13,6 +13,7 @@ using Incarnation = std::uint64_t;  // Random, for each start of an agent.
 using DiskId = std::uint64_t;       // Random, for each folder. An emptied folder gets a new one; an old copy does not.
 
 using ClusterId = std::uint64_t;  // Random.
+using HostId = std::uint64_t;     // The same for all processes of one computer; 0 if it is not known.
 
 // If a run's history forks, the second version becomes a run whose id differs only in its top bits. The two share
 // files, so what is written into those is the rest.
@@ -28,7 +29,8 @@ struct Machine {
   bool up = false;
   std::uint64_t core_set = 0;  // Equal for agents that share their cores. With 0, the kernel alone schedules its nodes.
   Bandwidth bandwidth;
-  TL_FIELDS(name, address, incarnation, disk, cores, up, core_set, bandwidth)
+  HostId host = 0;
+  TL_FIELDS(name, address, incarnation, disk, cores, up, core_set, bandwidth, host)
   bool operator==(const Machine&) const = default;
 };
 

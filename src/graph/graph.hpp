@@ -8,6 +8,7 @@
 
 #include "core/buffer.hpp"
 #include "core/fields.hpp"
+#include "core/source.hpp"
 #include "core/types.hpp"
 
 namespace tidelock {
@@ -70,6 +71,9 @@ struct Graph {
   std::string text;              // The file.
   std::vector<Plugin> built_in;  // The code of its other stages, by family; see linux/graph/stage_code.hpp.
   TL_FIELDS(name, rate, nodes, links, feeds, outputs, plugins, text, built_in)
+
+  // Not encoded, since they are no part of what the graph computes. `submit` and `run` pass them on as options.
+  SourcesByFeed sources;
 
   LogId log_count() const { return static_cast<LogId>(feeds.size() + outputs.size()); }
   bool is_feed(LogId log) const { return log < feeds.size(); }

@@ -84,6 +84,7 @@ class GraphReader {
 
     for (NodeId node = 0; node < nodes.size(); ++node) {
       if (graph_.nodes[node].stage == kFeedStage) add_feed(node);
+      add_source(node, nodes[node]);
       consult_stage(node, nodes[node]);
     }
     check_lags(nodes);
@@ -92,7 +93,7 @@ class GraphReader {
 
  private:
   void add_node(const Section& section, const Section& shared) {
-    section.allow_only({"name", "stage", "params", "machine"});
+    section.allow_only({"name", "stage", "params", "machine", "source", "standby"});
     NodeSpec node{.name = section.name("name"), .stage = section.text("stage")};
     if (!node_ids_.emplace(node.name, graph_.nodes.size()).second) {
       section.fail("name", fmt::format("there is already a node named '{}'", node.name), "rename one of them");
@@ -169,6 +170,22 @@ class GraphReader {
   void add_feed(NodeId node) {
     const std::uint32_t frame_bytes = feed_bytes_.emplace(node, defaults_.frame_bytes).first->second;
     graph_.feeds.push_back({graph_.nodes[node].name, node, frame_bytes});
+  }
+
+  void add_source(NodeId id, const Section& section) {
+    const NodeSpec& node = graph_.nodes[id];
+    if (!section.has("source")) {
+      if (section.has("standby")) section.fail("standby", "there is no source to stand by", "add source = COMMAND");
+      return;
+    }
+    if (node.stage != kFeedStage)
+      section.fail("source", fmt::format("'{}' is no input node, so it has no source", node.name), "remove it");
+    if (node.is_attended())
+      section.fail("source", fmt::format("'{}' is attended, and that is its source", node.name), "remove one of them");
+    const Source source{section.text("source"), std::get<bool>(section.value({"standby", Kind::boolean, false}))};
+    if (source.command.find_first_not_of(" \t\n") == std::string::npos)
+      section.fail("source", "the source is empty", "give a command, or remove it");
+    graph_.sources[static_cast<LogId>(graph_.feeds.size() - 1)] = source;
   }
 
   // Lets the stage refuse its place in the graph, and records what it says it costs there.

@@ -10,13 +10,15 @@ constexpr Duration kComparePatience = 1s;
 }
 
 AppendSession::AppendSession(LogAccess access, LogId log, Head& head, const Round& furthest_read,
-                             ConnectionPtr connection, const Message& first, OwnCopy own_copy)
+                             ConnectionPtr connection, const Message& first, OwnCopy own_copy,
+                             std::uint64_t source_token)
     : access_(access),
       log_(log),
       head_(head),
       furthest_read_(furthest_read),
       own_copy_(std::move(own_copy)),
       connection_(std::move(connection)),
+      sender_(expect<Append>(first).sender),
       next_(expect<Append>(first).first),
       received_(next_) {
   connection_->on_message = [this](const Message& message) { receive(message); };
@@ -29,7 +31,12 @@ AppendSession::AppendSession(LogAccess access, LogId log, Head& head, const Roun
   } else if (next_ > head.end()) {
     gap_ = Gap{head.end(), head.probe()};
   }
+  fence_unless(source_token);
   receive(first);
+}
+
+void AppendSession::fence_unless(std::uint64_t token) {
+  if (sender_.token != 0 && sender_.token != token && !closed() && !refused_) refuse(Refusal::fenced, next_);
 }
 
 void AppendSession::receive(const Message& message) {
@@ -42,6 +49,7 @@ void AppendSession::receive(const Message& message) {
   well_formed((received_ - next_) * frame_bytes <= kLogWindowBytes, "frames beyond the window");
   if (!message.body.empty()) waiting_.push_back(message.body);
   received_ += message.body.size() / frame_bytes;
+  flagged_.add(append.flagged.within({append.first, received_}));
   advance();
 }
 
@@ -51,6 +59,7 @@ void AppendSession::advance() {
   while (!waiting_.empty() && settle_known_rounds() && head_.has_room()) {
     reader_.reset();
     head_.append(waiting_.front().view());
+    head_.note_flagged(flagged_.within({next_, head_.end()}));
     consume(head_.end() - next_);
   }
   if (!refused_) acknowledge();
@@ -128,6 +137,7 @@ void AppendSession::compare(const Frames& logged) {
 
 void AppendSession::consume(Round count) {
   next_ += count;
+  flagged_.remove({0, next_});
   for (std::size_t bytes = count * layout().frame_bytes; bytes > 0;) {
     Buffer& oldest = waiting_.front();
     const std::size_t taken = std::min(bytes, oldest.size());

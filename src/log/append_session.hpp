@@ -15,9 +15,12 @@ class AppendSession {
   // This machine's copy of a sealed segment, or null if it is not a holder.
   using OwnCopy = std::function<Replica*(Epoch)>;
   AppendSession(LogAccess access, LogId log, Head& head, const Round& furthest_read, ConnectionPtr connection,
-                const Message& first, OwnCopy own_copy = {});
+                const Message& first, OwnCopy own_copy = {}, std::uint64_t source_token = 0);
 
   bool closed() const { return connection_ == nullptr; }
+  const Sender& sender() const { return sender_; }
+  // Unless it is that source, or no source at all, nothing more is taken from it.
+  void fence_unless(std::uint64_t token);
   // Goes on with whatever waited for a commit.
   void advance();
   // Repeats the last acknowledgement, so that the writer can tell a slow head from a silent one.
@@ -45,6 +48,8 @@ class AppendSession {
   const Round& furthest_read_;
   OwnCopy own_copy_;
   ConnectionPtr connection_;
+  Sender sender_;
+  RoundSet flagged_;
   std::deque<Buffer> waiting_;  // Frames from `next_` up to `received_`.
   Round next_;
   Round received_;

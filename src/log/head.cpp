@@ -42,6 +42,8 @@ void Head::commit(LatencyHistogram& latency) {
   if (successor_) synced = std::min(synced, successor_->quorum_end(false));
   committed_ = std::max(committed_, synced);
   TL_ASSERT(committed_ <= end());
+  flagged_ += uncommitted_flags_.within({0, committed_}).count();
+  uncommitted_flags_.remove({0, committed_});
   for (; !uncommitted_.empty() && uncommitted_.front().rounds.end <= committed_; uncommitted_.pop_front()) {
     const auto& [rounds, time] = uncommitted_.front();
     latency.add(access_.loop.now() - time, rounds.end - rounds.first);
@@ -60,6 +62,7 @@ void Head::begin_successor(const Successor& successor, Replica& replica) {
 void Head::switch_to_successor() {
   successor_->inherit(tail_->bequeath(successor_->first()));
   tail_ = std::move(successor_);
+  flagged_ = 0;
   if (probes_ > 0) tail_->send_probe(probes_);
 }
 

@@ -26,6 +26,8 @@ class Head {
   void note_heard(Round end) { heard_ = std::max(heard_, std::min(end, committed())); }
 
   void append(ByteView frames);
+  void note_flagged(const RoundSet& rounds) { uncommitted_flags_.add(rounds); }
+  Round flagged() const { return flagged_; }  // How many of those it has committed in this epoch.
   // Whether the plan on its own disk has its epoch as the tail.
   void note_plan(bool has_plan) { tail_->note_plan(has_plan); }
   // Call when its own replica or a member may have synced more. Counts the time that it took.
@@ -66,6 +68,8 @@ class Head {
   Task on_change_;
   Round committed_;
   Round heard_ = 0;
+  RoundSet uncommitted_flags_;
+  Round flagged_ = 0;
   std::uint64_t probes_ = 0;
   std::deque<Arrival> uncommitted_;
   std::unique_ptr<Fanout> tail_;

@@ -166,6 +166,7 @@ void HeldLog::on_change() {
 void HeldLog::commit() {
   head_->commit(layout().is_feed ? host_.latencies->feeds : host_.latencies->outputs);
   const bool has_moved = std::exchange(role_.committed, {head_->epoch(), head_->committed()}) != role_.committed;
+  role_.flagged = {head_->epoch(), head_->flagged()};
   if (const Fanout* next = head_->successor()) role_.successor_committed = {next->epoch(), head_->committed()};
   for (AppendSession& writer : writers_) writer.advance();
   if (has_moved) wake_readers();
@@ -208,7 +209,12 @@ void HeldLog::adopt_writer(ConnectionPtr connection, const Message& first) {
     const Segment* segment = layout().find_segment(epoch);
     return segment != nullptr && segment->is_held_by(host_.access.self) ? replica({epoch, kWhole}) : nullptr;
   };
-  writers_.emplace_back(host_.access, log_, *head_, furthest_read_, std::move(connection), first, own_copy);
+  writers_.emplace_back(host_.access, log_, *head_, furthest_read_, std::move(connection), first, own_copy,
+                        source_token());
+}
+
+void HeldLog::fence_old_sources() {
+  for (AppendSession& writer : writers_) writer.fence_unless(source_token());
 }
 
 void HeldLog::adopt_head(ConnectionPtr connection, const Message& first) {
@@ -226,6 +232,12 @@ Holding HeldLog::holding() const {
                         saved().tail.as_segment().is_held_by(host_.access.self);
   holding.has_gone_on = role_.synced_end.first > tail.epoch;
   holding.has_writers = !std::ranges::all_of(writers_, &AppendSession::closed);
+  holding.flagged = in_tail(role_.flagged);
+  for (const AppendSession& writer : writers_) {
+    const HostId host = writer.sender().host;
+    if (host != 0 && !writer.closed() && std::ranges::count(holding.senders, host) == 0)
+      holding.senders.push_back(host);
+  }
   if (head_)
     std::tie(holding.heard, holding.in_memory_from, holding.laggard) =
         std::tuple(head_->heard(), head_->in_memory_from(), head_->laggard());

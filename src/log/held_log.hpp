@@ -25,6 +25,7 @@ struct SavedLog {
 // How far a process got in its last role in a log. It outlives the run's share, which a recovery replaces.
 struct RoleMemory {
   std::pair<Epoch, Round> committed;  // By the last head that was here, also once it has been fenced.
+  std::pair<Epoch, Round> flagged;    // How many of those.
   // As it stood at the fence. What is rebuilt afterwards may leave holes, and was acknowledged to nobody.
   std::pair<Epoch, Round> synced_end;
   // The same for a successor, which may have become the tail and been fenced by the time that this process hears.
@@ -43,7 +44,8 @@ struct LogHost {
   std::shared_ptr<CommitLatencies> latencies = std::make_shared<CommitLatencies>();
   std::shared_ptr<RoleMemories> roles = std::make_shared<RoleMemories>();
   std::shared_ptr<Throttle> throttle = std::make_shared<Throttle>(access.loop);
-  std::vector<SavedLog> saved;  // By log.
+  std::vector<SavedLog> saved;                   // By log.
+  std::map<LogId, std::uint64_t> source_tokens;  // See Sender.
 };
 
 using CopyId = std::pair<Epoch, Shard>;
@@ -76,6 +78,7 @@ class HeldLog {
   // Both drop the connection if this machine does not have the role.
   void adopt_writer(ConnectionPtr connection, const Message& first);
   void adopt_head(ConnectionPtr connection, const Message& first);
+  void fence_old_sources();
 
   bool empty() const { return replicas_.empty(); }
   Replica* replica(CopyId id);
@@ -100,6 +103,7 @@ class HeldLog {
  private:
   const LogLayout& layout() const { return host_.access.directory.logs[log_]; }
   const SavedLog& saved() const { return host_.saved.at(log_); }
+  std::uint64_t source_token() const { return host_.source_tokens.contains(log_) ? host_.source_tokens.at(log_) : 0; }
   std::optional<std::size_t> membership() const;
   Replica& open(CopyId id, std::uint8_t k, const FileSizes& found = {});
   Replica* tail_replica() const;  // While it has a role.

@@ -27,8 +27,10 @@ struct Holding {
   bool has_gone_on = false;         // It has had a role in a later epoch, so `synced_end` says nothing.
   // From the head: the successor has taken all from there, and all before is committed.
   std::optional<Round> successor_first;
+  Round flagged = 0;            // From the head: how many flagged rounds it has committed in the tail.
+  std::vector<HostId> senders;  // From the head: where its writers are, of those that would draw it.
   TL_FIELDS(log, copies, committed, fenced, synced_end, decayed, heard, in_memory_from, fence_saved, has_writers,
-            laggard, has_gone_on, successor_first)
+            laggard, has_gone_on, successor_first, flagged, senders)
 
   const RoundSet* copy_of(Epoch epoch, Shard shard) const {
     const auto key = [](const EpochCopy& copy) { return std::pair(copy.epoch, copy.shard); };

@@ -5,6 +5,17 @@
 
 namespace tidelock {
 
+// Who a writer is, as far as the cluster cares.
+struct Sender {
+  // Of a source that an agent started. A head takes only the one that its own agent gave out last, which fences the
+  // rest.
+  std::uint64_t token = 0;
+  HostId host = 0;  // Of any other, if it is to draw the head there.
+  TL_FIELDS(token, host)
+
+  std::string machine;  // Not sent: where that source was started. It stands by while the head is elsewhere.
+};
+
 // Writer to head. The body is whole frames, perhaps none. Each Append follows on from the last.
 struct Append {
   static constexpr std::uint8_t kType = 1;
@@ -13,7 +24,9 @@ struct Append {
   Round first = 0;
   Round heard = 0;  // How much the writer knows to be acknowledged, and so will never send again.
   Epoch epoch = 0;  // The latest that it knows of. An earlier one's head may lack rounds, and would call them lost.
-  TL_FIELDS(run, log, first, heard, epoch)
+  Sender sender;
+  RoundSet flagged;  // Those of its frames in which flags stand for samples that the writer never got.
+  TL_FIELDS(run, log, first, heard, epoch, sender, flagged)
 };
 
 // Head to writer.
@@ -33,6 +46,7 @@ enum class Refusal : std::uint8_t {
   conflict,   // The log has other bytes for `round`.
   read_only,  // The writer's key does not allow it.
   trimmed,    // The feed now starts at `round`, so earlier frames cannot be compared with it.
+  fenced,     // Another source has taken the writer's place.
 };
 
 // Head to writer, and final.

@@ -57,6 +57,11 @@ void LogService::release(LogId log, CopyId id) {
   if (logs_.contains(log)) logs_.at(log).release(id);
 }
 
+void LogService::admit_source(LogId feed, std::uint64_t token) {
+  host_.source_tokens[feed] = token;
+  if (logs_.contains(feed)) logs_.at(feed).fence_old_sources();
+}
+
 void LogService::follow_directory() {
   const auto& layouts = host_.access.directory.logs;
   const auto was_mine = [&](const Abandoned& tail) { return tail.ensemble.includes(host_.access.self); };

@@ -17,6 +17,9 @@ class LogService {
   void note_saved(const Directory& version, bool durable);
   void release(LogId log, CopyId id);
   void adopt(ConnectionPtr connection, const Message& first);
+  // From now on, no other source may write to the feed while its head is here.
+  void admit_source(LogId feed, std::uint64_t token);
+  const Head* head(LogId log) const { return logs_.contains(log) ? logs_.at(log).head() : nullptr; }
   void scrub_some() { scrubber_.read_next(); }
 
   std::vector<Holding> holdings() const;

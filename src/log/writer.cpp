@@ -10,9 +10,10 @@ constexpr Duration kGatherTime = 8ms;
 constexpr std::size_t kWorthSendingBytes = kLogBatchBytes / 2;
 }  // namespace
 
-LogWriter::LogWriter(LogAccess access, LogId log, Round first, std::size_t window_bytes)
+LogWriter::LogWriter(LogAccess access, LogId log, Round first, std::size_t window_bytes, Sender sender)
     : access_(access),
       log_(log),
+      sender_(std::move(sender)),
       frame_bytes_(layout().frame_bytes),
       window_(std::max<Round>(1, std::min(window_bytes, kLogWindowBytes) / frame_bytes_)),
       acked_(first),
@@ -27,6 +28,10 @@ LogWriter::LogWriter(LogAccess access, LogId log, Round first, std::size_t windo
 
 Round LogWriter::room() const {
   return std::min(window_ - (end_ - acked_), std::max<Round>(1, kLogBatchBytes / frame_bytes_));
+}
+
+bool LogWriter::stands_by() const {
+  return !sender_.machine.empty() && access_.directory.machines[layout().tail.head()].name != sender_.machine;
 }
 
 void LogWriter::push(Buffer frames) {
@@ -49,15 +54,16 @@ void LogWriter::note_told() const {
   if (accepted_ && acked_in() <= layout().tail.epoch) access_.note_told(log_, acked_);
 }
 
-Append LogWriter::append_from(Round first) const {
-  return {access_.directory.run, log_, first, acked_, std::max(epoch_, acked_in())};
+Append LogWriter::append_of(Rounds rounds) const {
+  return {access_.directory.run,        log_,    rounds.first,           acked_,
+          std::max(epoch_, acked_in()), sender_, flagged_.within(rounds)};
 }
 
 void LogWriter::send_gathered() {
   if (gathered_.empty()) return;
   gathering_.renew();
   unacked_.insert(unacked_.end(), gathered_.begin(), gathered_.end());
-  if (connection_) send(*connection_, append_from(sent_), std::move(gathered_));
+  if (connection_) send(*connection_, append_of({sent_, end_}), std::move(gathered_));
   gathered_.clear();
   sent_ = end_;
   sent_at_ = access_.loop.now();
@@ -69,11 +75,11 @@ void LogWriter::keep_connected() {
   note_told();
   if (epoch_ != tail.epoch || now - heard_at_ > kPatience) connection_.reset();
   // A tail that is being sealed mostly reopens under the same head, and sooner than this hears of it.
-  if (connection_ || refused_ || tail.state == TailState::idle) return;
+  if (connection_ || refused_ || tail.state == TailState::idle || stands_by()) return;
 
   if (std::exchange(epoch_, tail.epoch) != tail.epoch) answered_at_ = now;
   // A head that stays silent and is not replaced may be cut off from this writer alone. It tries both ways in turn.
-  on_detour_ = !on_detour_ && now - answered_at_ > kPatience;
+  on_detour_ = !on_detour_ && sender_.token == 0 && now - answered_at_ > kPatience;
   answered_ = false;
   heard_at_ = now - answered_at_ > kPatience ? now : answered_at_;  // Dialling again does not put off the detour.
   const std::vector<Member>& members = tail.ensemble.members;
@@ -82,11 +88,11 @@ void LogWriter::keep_connected() {
   connection_->on_message = [this](const Message& message) { receive(message); };
   connection_->on_close = [this](const std::string&) { connection_.reset(); };
   if (on_detour_) send(*connection_, Detour{access_.directory.run, log_});
-  Append append = append_from(acked_);
-  send(*connection_, append);
+  Rounds rounds{acked_, acked_};
+  send(*connection_, append_of(rounds));
   for (const Buffer& frames : unacked_) {
-    send(*connection_, append, {frames});
-    append.first += frames.size() / frame_bytes_;
+    rounds = {rounds.end, rounds.end + frames.size() / frame_bytes_};
+    send(*connection_, append_of(rounds), {frames});
   }
 }
 
@@ -113,6 +119,7 @@ void LogWriter::receive(const Message& message) {
     acked_ += count;
     progress_at_ = heard_at_;
   }
+  flagged_.remove({0, acked_});
   note_told();
   on_acked({acked_, acked.read, acked.notice});
 }

@@ -14,19 +14,22 @@ namespace tidelock {
 
 class LogWriter {
  public:
-  LogWriter(LogAccess access, LogId log, Round first, std::size_t window_bytes);
+  LogWriter(LogAccess access, LogId log, Round first, std::size_t window_bytes, Sender sender = {});
 
   Round end() const { return end_; }
   Round acked() const { return acked_; }
   // Whether the head has acknowledged everything, and that there is no gap before it.
   bool settled() const { return accepted_ && acked_ == end_; }
   bool finds_log_idle() const { return layout().tail.state == TailState::idle; }
+  bool stands_by() const;  // It is a source on another machine than the head, and sends nothing.
   bool connected() const { return connection_ != nullptr && answered_; }
   // How long it has waited for an acknowledgement.
   Duration waited() const { return settled() ? 0ms : access_.loop.now() - progress_at_; }
   // How many frames the next push may have.
   Round room() const;
   void push(Buffer frames);
+  // Has these rounds counted as flagged. Call it before they are pushed.
+  void flag(const RoundSet& rounds) { flagged_.add(rounds); }
 
   std::function<void(const Acked&)> on_acked;
   std::function<void(const Refused&)> on_refused;  // Nothing follows it.
@@ -35,13 +38,14 @@ class LogWriter {
   const LogLayout& layout() const { return access_.directory.logs[log_]; }
   Epoch acked_in() const;
   void note_told() const;
-  Append append_from(Round first) const;
+  Append append_of(Rounds rounds) const;
   void keep_connected();
   void send_gathered();
   void receive(const Message& message);
 
   LogAccess access_;
   LogId log_;
+  Sender sender_;
   std::size_t frame_bytes_;
   Round window_;
   Round acked_;
@@ -49,6 +53,7 @@ class LogWriter {
   Round sent_;
   std::deque<Buffer> unacked_;  // From `acked_` up to `sent_`.
   Buffers gathered_;            // From there up to `end_`.
+  RoundSet flagged_;
   Time sent_at_ = -kNever;
   bool answered_ = false;  // On this connection.
   bool accepted_ = false;

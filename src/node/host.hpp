@@ -30,11 +30,27 @@ class NodeProcess {
   std::function<void(NodeExit)> on_exit;
 };
 
-// A client that feeds some logs with seeded noise, until destroyed.
-class FeederProcess {
+struct SourceJob {
+  std::string command;
+  RunId run = 0;
+  std::vector<std::string> feeds;  // That it supplies.
+  std::string machine;
+  std::uint64_t token = 0;  // See Sender.
+};
+
+// Destroying it kills the command, with all that it has started, and ends its callbacks.
+class SourceProcess {
  public:
-  virtual ~FeederProcess() = default;
-  virtual bool crashed() const = 0;
+  virtual ~SourceProcess() = default;
+  virtual int pid() const = 0;
+  // Until the next call, `on_printed` gets what it prints, in pieces of at most this size.
+  virtual void want(std::size_t bytes) = 0;
+  virtual bool frozen() const = 0;
+  // Such as "exited with code 2". Nothing until all that it printed has been taken.
+  virtual std::optional<std::string> ending() const = 0;
+  virtual std::string last_message() const = 0;  // On standard error.
+
+  std::function<void(Buffer)> on_printed;
 };
 
 class Host {
@@ -47,7 +63,7 @@ class Host {
   virtual std::shared_ptr<SharedMemory> make_control_block(std::size_t bytes) = 0;
   virtual std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
                                                   const std::shared_ptr<SharedMemory>& control) = 0;
-  virtual std::unique_ptr<FeederProcess> start_feeder(RunId run, const std::vector<LogId>& feeds) = 0;
+  virtual std::unique_ptr<SourceProcess> start_source(const SourceJob& job) = 0;
   virtual void start_relay(RelayJob job) = 0;
 
   Task on_agent_bell;

@@ -89,6 +89,8 @@ void add_runs(Exposition& out, const Labelled<Status>& runs) {
            [](const Status& status) { return std::max(status.generation, 1U) - 1; });
   out.each("closed_logs", "Feeds and outputs that take no frames just now.", runs,
            total([](const LogStatus& log) { return int{!log.open}; }));
+  out.each("flagged_rounds_total", "Rounds of feeds that have flags for samples that nobody could send.", runs,
+           total([](const LogStatus& log) { return log.flagged; }));
   out.each("one_copy_rounds", "Saved rounds that the loss of one more machine could destroy.", runs,
            total([](const LogStatus& log) { return log.one_copy.count(); }));
   out.each("no_copy_rounds", "Saved rounds that cannot be read from the live machines.", runs,

@@ -14,6 +14,7 @@
 #include "linux/host/linux_host.hpp"
 #include "linux/network/listener.hpp"
 #include "linux/os/cores.hpp"
+#include "linux/os/host_id.hpp"
 #include "linux/os/limits.hpp"
 
 namespace tidelock::cli {
@@ -68,7 +69,7 @@ int serve(const Options& options) {
   SignedStore store(loop, options.etcd, key);
   TcpNetwork network(loop, key);
   const std::vector<std::string> arguments = cluster_arguments({.etcd = options.etcd, .key_file = options.key_file});
-  LinuxHost host(loop, key, arguments, options.socket_threads);
+  LinuxHost host(loop, key, options.etcd, options.key_file, options.socket_threads);
   WorkerProcesses workers(loop, arguments);
   network.serve(Lane::archive, std::bind_front(&WorkerProcesses::adopt, &workers));
   EventLoop door_loop;  // So that strangers cost the agent's loop nothing.
@@ -93,7 +94,8 @@ int serve(const Options& options) {
                      .pid = getpid(),
                      .page = page,
                      .core_set = core_set,
-                     .bandwidth = options.bandwidth});
+                     .bandwidth = options.bandwidth,
+                     .host = this_host()});
   const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host), [&] {
     return Monitor::glance_at(agent.map(), {options.name, disk.free_bytes(), agent.latencies()});
   });

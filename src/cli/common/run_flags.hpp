@@ -25,6 +25,7 @@ struct RunFlags {
         ->check(CLI::IsMember(kPacings));
     app.add_option("--synthetic", options.synthetic, "Feed every input node with noise from this seed")
         ->type_name("SEED");
+    app.add_flag("--fixed-heads", options.fixed_heads, "Do not move a feed to the machine that its sender runs on");
     app.add_option("--retain", options.retain,
                    "Delete all but the latest N rounds of input and output (default: keep all)")
         ->type_name("N")
@@ -38,6 +39,7 @@ struct RunFlags {
   // Throws BadInput.
   RunOptions resolve(const Graph& graph) const {
     RunOptions resolved = options;
+    resolved.sources = graph.sources;
     double& per_s = resolved.clock.rate;
     per_s = rate.empty() ? graph.rate : 0;
     if (!rate.empty() && rate != "max" && !(CLI::detail::lexical_cast(rate, per_s) && per_s > 0 && per_s < 1e12)) {

@@ -8,6 +8,8 @@
 #include "cli/common/feed_format.hpp"
 #include "client/feed_client.hpp"
 #include "linux/cluster/client_session.hpp"
+#include "linux/host/source_environment.hpp"
+#include "log/frame_joiner.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -23,7 +25,7 @@ struct Options {
 class InputPump {
  public:
   InputPump(EventLoop& loop, int fd, FeedClient& feed, std::size_t frame_bytes)
-      : loop_(loop), fd_(fd), feed_(feed), frame_bytes_(frame_bytes) {
+      : loop_(loop), fd_(fd), feed_(feed), frames_(frame_bytes) {
     struct stat info {};
     fstat(fd_, &info);
     may_block_ = S_ISFIFO(info.st_mode) || S_ISSOCK(info.st_mode) || isatty(fd_) != 0;
@@ -32,7 +34,7 @@ class InputPump {
   }
 
   bool ended() const { return ended_; }
-  std::size_t leftover_bytes() const { return partial_bytes_; }
+  std::size_t leftover_bytes() const { return frames_.leftover_bytes(); }
 
   void resume() {
     while (!may_block_ && wants_more()) read_some();
@@ -47,7 +49,7 @@ class InputPump {
   bool wants_more() const { return !ended_ && feed_.room() > 0; }
 
   void read_some() {
-    std::size_t size = feed_.room() * frame_bytes_ - partial_bytes_;
+    std::size_t size = frames_.bytes_for(feed_.room());
     if (int waiting = 0; may_block_ && ioctl(fd_, FIONREAD, &waiting) == 0) {
       size = std::min<std::size_t>(size, std::max(waiting, 1));
     }
@@ -55,36 +57,21 @@ class InputPump {
       size = or_fail(TEMP_FAILURE_RETRY(read(fd_, to.data(), to.size())), "read standard input");
     });
     ended_ = size == 0;
-    if (!ended_) take(piece.slice(0, size));
-  }
-
-  // A large frame comes through a pipe in many pieces, which are joined only once.
-  void take(const Buffer& piece) {
-    partial_.push_back(piece);
-    partial_bytes_ += piece.size();
-    if (partial_bytes_ < frame_bytes_) return;
-    const Buffer bytes = Buffer::join(std::exchange(partial_, {}));
-    partial_bytes_ %= frame_bytes_;
-    const std::size_t whole = bytes.size() - partial_bytes_;
-    if (partial_bytes_ > 0) partial_.push_back(bytes.slice(whole));
-    feed_.push(bytes.slice(0, whole));
+    if (Buffer frames = frames_.add(piece.slice(0, size)); !frames.empty()) feed_.push(std::move(frames));
   }
 
   EventLoop& loop_;
   int fd_;
   FeedClient& feed_;
-  std::size_t frame_bytes_;
+  FrameJoiner frames_;
   bool may_block_ = false;
   bool ended_ = false;
-  Buffers partial_;
-  std::size_t partial_bytes_ = 0;
   Watch watch_;
 };
 
 int feed(const Options& options) {
   ClientSession session(options.cluster.resolve());
-  session.await_observation();
-  const LogId log = session.view().plan().find_log(options.node, true);
+  const LogId log = session.await_feed(options.node);
   const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;
 
   std::unique_ptr<Decoder> decoder;
@@ -93,10 +80,11 @@ int feed(const Options& options) {
   }
   FeedClient client(session.view(), log, options.from);
   InputPump input(session.loop(), decoder ? decoder->fd() : STDIN_FILENO, client, frame_bytes);
+  const bool is_source = SourceEnvironment::of_this_process() != nullptr;  // What one prints is taken for frames.
   Acked last{.end = options.from};
   client.on_refused = [](const Refused& refused) { throw BadInput(explain(refused)); };
   client.on_acked = [&](const Acked& acked) {
-    if (acked.end > last.end) {
+    if (acked.end > last.end && !is_source) {
       fmt::print("acked {}\n", acked.end);
       std::fflush(stdout);
     }
@@ -124,7 +112,7 @@ int feed(const Options& options) {
 Action define(CLI::App& app) {
   const auto options = std::make_shared<Options>();
   options->cluster.add_to(app);
-  app.add_option("node", options->node, "The input node")->required();
+  app.add_option("node", options->node, "The input node")->required(SourceEnvironment::of_this_process() == nullptr);
   app.add_option("--from", options->from, "The round of the first frame (default: 0)")->check(is_round());
   for (const FeedFormat::Define define_format : FeedFormat::all()) options->formats.push_back(define_format(app));
   return [options] { return feed(*options); };

@@ -37,6 +37,8 @@ std::pair<Graph, RunOptions> copy_of_run(const Options& options) {
   if (run.retain == kForever) run.retain = old.retain;
   if (run.stride == 0) run.stride = old.stride;
   if (!run.synthetic) run.synthetic = old.synthetic;
+  run.sources = session.view().plan().options.sources;
+  run.fixed_heads |= old.fixed_heads;
   return {graph, run};
 }
 

@@ -1,54 +1,29 @@
-#include <spdlog/spdlog.h>
-#include <sys/prctl.h>
-
 #include <list>
 
 #include "cli/command.hpp"
-#include "cli/common/cluster_options.hpp"
-#include "cli/common/feed_attendant.hpp"
 #include "client/synthetic_feed.hpp"
 #include "linux/cluster/client_session.hpp"
+#include "linux/host/source_environment.hpp"
 
 namespace tidelock::cli {
 namespace {
 
-struct Options {
-  ClusterOptions cluster;
-  std::vector<LogId> feeds;
-};
-
-int attend(ClientSession& session) {
-  const Graph graph = session.graph(kNever);
-  if (std::ranges::none_of(FeedAttendant::all(), [&](const auto attend) { return attend(session, graph); })) {
-    spdlog::error("this program has no attendant for graph '{}', so its attended feeds need a client", graph.name);
-  }
-  return 0;
-}
-
-// The client process that an agent starts for --synthetic, or for an attended feed.
-int synthesize(const Options& options) {
-  prctl(PR_SET_NAME, "tidelock");
-  ClientSession session(options.cluster.resolve());
+// The source of every feed, under --synthetic.
+int synthesize() {
+  const SourceEnvironment* self = SourceEnvironment::of_this_process();
+  ClientSession session(ClusterLocation{}.resolve());
   session.await_observation();
   const Plan& plan = session.view().plan();
-  if (!plan.options.synthetic) return attend(session);
+  if (!plan.options.synthetic) throw BadInput("the run was not submitted with --synthetic");
 
-  const FeedSource source = synthetic_feeds(session.graph(kNever), *plan.options.synthetic);
+  const FeedSource noise = synthetic_feeds(session.graph(kNever), *plan.options.synthetic);
   std::list<SyntheticFeed> feeds;
-  for (const LogId log : options.feeds) feeds.emplace_back(session.view(), log, source);
+  for (const std::string& feed : self->job.feeds) feeds.emplace_back(session.view(), plan.find_log(feed, true), noise);
   session.run_until([&] { return std::ranges::all_of(feeds, &SyntheticFeed::finished); });
   return 0;
 }
 
-Action define(CLI::App& app) {
-  const auto options = std::make_shared<Options>();
-  options->cluster.add_to(app);
-  app.add_option("--run-id", options->cluster.run.run)->required();
-  app.add_option("feeds", options->feeds)->required();
-  return [options] { return synthesize(*options); };
-}
-
-const Command kCommand(Group::hidden, "synthesize", "", define);
+const Command kCommand(Group::hidden, "synthesize", "", [](CLI::App&) { return Action(synthesize); });
 
 }  // namespace
 }  // namespace tidelock::cli

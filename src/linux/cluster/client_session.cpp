@@ -4,7 +4,9 @@
 
 #include "coordinator/run_requests.hpp"
 #include "core/codec.hpp"
+#include "linux/host/source_environment.hpp"
 #include "linux/network/handshake.hpp"
+#include "linux/os/host_id.hpp"
 #include "linux/os/limits.hpp"
 
 namespace tidelock {
@@ -58,6 +60,19 @@ void ClientSession::await_observation() {
     throw Failure(view_.plan().run == 0 ? kNoLatestRun : "run " + view_.plan().name + " ended before it had started");
   }
   check_version();
+  const SourceEnvironment* source = SourceEnvironment::of_this_process();
+  if (source == nullptr || source->job.run != view_.plan().run) return;
+  for (const std::string& feed : source->job.feeds)
+    view_.send_as(view_.plan().find_log(feed, true), {.token = source->job.token, .machine = source->job.machine});
+}
+
+LogId ClientSession::await_feed(const std::string& node) {
+  const SourceEnvironment* source = SourceEnvironment::of_this_process();
+  if (node.empty() && source == nullptr) throw BadInput("name the input node");
+  await_observation();
+  const LogId feed = view_.plan().find_log(node.empty() ? source->job.feeds.at(0) : node, true);
+  if (source == nullptr) view_.send_as(feed, {.host = this_host()});
+  return feed;
 }
 
 // 0 if the cluster has no run, or cannot tell just now.

@@ -28,6 +28,9 @@ class ClientSession {
   void await_store(Duration timeout);
   // Until the chosen run has its logs.
   void await_observation();
+  // The same, for a client that supplies a feed: as its source, if an agent started it as that, or else as a sender
+  // that draws its head. A source need not name its own feed.
+  LogId await_feed(const std::string& node);
   Graph graph(Duration timeout = kPatience);  // Of that run.
 
   // About the chosen run, unless the request names one. A refusal is BadInput.

@@ -3,12 +3,17 @@
 #include <fstream>
 
 #include "linux/disk/folder.hpp"
+#include "linux/host/source_environment.hpp"
 
 namespace tidelock {
 
 bool ClusterLocation::is_stopped() const { return !dir.empty() && !Folder::is_locked(dir); }
 
 ClusterAccess ClusterLocation::resolve() const {
+  const SourceEnvironment* source = SourceEnvironment::of_this_process();
+  if (source != nullptr && etcd.urls.empty() && dir.empty())
+    return {source->etcd, ClusterKey::load(source->key_file),
+            run.name.empty() ? RunChoice{.run = source->job.run} : run};
   if (!etcd.urls.empty()) return {etcd, ClusterKey::load(key_file), run};
   if (dir.empty()) throw BadInput("name a cluster, with --dir DIR or with --etcd URL --key FILE");
   const std::filesystem::path folder = dir;

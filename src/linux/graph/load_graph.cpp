@@ -17,11 +17,15 @@
 namespace tidelock {
 namespace {
 
+bool is_in_archive(const std::filesystem::path& graph) {
+  return ArchiveFolder(graph.parent_path()).size(archive::hashes_path(archive::kManifestPath)).has_value();
+}
+
 // An archive keeps its graph as it was written, and its plugins under other names. Loading one runs it, so that takes
 // a signature that this user trusts.
 Buffer read_plugin(const std::filesystem::path& graph, const std::string& name) {
   ArchiveFolder folder(graph.parent_path());
-  if (!folder.size(archive::hashes_path(archive::kManifestPath))) return Buffer(read_file(folder.path() / name));
+  if (!is_in_archive(graph)) return Buffer(read_file(folder.path() / name));
   const archive::Archive archive(folder, trust_in({}));
   const auto archived = archive.manifest().plugins.find(name);
   if (archived != archive.manifest().plugins.end()) return archive.read(archived->second);
@@ -55,6 +59,10 @@ LoadedGraph load_graph(std::string_view text, const std::string& path) {
     load_plugin(plugin, loaded.catalog);
     return plugin;
   });
+  // They were for another night, and perhaps another observatory.
+  if (!loaded.graph.sources.empty() &&
+      (is_in_archive(path) || is_in_archive(std::filesystem::path(path).parent_path())))
+    loaded.graph.sources.clear();
   loaded.graph.built_in = own_code_for(loaded.graph);
   return loaded;
 }

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <sys/socket.h>
-#include <sys/wait.h>
 
 #include <csignal>
 
@@ -41,10 +40,7 @@ ChildNode::ChildNode(EventLoop& loop, const NodeSetup& setup, int control, Mappe
   });
 }
 
-bool ChildNode::frozen() const {
-  siginfo_t info{};
-  return waitid(P_PID, pid(), &info, WSTOPPED | WNOHANG | WNOWAIT) == 0 && info.si_pid != 0;
-}
+bool ChildNode::frozen() const { return process_->frozen(); }
 
 void ChildNode::assign(const Assignment& assignment, const RegionPtr& region, const Buffer& snapshot) {
   const int channel = channel_.get();

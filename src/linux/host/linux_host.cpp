@@ -24,24 +24,13 @@ Watch watch_bell(EventLoop& loop, const Fd& bell, Task task) {
   });
 }
 
-class ChildFeeder final : public FeederProcess {
- public:
-  ChildFeeder(EventLoop& loop, std::vector<std::string> argv)
-      : process_(loop, {.argv = std::move(argv), .program = kRunningProgram},
-                 [this](ExitStatus status) { crashed_ = !status.ok(); }) {}
-  bool crashed() const override { return crashed_; }
-
- private:
-  bool crashed_ = false;
-  Process process_;
-};
-
 }  // namespace
 
-LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, std::vector<std::string> cluster_arguments,
+LinuxHost::LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, std::string key_file,
                      unsigned socket_threads)
     : loop_(loop),
-      cluster_arguments_(std::move(cluster_arguments)),
+      etcd_(std::move(etcd)),
+      key_file_(std::move(key_file)),
       agent_bell_(make_bell()),
       relay_bell_(make_bell()),
       agent_watch_(watch_bell(loop, agent_bell_,
@@ -87,11 +76,8 @@ std::unique_ptr<NodeProcess> LinuxHost::start_node(const NodeSetup& setup,
                                      MappedRegion::LoopBells{agent_bell_.get(), relay_bell_.get()}, large_snapshots_);
 }
 
-std::unique_ptr<FeederProcess> LinuxHost::start_feeder(RunId run, const std::vector<LogId>& feeds) {
-  std::vector<std::string> argv{self_exe(), "synthesize", "--run-id", std::to_string(run)};
-  argv.insert(argv.end(), cluster_arguments_.begin(), cluster_arguments_.end());
-  for (const LogId log : feeds) argv.push_back(std::to_string(log));
-  return std::make_unique<ChildFeeder>(loop_, std::move(argv));
+std::unique_ptr<SourceProcess> LinuxHost::start_source(const SourceJob& job) {
+  return std::make_unique<ChildSource>(loop_, SourceEnvironment{etcd_, key_file_, job}, dying_sources_);
 }
 
 void LinuxHost::start_relay(RelayJob job) {

@@ -1,10 +1,11 @@
-// The Host on Linux: nodes and feeders are child processes in the agent's group, and the relay is a thread.
+// The Host on Linux: nodes and sources are child processes, and the relay is a thread.
 #pragma once
 
 #include <thread>
 
 #include "link/relay.hpp"
 #include "linux/host/child_node.hpp"
+#include "linux/host/child_source.hpp"
 #include "linux/network/tcp_network.hpp"
 #include "linux/os/event_loop.hpp"
 #include "node/host.hpp"
@@ -13,9 +14,8 @@ namespace tidelock {
 
 class LinuxHost final : public Host {
  public:
-  // `cluster_arguments` tell a client process how to reach the cluster.
-  LinuxHost(EventLoop& loop, const ClusterKey& key, std::vector<std::string> cluster_arguments,
-            unsigned socket_threads);
+  // `etcd` and `key_file` tell a source how to reach the cluster.
+  LinuxHost(EventLoop& loop, const ClusterKey& key, EtcdAccess etcd, std::string key_file, unsigned socket_threads);
   ~LinuxHost() override;
 
   TcpNetwork& relay_network() { return relay_network_; }
@@ -24,12 +24,14 @@ class LinuxHost final : public Host {
   std::shared_ptr<SharedMemory> make_control_block(std::size_t bytes) override;
   std::unique_ptr<NodeProcess> start_node(const NodeSetup& setup,
                                           const std::shared_ptr<SharedMemory>& control) override;
-  std::unique_ptr<FeederProcess> start_feeder(RunId run, const std::vector<LogId>& feeds) override;
+  std::unique_ptr<SourceProcess> start_source(const SourceJob& job) override;
   void start_relay(RelayJob job) override;
 
  private:
   EventLoop& loop_;
-  std::vector<std::string> cluster_arguments_;
+  EtcdAccess etcd_;
+  std::string key_file_;
+  DyingProcesses dying_sources_;
   MappedSnapshots large_snapshots_;
   Fd agent_bell_;
   Fd relay_bell_;

@@ -78,6 +78,7 @@ pid_t spawn(const ProcessOptions& options) {
   launch.fds = {options.input >= 0 ? options.input : nothing.get(), log ? log.get() : STDOUT_FILENO,
                 log ? log.get() : STDERR_FILENO};
   if (options.output >= 0) launch.fds[STDOUT_FILENO] = options.output;
+  if (options.errors >= 0) launch.fds[STDERR_FILENO] = options.errors;
   launch.fds.insert(launch.fds.end(), options.fds.begin(), options.fds.end());
 
   const pid_t pid = or_fail(fork_and_exec(launch), action);
@@ -116,6 +117,11 @@ Process::Process(EventLoop& loop, const ProcessOptions& options, OnExit on_exit)
 
 Process::~Process() {
   if (running_) reap();
+}
+
+bool Process::frozen() const {
+  siginfo_t info{};
+  return running_ && waitid(P_PID, pid_, &info, WSTOPPED | WNOHANG | WNOWAIT) == 0 && info.si_pid != 0;
 }
 
 void Process::signal(int number) const {

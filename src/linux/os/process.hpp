@@ -22,6 +22,7 @@ struct ProcessOptions {
   std::vector<int> fds;                  // The child gets these as 3, 4, ..., and no others. The caller keeps its own.
   int input = -1;                        // Standard input; /dev/null if not given.
   int output = -1;                       // Standard output, if it is not to go where standard error goes.
+  int errors = -1;                       // Standard error, if not as `log` says.
   std::filesystem::path log;             // Standard output and error are appended to it; ours if not given.
   std::filesystem::path folder;          // Its working directory; ours if not given.
   bool own_group = false;                // It leads a new process group, which is killed when it ends.
@@ -47,6 +48,7 @@ class Process {
 
   pid_t pid() const { return pid_; }
   bool running() const { return running_; }
+  bool frozen() const;  // Stopped by a signal.
   void signal(int number) const;
 
  private:

@@ -1,0 +1,51 @@
+#include "radio/correlator/source_template.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+
+#include "radio/correlator/lines.hpp"
+
+namespace tidelock::radio {
+namespace {
+
+std::string add(std::string base, std::size_t count) {
+  if (base.find('.') == std::string::npos) return std::to_string(number_in<std::uint32_t>(base) + count);
+  insist(std::ranges::count(base, '.') == 3, fmt::format("'{}' is neither a number nor an IPv4 address", base));
+  std::uint64_t address = 0;
+  for (base += '.'; !base.empty(); base.erase(0, base.find('.') + 1)) {
+    const auto byte = number_in<std::uint32_t>(base.substr(0, base.find('.')));
+    insist(byte < 256, fmt::format("{} is too large for an IPv4 address", byte));
+    address = address << 8 | byte;
+  }
+  address += count;
+  return fmt::format("{}.{}.{}.{}", address >> 24, address >> 16 & 255, address >> 8 & 255, address & 255);
+}
+
+std::optional<std::string> value_of(const std::string& field, std::size_t input, std::size_t polarisations) {
+  const std::size_t plus = field.find('+');
+  const std::string base = plus == std::string::npos ? "0" : field.substr(0, plus);
+  const std::string name = plus == std::string::npos ? field : field.substr(plus + 1);
+  if (name == "input") return add(base, input);
+  if (name == "antenna") return add(base, input / polarisations);
+  if (name == "polarisation") return add(base, input % polarisations);
+  return std::nullopt;
+}
+
+}  // namespace
+
+std::string source_of_input(const std::string& pattern, std::size_t input, std::size_t polarisations) {
+  std::string command = pattern;
+  for (std::size_t end = command.find('}'); end != std::string::npos; end = command.find('}', end + 1)) {
+    const std::size_t at = command.rfind('{', end);
+    if (at == std::string::npos) continue;
+    const auto value = value_of(command.substr(at + 1, end - at - 1), input, polarisations);
+    if (!value) continue;
+    command.replace(at, end + 1 - at, *value);
+    end = at;
+  }
+  return command;
+}
+
+}  // namespace tidelock::radio

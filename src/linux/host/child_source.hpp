@@ -1,0 +1,46 @@
+// A source's command, as a child of the agent. In it, `tidelock` is the agent's own program.
+#pragma once
+
+#include <list>
+
+#include "linux/host/source_environment.hpp"
+#include "linux/os/process.hpp"
+
+namespace tidelock {
+
+// Those that have been killed. One that holds gigabytes takes a while to die, and the agent must not wait for that.
+using DyingProcesses = std::list<std::unique_ptr<Process>>;
+
+class ChildSource final : public SourceProcess {
+ public:
+  ChildSource(EventLoop& loop, const SourceEnvironment& environment, DyingProcesses& dying);
+  ~ChildSource() override;
+
+  int pid() const override { return process_->pid(); }
+  void want(std::size_t bytes) override;
+  bool frozen() const override { return process_->frozen(); }
+  std::optional<std::string> ending() const override;
+  std::string last_message() const override { return last_line_; }
+
+ private:
+  void read_output();
+  void read_errors();
+
+  EventLoop& loop_;
+  DyingProcesses& dying_;
+  std::string name_;
+  Fd output_;
+  Fd errors_;
+  Fd lifeline_;
+  std::size_t wanted_ = 0;
+  bool has_printed_ = false;
+  std::string unfinished_line_;
+  std::string last_line_;
+  std::optional<ExitStatus> status_;
+  std::unique_ptr<Process> process_;
+  Watch watch_;
+  Ticker ticker_;
+  Lifetime life_;
+};
+
+}  // namespace tidelock
