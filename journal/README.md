@@ -53,6 +53,7 @@ present ones. Begin with the first four.
 - [Buffered or direct writes](buffered-or-direct-writes.md)
 - [The live tier on one host: deleting is what stalls the disk](live-tier.md)
 - [Placement: lower the busiest machine, by two cheap methods and not METIS](placement.md)
+- [One account of load, for nodes, shards and `check`](one-account-of-load.md)
 - [What limits the graph on small cloud machines](what-limits-small-machines.md)
 - [Following the bottleneck: logged antennas through the correlator, on real machines](following-the-bottleneck.md)
 - [The best rate that a graph's delays and bounds allow](best-rate.md)

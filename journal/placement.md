@@ -1,5 +1,8 @@
 # Placement: lower the busiest machine, by two cheap methods and not METIS
 
+The methods here still stand. The model has [since been changed](one-account-of-load.md) to count shards, and bytes in and out apart; the figures
+below are in the earlier one.
+
 ## The problem
 
 What limits a graph is its busiest machine, not the total. The first design balanced the nodes' arithmetic and priced a
@@ -9,7 +12,7 @@ about 20 µs of a core, against 1 µs for a node, so an even share of the nodes 
 
 ## The model
 
-`src/graph/seating.cpp` has it. A machine's round takes the longest of three times:
+`src/graph/capacity.cpp` has it. A machine's round takes the longest of three times:
 
 - **processor:** its nodes' work, and 5 ns for each byte that it sends or receives, over its cores;
 - **wire:** the same network time over the square root of its cores, so 10 µs a frame with 4 cores, or 3.2 Gbit/s in and out together;
@@ -118,5 +121,4 @@ It took up to 143 ms. It also cannot hold nodes in place, which failover and `ma
 - Memory is still guessed from the cores, and all cores count as equally fast.
 - A graph on few machines leans on them: when one is lost, its nodes go to an empty machine if there is one, but otherwise
   the rest of the placement stays as it was until a `rebalance`.
-- A backup that is chosen after a failure still goes by disk alone.
 - The copying of checkpoints is not counted.

@@ -1,8 +1,14 @@
 #include "coordinator/ensembles.hpp"
 
-#include <ranges>
-
 namespace tidelock {
+namespace {
+
+// A log that is being created has no members yet.
+std::span<const Member> all_but_head(const Ensemble& ensemble) {
+  return std::span(ensemble.members).subspan(ensemble.members.empty() ? 0 : 1);
+}
+
+}  // namespace
 
 std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports) {
   std::vector<Candidate> machines;
@@ -30,14 +36,14 @@ Account& Ensembles::account() {
   account_.emplace(graph_, candidates(plan_, reports_));
   account_->add_nodes(plan_.placement);
   for (const LogLayout& log : plan_.logs) {
-    for (const Member& member : log.tail.ensemble.members | std::views::drop(1))
+    for (const Member& member : all_but_head(log.tail.ensemble))
       account_->add(member.machine, holding(log.frame_bytes, log.tail.ensemble.code));
   }
   return *account_;
 }
 
 Ensemble Ensembles::choose(const LogLayout& log, MachineId beside) {
-  for (const Member& member : log.tail.ensemble.members | std::views::drop(1))
+  for (const Member& member : all_but_head(log.tail.ensemble))
     account().add(member.machine, Load{} - holding(log.frame_bytes, log.tail.ensemble.code));
   Ensemble ensemble{.code = Code::choose(log.is_feed, roomy_ >= 2 ? roomy_ : reports_.workers())};
   std::vector<MachineId> wished = log.tail.ensemble.machines();
@@ -69,8 +75,9 @@ MachineId Ensembles::pick_helper(const std::vector<MachineId>& taken, std::uint3
     return reports_.takes_work(id) && !reports_.short_of_disk(id) && std::ranges::count(taken, id) == 0;
   };
   // This is asked in every step for as long as there is none.
-  if (std::ranges::none_of(std::views::iota(MachineId{0}, static_cast<MachineId>(plan_.machines.size())), is_free))
-    return kNoMachine;
+  bool any = false;
+  for (MachineId id = 0; id < plan_.machines.size() && !any; ++id) any = is_free(id);
+  if (!any) return kNoMachine;
   const Load load = holding(bytes, Code{});
   const MachineId best = account().least_strained(load, 1, 0, is_free).front();
   account().add(best, load);

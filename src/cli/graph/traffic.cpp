@@ -36,9 +36,9 @@ class Printer {
     }
     fmt::print("network at {:g} rounds/s, links carry {:.3g} Gbit/s between {} machines\n", rate(), gbits(link_bytes),
                machines_.size());
-    fmt::print("        with the logs, the mean machine moves {:.3g} Gbit/s in and {:.3g} out\n",
-               gbits(mean(all_.bytes_in)), gbits(mean(all_.bytes_out)));
-    print_machine("busiest machine", busiest(&Load::wire_bytes));
+    fmt::print("        mean machine, with its logs: {:.3g} Gbit/s in and {:.3g} out\n", gbits(mean(all_.bytes_in)),
+               gbits(mean(all_.bytes_out)));
+    print_machine("busiest machine, with its logs", busiest(&Load::wire_bytes));
     print_machine("most in", busiest(&Load::bytes_in));
     print_machine("most out", busiest(&Load::bytes_out));
     if (!pairs.empty()) {
