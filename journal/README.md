@@ -73,6 +73,8 @@ present ones. Begin with the first four.
 - [A replay is told the orders that came before it](earlier-orders.md)
 - [Telling a silent antenna from a slow cluster](a-silent-antenna.md)
 - [When a packet is lost, and who logs it](receiving-packets.md)
+- [The cluster starts the receivers](sources.md)
+- [Drawing heads to their senders](drawing-heads.md)
 - [What an archive holds, and where it comes from](what-an-archive-holds.md)
 - [Auditing in place: stretches, fingerprints, pins, and giving way](auditing-in-place.md)
 - [A run carries its code](a-run-carries-its-code.md)

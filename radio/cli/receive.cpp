@@ -28,7 +28,9 @@ class Progress {
 
   void print() {
     if (SourceEnvironment::of_this_process() != nullptr) {
-      // What a source prints is taken for frames.
+      // What a source prints is taken for frames, so it has only this to say.
+      if (std::exchange(is_warm_, backlog_.is_unbroken()) != backlog_.is_unbroken())
+        fmt::print(stderr, "{}\n", is_warm_ ? kStandbyIsWarm : kStandbyIsCold);
     } else if (json_) {
       const nlohmann::ordered_json line = {{"acked", forwarder_.acked()},
                                            {"held_bytes", backlog_.bytes()},
@@ -50,6 +52,7 @@ class Progress {
   const radio::Backlog& backlog_;
   const radio::Forwarder& forwarder_;
   Round acked_ = 0;
+  bool is_warm_ = false;
   std::string notice_;
 };
 
@@ -65,6 +68,7 @@ bool ended_after(Duration unix_time, const ClusterLocation& cluster) {
 }
 
 int receive(const Options& options) {
+  if (SourceEnvironment::of_this_process() != nullptr) fmt::print(stderr, "{}\n", kStandbyIsCold);
   ClientSession session(options.cluster.resolve());
   Intake intake(options.packets);
   const LogId log = session.await_feed(options.node);

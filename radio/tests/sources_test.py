@@ -18,6 +18,8 @@ class Receivers(Case):
         self.cluster = Run(self.file("graph.toml", graph.encode()), self.scratch / "cluster", "--machines", 5)
         self.addCleanup(self.cluster.close)
         self.cluster.wait_until(lambda status: status["inputs"] and status["inputs"][0]["source_pid"])
+
+    def start_digitiser(self):
         self.sent, self.stopping = 0, threading.Event()
         digitiser = threading.Thread(target=self.digitise)
         digitiser.start()
@@ -52,6 +54,7 @@ class Receivers(Case):
 
     def test_a_standby_has_every_sample_when_the_head_freezes_or_dies_or_its_receiver_does(self):
         self.start(standby=True)
+        self.start_digitiser()
         for fault in ("freeze", "kill", "kill the receiver"):
             dish = self.await_dish(lambda dish: dish["standby"] and dish["open"])
             if fault == "kill the receiver":
@@ -68,8 +71,14 @@ class Receivers(Case):
             self.await_more()
             self.assertEqual([n for n in self.flagged_rounds() if n >= self.first], [], fault)
 
+    def test_a_standby_that_gets_no_packets_is_not_warm(self):
+        self.start(standby=True)
+        status = self.cluster.wait_until(lambda status: any("has supplied nothing" in each for each in status["problems"]))
+        self.assertIsNone(status["inputs"][0]["standby"])
+
     def test_without_one_the_time_between_is_flagged_and_counted(self):
         self.start(standby=False)
+        self.start_digitiser()
         before = len(self.flagged_rounds())
         dish = self.await_dish(lambda dish: dish["flagged"] == before)
         self.signal_head(dish, signal.SIGSTOP)

@@ -23,6 +23,7 @@ class SimSource final : public SourceProcess {
   void want(std::size_t bytes) override;
   bool frozen() const override { return process_.paused(); }
   std::optional<std::string> ending() const override;
+  bool is_cold() const override { return false; }
   std::string last_message() const override { return {}; }
 
  private:

@@ -127,10 +127,11 @@ std::vector<SourceReport> Sources::report() const {
   std::vector<SourceReport> reports;
   for (const auto& [job, state] : jobs_) {
     const Duration age = state.process ? access_.loop.now() - state.started_at : 0s;
+    const bool is_warm = age > kWarmUp && state.failure.empty() && !state.process->is_cold();
     for (const LogId feed : job.feeds) {
       const bool is_idle = age > kLongestPause && logs_.head(feed) != nullptr && logs_.head(feed)->end() == state.first;
-      reports.push_back({feed, state.process ? state.process->pid() : 0, age > kWarmUp && state.failure.empty(),
-                         state.failure, is_idle ? state.process->last_message() : ""});
+      reports.push_back({feed, state.process ? state.process->pid() : 0, is_warm, state.failure,
+                         is_idle ? state.process->last_message() : ""});
     }
   }
   return reports;

@@ -55,7 +55,7 @@ struct ScheduleReport {
 struct SourceReport {
   LogId feed = 0;
   int pid = 0;
-  bool is_warm = false;   // It has run for long enough to hold all that is not yet acknowledged.
+  bool is_warm = false;   // It holds all that is not yet acknowledged, as far as is known.
   std::string failure;    // How the last one ended, until its successor is seen to work.
   std::string complaint;  // What it last said, if it runs at the head and has yet to supply anything.
   TL_FIELDS(feed, pid, is_warm, failure, complaint)

@@ -48,6 +48,7 @@ class SourceProcess {
   virtual bool frozen() const = 0;
   // Such as "exited with code 2". Nothing until all that it printed has been taken.
   virtual std::optional<std::string> ending() const = 0;
+  virtual bool is_cold() const = 0;              // By its own word, it lacks frames that the log does not have yet.
   virtual std::string last_message() const = 0;  // On standard error.
 
   std::function<void(Buffer)> on_printed;

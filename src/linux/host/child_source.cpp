@@ -19,7 +19,7 @@ constexpr std::size_t kMostErrorBytes = 16 * kKiB;
 // A shell's children outlive it. So it gets a process group, and a watcher that kills the group when descriptor 3
 // closes, which it does however the agent ends.
 constexpr const char* kShellPreamble =
-    "( (read -r _ <&3; kill -KILL 0) >/dev/null 2>&1 & ); exec 3<&-; tidelock() { \"$TIDELOCK\" \"$@\"; }\n";
+    "( (read -r _ <&3; kill -KILL 0) >/dev/null 2>&1 & ); exec 3<&-; tidelock() { \"$TIDELOCK_PROGRAM\" \"$@\"; }\n";
 
 std::size_t bytes_waiting(const Fd& pipe) {
   int bytes = 0;
@@ -41,11 +41,11 @@ ProcessOptions options_for(const std::string& command) {
     words[0] = self_exe();
     return {.argv = std::move(words), .program = kRunningProgram};
   }
-  // The folder is for the scripts that it runs.
-  const std::string path = "PATH=\"$1:$PATH\"; shift; ";
+  // For the scripts that it runs. A folder such as /usr/bin is not put before others without need.
+  const std::string path = R"sh([ "$(command -v tidelock)" -ef "$TIDELOCK_PROGRAM" ] || PATH="$1:$PATH"; shift; )sh";
   return {
       .argv = {"/bin/sh", "-c", path + kShellPreamble + command, "sh", std::filesystem::path(self_exe()).parent_path()},
-      .environment = {"TIDELOCK=" + own_program()},
+      .environment = {"TIDELOCK_PROGRAM=" + own_program()},
       .own_group = true};
 }
 
@@ -109,6 +109,8 @@ void ChildSource::read_errors() {
     if (letter != '\n') {
       if (unfinished_line_.size() < kLongestLine)
         unfinished_line_ += std::isprint(letter) != 0 ? static_cast<char>(letter) : '?';
+    } else if (unfinished_line_ == kStandbyIsCold || unfinished_line_ == kStandbyIsWarm) {
+      is_cold_ = std::exchange(unfinished_line_, {}) == kStandbyIsCold;
     } else if (!unfinished_line_.empty()) {
       last_line_ = std::exchange(unfinished_line_, {});
       spdlog::info("the source of feed {} says: {}", name_, last_line_);

@@ -20,6 +20,7 @@ class ChildSource final : public SourceProcess {
   void want(std::size_t bytes) override;
   bool frozen() const override { return process_->frozen(); }
   std::optional<std::string> ending() const override;
+  bool is_cold() const override { return is_cold_; }
   std::string last_message() const override { return last_line_; }
 
  private:
@@ -34,6 +35,7 @@ class ChildSource final : public SourceProcess {
   Fd lifeline_;
   std::size_t wanted_ = 0;
   bool has_printed_ = false;
+  bool is_cold_ = false;
   std::string unfinished_line_;
   std::string last_line_;
   std::optional<ExitStatus> status_;

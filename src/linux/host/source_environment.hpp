@@ -7,6 +7,10 @@
 
 namespace tidelock {
 
+// Lines on standard error, by which a source says whether it could take over without a loss.
+inline constexpr std::string_view kStandbyIsCold = "standby: cold";
+inline constexpr std::string_view kStandbyIsWarm = "standby: warm";
+
 struct SourceEnvironment {
   EtcdAccess etcd;
   std::string key_file;
