@@ -81,7 +81,7 @@ TEST_F(DrawnHeads, FixedHeadsStay) {
 
 TEST_F(DrawnHeads, NothingMovesAmongAgentsOfOneHost) {
   start({}, true);
-  send_each_from_the_next_machine(0s);
+  for (LogId feed = kFeeds; feed-- > 0; world.run_for(7s)) send(feed, after(head(feed)));
   EXPECT_EQ(plan().generation, 1U);
 }
 
@@ -95,11 +95,13 @@ TEST_F(DrawnHeads, ASenderAtTheHeadHoldsItAgainstASecond) {
   EXPECT_EQ(plan().generation, 1U);
 }
 
-TEST_F(DrawnHeads, TwoSendersElsewhereMoveItOnce) {
+TEST_F(DrawnHeads, SeveralSendersElsewhereMoveItOnce) {
   start();
-  const std::vector<MachineId> senders{after(head(0)), after(after(head(0)))};
+  const std::vector<MachineId> senders{after(after(head(0))), after(after(after(head(0))))};
   for (const MachineId sender : senders) send(0, sender);
-  world.run_for(60s);
+  world.run_for(15s);
+  for (MachineId sender = 0; sender < kMachines; ++sender) send(0, sender);
+  world.run_for(45s);
   EXPECT_THAT(senders, testing::Contains(head(0)));
   EXPECT_EQ(plan().generation, 2U);
 }
