@@ -47,7 +47,7 @@ radio::OpenFeed ClusterFeeds::opener() {
 }
 
 void ClusterFeeds::ask() {
-  call_.emplace(session_.view(), Request{}, [this](const Answer& answer) {
+  call_.emplace(session_.view(), Request{.links_of = kNoLinks}, [this](const Answer& answer) {
     report(answer.status);
     session_.loop().after(std::max(kStatusPeriod, session_.view().plan().report_period()),
                           life_.guard([this] { ask(); }));

@@ -75,7 +75,7 @@ std::optional<Status> SimCluster::submit(const Graph& graph, const RunOptions& o
   if (options.synthetic) workload_.synthetic = synthetic_feeds(graph, *options.synthetic);
   Process& client = console_.spawn("submit");
   std::optional<BlobName> blob;
-  client.emplace<BlobUpload>(client.loop(), client.store(), encode(graph),
+  client.emplace<BlobUpload>(client.loop(), client.store(), to_blob(graph),
                              [&](BlobName done) { blob = std::move(done); });
   world_.run_until([&] { return blob.has_value(); }, world_.now() + timeout);
   client.kill();

@@ -56,7 +56,7 @@ void Operator::ask(const Request& request, Answered done) {
     client.emplace<ControlCall>(view, named, on_answer);
   };
   if (request.verb != Verb::submit) return call({});
-  client.emplace<BlobUpload>(client.loop(), client.store(), encode(*ledger_.submission(request.submission).graph),
+  client.emplace<BlobUpload>(client.loop(), client.store(), to_blob(*ledger_.submission(request.submission).graph),
                              call);
 }
 

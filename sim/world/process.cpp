@@ -23,6 +23,13 @@ std::uint64_t Process::random() { return world_.random().next(); }
 void Process::after(Duration delay, Task task) { world_.at(computer_.true_time_after(delay), *this, std::move(task)); }
 void Process::post(Task task) { world_.at(world_.now(), *this, std::move(task)); }
 
+// Mostly it is back at once, but now and then the world has moved on meanwhile.
+void Process::run_elsewhere(Task work, Task done) {
+  work();
+  const Duration longest = random() % 8 == 0 ? 100ms : 1ms;
+  after(Duration(random() % longest.count()), std::move(done));
+}
+
 void Process::kill() {
   if (!std::exchange(alive_, false)) return;
   world_.fabric().drop(*this);

@@ -65,6 +65,7 @@ class Process final : public Loop {
  private:
   friend class World;
 
+  void run_elsewhere(Task work, Task done) override;
   void deliver(Task task);
   void run(const Task& task);
   void work_off_backlog();

@@ -22,19 +22,17 @@ CounterFile::CounterFile(Loop& loop, Disk& disk, RunId run, Task on_loaded)
 
 void CounterFile::reconcile(RunReport& report) {
   TL_ASSERT(loaded_);
-  const auto raise = [this](std::uint32_t& kept, std::uint32_t now) {
-    unsaved_ |= now > kept;
-    return kept = std::max(kept, now);
-  };
-  for (LinkReport& link : report.links) link.peak = raise(counters_.peaks[link.link], link.peak);
-  for (const NodeReport& node : report.nodes) raise(counters_.processes[node.node], node.processes);
+  if (report.links) {
+    unsaved_ |= counters_.peaks.raise_to(report.links->peaks);
+    report.links->peaks = counters_.peaks;
+  }
+  for (const NodeReport& node : report.nodes) {
+    std::uint32_t& kept = counters_.processes[node.node];
+    unsaved_ |= node.processes > kept;
+    kept = std::max(kept, node.processes);
+  }
   save();
 
-  if (report.links.size() < counters_.peaks.size()) {
-    std::map<LinkId, std::uint32_t> others = counters_.peaks;
-    for (const LinkReport& link : report.links) others.erase(link.link);
-    for (const auto& [link, peak] : others) report.links.push_back({link, 0, peak});
-  }
   report.former_processes = counters_.processes;
   for (const NodeReport& node : report.nodes) {
     if (node.processes == counters_.processes.at(node.node)) report.former_processes.erase(node.node);

@@ -20,7 +20,7 @@ class CounterFile {
 
  private:
   struct Counters {
-    std::map<LinkId, std::uint32_t> peaks;
+    Peaks peaks;
     std::map<NodeId, std::uint32_t> processes;
     TL_FIELDS(peaks, processes)
   };

@@ -71,14 +71,20 @@ void DataPath::set_ceiling(Round cut) {
   for (const auto& [node, assignment] : wiring_.nodes) region_->notify(assignment.bell, kGate);
 }
 
-std::vector<LinkReport> DataPath::links() const {
-  std::vector<LinkReport> reports;
-  for (const auto& [link, placed] : wiring_.links) {
-    if (placed.ring.writer == kRelayBell) continue;
-    const Ring ring(*region_, placed.ring);
-    reports.push_back({link, ring.occupancy(), ring.peak()});
+void DataPath::count_links(LinkReport& report) const {
+  for (const auto& [node, assignment] : wiring_.nodes) {
+    ByPort occupancies;
+    ByPort peaks;
+    for (const RingEnd& port : assignment.ports) {
+      if (!port.is_link) break;
+      const Ring ring(*region_, port.ring);
+      occupancies.push_back(ring.occupancy());
+      peaks.push_back(ring.peak());
+    }
+    if (peaks.empty()) continue;
+    report.occupancies[node] = std::move(occupancies);
+    report.peaks.raise(node, peaks);
   }
-  return reports;
 }
 
 std::vector<TrunkLag> DataPath::trunk_lags(double rounds_per_s, Time now) const {

@@ -30,7 +30,7 @@ class DataPath {
   void pump();
   void set_schedule_origin(Time origin);
   void set_ceiling(Round cut);
-  std::vector<LinkReport> links() const;
+  void count_links(LinkReport& report) const;  // Renews its occupancies, and raises its peaks.
   std::map<LogId, Round> fetched() const;
   std::vector<TrunkLag> trunk_lags(double rounds_per_s, Time now) const;
   // Those that have frames and room, whether or not they have a core.

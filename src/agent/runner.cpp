@@ -76,7 +76,8 @@ void Runner::follow_plan() {
 }
 
 void Runner::end_generation() {
-  note_counters();
+  note_fetched();
+  data_path_->count_links(links_);
   data_path_.reset();
   auditor_.reset();
 }
@@ -259,11 +260,20 @@ double Runner::shortfall() {
   return std::max(0.0, 1 - done / (rate * to_seconds(now - then)));
 }
 
-void Runner::note_counters() {
+void Runner::note_fetched() {
   for (const auto& [feed, end] : data_path_->fetched()) fetched_[feed] = std::max(fetched_[feed], end);
-  for (const LinkReport& link : data_path_->links()) {
-    links_[link.link] = {link.link, link.occupancy, std::max(link.peak, links_[link.link].peak)};
+}
+
+// All machines report them at the same multiples of the period, so a status shows one moment, and the coordinator has
+// new peaks to store only once in each. They also come before it puts peaks in the plan, and when it is new.
+void Runner::report_links(RunReport& report) {
+  const Duration period = link_report_period(*graph_);
+  if (period > plan_.report_period()) {
+    const Occasion now{access_.loop.unix_time() / period, data_path_ != nullptr, schedule_.coordinator};
+    if (std::exchange(links_reported_on_, now) == now) return;
   }
+  if (data_path_) data_path_->count_links(links_);
+  report.links = links_;
 }
 
 void Runner::report(RunReport& report) {
@@ -277,13 +287,13 @@ void Runner::report(RunReport& report) {
   }
   report.nodes = supervisor_.report();
   if (data_path_) {
-    note_counters();
+    note_fetched();
     float rate = 0;
     for (const NodeReport& node : report.nodes) rate = std::max(rate, node.rate);
     report.trunks = data_path_->trunk_lags(rate, access_.loop.now());
     report.ready_nodes = data_path_->ready_nodes();
   }
-  for (const auto& [id, link] : links_) report.links.push_back(link);
+  report_links(report);
   report.fetched = fetched_;
   report_audit(report);
   if (!data_path_ || cuts_.empty()) return;

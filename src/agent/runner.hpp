@@ -35,6 +35,13 @@ class Runner {
     Time origin = kNever;
   };
 
+  struct Occasion {
+    std::int64_t period = 0;
+    bool computes = false;
+    Incarnation coordinator = 0;
+    bool operator==(const Occasion&) const = default;
+  };
+
   void end_generation();
   void employ();
   void begin_generation();
@@ -48,7 +55,8 @@ class Runner {
   void go_on_auditing(const RunDirective& directive);
   void report_audit(RunReport& report) const;
   void output_refused(LogId log, const Refused& refused);
-  void note_counters();
+  void note_fetched();
+  void report_links(RunReport& report);
   void fail(std::string reason);
   void fall_short(std::string reason);
 
@@ -74,8 +82,9 @@ class Runner {
   std::string shortage_;    // What the generation that it was last employed for could not get.
   std::string failure_;
   std::uint64_t failed_submission_ = 0;
-  std::map<LinkId, LinkReport> links_;  // With their peaks over all generations.
-  std::map<LogId, Round> fetched_;      // Likewise, since the failure that makes it evidence also ends the generation.
+  std::optional<Occasion> links_reported_on_;
+  LinkReport links_;                // With their peaks over all generations.
+  std::map<LogId, Round> fetched_;  // Likewise, since the failure that makes it evidence also ends the generation.
   std::vector<CutDirective> cuts_;
   Schedule schedule_;
   std::pair<Time, Round> last_paced_;

@@ -28,7 +28,7 @@ std::uint32_t log_slots(const Graph& graph, LogId id) {
 
 // A link starts empty. Its writer puts back the frames that it held at the cut, which at cut 0 are zeros.
 void add_rings(const Graph& graph, const CutShape& shape, const Plan& plan, Wiring& wiring) {
-  const auto is_here = [&](NodeId node) { return wiring.nodes.contains(node); };
+  const auto is_here = [&](NodeId node) { return plan.placement[node] == wiring.relay.self; };
   const auto bell = [&](NodeId node) { return is_here(node) ? wiring.nodes[node].bell : kRelayBell; };
   const auto start = [&](NodeId node) { return shape.round_at(node, plan.cuts[shape.part[node]]); };
   for (LinkId id = 0; id < graph.links.size(); ++id) {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/patch.hpp"
 #include "core/checksum.hpp"
 #include "core/codec.hpp"
 
@@ -10,11 +11,23 @@ namespace tidelock {
 namespace {
 
 constexpr std::size_t kChunkBytes = Store::kMaxValueBytes / 2;
+constexpr std::size_t kMostGraphBytes = 1024 * kMiB;
 constexpr Duration kRetry = 200ms;
 
 std::string key_of(const BlobName& name, std::size_t chunk) { return blob_prefix(name) + std::to_string(chunk); }
 
 }  // namespace
+
+Buffer to_blob(const Graph& graph) { return make_patch({}, encode(graph)); }
+Graph graph_in(const Buffer& blob) { return decode<Graph>(apply_patch({}, blob, kMostGraphBytes)); }
+
+void load_blob(Loop& loop, const BlobName& name, Buffer blob, std::function<void(std::shared_ptr<const Graph>)> done) {
+  if (blob.size() != name.size) return done(nullptr);
+  const auto load = [name, blob = std::move(blob)] {
+    return sha256(blob.view()) == name.sha256 ? std::make_shared<const Graph>(graph_in(blob)) : nullptr;
+  };
+  loop.offload(load, std::move(done));
+}
 
 void find_blob(Store& store, const BlobName& name, std::function<void(std::optional<bool>)> done) {
   store.get(first_key_of(name), kAbsent, [done = std::move(done)](const std::optional<Stored>& stored) {
@@ -65,13 +78,13 @@ void GraphCache::get_next() {
     if (!stored || stored->value.empty()) return loop_.after(kRetry, life_.guard([this] { get_next(); }));
     chunks_.push_back(stored->value);
     if (Buffer::total_size(chunks_) < name_.size) return get_next();
-    const Buffer blob = Buffer::join(std::exchange(chunks_, {}));
-    if (sha256(blob.view()) != name_.sha256) {
+    blob_ = Buffer::join(std::exchange(chunks_, {}));
+    load_blob(loop_, name_, blob_, life_.guard([this](std::shared_ptr<const Graph> graph) {
+      graph_ = std::move(graph);
+      if (graph_) return on_loaded_();
       spdlog::error("the graph in etcd is not the one that was submitted; submit it again");
-      return loop_.after(10 * kRetry, life_.guard([this] { get_next(); }));
-    }
-    graph_ = std::make_shared<const Graph>(decode<Graph>(blob));
-    on_loaded_();
+      loop_.after(10 * kRetry, life_.guard([this] { get_next(); }));
+    }));
   }));
 }
 

@@ -15,6 +15,12 @@ struct BlobName {
   bool operator==(const BlobName&) const = default;
 };
 
+// Compressed, since every machine fetches it, and a large graph is mostly repetition.
+Buffer to_blob(const Graph& graph);
+Graph graph_in(const Buffer& blob);  // Throws Malformed.
+// Does that off the loop. `done` gets null unless it is the blob of that name.
+void load_blob(Loop& loop, const BlobName& name, Buffer blob, std::function<void(std::shared_ptr<const Graph>)> done);
+
 inline std::string blob_prefix(const BlobName& name) { return "blobs/" + name.sha256 + "/"; }
 // Chunks are written in order and removed together, so an upload that has finished lacks the first if it lacks any.
 inline std::string first_key_of(const BlobName& name) { return blob_prefix(name) + "0"; }
@@ -47,6 +53,7 @@ class GraphCache {
   GraphCache(Loop& loop, Store& store, Task on_loaded) : loop_(loop), store_(store), on_loaded_(std::move(on_loaded)) {}
   // Null until it has been fetched.
   std::shared_ptr<const Graph> get(const BlobName& name);
+  const Buffer& blob() const { return blob_; }  // Once it has.
   // Whether etcd has for some time failed to give it.
   bool stuck() const { return failing_since_ && loop_.now() - *failing_since_ > 3s; }
 
@@ -58,6 +65,7 @@ class GraphCache {
   Task on_loaded_;
   BlobName name_;
   Buffers chunks_;
+  Buffer blob_;
   std::shared_ptr<const Graph> graph_;
   std::optional<Time> failing_since_;
   Lifetime life_;

@@ -73,6 +73,7 @@ Difference stamp(const ClusterMap& base, Proposal& next) {
     if (entry.state != RunState::deleted || next.runs.contains(entry.run)) continue;
     difference.remove(records_prefix(entry.run), Change::Kind::remove_prefix);
     difference.remove(progress_key(entry.run), Change::Kind::remove);
+    difference.remove(peaks_key(entry.run), Change::Kind::remove);
   }
   if (term_key(next.history) != term_key(base.history)) {
     difference.remove(term_key(base.history), Change::Kind::remove);

@@ -118,14 +118,15 @@ void check_plan(const Plan& plan) {
 void check_plan(const Plan& plan, const Graph& graph) {
   if (plan.placement.empty() && plan.logs.empty() && plan.generation == 0) return;
   const std::size_t nodes = graph.nodes.size();
+  const PartId parts = cut_shape(graph).parts;
   bool fits = plan.placement.size() == nodes && plan.logs.size() == graph.log_count();
   if (plan.generation > 0 || !plan.halted) {
-    fits &= plan.processes.size() == nodes && plan.cuts.size() == cut_shape(graph).parts;
+    fits &= plan.processes.size() == nodes && plan.cuts.size() == parts;
   }
   fits &= !plan.options.rerun || plan.options.rerun->ends.size() == nodes;
-  fits &= !plan.options.rerun || plan.options.rerun->cuts.size() == cut_shape(graph).parts;
-  fits &= plan.peaks.empty() || plan.peaks.rbegin()->first < graph.links.size();
-  fits &= plan.retained.empty() || plan.retained.size() == cut_shape(graph).parts;
+  fits &= !plan.options.rerun || plan.options.rerun->cuts.size() == parts;
+  fits &= plan.peaks.fit(graph);
+  fits &= plan.retained.empty() || plan.retained.size() == parts;
   fits &= plan.processes.size() <= nodes && std::ranges::all_of(plan.cuts, [](Round cut) { return cut < kForever; });
   for (LogId log = 0; fits && log < plan.logs.size(); ++log) {
     fits = plan.logs[log].frame_bytes == graph.log(log).frame_bytes;

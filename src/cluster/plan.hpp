@@ -8,6 +8,7 @@
 #include "clock/settings.hpp"
 #include "cluster/blob.hpp"
 #include "cluster/history.hpp"
+#include "cluster/peaks.hpp"
 #include "cluster/rerun.hpp"
 #include "core/source.hpp"
 #include "graph/stretch.hpp"
@@ -65,8 +66,7 @@ struct Plan : Directory {
   std::vector<MachineId> home;               // By node: where it runs when all is well.
   std::map<LogId, MachineId> standbys;       // Where a second source runs, and so where the head goes next.
   std::vector<std::uint32_t> processes;  // By node: how many it had had when the generation began, or the run ended.
-  std::map<LinkId, std::uint32_t>
-      peaks;                    // Those whose machines may lose them: of links that have moved, and all at the end.
+  Peaks peaks;                  // Those whose machines may lose them: of writers that have moved, and all at the end.
   std::uint64_t rebalance = 0;  // The request that chose the homes, so that a repeat of it does nothing.
 
   Versions seen;                         // The stamps of all the versions that it follows from, or has taken in.

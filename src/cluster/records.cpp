@@ -65,6 +65,7 @@ LogLayout join(LogRecord record, const std::string& prefix, const Records& recor
 std::string records_prefix(RunId run) { return fmt::format("runs/{:016x}/", run); }
 std::string term_key(const History& history) { return fmt::format("terms/{:016x}", history.now().term); }
 std::string progress_key(RunId run) { return fmt::format("progress/{:016x}", run); }
+std::string peaks_key(RunId run) { return fmt::format("peaks/{:016x}", run); }
 
 RecordHash to_records(const Plan& plan, Records& records) {
   const std::string prefix = records_prefix(plan.run);

@@ -28,6 +28,7 @@ std::string records_prefix(RunId run);
 // on another history. Each also requires this key.
 std::string term_key(const History& history);
 std::string progress_key(RunId run);
+std::string peaks_key(RunId run);
 inline bool is_named_by_hash(const std::string& key) { return key.starts_with("runs/"); }
 
 // Adds the plan's records.

@@ -32,13 +32,16 @@ struct NodeReport {
             deaths, steering)
 };
 
-// From the writer's machine, which counts a frame until the credit for it has come back.
+// From the writers' machine, which counts a frame until the credit for it has come back.
 struct LinkReport {
-  LinkId link = 0;
-  std::uint32_t occupancy = 0;
-  std::uint32_t peak = 0;
-  TL_FIELDS(link, occupancy, peak)
+  std::map<NodeId, ByPort> occupancies;
+  Peaks peaks;
+  TL_FIELDS(occupancies, peaks)
 };
+
+// Links are reported only so often, which bounds what they cost the coordinator however many there are. Up to 1,250 are
+// in every report.
+inline Duration link_report_period(const Graph& graph) { return 20us * graph.links.size(); }
 
 inline constexpr Duration kLatestUnixTime{INT64_MAX / 2};  // In 2116. Differences of such times cannot overflow.
 inline bool is_sane_time(std::int64_t ns) { return ns > -kNever.count() / 2 && ns < kNever.count() / 2; }
@@ -69,7 +72,7 @@ struct RunReport {
   std::string failure;           // Why the run cannot go on.
   std::uint64_t submission = 0;  // Under which it failed.
   std::vector<NodeReport> nodes;
-  std::vector<LinkReport> links;
+  std::optional<LinkReport> links;
   std::map<NodeId, std::uint32_t> former_processes;  // Counts from its disk that `nodes` does not reach.
   std::vector<NodeId> spoiled;                       // Their last snapshots here did not match their checksums.
   std::vector<Holding> holdings;                     // By log.

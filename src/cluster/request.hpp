@@ -41,8 +41,9 @@ struct Request {
   bool leased = false;
   std::uint64_t term = 0;  // In which it was first sent.
   Sequence known = 0;
+  std::optional<std::string> links_of;  // The answer is to have only the links that are written on that machine.
   TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing, span, leased, term,
-            known)
+            known, links_of)
 
   // It must name its run. Sent again, to this coordinator or the next, "the latest" could be another.
   bool is_an_order_for_a_run() const {
@@ -53,6 +54,9 @@ struct Request {
     return verb == Verb::status || verb == Verb::list || verb == Verb::plan || (verb == Verb::open && !log);
   }
 };
+
+// For `links_of`. Links can be nine tenths of a status, so whoever asks again and again should do without.
+inline constexpr const char* kNoLinks = "";
 
 inline constexpr const char* kNeedsRecovery =
     "etcd is empty, or older than the disks; nothing is served until `tidelock recover` has rebuilt it";

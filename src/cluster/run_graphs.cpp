@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include "core/checksum.hpp"
-#include "core/codec.hpp"
 
 namespace tidelock {
 
@@ -25,23 +24,23 @@ void RunGraphs::read(Disk& disk, RunId run, const BlobName& name, std::function<
 }
 
 void RunGraphs::load(RunId run, const BlobName& name, Entry& entry) {
-  read(disk_, run, name, entry.life.guard([this, run, name, &entry](const Buffer& blob) {
-    if (!blob.empty()) {
-      entry.graph = std::make_shared<const Graph>(decode<Graph>(blob));
-      entry.on_disk = true;
-      return on_change_();
-    }
+  const auto take = entry.life.guard([this, run, name, &entry](std::shared_ptr<const Graph> graph) {
+    entry.graph = std::move(graph);
+    entry.on_disk = entry.graph != nullptr;
+    if (entry.on_disk) return on_change_();
     const auto on_loaded = [this, run, name, &entry] {
       entry.graph = entry.download->get(name);
       write(run, entry);
       on_change_();
     };
     entry.download.emplace(loop_, store_, on_loaded).get(name);
-  }));
+  });
+  disk_.read(graph_path(run), 0, name.size,
+             entry.life.guard([this, name, take](const Buffer& file) { load_blob(loop_, name, file, take); }));
 }
 
 void RunGraphs::write(RunId run, Entry& entry) {
-  disk_.replace(graph_path(run), {encode(*entry.graph)}, entry.life.guard([this, run, &entry](DiskResult result) {
+  disk_.replace(graph_path(run), {entry.download->blob()}, entry.life.guard([this, run, &entry](DiskResult result) {
     entry.disk_full = result == DiskResult::full;
     entry.on_disk = result == DiskResult::ok;
     if (entry.disk_full) loop_.after(kFullDiskRetry, entry.life.guard([this, run, &entry] { write(run, entry); }));

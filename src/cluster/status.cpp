@@ -257,7 +257,7 @@ std::string to_json(const Status& status) {
                                 {"straggler", to_json(straggler)}});
   }
   for (const NodeStatus& node : status.nodes) json["nodes"].push_back(to_json(status, node));
-  for (const auto& [link, occupancy, peak] : status.links) {
+  for (const auto& [link, occupancy, peak, id] : status.links) {
     json["links"].push_back({{"from", status.nodes.at(link.from).name},
                              {"to", status.nodes.at(link.to).name},
                              {"delay", link.delay},

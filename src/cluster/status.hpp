@@ -29,7 +29,8 @@ struct LinkStatus {
   LinkSpec spec;
   std::uint32_t occupancy = 0;
   std::uint32_t peak = 0;
-  TL_FIELDS(spec, occupancy, peak)
+  LinkId id = 0;
+  TL_FIELDS(spec, occupancy, peak, id)
 };
 
 struct LogStatus {
@@ -85,7 +86,7 @@ struct Status {
   Round checkpoint = 0;  // The least, over the graph's parts, of the latest cut on two disks.
   std::vector<MachineStatus> machines;
   std::vector<NodeStatus> nodes;
-  std::vector<LinkStatus> links;
+  std::vector<LinkStatus> links;  // Those that were asked for.
   std::vector<LogStatus> logs;
   std::vector<std::string> problems;  // For the operator.
   std::vector<CutDirective> cuts;     // By part.

@@ -237,7 +237,7 @@ bool Coordinator::has_next_reports(Duration age) const {
 // it is made afresh if etcd had more.
 void Coordinator::serve_clients(Proposal& next) {
   using Kind = RequestHandler::Outcome::Kind;
-  std::map<std::pair<RunId, bool>, std::vector<Session*>> served;
+  std::map<Question, std::vector<Session*>> served;
   for (auto& [id, session] : sessions_) {
     if (!session.request) continue;
     const auto [kind, reason] = session.request->apply(map(), next);
@@ -255,27 +255,36 @@ void Coordinator::serve_clients(Proposal& next) {
     } else if (has_next_reports(session.request->age()) && can_describe(session.request->run(), next)) {
       if (session.request->request().only_reads() && session.connection->may_write() && state_.detector.late().empty())
         state_.release(session.request->request().machine, map(), next);
-      served[{session.request->run(), verb == Verb::list}].push_back(&session);
+      served[{session.request->run(), verb == Verb::list, session.request->request().links_of}].push_back(&session);
     }
   }
-  for (const auto& [question, sessions] : served) {
-    Status status = state_.status(map(), question.first, question.second);
-    status.unix_ms = loop_.unix_time() / 1ms;
-    const Request again{.verb = question.second ? Verb::list : Verb::status, .run = question.first};
-    std::vector<std::function<void(bool)>> answers;
-    for (const Buffer bytes = encode(Answer{{}, std::move(status)}); Session * session : sessions) {
-      answers.emplace_back(session->life.guard([this, session, bytes, again](bool outdated) {
-        if (!outdated) return session->connection->send(Answer::kType, bytes, {});
-        if (!session->request) session->request.emplace(loop_, state_, again);
-      }));
-      session->request.reset();
-    }
-    const auto send_all = [answers](bool outdated) {
-      for (const auto& answer : answers) answer(outdated);
-    };
-    OpenRun* run = state_.find(question.first);
-    run != nullptr&& has_store() ? run->save_progress(map().runs.at(question.first), send_all) : send_all(false);
+  for (const auto& [question, sessions] : served) answer(question, sessions);
+}
+
+void Coordinator::answer(const Question& question, const std::vector<Session*>& sessions) {
+  Status status = state_.status(map(), question.run, question.lists);
+  status.unix_ms = loop_.unix_time() / 1ms;
+  OpenRun* run = state_.find(question.run);
+  if (run != nullptr && !status.nodes.empty()) {
+    const RunSteering& steering = *run->steering();
+    status.links = steering.links().describe(steering.graph(), map().runs.at(question.run), question.links_of);
   }
+  const bool has_links = !status.links.empty();
+  const Request again{
+      .verb = question.lists ? Verb::list : Verb::status, .run = question.run, .links_of = question.links_of};
+  std::vector<std::function<void(bool)>> answers;
+  for (const Buffer bytes = encode(Answer{{}, std::move(status)}); Session * session : sessions) {
+    answers.emplace_back(session->life.guard([this, session, bytes, again](bool outdated) {
+      if (!outdated) return session->connection->send(Answer::kType, bytes, {});
+      if (!session->request) session->request.emplace(loop_, state_, again);
+    }));
+    session->request.reset();
+  }
+  const auto send_all = [answers](bool outdated) {
+    for (const auto& answer : answers) answer(outdated);
+  };
+  if (run == nullptr || !has_store()) return send_all(false);
+  run->save_progress(map().runs.at(question.run), has_links, send_all);
 }
 
 void Coordinator::propose(Proposal next) {

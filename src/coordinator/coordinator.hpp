@@ -19,6 +19,13 @@ class Coordinator {
   void on_new_map();
 
  private:
+  // Those who ask the same get one answer.
+  struct Question {
+    RunId run = 0;
+    bool lists = false;
+    std::optional<std::string> links_of;
+    auto operator<=>(const Question&) const = default;
+  };
   struct Session {
     ConnectionPtr connection;
     std::optional<Machine> machine;  // An agent's.
@@ -42,6 +49,7 @@ class Coordinator {
   bool may_yet_be_written(const ClusterMap& next) const;
   bool has_next_reports(Duration age) const;
   void serve_clients(Proposal& next);
+  void answer(const Question& question, const std::vector<Session*>& sessions);
   bool can_describe(RunId run, const ClusterMap& seen) const;
   void propose(Proposal next);
   bool has_store() const;

@@ -160,9 +160,6 @@ void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteeri
     }
     status.nodes.push_back({name, plan.placement[node], report});
   }
-  for (LinkId link = 0; link < graph.links.size(); ++link) {
-    status.links.push_back({graph.links[link], progress.occupancies[link], progress.peaks[link]});
-  }
 }
 
 }  // namespace
@@ -254,7 +251,7 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
                     "wait for a sound one",
                     steering.graph().nodes[reports.latest(id)->spoiled.front()].name, plan.machines[id].name));
   }
-  status.held_back_by = find_holdback(steering.graph(), cuts.shape(), status, plan.report_period());
+  status.held_back_by = find_holdback(steering.graph(), cuts.shape(), status, steering.links(), plan.report_period());
   status.overloaded = steering.pace().is_scheduled() && steering.pace().behind_for() > kOverloadAfter &&
                       steering.pace().rate() > 0 && status.held_back_by && status.held_back_by->kind != "feed";
   status.cuts = cuts.directives();

@@ -11,8 +11,9 @@ constexpr double kBusy = 0.7;     // Capacities lean high, so a node at its limi
 // Looks at the part of the graph that is furthest behind.
 class Inquiry {
  public:
-  Inquiry(const Graph& graph, const CutShape& shape, const Status& status, Duration report_period)
-      : graph_(graph), status_(status), stale_s_(kStaleReports * to_seconds(report_period)) {
+  Inquiry(const Graph& graph, const CutShape& shape, const Status& status, const LinkCounts& links,
+          Duration report_period)
+      : graph_(graph), status_(status), links_(links), stale_s_(kStaleReports * to_seconds(report_period)) {
     const std::vector<bool> on_purpose = behind_on_purpose();
     const auto place = [&](NodeId node) {
       return std::tuple(on_purpose[node], report(node).round, report(node).hold == Hold::barrier);
@@ -55,19 +56,19 @@ class Inquiry {
   }
 
   // A node's hold and its `held_by` are read a moment apart, so they may not fit.
-  const LinkStatus* awaited_link(NodeId node) const {
+  const LinkSpec* awaited_link(NodeId node) const {
     const NodeReport& seen = report(node);
     const auto& links = seen.hold == Hold::input ? graph_.nodes[node].inputs : graph_.nodes[node].links;
     const bool waits = (seen.hold == Hold::input || seen.hold == Hold::port) && seen.held_by < links.size();
-    return waits ? &status_.links[links[seen.held_by]] : nullptr;
+    return waits ? &graph_.links[links[seen.held_by]] : nullptr;
   }
 
   // The sources of a branch, while they wait for its outlet, and the nodes that wait for them.
   std::vector<bool> behind_on_purpose() const {
     std::vector<bool> found(graph_.nodes.size());
     for (const NodeId node : depth_first_order(graph_)) {
-      const LinkStatus* link = report(node).hold == Hold::input ? awaited_link(node) : nullptr;
-      found[node] = report(node).hold == Hold::outlet || (link != nullptr && found[link->spec.from]);
+      const LinkSpec* link = report(node).hold == Hold::input ? awaited_link(node) : nullptr;
+      found[node] = report(node).hold == Hold::outlet || (link != nullptr && found[link->from]);
     }
     return found;
   }
@@ -114,8 +115,8 @@ class Inquiry {
 
   // The node with the lowest round can always step, unless something that was sent to it has not come.
   Holdback standstill() const {
-    const LinkStatus* link = awaited_link(last_);
-    if (link != nullptr && crosses(link->spec)) return blame(link->spec, "is not getting through");
+    const LinkSpec* link = awaited_link(last_);
+    if (link != nullptr && crosses(*link)) return blame(*link, "is not getting through");
     for (const LogStatus& log : status_.logs) {
       if (log.is_feed && log.node == last_ && report(last_).hold == Hold::input) {
         return {"feed", log.name, "cannot be read from its log"};
@@ -126,16 +127,16 @@ class Inquiry {
 
   // A reader that waits for a link which its writer sees as well filled is waiting for the wire, or for a core.
   std::optional<Holdback> slow_delivery() const {
-    std::vector<const LinkStatus*> slow;
+    std::vector<const LinkSpec*> slow;
     for (const NodeId node : nodes_) {
-      const LinkStatus* link = report(node).hold == Hold::input ? awaited_link(node) : nullptr;
-      if (link != nullptr && 2 * link->occupancy >= link->spec.bound) slow.push_back(link);
+      const LinkSpec* link = report(node).hold == Hold::input ? awaited_link(node) : nullptr;
+      if (link != nullptr && 2 * links_.occupancy(graph_, link - graph_.links.data()) >= link->bound)
+        slow.push_back(link);
     }
     if (slow.empty()) return {};
-    const auto local = std::ranges::count_if(slow, [&](const LinkStatus* link) { return !crosses(link->spec); });
+    const auto local = std::ranges::count_if(slow, [&](const LinkSpec* link) { return !crosses(*link); });
     const bool short_of_cores = 2 * local > std::ssize(slow);
-    const LinkSpec& link =
-        (*std::ranges::find(slow, !short_of_cores, [&](auto* each) { return crosses(each->spec); }))->spec;
+    const LinkSpec& link = **std::ranges::find(slow, !short_of_cores, [&](auto* each) { return crosses(*each); });
     if (!short_of_cores) return blame(link, "is slow to cross; a larger bound or more bandwidth would help");
     return Holdback{"machine", status_.machines[status_.nodes[link.to].machine].machine.name,
                     "has nodes waiting for a core"};
@@ -144,17 +145,18 @@ class Inquiry {
   // Nodes that wait for each other in a ring.
   std::optional<Holdback> tight_loop() const {
     std::vector<bool> seen(graph_.nodes.size());
-    const LinkStatus* link = awaited_link(last_);
+    const LinkSpec* link = awaited_link(last_);
     for (NodeId node = last_; link != nullptr; link = awaited_link(node)) {
-      if (seen[node]) return blame(link->spec, "is on a cycle with too little delay or room; see `tidelock check`");
+      if (seen[node]) return blame(*link, "is on a cycle with too little delay or room; see `tidelock check`");
       seen[node] = true;
-      node = report(node).hold == Hold::input ? link->spec.from : link->spec.to;
+      node = report(node).hold == Hold::input ? link->from : link->to;
     }
     return {};
   }
 
   const Graph& graph_;
   const Status& status_;
+  const LinkCounts& links_;
   double stale_s_;
   NodeId last_ = 0;            // With the lowest round.
   std::vector<NodeId> nodes_;  // Its part.
@@ -163,9 +165,9 @@ class Inquiry {
 }  // namespace
 
 std::optional<Holdback> find_holdback(const Graph& graph, const CutShape& shape, const Status& status,
-                                      Duration report_period) {
+                                      const LinkCounts& links, Duration report_period) {
   if (status.state != RunState::running) return {};
-  return Inquiry(graph, shape, status, report_period).conclude();
+  return Inquiry(graph, shape, status, links, report_period).conclude();
 }
 
 }  // namespace tidelock

@@ -4,13 +4,13 @@
 // following who waits for whom mostly finds noise. This goes by what lasts instead: backlogs, rounds and rates.
 #pragma once
 
-#include "cluster/status.hpp"
+#include "coordinator/link_counts.hpp"
 #include "graph/cut.hpp"
 
 namespace tidelock {
 
 // Nothing while the graph is on its schedule, as far as reports that are `report_period` apart can tell.
 std::optional<Holdback> find_holdback(const Graph& graph, const CutShape& shape, const Status& status,
-                                      Duration report_period);
+                                      const LinkCounts& links, Duration report_period);
 
 }  // namespace tidelock

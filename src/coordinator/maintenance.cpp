@@ -35,8 +35,7 @@ void rebalance(std::uint64_t request, Plan& plan, const RunReports& reports, con
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     if (reports.takes_work(id) && !reports.settled(id)) return;
   }
-  plan.rebalance = request;
-  run.steering()->rebalance(plan, reports);
+  run.steering()->rebalance(request, plan, reports);
 }
 
 void hand_over_if_better(ClusterRecord& cluster, const FailureDetector& detector) {

@@ -1,5 +1,6 @@
 #include "coordinator/open_run.hpp"
 
+#include "cluster/records.hpp"
 #include "coordinator/reruns.hpp"
 #include "coordinator/survey.hpp"
 
@@ -10,7 +11,11 @@ constexpr Duration kLease = 60s;
 
 void keep_to_graph(RunReport& report, const Graph& graph) {
   for (const NodeReport& node : report.nodes) well_formed(node.node < graph.nodes.size(), "an unknown node");
-  for (const LinkReport& link : report.links) well_formed(link.link < graph.links.size(), "an unknown link");
+  if (report.links) {
+    const std::map<NodeId, ByPort>& occupancies = report.links->occupancies;
+    well_formed(report.links->peaks.fit(graph), "an unknown link");
+    well_formed(occupancies.empty() || occupancies.rbegin()->first < graph.nodes.size(), "an unknown link");
+  }
   for (const Holding& holding : report.holdings) well_formed(holding.log < graph.log_count(), "an unknown log");
   for (const auto& [feed, end] : report.fetched) well_formed(graph.is_feed(feed) && end < kForever, "an unknown feed");
   for (const SourceReport& source : report.sources) well_formed(graph.is_feed(source.feed), "a source of no feed");
@@ -34,21 +39,26 @@ OpenRun::OpenRun(Loop& loop, Store& store, const Plan& plan)
       run_(plan.run),
       fenced_at_(plan.fenced_at),
       opened_at_(loop.now()),
-      note_(loop, store, plan.run),
+      note_(loop, store, progress_key(plan.run)),
+      peaks_note_(loop, store, peaks_key(plan.run)),
       schedule_(loop, plan) {}
 
 void OpenRun::hear(Report& report, const Graph* graph) {
   if (graph == nullptr) report.runs.erase(run_);
-  if (report.runs.contains(run_)) keep_to_graph(report.runs.at(run_), *graph);
+  if (report.runs.contains(run_)) {
+    RunReport& share = report.runs.at(run_);
+    keep_to_graph(share, *graph);
+    if (share.links) links_heard_[report.machine.name] = *std::exchange(share.links, std::nullopt);
+  }
   schedule_.hear(report, report.runs.contains(run_) ? report.runs.at(run_).schedule : ScheduleReport{});
 }
 
 void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> graph, const RunReports& reports,
                     bool calling_roll, const Ties& ties) {
-  if (!steering_ && graph && note_.inherited()) {
-    steering_ = std::make_unique<RunSteering>(loop_, std::move(graph), *note_.inherited());
+  if (!steering_ && graph && note_.inherited() && peaks_note_.inherited()) {
+    steering_ = std::make_unique<RunSteering>(loop_, std::move(graph), *note_.inherited(), *peaks_note_.inherited());
   }
-  if (steering_) steering_->steer(next, reports, ties);
+  if (steering_) steering_->steer(next, reports, std::exchange(links_heard_, {}), ties);
   schedule_.update(plan, calling_roll, steering_ ? steering_->progress().front() : 0);
   if (const auto age = schedule_.age(); age && has_counts() && plan.has_started() && !plan.options.rerun) {
     feed_lags_.update(plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(), *age, loop_.now());
@@ -57,6 +67,8 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
     lateness_.update(loop_.now(), plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(),
                      schedule_age(), feed_lag());
   if (has_counts() && loop_.now() - note_.saved_at() >= kProgressPeriod) note_.save(steering_->progress());
+  if (has_counts() && loop_.now() - peaks_note_.saved_at() >= kProgressPeriod + link_report_period(steering_->graph()))
+    peaks_note_.save(steering_->links());
   if (!reports.saves(plan.version.sequence).enough()) return;
   trimmed_.clear();
   for (const LogLayout& log : plan.logs) trimmed_.push_back(log.trimmed);
@@ -84,16 +96,24 @@ std::vector<std::string> OpenRun::lapsed_pins(const Plan& plan) {
   return lapsed;
 }
 
-void OpenRun::save_progress(const Plan& plan, std::function<void(bool outdated)> done) {
+void OpenRun::save_progress(const Plan& plan, bool with_peaks, const std::function<void(bool outdated)>& done) {
   if (!has_counts()) return done(false);
+  const auto saved = [done, left = std::make_shared<int>(with_peaks ? 2 : 1),
+                      any = std::make_shared<bool>()](bool outdated) {
+    *any |= outdated;
+    if (--*left == 0) done(*any);
+  };
   const bool is_recovering = std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.tail.recovered; });
-  note_.save(steering_->progress(),
-             [this, is_recovering, given = steering_->progress(), done = std::move(done)]() mutable {
-               steering_->learn(note_.stored());
-               // A later epoch shows that this coordinator has been deposed, unless it is one that a recovery has not
-               // heard of.
-               done(given.learn(note_.stored()) || (!is_recovering && given.lacks_epochs_of(note_.stored())));
-             });
+  note_.save(steering_->progress(), [this, is_recovering, given = steering_->progress(), saved]() mutable {
+    steering_->learn(note_.stored());
+    // A later epoch shows that this coordinator has been deposed, unless it is one that a recovery has not heard of.
+    saved(given.learn(note_.stored()) || (!is_recovering && given.lacks_epochs_of(note_.stored())));
+  });
+  if (!with_peaks) return;
+  peaks_note_.save(steering_->links(), [this, given = steering_->links(), saved]() mutable {
+    steering_->learn(peaks_note_.stored());
+    saved(given.raise_to(peaks_note_.stored()));
+  });
 }
 
 RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const RunReports& reports,

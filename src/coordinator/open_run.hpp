@@ -2,10 +2,10 @@
 #pragma once
 
 #include "coordinator/feed_lags.hpp"
-#include "coordinator/progress_note.hpp"
 #include "coordinator/rerun_pace.hpp"
 #include "coordinator/run_steering.hpp"
 #include "coordinator/schedule.hpp"
+#include "coordinator/stored_counts.hpp"
 
 namespace tidelock {
 
@@ -28,7 +28,7 @@ class OpenRun {
   std::vector<std::string> lapsed_pins(const Plan& plan);
   RunDirective directive_for(MachineId machine, const Plan& plan, const RunReports& reports, const Ties& ties) const;
   // `done` runs once etcd has the counts that status gives now. They are `outdated` if it had more.
-  void save_progress(const Plan& plan, std::function<void(bool outdated)> done);
+  void save_progress(const Plan& plan, bool with_peaks, const std::function<void(bool outdated)>& done);
 
   // Null until the graph and the last coordinator's counts have been loaded.
   RunSteering* steering() const { return steering_.get(); }
@@ -49,7 +49,9 @@ class OpenRun {
   RunId run_;
   Sequence fenced_at_;
   Time opened_at_;
-  ProgressNote note_;
+  StoredCounts<Progress> note_;
+  StoredCounts<LinkCounts> peaks_note_;
+  LinkCounts::Heard links_heard_;  // Since the last step. The machine's next report may be without them.
   Schedule schedule_;
   FeedLags feed_lags_;
   Lateness lateness_;

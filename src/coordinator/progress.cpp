@@ -5,8 +5,6 @@ namespace tidelock {
 void Progress::update(const Plan& plan, const Graph& graph, const RunReports& reports) {
   if (run != plan.run || switched_at != plan.switched_at) *this = {.run = plan.run, .switched_at = plan.switched_at};
   logs.resize(graph.log_count());
-  peaks.resize(graph.links.size());
-  occupancies.resize(graph.links.size());
   processes.resize(graph.nodes.size());
   furthest.resize(graph.nodes.size());
   nodes.resize(graph.nodes.size());
@@ -26,7 +24,6 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
   }
   compared.add(plan.findings.compared);
   note(plan.findings.first);
-  for (const auto& [link, peak] : plan.peaks) peaks.at(link) = std::max(peaks.at(link), peak);
   for (MachineId machine = 0; machine < plan.machines.size(); ++machine) {
     const RunReport* report = reports.latest(machine);
     if (report == nullptr) continue;
@@ -41,10 +38,6 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
     compared.add(report->compared);
     note(report->difference);
     for (const auto& [node, count] : report->former_processes) processes.at(node) = std::max(processes.at(node), count);
-    for (const LinkReport& link : report->links) {
-      peaks.at(link.link) = std::max(peaks.at(link.link), link.peak);
-      if (plan.placement.at(graph.links[link.link].from) == machine) occupancies[link.link] = link.occupancy;
-    }
     if (reports.current(machine) == nullptr) continue;  // Its marks may be of an earlier epoch.
     for (const Holding& holding : report->holdings) {
       Mark& mark = logs.at(holding.log);
@@ -78,7 +71,6 @@ bool Progress::learn(const Progress& shown) {
       raise(logs[log].committed, theirs.committed);
     if (theirs.most() > logs[log].most()) raise(logs[log].most_before, theirs.most());
   }
-  for (std::size_t i = 0; i < std::min(peaks.size(), shown.peaks.size()); ++i) raise(peaks[i], shown.peaks[i]);
   for (std::size_t i = 0; i < std::min(processes.size(), shown.processes.size()); ++i)
     raise(processes[i], shown.processes[i]);
   return is_news;
@@ -105,7 +97,6 @@ void Progress::raise_to(const Progress& other) {
     logs[i] = std::ranges::max(logs[i], other.logs[i], {}, reach);
     logs[i].most_before = most_before;
   }
-  raise(peaks, other.peaks);
   raise(processes, other.processes);
   raise(furthest, other.furthest);
   raise(audited, other.audited);

@@ -22,18 +22,16 @@ struct Progress {
 
   RunId run = 0;
   std::vector<Mark> logs;
-  std::vector<std::uint32_t> peaks;       // By link.
   std::vector<std::uint32_t> processes;   // By node.
   std::vector<Round> furthest;            // By node.
   std::vector<Round> audited;             // By node, in an audit: the plan has all that there is to find before.
   Compared compared;                      // What that audit had something to compare with.
   std::optional<Discrepancy> difference;  // The plan's, since this may outlast the plan when etcd is lost.
   Sequence switched_at = 0;               // As in the plan. The counts of another history say nothing of this one.
-  TL_FIELDS(run, logs, peaks, processes, furthest, audited, compared, difference, switched_at)
+  TL_FIELDS(run, logs, processes, furthest, audited, compared, difference, switched_at)
 
   // Not stored: the latest figures, kept for when their machine no longer gives any.
   std::vector<NodeReport> nodes;
-  std::vector<std::uint32_t> occupancies;
 
   void update(const Plan& plan, const Graph& graph, const RunReports& reports);
   void raise_to(const Progress& other);  // Wherever that is of the same run, and further on.

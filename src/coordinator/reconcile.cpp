@@ -92,7 +92,7 @@ void absorb_counts(Plan& plan, const Plan& other) {
   plan.processes.resize(std::max(plan.processes.size(), other.processes.size()));
   for (NodeId node = 0; node < other.processes.size(); ++node)
     plan.processes[node] = std::max(plan.processes[node], other.processes[node]);
-  for (const auto& [link, peak] : other.peaks) plan.peaks[link] = std::max(plan.peaks[link], peak);
+  plan.peaks.raise_to(other.peaks);
 }
 
 // The other version's machines have acted on it: they have trimmed, kept checkpoints for that, and moved copies.

@@ -82,14 +82,6 @@ std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape
   return {};
 }
 
-std::vector<MachineId> place_beside_others(const Graph& graph, std::vector<Candidate> machines, std::size_t seat) {
-  seat %= machines.size();
-  std::rotate(machines.begin(), machines.begin() + static_cast<std::ptrdiff_t>(seat), machines.end());
-  std::vector<MachineId> placement = place(graph, machines, {});
-  for (MachineId& machine : placement) machine = (machine + seat) % machines.size();
-  return placement;
-}
-
 void borrow_logs(Plan& plan, const Graph& graph, const CutShape& shape) {
   const Rerun& rerun = *plan.options.rerun;
   for (LogId id = 0; id < plan.logs.size(); ++id) {

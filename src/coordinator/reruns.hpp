@@ -15,8 +15,6 @@ const Plan* borrower_of(RunId run, const ClusterMap& map);
 std::string why_rerun_is_refused(const Rerun& rerun, const ClusterMap& map);
 std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape& shape, const Ties& ties);
 
-// As place(), but as though the machines were listed from `seat` on.
-std::vector<MachineId> place_beside_others(const Graph& graph, std::vector<Candidate> machines, std::size_t seat);
 // Makes the logs of a re-run that has just started begin where it does.
 void borrow_logs(Plan& plan, const Graph& graph, const CutShape& shape);
 

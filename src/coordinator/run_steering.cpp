@@ -37,15 +37,17 @@ std::vector<Candidate> by_their_queues(std::vector<Candidate> machines, const Ru
 
 }  // namespace
 
-RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress)
+RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress, LinkCounts links)
     : loop_(loop),
       graph_(std::move(graph)),
       progress_(std::move(progress)),
+      links_(std::move(links)),
+      placer_(loop, graph_),
       cuts_(loop, graph_),
       recomputation_(loop, graph_),
       senders_(loop, *graph_) {}
 
-void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties) {
+void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts::Heard& links, const Ties& ties) {
   if (plan.options.rerun && !plan.ended()) {
     if (std::string reason = why_rerun_fails(plan, *graph_, cuts_.shape(), ties); !reason.empty()) {
       plan.enter(RunState::failed);
@@ -58,6 +60,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
     start(plan, reports);
   if (!plan.has_started()) return;
   progress_.update(plan, *graph_, reports);
+  links_.update(plan, reports, links);
   weigh_evidence(plan, *graph_, cuts_.shape(), reports, progress_);
   recall_saved(plan, reports, progress_);
   stretches_.update(plan, reports);
@@ -88,7 +91,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const Ties& ties)
       pin.unrecorded = stretches_.complete().missing(stretches_within(pin, plan));
   }
   if (!plan.computes() && plan.generation > 0 && reports.all_current()) {
-    for (LinkId link = 0; link < graph_->links.size(); ++link) plan.peaks[link] = progress_.peaks[link];
+    plan.peaks.raise_to(links_.peaks);
     plan.processes = progress_.processes;
   }
   LogSteering logs(plan, *graph_, reports, progress_, loop_.unix_time());
@@ -165,10 +168,11 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
   return can_replay || complete ? Remedy::catch_up : Remedy::spare;
 }
 
-void RunSteering::start(Plan& plan, const RunReports& reports) const {
-  const std::vector<Candidate> machines = candidates(plan, reports);
-  plan.placement = plan.home =
-      place_beside_others(*graph_, machines, plan.options.rerun ? plan.options.rerun->seat : 0);
+void RunSteering::start(Plan& plan, const RunReports& reports) {
+  const auto placement =
+      placer_.ask({.seat = plan.options.rerun ? plan.options.rerun->seat : 0}, candidates(plan, reports));
+  if (!placement) return;
+  plan.placement = plan.home = *placement;
   plan.stride = std::min(plan.options.stride, kLongestStride);
   if (plan.stride == 0) plan.stride = choose_stride(*graph_, plan.options.clock.rate, plan.options.retain);
   LogSteering(plan, *graph_, reports, progress_, loop_.unix_time()).create_all();
@@ -188,11 +192,12 @@ void RunSteering::start(Plan& plan, const RunReports& reports) const {
 }
 
 // Nodes go to their new homes as they would after a repair, and the heads of their logs follow them.
-void RunSteering::rebalance(Plan& plan, const RunReports& reports) {
+void RunSteering::rebalance(std::uint64_t request, Plan& plan, const RunReports& reports) {
+  const auto homes = placer_.ask({request}, candidates(plan, reports));
+  if (!homes) return;
   failed_homes_.clear();
-  const std::vector<Candidate> machines = candidates(plan, reports);
-  plan.home = place(*graph_, machines, {});
-  plan.home = place_inputs(*graph_, machines, plan.home, senders_.inputs(plan, reports, plan.home));
+  plan.home = place_inputs(*graph_, candidates(plan, reports), *homes, senders_.inputs(plan, reports, *homes));
+  plan.rebalance = request;
 }
 
 // Nodes and heads move at once, so that the feeds and the graph stop at the same time.
@@ -291,17 +296,19 @@ void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) {
     cuts.push_back(*cuts_.best_start(part));
   }
   seat_by_snapshots(placement, plan, reports);
-  if (std::ranges::count(placement, kNoMachine) > 0)
-    placement = place(*graph_, by_their_queues(candidates(plan, reports), reports), placement);
+  if (std::ranges::count(placement, kNoMachine) > 0) {
+    const auto placed = placer_.ask({plan.generation, placement}, by_their_queues(candidates(plan, reports), reports));
+    if (!placed) return;
+    placement = *placed;
+  }
 
   for (const MachineId id : plan.placement) {
     if (reports.percent_kept(id) < 100) relieved_.insert(id);
   }
   if (!plan.halted && !cuts_.wants_rewind() && placement == plan.placement) return;
-  for (LinkId link = 0; link < graph_->links.size() && plan.generation > 0; ++link) {
-    const NodeId writer = graph_->links[link].from;
-    const MachineId before = plan.placement[writer];
-    if (before != placement[writer] || !reports.settled(before)) plan.peaks[link] = progress_.peaks[link];
+  for (const auto& [writer, peaks] : links_.peaks.by_writer) {
+    const MachineId before = plan.placement.at(writer);
+    if (before != placement[writer] || !reports.settled(before)) plan.peaks.raise(writer, peaks);
   }
   plan.processes = progress_.processes;
   for (std::uint32_t& count : plan.processes) count = std::max(count, std::min(plan.generation, 1U));

@@ -6,7 +6,9 @@
 #include <set>
 
 #include "coordinator/cut_keeper.hpp"
+#include "coordinator/link_counts.hpp"
 #include "coordinator/log_steering.hpp"
+#include "coordinator/placer.hpp"
 #include "coordinator/recomputation.hpp"
 #include "coordinator/senders.hpp"
 #include "coordinator/stretch_keeper.hpp"
@@ -27,19 +29,22 @@ struct Ties {
 
 class RunSteering {
  public:
-  RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress);
+  RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress, LinkCounts links);
 
   // Changes `plan`, which the failure detector has just updated.
-  void steer(Plan& plan, const RunReports& reports, const Ties& ties);
-  // Spreads the graph afresh over the machines that take work, of which there must be one.
-  void rebalance(Plan& plan, const RunReports& reports);
+  void steer(Plan& plan, const RunReports& reports, const LinkCounts::Heard& links, const Ties& ties);
+  // Spreads the graph afresh over the machines that take work, of which there must be one. It may have to be asked
+  // again.
+  void rebalance(std::uint64_t request, Plan& plan, const RunReports& reports);
   // Somebody wants to append to it, which they may even if the run has ended.
   void open_feed(LogId log) { asked_at_[log] = loop_.now(); }
   void force_seal(LogId log, Epoch epoch) { forced_.emplace(log, epoch); }
   void learn(const Progress& shown) { progress_.learn(shown); }
+  void learn(const LinkCounts& shown) { links_.raise_to(shown); }
 
   const Graph& graph() const { return *graph_; }
   const Progress& progress() const { return progress_; }
+  const LinkCounts& links() const { return links_; }
   const CutKeeper& cuts() const { return cuts_; }
   const Pace& pace() const { return pace_; }
   const std::vector<Accusation>& accusations() const { return accusations_; }
@@ -49,7 +54,7 @@ class RunSteering {
   RoundSet stretches_within(const Pin& pin, const Plan& plan) const;
 
  private:
-  void start(Plan& plan, const RunReports& reports) const;
+  void start(Plan& plan, const RunReports& reports);
   void heed_reports(Plan& plan, const RunReports& reports) const;
   void draw_feeds(Plan& plan, const RunReports& reports) const;
   std::vector<MachineId> placement_now(Plan& plan, const RunReports& reports) const;
@@ -67,6 +72,8 @@ class RunSteering {
   Loop& loop_;
   std::shared_ptr<const Graph> graph_;
   Progress progress_;
+  LinkCounts links_;
+  Placer placer_;
   CutKeeper cuts_;
   StretchKeeper stretches_;
   Recomputation recomputation_;

@@ -1,6 +1,7 @@
 // Time, as the protocols are handed it. Everything that one loop runs, runs on one thread, one task at a time.
 #pragma once
 
+#include <exception>
 #include <functional>
 #include <memory>
 #include <utility>
@@ -22,6 +23,31 @@ class Loop {
   virtual void after(Duration delay, Task task) = 0;
   // Runs tasks in the order given. The one call that other threads may make.
   virtual void post(Task task) = 0;
+
+  // For a job that would keep the loop from its heartbeats and frames. `work` runs elsewhere, so it may touch only what
+  // it owns or what nothing changes. `done` gets its result on the loop, and what it threw is thrown there instead.
+  template <class Work, class Done>
+  void offload(Work work, Done done) {
+    struct Outcome {
+      std::invoke_result_t<Work> result;
+      std::exception_ptr error;
+    };
+    const auto outcome = std::make_shared<Outcome>();
+    const auto try_it = [outcome, work = std::move(work)] {
+      try {
+        outcome->result = work();
+      } catch (...) {
+        outcome->error = std::current_exception();
+      }
+    };
+    run_elsewhere(try_it, [outcome, done = std::move(done)]() mutable {
+      if (outcome->error) std::rethrow_exception(outcome->error);
+      done(std::move(outcome->result));
+    });
+  }
+
+ private:
+  virtual void run_elsewhere(Task work, Task done) = 0;
 };
 
 // Drops the callbacks of an object that is gone. Make it a member, and wrap whatever captures `this`.

@@ -65,13 +65,14 @@ std::vector<Round> resting_rounds(const Graph& graph, const std::vector<Round>& 
   for (NodeId node = 0; node < stops.size(); ++node) {
     if (stops[node] != kForever) nearest.emplace(stops[node], node);
   }
-  std::vector<Round> rounds(graph.nodes.size(), kForever);
+  std::vector<Round> rounds = stops;
   while (!nearest.empty()) {
     const Reached next = nearest.top();
     nearest.pop();
-    if (rounds[next.second] != kForever) continue;
-    rounds[next.second] = next.first;
-    for_each_neighbour(graph, next.second, [&](NodeId node, Round lead) { nearest.emplace(next.first + lead, node); });
+    if (next.first > rounds[next.second]) continue;
+    for_each_neighbour(graph, next.second, [&](NodeId node, Round lead) {
+      if (next.first + lead < rounds[node]) nearest.emplace(rounds[node] = next.first + lead, node);
+    });
   }
   return rounds;
 }

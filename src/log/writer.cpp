@@ -6,8 +6,10 @@ namespace tidelock {
 namespace {
 constexpr Duration kCheckPeriod = 20ms;
 constexpr Duration kPatience = 5s;  // A head repeats itself more often than this.
-constexpr Duration kGatherTime = 8ms;
 constexpr std::size_t kWorthSendingBytes = kLogBatchBytes / 2;
+
+// A head that is late may have more messages than it can handle, so it gets fewer, and fuller ones.
+Duration gather_time(std::size_t in_flight) { return in_flight <= 2 ? 8ms : in_flight == 3 ? 32ms : 96ms; }
 }  // namespace
 
 LogWriter::LogWriter(LogAccess access, LogId log, Round first, std::size_t window_bytes, Sender sender)
@@ -41,7 +43,8 @@ void LogWriter::push(Buffer frames) {
   if ((end_ - sent_ + count) * frame_bytes_ > kLogBatchBytes) send_gathered();
   gathered_.push_back(std::move(frames));
   end_ += count;
-  const Duration wait = sent_at_ + kGatherTime - access_.loop.now();
+  in_flight_.erase(in_flight_.begin(), std::ranges::upper_bound(in_flight_, acked_));
+  const Duration wait = sent_at_ + gather_time(in_flight_.size()) - access_.loop.now();
   if (wait <= 0ms || room() == 0 || (end_ - sent_) * frame_bytes_ >= kWorthSendingBytes) return send_gathered();
   if (gathered_.size() == 1) access_.loop.after(wait, gathering_.guard([this] { send_gathered(); }));
 }
@@ -67,6 +70,7 @@ void LogWriter::send_gathered() {
   gathered_.clear();
   sent_ = end_;
   sent_at_ = access_.loop.now();
+  in_flight_.push_back(sent_);
 }
 
 void LogWriter::keep_connected() {

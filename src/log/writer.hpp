@@ -55,7 +55,8 @@ class LogWriter {
   Buffers gathered_;            // From there up to `end_`.
   RoundSet flagged_;
   Time sent_at_ = -kNever;
-  bool answered_ = false;  // On this connection.
+  std::deque<Round> in_flight_;  // Where each message ends that is not yet acknowledged.
+  bool answered_ = false;        // On this connection.
   bool accepted_ = false;
   bool refused_ = false;
   std::size_t detours_ = 0;  // The followers take turns, since one of them may be cut off too.

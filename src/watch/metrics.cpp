@@ -120,12 +120,11 @@ void add_nodes(Exposition& out, const Labelled<Status>& runs, MachineId self) {
 void add_links(Exposition& out, const Labelled<Status>& runs, MachineId self) {
   Labelled<LinkStatus> links;
   for (const auto& [run, status] : runs) {
-    for (LinkId id = 0; id < status->links.size(); ++id) {
-      const LinkStatus& link = status->links[id];
+    for (const LinkStatus& link : status->links) {
       const NodeStatus& writer = status->nodes.at(link.spec.from);
       if (writer.machine != self) continue;
       const std::string& reader = status->nodes.at(link.spec.to).name;
-      links.emplace_back(fmt::format(R"({},link="{}",from="{}",to="{}")", run, id, writer.name, reader), &link);
+      links.emplace_back(fmt::format(R"({},link="{}",from="{}",to="{}")", run, link.id, writer.name, reader), &link);
     }
   }
   out.each("link_occupancy_frames", "Frames handed to the link and not yet read.", links, &LinkStatus::occupancy);

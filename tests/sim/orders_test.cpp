@@ -75,7 +75,7 @@ TEST_P(RacingOrders, ARunIsNotSubmittedToAnEtcdThatHasJustLostItsGraph) {
   const Etcd::Image snapshot = world.etcd().snapshot();
   Process& process = console.spawn("upload");
   BlobName graph;
-  process.emplace<BlobUpload>(process.loop(), process.store(), encode(pair()), [&](BlobName name) { graph = name; });
+  process.emplace<BlobUpload>(process.loop(), process.store(), to_blob(pair()), [&](BlobName name) { graph = name; });
   world.run_for(1s);
   world.weather().etcd = {10ms, 1ms};
   std::optional<Answer> answer;

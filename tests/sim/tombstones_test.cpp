@@ -76,7 +76,7 @@ TEST_P(FolderWithoutAPlan, IsFreedIfItsRunWasDeletedWhileTheMachineWasAway) {
   world.run_for(1s);
   Computer& absent = cluster.machine("m3").computer();
   const Graph graph = parse_graph(kGraph, "pair.toml", cluster.workload().catalog);
-  absent.drive().set_capacity(absent.drive().used_bytes() + encode(graph).size());
+  absent.drive().set_capacity(absent.drive().used_bytes() + to_blob(graph).size());
   const RunId run = cluster.submit(graph, {.machines = 4}).value().run;
   world.run_for(1s);
   ASSERT_THAT(absent.drive().paths(run_folder(run)), testing::Not(testing::IsEmpty()));

@@ -65,7 +65,7 @@ int submit(const Options& options) {
       fmt::print(stderr, "{}\n", reason);
       complain_at = session.loop().now() + 30s;
     }
-    status = session.ask({});
+    status = session.ask({.links_of = kNoLinks});
     if (status.phase != Phase::normal) throw Failure(kNeedsRecovery);
   }
   if (status.state == RunState::failed) throw Failure(status.failure);

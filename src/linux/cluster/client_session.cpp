@@ -150,7 +150,7 @@ Status ClientSession::submit(const Graph& graph, const std::string& name, const 
 
 BlobName ClientSession::upload(const Graph& graph, Duration timeout) {
   std::optional<BlobName> name;
-  const BlobUpload upload(loop_, store_, encode(graph), [&](BlobName done) { name = std::move(done); });
+  const BlobUpload upload(loop_, store_, to_blob(graph), [&](BlobName done) { name = std::move(done); });
   if (!run_until([&] { return name.has_value(); }, timeout)) throw Failure("cannot write to " + store_.last_error());
   return *name;
 }
@@ -166,7 +166,7 @@ Request ClientSession::prepare(const Graph& graph, const std::string& name, cons
 Status ClientSession::submit(const Graph& graph, const Request& request, Duration timeout) {
   // If the last run of that graph was deleted just now, the graph has gone with it, and the answer waits for that.
   std::optional<BlobUpload> upload;
-  const Ticker uploads(loop_, 5s, [&] { upload.emplace(loop_, store_, encode(graph), [](const BlobName&) {}); });
+  const Ticker uploads(loop_, 5s, [&] { upload.emplace(loop_, store_, to_blob(graph), [](const BlobName&) {}); });
   Status status = ask(request, timeout);
   view_.choose({request.name, status.run});
   return status;

@@ -21,7 +21,7 @@ Status status_from_folders(const std::string& dir, const Plan& plan) {
   for (NodeId node = 0; node < graph.nodes.size(); ++node) {
     status.nodes.push_back({graph.nodes[node].name, plan.placement.at(node)});
   }
-  for (const LinkSpec& link : graph.links) status.links.push_back({link});
+  for (LinkId id = 0; id < graph.links.size(); ++id) status.links.push_back({.spec = graph.links[id], .id = id});
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const LogLayout& layout = plan.logs[log];
     status.logs.push_back({layout.name, layout.is_feed, graph.log(log).node, StoredLog(dir, plan, log).end(),

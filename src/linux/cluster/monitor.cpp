@@ -53,10 +53,10 @@ void Monitor::handle(const HttpRequest& request, HttpServer::Reply reply) {
     return reply({.code = 403, .body = Buffer("use 127.0.0.1, or start the agent with --http HOST:PORT\n")});
   }
   if (request.path == "/metrics") {
-    return when_fresh([this, reply] { reply({.type = "text/plain; version=0.0.4", .body = metrics_}); });
+    return when_fresh(false, [this, reply] { reply({.type = "text/plain; version=0.0.4", .body = metrics_}); });
   }
   if (request.path == "/status.json" || request.path == "/runs.json") {
-    return when_fresh([this, request, reply] { reply_with_json(request, reply); });
+    return when_fresh(true, [this, request, reply] { reply_with_json(request, reply); });
   }
   const std::span<const PageFile> files = page_files();
   const auto file = std::ranges::find(files, request.path == "/" ? "/index.html" : request.path, &PageFile::path);
@@ -87,10 +87,14 @@ bool Monitor::is_sibling(const std::string& origin) const {
   return !host.empty() && (is_loopback(host) || std::ranges::count(glance_.machines, host, host_of) > 0);
 }
 
-void Monitor::when_fresh(Task task) {
-  if (loop_.now() < stale_at_) return task();
+// Every machine's metrics are scraped, and each has only its own links in them.
+void Monitor::when_fresh(bool all_links, Task task) {
+  const bool is_enough = has_all_links_ || !all_links;
+  if (is_enough && loop_.now() < stale_at_) return task();
+  if (!waiting_.empty()) return waiting_.push_back(is_enough ? task : Task([this, task] { when_fresh(true, task); }));
   waiting_.push_back(std::move(task));
-  if (waiting_.size() > 1) return;
+  has_all_links_ = all_links;
+  stale_at_ = {};
   loop_.after(kAgentPatience, refresh_.guard([this] { finish_refresh(); }));
   const auto go_on = refresh_.guard([this](const Glance& glance) {
     glance_ = glance;
@@ -105,6 +109,7 @@ void Monitor::ask_coordinator() {
   for (const RunId run : glance_.others_under_way) requests.push_back({.run = run});
   answers_.resize(unanswered_ = requests.size());
   for (std::size_t i = 0; i < requests.size(); ++i) {
+    if (!has_all_links_) requests[i].links_of = glance_.figures.name;
     calls_.emplace_back(loop_, network_, glance_.coordinator, requests[i], [this, i](std::optional<Status> status) {
       answers_[i] = std::move(status);
       if (--unanswered_ == 0) finish_refresh();

@@ -44,7 +44,7 @@ class Monitor {
 
   void handle(const HttpRequest& request, HttpServer::Reply reply);
   void reply_with_json(const HttpRequest& request, const HttpServer::Reply& reply);
-  void when_fresh(Task task);
+  void when_fresh(bool all_links, Task task);
   void ask_coordinator();
   void finish_refresh();
   void look_up_ended(RunId run, const ReplyJson& reply);
@@ -62,6 +62,7 @@ class Monitor {
   std::list<StatusCall> calls_;
   std::vector<std::optional<Status>> answers_;  // That of the run submitted last comes first.
   std::size_t unanswered_ = 0;
+  bool has_all_links_ = false;  // Or else the last one.
   Lifetime refresh_;
 
   // What the last one found.

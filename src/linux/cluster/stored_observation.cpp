@@ -69,7 +69,7 @@ class StoredObservation final : public archive::SavedObservation {
   Graph load_graph() const {
     for (const Machine& machine : plan_.machines) {
       const Buffer blob = read_if_possible(dir_ / machine.name / graph_path(plan_.run));
-      if (sha256(blob.view()) == plan_.graph.sha256) return decode<Graph>(blob);
+      if (sha256(blob.view()) == plan_.graph.sha256) return graph_in(blob);
     }
     throw Failure("no machine's folder in " + dir_.string() + " has the observation's graph");
   }

@@ -5,8 +5,12 @@
 
 #include <csignal>
 
+#include "linux/os/worker_pool.hpp"
+
 namespace tidelock {
 namespace {
+
+constexpr std::size_t kMostWorkers = 2;  // So that one large run does not keep a small one waiting.
 
 std::mt19937_64 seeded_generator() {
   std::random_device device;
@@ -43,9 +47,11 @@ EventLoop::EventLoop()
       random_(seeded_generator()),
       wake_(or_fail(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "create an event loop")),
       // Edge-triggered, so that the counter never has to be read.
-      wake_watch_(watch(wake_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {})) {}
+      wake_watch_(watch(wake_.get(), EPOLLIN | EPOLLET, [](std::uint32_t) {})),
+      workers_(std::make_unique<WorkerPool>(*this, "offload", kMostWorkers)) {}
 
 EventLoop::~EventLoop() {
+  workers_.reset();
   // A task may own things that call the loop as they are destroyed.
   while (!(timers_.empty() && due_.empty() && turn_end_.empty() && posted_.empty())) {
     std::exchange(timers_, {});
@@ -81,6 +87,10 @@ void EventLoop::post(Task task) {
   const std::lock_guard lock(mutex_);  // Held throughout: the task may well end the loop's life.
   posted_.push_back(std::move(task));
   if (std::exchange(asleep_, false)) eventfd_write(wake_.get(), 1);
+}
+
+void EventLoop::run_elsewhere(Task work, Task done) {
+  workers_->submit([work = std::move(work)] { return work(), true; }, [done = std::move(done)](bool) { done(); });
 }
 
 Watch EventLoop::watch(int fd, std::uint32_t events, Watch::Callback callback) {

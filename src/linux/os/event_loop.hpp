@@ -17,6 +17,7 @@
 namespace tidelock {
 
 class EventLoop;
+class WorkerPool;
 
 // Reports a descriptor's events until destroyed, which is safe inside its callback.
 // Declare it after the descriptor, so that it goes first.
@@ -71,6 +72,7 @@ class EventLoop final : public Loop {
     Watch watch;
   };
 
+  void run_elsewhere(Task work, Task done) override;
   Duration prepare_to_sleep();
   void wait(Duration timeout);
   void run_watches();
@@ -87,6 +89,7 @@ class EventLoop final : public Loop {
   std::map<int, Signal> signals_;
   Fd wake_;
   Watch wake_watch_;
+  std::unique_ptr<WorkerPool> workers_;
   bool stopping_ = false;
 
   std::mutex mutex_;  // Guards the two below.

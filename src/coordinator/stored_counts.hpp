@@ -1,27 +1,28 @@
-// The copy of Progress in etcd: what the last coordinator left, and what this one leaves for the next.
+// The copy in etcd of Progress or of LinkCounts: what the last coordinator left, and what this one leaves for the next.
 #pragma once
 
 #include <deque>
 
-#include "cluster/records.hpp"
-#include "coordinator/progress.hpp"
 #include "core/codec.hpp"
+#include "core/loop.hpp"
+#include "core/store.hpp"
 
 namespace tidelock {
 
-class ProgressNote {
+template <class Counts>
+class StoredCounts {
  public:
-  ProgressNote(Loop& loop, Store& store, RunId run) : loop_(loop), store_(store), key_(progress_key(run)) { load(); }
+  StoredCounts(Loop& loop, Store& store, std::string key) : loop_(loop), store_(store), key_(std::move(key)) { load(); }
 
-  const std::optional<Progress>& inherited() const { return inherited_; }  // Nothing until etcd has answered.
-  const Progress& stored() const { return stored_; }
+  const std::optional<Counts>& inherited() const { return inherited_; }  // Nothing until etcd has answered.
+  const Counts& stored() const { return stored_; }
   Time saved_at() const { return saved_at_; }
 
   // `done` runs once etcd has this or something later, and stored() is what it has; or once it has failed to answer.
   // Without `done`, etcd is not asked unless there is something to write. One write is under way at a time.
-  void save(const Progress& progress, Task done = {}) {
+  void save(const Counts& counts, Task done = {}) {
     saved_at_ = loop_.now();
-    next_ = progress;
+    next_ = counts;
     waiting_.push_back(std::move(done));
     write();
   }
@@ -37,7 +38,8 @@ class ProgressNote {
 
   void take(const Stored& stored) {
     revision_ = stored.revision;
-    stored_ = stored.value.empty() ? Progress{} : decode<Progress>(stored.value);
+    if (std::exchange(value_, stored.value) == stored.value) return;
+    stored_ = stored.value.empty() ? Counts{} : decode<Counts>(stored.value);
   }
 
   // By compare-and-swap, and never below what is there, or a deposed coordinator could put the marks back.
@@ -45,13 +47,14 @@ class ProgressNote {
     if (waiting_.empty() || std::exchange(writing_, true)) return;
     next_.raise_to(stored_);
     const Buffer value = encode(next_);
-    if (value == encode(stored_)) {
+    if (value == value_) {
       return std::ranges::any_of(waiting_, &Task::operator bool) ? look(waiting_.size()) : finish(waiting_.size());
     }
+    sent_ = next_;
     store_.put(key_, value, revision_,
                life_.guard([this, value, served = waiting_.size()](PutResult result, Revision revision) {
                  if (result == PutResult::conflict) return reload(served);
-                 if (result == PutResult::ok) take({revision, value});
+                 if (result == PutResult::ok) std::tie(revision_, value_, stored_) = std::tie(revision, value, sent_);
                  finish(served);
                }));
   }
@@ -86,10 +89,12 @@ class ProgressNote {
   Loop& loop_;
   Store& store_;
   std::string key_;
-  std::optional<Progress> inherited_;
-  Progress stored_;
+  std::optional<Counts> inherited_;
+  Counts stored_;
+  Buffer value_;  // The same, encoded.
   Revision revision_ = kAbsent;
-  Progress next_;
+  Counts next_;
+  Counts sent_;
   std::deque<Task> waiting_;
   bool writing_ = false;
   Time saved_at_{};
