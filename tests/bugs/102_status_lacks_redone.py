@@ -1,0 +1,12 @@
+#!/usr/bin/env python3
+"""INTERFACE.md: "`status --json` holds at least the following", and each node has `redone`, the rounds that it has run more than once. It has no such field.
+Cause: it was never written (src/cluster/status.cpp:88)."""
+# Open: always
+import sys
+sys.dont_write_bytecode = True
+from lab import *
+
+with Lab() as c:
+    c.run("--synthetic", 1); need(until(lambda: c.saved() > 100), "not saved")
+    print("a node has:", *(node := c.status()["nodes"][0]))
+    sys.exit(int("redone" not in node))

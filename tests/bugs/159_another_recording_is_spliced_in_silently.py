@@ -1,0 +1,23 @@
+#!/usr/bin/env python3
+"""docs/promises.md, 5: "other bytes for an acknowledged round are refused". docs/runs.md counts on that to catch "You meant a new observation, but the name was in use".
+docs/sources.md: "`cat recording` is safe".
+The graph is run on Monday's recording. Then its source is pointed at Tuesday's, and it is submitted again, with the graph's name as before. Nothing is
+refused and status is clean: the run ends as `done`, with Monday's samples in its first half and Tuesday's in its second, and `audit` says identical. Piped into
+`tidelock feed`, the same recording is refused at round 0.
+Cause: SourcePump::take() (src/agent/source_pump.cpp) throws away the rounds that the log has, without comparing any. To send the last few of them, and not
+skip them, would be enough, since the head compares what it has."""
+# Open: always
+import sys
+sys.dont_write_bytecode = True
+from sources_lab import *
+
+N = 1000
+with Lab() as c:
+    c.cluster(3); nights = {name: os.urandom(2 * N * FRAME) for name in ("monday", "tuesday")}
+    for rounds, (name, frames) in zip((N, 2 * N), nights.items()):
+        (c.root / name).write_bytes(frames); write_graph(c, f"cat {c.root / name}")
+        r = c("submit", c.graph, "--machines", 3, "--rounds", rounds); done = until(lambda: c.saved() >= rounds, 15)
+        print(name, "submit:", r.returncode, "saved:", c.saved(), "problems:", c.status()["problems"]); need(done or name == "tuesday", "monday was not saved")
+    out = c("read", "out").stdout; is_spliced = out == nights["monday"][:N * FRAME] + nights["tuesday"][N * FRAME:]
+    print("the output is half Monday and half Tuesday:", is_spliced)
+    sys.exit(int(is_spliced))

@@ -1,0 +1,30 @@
+#!/usr/bin/env python3
+"""docs/sick-machines.md: a node that does not finish its round "is restarted after 6 s ... The next process gets four times as long. If the
+third also hangs in that round, the run fails." So a slow round either gets its time, or fails the run.
+
+A sound, deterministic stage takes 8 s in each of rounds 1000 and 1001, as at the end of a scan, and microseconds otherwise. With no fault at
+all the run never passes them, never fails, and rewinds for ever.
+
+Cause: Supervisor::Crashes (agent/supervisor.cpp:130, 160) remembers one round. The kill in round 1001 wipes the record of round 1000, so
+the replay is killed there after 6 s again, which wipes the record of 1001, and so on. No checkpoint falls between the two."""
+# Open: always
+import sys
+sys.dont_write_bytecode = True
+from lab import *
+
+with Lab() as c:
+    (c.root / "p.cpp").write_text('''#include <tidelock/stage.hpp>
+#include <cstring>
+#include <thread>
+struct P : tidelock::Stage { P(const tidelock::Setup&) {}
+  void step(const tidelock::Step& s) override {
+    if (s.round == 1000 || s.round == 1001) std::this_thread::sleep_for(std::chrono::seconds(8));
+    std::memset(s.ports[0].data, 0, s.ports[0].size); } };
+TIDELOCK_PLUGIN({.name = "p", .make = tidelock::make<P>})''')
+    need(sp.run(["g++", "-std=c++20", "-shared", "-fPIC", "-I", Path(T).parents[1] / "include", c.root / "p.cpp", "-o", c.root / "p.so"]).returncode == 0, "g++")
+    c.graph.write_text('plugins = ["p.so"]\n' + GRAPH.replace('"mix"', '"p"').replace("params = { seed = 1 }", "")); c.cluster(3)
+    need(c("submit", c.graph, "--machines", 3, "--synthetic", 1, "--rounds", 2000).returncode == 0, "submit")
+    until(lambda: time.sleep(1) or ((x := c.status()) and x["state"] != "running"), 100)
+    x = c.status(); print(f"after up to 100 s: {x['state']}, saved {x['outputs'][0]['saved']} of 2000, {x['rewinds']} rewinds; problems: {x['problems']}")
+    for m in c.machines: print(*[line + "\n" for line in (c.root / f"{m}.log").read_text().splitlines() if "died" in line], sep="", end="")
+    sys.exit(int(x["state"] != "done"))

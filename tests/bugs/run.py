@@ -1,0 +1,59 @@
+#!/usr/bin/python3
+"""run.py SCRIPT [ARGUMENT | NAME=VALUE]: runs one reproduction of a bug, in a network of its own, and judges how it ended.
+
+A reproduction exits 0 if the promise holds, 1 if it is broken, and 2 if it could not set the case up. That of a fixed bug must
+exit 0. That of an open bug has one of these lines, and a row in the README's known issues:
+
+    # Open: always       It is expected to fail, and so the test fails if the promise holds: the line must go.
+    # Open: by timing    It does not show the bug every time, so either end is accepted.
+
+A line such as "# Cases: drain, MODE=stop" makes one more test of each case. "# Cores: 4" is as in any other script."""
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+HOLDS, BROKEN, SKIPPED = 0, 1, 77
+OPEN_SECONDS = 400
+UNSHARE = ["unshare", *["--map-root-user"] * (os.geteuid() != 0), "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"]
+
+
+def how_open(script):
+    found = re.search(r"^# Open: (.*)$", script.read_text(), re.M)
+    assert not found or found[1] in ("always", "by timing"), found[0]
+    return found and found[1]
+
+
+def main(script, *cases):
+    script = Path(script).resolve()
+    root = Path(__file__).resolve().parents[2]
+    mark = how_open(script)
+    environment = os.environ | {"PATH": os.environ["PATH"] + ":/usr/sbin:/sbin"} | dict(case.split("=") for case in cases if "=" in case)
+    environment.setdefault("TIDELOCK", str(Path(os.environ.get("TIDELOCK_BUILD", root / "build")) / "tidelock"))
+    if subprocess.run([*UNSHARE, "true"], env=environment).returncode != 0:
+        print("this user may not make a network namespace")
+        return SKIPPED
+    command = [*UNSHARE, sys.executable, "-B", script, *(case for case in cases if "=" not in case)]
+    process = subprocess.Popen(command, cwd=root, env=environment, stdin=subprocess.DEVNULL, stdout=subprocess.PIPE,
+                               stderr=subprocess.STDOUT, text=True, errors="replace")
+    try:
+        said = process.communicate(timeout=OPEN_SECONDS if mark else None)[0]
+    except subprocess.TimeoutExpired:
+        process.terminate()  # It ends its cluster on the way out.
+        said = process.communicate()[0]
+    print(said, end="")
+    if not mark:
+        return int(process.returncode != HOLDS)
+    if process.returncode == BROKEN and "Traceback (most recent call last)" not in said:
+        print("This bug is open, and the test failed as expected.")
+        return 0
+    if process.returncode == HOLDS and mark == "always":
+        print("This bug is marked as open, but the promise held.")
+        return 1
+    print("This bug is open, and did not show this time.")
+    return SKIPPED
+
+
+if __name__ == "__main__":
+    sys.exit(main(*sys.argv[1:]))
