@@ -5,6 +5,7 @@
     bench/throughput.py hub zipf --pacing elastic --rate 20000
 """
 import argparse
+import os
 import time
 
 from harness import Cluster, Clients, Graph, Observation
@@ -26,8 +27,9 @@ def measure(case, pacing, options):
     shape, machines, rounds, barrier_rounds = CASES.get(case, (case, 8, 100_000, 3000))
     machines = options.machines or machines
     rounds = options.rounds or (barrier_rounds if pacing == "barrier" else rounds)
+    os.environ["TIDELOCK_NO_ENCRYPT"] = str(int(options.no_encrypt))
     graph = Graph.generate(f"{shape} --bound {options.bound}")
-    with Clients(options.etcd, options.key) if options.etcd else Cluster(machines, ["--encrypt"] * options.encrypt) as cluster:
+    with Clients(options.etcd, options.key) if options.etcd else Cluster(machines, ["--no-encrypt"] * options.no_encrypt) as cluster:
         run = Observation(cluster, graph, rounds, "--pacing", pacing, *(("--retain", options.retain) if options.retain else ()),
                           machines=machines, rate=options.rate)
         usage = ""
@@ -63,7 +65,7 @@ def main():
     parser.add_argument("--retain", type=int)
     parser.add_argument("--gaps", type=float, metavar="SECONDS", help="list the gaps in the output that are this long")
     parser.add_argument("--memory", action="store_true", help="also measure memory, which slows the run a little")
-    parser.add_argument("--encrypt", action="store_true")
+    parser.add_argument("--no-encrypt", action="store_true")
     parser.add_argument("--etcd", help="use this cluster of agents, instead of starting one here")
     parser.add_argument("--key")
     options = parser.parse_args()

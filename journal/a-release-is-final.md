@@ -23,4 +23,4 @@ returns only once etcd has that. Our first try released a machine on any status,
 ## What it costs
 
 A released machine that is left running does not help if only one other is left. The run stalls, and status gives the command that ends that.
-If its agent restarts by itself before the operator acts, or etcd is put back to before the release, the drain can give way again.
+If its agent restarts by itself before the operator acts, the drain can give way again.

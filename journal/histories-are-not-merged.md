@@ -90,8 +90,8 @@ since a fork has to be made, given its files, and described. The cost to an oper
 
 Some failures of the invariants on generations and orders ceased when orders were given the hybrid clock. We did not trace them to their cause.
 
-## What is left
+## What we had left out
 
-If etcd and every disk are put back from a backup and run without `recover`, nothing shows that a history has ended. Should the original disks return later, their extra rounds may not be kept.
-
-A deletion is weighed against the time at which the other history opened its last written epoch, not the time of its last round.
+We compared only input, and let clocks say what a deletion covered. Both lost rounds; see bugs [171](bug-171-pin-lost-to-a-stale-history.md), [175](bug-175-a-forks-orders.md),
+[106](bug-106-no-checkpoint-after-a-recovery.md), [122](bug-122-deletion-took-later-rounds.md) and [121](bug-121-original-disks-after-a-backup.md).
+So there is a fourth rule: **a version goes only if what is left has every round that it must keep, and every order.** The two are joined on trial, the result is held against each, and if it fails both are kept.

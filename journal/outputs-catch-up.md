@@ -19,7 +19,7 @@ Only the last three were built. The others were turned down on paper.
 | source | verdict |
 |---|---|
 | A limit in etcd that heads may not pass | No: a healthy graph must run on without etcd. |
-| The schedule | No: it rests on wall clocks, starts afresh on a resumption, and `--rate max` has none. |
+| The schedule | Not at first: it rests on wall clocks, starts afresh on a resumption, and `--rate max` has none. [Now where none of that applies](bug-103-output-catches-up-for-ever.md). |
 | The furthest round that a neighbour reported | No: that is a lower bound, unless one process saw every generation of the tail. |
 | The run's last round | Yes, if it has one. |
 | What the feeds have acknowledged, plus the shortest chain of links to the output's node | Yes. It is also just where the graph rests when input stops, so an idle graph needs no special case. |

@@ -4,7 +4,7 @@ A log was also sealed when none of its members had failed: to take a machine in,
 and the head stops between them. If etcd died just then, a healthy log stayed closed until etcd was back. Nothing was lost.
 `tests/sim/etcd_during_a_seal_test.cpp` showed it.
 
-Taking a machine in and widening a code no longer stop the head. **Moving the head still does,** and so does draining a member.
+Taking a machine in, widening a code and [draining a member](bug-130-drain-stalls-a-log-without-etcd.md) no longer stop the head. **Moving the head still does.**
 
 ## What was built
 

@@ -4,9 +4,9 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-#include <CLI/CLI.hpp>
 #include <atomic>
 
+#include "cli/command_line.hpp"
 #include "core/codec.hpp"
 #include "operators/trial.hpp"
 

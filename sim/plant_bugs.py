@@ -135,15 +135,16 @@ OPERATORS_BUGS = {
     "a machine that was away keeps a deleted run": (
         "coordinator/recovery.cpp", "!map.runs.contains(held)) working_set_.need(held);", "false) {}"),
     "a recovery ignores tombstones": (
-        "coordinator/recovery.cpp", "    plan = plan.tombstone(0);\n", "    return;\n"),
+        "coordinator/recovery.cpp", "    plan = plan.tombstone(version.submitted_at);\n", "    return;\n"),
     "a recovery keeps etcd's state": (
         "coordinator/reconcile.cpp", "if (other.orders > plan.orders) {", "if (false) {"),
     "a recovery keeps etcd's epochs": (
-        "coordinator/recovery.cpp", "if (relation == Relation::behind)", "if (true)"),
+        "coordinator/recovery.cpp", "= relation_of(version, present);",
+        "= relation_of(version, present) == Relation::forked ? Relation::forked : Relation::behind;"),
     "a recovery forgets a trim": (
-        "coordinator/recovery.cpp", "  fence(older, plan.fenced_at);\n",
-        "  fence(older, plan.fenced_at);\n"
-        "  for (LogLayout& log : plan.logs) log.trimmed = 0, log.pinned = {};\n"),
+        "coordinator/recovery.cpp", "    fence(older, at);\n",
+        "    fence(older, at);\n"
+        "    for (LogLayout& log : merged.logs) log.trimmed = 0, log.pinned = {};\n"),
     "recover a current etcd": (
         "coordinator/recovery.cpp", "map.phase == Phase::normal && working_set_.damaged().empty() && unlisted_.empty()",
         "false"),

@@ -2,10 +2,10 @@
 #include <fmt/format.h>
 #include <sys/resource.h>
 
-#include <CLI/CLI.hpp>
 #include <filesystem>
 #include <random>
 
+#include "cli/command_line.hpp"
 #include "graph/graph_file.hpp"
 #include "graph/placement.hpp"
 #include "launcher.hpp"

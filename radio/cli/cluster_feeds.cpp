@@ -64,6 +64,12 @@ void ClusterFeeds::report(const Status& status) {
   for (const radio::Input& input : correlator_.inputs) {
     progress.filtered = std::min(progress.filtered, status.nodes.at(input.filter_bank).report.round);
   }
+  const Plan& plan = session_.view().plan();
+  for (const auto& [feed, source] : plan.options.sources) {
+    const LogStatus& log = status.logs.at(feed);
+    if (log.committed >= plan.rounds_due(feed, status.nodes.at(log.node).report.round, kNever))
+      progress.held_back.insert(log.name);
+  }
   on_progress_(std::move(progress));
   on_news_();
 }

@@ -113,9 +113,12 @@ std::string Intake::summary() const {
 void Intake::report_trouble() {
   const radio::Tally& tally = receiver_->tally();
   // Other threads, and rounds that are logged already, are to be expected, unless there is nothing else.
+  const bool takes_none = std::exchange(taken_, tally.taken) == tally.taken;
+  const bool has_others = std::exchange(others_, tally.before + tally.foreign) < tally.before + tally.foreign;
   const std::uint64_t troubles = tally.missing + tally.invalid + tally.overflowed + tally.early + tally.malformed +
-                                 tally.saturated + (tally.taken == 0 ? tally.before + tally.foreign : 0);
-  if (std::exchange(troubles_, troubles) < troubles && !ended_) fmt::print(stderr, "{}\n", summary());
+                                 tally.saturated + tally.stale + std::min<std::uint64_t>(tally.foreign, 1);
+  if ((std::exchange(troubles_, troubles) < troubles || (takes_none && has_others)) && !ended_)
+    fmt::print(stderr, "{}\n", summary());
   if (receiver_->advice().empty() || std::exchange(advised_, true)) return;
   fmt::print(stderr, "{}\n", receiver_->advice());
 }

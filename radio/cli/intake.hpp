@@ -43,6 +43,8 @@ class Intake {
   bool interrupted_ = false;
   std::string damage_;
   std::uint64_t troubles_ = 0;
+  std::uint64_t taken_ = 0;
+  std::uint64_t others_ = 0;
   bool advised_ = false;
 };
 

@@ -9,6 +9,8 @@
 namespace tidelock::cli {
 namespace {
 
+constexpr Duration kLastOrderPatience = 2s;
+
 struct Options {
   ClusterOptions cluster;
   std::string orders;
@@ -28,7 +30,13 @@ class Console {
 
   bool done() const { return input_ended_ && typed_.empty() && controller_.idle(); }
   bool run_ended() const { return feeds_.ended(); }
-  bool has_unlogged_orders() const { return !from_file_.empty() || controller_.has_unlogged_orders(); }
+  bool input_ended() const { return input_ended_; }
+  bool has_unlogged_orders() {
+    read_standard_input();
+    bool is_typed = false;
+    radio::for_each_line(typed_, "standard input", [&](radio::Words) { is_typed = true; });
+    return is_typed || !from_file_.empty() || controller_.has_unlogged_orders();
+  }
   bool mistaken() const { return mistaken_; }
 
  private:
@@ -82,10 +90,14 @@ int operate(const Options& options) {
   session.await_observation();
   const Graph graph = session.graph();
   if (graph.feeds.empty()) throw BadInput("this graph has no feeds, so there is nothing to operate");
+  const bool had_ended = session.view().plan().ended();
   Console console(session, graph, options.orders);
   session.run_until([&] { return console.done() || console.run_ended() || options.cluster.is_stopped(); });
+  // An order may still be on its way down a pipe.
+  session.run_until([&] { return console.has_unlogged_orders() || console.input_ended(); }, kLastOrderPatience);
   if (console.has_unlogged_orders()) throw Failure("the run has ended, and not every order was logged");
-  return console.done() && console.mistaken() ? 2 : 0;
+  if (had_ended && !console.input_ended()) throw Failure("the run has ended, and takes no orders");
+  return console.mistaken() ? 2 : 0;
 }
 
 Action define(CLI::App& app) {

@@ -27,17 +27,14 @@ class Progress {
       : json_(json), intake_(intake), backlog_(backlog), forwarder_(forwarder) {}
 
   void print() {
-    if (SourceEnvironment::of_this_process() != nullptr) {
-      // What a source prints is taken for frames, so it has only this to say.
-      if (std::exchange(is_warm_, backlog_.is_unbroken()) != backlog_.is_unbroken())
-        fmt::print(stderr, "{}\n", is_warm_ ? kStandbyIsWarm : kStandbyIsCold);
-    } else if (json_) {
+    const bool is_source = SourceEnvironment::of_this_process() != nullptr;  // What one prints is taken for frames.
+    if (json_ && !is_source) {
       const nlohmann::ordered_json line = {{"acked", forwarder_.acked()},
                                            {"held_bytes", backlog_.bytes()},
                                            {"conflicts", forwarder_.conflicts()},
                                            {"packets", intake_.counts()}};
       fmt::print("{}\n", line.dump());
-    } else if (std::exchange(acked_, forwarder_.acked()) != forwarder_.acked()) {
+    } else if (!is_source && std::exchange(acked_, forwarder_.acked()) != forwarder_.acked()) {
       fmt::print("acked {}\n", acked_);
     }
     std::fflush(stdout);
@@ -46,13 +43,21 @@ class Progress {
       fmt::print(stderr, "{}\n", notice_);
   }
 
+  void tell_agent() {
+    const Warmth was = std::exchange(warmth_, forwarder_.warmth());
+    if (was != warmth_) fmt::print(stderr, "{}\n", standby_word(warmth_));
+    const Rounds before = std::exchange(held_, forwarder_.held());
+    if (!before.empty() || !held_.empty()) fmt::print(stderr, "{}{} {}\n", kStandbyHolds, held_.first, held_.end);
+  }
+
  private:
   bool json_;
   Intake& intake_;
   const radio::Backlog& backlog_;
   const radio::Forwarder& forwarder_;
   Round acked_ = 0;
-  bool is_warm_ = false;
+  Warmth warmth_ = Warmth::cold;
+  Rounds held_;
   std::string notice_;
 };
 
@@ -67,8 +72,30 @@ bool ended_after(Duration unix_time, const ClusterLocation& cluster) {
   }
 }
 
+// However long there has been no receiver, the wall clock can vouch for the first packets. Their stamps agree either
+// with UTC, or with the time at which the log's last rounds began to be written.
+void expect_stream(radio::Sequencer& sequencer, const ClusterView& view, LogId log, Round from,
+                   const radio::VdifOptions& stream, double bytes_per_s) {
+  const LogLayout& layout = view.plan().logs[log];
+  const Duration now = view.loop().unix_time();
+  const auto expect = [&](Round round, double unix_s) {
+    const double age_s = to_seconds(now) - unix_s;
+    const double logged_s = static_cast<double>(from - std::min(from, round)) * layout.frame_bytes / bytes_per_s;
+    if (age_s < 0 || age_s - logged_s > radio::kLongestOutageSeconds) return;
+    sequencer.expect(radio::position_of_round(round, layout.frame_bytes), view.loop().now() - from_seconds(age_s));
+  };
+  const auto seconds = [](std::uint64_t order) { return static_cast<double>(order) / 1e6; };
+  // A start from long before the run was submitted is more likely a mistake.
+  if (stream.start &&
+      (from > 0 || static_cast<double>(*stream.start + stream.max_gap_s) > seconds(view.plan().submitted_at)))
+    expect(0, static_cast<double>(*stream.start));
+  if (from > layout.tail.first) expect(layout.tail.first, seconds(layout.tail.opened.at));
+  if (layout.last_written && !layout.sealed.empty())
+    expect(layout.sealed.back().rounds.first, seconds(layout.last_written->at));
+}
+
 int receive(const Options& options) {
-  if (SourceEnvironment::of_this_process() != nullptr) fmt::print(stderr, "{}\n", kStandbyIsCold);
+  if (SourceEnvironment::of_this_process() != nullptr) fmt::print(stderr, "{}\n", standby_word(Warmth::cold));
   ClientSession session(options.cluster.resolve());
   Intake intake(options.packets);
   const LogId log = session.await_feed(options.node);
@@ -95,8 +122,15 @@ int receive(const Options& options) {
   if (!from || session.view().plan().ended()) throw Failure("the run has ended");
 
   const auto receiver = options.packets.make_receiver(graph, *from, frame_bytes, true);
+  if (options.packets.pcap.empty()) {
+    expect_stream(receiver->sequencer(), session.view(), log, *from,
+                  options.packets.vdif.resolve(graph, *from, frame_bytes), receiver->bytes_per_s());
+  }
   radio::Forwarder forwarder(session.view(), log, receiver->backlog());
   Progress progress(options.json, intake, receiver->backlog(), forwarder);
+  std::optional<Ticker> teller;
+  if (SourceEnvironment::of_this_process() != nullptr)
+    teller.emplace(session.loop(), 50ms, [&] { progress.tell_agent(); });
   intake.start(session.loop(), *receiver);
   run_until([&] { return intake.ended() && forwarder.acked() >= receiver->backlog().ready(); },
             [&] { progress.print(); });

@@ -1,8 +1,7 @@
 // The options that `vdif` and `feed --vdif` share.
 #pragma once
 
-#include <CLI/CLI.hpp>
-
+#include "cli/command_line.hpp"
 #include "graph/graph.hpp"
 #include "radio/vdif/vdif_converter.hpp"
 

@@ -1,6 +1,7 @@
 // VDIF on standard input, as an antenna's frames.
 #pragma once
 
+#include <atomic>
 #include <future>
 
 #include "cli/common/feed_format.hpp"
@@ -14,11 +15,14 @@ void convert_standard_input(const radio::VdifOptions& options, int output);
 
 class VdifPipe final : public Decoder {
  public:
-  explicit VdifPipe(const radio::VdifOptions& options);
+  explicit VdifPipe(radio::VdifOptions options);
   int fd() const override { return frames_.get(); }
   void finish() override { outcome_.get(); }
+  bool is_flagged(ByteView frame) const override;
+  void note_logged(Round end) override { *logged_ = end; }
 
  private:
+  std::shared_ptr<std::atomic<Round>> logged_ = std::make_shared<std::atomic<Round>>(0);
   Fd frames_;
   std::future<void> outcome_;
 };

@@ -30,7 +30,8 @@ void Attendant::observe(Progress progress) {
   const bool heard = array_is_heard();
   for (auto& [name, antenna] : antennas_) {
     if (!antenna.stand_in) {
-      watch(name, antenna, heard && antenna.acked < round && progress_.now > antenna.heard_at + kPeriod);
+      const bool is_behind = antenna.acked < round && !progress_.held_back.contains(name);
+      watch(name, antenna, heard && is_behind && progress_.now > antenna.heard_at + kPeriod);
     }
     if (antenna.stand_in) stand_in_for(name, antenna, round);
   }
@@ -54,7 +55,8 @@ bool Attendant::array_is_heard() const {
   for (const auto& [name, antenna] : antennas_) {
     if (antenna.stand_in) continue;
     ++watched;
-    if (progress_.now < antenna.heard_at + limit_ / 2 || antenna.acked >= progress_.rounds) ++heard;
+    const bool has_sent_all = antenna.acked >= progress_.rounds || progress_.held_back.contains(name);
+    if (has_sent_all || progress_.now < antenna.heard_at + limit_ / 2) ++heard;
   }
   return 2 * heard >= watched;
 }

@@ -40,13 +40,28 @@ LoggedOrders orders_before(const Graph& source, Round cut, const StateOf& state_
   return reader.history.orders();
 }
 
-// Corrections know an input by its number.
-std::map<std::int64_t, std::string> inputs_of(const Graph& graph) {
-  std::map<std::int64_t, std::string> names;
+// Corrections know an input by its number. This gives each filter bank's, by the node that its voltages start from.
+std::multimap<std::string, std::int64_t> inputs_of(const Graph& graph) {
+  std::multimap<std::string, std::int64_t> numbers;
   for (const NodeSpec& node : graph.nodes) {
-    if (is_filter_bank(node)) names[std::get<std::int64_t>(node.params.at("input"))] = node.name;
+    if (!is_filter_bank(node) || !takes_orders(node)) continue;
+    const NodeSpec* antenna = &node;
+    for (std::size_t hops = 0; !antenna->inputs.empty() && hops < graph.nodes.size(); ++hops)
+      antenna = &graph.nodes[graph.links[antenna->inputs[0]].from];
+    numbers.emplace(antenna->name, std::get<std::int64_t>(node.params.at("input")));
   }
-  return names;
+  return numbers;
+}
+
+// Orders may lie anywhere in the span, or be yet to come, so it is not enough that there have been none so far.
+void check_numbering(const Graph& source, const Graph& graph) {
+  const auto before = inputs_of(source);
+  for (const auto& [name, number] : inputs_of(graph)) {
+    const auto is_same = [&](const auto& old) { return old.first == name && old.second == number; };
+    const auto clashes = [&](const auto& old) { return old.first == name || old.second == number; };
+    insist(std::ranges::any_of(before, is_same) || std::ranges::none_of(before, clashes),
+           "the run's corrections know its antennas by their numbers; list them in the same order as it did");
+  }
 }
 
 }  // namespace
@@ -56,6 +71,8 @@ bool takes_orders(const Graph& graph) {
 }
 
 void pass_on_orders(const Graph& source, Round cut, const StateOf& state_of, Graph& graph) {
+  check_numbering(source, graph);
+  if (cut == 0) return;
   const LoggedOrders orders = orders_before(source, cut, state_of);
   LoggedOrders for_all;
   std::map<std::int64_t, LoggedOrders> for_one;
@@ -63,8 +80,6 @@ void pass_on_orders(const Graph& source, Round cut, const StateOf& state_of, Gra
     const std::uint16_t input = order.is_correction() ? order.correction().input : Correction::kAllInputs;
     (input == Correction::kAllInputs ? for_all : for_one[input]).push_back(order);
   }
-  insist(for_one.empty() || inputs_of(graph) == inputs_of(source),
-         "the run's corrections know its antennas by their numbers; list them in the same order as it did");
   for (NodeSpec& node : graph.nodes) {
     if (!takes_orders(node)) continue;
     LoggedOrders own;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "radio/correlator/correlator.hpp"
 
@@ -26,6 +27,7 @@ struct Progress {
   Time now{};
   std::map<std::string, Round> acked;  // By feed.
   Round filtered = 0;                  // By the slowest filter bank. It sets the pace if no antenna is a feed.
+  std::set<std::string> held_back;     // Feeds whose sources the cluster reads no further, until the graph goes on.
   Round rounds = kForever;             // At which the run ends.
 };
 

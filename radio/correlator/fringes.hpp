@@ -7,7 +7,7 @@
 namespace tidelock::radio {
 
 // Throws BadInput if a source could lose more than 2% of its flux, on any baseline and at any hour. `extra_rate` is
-// what a correction adds to the rate of one antenna's delay.
+// what corrections add to the rate of a baseline's delay.
 void check_fringes(const Correlator& correlator, double extra_rate = 0);
 
 // The part of a delay that is less than a sample is made up for only in the middle of each channel, which matters if

@@ -65,7 +65,8 @@ Order parse_correction(Words words, const Correlator& correlator) {
     order.frames = {std::bit_cast<ControlFrame>(correction)};
     return order;
   }
-  if (correction.delay_rate != 0) check_fringes(correlator, correction.delay_rate);
+  // Another antenna may be given as much the other way.
+  if (correction.delay_rate != 0) check_fringes(correlator, 2 * correction.delay_rate);
   for (const std::size_t input : inputs_named(correlator.input_names(), words[1])) {
     correction.input = static_cast<std::uint16_t>(input);
     order.frames.push_back(std::bit_cast<ControlFrame>(correction));

@@ -15,6 +15,12 @@ std::optional<Rounds> Backlog::outage_after(Round round) const {
   return outage != outages_.end() ? std::optional(*outage) : std::nullopt;
 }
 
+Rounds Backlog::unbroken_from(Round round) const {
+  std::optional<Rounds> outage;
+  while ((outage = outage_after(round)) && outage->first <= round) round = outage->end;
+  return {round, outage ? outage->first : ready()};
+}
+
 void Backlog::flag_up_to(Position position) {
   if (position <= end_) return;
   if (end_ == first_ || position - end_ >= outage_bytes_)
@@ -27,7 +33,7 @@ bool Backlog::append(Buffer values) {
   end_ = stretch.end();
   if (end_ <= begin_) return true;
   if (bytes_ >= most_bytes_) return false;
-  bytes_ += footprint(stretch.values);
+  bytes_ += stretch.values.size();
   stretches_.push_back(std::move(stretch));
   return true;
 }
@@ -66,7 +72,7 @@ void Backlog::forget_before(Round round) {
   begin_ = std::max(begin_, position_of_round(round, round_bytes_));
   while (!outages_.empty() && outages_.front().end <= round) outages_.pop_front();
   for (; !stretches_.empty() && stretches_.front().end() <= begin_; stretches_.pop_front()) {
-    bytes_ -= footprint(stretches_.front().values);
+    bytes_ -= stretches_.front().values.size();
   }
 }
 

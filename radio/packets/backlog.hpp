@@ -21,6 +21,9 @@ class Backlog {
   // The first outage that ends after `round`: a gap of `outage_bytes` or more, or the one before the first packet.
   std::optional<Rounds> outage_after(Round round) const;
 
+  // The first rounds from there on that it has between outages.
+  Rounds unbroken_from(Round round) const;
+
   // It has had packets, and has no outage among the rounds that it still keeps.
   bool is_unbroken() const { return end_ > first_ && outages_.empty(); }
 
@@ -48,8 +51,5 @@ class Backlog {
   Position begin_;
   Position end_;
 };
-
-// What it takes to keep a packet's values. The bookkeeping counts, or tiny packets could use up the memory.
-inline std::size_t footprint(const Buffer& values) { return std::max<std::size_t>(values.size(), 256); }
 
 }  // namespace tidelock::radio

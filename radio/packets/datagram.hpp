@@ -60,7 +60,7 @@ struct Tally {
   std::uint64_t foreign = 0;     // Sound, but of another stream.
   std::uint64_t malformed = 0;
   std::uint64_t saturated = 0;  // Samples, which are flagged too.
-  std::string complaint;        // Why the latest of the last four kinds of packet was left out.
+  std::string complaint;        // Why the latest packet was left out, unless it was merely late or repeated.
 
   std::nullopt_t leave_out(std::uint64_t Tally::*kind, std::string why) {
     ++(this->*kind);
@@ -75,6 +75,7 @@ class Depacketiser {
  public:
   virtual ~Depacketiser() = default;
   virtual std::optional<Samples> take(const Datagram& datagram, Tally& tally) = 0;
+  virtual void note_position(Position /*of_the_stream*/) {}  // For stamps that wrap.
   virtual std::string advice() const { return {}; }
 };
 

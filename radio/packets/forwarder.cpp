@@ -8,6 +8,10 @@ constexpr int kMostBatches = 4;  // At a time, since packets wait in the kernel 
 constexpr Duration kStandbyPeriod = 100ms;
 constexpr Duration kRetry = 20ms;
 constexpr Duration kCatchUpPeriod = 250ms;
+constexpr Duration kHandOverTime = 1500ms;  // For the cluster to turn to a standby that has what this one lacks.
+constexpr Duration kLeastSilence = 400ms;
+constexpr Duration kMostSilence = 2s;
+constexpr Duration kHoldingPeriod = 300ms;
 
 }  // namespace
 
@@ -24,6 +28,7 @@ Forwarder::Forwarder(ClusterView& view, LogId log, Backlog& backlog)
       log_(log),
       backlog_(backlog),
       acked_(backlog.ready()),
+      heard_end_(backlog.end()),
       finder_(view, log),
       reader_(view.access(), log),
       ticker_(view.loop(), kSendPeriod, [this] { send(); }) {
@@ -50,7 +55,35 @@ void Forwarder::note_acked(Round end) {
   backlog_.forget_before(acked_);
 }
 
+Warmth Forwarder::warmth() const {
+  if (view_.loop().now() - heard_at_ > std::clamp(2 * heard_after_, kLeastSilence, kMostSilence)) return Warmth::deaf;
+  return backlog_.is_unbroken() ? Warmth::warm : Warmth::cold;
+}
+
+// A standby tells of them late, so that it does not seem to be ahead of a head that has them too.
+Rounds Forwarder::held() const {
+  return backlog_.unbroken_from(acked_).within({0, client_->stands_by() ? ready_earlier_ : kForever});
+}
+
+void Forwarder::watch_backlog() {
+  const Time now = view_.loop().now();
+  if (std::exchange(heard_end_, backlog_.end()) != backlog_.end())
+    heard_after_ = std::min(now - std::exchange(heard_at_, now), kMostSilence);
+  if (now - ready_at_ > kHoldingPeriod) ready_earlier_ = std::exchange(ready_, backlog_.ready()), ready_at_ = now;
+  outages_seen_.erase(outages_seen_.begin(), outages_seen_.upper_bound(acked_));
+  if (client_->stands_by()) outages_seen_.clear();
+  const auto newest = [&] { return outages_seen_.empty() ? acked_ : outages_seen_.rbegin()->first; };
+  while (const auto outage = backlog_.outage_after(newest())) outages_seen_[outage->end] = now;
+}
+
+bool Forwarder::awaits_standby(Rounds outage) const {
+  const auto seen = outages_seen_.find(outage.end);
+  return view_.plan().standbys.contains(log_) &&
+         (seen == outages_seen_.end() || view_.loop().now() - seen->second < kHandOverTime);
+}
+
 void Forwarder::send() {
+  watch_backlog();
   if (client_->stands_by()) return stand_by();
   if (lacks_end_) return catch_up();
   const Round end = std::min(backlog_.ready(), next_outage().value_or(Rounds{kForever}).first);
@@ -73,10 +106,13 @@ void Forwarder::stand_by() {
 // Skips what others have logged. Sending it too would be harmless, but a receiver that is behind would stay behind.
 void Forwarder::catch_up() {
   if (std::exchange(finding_, true)) return;
-  finder_.find([this](Round end) {
+  finder_.find([this, asked_at = view_.loop().now()](Round end) {
     finding_ = false;
-    // A slow answer means that the log had no head, and the others may not have found the new one yet.
-    const bool prompt = view_.loop().now() - std::exchange(found_at_, view_.loop().now()) < 2 * kCatchUpPeriod;
+    // A slow answer means that the log had no head, and the others may not have found the new one yet. Two in a row
+    // mean only that it is far away.
+    const Time now = view_.loop().now();
+    const Duration round_trip = std::min(std::exchange(answered_after_, now - asked_at), now - asked_at);
+    const bool prompt = now - std::exchange(found_at_, now) < 2 * (kCatchUpPeriod + round_trip);
     if (end > found_) grew_at_ = found_at_;
     const bool still = std::exchange(found_, end) == end && prompt;
     if (client_->stands_by()) return note_acked(end);
@@ -90,7 +126,7 @@ void Forwarder::catch_up() {
 
 // A writer that is logging flags is not waited for, or it would run on past the outage and flag true samples.
 void Forwarder::consider_flagging(Rounds outage, Round log_end, bool log_is_still) {
-  if (log_is_still) conceded_ = outage.end;
+  if (log_is_still && !awaits_standby(outage)) conceded_ = outage.end;
   if (log_is_still || log_end == outage.first || reader_.busy()) return;
   reader_.note_committed(log_end);
   reader_.read({log_end - 1, log_end}, [this, outage, log_end](const Frames& last) {

@@ -8,7 +8,7 @@
 // behind. So before it flags an outage, it waits until the log has stopped growing, or grows only by flags.
 //
 // One that the cluster keeps as a standby writes nothing, and only drops what the log has. When the head comes to its
-// machine, it goes on from the log's end.
+// machine, it goes on from the log's end. And the one at the head leaves time for that before it flags an outage.
 #pragma once
 
 #include "client/feed_client.hpp"
@@ -37,9 +37,13 @@ class Forwarder {
   Round acked() const { return acked_; }
   std::uint64_t conflicts() const { return conflicts_; }
   const std::string& notice() const { return notice_; }
+  Warmth warmth() const;
+  Rounds held() const;  // The first unbroken rounds that it has for the log.
 
  private:
   void open();
+  void watch_backlog();
+  bool awaits_standby(Rounds outage) const;
   void send();
   void stand_by();
   void catch_up();
@@ -51,12 +55,20 @@ class Forwarder {
   LogId log_;
   Backlog& backlog_;
   Round acked_;
+  Position heard_end_;
+  Time heard_at_ = -kNever;  // When the backlog last grew,
+  Duration heard_after_{};   // and how long it had not.
+  Round ready_ = 0;          // As of `ready_at_`,
+  Round ready_earlier_ = 0;  // and the time before.
+  Time ready_at_{};
+  std::map<Round, Time> outages_seen_;  // By their ends: since when this has had them to flag.
   EndFinder finder_;
   LogReader reader_;
   std::optional<FeedClient> client_;
   bool lacks_end_ = false;  // It has been refused or has stood by, and must find where to go on from.
   bool finding_ = false;
   Time found_at_{};
+  Duration answered_after_{};
   Time grew_at_{};
   Round found_ = 0;
   Round conceded_ = 0;  // No other writer has samples for the outages below this.

@@ -41,7 +41,8 @@ Buffer widen(ByteView packed) {
 MeerkatDepacketiser::MeerkatDepacketiser(const MeerkatOptions& options) : options_(options) {
   for (std::uint32_t code = 0; code < levels_.size(); ++code) {
     const auto level = std::lrint(std::ldexp(value_of(code), -static_cast<int>(options.shift)));
-    levels_[code] = std::abs(level) <= 127 ? static_cast<std::byte>(level) : kFlagByte;
+    const bool is_clipped = code == 511 || code == 512;  // By the digitiser, which a byte would no longer show.
+    levels_[code] = std::abs(level) <= 127 && !is_clipped ? static_cast<std::byte>(level) : kFlagByte;
   }
 }
 
@@ -72,8 +73,8 @@ std::optional<Samples> MeerkatDepacketiser::take(const Datagram& datagram, Tally
     return tally.leave_out(&Tally::foreign, fmt::format("it is of --polarisation {}", *digitiser % 2));
   }
   if (!options_.first_sample) options_.first_sample = *stamp;
-  // Stamps have 48 bits, and wrap.
-  const Position sample = static_cast<Position>((*stamp - *options_.first_sample) << 16) >> 16;
+  // Stamps have 48 bits, and wrap, so it is the nearest to the stream that has this stamp.
+  const Position sample = near_ + (static_cast<Position>((*stamp - *options_.first_sample - near_) << 16) >> 16);
   if (sample % 2 != 0) return tally.leave_out(&Tally::malformed, "it is an odd number of samples from round 0");
   Buffer values = options_.wide ? widen(packed) : narrow(packed, tally);
   const Signature signature{datagram.sender, *digitiser, static_cast<Position>(values.size())};

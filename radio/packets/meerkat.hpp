@@ -16,11 +16,13 @@ class MeerkatDepacketiser final : public Depacketiser {
  public:
   explicit MeerkatDepacketiser(const MeerkatOptions& options);
   std::optional<Samples> take(const Datagram& datagram, Tally& tally) override;
+  void note_position(Position position) override { near_ = position / (options_.wide ? 2 : 1); }
 
  private:
   Buffer narrow(ByteView packed, Tally& tally) const;
 
   MeerkatOptions options_;
+  Position near_ = 0;  // In samples.
   HeapAssembler assembler_;
   std::array<std::byte, 1024> levels_ = {};  // By code. A flag where it is too large for a byte.
 };

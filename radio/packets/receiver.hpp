@@ -29,6 +29,7 @@ class Receiver {
   Receiver(const Receiver&) = delete;
 
   void take(const Datagram& datagram) {
+    format_->note_position(backlog_.end());
     if (datagram.sender != options_.sender.value_or(datagram.sender) ||
         datagram.port != options_.port.value_or(datagram.port)) {
       tally_.leave_out(&Tally::foreign, "it is from another --sender, or to another --port");

@@ -2,13 +2,18 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+#include <utility>
+
 namespace tidelock::radio {
 namespace {
 
 constexpr double kReachPackets = 64;
 constexpr std::ptrdiff_t kWitnesses = 4;
-constexpr double kClockTolerance = 1.01;
-constexpr Duration kSignatureLifetime = 1s;  // So that an impostor who came first, or a replaced digitiser, gives way.
+constexpr double kClockTolerance = 1.001;
+constexpr double kJitterSeconds = 0.25;  // Of arrivals, beyond the least delay that has been seen lately.
+constexpr Duration kFixLifetime = 10s;
+constexpr const char* kOfAnotherStream = "it is of another sender, station or size than the stream so far";
 
 }  // namespace
 
@@ -25,10 +30,46 @@ bool Sequencer::is_far(const Samples& samples) const {
   return static_cast<double>(samples.position - backlog_.end()) > reach(samples);
 }
 
+// Of a stream that runs on time from that fix.
+double Sequencer::lead(const Samples& samples, Time now, const Fix& fix) const {
+  return static_cast<double>(samples.position - fix.position) / options_.bytes_per_s - to_seconds(now - fix.time);
+}
+
 // Of where the digitiser can have got to.
 double Sequencer::seconds_ahead(const Samples& samples, Time now) const {
-  const double distance = static_cast<double>(samples.position - fix_->position) - reach(samples);
-  return distance / options_.bytes_per_s - kClockTolerance * to_seconds(now - fix_->time);
+  const auto vouches = [&](const Fix& fix) { return std::abs(lead(samples, now, fix)) < to_seconds(options_.max_gap); };
+  if (!has_flowed_ && std::ranges::any_of(expected_, vouches)) return 0;
+  const auto ahead_of = [&](const Fix& fix) {
+    return lead(samples, now, fix) - (kClockTolerance - 1) * to_seconds(now - fix.time);
+  };
+  return std::min(ahead_of(*fix_), ahead_of(earlier_fix_)) - reach(samples) / options_.bytes_per_s;
+}
+
+// Clocks drift, so the allowance grows with time. Stamps that have been refused must not grow into it.
+bool Sequencer::has_jumped(const Samples& samples, Time arrival) {
+  const bool goes_on = refused_ && arrival - refused_->time < kFixLifetime && is_far(samples) &&
+                       std::abs(lead(samples, arrival, *refused_)) < kJitterSeconds / 2;
+  if (!goes_on && seconds_ahead(samples, arrival) <= kJitterSeconds) return false;
+  if (has_flowed_) refused_ = {samples.position, arrival};
+  return true;
+}
+
+std::string Sequencer::why_early(const Samples& samples) const {
+  const double seconds = static_cast<double>(samples.position - backlog_.end()) / options_.bytes_per_s;
+  return fmt::format("it is {:.0f} s after round {}{}", seconds, backlog_.ready(),
+                     has_flowed_ ? ", and ahead of this host's clock" : "; if that is right, raise --max-gap");
+}
+
+// A packet that was held up says too little, so the one that came soonest is kept for a while.
+void Sequencer::note_fix(const Samples& samples, Time arrival) {
+  const Fix fix{samples.position, arrival};
+  if (!has_flowed_ || arrival - fixes_since_ > kFixLifetime) {
+    earlier_fix_ = std::exchange(has_flowed_, true) ? *fix_ : fix;
+    fixes_since_ = arrival;
+    fix_ = fix;
+  } else if (lead(samples, arrival, *fix_) >= 0) {
+    fix_ = fix;
+  }
 }
 
 bool Sequencer::is_witnessed() const {
@@ -43,16 +84,16 @@ void Sequencer::add(Samples samples, Time arrival) {
   const double from_next_s = static_cast<double>(samples.position - backlog_.end()) / options_.bytes_per_s;
   if (samples.end() <= first_ && !signature_) {
     tally_.leave_out(&Tally::before, fmt::format("it is {:.3f} s before round {}", -from_next_s, backlog_.ready()));
-  } else if (signature_ && samples.signature != *signature_ && arrival - latest_ < kSignatureLifetime) {
-    tally_.leave_out(&Tally::foreign, "it is of another sender, station or size than the stream so far");
-  } else if (seconds_ahead(samples, arrival) > to_seconds(options_.hold)) {
-    const char* remedy = signature_ ? "" : "; if that is right, raise --max-gap";
-    tally_.leave_out(&Tally::early,
-                     fmt::format("it is {:.0f} s after round {}{}", from_next_s, backlog_.ready(), remedy));
+  } else if (is_foreign(samples)) {
+    tally_.leave_out(&Tally::foreign, kOfAnotherStream);
+  } else if (seconds_ahead(samples, arrival) > to_seconds(options_.hold) && has_jumped(samples, arrival)) {
+    tally_.leave_out(&Tally::early, why_early(samples));
+  } else if (static_cast<double>(backlog_.end() - samples.end()) > std::max(reach(samples), options_.bytes_per_s / 2)) {
+    tally_.leave_out(&Tally::stale, fmt::format("it is {:.3f} s before round {}", -from_next_s, backlog_.ready()));
   } else if (samples.end() <= backlog_.end() || waiting_.contains(samples.position)) {
     ++tally_.stale;
   } else {
-    waiting_bytes_ += footprint(samples.values);
+    waiting_bytes_ += samples.size();
     const Position position = samples.position;
     waiting_.emplace(position, Waiting{std::move(samples), arrival});
     advance(arrival);
@@ -60,7 +101,7 @@ void Sequencer::add(Samples samples, Time arrival) {
 }
 
 void Sequencer::advance(Time now) {
-  if (!fix_) fix_ = {first_, now - options_.max_gap};
+  if (!fix_) fix_ = earlier_fix_ = {first_, now - options_.max_gap};
   now_ = now;
   while (!waiting_.empty() && !done() && release_or_drop_first(now)) {
   }
@@ -76,10 +117,13 @@ void Sequencer::finish() {
 // False if it has to go on waiting.
 bool Sequencer::release_or_drop_first(Time now) {
   const auto& [samples, arrival] = waiting_.begin()->second;
+  if (is_foreign(samples)) return drop(waiting_.begin(), &Tally::foreign, kOfAnotherStream), true;
   if (samples.position > backlog_.end()) {
     const bool overdue =
         now - std::max(latest_, arrival) >= options_.patience || waiting_bytes_ > options_.hold_bytes();
-    if (!overdue || seconds_ahead(samples, now) > 0) return false;
+    if (!overdue) return false;
+    if (has_jumped(samples, arrival)) return drop(waiting_.begin(), &Tally::early, why_early(samples)), true;
+    if (seconds_ahead(samples, now) > 0) return false;
     if (is_far(samples) && !is_witnessed()) {
       if (std::ssize(waiting_) < kWitnesses) return false;
       return drop(waiting_.begin()), true;  // It stands in the way of those that may agree.
@@ -91,13 +135,13 @@ bool Sequencer::release_or_drop_first(Time now) {
 
 void Sequencer::release_first() {
   const auto [samples, arrival] = std::move(waiting_.extract(waiting_.begin()).mapped());
-  waiting_bytes_ -= footprint(samples.values);
+  waiting_bytes_ -= samples.size();
   const Position gap = std::min(samples.position, options_.end) - backlog_.end();
   if (samples.end() <= backlog_.end()) return void(++tally_.stale);
   if (gap > 0) tally_.missing += divide_up(gap, samples.size());
-  if (gap <= 0) fix_ = {samples.position, arrival};  // A lone packet after a gap may be an old one, sent again.
+  if (gap <= 0) note_fix(samples, arrival);  // A lone packet after a gap may be an old one, sent again.
   latest_ = std::max(latest_, arrival);
-  signature_ = samples.signature;
+  if (!samples.values.empty()) signature_ = samples.signature;
 
   backlog_.flag_up_to(backlog_.end() + gap);
   if (done()) return;
@@ -110,9 +154,9 @@ void Sequencer::release_first() {
   ++(kept ? tally_.taken : tally_.overflowed);
 }
 
-Sequencer::Queue::iterator Sequencer::drop(Queue::iterator stray) {
-  tally_.leave_out(&Tally::early, "it is far ahead of the stream");
-  waiting_bytes_ -= footprint(stray->second.samples.values);
+Sequencer::Queue::iterator Sequencer::drop(Queue::iterator stray, std::uint64_t Tally::*kind, std::string why) {
+  tally_.leave_out(kind, std::move(why));
+  waiting_bytes_ -= stray->second.samples.size();
   return waiting_.erase(stray);
 }
 

@@ -4,7 +4,7 @@
 // samples up to it are lost. Hence a gap is given up only when
 //
 //   - nothing from before its end has arrived for a while, which never happens to a stray while the stream is alive;
-//   - the digitiser could have got that far, by the receiver's own clock; and
+//   - the digitiser could have got that far when the packet came, by the receiver's own clock; and
 //   - if it is long, several packets agree on where it ends.
 #pragma once
 
@@ -28,6 +28,9 @@ class Sequencer {
  public:
   Sequencer(const SequencerOptions& options, Backlog& backlog, Tally& tally);
 
+  // The stream is likely to have been there at that time. So the first packets are believed if they agree with that to
+  // within `max_gap`, however long the log has gone without.
+  void expect(Position position, Time time) { expected_.push_back({position, time}); }
   void add(Samples samples, Time arrival);
   // No packet that arrived before `now` is still to be added.
   void advance(Time now);
@@ -48,12 +51,18 @@ class Sequencer {
   using Queue = std::map<Position, Waiting>;
 
   double reach(const Samples& samples) const;
+  double lead(const Samples& samples, Time now, const Fix& fix) const;
+  bool has_jumped(const Samples& samples, Time arrival);
+  std::string why_early(const Samples& samples) const;
+  void note_fix(const Samples& samples, Time arrival);
+  bool is_foreign(const Samples& samples) const { return signature_ && samples.signature != *signature_; }
   double seconds_ahead(const Samples& samples, Time now) const;
   bool is_far(const Samples& samples) const;
   bool is_witnessed() const;
   bool release_or_drop_first(Time now);
   void release_first();
-  Queue::iterator drop(Queue::iterator stray);
+  Queue::iterator drop(Queue::iterator stray, std::uint64_t Tally::*kind = &Tally::early,
+                       std::string why = "it is far ahead of the stream");
   void drop_strays();
 
   SequencerOptions options_;
@@ -63,7 +72,12 @@ class Sequencer {
   Queue waiting_;
   std::size_t waiting_bytes_ = 0;
   std::optional<Fix> fix_;
-  std::optional<Signature> signature_;
+  Fix earlier_fix_;
+  Time fixes_since_{};
+  bool has_flowed_ = false;  // A packet has followed on from another, so those two are of the stream itself.
+  std::vector<Fix> expected_;
+  std::optional<Fix> refused_;          // The latest packet whose stamp had jumped.
+  std::optional<Signature> signature_;  // Of the first samples that were taken.
   Time now_{};
   Time latest_ = -kNever;  // Arrival, among the packets that were released.
   Time swept_at_ = -kNever;

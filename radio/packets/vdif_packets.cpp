@@ -41,7 +41,7 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
                   {datagram.sender, format.station, static_cast<Position>(format.values())}};
   if (header.invalid) return samples;
   samples.values = Buffer::build(format.values(), [&](std::span<std::byte> values) {
-    decoder_.decode(format, frame.subspan(format.header_bytes), values);
+    if (!decoder_.decode(format, frame.subspan(format.header_bytes), values)) tally.saturated += values.size();
   });
   return samples;
 }

@@ -33,7 +33,6 @@ void Calibration::receive(const Correction& correction) {
   if (correction.tag != Correction::kTag || !correction.in_range()) return;
   if (correction.input != input_ && correction.input != Correction::kAllInputs) return;
   pending_.insert(std::ranges::upper_bound(pending_, correction.from, {}, &Correction::from), correction);
-  if (pending_.size() > kMaxPending) pending_.pop_back();
 }
 
 const Correction& Calibration::at(Round round) {

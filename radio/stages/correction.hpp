@@ -27,12 +27,10 @@ struct Correction {
   bool in_range() const;
 };
 
-// The values in force for one input, and the changes that are still to come.
+// The values in force for one input, and the changes that are still to come. Each of those has been confirmed, so none
+// is dropped. They come at most one a round.
 class Calibration {
  public:
-  // Beyond this, the change that is furthest off is dropped. It has room for two values for each of 4,096 channels.
-  static constexpr std::size_t kMaxPending = 8192;
-
   Calibration(std::uint16_t input, std::size_t channels) : input_(input), channels_(channels) {}
 
   void apply(const Correction& correction);  // At once.

@@ -126,7 +126,7 @@ class FilterBank : public Stage {
     if (scan.intent == Intent::idle || seconds > observation_.lasts_seconds()) return false;
 
     const Vector centre = Earth(observation_, site_, seconds).apparent(unit_vector(scan.centre));
-    const double late = correction.delay_s + correction.delay_rate * seconds_at(round - correction.from);
+    const double late = correction.delay_s + correction.delay_rate * (seconds - seconds_at(correction.from));
     const double early = dot(position_, centre) / kLightSpeed - late;
     const double samples = early * observation_.bandwidth_hz;
     const double whole = std::floor(samples + 0.5);

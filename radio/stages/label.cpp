@@ -2,8 +2,9 @@
 //
 //   inputs  each engine's slice, in order of frequency; then, with `control`, the control feed: a ControlFrame
 //   ports   a Label and all the slices, the same on each
-//   params  those of a Schedule; `lag`; `design`, for the Label; `control`; `orders`: see orders.hpp; and, only for
-//           those who read the graph, `polarisations`, `mount`, `telescope`, `dish`, in metres, and the attendant's
+//   params  those of a Schedule; `lag`; `design`, for the Label; `control`; `orders`: see orders.hpp; `settling`, the
+//           rounds that it takes to fill a new filter bank's ring; and, only for those
+//           who read the graph, `polarisations`, `mount`, `telescope`, `dish`, in metres, and the attendant's
 //           `lead` and `flag_silent`, in seconds
 #include <algorithm>
 #include <cstring>
@@ -25,6 +26,7 @@ class Labeller : public Stage {
   explicit Labeller(const Setup& setup)
       : lag_(setup.get("lag")),
         integration_(setup.get("integration")),
+        settling_(setup.params.contains("settling") ? setup.get("settling") : 0),
         engines_(count_engines(setup)),
         label_{.design = static_cast<std::uint32_t>(setup.get("design"))},
         schedule_(setup),
@@ -44,7 +46,7 @@ class Labeller : public Stage {
 
   void state(State& state) override {
     history_.state(state);  // First, where a replay looks for it.
-    state(label_, summing_);
+    state(label_, summing_, settled_at_);
     schedule_.state(state);
   }
 
@@ -55,15 +57,22 @@ class Labeller : public Stage {
       schedule_.receive(frame.as<ScheduleChange>()[0], round);
       history_.receive(frame.as<ControlFrame>()[0], round);
     }
+    if (settled_at_ == kUnknown) settled_at_ = round == 0 ? 0 : round + settling_;
     if (round % integration_ == 0) label_.scan = summing_;
     summing_ = schedule_.at(round);
+    // In a replay that starts late, such an integration lacks samples that it would have had from round 0.
+    if (round - round % integration_ < settled_at_) summing_ = {};
   }
+
+  static constexpr Round kUnknown = UINT64_MAX;
 
   const Round lag_;
   const Round integration_;
+  const Round settling_;
   const std::size_t engines_;
   Label label_;
   Scan summing_;
+  Round settled_at_ = kUnknown;
   Schedule schedule_;
   OrderHistory history_;
 };
@@ -93,6 +102,7 @@ StageType label_type() {
           .params = Schedule::parameters({lag_parameter(),
                                           orders_parameter(),
                                           {"design", Kind::integer, std::nullopt, 0, UINT32_MAX},
+                                          {"settling", Kind::integer, 1, 0, 1 << 30},
                                           {"control", Kind::boolean, false},
                                           {"polarisations", Kind::integer, 1, 1, 2},
                                           {"mount", Kind::text, std::string("alt-az")},

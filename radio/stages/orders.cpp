@@ -1,7 +1,6 @@
 #include "radio/stages/orders.hpp"
 
 #include <algorithm>
-#include <queue>
 #include <tuple>
 
 namespace tidelock::radio {
@@ -19,23 +18,6 @@ std::tuple<Round, Round, Round> turn_of(const LoggedOrder& order) {
 // Corrections with the same target set the same values.
 auto target_of(const Correction& correction) {
   return std::tuple(correction.input, correction.fields, correction.first_channel, correction.last_channel);
-}
-
-// Whether a filter bank may have had to drop a correction, which then replaced nothing.
-bool overflowed(const LoggedOrders& orders) {
-  std::map<std::uint16_t, std::priority_queue<Round, std::vector<Round>, std::greater<>>> pending;
-  std::size_t most_for_one = 0;
-  std::size_t most_for_all = 0;
-  for (const LoggedOrder& order : orders) {
-    if (!order.is_correction()) continue;
-    const Correction correction = order.correction();
-    auto& waiting = pending[correction.input];
-    while (!waiting.empty() && waiting.top() < order.round) waiting.pop();
-    waiting.push(correction.from);
-    std::size_t& most = correction.input == Correction::kAllInputs ? most_for_all : most_for_one;
-    most = std::max(most, waiting.size());
-  }
-  return most_for_one + most_for_all > Calibration::kMaxPending;
 }
 
 }  // namespace
@@ -90,11 +72,10 @@ void OrderHistory::compact() {
     auto& turn = latest[target_of(order.correction())];
     turn = std::max(turn, turn_of(order));
   }
-  complete_ = !overflowed(orders_);
   std::erase_if(orders_, [&](const LoggedOrder& order) {
     return has_applied(order) && turn_of(order) < latest.at(target_of(order.correction()));
   });
-  complete_ = complete_ && orders_.size() < kMostOrders;
+  complete_ = orders_.size() < kMostOrders;
   if (!complete_) orders_ = {};
   compact_at_ = std::clamp<std::uint64_t>(2 * orders_.size(), compact_at_, kMostOrders + kMostOrders / 2);
 }

@@ -42,7 +42,7 @@ class OrderHistory {
   void state(State& state) { state(end_, complete_, compact_at_, orders_); }
 
   Round end() const { return end_; }
-  // False if they were too many to keep, or for a filter bank to remember. It then has none.
+  // False if they were too many to keep. It then has none.
   bool complete() const { return complete_; }
   const LoggedOrders& orders() const { return orders_; }
 

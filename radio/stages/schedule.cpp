@@ -28,7 +28,7 @@ std::vector<Scan> scans_of(const Setup& setup) {
     std::ranges::copy(field, scan.field.begin());
     scans.push_back(scan);
   }
-  require(!scans.empty() && scans.size() <= Schedule::kMaxPending, "list from 1 to 4096 scans");
+  require(!scans.empty() && scans.size() <= Schedule::kMostListed, "list from 1 to 4096 scans");
   return scans;
 }
 
@@ -51,7 +51,6 @@ void Schedule::receive(ScheduleChange change, Round round) {
   } else {
     pending_.insert(later, change.scan);
   }
-  if (pending_.size() > kMaxPending) pending_.pop_back();
 }
 
 const Scan& Schedule::at(Round round) {

@@ -31,8 +31,7 @@ std::vector<Scan> scans_of(const Setup& setup);
 
 class Schedule {
  public:
-  // Beyond this, the scan that is furthest off is dropped.
-  static constexpr std::size_t kMaxPending = 4096;
+  static constexpr std::size_t kMostListed = 4096;  // By the graph. Orders may add any number.
 
   static std::vector<Parameter> parameters(std::vector<Parameter> others);  // `schedule` and `integration`.
   explicit Schedule(const Setup& setup);

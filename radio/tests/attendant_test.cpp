@@ -22,6 +22,7 @@ class AttendantTest : public testing::Test {
       Progress progress = feeds_.progress();
       progress.now = now_;
       progress.rounds = last_round_;
+      progress.held_back = held_back_;
       attendant_->observe(progress);
       attendant_->advance();
       feeds_.deliver();
@@ -52,6 +53,7 @@ class AttendantTest : public testing::Test {
                             .flag_silent_s = 2};
   FakeFeeds feeds_{correlator_};
   std::set<std::string> sending_ = {"a", "b", "c", "d"};
+  std::set<std::string> held_back_;
   std::map<std::string, Round> late_;
   std::vector<std::string> said_;
   std::optional<Attendant> attendant_;
@@ -75,6 +77,14 @@ TEST_F(AttendantTest, FlagsNothingUnlessTheGraphAsksForIt) {
   sending_.erase("c");
   pass(60s);
   EXPECT_EQ(feeds_.logs["c"].acked, 0U);
+}
+
+TEST_F(AttendantTest, CountsAnAntennaThatTheClusterHoldsBackAsHeardAndNeverFlagsIt) {
+  for (const char* antenna : {"a", "b", "c", "d"}) pass(250ms), sending_.erase(antenna);
+  held_back_ = {"b", "c", "d"};
+  pass(10s);
+  EXPECT_GT(flagged("a"), 0U);
+  EXPECT_EQ(flagged("b"), 0U);
 }
 
 TEST_F(AttendantTest, FlagsASilentAntennaAfterTheLimitAndTakesItBack) {

@@ -6,6 +6,7 @@
 
 #include "fake_feeds.hpp"
 #include "radio/correlator/astrometry.hpp"
+#include "radio/correlator/fringes.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -185,6 +186,13 @@ TEST_F(ControllerTest, MistakesAreRefused) {
                            "cancel now x"}) {
     EXPECT_THROW(type(line), BadInput) << line;
   }
+}
+
+TEST_F(ControllerTest, RefusesARateThatIsTooHighBesideItsOpposite) {
+  double rate = 1e-3;
+  while (testing::Value([&] { check_fringes(correlator_, rate); }, testing::Throws<BadInput>())) rate *= 0.9;
+  EXPECT_THROW(type(fmt::format("correct a from=1 delay=0 rate={}", rate)), BadInput);
+  EXPECT_NO_THROW(type(fmt::format("correct a from=1 delay=0 rate={}", rate / 2)));
 }
 
 }  // namespace

@@ -18,7 +18,7 @@ class Discovery(Scratch):
         environment = os.environ | {"PYTHONPATH": str(BUILD / "python"), "PATH": f"{BUILD}:{os.environ['PATH']}",
                                     "XDG_CONFIG_HOME": str(self.folder)}
         printed = subprocess.check_output([sys.executable, "-c", script], cwd=self.folder, env=environment, text=True, timeout=300)
-        self.assertRegex(printed, r"a pulse in channel 5 at 14:00:02\.[23]")
+        self.assertRegex(printed, r"a pulse in channel 5 at 14:00:02\.250")
         self.assertRegex(printed, r"identical\nrounds \d+ up to \d+ of run night, from its checkpoint at round 2000")
         self.assertIn("the line is at channel 5.25\n", printed)
         self.assertIn("the referee finds it identical", printed)

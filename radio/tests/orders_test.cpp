@@ -102,9 +102,23 @@ TEST_F(EarlierOrders, GoOnlyToTheStagesThatTheyAreFor) {
   EXPECT_THAT(passing_on(11), ThrowsMessage<BadInput>(HasSubstr("other rounds")));
 }
 
-TEST_F(EarlierOrders, AreRefusedIfAFilterBankHadToDropSome) {
+TEST_F(EarlierOrders, AreAllKeptHoweverManyAreStillToCome) {
   run(20'000, [](Round round) { return Correction{Correction::kTag, 0, Correction::kGain, 10'000 + round}; });
-  EXPECT_THAT(passing_on(20'000), ThrowsMessage<BadInput>(HasSubstr("too many")));
+  passing_on(20'000)();
+  EXPECT_GE(orders_of(setup_of(graph_, label_)).size(), 10'000U);
+}
+
+TEST(Orders, NoneIsDroppedHoweverManyAreStillToCome) {
+  Obedient stage;
+  for (Round round = 0; round < 20'000; round += 2) {
+    const Round from = 24 * (1000 + round);
+    stage.obey(
+        {round, std::bit_cast<ControlFrame>(Correction{Correction::kTag, 0, Correction::kGain, from, 0.5 * from})});
+    const Scan scan = {from, {1, -30}, 0, Intent::target};
+    stage.obey({round + 1, std::bit_cast<ControlFrame>(ScheduleChange{ScheduleChange::kTag, 1, scan})});
+  }
+  EXPECT_EQ(stage.calibration.at(24 * 30'000).gain, 12 * 20'998);
+  EXPECT_EQ(stage.schedule.at(24 * 30'000).from, 24 * 20'998);
 }
 
 TEST_F(EarlierOrders, AreRefusedIfTheRunsStagesAreOlderThanTheKeepingOfThem) {

@@ -137,10 +137,43 @@ TEST_F(Packets, RoundsThatAreLoggedAlreadyArePassedOver) {
   EXPECT_EQ(tally().before, 5);
 }
 
-TEST_F(Packets, AnotherStationIsNotMixedInUnlessTheFirstHasGone) {
-  send(0), send(1, 111, 7), send(1), wait(1s), send(2, {}, 7);
+TEST_F(Packets, AnotherStationIsNotMixedInEvenIfTheFirstIsSilent) {
+  send(0), send(1, 111, 7), send(1), wait(1h), send(2, 111, 7), send(2);
   EXPECT_THAT(rounds(), ElementsAre(0, 1, 2));
-  EXPECT_EQ(tally().foreign, 1);
+  EXPECT_EQ(tally().foreign, 2);
+}
+
+TEST_F(Packets, NorIfItCameWhileTheFirstPacketsWereWaiting) {
+  send(1), send(2, 111, 7), send(3), wait(1s);
+  EXPECT_THAT(rounds(), ElementsAre(kFlag, 1, kFlag, 3));
+}
+
+TEST_F(Packets, StampsThatHaveJumpedAheadAreNotBelievedHoweverLongTheyLast) {
+  stream(0, 100);
+  for (Position number = 100; number < 1'000'000; ++number) wait(1ms), send(number + 500, 111);
+  stream(1'000'000, 1'000'100);
+  EXPECT_EQ(tally().taken, 200);
+  EXPECT_EQ(tally().early, 999'900);
+}
+
+TEST_F(Packets, ALossInABurstThatWasHeldUpIsNoJump) {
+  stream(0, 100), wait(2s), send(100), send(101), send(2099), stream(2100, 2200);
+  EXPECT_EQ(ready(), 2200);
+  EXPECT_EQ(tally().early, 0);
+}
+
+TEST_F(Packets, TheWallClockVouchesForALateStartAndForNoLaterJump) {
+  receiver->sequencer().expect(0, now - 1000s);
+  stream(100'000, 100'100);
+  EXPECT_EQ(ready(), 0);
+  stream(1'000'000, 1'000'100), stream(1'005'000, 1'005'100);
+  EXPECT_EQ(ready(), 1'000'100);
+}
+
+TEST_F(Packets, WhatIsHeldEndsAtAnOutage) {
+  stream(3, 10), wait(1s), stream(1010, 1100);
+  EXPECT_EQ(receiver->backlog().unbroken_from(0), (Rounds{3, 10}));
+  EXPECT_EQ(receiver->backlog().unbroken_from(10), (Rounds{1010, 1100}));
 }
 
 TEST_F(Packets, OnesMarkedInvalidAreFlaggedAtOnce) {
@@ -228,6 +261,16 @@ TEST_F(Spead, AnOldPartIsNotJoinedToANewHeapOfTheSameNumber) {
 TEST_F(Spead, TimeStampsMayWrap) {
   format = MeerkatDepacketiser({.first_sample = kSpeadValueMask - 7});
   EXPECT_EQ(take(packet()).value().position, 24);
+}
+
+TEST_F(Spead, AndAreFollowedThroughEveryWrap) {
+  format.note_position(Position{3} << 48);
+  EXPECT_EQ(take(packet()).value().position, (Position{3} << 48) + 16);
+}
+
+TEST_F(Spead, WhatTheDigitiserClippedIsFlaggedUnderEveryShift) {
+  format = MeerkatDepacketiser({.first_sample = 0, .shift = 4});
+  EXPECT_THAT(values_in(take(packet()).value().values), ElementsAre(kFlag, kFlag, 0, 0, 0, 0, 32, 0));
 }
 
 TEST_F(Spead, OneCutShortOrOfTheOtherPolarisationIsCounted) {

@@ -132,6 +132,19 @@ TEST(Vdif, InvalidAndMissingFramesAreFlagged) {
               ElementsAre(0, kFlag, 2));
 }
 
+TEST(Vdif, TheStampsOfInvalidFramesCostNoTrueOne) {
+  std::vector<Frame> frames = {{0}, {.number = 2, .invalid = true}, {2}};
+  for (std::uint32_t number = 0; number < 99; ++number)
+    frames.push_back({.number = number, .seconds = 5, .invalid = true});
+  frames.insert(frames.end(), {{1}, {3}});
+  EXPECT_THAT(rounds(frames, {.sample_rate = 800}), ElementsAre(0, 1, 2, 3));
+}
+
+TEST(Vdif, ALongOutageIsFlaggedIfSomethingVouchesForItsEnd) {
+  const Values values = rounds({{0}, {1, 1000}}, {.vouches = [](Position, std::int64_t) { return true; }});
+  EXPECT_EQ(values.size(), 4002);
+}
+
 TEST(Vdif, FramesArePutInOrderAndRepeatsDropped) {
   EXPECT_THAT(rounds({{0}, {2}, {2}, {3}, {1}, {0}}), ElementsAre(0, 1, 2, 3));
 }

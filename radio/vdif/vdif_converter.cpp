@@ -101,7 +101,7 @@ void VdifConverter::take(const VdifHeader& header, ByteView payload) {
     // If it can be placed, the feed goes on through an outage. If not, the gap that it leaves is flagged later.
     const auto known = threads_.find(header.thread);
     const bool sensible = known != threads_.end() ? known->second == header.format : header.format.flaw().empty();
-    if (sensible && options_.start && misfit(header).empty()) {
+    if (sensible && options_.start && misfit(header).empty() && follows_on(header)) {
       hold(position_of(header), std::vector(header.format.values(), kFlagByte));
     }
     return;
@@ -110,7 +110,7 @@ void VdifConverter::take(const VdifHeader& header, ByteView payload) {
   if (const std::string problem = misfit(header); !problem.empty()) refuse(problem);
   ++counts_.frames;
   std::vector<std::byte> values(header.format.values());
-  decoder_.decode(header.format, payload, values);
+  if (!decoder_.decode(header.format, payload, values)) ++counts_.clipped;
   hold(position_of(header), std::move(values));
 }
 
@@ -123,6 +123,8 @@ std::string VdifConverter::misfit(const VdifHeader& header) const {
       static_cast<double>(position_of(header) - next_) / static_cast<double>(options_.sample_rate * format.parts);
   const bool before_the_feed = next_ == first_ && gap_s < 0;
   if (std::abs(gap_s) > options_.max_gap_s && !before_the_feed) {
+    const bool may_be_an_outage = gap_s > 0 && gap_s < kLongestOutageSeconds && next_ > 0 && options_.vouches;
+    if (may_be_an_outage && options_.vouches(position_of(header), header.unix_time())) return {};
     return fmt::format(
         "its time, {} s since 1970, is {:+.0f} s from that of round {}; if that is right, raise --max-gap",
         header.unix_time(), gap_s, next_ / options_.round_bytes);
@@ -130,9 +132,19 @@ std::string VdifConverter::misfit(const VdifHeader& header) const {
   return {};
 }
 
+// The stamp of an invalid frame may be rubbish too. Believed, it would have true frames given up for lost.
+bool VdifConverter::follows_on(const VdifHeader& header) const {
+  const Position newest = held_.empty() ? next_ : held_.rbegin()->first;
+  return position_of(header) - newest <= static_cast<Position>(kReorderFrames / 8 * header.format.values());
+}
+
 void VdifConverter::hold(Position position, std::vector<std::byte> values) {
   const Position end = position + std::ssize(values);
   if (end <= first_) return;
+  if (const auto same = held_.find(position); same != held_.end() && same->second.front() == kFlagByte) {
+    held_.erase(same);
+    ++counts_.dropped;
+  }
   if (end <= next_ || !held_.emplace(position, std::move(values)).second) ++counts_.dropped;
   while (!held_.empty() && (held_.begin()->first <= next_ || held_.size() > kReorderFrames)) release_first();
 }

@@ -22,7 +22,11 @@ struct VdifOptions {
   std::optional<Round> until;  // Stop here, with flags if the stream ends sooner.
   // Flags cannot be taken out of a log again, so a longer jump in time is taken for damage.
   std::uint32_t max_gap_s = 60;
+  // Unless this says that a frame at that place, stamped with that second, is to be expected now.
+  std::function<bool(Position, std::int64_t)> vouches;
 };
+
+inline constexpr double kLongestOutageSeconds = 7 * 86400;  // That the wall clock alone can vouch for.
 
 class VdifConverter {
  public:
@@ -34,6 +38,7 @@ class VdifConverter {
     std::uint64_t frames = 0;   // Valid ones, of the thread.
     std::uint64_t invalid = 0;  // Of the thread.
     std::uint64_t dropped = 0;  // Repeated, or too late.
+    std::uint64_t clipped = 0;  // Valid, but flagged since the digitiser was overloaded.
     std::uint64_t flagged_bytes = 0;
   };
 
@@ -57,6 +62,7 @@ class VdifConverter {
     return header.position(*options_.start, options_.sample_rate);
   }
   void hold(Position position, std::vector<std::byte> values);
+  bool follows_on(const VdifHeader& header) const;
   void release_first();
   void flag_up_to(Position position);
   void refuse_absent_thread() const;

@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
 #include <cstring>
+
+#include "radio/vdif/position.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -49,7 +52,19 @@ void VdifDecoder::expand(ByteView payload, std::byte* values) const {
   }
 }
 
-void VdifDecoder::decode(const VdifFormat& format, ByteView payload, std::span<std::byte> values) {
+// The filter bank knows a clipped value by its being 127, which the outermost of 16 codes are not. Noise at the usual
+// level has those once in 50 to 100 values. The margin is for chance.
+bool VdifDecoder::is_overloaded(std::span<const std::byte> values) const {
+  constexpr double kOneIn = 16;
+  const auto lowest = static_cast<std::byte>(level_of(0, bits_, choice_.symmetric));
+  const auto highest = static_cast<std::byte>(level_of(15, bits_, choice_.symmetric));
+  std::uint32_t outermost = 0;
+  for (const std::byte value : values) outermost += static_cast<std::uint32_t>(value == lowest || value == highest);
+  const double allowed = static_cast<double>(values.size()) / kOneIn;
+  return outermost > allowed + 3 * std::sqrt(allowed) + 4;
+}
+
+bool VdifDecoder::decode(const VdifFormat& format, ByteView payload, std::span<std::byte> values) {
   TL_ASSERT(values.size() == format.values() && payload.size() * 8 == format.samples() * format.step_bits());
   if (format.bits != bits_) tabulate(format.bits);
   switch (format.channels == 1 ? bits_ : 0) {
@@ -65,9 +80,11 @@ void VdifDecoder::decode(const VdifFormat& format, ByteView payload, std::span<s
         }
       }
   }
-  if (bits_ != 4 || summed_ > kMostSummed) return;
+  if (bits_ == 4 && is_overloaded(values)) return std::ranges::fill(values, kFlagByte), false;
+  if (bits_ != 4 || summed_ > kMostSummed) return true;
   for (const std::byte value : values) sum_ += static_cast<std::int8_t>(value);
   summed_ += std::ssize(values);
+  return true;
 }
 
 std::string VdifDecoder::advice() const {

@@ -26,12 +26,14 @@ class VdifDecoder {
 
   // Why a format that has no flaw is not what was chosen, or nothing.
   std::string misfit(const VdifFormat& format) const;
-  void decode(const VdifFormat& format, ByteView payload, std::span<std::byte> values);
+  // False if the digitiser has clipped so many that all are flagged instead.
+  [[nodiscard]] bool decode(const VdifFormat& format, ByteView payload, std::span<std::byte> values);
   // What to change, if the samples so far say that `symmetric` is wrong.
   std::string advice() const;
 
  private:
   void tabulate(std::uint32_t bits);
+  bool is_overloaded(std::span<const std::byte> values) const;
   template <std::size_t kPerByte>
   void expand(ByteView payload, std::byte* values) const;
 

@@ -23,7 +23,9 @@ class SimSource final : public SourceProcess {
   void want(std::size_t bytes) override;
   bool frozen() const override { return process_.paused(); }
   std::optional<std::string> ending() const override;
-  bool is_cold() const override { return false; }
+  Warmth warmth() const override { return Warmth::unsaid; }
+  Rounds held() const override { return {}; }
+  Time last_spoke_at() const override { return -kNever; }
   std::string last_message() const override { return {}; }
 
  private:

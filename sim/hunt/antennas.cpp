@@ -42,15 +42,16 @@ void Antennas::run(const SourceJob& job, SimSource& source) {
   std::istringstream(job.command) >> verb >> first;
   Process& process = source.process();
   if (random_.chance(0.3)) process.after(random_.any_scale(1ms, 4s), [&process] { process.kill(); });
-  if (verb == "print") return generate(source, feed, first);
+  // One that is not told where to begin plays a recording, which is compared with the log.
+  if (verb == "print") return generate(source, feed, first, job.command == verb ? 0 : ++starts_);
   source.be_a_client([=, this, &process, wanted = source.escape()](ClusterView& view) {
     receive(process, view, feed, first, wanted);
   });
 }
 
 // In pieces that need not end with a frame.
-void Antennas::generate(SimSource& source, LogId feed, Round first) {
-  source.print([=, this, maker = ++starts_, rest = Buffer()]() mutable {
+void Antennas::generate(SimSource& source, LogId feed, Round first, std::uint32_t maker) {
+  source.print([=, this, rest = Buffer()]() mutable {
     if (rest.empty()) rest = frames(feed, {first, first + 8}, maker), first += 8;
     const Buffer piece = rest.slice(0, random_.between(1, rest.size()));
     rest = rest.slice(piece.size());

@@ -1,4 +1,4 @@
-// Plays the commands that a scenario's feeds name. Each start has bytes of its own, as two receivers have, and every
+// Plays the commands that a scenario's feeds name. Each start but a recording's has bytes of its own, and every
 // frame says which round it was made for.
 #pragma once
 
@@ -20,7 +20,7 @@ class Antennas {
 
  private:
   void run(const SourceJob& job, SimSource& source);
-  void generate(SimSource& source, LogId feed, Round first);
+  void generate(SimSource& source, LogId feed, Round first, std::uint32_t maker);
   void receive(Process& process, ClusterView& view, LogId feed, Round first, const std::weak_ptr<void>& wanted);
   Buffer frames(LogId feed, Rounds rounds, std::uint32_t maker) const;
 

@@ -8,7 +8,9 @@ class Fabric::Port final : public Network {
  public:
   Port(Fabric& fabric, Process& process) : fabric_(fabric), process_(process) {}
 
-  ConnectionPtr dial(const Address& address, Lane lane) override { return fabric_.dial(process_, address, lane); }
+  ConnectionPtr dial(const Address& address, Lane lane) override {
+    return fabric_.dial(process_, fabric_.route ? fabric_.route(address, lane) : address, lane);
+  }
 
   void serve(Lane lane, std::function<void(ConnectionPtr)> accept) override {
     if (!process_.alive()) return;

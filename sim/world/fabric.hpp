@@ -28,6 +28,8 @@ class Fabric {
 
   // For fuzzers: may change a message as it arrives, as only a faulty peer could.
   std::function<void(Lane, Message&)> tamper;
+  // Where a new connection to that address really goes, as under a wrong route or a copied configuration.
+  std::function<Address(const Address&, Lane)> route;
   // Called just before the receiver gets the message.
   std::function<void(const Process& from, const Process& to, Lane, const Message&)> on_delivery;
   // Nothing here damages messages, so between honest processes this means a bug.

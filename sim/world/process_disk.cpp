@@ -71,6 +71,16 @@ bool ProcessDisk::is_writing_in(const std::string& folder) {
   return std::ranges::any_of(writing_, [&](const std::string& path) { return path.starts_with(folder + '/'); });
 }
 
+void ProcessDisk::measure(std::vector<std::string> paths, std::function<void(std::vector<std::uint64_t>)> done) {
+  later(
+      [this, paths = std::move(paths), done = timed(std::move(done))] {
+        std::vector<std::uint64_t> sizes;
+        for (const std::string& path : paths) sizes.push_back(drive_.visible(path).value_or("").size());
+        done(std::move(sizes));
+      },
+      Drive::Hang::everything);
+}
+
 void ProcessDisk::read(const std::string& path, std::uint64_t offset, std::size_t size,
                        std::function<void(Buffer)> done) {
   drive_.bytes_asked_for_ += size;

@@ -18,6 +18,7 @@ class ProcessDisk final : public Disk {
   std::vector<FileInfo> list(const std::string& folder) override;
   std::vector<std::string> list_folders(const std::string& folder) override;
   bool is_writing_in(const std::string& folder) override;
+  void measure(std::vector<std::string> paths, std::function<void(std::vector<std::uint64_t>)> done) override;
   void read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) override;
   // Throws BrokenInvariant if this process was told that a write to the file failed.
   void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;

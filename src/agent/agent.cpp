@@ -25,12 +25,13 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                [this] { session_->report_now(); }},
       follower_(loop, store, self_),
       graphs_(loop, disk, store, [this] { follow_runs(); }),
-      prober_(loop, network, follower_.map()),
-      log_lane_(network, Lane::log,
+      prober_(loop, network, follower_.map(), self_.incarnation),
+      closed_(loop, disk),
+      log_lane_(network, Lane::log, self_.incarnation,
                 [this](RunId run, ConnectionPtr connection, const Message& first) {
                   if (RunShare* share = share_of(run)) share->logs().adopt(std::move(connection), first);
                 }),
-      checkpoint_lane_(network, Lane::checkpoint,
+      checkpoint_lane_(network, Lane::checkpoint, self_.incarnation,
                        [this](RunId run, ConnectionPtr connection, const Message& first) {
                          SnapshotServer* server = share_of(run) != nullptr ? share_of(run)->snapshots() : nullptr;
                          if (server != nullptr) server->adopt(std::move(connection), first);
@@ -66,10 +67,22 @@ void Agent::join(DiskId disk) {
 
 void Agent::on_new_map(bool afresh) {
   plans_->check_belongs_to(map());
-  std::erase_if(shares_, [&](const auto& share) {
+  for (const auto& [run, plan] : map().runs) closed_.forget(run);
+  for (auto& [run, share] : shares_) {
+    if (!afresh && map().find(run) == nullptr) closed_.watch(run, share.logs().files());
+  }
+  const auto ends = [&](const auto& share) {
     const Plan* plan = map().find(share.first);
     return afresh || plan == nullptr || plan->state == RunState::deleted || !map().is_in_force(*plan) ||
            plan->fenced_at != share.second.plan().fenced_at;
+  };
+  for (auto& share : shares_) {
+    if (ends(share)) receivers_[share.first] = share.second.sources().release_receivers();
+  }
+  std::erase_if(shares_, ends);
+  std::erase_if(receivers_, [&](const auto& entry) {
+    const Plan* plan = map().find(entry.first);
+    return map().phase == Phase::normal && (plan == nullptr || plan->state == RunState::deleted || plan->ended());
   });
   if (!shares_.empty() && !map().has_admitted(self_)) {
     throw Failure(fmt::format("another agent has taken the name {}", self_.name));
@@ -94,6 +107,7 @@ void Agent::follow_runs() {
     if (self == kNoMachine || !plan.has_started() || !map().is_in_force(plan) || !plans_->may_obey(plan)) continue;
     const auto [share, is_new] = shares_.try_emplace(run, context_, plan, self);
     if (is_new && plans_->has_saved(plan)) share->second.note_saved(plan, true);
+    if (auto receivers = receivers_.extract(run)) share->second.sources().adopt(std::move(receivers.mapped()));
     share->second.follow(plan, map(), graphs_.find(run));
   }
   prober_.follow_map(graphs_, self);
@@ -156,6 +170,7 @@ Report Agent::make_report() {
   report.page = config_.page;
   report.unreachable = prober_.unreachable();
   report.newest_seen = follower_.served_until();
+  report.lacking_files = closed_.lacking_files();
   plans_->report(report);
   for (auto& [run, share] : shares_) {
     report.disk_full |= share.disk_full();

@@ -1,6 +1,7 @@
 // One machine of a cluster. It has no will of its own: it makes the machine match the map, and reports how it stands.
 #pragma once
 
+#include "agent/closed_runs.hpp"
 #include "agent/coordinator_session.hpp"
 #include "agent/plan_files.hpp"
 #include "agent/prober.hpp"
@@ -27,6 +28,7 @@ class Agent {
   Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host, AgentConfig config);
 
   const ClusterMap& map() const { return follower_.map(); }
+  Incarnation incarnation() const { return self_.incarnation; }
   const CommitLatencies& latencies() const { return *context_.latencies; }
 
  private:
@@ -51,6 +53,8 @@ class Agent {
   std::unique_ptr<CoordinatorSession> session_;
   std::unique_ptr<Coordinator> coordinator_;
   std::map<RunId, RunShare> shares_;
+  ClosedRuns closed_;
+  std::map<RunId, Sources::Jobs> receivers_;  // Of runs that await a recovery, and so have no share.
   RunRouter log_lane_;
   RunRouter checkpoint_lane_;
   RunId scrubbed_last_ = 0;

@@ -37,6 +37,7 @@ void CoordinatorSession::on_new_map() {
     coordinator_has_store_ = true;
     hung_up_ = false;
     trunk_.reset();
+    clock_lead_.reset();
     if (followed_ != self_.incarnation) deposed_ = 0;  // The role may yet be handed to this agent, with nobody dead.
     pulse_.reset();
     connect();
@@ -97,6 +98,7 @@ void CoordinatorSession::report(bool urgent) {
   // Each report is whole, so on a slow path a queue of them would only make all that arrive out of date.
   if (!connection_ || connection_->queued_bytes() > kMostQueuedBytes) return;
   report->urgent = urgent;
+  if (clock_lead_) report->echo_ms = static_cast<std::uint32_t>((loop_.now() + *clock_lead_) / 1ms);
   report->hears_coordinator = loop_.now() - heard_at_ < 4 * follower_.map().report_period();
   report->stall_ms = static_cast<std::uint32_t>(1000 * stall_s_.at(loop_.now()));
   if (loop_.now() - heard_at_ > kRedial) report->unreachable.push_back(followed_);  // Reports may get through one way.
@@ -109,6 +111,7 @@ void CoordinatorSession::receive(const Message& message) {
   heard_at_ = loop_.now();
   hung_up_ = false;
   coordinator_has_store_ = directive.has_store;
+  clock_lead_ = directive.sent_ms * 1ms - loop_.now();
   tolerance_ = directive.tolerance_ms * 1ms;
   if (directive.position == follower_.map().history.now()) on_directive(directive);
 }

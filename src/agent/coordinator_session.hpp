@@ -62,6 +62,7 @@ class CoordinatorSession {
   Time rest_until_{};
   std::optional<std::pair<Revision, Time>> pulse_;  // The last seen, and since when.
   Ticker ticker_;
+  std::optional<Duration> clock_lead_;  // Of the coordinator's over this machine's, less a directive's time on its way.
   Lifetime life_;
 };
 

@@ -26,7 +26,7 @@ DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan&
   }
   wiring_.relay.region = region_;
   auto& gauges = *(wiring_.relay.gauges = std::make_shared<std::map<MachineId, TrunkGauge>>());
-  for (const auto& [peer, address] : wiring_.relay.peers) gauges.try_emplace(peer);
+  for (const auto& [peer, machine] : wiring_.relay.peers) gauges.try_emplace(peer);
   for (const Crossing& crossing : wiring_.relay.crossings) {
     gauges.at(crossing.peer).least_bound = std::min(gauges.at(crossing.peer).least_bound, crossing.ring.slots);
   }

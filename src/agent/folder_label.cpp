@@ -7,7 +7,7 @@
 namespace tidelock {
 namespace {
 
-constexpr const char* kPath = "label";
+constexpr const char* kPath = FolderLabel::kPath;
 constexpr std::size_t kMostBytes = 64 * kKiB;
 
 // A new label says that the disk is not the one that it was, and that cannot be taken back.
@@ -37,14 +37,6 @@ Buffer encode_label(const FolderLabel& label) {
   return Buffer::join(Buffers{copy, copy});
 }
 
-// Other formats may have it only once.
-std::optional<FolderLabel> decode_label(const Buffer& file) {
-  for (const Buffer& copy : {file.slice(0, file.size() / 2), file.slice(file.size() / 2), file}) {
-    if (auto label = decode_file<FolderLabel>(copy)) return label;
-  }
-  return std::nullopt;
-}
-
 // Runs `tried` after the first try, and goes on trying for as long as the disk is full.
 void write_label(Loop& loop, Disk& disk, Lifetime& life, const FolderLabel& label, const Task& tried) {
   const Task again = life.guard([&loop, &disk, &life, label] { write_label(loop, disk, life, label, [] {}); });
@@ -55,6 +47,14 @@ void write_label(Loop& loop, Disk& disk, Lifetime& life, const FolderLabel& labe
 }
 
 }  // namespace
+
+// Other formats may have it only once.
+std::optional<FolderLabel> decode_label(const Buffer& file) {
+  for (const Buffer& copy : {file.slice(0, file.size() / 2), file.slice(file.size() / 2), file}) {
+    if (auto label = decode_file<FolderLabel>(copy)) return label;
+  }
+  return std::nullopt;
+}
 
 void claim_folder(Loop& loop, Disk& disk, const FolderLabel& fresh, Lifetime& life, std::function<void(DiskId)> done) {
   disk.read(kPath, 0, kMostBytes, life.guard([&loop, &disk, &life, fresh, done = std::move(done)](const Buffer& file) {

@@ -1,6 +1,8 @@
 // The file that says which disk an agent's folder is, and whose.
 #pragma once
 
+#include <optional>
+
 #include "core/disk.hpp"
 #include "core/loop.hpp"
 #include "core/machine.hpp"
@@ -8,12 +10,16 @@
 namespace tidelock {
 
 struct FolderLabel {
-  static constexpr std::uint32_t kFormat = 3;  // Of everything in the folder.
+  static constexpr std::uint32_t kFormat = 4;  // Of everything in the folder.
+  static constexpr const char* kPath = "label";
   std::uint32_t format = kFormat;
   DiskId disk = 0;
   std::string machine;
   TL_FIELDS(format, disk, machine)
 };
+
+// Nothing if the file is empty or damaged.
+std::optional<FolderLabel> decode_label(const Buffer& file);
 
 // Gives the disk's identity: the one in its label, or `fresh`'s if it had none. Throws Failure, later, if the folder is
 // not for `fresh.machine` to use.

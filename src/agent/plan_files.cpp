@@ -21,7 +21,8 @@ PlanFiles::PlanFiles(Loop& loop, Disk& disk, DiskId id, const ClusterMap& map, c
   for (const FileInfo& file : disk.list(PlanFileName::kFolder)) {
     const auto name = PlanFileName::parse(file.name);
     if (name) files_.insert(*name);
-    if (name && !is_established_) std::tie(cluster_, is_established_) = std::tie(name->cluster, name->is_established);
+    if (name && !is_established_ && name->cluster != 0)
+      std::tie(cluster_, is_established_) = std::tie(name->cluster, name->is_established);
     if (name && name->deleted) to_free_.insert(name->run);  // The power may have gone before that was finished.
   }
   for (const std::string& name : disk.list_folders(kRunsFolder)) {
@@ -31,7 +32,9 @@ PlanFiles::PlanFiles(Loop& loop, Disk& disk, DiskId id, const ClusterMap& map, c
 }
 
 bool PlanFiles::is_stranger_to(const ClusterRecord& cluster) const {
-  return cluster_ != 0 && cluster.is_established && cluster.id != cluster_ && !cluster.knows_disk(id_);
+  // A machine that was alone has written no cluster's id, and its plans are foreign all the same.
+  return (cluster_ != 0 || !files_.empty()) && cluster.is_established && cluster.id != cluster_ &&
+         !cluster.knows_disk(id_);
 }
 
 void PlanFiles::check_belongs_to(const ClusterRecord& cluster) const {
@@ -81,7 +84,7 @@ void PlanFiles::follow_map() {
       if (covering != nullptr && covering != &plan) forked_.insert(file);
       // The fork need not stay open until a recovery has ended, since no file is moved before that.
       const bool is_covered = covering != nullptr || (map_.phase == Phase::recovering && forked_.contains(file));
-      is_covered ? void(uncovered_.erase(file)) : void(uncovered_.insert(file));
+      is_covered && !plan.may_lack_graph ? void(uncovered_.erase(file)) : void(uncovered_.insert(file));
     }
   }
   if (map_.phase != Phase::normal) return;
@@ -133,19 +136,21 @@ void PlanFiles::note_seen_ends(Plan& version) const {
     if (name->epoch != log.tail.epoch && !is_successor) continue;
     Round& seen_end = is_successor ? log.tail.successor->seen_end : log.tail.seen_end;
     const ReplicaPlace place{version.run, name->log, name->epoch, log.frame_bytes, name->shard, name->k};
+    log.tail.seen_on = id_;
     if (const Round count = file.size / place.format().record_bytes(); count > 0)
       seen_end = std::max(seen_end, std::min(name->first + count, kForever));
   }
 }
 
-// Its own run's, or else a fork's.
+// Its own run's, or else a fork's. A tombstone comes last, since it keeps none of the files.
 const Plan* PlanFiles::plan_covering(const Plan& version) const {
   const auto does = [&](const Plan& plan) { return map_.is_fenced(plan) && covers(plan, version); };
-  if (does(map_.runs.at(version.run))) return map_.find(version.run);
+  const Plan* own = does(map_.runs.at(version.run)) ? map_.find(version.run) : nullptr;
+  if (own != nullptr && own->state != RunState::deleted) return own;
   for (const auto& [run, plan] : map_.runs) {
-    if (family_of(run) == family_of(version.run) && does(plan)) return &plan;
+    if (run != version.run && family_of(run) == family_of(version.run) && does(plan)) return &plan;
   }
-  return nullptr;
+  return own;
 }
 
 // Whether the plan may be saved. The folder is first made to fit it.
@@ -157,7 +162,7 @@ bool PlanFiles::is_ready(const Plan& plan, OpenRun& open) {
   const auto is_kin = [&](const PlanFileName& file) { return family_of(file.run) == family_of(plan.run); };
   if (std::ranges::any_of(open.versions, is_unsettled) || std::ranges::any_of(uncovered_, is_kin)) return false;
   if (!has_given_to_fork(open, plan)) return false;
-  if (plan.state == RunState::deleted) return true;
+  if (plan.state == RunState::deleted) return open.carrying.reset(), true;  // Its folder is about to go.
   if (!has_taken_from_kin(plan, open)) return false;
 
   const auto is_all = [](Round end) { return end == kForever; };
@@ -255,7 +260,7 @@ void PlanFiles::read_offer(const PlanFileName& name, std::function<void(std::opt
   if (!uncovered_.contains(name)) return;
   read(name, life_, [this, done = std::move(done)](const Buffer& file, const std::optional<Plan>& version) {
     if (!version) return done(std::nullopt);
-    PlanOffer offer{file};
+    PlanOffer offer{.file = file, .disk = id_};
     for (const LogLayout& log : version->logs) {
       offer.seen_ends.push_back(log.tail.seen_end);
       offer.successors_seen_ends.push_back(log.tail.successor ? log.tail.successor->seen_end : 0);
@@ -272,6 +277,15 @@ void PlanFiles::report(Report& report) {
   for (const auto& [run, open] : open_) {
     report.saved[run] = open.saved;
     report.disk_full |= open.full;
+    const auto is_read = [](const auto& version) { return version.second.has_value(); };
+    if ((map_.phase == Phase::normal && uncovered_.empty()) || !std::ranges::all_of(open.versions, is_read)) continue;
+    std::vector<OutputEnd>& ends = report.output_ends[run];
+    for (const auto& [file, version] : open.versions) {
+      for (LogId id = 0; id < version->logs.size(); ++id) {
+        const LogLayout& log = version->logs[id];
+        if (!log.is_feed && log.tail.seen_end > 0) ends.push_back({id, log.tail.epoch, log.tail.seen_end});
+      }
+    }
   }
   // Tombstones first, since they free names that later runs may have taken.
   for (const bool deleted : {true, false}) {

@@ -2,6 +2,8 @@
 
 #include <set>
 
+#include "core/wire.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -9,6 +11,13 @@ constexpr Duration kPingPeriod = 400ms;
 constexpr int kPingsPerConnection = 2;  // Then it dials again, instead of waiting out TCP's growing timeouts.
 constexpr int kPingsPerCheck = 10;  // Then it dials again in any case, since a firewall may spare only old connections.
 constexpr int kSentries = 3;
+
+// Only that agent answers, so one whose address leads to another counts as out of reach.
+struct Ping {
+  static constexpr std::uint8_t kType = 0;
+  Incarnation to = 0;
+  TL_FIELDS(to)
+};
 
 // A coordinator may share nothing with anybody, so the first few machines watch it, and any that would take its place.
 void add_sentry_duty(const ClusterMap& map, MachineId self, std::set<MachineId>& peers) {
@@ -48,11 +57,12 @@ void add_peers(const Graph& graph, const Plan& plan, MachineId self, std::set<Ma
 
 bool Prober::Peer::unreachable() const { return unanswered > kPingsPerConnection; }
 
-Prober::Prober(Loop& loop, Network& network, const ClusterMap& map)
+Prober::Prober(Loop& loop, Network& network, const ClusterMap& map, Incarnation self)
     : network_(network), map_(map), ticker_(loop, kPingPeriod, [this] { ping_all(); }) {
-  network.serve(Lane::echo, [this](ConnectionPtr accepted) {
+  network.serve(Lane::echo, [this, self](ConnectionPtr accepted) {
     Connection& connection = *callers_.add(std::move(accepted)).connection;
-    connection.on_message = [&connection](const Message&) {
+    connection.on_message = [&connection, self](const Message& ping) {
+      well_formed(expect<Ping>(ping).to == self, "a ping that is meant for another agent");
       if (connection.queued_bytes() == 0) connection.send(0, {}, {});
     };
   });
@@ -87,7 +97,7 @@ void Prober::ping_all() {
   for (auto& [id, peer] : peers_) {
     if (peer.unanswered == 0) peer.previous.reset();
     if (!peer.connection || (peer.unanswered == 0 ? check : peer.unanswered % kPingsPerConnection == 0)) dial(id, peer);
-    peer.connection->send(0, {}, {});
+    send(*peer.connection, Ping{peer.incarnation});
     ++peer.unanswered;
   }
 }

@@ -9,7 +9,7 @@ namespace tidelock {
 
 class Prober {
  public:
-  Prober(Loop& loop, Network& network, const ClusterMap& map);
+  Prober(Loop& loop, Network& network, const ClusterMap& map, Incarnation self);
   ~Prober();
 
   // From now on it watches the machines that this one shares a link or an open log with, and any that are silent.

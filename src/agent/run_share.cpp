@@ -30,7 +30,10 @@ void RunShare::follow(const Plan& plan, const ClusterMap& map, std::shared_ptr<c
                   plan.graph == plan_.graph && plan.stride == plan_.stride,
               "a plan that does not follow from the last");
   // The files of what was trimmed may have gone.
-  well_formed(std::ranges::equal(plan.logs, plan_.logs, std::greater_equal(), &LogLayout::trimmed, &LogLayout::trimmed),
+  const auto keeps_trim = [](const LogLayout& now, const LogLayout& was) {
+    return was.borrowed || now.trimmed >= was.trimmed;
+  };
+  well_formed(std::ranges::equal(plan.logs, plan_.logs, keeps_trim),
               "a plan that does not follow from the last, since it takes back a trim");
   if (graph) check_plan(plan, *graph);
   plan_ = plan;
@@ -75,6 +78,8 @@ void RunShare::obey(const RunDirective& directive, Incarnation coordinator) {
   runner_->obey(directive, coordinator);
   computed_->replicator.obey(directive);
   if (stretches_wanted_) computed_->stretches.keep_only(*stretches_wanted_);
+  for (const auto& [feed, end] : directive.feed_limits) logs_.limit(feed, end);
+  for (const auto [log, epoch, shard] : directive.read_backs) logs_.read_back(log, {epoch, shard});
   for (const auto [log, epoch, shard] : directive.releases) logs_.release(log, {epoch, shard});
 }
 

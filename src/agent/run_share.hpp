@@ -30,6 +30,7 @@ class RunShare {
 
   const Plan& plan() const { return plan_; }
   LogService& logs() { return logs_; }
+  Sources& sources() { return sources_; }
   SnapshotServer* snapshots() { return computed_ ? &computed_->server : nullptr; }
 
   // `graph` is null until it has been loaded. Throws Malformed if the plan does not follow from the last.

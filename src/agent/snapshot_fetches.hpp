@@ -26,7 +26,7 @@ class SnapshotFetches {
         if (snapshots && snapshots->size() < order.nodes.size()) came_short_.insert(key_of(order));
         done_(order, std::move(snapshots));
       };
-      requests_.try_emplace(key_of(order), loop_, network_, plan_.machines[order.source].address,
+      requests_.try_emplace(key_of(order), loop_, network_, plan_.machines[order.source],
                             order.lent && plan_.options.rerun ? plan_.options.rerun->source : plan_.run, order.cut,
                             order.nodes, done, came_short_.contains(key_of(order)));
     }

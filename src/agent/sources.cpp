@@ -11,6 +11,8 @@ constexpr Duration kLeastPause = 100ms;
 constexpr Duration kLongestPause = 10s;  // One that has run for so long has worked.
 constexpr Duration kLongestFreeze = 6s;  // As for a node.
 constexpr Duration kWarmUp = 2s;         // Also how long the coordinator is given to turn to a standby.
+constexpr Duration kStarvation = 500ms;  // Of a head, after which a standby that has the next rounds takes over.
+constexpr Duration kLately = 3s;
 
 // Says whether the command has that placeholder.
 bool fill_in(std::string& command, std::string_view placeholder, const std::string& value) {
@@ -26,10 +28,13 @@ void Sources::follow(const Graph& graph) {
   std::vector<Job> wanted;
   for (LogId feed = 0; plan_.state == RunState::running && graph.is_feed(feed) && feed < plan_.logs.size(); ++feed) {
     const Source* source =
-        is_head(feed) || plan_.standby_of(feed) == access_.self ? plan_.source_of(graph, feed) : nullptr;
+        is_head(feed) || plan_.stands_by(access_.self, feed) ? plan_.source_of(graph, feed) : nullptr;
     if (source == nullptr) continue;
-    if (wanted.empty() || !plan_.options.synthetic)
-      wanted.push_back({source->command, {}, plan_.options.synthetic ? plan_.submission : 0});
+    if (!plan_.options.synthetic) {
+      wanted.push_back({source->command, {}, 0, !plan_.options.sources.contains(feed)});
+    } else if (wanted.empty()) {
+      wanted.push_back({source->command, {}, plan_.submission});
+    }
     wanted.back().feeds.push_back(feed);
   }
   std::erase_if(jobs_, [&](const auto& entry) {
@@ -47,11 +52,34 @@ void Sources::follow(const Graph& graph) {
   look();
 }
 
+Sources::Jobs Sources::release_receivers() {
+  Jobs receivers = std::exchange(jobs_, {});
+  for (auto& [job, state] : receivers) {
+    const bool prints = state.pump && state.pump->has_taken_any();
+    state.pump.reset();
+    if (prints || job.attends || plan_.options.synthetic) state.process.reset();
+  }
+  std::erase_if(receivers, [](const auto& entry) { return !entry.second.process; });
+  return receivers;
+}
+
+void Sources::adopt(Jobs receivers) {
+  TL_ASSERT(jobs_.empty());
+  jobs_ = std::move(receivers);
+  std::erase_if(jobs_, [&](const auto& entry) { return entry.first.feeds.front() >= plan_.logs.size(); });
+  for (auto& [job, state] : jobs_) {
+    logs_.admit_source(job.feeds.front(), state.token);
+    state.supply = {.began_at = access_.loop.now()};
+  }
+}
+
 void Sources::look() {
   for (auto& [job, state] : jobs_) {
+    watch_supply(job.feeds.front(), state.supply);
     if (state.process) watch(job, state);
     const auto takes_more = [&](LogId feed) {
-      return !is_head(feed) || (logs_.head(feed) != nullptr && logs_.head(feed)->end() < plan_.options.rounds);
+      const Head* head = logs_.head(feed);
+      return !is_head(feed) || (head != nullptr && (job.attends || head->end() < plan_.options.rounds));
     };
     if (state.process || plan_.unproven || access_.loop.now() < state.restart_at) continue;
     if (std::ranges::any_of(job.feeds, takes_more)) start(job, state);
@@ -66,7 +94,9 @@ void Sources::start(const Job& job, State& state) {
   }
   const LogId feed = job.feeds.front();
   state.first = logs_.head(feed) != nullptr ? logs_.head(feed)->end() : plan_.logs[feed].tail.first;
-  state.started_at = access_.loop.now();
+  state.token = order.token;
+  state.started_at = state.heard_at = access_.loop.now();
+  state.has_stood_by = !is_head(feed);
   state.frozen_looks = 0;
   fill_in(order.command, "{node}", order.feeds.front());
   fill_in(order.command, "{run}", plan_.name);
@@ -92,24 +122,44 @@ void Sources::watch(const Job& job, State& state) {
 
   // What a standby prints, or a source that has been one, does not follow on from the log. So it starts again.
   if (!is_head(feed)) state.pump.reset();
+  state.has_stood_by |= !is_head(feed);
+  const Warmth warmth = state.process->warmth();
+  if (warmth != Warmth::deaf) state.heard_at = access_.loop.now();
   if (!state.pump) {
     state.process->want(is_head(feed) ? 1 : 0);
     state.process->on_printed = [&state](const Buffer&) { state.has_printed = true, state.process->want(0); };
   }
-  if (std::exchange(state.has_printed, false)) return state.process.reset();
+  if (std::exchange(state.has_printed, false) || (is_head(feed) && state.has_stood_by && warmth == Warmth::unable)) {
+    state.pump.reset();
+    return state.process.reset();
+  }
 
   // Counted in looks, since the whole machine may have been frozen.
   state.frozen_looks = state.process->frozen() ? state.frozen_looks + 1 : 0;
   if (state.frozen_looks * kLookPeriod > kLongestFreeze) return note_failure(job, state, "was frozen for too long");
-  if (state.pump && state.pump->is_refused()) return note_failure(job, state, "did not follow on from the log's end");
+  if (state.pump && !state.pump->failure().empty()) return note_failure(job, state, state.pump->failure());
   if (state.pump && !state.pump->is_settled()) return;
   std::optional<std::string> ending = state.process->ending();
   if (!ending) return;
   if (const std::string said = state.process->last_message(); !said.empty()) *ending += ", and last said: " + said;
   const auto is_complete = [&](LogId each) {
-    return logs_.head(each) != nullptr && logs_.head(each)->end() >= plan_.options.rounds;
+    return !job.attends && logs_.head(each) != nullptr && logs_.head(each)->end() >= plan_.options.rounds;
   };
   note_failure(job, state, std::ranges::all_of(job.feeds, is_complete) ? "" : std::move(*ending));
+}
+
+// Flags are no supply, whoever logs them. During a seal all stays as it was, since that may be the reason for it.
+void Sources::watch_supply(LogId feed, Supply& supply) {
+  const Time now = access_.loop.now();
+  const Head* head = logs_.head(feed);
+  if (!is_head(feed)) supply = {.began_at = now};
+  if (head == nullptr) return void(supply.awaited_since = now);
+  const Round samples = head->committed() - plan_.logs[feed].tail.first - head->flagged();
+  if (std::exchange(supply.epoch, head->epoch()) != head->epoch()) supply.samples = 0, supply.awaited_since = now;
+  if (std::exchange(supply.samples, samples) < samples) supply.last_at = supply.awaited_since = now;
+  if (head->commit_wait() > kStarvation / 2) supply.awaited_since = now;
+  supply.committed = head->committed();
+  supply.is_starved = now - supply.awaited_since > kStarvation;
 }
 
 void Sources::note_failure(const Job& job, State& state, std::string failure) {
@@ -123,15 +173,35 @@ void Sources::note_failure(const Job& job, State& state, std::string failure) {
   state.restart_at = access_.loop.now() + state.pause;
 }
 
+// Its antenna may be silent. But one that has never supplied anything, or goes on speaking, may know better.
+std::string Sources::complaint(const Job& job, const State& state, LogId feed) const {
+  const Time now = access_.loop.now();
+  const Head* head = logs_.head(feed);
+  if (head == nullptr || head->end() >= plan_.options.rounds) return {};
+  const Time began_at = std::max(state.started_at, state.supply.began_at);
+  const bool is_idle = now - began_at > kLongestPause && state.supply.last_at < began_at;
+  const bool may_be_held_back = job.attends || (state.pump && state.pump->has_taken_any());
+  const bool speaks = now - state.supply.awaited_since > kLately && now - state.process->last_spoke_at() < kLately;
+  return is_idle || (speaks && !may_be_held_back) ? state.process->last_message() : "";
+}
+
 std::vector<SourceReport> Sources::report() const {
+  const Time now = access_.loop.now();
   std::vector<SourceReport> reports;
   for (const auto& [job, state] : jobs_) {
-    const Duration age = state.process ? access_.loop.now() - state.started_at : 0s;
-    const bool is_warm = age > kWarmUp && state.failure.empty() && !state.process->is_cold();
     for (const LogId feed : job.feeds) {
-      const bool is_idle = age > kLongestPause && logs_.head(feed) != nullptr && logs_.head(feed)->end() == state.first;
-      reports.push_back({feed, state.process ? state.process->pid() : 0, is_warm, state.failure,
-                         is_idle ? state.process->last_message() : ""});
+      SourceReport& report = reports.emplace_back(SourceReport{.feed = feed, .failure = state.failure});
+      report.committed = state.supply.committed;
+      report.is_supplied = now - state.supply.last_at < kLately;
+      report.is_starved = state.supply.is_starved;
+      if (!state.process) continue;
+      report.pid = state.process->pid();
+      report.warmth = state.process->warmth();
+      const bool has_begun = report.warmth != Warmth::unsaid || now - state.started_at > kWarmUp;
+      report.is_steady = has_begun && state.failure.empty() && state.frozen_looks == 0;
+      report.stays_deaf = now - state.heard_at > kLongestPause;
+      report.held = state.process->held();
+      report.complaint = complaint(job, state, feed);
     }
   }
   return reports;

@@ -12,7 +12,42 @@
 namespace tidelock {
 
 class Sources {
+  struct Job {
+    std::string command;
+    std::vector<LogId> feeds;      // One, except that a single process makes all the noise.
+    std::uint64_t submission = 0;  // Of that one, which reads the run's options once.
+    bool attends = false;          // It writes to other feeds too, so it is needed even when its own is complete.
+    auto operator<=>(const Job&) const = default;
+  };
+  // What the head here has had from it.
+  struct Supply {
+    Time began_at{};  // When the head came here.
+    Epoch epoch = 0;
+    Round committed = 0;
+    Round samples = 0;  // Rounds that were committed in that epoch, and not flagged.
+    Time last_at = -kNever;
+    Time awaited_since{};  // Since then the head could have taken samples, and has been sent none.
+    bool is_starved = false;
+  };
+  struct State {
+    std::unique_ptr<SourceProcess> process;
+    std::optional<SourcePump> pump;
+    std::uint64_t token = 0;
+    bool has_printed = false;  // With no pump to take it.
+    bool has_stood_by = false;
+    Round first = 0;
+    Time started_at{};
+    Time heard_at{};  // When it last did not say that it is deaf.
+    Time restart_at = -kNever;
+    Duration pause{};
+    int frozen_looks = 0;
+    Supply supply;
+    std::string failure;
+  };
+
  public:
+  using Jobs = std::map<Job, State>;
+
   // The owner updates `plan` in place, and calls follow() when the logs have followed it.
   Sources(LogAccess access, Host& host, const Plan& plan, LogService& logs, ScheduleAge schedule_age)
       : access_(access), host_(host), plan_(plan), logs_(logs), schedule_age_(std::move(schedule_age)) {}
@@ -20,37 +55,26 @@ class Sources {
   void follow(const Graph& graph);
   std::vector<SourceReport> report() const;
 
- private:
-  struct Job {
-    std::string command;
-    std::vector<LogId> feeds;      // One, except that a single process makes all the noise.
-    std::uint64_t submission = 0;  // Of that one, which reads the run's options once.
-    auto operator<=>(const Job&) const = default;
-  };
-  struct State {
-    std::unique_ptr<SourceProcess> process;
-    std::optional<SourcePump> pump;
-    bool has_printed = false;  // With no pump to take it.
-    Round first = 0;
-    Time started_at{};
-    Time restart_at = -kNever;
-    Duration pause{};
-    int frozen_looks = 0;
-    std::string failure;
-  };
+  // A recovery ends all else that a machine does for a run, but receivers hold samples that nobody else has. So they
+  // are handed from one owner to the next, and are killed only if that has no use for them.
+  Jobs release_receivers();
+  void adopt(Jobs receivers);
 
+ private:
   bool is_head(LogId feed) const { return plan_.logs[feed].tail.head() == access_.self; }
   void look();
   void start(const Job& job, State& state);
   void watch(const Job& job, State& state);
+  void watch_supply(LogId feed, Supply& supply);
   void note_failure(const Job& job, State& state, std::string failure);
+  std::string complaint(const Job& job, const State& state, LogId feed) const;
 
   LogAccess access_;
   Host& host_;
   const Plan& plan_;
   LogService& logs_;
   ScheduleAge schedule_age_;
-  std::map<Job, State> jobs_;
+  Jobs jobs_;
   std::uint64_t submission_ = 0;
   std::optional<Ticker> ticker_;  // While there are jobs.
 };

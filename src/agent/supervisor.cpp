@@ -3,6 +3,8 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include <cmath>
+
 namespace tidelock {
 namespace {
 
@@ -16,6 +18,7 @@ constexpr int kMostFrozenChecks = 6;  // A short freeze is cheaper to wait out t
 constexpr double kLeastSpinS = 6;
 constexpr double kLongestOverUsual = 100;
 constexpr double kUnknownRoundS = 1;
+constexpr double kSlowestStateBytesPerS = 20e6;
 
 bool is_audited(const Graph& graph, NodeId node) {
   const auto from_plugin = [&](LinkId link) { return graph.nodes[graph.links[link].from].from_plugin; };
@@ -58,6 +61,7 @@ void Supervisor::dismiss() {
     member.process.reset();
     member.crashes = {};
     member.deaths = {};
+    member.hangs.clear();
     member.start_at = {};
   }
 }
@@ -100,7 +104,7 @@ void Supervisor::start(NodeId node, Member& member) {
   member.process->on_exit = [this, node](const NodeExit& exit) { bury(node, exit); };
   member.last_pid = member.process->pid();
   member.assigned = 0;
-  member.control().in_step = false;
+  member.control().busy = Busy::no;
   ++member.processes;
   deliver_assignment(member);
 }
@@ -117,6 +121,7 @@ void Supervisor::deliver_assignment(Member& member) {
   member.process->assign(member.undelivered->assignment, member.undelivered->region, member.undelivered->snapshot);
   member.assigned = member.undelivered->assignment.generation;
   if (const Round cut = member.undelivered->assignment.cut; cut > member.deaths.cut) member.deaths = {cut};
+  member.hangs.erase(member.hangs.begin(), member.hangs.lower_bound(member.undelivered->assignment.cut));
   member.undelivered.reset();
 }
 
@@ -148,25 +153,58 @@ void Supervisor::back_off(Member& member) {
   loop_.after(pause, life_.guard([this] { start_soon(); }));
 }
 
-// A round may take as long as it likes, so only one that takes far longer than the node's others counts, and the next
-// process gets more time for it.
-bool Supervisor::is_spinning(Member& member) {
+void Supervisor::watch_work(Member& member) {
   const ControlBlock& control = member.control();
-  const bool at_work = member.process && member.frozen_checks == 0 && member.assigned != 0 && control.in_step;
+  const bool runs = member.process && member.frozen_checks == 0 && member.assigned != 0;
+  const Busy busy = runs ? control.busy.load() : Busy::no;
+  const Busy before = std::exchange(member.checked_busy, busy);
   const bool same_round = std::exchange(member.checked_round, control.round) == control.round;
-  member.busy_checks = at_work && same_round ? member.busy_checks + 1 : 0;
+  if (busy != Busy::no && busy == before && same_round) return void(++member.busy_checks);
+  if (runs && before != Busy::stepping)
+    member.most_checks_outside_step = std::max(member.most_checks_outside_step, member.busy_checks);
+  member.busy_checks = 0;
+}
+
+// A round may take as long as it likes, so only one that takes far longer than the node's others counts, and the next
+// process gets more time for it, and for the rounds on the way there. Likewise for making a stage, and for its state.
+double Supervisor::patience_s(NodeId node, const Member& member) const {
+  const ControlBlock& control = member.control();
   const double usual_s = control.capacity > 0 ? 1 / control.capacity : kUnknownRoundS;
-  const double patience_s = std::max(kLeastSpinS, kLongestOverUsual * usual_s);
-  const int tries = member.crashes.round == control.round ? member.crashes.count : 0;
-  return member.busy_checks * to_seconds(kFrozenCheckPeriod) >= patience_s * (1 << 2 * tries);
+  double first_s = std::max(kLeastSpinS, kLongestOverUsual * usual_s);
+  int tries = 0;
+  if (member.checked_busy == Busy::stepping) {
+    for (const auto& [round, count] : member.hangs) tries = std::max(tries, round >= member.checked_round ? count : 0);
+  } else {
+    first_s = std::max(first_s, 4 * member.most_checks_outside_step * to_seconds(kFrozenCheckPeriod));
+    first_s += static_cast<double>(graph_->nodes[node].state_bytes) / kSlowestStateBytesPerS;
+    tries = member.deaths.stuck;
+  }
+  return std::ldexp(first_s, 2 * tries);
+}
+
+void Supervisor::replace_stuck(NodeId node, Member& member) {
+  const int seconds = std::exchange(member.busy_checks, 0);
+  const Busy busy = std::exchange(member.checked_busy, Busy::no);
+  if (busy == Busy::stepping) {
+    ++member.hangs[member.checked_round];
+    return bury(node, {NodeExit::Cause::crashed, fmt::format("it did not finish the round in {} s", seconds)});
+  }
+  const char* work = busy == Busy::making   ? "making its stage"
+                     : busy == Busy::saving ? "saving its state"
+                                            : "restoring its state";
+  const std::string message = fmt::format("it did not finish {} in {} s", work, seconds);
+  if (++member.deaths.stuck < kMostCrashes) return bury(node, {NodeExit::Cause::killed, message});
+  member.process.reset();
+  member.wanted = false;
+  on_failure(fmt::format("node {} was stuck {} times: {}", graph_->nodes[node].name, kMostCrashes, message));
 }
 
 void Supervisor::replace_frozen() {
   for (auto& [node, member] : members_) {
     member.frozen_checks = member.process && member.process->frozen() ? member.frozen_checks + 1 : 0;
     if (member.frozen_checks >= kMostFrozenChecks) bury(node, {NodeExit::Cause::killed, "it was frozen for too long"});
-    if (is_spinning(member))
-      bury(node, {NodeExit::Cause::crashed, fmt::format("it did not finish the round in {} s", member.busy_checks)});
+    watch_work(member);
+    if (member.busy_checks * to_seconds(kFrozenCheckPeriod) >= patience_s(node, member)) replace_stuck(node, member);
   }
 }
 

@@ -50,6 +50,7 @@ class Supervisor {
     Round cut = 0;
     std::uint32_t count = 0;
     Round round = 0;  // The furthest in which one happened.
+    int stuck = 0;    // How many of them were for being stuck outside a step.
   };
   struct Member {
     std::shared_ptr<SharedMemory> memory;
@@ -64,7 +65,10 @@ class Supervisor {
     Time start_at{};
     int frozen_checks = 0;
     Round checked_round = 0;
-    int busy_checks = 0;  // One after another at which it was at work on that same round.
+    Busy checked_busy = Busy::no;
+    int busy_checks = 0;               // One after another at which it was at that same work, in that same round.
+    int most_checks_outside_step = 0;  // After which it went on.
+    std::map<Round, int> hangs;        // In rounds that a rewind may yet go through.
     Speedometer speed;
 
     ControlBlock& control() const { return memory->at<ControlBlock>(0); }
@@ -77,7 +81,9 @@ class Supervisor {
   void bury(NodeId node, const NodeExit& exit);
   void back_off(Member& member);
   void replace_frozen();
-  static bool is_spinning(Member& member);
+  static void watch_work(Member& member);
+  double patience_s(NodeId node, const Member& member) const;
+  void replace_stuck(NodeId node, Member& member);
 
   Loop& loop_;
   Host& host_;

@@ -131,7 +131,7 @@ void give_rings_to_relay(const Graph& graph, const Plan& plan, Wiring& wiring) {
     if (peer == wiring.relay.self) continue;
     const std::uint32_t lead = wiring.nodes.contains(link.from) ? link.delay : link.bound - link.delay;
     wiring.relay.crossings.push_back({id, peer, placed.ring, plan.clock().pacing == Pacing::barrier ? 0 : lead});
-    wiring.relay.peers[peer] = plan.machines[peer].address;
+    wiring.relay.peers[peer] = plan.machines[peer];
   }
 }
 
@@ -139,7 +139,7 @@ void add_barrier_peers(const Plan& plan, RelayJob& relay) {
   relay.barrier_root = std::ranges::min(plan.placement);
   for (const MachineId machine : plan.placement) {
     if (machine != relay.self && (machine == relay.barrier_root || relay.self == relay.barrier_root)) {
-      relay.peers[machine] = plan.machines[machine].address;
+      relay.peers[machine] = plan.machines[machine];
     }
   }
 }
@@ -147,7 +147,11 @@ void add_barrier_peers(const Plan& plan, RelayJob& relay) {
 }  // namespace
 
 Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self)
-    : relay{.run = plan.run, .era = plan.fenced_at, .generation = plan.generation, .self = self} {
+    : relay{.run = plan.run,
+            .era = plan.fenced_at,
+            .generation = plan.generation,
+            .self = self,
+            .incarnation = plan.machines[self].incarnation} {
   if (plan.options.rerun) ceiling = 0;  // Until the coordinator says how far it may go.
   const Crowding crowding(graph, plan, self);
   for (const NodeId node : depth_first_order(graph)) {  // The order in which the scheduler wants the bells.

@@ -7,7 +7,7 @@
 namespace tidelock::archive {
 namespace {
 
-constexpr std::size_t kMaxManifestBytes = 64 * kMiB;
+constexpr std::size_t kMaxManifestBytes = 16'384 * kMiB;  // A year of one checkpoint a second.
 
 // As sha256sum prints it. It tells damage from forgery, and proves nothing.
 Buffer hash_line(const std::string& hash) { return Buffer(fmt::format("{}  {}\n", hash, kManifestPath)); }
@@ -25,7 +25,8 @@ Archive::Archive(Files& files, const Trust& trust) : files_(files) {
         fmt::format("that folder has no {}; make an archive with `tidelock export`, or finish it by running that again",
                     kManifestPath));
   }
-  const Buffer json = files.read(kManifestPath, 0, std::min<std::uint64_t>(*size, kMaxManifestBytes));
+  if (*size > kMaxManifestBytes) damaged(kManifestPath, "is larger than any export makes it");
+  const Buffer json = files.read(kManifestPath, 0, *size);
   sha256_ = tidelock::sha256(json.view());
   if (files.read(hashes_path(kManifestPath), 0, kKiB) != hash_line(sha256_)) {
     damaged(kManifestPath, "does not match " + hashes_path(kManifestPath));
@@ -79,6 +80,7 @@ void Archive::add(const Records& records) {
 
 void Archive::commit(const Signer& signer) {
   const Buffer json(to_json(manifest_));
+  if (json.size() > kMaxManifestBytes) throw Failure("that is too much for one archive; export it in spans");
   sha256_ = tidelock::sha256(json.view());
   signer(files_, json);
   files_.write(hashes_path(kManifestPath), hash_line(sha256_));

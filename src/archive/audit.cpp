@@ -18,10 +18,23 @@ struct Difference {
 };
 using Found = std::optional<Difference>;
 
+// Part of a block of an output, in an archive that has no digest for each round.
+struct Fragment {
+  LogId log = 0;
+  Rounds rounds;
+  Rounds block;
+  std::string hash;  // Of the whole block.
+  std::vector<std::byte> frames;
+};
+
+struct Evidence : Compared {
+  std::vector<Fragment> fragments;  // Only their checksums have been compared, which some frames always pass.
+};
+
 // Takes one output's frames, in order.
 class OutputCheck {
  public:
-  OutputCheck(const Archive& archive, LogId log, const LogSpec& output, Compared& compared)
+  OutputCheck(const Archive& archive, LogId log, const LogSpec& output, Evidence& compared)
       : log_(log),
         output_(output),
         compared_(compared),
@@ -30,9 +43,12 @@ class OutputCheck {
     if (frames_.series().rounds() != sums_.series().rounds() || sums_.series().end != archive.manifest().rounds) {
       throw BadInput(fmt::format("the archive has no hashes for some rounds of output {}", output.name));
     }
+    if (const std::string path = output_digests_path(output.name); archive.manifest().series.contains(path))
+      digests_.emplace(archive, path, kDigestBytes);
   }
 
   Found take(Round round, ByteView frame) {
+    if (digests_) digests_->at(round);  // Damage is reported, whether or not the digest is needed.
     if (checksum(frame) != sum_in(sums_.at(round), 0))
       return Difference{output_.node, {round, round + 1}, output_.name};
     held_ = {held_.empty() ? round : held_.first, round + 1};
@@ -47,18 +63,29 @@ class OutputCheck {
     const bool is_whole = rounds == frames_.series().block_around(rounds.first);
     if (is_whole && sha256(block_) != frames_.hash_around(rounds.first))
       return Difference{output_.node, rounds, output_.name};
+    if (!is_whole && !digests_) {
+      compared_.fragments.push_back({log_, rounds, frames_.series().block_around(rounds.first),
+                                     std::string(frames_.hash_around(rounds.first)), std::exchange(block_, {})});
+      return std::nullopt;
+    }
+    for (Round round = rounds.first; !is_whole && round < rounds.end; ++round) {
+      const ByteView frame =
+          ByteView(block_).subspan((round - rounds.first) * output_.frame_bytes, output_.frame_bytes);
+      if (!std::ranges::equal(digest_of(frame), digests_->at(round)))
+        return Difference{output_.node, {round, round + 1}, output_.name};
+    }
     block_.clear();
     compared_.outputs[log_].add(rounds);
-    if (!is_whole) compared_.checksummed.add(rounds);
     return std::nullopt;
   }
 
  private:
   LogId log_;
   const LogSpec& output_;
-  Compared& compared_;
+  Evidence& compared_;
   SeriesReader frames_;
   SeriesReader sums_;
+  std::optional<SeriesReader> digests_;
   Rounds held_;
   std::vector<std::byte> block_;
 };
@@ -96,7 +123,7 @@ class StateCheck {
 };
 
 // `look` sees each round before its outputs are compared, and `take` each snapshot after them.
-Found compare(const Archive& archive, const Graph& graph, Rerun& rerun, Compared& compared,
+Found compare(const Archive& archive, const Graph& graph, Rerun& rerun, Evidence& compared,
               const std::function<Found(Round)>& look, const std::function<Found(const Snapshot&)>& take) {
   std::vector<OutputCheck> checks;
   checks.reserve(graph.outputs.size());
@@ -126,6 +153,50 @@ Found compare(const Archive& archive, const Graph& graph, Rerun& rerun, Compared
   return std::nullopt;
 }
 
+// Makes the rest of each fragment's block by another re-run. If the whole then has the block's hash, the fragment is
+// right, wherever the rest came from. If not, either may be at fault.
+void complete(const Archive& archive, const Graph& graph, const RerunFrom& rerun_from, std::span<Fragment> fragments,
+              Compared& compared) {
+  Rounds wanted{kForever, 0};
+  for (Fragment& each : fragments) {
+    const std::size_t size = graph.log(each.log).frame_bytes;
+    const Round first = each.block.first < each.rounds.first ? each.block.first : each.rounds.end;
+    const Round end = each.rounds.end < each.block.end ? each.block.end : each.rounds.first;
+    wanted = {std::min(wanted.first, first), std::max(wanted.end, end)};
+    each.frames.insert(each.frames.begin(), (each.rounds.first - each.block.first) * size, std::byte{});
+    each.frames.resize(each.block.count() * size);
+  }
+  if (wanted.empty()) return;
+  const Manifest& manifest = archive.manifest();
+  Rerun rerun = rerun_from(checkpoint_before(manifest, graph, std::max(wanted.first, manifest.checkpoints[0].round())),
+                           wanted.end);
+  while (!rerun.rounds().empty()) {
+    const Rounds stepped = rerun.step();
+    for (Fragment& each : fragments) {
+      const Rounds rounds = stepped.within(each.block).within(rerun.rounds_of(graph.log(each.log).node));
+      for (Round round = rounds.first; round < rounds.end; ++round) {
+        if (each.rounds.contains(round)) continue;
+        const ByteView frame = rerun.output(each.log - graph.log_of_output(0), round);
+        std::ranges::copy(frame, &each.frames[(round - each.block.first) * frame.size()]);
+      }
+    }
+  }
+  for (const Fragment& each : fragments) {
+    if (sha256(each.frames) == each.hash) compared.outputs[each.log].add(each.rounds);
+  }
+}
+
+// Those at the span's start, and then those at its end, so that what lies between is not run twice.
+void complete_fragments(const Archive& archive, const Graph& graph, const RerunFrom& rerun_from, Rounds span,
+                        Evidence& evidence) {
+  std::vector<Fragment>& all = evidence.fragments;
+  std::erase_if(all, [&](const Fragment& each) { return each.rounds.within(span).empty(); });
+  const auto last =
+      std::ranges::partition(all, [](const Fragment& each) { return each.block.first < each.rounds.first; });
+  complete(archive, graph, rerun_from, {all.begin(), last.begin()}, evidence);
+  complete(archive, graph, rerun_from, last, evidence);
+}
+
 std::string describe(const Graph& graph, const Difference& difference) {
   const auto& [node, rounds, output, after_gap, in_state] = difference;
   const std::string when = rounds.count() == 1 ? fmt::format("round {}", rounds.first)
@@ -149,8 +220,9 @@ Verdict judge(const Graph& graph, const Claim& claim, const Compared& compared, 
 
 }  // namespace
 
-Verdict audit(const Archive& archive, const Graph& graph, Rerun& rerun, Rounds span, bool states) {
-  Compared compared;
+Verdict audit(const Archive& archive, const Graph& graph, Rerun& rerun, Rounds span, bool states,
+              const RerunFrom& rerun_from) {
+  Evidence compared;
   FingerprintReader recorded(archive);
   bool after_gap = false;
   const auto look = [&](Round round) -> Found {
@@ -170,14 +242,16 @@ Verdict audit(const Archive& archive, const Graph& graph, Rerun& rerun, Rounds s
   if (states) checkpoints.emplace(archive, graph, rerun, compared);
   const Found found = compare(archive, graph, rerun, compared, look,
                               [&](const Snapshot& snapshot) { return checkpoints->take(snapshot); });
+  if (!found && rerun_from) complete_fragments(archive, graph, rerun_from, span, compared);
   return judge(graph, claim_of(graph, rerun, span), compared, found);
 }
 
-Verdict audit(const Archive& archive, const Checkpoint& start, Rounds span, SavedObservation& replay) {
+Verdict audit(const Archive& archive, const Checkpoint& start, Rounds span, SavedObservation& replay,
+              const RerunFrom& rerun_from) {
   const Graph& graph = replay.graph();
   const CutShape shape = cut_shape(graph);
   const Round end = span.end;
-  Compared compared;
+  Evidence compared;
   Found first;
   for (LogId log = graph.log_of_output(0); log < graph.log_count(); ++log) {
     const LogSpec& output = graph.log(log);
@@ -193,6 +267,7 @@ Verdict audit(const Archive& archive, const Checkpoint& start, Rounds span, Save
     if (!found) found = check.finish();
     if (found && (!first || found->rounds.first < first->rounds.first)) first = found;
   }
+  if (!first) complete_fragments(archive, graph, rerun_from, span, compared);
   return judge(graph, {span}, compared, first);
 }
 
@@ -218,7 +293,7 @@ Verdict trace(Archive& archive, const Graph& graph, Rerun& rerun, unsigned check
     return Found();
   };
   std::map<Round, std::vector<Snapshot>> cuts;
-  Compared compared;
+  Evidence compared;
   const Found found = compare(archive, graph, rerun, compared, look, [&](const Snapshot& snapshot) {
     cuts[snapshot.cut].push_back(snapshot);
     if (cuts[snapshot.cut].size() == graph.nodes.size())

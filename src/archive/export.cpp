@@ -14,11 +14,14 @@ namespace {
 
 std::string frames_path(const LogLayout& log) { return log.is_feed ? input_path(log.name) : output_path(log.name); }
 
-Series sums_of(Series frames) {
-  frames.record_bytes = kSumBytes;
+Series sums_of(Series frames, std::size_t record_bytes = kSumBytes) {
+  frames.record_bytes = record_bytes;
   frames.stored = true;
   return frames;
 }
+
+// A span may begin or end inside a block of an output, whose hash is then of no use.
+bool needs_digests(const LogLayout& log, const Series& frames) { return !log.is_feed && frames.block_rounds > 1; }
 
 std::string code_path(const Plugin& plugin) { return "code/" + plugin.sha256 + ".so"; }
 
@@ -58,13 +61,17 @@ Written write_piece(SavedObservation& observation, Files& files, const Piece& pi
   PieceWriter frames(files, frames_path(log), piece.series, piece.index);
   std::optional<PieceWriter> sums;
   if (!log.is_feed) sums.emplace(files, output_sums_path(log.name), sums_of(piece.series), piece.index);
+  std::optional<PieceWriter> digests;
+  if (needs_digests(log, piece.series))
+    digests.emplace(files, output_digests_path(log.name), sums_of(piece.series, kDigestBytes), piece.index);
   observation.read(*piece.log, piece.rounds(), [&](Round, ByteView frame) {
     frames.append(frame);
+    if (digests) digests->append(digest_of(frame));
     if (!sums) return;
     const std::uint32_t sum = checksum(frame);
     sums->append(std::as_bytes(std::span(&sum, 1)));
   });
-  return {frames.finish(), sums ? sums->finish() : ""};
+  return {frames.finish(), sums ? sums->finish() : "", {}, digests ? digests->finish() : ""};
 }
 
 bool has_records(const Files& files, const Records& records) {
@@ -78,7 +85,11 @@ bool has_piece(const Files& files, const Plan& run, const Piece& piece, const Wr
   if (!piece.log) return has_records(files, written.records);
   const LogLayout& log = run.logs.at(*piece.log);
   return is_sound(files, frames_path(log), piece.series, piece.index, written.frames) &&
-         (log.is_feed || is_sound(files, output_sums_path(log.name), sums_of(piece.series), piece.index, written.sums));
+         (log.is_feed ||
+          is_sound(files, output_sums_path(log.name), sums_of(piece.series), piece.index, written.sums)) &&
+         (!needs_digests(log, piece.series) ||
+          is_sound(files, output_digests_path(log.name), sums_of(piece.series, kDigestBytes), piece.index,
+                   written.digests));
 }
 
 void rewrite_start(SavedObservation& observation, Files& files, const ExportPlan& plan) {
@@ -117,6 +128,7 @@ Archive assemble(const SavedObservation& observation, Files& files, const Export
   archive.add(plan.first);
   std::vector<std::vector<std::string>> frames(plan.logs.size());
   std::vector<std::vector<std::string>> sums(plan.logs.size());
+  std::vector<std::vector<std::string>> digests(plan.logs.size());
   std::size_t index = 0;
   for (const Piece& piece : plan.pieces()) {
     const Written& done = written.at(index++);
@@ -124,10 +136,13 @@ Archive assemble(const SavedObservation& observation, Files& files, const Export
     if (!piece.log) continue;
     frames[*piece.log].push_back(done.frames);
     sums[*piece.log].push_back(done.sums);
+    digests[*piece.log].push_back(done.digests);
   }
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     archive.add(frames_path(observation.plan().logs[log]), plan.logs[log], frames[log]);
     if (!graph.is_feed(log)) archive.add(output_sums_path(graph.log(log).name), sums_of(plan.logs[log]), sums[log]);
+    if (needs_digests(run.logs[log], plan.logs[log]))
+      archive.add(output_digests_path(graph.log(log).name), sums_of(plan.logs[log], kDigestBytes), digests[log]);
   }
   return archive;
 }

@@ -31,9 +31,10 @@ struct Piece {
 // What the manifest needs to know of a piece.
 struct Written {
   std::string frames;
-  std::string sums;  // Of an output.
-  Records records;   // Of a stretch.
-  TL_FIELDS(frames, sums, records)
+  std::string sums;     // Of an output.
+  Records records;      // Of a stretch.
+  std::string digests;  // Of an output whose blocks have more than one round.
+  TL_FIELDS(frames, sums, records, digests)
 };
 
 struct ExportPlan {

@@ -27,15 +27,13 @@ void demand(bool holds, std::string_view what) {
   if (!holds) throw BadInput(fmt::format("{} makes no sense: {}", kManifestPath, what));
 }
 
-bool stays_inside(const std::string& path) {
-  return !path.empty() && path[0] != '/' && path.find("..") == std::string::npos;
-}
-
 // The library would turn a fraction or a negative number into a round without a word.
-bool refuse_oddities(int depth, Json::parse_event_t /*event*/, const Json& value) {
+// Its parser could call this, but then takes quadratic time.
+void refuse_oddities(const Json& value, int depth = 0) {
   demand(depth < 8, "it is nested too deeply");
   demand(!value.is_number() || value.is_number_unsigned(), "a number is not a count");
-  return true;
+  if (!value.is_structured()) return;
+  for (const Json& inner : value) refuse_oddities(inner, depth + 1);
 }
 
 void check(const Manifest& manifest) {
@@ -59,6 +57,10 @@ void check(const Manifest& manifest) {
 }
 
 }  // namespace
+
+bool stays_inside(const std::string& path) {
+  return !path.empty() && path[0] != '/' && path.find("..") == std::string::npos;
+}
 
 Series Series::of(Rounds rounds, std::size_t record_bytes, std::size_t piece_bytes) {
   const Round block_rounds = std::max<Round>(1, kBlockBytes / record_bytes);
@@ -86,7 +88,8 @@ std::string to_json(const Manifest& manifest) {
 
 Manifest parse_manifest(std::string_view text) {
   try {
-    const Json json = Json::parse(text, refuse_oddities);
+    const Json json = Json::parse(text);
+    refuse_oddities(json);
     if (json.at("format") != kFormat) {
       throw BadInput(fmt::format("the archive has format {}, and this tidelock reads {}; use the one that wrote it",
                                  json.at("format").dump(), kFormat));

@@ -77,6 +77,9 @@ struct Manifest {
 // Whether they come to more than a whole piece, and so are worth a worker on every machine.
 bool is_large(const std::vector<Series>& all);
 
+// Whether that path, taken from an archive's folder, cannot lead out of it.
+bool stays_inside(const std::string& path);
+
 std::string to_json(const Manifest& manifest);
 
 // Throws BadInput.
@@ -91,12 +94,14 @@ inline constexpr const char* kUnfinishedPath = "unfinished";  // A folder, while
 inline std::string input_path(const std::string& name) { return "inputs/" + name + ".frames"; }
 inline std::string output_path(const std::string& name) { return "outputs/" + name + ".frames"; }
 inline std::string output_sums_path(const std::string& name) { return "outputs/" + name + ".crc"; }
+inline std::string output_digests_path(const std::string& name) { return "outputs/" + name + ".digests"; }
 inline std::string hashes_path(const std::string& path) { return path + ".sha256"; }
 // Of "inputs/dish.frames", "inputs/dish/000000000065536.frames".
 std::string piece_path(const std::string& series_path, Round first);
 
 inline constexpr std::size_t kHashLineBytes = 65;  // A hash in hexadecimal, and a newline.
 inline constexpr std::size_t kSumBytes = sizeof(std::uint32_t);
+inline constexpr std::size_t kDigestBytes = 16;  // The first of a frame's SHA-256.
 inline constexpr std::size_t kPieceBytes = 256 * kMiB;
 
 }  // namespace tidelock::archive

@@ -1,6 +1,7 @@
 #include "archive/records.hpp"
 
 #include <fmt/format.h>
+#include <openssl/sha.h>
 
 #include <cstring>
 
@@ -91,6 +92,14 @@ std::uint32_t sum_in(ByteView sums, std::size_t index) {
   std::uint32_t sum = 0;
   std::memcpy(&sum, &sums[index * kSumBytes], kSumBytes);
   return sum;
+}
+
+std::array<std::byte, kDigestBytes> digest_of(ByteView frame) {
+  std::array<unsigned char, SHA256_DIGEST_LENGTH> whole{};
+  SHA256(reinterpret_cast<const unsigned char*>(frame.data()), frame.size(), whole.data());
+  std::array<std::byte, kDigestBytes> digest{};
+  std::memcpy(digest.data(), whole.data(), digest.size());
+  return digest;
 }
 
 }  // namespace tidelock::archive

@@ -4,6 +4,8 @@
 // name therefore has part of its hash, and neither replaces the other's.
 #pragma once
 
+#include <array>
+
 #include "archive/archive.hpp"
 #include "checkpoint/snapshot.hpp"
 #include "graph/cut.hpp"
@@ -41,5 +43,6 @@ class FingerprintReader {
 };
 
 std::uint32_t sum_in(ByteView sums, std::size_t index);
+std::array<std::byte, kDigestBytes> digest_of(ByteView frame);
 
 }  // namespace tidelock::archive

@@ -38,7 +38,7 @@ class Seeder {
       gift.connection = view_.network().dial(machine.address, Lane::checkpoint);
       gift.connection->on_message = [](const Message&) { throw Malformed("an answer to a gift"); };
       gift.connection->on_close = [&gift](const std::string&) { gift.sender.reset(); };
-      gift.sender.emplace(view_.loop(), *gift.connection, plan.run, snapshots);
+      gift.sender.emplace(view_.loop(), *gift.connection, plan.run, snapshots, gift.to);
     }
   }
 

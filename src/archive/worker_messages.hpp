@@ -19,8 +19,9 @@ struct Job {
   RunId run = 0;
   std::string folder;
   std::string proof;
-  MachineId machine = kNoMachine;  // That the worker is on.
-  TL_FIELDS(kind, run, folder, proof, machine)
+  MachineId machine = kNoMachine;  // That the worker is on,
+  Incarnation to = 0;              // and its agent, which checks that.
+  TL_FIELDS(kind, run, folder, proof, machine, to)
 };
 
 struct WritePiece {

@@ -17,6 +17,7 @@ void Workers::add_here(unsigned count, const std::function<ConnectionPtr()>& sta
 }
 
 void Workers::add_machines(unsigned count_on_each, ClusterView& view) {
+  view_ = &view;
   for (MachineId id = 0; id < view.plan().machines.size(); ++id) {
     if (!view.plan().machines[id].up || view.plan().machines[id].cores == 0) continue;
     const auto dial = [&view, id] { return view.network().dial(view.plan().machines[id].address, Lane::archive); };
@@ -41,6 +42,7 @@ void Workers::start_absent() {
       replace(worker);
     };
     job_.machine = worker.machine;
+    job_.to = worker.is_here() ? 0 : view_->plan().machines[worker.machine].incarnation;
     send(*worker.connection, job_);
     enter(worker, State::starting);
   }

@@ -48,6 +48,7 @@ class Workers {
 
   Loop& loop_;
   Job job_;
+  const ClusterView* view_ = nullptr;  // If any work on other machines.
   std::deque<Worker> workers_;
   Ticker ticker_;
 };

@@ -49,17 +49,18 @@ void SnapshotServer::serve(Session& session, const Message& message) const {
   stretches_.read(is_record_key(cut) ? stretch_of(cut) : cut / stride_, request.nodes, session.life.guard(answer));
 }
 
-SnapshotRequest::SnapshotRequest(Loop& loop, Network& network, const Address& source, RunId run, Round cut,
+SnapshotRequest::SnapshotRequest(Loop& loop, Network& network, const Machine& source, RunId run, Round cut,
                                  const std::vector<NodeId>& nodes, Done done, bool again)
     : run_(run),
       done_(std::move(done)),
-      connection_(network.dial(source, Lane::checkpoint)),
+      connection_(network.dial(source.address, Lane::checkpoint)),
       watchdog_(loop, kPatience, [this] {
         if (connection_ && !std::exchange(heard_, false)) finish(std::nullopt);
       }) {
   connection_->on_message = [this](const Message& message) { receive(message); };
+  connection_->on_progress = [this] { heard_ = true; };
   connection_->on_close = [this](const std::string&) { finish(std::nullopt); };
-  send(*connection_, WantSnapshots{run, cut, nodes, again});
+  send(*connection_, WantSnapshots{run, cut, nodes, again, source.incarnation});
 }
 
 void SnapshotRequest::receive(const Message& message) {

@@ -15,7 +15,8 @@ struct WantSnapshots {
   Round cut = 0;
   std::vector<NodeId> nodes;
   bool again = false;  // The last answer lacked some of them, or had them damaged.
-  TL_FIELDS(run, cut, nodes, again)
+  Incarnation to = 0;
+  TL_FIELDS(run, to, cut, nodes, again)
 };
 
 // Answers requests, with what is in this machine's stores. A cut that ends a stretch is found in that stretch's record.
@@ -50,7 +51,7 @@ class SnapshotRequest {
  public:
   // `done` gets the snapshots that the source had, or nothing if it could not be asked.
   using Done = std::function<void(std::optional<std::vector<Snapshot>>)>;
-  SnapshotRequest(Loop& loop, Network& network, const Address& source, RunId run, Round cut,
+  SnapshotRequest(Loop& loop, Network& network, const Machine& source, RunId run, Round cut,
                   const std::vector<NodeId>& nodes, Done done, bool again = false);
 
  private:

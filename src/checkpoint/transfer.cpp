@@ -10,11 +10,12 @@ constexpr Duration kBurstPause = 500us;
 constexpr std::size_t kFirstCapacity = 32 * kMiB;  // Beyond this, malloc always maps.
 }  // namespace
 
-BundleSender::BundleSender(Loop& loop, Connection& connection, RunId run, const std::vector<Snapshot>& snapshots)
+BundleSender::BundleSender(Loop& loop, Connection& connection, RunId run, const std::vector<Snapshot>& snapshots,
+                           Incarnation to)
     : loop_(loop), connection_(connection) {
   const Buffers bundle = make_bundle(run, snapshots);
   rest_.assign(bundle.begin(), bundle.end());
-  chunk_ = {run, Buffer::total_size(bundle)};
+  chunk_ = {run, Buffer::total_size(bundle), to};
   send_some();
 }
 

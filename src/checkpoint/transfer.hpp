@@ -18,14 +18,16 @@ struct Chunk {
   static constexpr std::uint8_t kType = 2;
   RunId run = 0;
   std::uint64_t bundle_bytes = 0;
-  TL_FIELDS(run, bundle_bytes)
+  Incarnation to = 0;  // Of a gift.
+  TL_FIELDS(run, to, bundle_bytes)
 };
 
 // Queueing a chunk costs a checksum or an encryption, so it queues only a few at a time. Destroy it before
 // `connection`.
 class BundleSender {
  public:
-  BundleSender(Loop& loop, Connection& connection, RunId run, const std::vector<Snapshot>& snapshots);
+  BundleSender(Loop& loop, Connection& connection, RunId run, const std::vector<Snapshot>& snapshots,
+               Incarnation to = 0);
   bool finished() const { return rest_.empty(); }
 
  private:

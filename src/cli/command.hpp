@@ -1,10 +1,10 @@
 // Each command is one file, which registers itself with a namespace-scope Command.
 #pragma once
 
-#include <CLI/CLI.hpp>
 #include <functional>
 #include <vector>
 
+#include "cli/command_line.hpp"
 #include "core/types.hpp"
 
 namespace tidelock::cli {
@@ -12,7 +12,7 @@ namespace tidelock::cli {
 // Returns the exit code, or throws BadInput or Failure.
 using Action = std::function<int()>;
 
-// For an option that is a round, or a number of them. Without it, -1 would pass for a huge one.
+// For an option that is a round, or a number of them.
 inline CLI::Validator is_round() { return CLI::Range(kForever).description(""); }
 
 // The folders beside this file, in the order of their headings in --help. A hidden command is only for Tidelock itself.

@@ -1,7 +1,7 @@
 // What the command line says to someone who asks for help, or needs it.
 #pragma once
 
-#include <CLI/CLI.hpp>
+#include "cli/command_line.hpp"
 
 namespace tidelock::cli {
 

@@ -9,6 +9,7 @@
 #include "linux/host/source_environment.hpp"
 #include "linux/network/handshake.hpp"
 #include "linux/os/fd.hpp"
+#include "linux/os/messages.hpp"
 
 namespace tidelock::cli {
 
@@ -64,6 +65,7 @@ int dispatch(int argc, char** argv) {
 }  // namespace tidelock::cli
 
 int main(int argc, char** argv) {
+  tidelock::never_fail_on_messages();
   try {
     spdlog::set_default_logger(spdlog::stderr_logger_mt("tidelock"));
     spdlog::set_pattern("%Y-%m-%d %H:%M:%S.%e %l: %v");

@@ -58,7 +58,7 @@ void ClusterView::choose(RunChoice choice) {
   digest_.clear();
   plan_ = {};
   told_.clear();
-  current_ = deleted_ = is_overruled_ = false;
+  current_ = deleted_ = is_overruled_ = is_misnumbered_ = false;
   poll();
 }
 
@@ -67,7 +67,7 @@ void ClusterView::check_run_exists() const {
   if (is_overruled_)
     throw Failure("the disks disagree on the input of run " + choice_.name +
                   ", and another version has that name now; see `tidelock status`");
-  if (loader_ && loader_->damaged() && plan_.run == 0) {
+  if (loader_ && (loader_->damaged() || is_misnumbered_) && plan_.run == 0) {
     throw Failure("etcd has lost that run's records; `tidelock recover` rebuilds them");
   }
 }
@@ -208,6 +208,8 @@ void ClusterView::take(Plan plan) {
   if (has_all != true) return finish(has_all.has_value());
   if (plan.version.sequence > cluster_.sequence())
     return finish(false);  // It may name machines that have joined since.
+  is_misnumbered_ = !plan.numbering.fits(cluster_.machines);
+  if (is_misnumbered_) return finish(false);
   adopt(std::move(plan));
   finish(true);
 }

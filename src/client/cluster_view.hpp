@@ -79,7 +79,8 @@ class ClusterView {
   bool store_answered_ = false;
   bool current_ = false;
   bool deleted_ = false;
-  bool is_overruled_ = false;  // The history that it has followed is no longer the run's.
+  bool is_overruled_ = false;    // The history that it has followed is no longer the run's.
+  bool is_misnumbered_ = false;  // Its records are from before the cluster's own was lost.
   std::uint64_t polls_ = 0;
   bool polling_ = false;
   Time polled_at_{};

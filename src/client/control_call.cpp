@@ -22,10 +22,11 @@ void ControlCall::keep_trying() {
   if (asked_ != 0 && (!connection_ || waited > 200ms)) view_.hurry();
   if (coordinator.incarnation == 0 || (connection_ && asked_ == coordinator.incarnation && waited < kPatience)) return;
 
-  asked_ = coordinator.incarnation;
+  request_.to = asked_ = coordinator.incarnation;
   if (request_.term == 0) request_.term = view_.cluster().history.now().term;
   asked_at_ = view_.loop().now();
   connection_ = view_.network().dial(coordinator.address, Lane::control);
+  connection_->on_progress = [this] { asked_at_ = view_.loop().now(); };
   connection_->on_close = [this](const std::string& reason) {
     last_error_ = reason;
     connection_.reset();

@@ -70,7 +70,9 @@ void ReadClient::ask_coordinator() {
 
 // The coordinator may be on the very machine that this client is cut off from. What it leaves in etcd is a second old.
 void ReadClient::read_progress_note() {
-  view_.store().get(progress_key(view_.plan().run), kAbsent, life_.guard([this](const std::optional<Stored>& stored) {
+  const std::string key = progress_key(view_.plan().run);
+  if (!progress_ || progress_->key() != key) progress_.emplace(view_.store(), key);
+  progress_->get(life_.guard([this](const std::optional<Stored>& stored) {
     if (!stored || stored->value.empty()) return;
     const auto progress = decode<Progress>(stored->value);
     if (progress.run != view_.plan().run || log_ >= progress.logs.size()) return;
@@ -99,8 +101,10 @@ void ReadClient::learn_end() {
     if (follow_ && !plan.ended()) return;  // It has been resumed meanwhile.
     if (answer && (answer->last || !must_be_last)) end = answer->committed;
     // With no word from any machine, the plan may be from an etcd that has gone back to before a resumption.
-    const bool is_whole = (answer || done_in_ == plan.generation) && plan.most_rounds == plan.options.rounds &&
-                          !plan.logs[log_].tail.recovered && plan.logs[log_].least_sure_end() <= plan.options.rounds;
+    // It surely is if the head has more than the plan allows for.
+    const bool is_confirmed = answer ? answer->committed <= plan.options.rounds : done_in_ == plan.generation;
+    const bool is_whole = is_confirmed && plan.most_rounds == plan.options.rounds && !plan.logs[log_].tail.recovered &&
+                          plan.logs[log_].least_sure_end() <= plan.options.rounds;
     if (plan.state == RunState::done && !plan.logs[log_].is_feed && (end || is_whole)) {
       end = std::max(end.value_or(0), plan.options.rounds);
     }

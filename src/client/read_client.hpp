@@ -2,6 +2,7 @@
 #pragma once
 
 #include "client/control_call.hpp"
+#include "cluster/paged_value.hpp"
 #include "log/reader.hpp"
 
 namespace tidelock {
@@ -39,6 +40,7 @@ class ReadClient {
   Time asked_at_{};
   Time ask_status_at_{};
   Ticker ticker_;
+  std::optional<PagedValue> progress_;
   Lifetime life_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <numeric>
 #include <set>
 
 #include "graph/load.hpp"
@@ -17,6 +18,38 @@ std::string meaning_but_for_code(Graph graph) {
   graph.rate = 0;
   for (NodeSpec& node : graph.nodes) node.machine.clear();
   return meaning_of(std::move(graph));
+}
+
+// How long after a cut new stages need until every output has input by every path. Until then some link gives zeros.
+// Paths through loops are not searched: none is longer than the delays into all the nodes in and behind them.
+Round longest_lead(const Graph& graph, const CutShape& shape) {
+  std::vector<Round> lead = shape.offset;
+  std::vector<std::size_t> awaited(graph.nodes.size());
+  for (const LinkSpec& link : graph.links) awaited[link.to] += link.from != link.to ? 1 : 0;
+  std::vector<NodeId> ready;
+  for (NodeId node = 0; node < awaited.size(); ++node) {
+    if (awaited[node] == 0) ready.push_back(node);
+  }
+  for (std::size_t i = 0; i < ready.size(); ++i) {
+    for (const LinkId id : graph.nodes[ready[i]].links) {
+      const LinkSpec& link = graph.links[id];
+      if (link.from == link.to) continue;
+      lead[link.to] = std::max(lead[link.to], lead[link.from] + link.delay);
+      if (--awaited[link.to] == 0) ready.push_back(link.to);
+    }
+  }
+  std::vector<Round> within_loops(graph.nodes.size());
+  Round into_loops = 0;
+  for (const LinkSpec& link : graph.links) {
+    if (awaited[link.from] == 0 || link.from == link.to) continue;
+    within_loops[link.to] = std::max<Round>(within_loops[link.to], link.delay);
+    into_loops = std::max({into_loops, lead[link.from], lead[link.to]});
+  }
+  const Round past_loops = std::reduce(within_loops.begin(), within_loops.end(), into_loops);
+  Round most = shape.depth();
+  for (const LogSpec& output : graph.outputs)
+    most = std::max(most, awaited[output.node] == 0 ? lead[output.node] : past_loops);
+  return most;
 }
 
 // How many copies of the graph the machines have cores for, when each goes at the pace of its slowest node.
@@ -64,7 +97,7 @@ class Planner {
       if (log.is_feed && feed != graph.feeds.end()) feed_ends_[feed->node] = log.committed;
     }
     if (fits_) return;
-    kept_.depth = shape_.depth();
+    kept_.depth = longest_lead(graph, shape_);
     kept_.first_outputs = last_of(kept_.first) + kept_.depth;  // New stages start at the same cut in every part.
   }
 
@@ -97,7 +130,9 @@ class Planner {
   RunOptions options(Rounds span) const {
     const std::optional<Round> cut =
         at_checkpoint_ ? kept_.before(span.first) : span.first - std::min(span.first, kept_.depth);
-    if (!cut || !keeps(lender_, true, {*cut, span.end}) || (audit_ && !keeps(source_, false, span)))
+    // A replay's checkpoints lead to the right bytes only from where its own span began.
+    const bool is_unsettled = fits_ && source_.options.rerun && span.first < source_.options.rerun->span.first;
+    if (!cut || is_unsettled || !keeps(lender_, true, {*cut, span.end}) || (audit_ && !keeps(source_, false, span)))
       throw BadInput(fmt::format("run {} can be run again from round {} on, or within a pin; {}", source_.name,
                                  earliest(),
                                  "before that it has been trimmed, or has no checkpoint on the machines that are up"));

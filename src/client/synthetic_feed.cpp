@@ -36,6 +36,8 @@ void SyntheticFeed::find_end() {
 
 Round SyntheticFeed::allowed() const {
   const Plan& plan = view_.plan();
+  // An archive's input is all to be logged, though no node is left to read it.
+  if (plan.options.replay && plan.state == RunState::done) return std::min(end_, plan.options.rounds);
   if (plan.options.clock.rate > 0 && plan.origin_unix_ns == 0) view_.hurry();
   return std::min(end_, plan.rounds_due(log_, read_, view_.loop().unix_time() - Duration(plan.origin_unix_ns)));
 }

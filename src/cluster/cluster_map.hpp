@@ -11,7 +11,7 @@
 
 namespace tidelock {
 
-inline constexpr std::uint32_t kRecordFormat = 5;
+inline constexpr std::uint32_t kRecordFormat = 6;
 
 using RecordHash = std::string;  // Of a run's records; see cluster/records.hpp.
 
@@ -40,6 +40,8 @@ struct ClusterRecord {
   std::map<MachineId, DiskId> unheard;         // Disks that the last recovery had to do without.
   std::map<DiskId, Sequence> given_up;         // When the operator gave up waiting for each of those.
   std::map<DiskId, ClusterId> owners;  // Of the disks that joined before it was established which cluster this is.
+  Sequence members_from =
+      0;  // The latest plan file from which a recovery has learnt the machines' disks and standings.
   std::uint64_t last_order = 0;
   ClusterId id = 0;
   bool is_established = false;  // A run has started. Until then this may be an etcd that has lost another cluster.
@@ -49,7 +51,7 @@ struct ClusterRecord {
   // Agents of drained machines that an operator may have been told to switch off. That holds until they restart.
   std::set<Incarnation> released;
   TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open, stragglers,
-            given_up, last_order, id, is_established, owners, released)
+            given_up, members_from, last_order, id, is_established, owners, released)
   bool operator==(const ClusterRecord&) const = default;
 
   Sequence sequence() const { return history.sequence; }

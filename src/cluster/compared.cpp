@@ -14,7 +14,6 @@ const RoundSet& entry_of(const std::map<Key, RoundSet>& sets, Key key) {
 
 void Compared::add(const Compared& other) {
   for (const auto& [log, rounds] : other.outputs) outputs[log].add(rounds);
-  checksummed.add(other.checksummed);
   for (const auto& [node, rounds] : other.fingerprints) fingerprints[node].add(rounds);
   for (const auto& [node, numbers] : other.states) states[node].add(numbers);
   seams.insert(other.seams.begin(), other.seams.end());

@@ -12,12 +12,11 @@ namespace tidelock {
 // A checkpoint goes by a number: in a run that of the stretch that it ends, and in an archive its place in the list.
 struct Compared {
   std::map<LogId, RoundSet> outputs;
-  RoundSet checksummed;  // Rounds in which some output was compared by its checksum alone.
   std::map<NodeId, RoundSet> fingerprints;
   std::map<NodeId, RoundSet> states;  // At these checkpoints.
   // The checkpoints, with their cuts, at which it took up the recorded states again instead of going on with its own.
   std::map<std::uint64_t, Round> seams;
-  TL_FIELDS(outputs, checksummed, fingerprints, states, seams)
+  TL_FIELDS(outputs, fingerprints, states, seams)
   bool operator==(const Compared&) const = default;
 
   void add(const Compared& other);

@@ -12,6 +12,10 @@ bool Versions::includes(Position position) const {
   return term != last.end() && term->second >= position.sequence;
 }
 
+bool Versions::includes_all(const Versions& other) const {
+  return std::ranges::all_of(other.last, [&](const auto& term) { return includes({term.second, term.first}); });
+}
+
 void Versions::add(const Versions& other) {
   for (const auto& [term, sequence] : other.last) last[term] = std::max(last[term], sequence);
 }

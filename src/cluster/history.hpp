@@ -19,6 +19,7 @@ struct Versions {
   bool operator==(const Versions&) const = default;
 
   bool includes(Position position) const;
+  bool includes_all(const Versions& other) const;
   void add(const Versions& other);
   void go_on_to(Position position);  // And forgets the oldest terms, if there are very many.
 };

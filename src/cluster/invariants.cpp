@@ -27,6 +27,7 @@ void check_chain(const LogLayout& log) {
 }
 
 void check_sequel(const LogLayout& before, const LogLayout& after) {
+  if (before.borrowed && after.borrowed) return;  // It has no rounds of its own.
   TL_ASSERT(after.trimmed >= before.trimmed && after.tail.epoch >= before.tail.epoch);
   TL_ASSERT(after.tail.first >= before.tail.first);
   TL_ASSERT(before.kept({0, kForever}).covers(after.pinned));
@@ -42,7 +43,9 @@ void check_sequel(const LogLayout& before, const LogLayout& after) {
   for (const Segment& segment : before.sealed) {
     if (after.kept(segment.rounds).empty()) continue;
     const Segment* now = after.find_segment(segment.epoch);
-    TL_ASSERT(now != nullptr && now->rounds == segment.rounds && now->code == segment.code);
+    TL_ASSERT(now != nullptr && now->rounds.first == segment.rounds.first && now->code == segment.code);
+    const bool may_grow = !before.is_feed && before.epoch_ends.contains(segment.epoch);  // See take_back_given_up.
+    TL_ASSERT(now->rounds.end == segment.rounds.end || (may_grow && now->rounds.end > segment.rounds.end));
   }
 }
 

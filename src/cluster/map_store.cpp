@@ -12,6 +12,7 @@ constexpr std::uint64_t kLoadsPerFullRead = 16;  // After a restore, the same re
 // What a recovery needs to know of the machines. It goes to the disks with each open run.
 bool same_members(const ClusterRecord& one, const ClusterRecord& other) {
   return one.standings == other.standings && one.unheard == other.unheard && one.given_up == other.given_up &&
+         one.released == other.released &&
          std::ranges::equal(one.machines, other.machines, {}, &Machine::disk, &Machine::disk);
 }
 
@@ -59,6 +60,7 @@ Difference stamp(const ClusterMap& base, Proposal& next) {
         before != nullptr ? before->fields() == plan.fields() && !members_changed : next.open.contains(run);
     if (unchanged) continue;
     plan.version = next.history.now();
+    plan.numbering = Numbering::of(next.machines);
     plan.seen.go_on_to(plan.stamp());
     next.is_established |= plan.has_started();
     // A recovery does not take it that etcd still has what it was given.
@@ -72,8 +74,8 @@ Difference stamp(const ClusterMap& base, Proposal& next) {
     difference.together[entry.key()] = {Change::Kind::put, entry.key(), encode(entry)};
     if (entry.state != RunState::deleted || next.runs.contains(entry.run)) continue;
     difference.remove(records_prefix(entry.run), Change::Kind::remove_prefix);
-    difference.remove(progress_key(entry.run), Change::Kind::remove);
-    difference.remove(peaks_key(entry.run), Change::Kind::remove);
+    for (const std::string& key : {progress_key(entry.run), peaks_key(entry.run)})
+      difference.remove(key, Change::Kind::remove_prefix);  // With its pages.
   }
   if (term_key(next.history) != term_key(base.history)) {
     difference.remove(term_key(base.history), Change::Kind::remove);
@@ -116,6 +118,7 @@ void MapStore::load_runs(StoredMap map, const Loaded& done) {
   PlanLoader& loader = loaders_.try_emplace(run, store_, run).first->second;
   loader.load(digest, [this, &loader, run = run, map = std::move(map), done](std::optional<Plan> plan) mutable {
     if (!plan && !loader.damaged()) return done(std::nullopt);
+    if (plan && !plan->numbering.fits(map.machines)) plan.reset();
     map.damaged |= !plan;
     plan ? void(map.runs[run] = std::move(*plan)) : void(map.open.erase(run));
     load_runs(std::move(map), done);

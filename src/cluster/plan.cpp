@@ -9,14 +9,21 @@
 
 namespace tidelock {
 
+Numbering Numbering::of(std::span<const Machine> machines) {
+  std::vector<std::string> all;
+  for (const Machine& machine : machines) all.push_back(machine.name);
+  return {all.size(), sha256(encode(all).view())};
+}
+
+bool Numbering::fits(std::span<const Machine> machines) const {
+  return count == 0 || (count <= machines.size() && of(machines.first(count)) == *this);
+}
+
 Plan Plan::tombstone(std::uint64_t order) const {
   Plan rest{{run, RunState::deleted, machines}, name, version, graph};
   rest.fenced_at = fenced_at;
   rest.submitted_at = order;
-  for (const LogLayout& log : logs) {
-    rest.submitted_at =
-        std::max({rest.submitted_at, log.tail.opened.at + 1, log.last_written.value_or(EpochStart{}).at + 1});
-  }
+  rest.erased = seen;
   return rest;
 }
 
@@ -40,6 +47,15 @@ RoundSet Plan::stretches_wanted() const {
     for (const Rounds run : log.pinned.runs()) wanted.add({first_from(run.first), first_from(run.end)});
   }
   return wanted;
+}
+
+void Plan::note_furthest(const std::vector<Round>& rounds) {
+  furthest.resize(std::max(furthest.size(), rounds.size()));
+  for (NodeId node = 0; node < rounds.size(); ++node) furthest[node] = std::max(furthest[node], rounds[node]);
+}
+
+void Plan::note_flagged(LogId feed, const FlagCount& count) {
+  if (count.total > (flagged.contains(feed) ? flagged.at(feed).total : 0)) flagged[feed] = count;
 }
 
 ClockSettings Plan::clock() const {
@@ -94,8 +110,10 @@ void check_plan(const Plan& plan) {
   };
   well_formed(known(plan.placement) && known(plan.home), "a plan that puts a node on no machine");
   well_formed(plan.home.size() == plan.placement.size(), "a plan with a node that has no home");
-  for (const auto& [feed, machine] : plan.standbys)
-    well_formed(feed < plan.logs.size() && machine < plan.machines.size(), "a plan with a standby on no machine");
+  for (const auto* places : {&plan.standbys, &plan.reserves}) {
+    for (const auto& [feed, machine] : *places)
+      well_formed(feed < plan.logs.size() && machine < plan.machines.size(), "a plan with a standby on no machine");
+  }
   well_formed(plan.stride > 0 && plan.stride <= kLongestStride, "a plan with an absurd stride");
   for (const LogLayout& log : plan.logs) {
     well_formed(log.frame_bytes > 0 && log.frame_bytes <= kMaxFrameBytes, "a plan with an absurd frame size");

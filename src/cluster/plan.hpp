@@ -4,6 +4,7 @@
 
 #include <map>
 #include <optional>
+#include <span>
 
 #include "clock/settings.hpp"
 #include "cluster/blob.hpp"
@@ -43,6 +44,35 @@ struct RunOptions {
   bool is_original() const { return !replay && !rerun; }
 };
 
+// How many of a feed's rounds have flags for samples that nobody could send.
+struct FlagCount {
+  Round total = 0;
+  Epoch epoch = 0;
+  Round before = 0;  // In earlier epochs than that.
+  TL_FIELDS(total, epoch, before)
+  bool operator==(const FlagCount&) const = default;
+};
+
+// Which machines a plan's numbers stand for. A cluster's record only ever adds machines, but one that was lost is begun
+// anew, in another order.
+struct Numbering {
+  std::size_t count = 0;
+  std::string names;  // A hash.
+  TL_FIELDS(count, names)
+  bool operator==(const Numbering&) const = default;
+
+  static Numbering of(std::span<const Machine> machines);
+  bool fits(std::span<const Machine> machines) const;
+};
+
+// What one submission asked to be kept.
+struct Retention {
+  Position made;  // The stamp of the version that took it.
+  Round rounds = kForever;
+  TL_FIELDS(made, rounds)
+  bool operator==(const Retention&) const = default;
+};
+
 // Its machines are a copy of the cluster's, and are not encoded with it.
 struct Plan : Directory {
   std::string name;
@@ -53,7 +83,10 @@ struct Plan : Directory {
   std::uint64_t submitted_at = 0;  // The number of that order, or of its deletion.
   Position submitted_in;           // The stamp of the version that took it.
   RunOptions options;
-  Round most_rounds = 0;  // That any submission has asked for. No output goes further.
+  // Of the submissions that no later one knew of. There are several if histories have met, and the longest stands.
+  std::vector<Retention> retentions;
+  Round trimmed_under = kForever;  // The shortest that has deleted any of its rounds.
+  Round most_rounds = 0;           // That any submission has asked for. No output goes further.
   std::string failure;
   std::uint64_t orders = 0;  // Grows when the state or the options change, so that the later of two plans can be told.
 
@@ -65,6 +98,7 @@ struct Plan : Directory {
   std::vector<MachineId> placement;          // By node.
   std::vector<MachineId> home;               // By node: where it runs when all is well.
   std::map<LogId, MachineId> standbys;       // Where a second source runs, and so where the head goes next.
+  std::map<LogId, MachineId> reserves;       // Where a third runs, for as long as the standby is not warm.
   std::vector<std::uint32_t> processes;  // By node: how many it had had when the generation began, or the run ended.
   Peaks peaks;                  // Those whose machines may lose them: of writers that have moved, and all at the end.
   std::uint64_t rebalance = 0;  // The request that chose the homes, so that a repeat of it does nothing.
@@ -75,17 +109,24 @@ struct Plan : Directory {
   std::uint32_t least_epoch_number = 0;  // Beyond those that other histories may have used.
   Sequence switched_at = 0;              // When another history last took the place of its own.
   Position lender_stamp;                 // Of a re-run: the version of the run whose feeds it was made from.
-  bool leaves_a_fork = false;  // Of a tombstone: its folders may have files of another version, which lives on.
-  RunId forked_from = 0;       // The run whose history this is a second version of.
+  Versions erased;                       // Of a tombstone: the versions that had been seen where it was deleted.
+  bool leaves_a_fork = false;   // Of a tombstone: its folders may have files of another version, which lives on.
+  bool may_lack_graph = false;  // In etcd, since a recovery. The disks offer their versions until one has brought it.
+  RunId forked_from = 0;        // The run whose history this is a second version of.
 
   Round stride = kLongestStride;    // Fixed when it starts.
   std::map<std::string, Pin> pins;  // By name.
   Findings findings;                // An audit's.
   bool is_confirmed = false;        // Of one that was made from an archive: its outputs are the archive's.
+
+  Numbering numbering;                 // As of its last change.
+  std::vector<Round> furthest;         // By node: how far it had got when the generation began, or the run ended.
+  std::map<LogId, FlagCount> flagged;  // Of the feeds that have any.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
-            forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, standbys)
+            forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
+            may_lack_graph, standbys, numbering, furthest, flagged, reserves)
   bool operator==(const Plan&) const = default;
 
   // A position that also tells the run, since a fork has versions of its own in the same terms.
@@ -103,6 +144,8 @@ struct Plan : Directory {
   // Those whose records are worth keeping, since some log still has the rounds at their ends.
   RoundSet stretches_wanted() const;
   MachineId standby_of(LogId log) const { return standbys.contains(log) ? standbys.at(log) : kNoMachine; }
+  MachineId reserve_of(LogId log) const { return reserves.contains(log) ? reserves.at(log) : kNoMachine; }
+  bool stands_by(MachineId id, LogId log) const { return standby_of(log) == id || reserve_of(log) == id; }
   // What the cluster starts to supply a feed, or null. Audits, replays and imports have their input already.
   const Source* source_of(const Graph& graph, LogId feed) const;
   // How far a source that can wait is to have got: on schedule, and not much beyond the round that readers have `read`.
@@ -113,6 +156,9 @@ struct Plan : Directory {
     ++orders;
     for (LogLayout& log : logs) log.owed_end = 0;
   }
+  // Neither ever lowers a count.
+  void note_furthest(const std::vector<Round>& rounds);
+  void note_flagged(LogId feed, const FlagCount& count);
   // What the nodes are told. Those of a run that has ended have no schedule to keep.
   Round last_round() const { return ended() ? owed_end() : options.rounds; }
   ClockSettings clock() const;

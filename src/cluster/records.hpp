@@ -5,8 +5,10 @@
 //     runs/ID/plan-HASH         a run's plan, with the hashes of its logs
 //     runs/ID/log-HASH          a log's layout, with the hashes of its older segments
 //     runs/ID/segments-HASH     some hundreds of those
+//     runs/ID/peaks-HASH        the plan's peaks, if it has any
+//     runs/ID/page-HASH         a piece of any of those that is large, which then has only the pieces' hashes
 //     terms/TERM                empty, and there only for the present term
-//     blobs/  progress/  events  pulse
+//     blobs/  progress/  peaks/  events  pulse
 //
 // A run's records are a Merkle tree. A change writes only those that differ, in as many transactions as that takes,
 // and comes into force in one instant, when `cluster` names the new root. So there is no limit to a run's history.
@@ -30,6 +32,10 @@ std::string term_key(const History& history);
 std::string progress_key(RunId run);
 std::string peaks_key(RunId run);
 inline bool is_named_by_hash(const std::string& key) { return key.starts_with("runs/"); }
+
+// A value that only says where its pages are begins with a byte that MessagePack never uses.
+inline bool is_paged(const Buffer& value) { return value.text().starts_with('\xC1'); }
+inline Buffer mark_as_paged(const Buffer& value) { return Buffer('\xC1' + std::string(value.text())); }
 
 // Adds the plan's records.
 RecordHash to_records(const Plan& plan, Records& records);

@@ -58,10 +58,17 @@ struct ScheduleReport {
 struct SourceReport {
   LogId feed = 0;
   int pid = 0;
-  bool is_warm = false;   // It holds all that is not yet acknowledged, as far as is known.
-  std::string failure;    // How the last one ended, until its successor is seen to work.
-  std::string complaint;  // What it last said, if it runs at the head and has yet to supply anything.
-  TL_FIELDS(feed, pid, is_warm, failure, complaint)
+  Warmth warmth = Warmth::unsaid;
+  bool is_steady = false;   // It has run for a moment, and has neither failed nor been stopped.
+  bool stays_deaf = false;  // It has had no packets for a long time.
+  Rounds held;              // The first unbroken rounds that it has for the log.
+  // These three are of a head.
+  Round committed = 0;
+  bool is_supplied = false;  // Samples have been committed in the last few seconds.
+  bool is_starved = false;   // It has been sent none for a moment.
+  std::string failure;       // How the last one ended, until its successor is seen to work.
+  std::string complaint;     // What it last said, if that may be why it supplies nothing.
+  TL_FIELDS(feed, pid, warmth, is_steady, stays_deaf, held, committed, is_supplied, is_starved, failure, complaint)
 };
 
 // A machine's share of one run, once it has looked at what its disk holds of it.
@@ -107,6 +114,14 @@ struct RunReport {
   }
 };
 
+// How far a disk has records of an epoch that one of its plans has as an output's tail.
+struct OutputEnd {
+  LogId log = 0;
+  Epoch epoch = 0;
+  Round end = 0;
+  TL_FIELDS(log, epoch, end)
+};
+
 struct Report {
   static constexpr std::uint8_t kType = 1;
   Machine machine;
@@ -121,16 +136,21 @@ struct Report {
   std::vector<Incarnation> unreachable;  // Peers that it works with, and that do not answer it.
   std::string page;                      // The URL at which it can be watched.
   std::int64_t unix_ns = 0;
+  // The last directive's `sent_ms`, plus the time since it came. So the coordinator sees how long the two took.
+  std::optional<std::uint32_t> echo_ms;
 
   std::map<RunId, RunReport> runs;
   std::map<RunId, Sequence> saved;      // By open run: the version of the plan that its disk has.
   std::vector<PlanFileName> uncovered;  // The first few plans on its disk that the map has nothing to cover.
   Sequence newest_seen = 0;             // Among all of those, and the maps that it has served under.
-  RunId also_holds = 0;                 // Each run on its disk in turn, in case it was deleted while this was away.
-  RunId also_began = 0;                 // Likewise, of those whose graph reached the disk and whose plan did not.
-  ClusterId cluster = 0;                // That its disk belongs to, if any.
+  std::map<RunId, std::vector<OutputEnd>> output_ends;  // While versions of the run may have to be compared.
+  RunId also_holds = 0;              // Each run on its disk in turn, in case it was deleted while this was away.
+  RunId also_began = 0;              // Likewise, of those whose graph reached the disk and whose plan did not.
+  ClusterId cluster = 0;             // That its disk belongs to, if any.
+  std::vector<RunId> lacking_files;  // Closed runs of which it has lost some since they were last open.
   TL_FIELDS(machine, pid, position, urgent, hears_coordinator, free_bytes, disk_full, disk_wait_ms, stall_ms,
-            unreachable, page, unix_ns, runs, saved, uncovered, newest_seen, also_holds, also_began, cluster)
+            unreachable, page, unix_ns, runs, saved, uncovered, output_ends, newest_seen, also_holds, also_began,
+            cluster, lacking_files, echo_ms)
   void check() const { well_formed(unix_ns >= 0 && unix_ns <= kLatestUnixTime.count(), "an absurd time"); }
 
   Duration disk_wait() const { return disk_wait_ms * 1ms; }
@@ -153,7 +173,8 @@ struct PlanOffer {
   Buffer graph;                  // Empty if its copy is damaged.
   std::vector<Round> seen_ends;  // By log; see Tail.
   std::vector<Round> successors_seen_ends;
-  TL_FIELDS(file, graph, seen_ends, successors_seen_ends)
+  DiskId disk = 0;
+  TL_FIELDS(file, graph, seen_ends, successors_seen_ends, disk)
 };
 
 // Have these snapshots in memory, and perhaps on disk.
@@ -192,8 +213,8 @@ struct CutDirective {
   }
 };
 
-// Delete this copy: the machines that are to hold the segment have just said that they have all of it.
-struct Release {
+// One of a machine's copies of a segment.
+struct CopyName {
   LogId log = 0;
   Epoch epoch = 0;
   Shard shard = kWhole;
@@ -205,12 +226,15 @@ struct RunDirective {
   std::optional<std::int64_t> schedule_age_ns;
   std::vector<CutDirective> cuts;  // By part.
   std::vector<SnapshotOrder> orders;
-  std::vector<Release> releases;
+  std::vector<CopyName> releases;  // Delete these: the machines that are to hold them have just read all of them back.
   std::vector<SnapshotOrder> record_orders;
   Round ceiling = kForever;                   // The cut that a re-run may go up to.
   std::optional<std::vector<Shelf>> shelves;  // For an audit: its source's records of this machine's nodes.
   std::vector<std::int64_t> feed_lags_ns;     // By part, if there are any; see FeedLag.
-  TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves, feed_lags_ns)
+  std::vector<CopyName> read_backs;           // Another machine's release waits for these.
+  std::map<LogId, Round> feed_limits;         // For their heads; see coordinator/feed_limits.hpp.
+  TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves, feed_lags_ns, read_backs,
+            feed_limits)
   void check() const {
     well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule");
     well_formed(std::ranges::all_of(feed_lags_ns, is_sane_time), "an absurd lag");
@@ -225,7 +249,8 @@ struct Directive {
   std::map<RunId, RunDirective> runs;
   std::optional<PlanFileName> wanted;       // Send this, as a PlanOffer.
   std::uint32_t tolerance_ms = UINT32_MAX;  // How late it lets a machine be that its peers miss, and so may be itself.
-  TL_FIELDS(position, has_store, runs, wanted, tolerance_ms)
+  std::uint32_t sent_ms = 0;                // On the coordinator's clock. It wraps round.
+  TL_FIELDS(position, has_store, runs, wanted, tolerance_ms, sent_ms)
 };
 
 }  // namespace tidelock

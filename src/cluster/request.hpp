@@ -42,8 +42,9 @@ struct Request {
   std::uint64_t term = 0;  // In which it was first sent.
   Sequence known = 0;
   std::optional<std::string> links_of;  // The answer is to have only the links that are written on that machine.
+  Incarnation to = 0;                   // The coordinator. Its address may lead to another cluster's by now.
   TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing, span, leased, term,
-            known, links_of)
+            known, links_of, to)
 
   // It must name its run. Sent again, to this coordinator or the next, "the latest" could be another.
   bool is_an_order_for_a_run() const {
@@ -60,6 +61,8 @@ inline constexpr const char* kNoLinks = "";
 
 inline constexpr const char* kNeedsRecovery =
     "etcd is empty, or older than the disks; nothing is served until `tidelock recover` has rebuilt it";
+inline constexpr const char* kCannotStart =
+    "that run cannot start while the recovery lacks two disks or more; see `tidelock status`";
 inline constexpr const char* kReadOnlyKey = "this key is read-only";
 
 // Comes once etcd shows what was asked for, and the disks too if it ended or deleted a run.

@@ -90,6 +90,7 @@ Json to_json(const Status& status, const NodeStatus& node) {
           {"pid", report.pid},
           {"round", report.round},
           {"restarts", std::max(report.processes, 1U) - 1},
+          {"redone", node.redone},
           {"ticks", report.ticks},
           {"stalled_ticks", report.stalled_ticks},
           {"rate", report.rate},

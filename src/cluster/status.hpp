@@ -22,7 +22,8 @@ struct NodeStatus {
   std::string name;
   MachineId machine = 0;
   NodeReport report;  // Its round is the furthest that it has been, which a rewind does not take back.
-  TL_FIELDS(name, machine, report)
+  Round redone = 0;   // At least so many rounds it has run more than once.
+  TL_FIELDS(name, machine, report, redone)
 };
 
 struct LinkStatus {

@@ -26,11 +26,8 @@ std::string what_is_missing(const Graph& graph, const Claim& claim, const Compar
 }
 
 std::string grounds_of(const Graph& graph, const Claim& claim, const Compared& compared) {
-  std::string text = fmt::format("compared: {}, in every round from {} up to {}",
+  std::string text = fmt::format("compared: {}, in every round from {} up to {}\n",
                                  counted(graph.outputs.size(), "output"), claim.span.first, claim.span.end);
-  if (const RoundSet rounds = compared.checksummed.within(claim.span); !rounds.empty())
-    text += fmt::format(" (in rounds {} by checksum alone)", rounds.to_string());
-  text += "\n";
   if (!compared.fingerprints.empty()) {
     const RoundSet gaps = compared.without_fingerprints(claim.ran);
     text += fmt::format("compared: the fingerprints of {}, {}\n", counted(graph.nodes.size(), "node"),

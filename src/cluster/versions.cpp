@@ -5,6 +5,15 @@
 namespace tidelock {
 namespace {
 
+// Whether the disk has more of the tail than it had when it was asked. So it was a copy that answered, as from a
+// backup.
+bool belies(const Tail& tail, const EpochEnd& end) {
+  const std::vector<Member>& members = tail.ensemble.members;
+  const std::size_t member = std::ranges::find(members, tail.seen_on, &Member::disk) - members.begin();
+  return member < std::min(members.size(), Code::kWidest) && (end.heard >> member & 1) != 0 &&
+         tail.seen_end > end.heard_end;
+}
+
 bool tail_is_beyond(const Plan& one, const Plan& other, LogId feed) {
   const Tail& tail = one.logs[feed].tail;
   const LogLayout& theirs = other.logs[feed];
@@ -16,7 +25,8 @@ bool tail_is_beyond(const Plan& one, const Plan& other, LogId feed) {
     if (!end.is_provisional || one.fenced_at == other.fenced_at) return false;
     return theirs.end_is_guessed || seen_end > end.round;
   };
-  if (theirs.epoch_ends.contains(tail.epoch)) return passes_end_of(tail.epoch, written_end);
+  if (theirs.epoch_ends.contains(tail.epoch))
+    return passes_end_of(tail.epoch, written_end) || belies(tail, theirs.epoch_ends.at(tail.epoch));
   if (!other.seen.includes(tail.opened.in)) return one.logs[feed].is_tail_written();
   // There the successor became the tail. What was acknowledged before this disk heard so is in both epochs.
   const auto& next = tail.successor;
@@ -109,21 +119,58 @@ std::vector<Round> by_feed(const Plan& version, const Plan& plan, Round end_of(c
 
 }  // namespace
 
+bool has_feed_beyond(const Plan& one, const Plan& other, LogId feed) {
+  return tail_is_beyond(one, other, feed) ||
+         (!other.seen.includes(one.last_served()) && segments_are_beyond(one, other, feed));
+}
+
 bool has_input_beyond(const Plan& one, const Plan& other) {
-  const bool is_seen = other.seen.includes(one.last_served());
-  if (one.logs.size() != other.logs.size()) return !is_seen && other.logs.empty();
+  if (one.logs.size() != other.logs.size()) return !other.seen.includes(one.last_served()) && other.logs.empty();
   for (LogId feed = 0; feed < one.logs.size() && one.logs[feed].is_feed; ++feed) {
-    if (tail_is_beyond(one, other, feed) || (!is_seen && segments_are_beyond(one, other, feed))) return true;
+    if (has_feed_beyond(one, other, feed)) return true;
   }
   return false;
+}
+
+Round retained_against(const Plan& one, const Plan& other, LogId log) {
+  const Round trimmed = other.logs[log].trimmed;
+  Round first = kForever;
+  for (const auto& [made, rounds] : one.retentions) {
+    if (!other.seen.includes(made) && rounds > other.trimmed_under)
+      first = std::min(first, trimmed - std::min(trimmed, rounds - other.trimmed_under));
+  }
+  return first;
+}
+
+RoundSet held_against(const Plan& one, const Plan& other, LogId log) {
+  RoundSet held = one.logs[log].kept({retained_against(one, other, log), kForever});
+  for (const auto& [name, pin] : one.pins) {
+    if (!other.seen.includes(pin.made)) held.add(one.logs[log].kept(pin.held));
+  }
+  return held;
+}
+
+bool has_anything_beyond(const Plan& version, const Versions& seen) {
+  if (seen.includes(version.stamp())) return false;
+  const auto has_rounds = [&](const LogLayout& log) {
+    return (log.last_written && !seen.includes(log.last_written->in)) ||
+           (log.is_tail_written() && !seen.includes(log.tail.opened.in));
+  };
+  const auto is_new = [&](const auto& pin) { return !seen.includes(pin.second.made); };
+  return (!seen.includes(version.last_served()) && std::ranges::any_of(version.logs, has_rounds)) ||
+         std::ranges::any_of(version.pins, is_new);
 }
 
 std::uint64_t last_fed_at(const Plan& plan) { return last_fed(plan).at; }
 Position last_fed_in(const Plan& plan) { return last_fed(plan).in; }
 
 bool covers(const Plan& plan, const Plan& version) {
-  if (plan.state == RunState::deleted) return plan.run == version.run && !outlives(version, plan);
-  if (version.state == RunState::deleted) return plan.run == version.run && last_fed_at(plan) >= version.submitted_at;
+  const bool is_deleted = plan.state == RunState::deleted;
+  if (is_deleted || version.state == RunState::deleted) {
+    if (plan.run != version.run) return false;
+    if (plan.state == version.state) return plan.erased.includes_all(version.erased);
+    return is_deleted ? !outlives(version, plan) : has_anything_beyond(plan, version.erased);
+  }
   return plan.seen.includes(version.stamp()) && !has_input_beyond(version, plan) && !shows_tail_written(version, plan);
 }
 

@@ -12,6 +12,15 @@ namespace tidelock {
 
 // Whether `one` has input that `other` cannot give. A tail counts as far as its `seen_end`.
 bool has_input_beyond(const Plan& one, const Plan& other);
+// The same, of one feed.
+bool has_feed_beyond(const Plan& one, const Plan& other, LogId feed);
+
+// The round from which `other` would have kept the log, had it known of `one`'s retention. kForever if that would have
+// changed nothing.
+Round retained_against(const Plan& one, const Plan& other, LogId log);
+// The rounds of the log that `one` keeps, and that a pin or a retention of which `other` has not heard asks for. So a
+// trim of theirs does not give them up.
+RoundSet held_against(const Plan& one, const Plan& other, LogId log);
 
 // When the last epoch that has any input was opened, as operators' orders are numbered. 0 if none has.
 std::uint64_t last_fed_at(const Plan& plan);
@@ -19,13 +28,16 @@ std::uint64_t last_fed_at(const Plan& plan);
 // The same, as the stamp of the plan that opened it.
 Position last_fed_in(const Plan& plan);
 
-// Whether the version has been fed since the deletion. That is a tombstone, or its entry in the index.
+// Whether it has rounds of any log, or a pin, that are not of those versions.
+bool has_anything_beyond(const Plan& version, const Versions& seen);
+
+// Whether the version has something that the deletion did not know of. That is a tombstone, or its entry in the index.
 bool outlives(const Plan& version, const auto& deletion) {
-  return last_fed_at(version) >= (deletion.leaves_a_fork ? 1 : deletion.submitted_at);
+  return has_anything_beyond(version, deletion.leaves_a_fork ? Versions{} : deletion.erased);
 }
 
-// Whether the plan has taken in that version, and can give all of its input. A deletion covers all that was fed before
-// it, and is overruled by what another history has been fed since.
+// Whether the plan has taken in that version, and can give all of its input. A deletion covers all that its history had
+// seen, and is overruled by what another has been fed, has saved or has pinned.
 bool covers(const Plan& plan, const Plan& version);
 
 // By feed: up to which round the two name the same epochs.

@@ -31,7 +31,77 @@ Round ceiling_from_members(const Plan& plan, const RunReports& reports, LogId lo
   return wiped < ensemble.code.w ? ceiling : kForever;
 }
 
+// No node runs a round that is not due. That says something of a tail only if it has had no other schedule, and some
+// agent has run ever since it was opened, and so has carried the schedule on without a wall clock.
+Round ceiling_from_schedule(const Plan& plan, const ClusterRecord& cluster, const Abandoned& tail,
+                            std::optional<Duration> age) {
+  constexpr double kSlackS = 1;
+  constexpr double kDrift = 1.001;  // Of one machine's clock against another's.
+  const auto is_witness = [&](const auto& machine) {
+    return machine.second <= tail.opened_in && machine.first < plan.machines.size() && plan.machines[machine.first].up;
+  };
+  if (!age || plan.options.clock.rate == 0 || tail.opened_in < plan.submitted_in.sequence ||
+      tail.opened_in <= plan.fenced_at || std::ranges::none_of(cluster.disturbed_at, is_witness))
+    return kForever;
+  const double due = (std::max(0.0, to_seconds(*age)) * kDrift + kSlackS) * plan.options.clock.rate;
+  return static_cast<Round>(std::min(due + 1, static_cast<double>(kForever)));
+}
+
+// An output of an epoch that two histories share may, further on, have been computed from the other's input.
+bool has_met_other_input(const Plan& plan) {
+  return std::ranges::any_of(plan.logs, [](const LogLayout& log) {
+    return std::ranges::any_of(log.epoch_ends, [](const auto& end) { return end.second.is_foreign; });
+  });
+}
+
+void extend(LogLayout& log, Segment found) {
+  if (log.sealed.empty() || log.sealed.back().epoch != found.epoch)
+    log.sealed.push_back({found.epoch, found.rounds, {}, found.code});
+  Segment& last = log.sealed.back();
+  log.tail.first = last.rounds.end = found.rounds.end;
+  for (const Holder& holder : found.holders) {
+    if (!last.is_held_by(holder.machine)) last.holders.push_back(holder);
+  }
+  for (const Holder& holder : log.tail.ensemble.holders()) {
+    if (last.holders.size() < 2 && !last.is_held_by(holder.machine)) last.holders.push_back(holder);
+  }
+}
+
 }  // namespace
+
+void note_given_up(LogLayout& log, Epoch epoch, Round end) {
+  log.epoch_ends.try_emplace(epoch, EpochEnd{end, true, false, true});
+}
+
+void take_back_given_up(Plan& plan, const RunReports& reports, const Progress& progress, LogId log) {
+  LogLayout& layout = plan.logs[log];
+  Tail& tail = layout.tail;
+  if (layout.epoch_ends.empty() || tail.recovered || tail.is_being_sealed() || !reports.all_plans_taken_in()) return;
+  for (auto& [epoch, given_up] : layout.epoch_ends) {
+    Segment found{epoch, {}, {}, tail.ensemble.code};
+    RoundSet rounds;
+    for (MachineId id = 0; id < plan.machines.size(); ++id) {
+      const RoundSet* copy = reports.copy_on({id}, log, epoch);
+      if (copy == nullptr || copy->end() <= given_up.round) continue;
+      found.holders.push_back({id});
+      rounds.add(*copy);
+    }
+    const Round committed = std::max(progress.committed(log), tail.first);
+    const Round end = std::min(rounds.end(), plan.most_rounds);
+    if (end <= committed || epoch >= tail.epoch) continue;
+    const bool is_last = committed == tail.first && (layout.sealed.empty() || layout.sealed.back().epoch <= epoch);
+    if (!is_last || has_met_other_input(plan)) {
+      Abandoned& old = layout.abandoned.emplace_back(Abandoned{epoch, tail.ensemble, end});
+      for (Member& member : old.ensemble.members) member.disk = 0;  // They cannot speak for that epoch.
+    } else if (tail.state == TailState::open) {
+      return void(tail.state = TailState::sealing);
+    } else {
+      found.rounds = {tail.first, end};
+      extend(layout, std::move(found));
+    }
+    given_up.round = end;
+  }
+}
 
 bool is_fed(const Graph& graph, LogId log) {
   std::vector<Round> stops(graph.nodes.size(), kForever);
@@ -56,7 +126,8 @@ void recall_saved(const Plan& plan, const RunReports& reports, Progress& progres
   }
 }
 
-void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress) {
+void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
+                     std::optional<Duration> schedule_age) {
   if (std::ranges::none_of(plan.logs, &LogLayout::catching_up)) return;
   const std::vector<Round> from_input = ceilings_from_input(plan, graph, reports);
   // Two disks that have not been heard may know of a submission that asked for more.
@@ -64,12 +135,17 @@ void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, 
   // Their plans have then brought whatever tails they knew of.
   const bool all_heard = reports.cluster().disks_missing_since(0) == 0 && reports.all_plans_taken_in() &&
                          reports.all_current() && reports.none_missing();
+  const bool no_epoch_is_hidden =
+      reports.cluster().disks_missing_since(plan.served.sequence) < 2 && reports.all_plans_taken_in();
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     std::vector<Abandoned>& abandoned = plan.logs[log].abandoned;
     for (Abandoned& tail : abandoned) {
       if (all_heard && tail.was_idle) tail.ceiling = 0;
-      tail.ceiling = std::min(
-          {tail.ceiling, from_orders, from_input[graph.log(log).node], ceiling_from_members(plan, reports, log, tail)});
+      tail.ceiling = std::min({tail.ceiling, from_orders, from_input[graph.log(log).node]});
+      if (!tail.was_hidden || no_epoch_is_hidden)
+        tail.ceiling = std::min(tail.ceiling, ceiling_from_members(plan, reports, log, tail));
+      if (!is_fed(graph, log))
+        tail.ceiling = std::min(tail.ceiling, ceiling_from_schedule(plan, reports.cluster(), tail, schedule_age));
       tail.ceiling = std::max(tail.ceiling, progress.logs[log].most());  // Status has shown that much.
     }
     std::erase_if(abandoned, [&](const Abandoned& tail) { return tail.ceiling <= progress.committed(log); });

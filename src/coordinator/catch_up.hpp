@@ -2,8 +2,9 @@
 // abandoned at the last round known to be saved, and a replay goes on from there on other machines.
 //
 // Readers may have had later rounds from the old ones, so until the replay is past a ceiling on those, the output's
-// end is only a lower bound. Three things give a ceiling, and the least counts: the run's last round; the input that
-// had been acknowledged, which no node can outrun by more than its links allow; and its members, should they return.
+// end is only a lower bound. Four things give a ceiling, and the least counts: the run's last round; the input that
+// had been acknowledged, which no node can outrun by more than its links allow; for an output without input, the
+// schedule; and its members, should they return.
 #pragma once
 
 #include "coordinator/progress.hpp"
@@ -15,7 +16,14 @@ bool is_fed(const Graph& graph, LogId log);
 
 // Lowers the ceilings of abandoned tails, and forgets those that have been passed. They must be in etcd's plan already:
 // only then is a current report sure to have been made after they were abandoned.
-void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress);
+void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
+                     std::optional<Duration> schedule_age);
+
+// After a recovery, the operator has accepted that this epoch of an output ends there. That holds only until a disk
+// comes back with more of it.
+void note_given_up(LogLayout& log, Epoch epoch, Round end);
+// Adds those rounds to the output, or has them made again if it has gone on in another epoch.
+void take_back_given_up(Plan& plan, const RunReports& reports, const Progress& progress, LogId log);
 
 // Counts as saved what two disks have of one epoch of an output that is catching up. After a recovery, they are all
 // that knows what status has shown.

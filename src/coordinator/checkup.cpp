@@ -39,12 +39,13 @@ Checkup examine(const Plan& plan, const ClusterRecord& cluster, const RunReports
     checkup.scrubbed &= !plan.machines[id].up || (report != nullptr && report->scrubbed);
     if (report == nullptr) continue;
     checkup.in_use |= report->in_use;
-    checkup.sound &= releases_for(id, plan, reports).empty();
+    checkup.sound &= spare_copies(id, plan, reports).empty();
     checkup.progress += report->checkpoints.size();
     for (const StoredStretches& stored : report->stretches)
       checkup.progress += stored.nodes.size() * stored.stretches.count();
     for (const Holding& holding : report->holdings) {
-      for (const EpochCopy& copy : holding.copies) checkup.progress += copy.rounds.count();
+      for (const EpochCopy& copy : holding.copies)
+        checkup.progress += copy.rounds.count() + std::min(copy.read_back_end, copy.rounds.end());
     }
   }
   if (run != nullptr && run->steering() != nullptr) checkup.sound &= !run->steering()->stretches().is_mending();

@@ -23,6 +23,11 @@ void describe_machine(const ClusterMap& map, const FailureDetector& detector, Ma
   if (const auto& aside = detector.partitions().set_aside(); aside.contains(id) && aside.at(id) < map.machines.size()) {
     problem(fmt::format("machine {} is set aside while it is cut off from {}", name, map.machines[aside.at(id)].name));
   }
+  if (const auto& refused = detector.duplicates(); refused.contains(id) && refused.at(id) < map.machines.size()) {
+    const Machine& owner = map.machines[refused.at(id)];
+    problem(fmt::format("machine {} is refused, since it has the address of {}, {}; give each its own with --advertise",
+                        name, owner.name, owner.address));
+  }
   if (map.stragglers.contains(id)) {
     entry.straggler = map.stragglers.at(id);
     problem(fmt::format("machine {} {}; it will be tried again", name, entry.straggler->describe()));
@@ -121,6 +126,11 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
   for (MachineId id = 0; id < map.machines.size(); ++id) {
     describe_machine(map, detector, id, status);
     if (map.standing(id) != Standing::drained) continue;
+    // Or the loss of etcd would undo a release that the operator has been told of. Every plan's file has it.
+    if (const Plan* latest = map.find(map.latest); latest != nullptr && map.is_in_force(*latest)) {
+      const RunReports::Saves saves = RunReports(detector, map, map.latest).saves(latest->version.sequence);
+      status.machines[id].is_released &= saves.done >= 2 || saves.awaited == 0;
+    }
     if (map.coordinator.name == map.machines[id].name) {
       status.machines[id].needed_for = "coordinating";
     } else if (const std::optional<Reliance> reliance = first_reliance_on(id, all)) {

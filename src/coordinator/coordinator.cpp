@@ -53,6 +53,7 @@ void Coordinator::receive(Session& session, const Message& message) {
   }
   well_formed(session.connection->queued_bytes() == 0, "a client that does not read");
   const auto request = expect<Request>(message);
+  well_formed(request.to == self_, "a request that is meant for another coordinator");
   if (!request.only_reads() && !session.connection->may_write()) return send(*session.connection, Answer{kReadOnlyKey});
   if (request.verb == Verb::plan) return send(*session.connection, plan_for(request));
   session.request.emplace(loop_, state_, request).on_news = [this] { step_soon(); };
@@ -70,6 +71,7 @@ void Coordinator::hear(Session& session, Report report) {
   if (!map().history.includes(report.position)) return;
   std::erase_if(report.runs, [&](const auto& run) { return !state_.runs.contains(run.first); });
   for (auto& [id, run] : state_.runs) run.hear(report, graphs_.find(id).get());
+  for (const RunId run : report.lacking_files) state_.working_set.need(run);
   const Machine machine = report.machine;
   if (report.urgent) step_soon();
   session.map_sent = std::max(session.map_sent, report.position.sequence);
@@ -189,7 +191,8 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
                         has_store(),
                         {},
                         state_.recovery.wanted_from(machine),
-                        static_cast<std::uint32_t>(state_.detector.tolerance() / 1ms)};
+                        static_cast<std::uint32_t>(state_.detector.tolerance() / 1ms),
+                        static_cast<std::uint32_t>(loop_.now() / 1ms)};
     for (const auto& [run, open] : state_.runs) {
       const Plan& plan = map().runs.at(run);
       directive.runs[run] =

@@ -33,7 +33,7 @@ std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports) {
 std::ptrdiff_t copies_wanted(const Plan& plan, const RunReports& reports) {
   const bool trims = plan.options.retain != kForever ||
                      std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.trimmed > 0; });
-  const Code code = Code::choose(trims, reports.workers());
+  const Code code = Code::choose(trims, reports.workers(), reports.in_service());
   return plan.is_audit() ? 1 : code.w - code.k + 1;
 }
 
@@ -72,13 +72,21 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
   const std::vector<MachineId> buddies = buddies_of(plan, reports);
   orders_.clear();
   wants_rewind_ = false;
+  const std::vector<Round> first_cuts = plan.first_cuts();
   for (PartId id = 0; id < parts_.size(); ++id) {
     Part& part = parts_[id];
     assess(part, plan, progress);
+    // With no feed it could start from round 0, and might then end before the archive's checkpoint had arrived.
+    const Round first = id < first_cuts.size() ? first_cuts[id] : 0;
+    if (first > 0 && plan.generation == 0 && !plan.ended() && part.usable == 0) {
+      part.starts.clear();
+      part.best_start = part.usable = std::nullopt;
+    }
     // A recovery lists those of every plan that it has found, some of which were let go long ago.
     std::vector<Round> recorded = plan.retained.empty() ? std::vector<Round>{} : plan.retained[id];
     const auto is_gone = [&](Round cut) { return !part.has_whole(cut); };
     if (!recorded.empty() && reports.none_missing()) std::erase_if(recorded, is_gone);
+    if (first > 0 && !plan.is_audit() && part.has_whole(first)) recorded = {first};  // Even if it came late.
     choose_retained(part, plan, recorded);
     const bool measured = measure(part, plan, progress);
     const Start start = start_of(id, plan, reports);

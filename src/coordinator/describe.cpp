@@ -1,4 +1,5 @@
 #include "coordinator/describe.hpp"
+#include "coordinator/standbys.hpp"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -29,9 +30,12 @@ std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, c
   const auto is_up = [&](const Holder& holder) { return reports.copy_on(holder, log, tail.epoch) != nullptr; };
   const bool old = std::ranges::all_of(tail.ensemble.holders(), is_up) && !plan.can_vouch(tail.ensemble) &&
                    count.no_copy.end() == count.end && count.end > 0;
+  std::vector<MachineId> away = tail.ensemble.machines();
+  std::erase_if(away, [&](MachineId id) { return plan.machines[id].up; });
+  std::string reason = old ? ", as they have come back with old or empty disks" : "";
+  if (!away.empty()) reason = ", and waits for " + names_of(plan, away);
   return fmt::format("is closed until {} can show where it ends{}; if they never will, see `tidelock seal --help`",
-                     names_of(plan, tail.ensemble.machines()),
-                     old ? ", as they have come back with old or empty disks" : "");
+                     names_of(plan, tail.ensemble.machines()), reason);
 }
 
 LogStatus describe_log(const Plan& plan, const RunSteering& run, LogId log, const LogCount& count) {
@@ -69,6 +73,9 @@ void list_log_problems(const Plan& plan, const RunReports& reports, LogId log, c
     problem("has no copy of rounds " + count.no_copy.to_string() + " on any machine that is up");
   } else if (!count.one_copy.empty()) {
     problem("has only one copy of rounds " + count.one_copy.to_string());
+  } else if (!count.is_full && !count.behind.empty()) {
+    problem("lacks its full redundancy, since what is sent to " + names_of(plan, count.behind) +
+            " is slow to be stored");
   } else if (!count.is_full) {
     problem("is being brought up to its full redundancy");
   }
@@ -89,12 +96,21 @@ void describe_sources(const Plan& plan, const RunReports& reports, Status& statu
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     if (reports.latest(id) == nullptr) continue;
     for (const SourceReport& source : reports.latest(id)->sources) {
-      const bool is_standby = plan.standby_of(source.feed) == id;
-      if (is_standby && source.is_warm) status.logs[source.feed].standby = id;
-      if (plan.logs[source.feed].tail.head() == id) status.logs[source.feed].source_pid = source.pid;
-      if (source.failure.empty() && source.complaint.empty()) continue;
-      const std::string trouble = source.failure.empty() ? "has supplied nothing, and last said: " + source.complaint
-                                                         : "is being started again; it " + source.failure;
+      const MachineId head = plan.logs[source.feed].tail.head();
+      const bool is_standby = head != id && plan.stands_by(id, source.feed);
+      if (is_standby) status.logs[source.feed].standby = warm_standby(plan, reports, source.feed);
+      if (head == id) status.logs[source.feed].source_pid = source.pid;
+      const SourceReport* at_head = reports.source(head, source.feed);
+      std::string trouble;
+      if (!source.failure.empty()) {
+        trouble = "is being started again; it " + source.failure;
+      } else if (!source.complaint.empty()) {
+        trouble = "has supplied nothing, and last said: " + source.complaint;
+      } else if (is_standby && source.stays_deaf && at_head != nullptr && at_head->is_supplied) {
+        trouble = "is getting no packets";
+      } else {
+        continue;
+      }
       failures.push_back(fmt::format("the {} of {} on {} {}", is_standby ? "standby source" : "source",
                                      plan.logs[source.feed].title(), plan.machines[id].name, trouble));
     }
@@ -148,7 +164,7 @@ void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteeri
     const std::string& name = graph.nodes[node].name;
     NodeReport report = progress.nodes[node];
     status.started &= report.generation == plan.generation;
-    report.round = progress.furthest[node];
+    report.round = std::max(progress.furthest[node], node < plan.furthest.size() ? plan.furthest[node] : 0);
     report.processes = progress.processes[node];
     if (reports.latest(plan.placement[node]) == nullptr) report.pid = 0;
     if (report.frozen && !plan.ended()) status.problems.push_back(fmt::format("node {} is frozen", name));
@@ -158,7 +174,7 @@ void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteeri
                       "off; its machine may be short of memory",
                       name, report.deaths));
     }
-    status.nodes.push_back({name, plan.placement[node], report});
+    status.nodes.push_back({name, plan.placement[node], report, progress.redone[node].count});
   }
 }
 
@@ -235,6 +251,9 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
       status.problems.push_back(plan.logs[log].title() +
                                 " has two copies of its three, since only two machines are up");
     }
+    if (run.limits().contains(log) && needs.logs[log].end >= run.limits().at(log))
+      status.problems.push_back(plan.logs[log].title() +
+                                " waits for the graph to read it, since its disks are nearly full");
     status.logs.back().trimmed = run.trimmed(plan, log);
   }
   describe_sources(plan, reports, status);

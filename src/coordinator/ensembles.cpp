@@ -23,7 +23,7 @@ std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports) {
 }
 
 Ensembles::Ensembles(const Plan& plan, const Graph& graph, const RunReports& reports)
-    : plan_(plan), graph_(graph), reports_(reports) {
+    : plan_(plan), graph_(graph), reports_(reports), in_service_(reports.in_service()) {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     if (!reports.takes_work(id) || reports.short_of_disk(id)) continue;
     ++roomy_;
@@ -42,32 +42,43 @@ Account& Ensembles::account() {
   return *account_;
 }
 
-Ensemble Ensembles::choose(const LogLayout& log, MachineId beside) {
+Ensemble Ensembles::choose(const LogLayout& log, MachineId beside, bool is_needed) {
   for (const Member& member : all_but_head(log.tail.ensemble))
     account().add(member.machine, Load{} - holding(log.frame_bytes, log.tail.ensemble.code));
-  Ensemble ensemble{.code = Code::choose(log.is_feed, roomy_ >= 2 ? roomy_ : reports_.workers())};
+  Ensemble ensemble{.code = code_for(log, roomy_ >= 2 ? roomy_ : reports_.workers())};
   std::vector<MachineId> wished = log.tail.ensemble.machines();
   wished.insert(wished.begin(), beside);
-  const auto fits = [&](MachineId id) { return is_fit(id); };
+  const auto fits = [&](MachineId id) { return is_fit(id) || (is_needed && id == beside); };
   for (const MachineId id : account().add_ensemble(log.frame_bytes, ensemble.code, wished, fits))
     ensemble.members.push_back(plan_.member(id));
   return ensemble;
 }
 
-bool Ensembles::needs_seal(const LogLayout& log, MachineId beside) const {
+bool Ensembles::needs_seal(const LogLayout& log, MachineId beside, bool is_needed) const {
   const Tail& tail = log.tail;
-  const auto serves = [&](const Member& member) { return plan_.is_present(member) && !is_bad(member.machine); };
+  const auto serves = [&](const Member& member) {
+    return plan_.is_present(member) && (!is_bad(member.machine) || (is_needed && member.machine == beside));
+  };
   // The log stays closed if etcd fails during the seal, which is likeliest soon after other trouble.
   const bool follows_node = tail.head() != beside && is_fit(beside) && reports_.is_calm();
-  return follows_node || !std::ranges::all_of(tail.ensemble.members, serves) ||
+  // One that is being drained goes on until a successor has taken its place.
+  const auto can_go_on = [&](const Member& member) {
+    const bool is_drained =
+        plan_.is_present(member) && reports_.is_leaving(member.machine) && !reports_.short_of_disk(member.machine);
+    return serves(member) || (is_drained && member != tail.ensemble.head());
+  };
+  return follows_node || !std::ranges::all_of(tail.ensemble.members, can_go_on) ||
          (tail.successor && !std::ranges::all_of(tail.successor->ensemble.members, serves));
 }
 
-bool Ensembles::can_widen(const LogLayout& log) const {
+bool Ensembles::wants_successor(const LogLayout& log) const {
+  const auto is_leaving = [&](const Member& member) { return reports_.is_leaving(member.machine); };
+  if (std::ranges::any_of(log.tail.ensemble.members, is_leaving)) return true;
   const Code code = log.tail.ensemble.code;
   // A newcomer must prove itself first, unless the log would survive one more loss with it.
-  const bool is_safer = code.is_mirror() && !Code::choose(log.is_feed, roomy_).is_mirror();
-  return is_safer || Code::choose(log.is_feed, settled_).n > code.n;
+  const Code best = code_for(log, roomy_);
+  const bool is_safer = (code.is_mirror() && !best.is_mirror()) || best.losses() > code.losses();
+  return is_safer || code_for(log, settled_).n > code.n;
 }
 
 MachineId Ensembles::pick_helper(const std::vector<MachineId>& taken, std::uint32_t bytes) {

@@ -14,17 +14,22 @@ class Ensembles {
   Ensembles(const Plan& plan, const Graph& graph, const RunReports& reports);
 
   // It keeps what it can of the log's last. A head beside its node saves the frames a trip across the network.
-  Ensemble choose(const LogLayout& log, MachineId beside);
+  // With `is_needed` the head is on that machine, even if it is leaving or short of disk.
+  Ensemble choose(const LogLayout& log, MachineId beside, bool is_needed = false);
   // Whether the tail has to stop, because a member cannot go on or the head should move.
-  bool needs_seal(const LogLayout& log, MachineId beside) const;
-  // Whether there are machines for an ensemble that is wide enough to be worth a new epoch.
-  bool can_widen(const LogLayout& log) const;
+  bool needs_seal(const LogLayout& log, MachineId beside, bool is_needed) const;
+  // Whether a member is being drained, or there are machines for an ensemble that is wide enough to be worth a new
+  // epoch.
+  bool wants_successor(const LogLayout& log) const;
   // The least loaded machine that has room and is none of those, or kNoMachine.
   MachineId pick_helper(const std::vector<MachineId>& taken, std::uint32_t bytes);
   std::size_t roomy() const { return roomy_; }
 
  private:
   bool is_bad(MachineId id) const { return reports_.is_leaving(id) || (roomy_ >= 2 && reports_.short_of_disk(id)); }
+  Code code_for(const LogLayout& log, std::size_t machines) const {
+    return Code::choose(log.is_feed, machines, in_service_);
+  }
   bool is_fit(MachineId id) const { return reports_.takes_work(id) && !is_bad(id); }
   // It is drawn up only in a step that has something to choose, since that takes a pass over all links.
   Account& account();
@@ -33,6 +38,7 @@ class Ensembles {
   const Graph& graph_;
   const RunReports& reports_;
   std::optional<Account> account_;
+  std::size_t in_service_;
   std::size_t roomy_ = 0;    // Machines that take work and have disk to spare,
   std::size_t settled_ = 0;  // and have been up for a while.
 };

@@ -138,6 +138,8 @@ void EventHistory::note_deaths(const Plan& plan, const Graph& graph, const Progr
 
 void EventHistory::add(Event::Kind kind, std::string text, const Plan* plan) {
   spdlog::info("{}{}", plan == nullptr ? "" : plan->name + ": ", text);
+  constexpr std::size_t kLongestText = 4 * kKiB;  // A graph and its stages choose some of it, and all go in one value.
+  if (text.size() > kLongestText) text = text.substr(0, kLongestText) + "...";
   events_.push_back({loop_.unix_time() / 1ms, kind, std::move(text), plan == nullptr ? 0 : plan->run});
   drop_oldest(events_);
   unsaved_ = true;

@@ -13,6 +13,9 @@ constexpr Duration kLeastLateness = 90ms;
 constexpr Duration kLatenessPerMachine = 4ms;  // Among many, some machine or other often stands still for a moment.
 constexpr Duration kPatienceIfHeardByPeers = 2s;
 constexpr int kWitnessesAgainstReports = 3;
+constexpr Duration kLongRoundTrip = 1s;
+constexpr Duration kTimeToBeFar = 3s;
+constexpr std::uint32_t kOwnStallMs = 40;
 
 // A report may be equally late in a cluster of any size.
 Duration least_patience(const ClusterRecord& cluster) {
@@ -60,6 +63,10 @@ bool FailureDetector::hear(Report report) {
   if (!same || member.written_off) member.up_since = now;
   if (same) member.longest_gap = std::max(member.longest_gap, now - member.heard_at);
   if (report.disk_full) member.full_at = now;
+  if (report.echo_ms) {
+    const Duration trip = static_cast<std::int32_t>(static_cast<std::uint32_t>(now / 1ms) - *report.echo_ms) * 1ms;
+    member.far_since = trip < kLongRoundTrip ? std::nullopt : std::optional(member.far_since.value_or(now));
+  }
   member.report = std::move(report);
   member.heard_at = now;
   member.hung_up_at.reset();
@@ -97,7 +104,8 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   std::map<std::string_view, MachineId> ids;
   cluster.machines.reserve(cluster.machines.size() + members_.size());  // The names must not move.
   for (MachineId id = 0; id < cluster.machines.size(); ++id) ids[cluster.machines[id].name] = id;
-  by_id_.assign(cluster.machines.size(), nullptr);
+  const std::size_t listed = cluster.machines.size();
+  by_id_.assign(listed, nullptr);
   alive_ = 0;
   for (auto& [name, member] : members_) {
     // A late report may have slipped in while its sender's successor was being written to etcd.
@@ -126,6 +134,7 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   for (const auto& [id, straggler] : cluster.stragglers) {
     if (straggler.percent_kept == 0 && is_alive(id)) set_aside(id, cluster);
   }
+  refuse_duplicates(cluster, listed);
 
   std::vector<MachineId> lost;
   calling_roll_ = false;
@@ -240,6 +249,21 @@ bool FailureDetector::gives_way() const {
   return most_are_late_ || (!may_judge() && (alive_ < 2 || loop_.now() >= *outnumbered_since_));
 }
 
+bool FailureDetector::is_far(MachineId id) const { return is_alive(id) && by_id_[id]->far_since; }
+
+bool FailureDetector::most_are_far(const ClusterRecord& cluster) const {
+  const Report* own = last_words(cluster.coordinator.name);
+  if (own == nullptr || own->stall_ms >= kOwnStallMs) return false;
+  int far = 0;
+  int others = 0;
+  for (const auto& [name, member] : members_) {
+    if (name == cluster.coordinator.name || loop_.now() - member.heard_at > kMostPatience) continue;
+    ++others;
+    far += member.far_since && member.heard_at - *member.far_since >= kTimeToBeFar ? 1 : 0;
+  }
+  return far >= 2 && 2 * far > others;
+}
+
 std::vector<const Report*> FailureDetector::reports() const {
   std::vector<const Report*> reports;
   reports.reserve(by_id_.size());
@@ -251,6 +275,28 @@ void FailureDetector::set_aside(MachineId id, const ClusterRecord& cluster) {
   members_.at(cluster.machines[id].name).up_since = loop_.now();
   by_id_[id] = nullptr;
   --alive_;
+}
+
+// An address leads to one agent at most, so it stays with the machine that has it. If that is the wrong one, its peers
+// cannot reach it, it is set aside for that, and the other gets its turn.
+void FailureDetector::refuse_duplicates(ClusterRecord& cluster, std::size_t listed) {
+  duplicates_.clear();
+  std::map<std::string_view, MachineId> owners;
+  for (const bool incumbents : {true, false}) {
+    for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+      const Machine& machine = cluster.machines[id];
+      const bool may_yet_call = machine.up && loop_.now() < roll_call_ends_ && !members_.contains(machine.name) &&
+                                machine.incarnation != presumed_dead_;
+      if (!is_alive(id) && !may_yet_call) continue;
+      const Address& address = is_alive(id) ? by_id_[id]->report.machine.address : machine.address;
+      if (address.empty() || incumbents != (id < listed && machine.up && machine.address == address)) continue;
+      const MachineId owner = owners.try_emplace(address, id).first->second;
+      if (owner == id || !is_alive(id)) continue;
+      duplicates_[id] = owner;
+      set_aside(id, cluster);
+      if (id >= listed) cluster.machines[id].up = false;
+    }
+  }
 }
 
 void FailureDetector::heed_standings(ClusterRecord& cluster) {

@@ -47,6 +47,11 @@ class FailureDetector {
   // A coordinator that has lost most of the cluster at once is probably the one that is cut off. For a while it
   // declares nobody dead and lets its pulse stop, so that the others take over. If none does, they are dead after all.
   bool gives_way() const;
+  // Whether its last report was old when it came.
+  bool is_far(MachineId id) const;
+  // If most have been for a while, and this process has not been standing still, it is this machine that is hard to
+  // reach.
+  bool most_are_far(const ClusterRecord& cluster) const;
   // How late a report may be, from a machine that its peers miss too.
   Duration tolerance() const;
   Duration lateness_limit() const { return report_period_ + tolerance(); }
@@ -57,6 +62,8 @@ class FailureDetector {
   void accuse(const Accusation& accusation) { stragglers_.accuse(accusation); }
 
   const Partitions& partitions() const { return partitions_; }
+  // Those that are set aside since they advertise another's address, each with that other.
+  const std::map<MachineId, MachineId>& duplicates() const { return duplicates_; }
   const HungDisks& hung_disks() const { return hung_disks_; }
   const Report* last_words(const std::string& name) const;
   bool short_of_disk(MachineId id) const;
@@ -72,6 +79,7 @@ class FailureDetector {
     Time up_since{};
     std::optional<Time> hung_up_at;
     std::optional<Time> full_at;
+    std::optional<Time> far_since;
     bool written_off = false;
     bool is_heard_by_peers = false;
     FadingPeak jitter_s{5s};  // How late its reports have lately been.
@@ -87,6 +95,7 @@ class FailureDetector {
   bool may_judge() const;
   std::vector<const Report*> reports() const;
   void set_aside(MachineId id, const ClusterRecord& cluster);
+  void refuse_duplicates(ClusterRecord& cluster, std::size_t listed);
   void heed_standings(ClusterRecord& cluster);
 
   Loop& loop_;
@@ -105,6 +114,7 @@ class FailureDetector {
   HungDisks hung_disks_;
   Partitions partitions_;
   Stragglers stragglers_;
+  std::map<MachineId, MachineId> duplicates_;
   double jitter_s_ = 0;  // That of the machines in service, but for the worst few.
   std::vector<bool> takes_work_;
   std::size_t alive_ = 0;

@@ -8,13 +8,31 @@ bool ForkCheck::is_redundant(const Plan& fork, const Plan& run, const Progress& 
   if (fork.unproven || fork.logs.size() != of_run.logs.size()) return false;
   for (LogId log = 0; log < fork.logs.size(); ++log) {
     const LogLayout& layout = fork.logs[log];
-    if (!layout.tail.is_final() || layout.tail.first > of_run.committed(log)) return false;
+    if (!layout.tail.is_final() || std::max(layout.tail.first, layout.least_sure_end()) > of_run.committed(log))
+      return false;
     // Output that the run has trimmed is given up, as it is when a version is taken in. Input could not be compared.
-    if (layout.is_feed && !run.logs[log].kept({0, kForever}).covers(layout.kept({0, layout.tail.first}))) return false;
+    const RoundSet kept = layout.kept({0, layout.tail.first});
+    const RoundSet wanted = layout.is_feed ? kept : kept.within(held_against(fork, run, log));
+    if (!run.logs[log].kept({0, kForever}).covers(wanted)) return false;
+    if (!layout.lost.covers(run.logs[log].lost.within(kept))) return false;
+  }
+  // A verdict holds only for the rounds that were compared. A fork may be fed, and a late disk may change either.
+  const auto has_same_end = [](const LogLayout& one, const LogLayout& other) {
+    return !one.is_feed || one.tail.first == other.tail.first;
+  };
+  const bool has_begun = std::ranges::equal(fork.logs, fork_.logs, has_same_end) && fork.run == fork_.run &&
+                         fork.fenced_at == fork_.fenced_at && run.fenced_at == run_.fenced_at;
+  if (!has_begun) {
+    life_.renew();
+    fork_reader_.reset();
+    run_reader_.reset();
   }
   fork_ = fork;
   run_ = run;
-  if (std::exchange(has_begun_, true)) return is_same_;
+  if (has_begun) return is_same_;
+  left_.clear();
+  feed_ = 0;
+  is_same_ = false;
   for (const Round common : common_epochs_end(fork, run)) {
     const LogLayout& layout = fork.logs[left_.size()];
     left_.push_back({layout.kept({common, kForever}).next(0), layout.tail.first});

@@ -28,7 +28,6 @@ class ForkCheck {
   LogId feed_ = 0;
   std::optional<LogReader> fork_reader_;
   std::optional<LogReader> run_reader_;
-  bool has_begun_ = false;
   bool is_same_ = false;
   Lifetime life_;
 };

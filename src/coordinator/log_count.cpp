@@ -11,14 +11,17 @@ bool count_copies(const Plan& plan, const RunReports& reports, LogId log, const 
   const RoundSet kept = plan.logs[log].kept(committed);
   Survey survey(plan, reports, log, segment, committed);
   if (survey.is_full() || kept.empty()) return true;
-  // The members of an open tail are sent all that is committed, even if a report is a moment older.
+  // The members of an open tail are sent all that is committed, even if a report is a moment older. But only a moment.
   const bool is_open = segment.rounds.end == kForever && plan.logs[log].tail.state == TailState::open;
   if (is_open) survey.coverage = Coverage(segment.code);
+  const Holding* head = reports.holding(plan.logs[log].tail.head(), log);
+  const Round overdue_end = head != nullptr ? head->overdue_end : 0;
   for (const Holder& holder : is_open ? segment.holders : std::vector<Holder>{}) {
     const RoundSet* copy = reports.copy_on(holder, log, segment.epoch);
     if (copy == nullptr) continue;
     RoundSet has = *copy;
-    has.add({reports.holding(holder.machine, log)->synced_end, kForever});
+    const Round synced_end = reports.holding(holder.machine, log)->synced_end;
+    synced_end >= overdue_end ? has.add({synced_end, kForever}) : count.behind.push_back(holder.machine);
     survey.coverage.add(holder.shard, has);
   }
   const RoundSet none = survey.coverage.readable().missing(kept);
@@ -46,6 +49,8 @@ LogCount count_log(const Plan& plan, const RunReports& reports, const Progress& 
   count.is_full &= tail.state != TailState::copying;
   if (tail.state == TailState::open) {
     count.is_full &= !tail.ensemble.code.is_mirror() || Code::choose(layout.is_feed, reports.workers()).is_mirror();
+    count.is_full &=
+        tail.ensemble.code.losses() >= Code::choose(layout.is_feed, reports.workers(), reports.in_service()).losses();
     // Until the tail is sealed, a new coordinator may count no rounds in it, and so miss no copies.
     const auto has_its_disk = [&](const Member& then) { return plan.member(then.machine).disk == then.disk; };
     count.is_full &= std::ranges::all_of(tail.ensemble.members, has_its_disk);

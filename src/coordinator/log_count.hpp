@@ -10,9 +10,10 @@ struct LogCount {
   RoundSet no_copy;
   RoundSet one_copy;
   std::uint32_t one_copy_segments = 0;
-  bool is_full = false;        // Every round has all the copies or shards that there are machines for.
-  bool is_closed = false;      // Nobody can show where it ends.
-  bool may_have_more = false;  // On disks that a recovery has not heard.
+  std::vector<MachineId> behind;  // Members of the open tail that have not stored what they were sent a while ago.
+  bool is_full = false;           // Every round has all the copies or shards that there are machines for.
+  bool is_closed = false;         // Nobody can show where it ends.
+  bool may_have_more = false;     // On disks that a recovery has not heard.
 };
 
 LogCount count_log(const Plan& plan, const RunReports& reports, const Progress& progress, LogId log);

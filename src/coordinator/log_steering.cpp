@@ -13,6 +13,17 @@ void end_tail(LogLayout& layout, Round end) {
   layout.last_written = layout.tail.opened;
 }
 
+// A process that has had a role in the tail may still have writes on their way, and the others may be fetching.
+void note_disks_heard(EpochEnd& end, const Tail& tail, std::span<const Testimony> members) {
+  end.heard_end = std::max({end.round, tail.copy.end, tail.spared_end, tail.seen_end});
+  for (std::size_t i = 0; i < members.size(); ++i) {
+    const Testimony& member = members[i];
+    if (member.holding == nullptr) continue;
+    end.heard_end = std::max(end.heard_end, member.holding->files_end);
+    if (member.same_disk && !member.same_process && !member.outlived_etcd) end.heard |= 1U << i;
+  }
+}
+
 }  // namespace
 
 LogSteering::LogSteering(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
@@ -46,6 +57,7 @@ void LogSteering::steer(LogId log, bool wanted, Remedy remedy) {
   std::erase_if(layout.sealed, [&](const Segment& segment) { return layout.kept(segment.rounds).empty(); });
   for (RoundSet* rounds : {&layout.lost, &layout.suspect, &layout.recompute})
     *rounds = rounds->within(layout.kept({0, kForever}));
+  if (!layout.is_feed) take_back_given_up(plan_, reports_, progress_, log);
   for (Segment& segment : layout.sealed) segments_.steer(log, segment);
 
   if (layout.tail.state == TailState::idle) return wake(log, wanted, remedy);
@@ -56,15 +68,19 @@ void LogSteering::watch(LogId log, bool wanted) {
   Tail& tail = plan_.logs[log].tail;
   const Holding* head = reports_.holding(tail.head(), log);
   // A node that is about to be placed afresh is not worth following.
-  const MachineId node = plan_.halted || plan_.ended() ? tail.head() : beside(log);
-  if (!wanted || ensembles_.needs_seal(plan_.logs[log], node) || (head != nullptr && head->laggard != kNoMachine) ||
-      must_hand_over(plan_, reports_, log)) {
+  const MachineId place = beside(log);
+  const MachineId node = plan_.halted || plan_.ended() ? tail.head() : place;
+  // A head that has waited for its standby leaves without waiting for calm.
+  const bool stays = place == tail.head() && is_needed(place, log);
+  if (!wanted || ensembles_.needs_seal(plan_.logs[log], node, stays) ||
+      (head != nullptr && head->laggard != kNoMachine) || must_hand_over(plan_, reports_, log)) {
     tail.state = TailState::sealing;
     return;
   }
   if (tail.successor && head != nullptr && head->successor_first)
     return switch_to_successor(log, *head->successor_first);
-  if (!tail.successor && ensembles_.can_widen(plan_.logs[log]) && !reports_.calling_roll()) return name_successor(log);
+  if (!tail.successor && ensembles_.wants_successor(plan_.logs[log]) && !reports_.calling_roll())
+    return name_successor(log);
   Rounds only_on_disks{tail.first, kForever};  // Later rounds cannot have been lost.
   for (const Member& member : tail.ensemble.members) {
     const Holding* holding = reports_.holding(member.machine, log);
@@ -80,7 +96,7 @@ void LogSteering::watch(LogId log, bool wanted) {
 
 void LogSteering::name_successor(LogId log) {
   Tail& tail = plan_.logs[log].tail;
-  Ensemble ensemble = ensembles_.choose(plan_.logs[log], tail.head());
+  Ensemble ensemble = ensembles_.choose(plan_.logs[log], tail.head(), is_needed(tail.head(), log));
   if (ensemble.head() != tail.ensemble.head()) return void(tail.state = TailState::sealing);
   tail.successor = Successor{epoch_numbered(number_of(tail.epoch) + 1), std::move(ensemble)};
 }
@@ -96,9 +112,8 @@ void LogSteering::switch_to_successor(LogId log, Round first) {
           .predecessor = tail.epoch};
 }
 
-// A deletion covers the epochs before it, and the version that was fed last keeps the name. So within one history
-// their times never go back, whatever the clocks do. An epoch that seemed empty counts, since a disk may have some of
-// it.
+// The version that was fed last keeps the name. So within one history the epochs' times never go back, whatever the
+// clocks do. An epoch that seemed empty counts, since a disk may have some of it.
 EpochStart LogSteering::this_moment(LogId log) const {
   std::uint64_t last = plan_.logs[log].last_written.value_or(EpochStart{}).at;
   for (const LogLayout& each : plan_.logs) last = std::max(last, each.tail.opened.at);
@@ -119,7 +134,8 @@ void LogSteering::wake(LogId log, bool wanted, Remedy remedy) {
     begin_next_epoch(log, layout.tail.first, hidden && remedy == Remedy::catch_up);
   }
   if (!wanted || reports_.calling_roll()) return;  // Until all have called, the cluster seems smaller than it is.
-  layout.tail.ensemble = ensembles_.choose(layout, beside(log));
+  const MachineId place = beside(log);
+  layout.tail.ensemble = ensembles_.choose(layout, place, is_needed(place, log));
   layout.tail.epoch = epoch_numbered(number_of(layout.tail.epoch));
   layout.tail.opened = this_moment(log);
   layout.tail.state = TailState::open;
@@ -171,10 +187,6 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
 
   const RoundSet readable = Survey(plan_, reports_, log, tail.as_segment(), {}).coverage.readable();
   std::optional<Rounds> last = choose_end(layout, *members, readable, progress_.committed(log), Trust::none);
-  // One absent disk must not keep a recovered feed closed. If that does hide rounds, it is heard when it returns.
-  const bool has_heard_enough = tail.recovered && reports_.cluster().disks_missing_since(plan_.served.sequence) < 2;
-  if (!last && layout.is_feed && has_heard_enough)
-    last = choose_end(layout, *members, readable, progress_.committed(log), Trust::disks);
   // Where one disk is seen to be old another may be too, and an output need not take that chance.
   const bool doubts_disks =
       !layout.is_feed && remedy != Remedy::spare && has_an_old_disk(log, *members) && is_fed(graph_, log);
@@ -192,11 +204,19 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   // Only processes that kept running know the end for certain. Disks may be old.
   if (layout.is_feed && (is_guessed || !plan_.can_vouch(tail.ensemble)))
     layout.epoch_ends[tail.epoch] = {last->end, tail.recovered, false, tail.recovered};
+  if (layout.is_feed && !is_guessed && !plan_.can_vouch(tail.ensemble))
+    note_disks_heard(layout.epoch_ends.at(tail.epoch), tail, *members);
+  if (!layout.is_feed && !proven && remedy == Remedy::accept_loss && tail.recovered) {
+    note_given_up(layout, tail.epoch, last->end);
+    if (tail.successor) note_given_up(layout, tail.successor->epoch, last->end);
+  }
   // The absent disk may have the successor as its tail. That acknowledged nothing alone, and so ends here too.
+  const bool has_heard_enough = tail.recovered && reports_.cluster().disks_missing_since(plan_.served.sequence) < 2;
   if (layout.is_feed && tail.successor && has_heard_enough)
     layout.epoch_ends[tail.successor->epoch] = {last->end, true, false, true};
   layout.end_is_guessed = layout.is_feed && is_guessed && tail.recovered;
   begin_next_epoch(log, last->end, !proven && remedy == Remedy::catch_up, doubts_disks);
+  if (!layout.is_feed) take_back_given_up(plan_, reports_, progress_, log);
   wake(log, wanted, remedy);
 }
 
@@ -205,7 +225,8 @@ bool LogSteering::spread(LogId log, Rounds rounds) {
   Tail& tail = plan_.logs[log].tail;
   const Code code = tail.ensemble.code;
   const Survey survey(plan_, reports_, log, tail.as_segment(), rounds);
-  const std::size_t enough = survey.wants_wholes ? 2 : std::clamp<std::size_t>(ensembles_.roomy(), code.k + 1, code.w);
+  const std::size_t enough = survey.wants_wholes ? std::clamp<std::size_t>(ensembles_.roomy(), 2, code.losses() + 1)
+                                                 : std::clamp<std::size_t>(ensembles_.roomy(), code.k + 1, code.w);
   // A recovery must be able to find them, so a helper counts once its own disk says that it is one. So does a
   // member of a former successor, which may have synced them before its disk said that this is the tail.
   const std::size_t complete = std::ranges::count_if(survey.complete, [&](const Holder& holder) {
@@ -240,8 +261,11 @@ void LogSteering::begin_next_epoch(LogId log, Round first, bool abandoning, bool
     Abandoned& old =
         layout.abandoned.emplace_back(Abandoned{tail.epoch, tail.ensemble, hidden ? kForever : plan_.most_rounds});
     old.was_idle = tail.state == TailState::idle;
-    // Its members cannot say how far some later epoch has got, or what they have forgotten.
-    for (Member& member : old.ensemble.members) member.disk = hidden || doubts_disks ? 0 : member.disk;
+    old.is_recovered = tail.recovered;
+    old.was_hidden = hidden;
+    old.opened_in = tail.recovered ? 0 : tail.opened.in.sequence;
+    // Its members cannot say what they have forgotten.
+    for (Member& member : old.ensemble.members) member.disk = doubts_disks ? 0 : member.disk;
   }
   // After a recovery it leaps past every epoch that an absent machine may hold.
   const Epoch last = tail.successor ? tail.successor->epoch : tail.epoch;

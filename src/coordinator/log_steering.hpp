@@ -1,5 +1,5 @@
 // Keeps every log that is written to open on live machines, by sealing its tail and opening the next.
-// A tail that only needs more members gets a successor instead, and does not stop.
+// A tail that only needs more members, or others for those being drained, gets a successor instead, and does not stop.
 #pragma once
 
 #include "coordinator/progress.hpp"
@@ -28,6 +28,7 @@ class LogSteering {
 
  private:
   MachineId beside(LogId log) const { return place_for_head(plan_, graph_, reports_, log); }
+  bool is_needed(MachineId id, LogId log) const { return has_samples(plan_, reports_, id, log); }
   void watch(LogId log, bool wanted);
   void name_successor(LogId log);
   void switch_to_successor(LogId log, Round first);

@@ -43,7 +43,9 @@ void hand_over_if_better(ClusterRecord& cluster, const FailureDetector& detector
   if (self == kNoMachine) return;
   const bool is_set_aside = detector.partitions().set_aside().contains(self) || cluster.stragglers.contains(self);
   if (!detector.is_alive(self) && !is_set_aside) return;
+  const bool is_hard_to_reach = detector.most_are_far(cluster);
   const auto fitness = [&](MachineId id) {
+    if (is_hard_to_reach ? id == self : detector.is_far(id)) return 0;
     const bool dedicated = cluster.machines[id].cores == 0 && cluster.standing(id) == Standing::in_service;
     if (!detector.is_alive(id) || detector.partitions().seems_deaf(id)) return 0;
     return dedicated && (id == self || detector.settled(id)) ? 2 : static_cast<int>(detector.takes_work(id));

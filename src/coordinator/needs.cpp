@@ -54,11 +54,16 @@ void Lister::list_logs(const Progress& progress) {
     const LogLayout& layout = plan_.logs[log];
     Whereabouts seen{is_complete(layout, list_.logs.emplace_back(count_log(plan_, reports_, progress, log)))};
     for (const Holder& holder : layout.tail.as_segment().holders) seen.holders.add(holder.machine);
+    // A standby that is leaving is kept until the next is warm, unless that one is in trouble.
+    if (const MachineId reserve = plan_.reserve_of(log); reserve != kNoMachine && plan_.standbys.contains(log)) {
+      const SourceReport* next = reports_.source(plan_.standby_of(log), log);
+      if (next == nullptr || (next->failure.empty() && !next->stays_deaf)) seen.holders.add(reserve);
+    }
     for (const Segment& segment : layout.sealed) {
       for (const Holder& holder : segment.holders) seen.holders.add(holder.machine);
     }
-    // A former holder is listed again if its copy turns out to be needed.
-    for (const MachineId id : seen.enough ? std::vector<MachineId>{} : leaving_) {
+    // A former holder is listed again if its copy turns out to be needed, as it may until the others have been read.
+    for (const MachineId id : leaving_) {
       const Holding* holding = reports_.lenient().holding(id, log);
       const auto is_of_use = [&](const EpochCopy& copy) {
         return layout.find_segment(copy.epoch) != nullptr && !copy.rounds.empty();

@@ -1,6 +1,7 @@
 #include "coordinator/open_run.hpp"
 
 #include "cluster/records.hpp"
+#include "coordinator/feed_limits.hpp"
 #include "coordinator/reruns.hpp"
 #include "coordinator/survey.hpp"
 
@@ -58,7 +59,9 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
   if (!steering_ && graph && note_.inherited() && peaks_note_.inherited()) {
     steering_ = std::make_unique<RunSteering>(loop_, std::move(graph), *note_.inherited(), *peaks_note_.inherited());
   }
-  if (steering_) steering_->steer(next, reports, std::exchange(links_heard_, {}), ties);
+  if (steering_) steering_->steer(next, reports, std::exchange(links_heard_, {}), ties, schedule_.settled_age());
+  if (has_counts() && plan.has_started()) feed_limits_ = feed_limits(plan, *steering_, reports);
+  read_backs_ = copies_to_read_back(plan, reports);
   schedule_.update(plan, calling_roll, steering_ ? steering_->progress().front() : 0);
   if (const auto age = schedule_.age(); age && has_counts() && plan.has_started() && !plan.options.rerun) {
     feed_lags_.update(plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(), *age, loop_.now());
@@ -125,7 +128,13 @@ RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const R
   directive.feed_lags_ns = feed_lags_.lags_ns();
   directive.cuts = steering_->cuts().directives();
   directive.orders = steering_->cuts().orders(machine);
-  directive.releases = releases_for(machine, plan, reports);
+  for (const auto& [feed, end] : feed_limits_) {
+    if (plan.logs[feed].tail.head() == machine) directive.feed_limits[feed] = end;
+  }
+  if (read_backs_.contains(machine)) directive.read_backs = read_backs_.at(machine);
+  for (const SpareCopy& spare : spare_copies(machine, plan, reports)) {
+    if (spare.may_go) directive.releases.push_back(spare.name);
+  }
   directive.record_orders = steering_->stretches().orders(machine);
   if (!plan.is_audit() || plan.ended()) return directive;
   const Round most = audit_ceiling(plan, steering_->graph(), steering_->cuts().shape(), steering_->progress());

@@ -42,6 +42,8 @@ class OpenRun {
     return log < trimmed_.size() ? trimmed_[log] : plan.logs[log].trimmed;
   }
 
+  const std::map<LogId, Round>& limits() const { return feed_limits_; }
+
  private:
   bool has_counts() const { return steering_ && steering_->progress().run != 0; }
 
@@ -59,6 +61,8 @@ class OpenRun {
   std::map<std::string, Time> leased_at_;  // By pin.
   std::unique_ptr<RunSteering> steering_;
   std::vector<Round> trimmed_;  // By log.
+  std::map<MachineId, std::vector<CopyName>> read_backs_;
+  std::map<LogId, Round> feed_limits_;
 };
 
 using OpenRuns = std::map<RunId, OpenRun>;

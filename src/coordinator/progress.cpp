@@ -2,11 +2,33 @@
 
 namespace tidelock {
 
-void Progress::update(const Plan& plan, const Graph& graph, const RunReports& reports) {
+void Progress::Redone::add(Rounds again) {
+  if (again.empty()) return;
+  count = std::max(count + again.within({end, kForever}).count(), again.count());
+  end = std::max(end, again.end);
+}
+
+void Progress::Redone::raise_to(const Redone& other) {
+  if (other.generation > generation) std::tie(generation, before) = std::tie(other.generation, other.before);
+  count = std::max(count, other.count);
+  end = std::max(end, other.end);
+}
+
+// Before `furthest` takes the report in.
+void Progress::count_redone(const Plan& plan, const CutShape& shape, const NodeReport& node) {
+  Redone& own = redone[node.node];
+  if (node.generation > own.generation) own = {node.generation, furthest[node.node], own.count, own.end};
+  if (node.generation < own.generation) own.before = std::max(own.before, node.round);
+  if (node.generation != plan.generation || node.generation != own.generation || plan.cuts.empty()) return;
+  own.add({shape.round_at(node.node, plan.cuts[shape.part[node.node]]), std::min(node.round, own.before)});
+}
+
+void Progress::update(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports) {
   if (run != plan.run || switched_at != plan.switched_at) *this = {.run = plan.run, .switched_at = plan.switched_at};
   logs.resize(graph.log_count());
   processes.resize(graph.nodes.size());
   furthest.resize(graph.nodes.size());
+  redone.resize(graph.nodes.size());
   nodes.resize(graph.nodes.size());
   audited.resize(plan.is_audit() ? graph.nodes.size() : 0);
 
@@ -18,6 +40,11 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
       mark = {tail.epoch, mark.epoch == predecessor ? mark.committed : 0, mark.most(), {}, mark.flagged, mark.flagged};
     logs[log].predecessor = predecessor;
     logs[log].committed = std::max({logs[log].committed, tail.first, plan.logs[log].trimmed});
+    if (!plan.flagged.contains(log)) continue;
+    const FlagCount& noted = plan.flagged.at(log);
+    logs[log].flagged = std::max(logs[log].flagged, noted.total);
+    logs[log].flagged_before =
+        std::max(logs[log].flagged_before, noted.epoch == tail.epoch ? noted.before : noted.total);
   }
   for (NodeId node = 0; node < plan.processes.size(); ++node) {
     processes[node] = std::max(processes[node], plan.processes[node]);
@@ -29,6 +56,7 @@ void Progress::update(const Plan& plan, const Graph& graph, const RunReports& re
     if (report == nullptr) continue;
     for (const NodeReport& node : report->nodes) {
       processes.at(node.node) = std::max(processes.at(node.node), node.processes);
+      count_redone(plan, shape, node);
       furthest[node.node] = std::max(furthest[node.node], node.round);
       if (plan.placement.at(node.node) == machine) nodes[node.node] = node;
     }
@@ -73,6 +101,10 @@ bool Progress::learn(const Progress& shown) {
   }
   for (std::size_t i = 0; i < std::min(processes.size(), shown.processes.size()); ++i)
     raise(processes[i], shown.processes[i]);
+  for (std::size_t i = 0; i < std::min(redone.size(), shown.redone.size()); ++i) {
+    is_news |= shown.redone[i].count > redone[i].count;
+    redone[i].raise_to(shown.redone[i]);
+  }
   return is_news;
 }
 
@@ -99,6 +131,7 @@ void Progress::raise_to(const Progress& other) {
   }
   raise(processes, other.processes);
   raise(furthest, other.furthest);
+  for (std::size_t i = 0; i < std::min(redone.size(), other.redone.size()); ++i) redone[i].raise_to(other.redone[i]);
   raise(audited, other.audited);
   compared.add(other.compared);
   note(other.difference);

@@ -20,20 +20,34 @@ struct Progress {
     Round most() const { return std::max(committed, most_before); }
   };
 
+  // The rounds that a node has been seen to run again. Each counts once.
+  struct Redone {
+    Generation generation = 0;
+    Round before = 0;  // How far the node had got in earlier generations.
+    Round count = 0;
+    Round end = 0;  // All that are counted lie before this.
+    TL_FIELDS(generation, before, count, end)
+
+    void add(Rounds again);
+    void raise_to(const Redone& other);
+  };
+
   RunId run = 0;
   std::vector<Mark> logs;
   std::vector<std::uint32_t> processes;   // By node.
   std::vector<Round> furthest;            // By node.
+  std::vector<Redone> redone;             // By node.
   std::vector<Round> audited;             // By node, in an audit: the plan has all that there is to find before.
   Compared compared;                      // What that audit had something to compare with.
   std::optional<Discrepancy> difference;  // The plan's, since this may outlast the plan when etcd is lost.
   Sequence switched_at = 0;               // As in the plan. The counts of another history say nothing of this one.
-  TL_FIELDS(run, logs, processes, furthest, audited, compared, difference, switched_at)
+  TL_FIELDS(run, logs, processes, furthest, audited, compared, difference, switched_at, redone)
 
   // Not stored: the latest figures, kept for when their machine no longer gives any.
   std::vector<NodeReport> nodes;
 
-  void update(const Plan& plan, const Graph& graph, const RunReports& reports);
+  void update(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports);
+  void count_redone(const Plan& plan, const CutShape& shape, const NodeReport& node);
   void raise_to(const Progress& other);  // Wherever that is of the same run, and further on.
   // Takes in what another coordinator has shown. Says whether that was more than this would show.
   bool learn(const Progress& shown);

@@ -13,6 +13,12 @@ bool awaits_disks(const Plan& plan, const Graph& graph, const ClusterRecord& clu
          std::ranges::any_of(plan.logs, &LogLayout::end_is_guessed);
 }
 
+bool may_be_mended(const Plan& plan, const Graph& graph, const RunReports& reports) {
+  const auto is_sealed = [](const LogLayout& log) { return !log.is_feed || log.tail.is_final(); };
+  return plan.ended() && awaits_disks(plan, graph, reports.cluster()) && reports.all_plans_taken_in() &&
+         std::ranges::all_of(plan.logs, is_sealed);
+}
+
 bool is_end_proven(const Plan& plan, const Graph& graph, const RunReports& reports) {
   if (!reports.all_plans_taken_in() || awaits_disks(plan, graph, reports.cluster())) return false;
   const auto is_sealed = [](const LogLayout& log) { return !log.is_feed || log.tail.is_final(); };

@@ -19,4 +19,8 @@ bool awaits_disks(const Plan& plan, const Graph& graph, const ClusterRecord& clu
 
 bool is_end_proven(const Plan& plan, const Graph& graph, const RunReports& reports);
 
+// Whether a run that has ended, and that may never be proven, can compute lost output again all the same. The input
+// that it has is sealed, and a disk that comes back can only add to that.
+bool may_be_mended(const Plan& plan, const Graph& graph, const RunReports& reports);
+
 }  // namespace tidelock

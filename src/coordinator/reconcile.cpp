@@ -11,6 +11,7 @@ namespace {
 
 constexpr Incarnation kRestarted = 0;          // No process has it.
 constexpr std::uint32_t kEpochLeap = 1 << 14;  // More than machines that are absent can have used.
+const Versions kNothing;
 
 void fence(Tail& tail) {
   tail.recovered = true;
@@ -40,24 +41,34 @@ bool is_further(const Plan& one, const Plan& other, LogId log) {
   return tail.first > other.logs[log].written_end() || (tail.first == other.logs[log].written_end() && is_later);
 }
 
-void absorb_orders(Plan& plan, const Plan& other) {
+// Only clocks rank two submissions of which neither knew the other, and no round may be deleted on their word. So a
+// retention goes only if a version that knew of it has replaced it, and that version has the same input.
+void absorb_retention(Plan& plan, const Plan& other, bool has_same_input) {
+  std::vector<Retention> standing = plan.retentions;
+  std::erase_if(standing, [&](const Retention& each) {
+    return has_same_input && other.seen.includes(each.made) && std::ranges::count(other.retentions, each) == 0;
+  });
+  for (const Retention& each : other.retentions) {
+    if (!plan.seen.includes(each.made) && std::ranges::count(standing, each) == 0) standing.push_back(each);
+  }
+  if (!standing.empty()) plan.retentions = std::move(standing);
+  if (!plan.retentions.empty()) plan.options.retain = std::ranges::max(plan.retentions, {}, &Retention::rounds).rounds;
+}
+
+// But for its new pins.
+void absorb_orders(Plan& plan, const Plan& other, bool has_same_input) {
   const Sequence ended_under = (other.orders > plan.orders ? other : plan).submitted_at;
   if (other.orders > plan.orders) {
     std::tie(plan.state, plan.orders, plan.failure) = std::tie(other.state, other.orders, other.failure);
     plan.halted = true;
   }
-  // Only clocks rank two submissions of which neither knew the other, and no round may be deleted on their word.
-  const bool are_rivals = !plan.seen.includes(other.submitted_in) && !other.seen.includes(plan.submitted_in);
-  const Round least_retain =
-      are_rivals || other.submitted_at == plan.submitted_at ? std::max(plan.options.retain, other.options.retain) : 0;
   // Apart from the state, since a stop that was given to a restored etcd carries the options of long ago.
   if (other.submitted_at > plan.submitted_at) {
     std::tie(plan.submission, plan.submitted_at, plan.options, plan.origin_unix_ns) =
         std::tie(other.submission, other.submitted_at, other.options, other.origin_unix_ns);
-    plan.submitted_in = other.submitted_in;
     plan.halted = true;
   }
-  plan.options.retain = std::max(plan.options.retain, least_retain);
+  absorb_retention(plan, other, has_same_input);
   if (plan.state == RunState::done && ended_under < plan.submitted_at) plan.state = RunState::stopped;
   if (plan.has_started() && plan.state == RunState::starting) plan.state = RunState::running;
   plan.most_rounds = std::max(plan.most_rounds, other.most_rounds);
@@ -68,6 +79,9 @@ void absorb_orders(Plan& plan, const Plan& other) {
     return other.seen.includes(pin.second.made) &&
            (theirs == other.pins.end() || theirs->second.made != pin.second.made);
   });
+}
+
+void absorb_pins(Plan& plan, const Plan& other) {
   for (const auto& [name, pin] : other.pins) {
     if (plan.seen.includes(pin.made)) continue;
     const bool is_taken = plan.pins.contains(name) && plan.pins.at(name).span != pin.span;
@@ -93,6 +107,8 @@ void absorb_counts(Plan& plan, const Plan& other) {
   for (NodeId node = 0; node < other.processes.size(); ++node)
     plan.processes[node] = std::max(plan.processes[node], other.processes[node]);
   plan.peaks.raise_to(other.peaks);
+  plan.note_furthest(other.furthest);
+  for (const auto& [feed, count] : other.flagged) plan.note_flagged(feed, count);
 }
 
 // The other version's machines have acted on it: they have trimmed, kept checkpoints for that, and moved copies.
@@ -108,7 +124,8 @@ void absorb_housekeeping(Plan& plan, const Plan& other) {
     RoundSet held = theirs.kept({0, kForever});
     for (const auto& [name, pin] : plan.pins) held.add(pin.held);
     const bool same_tail = log.tail.epoch == theirs.tail.epoch && log.tail.state != TailState::idle;
-    log.trim(same_tail ? theirs.trimmed : std::min(theirs.trimmed, log.tail.first), held);
+    const Round unwanted = std::min(theirs.trimmed, retained_against(plan, other, id));
+    log.trim(same_tail ? unwanted : std::min(unwanted, log.tail.first), held);
     for (Segment& segment : log.sealed) {
       if (const Segment* same = theirs.find_segment(segment.epoch)) unite(segment.holders, same->holders);
     }
@@ -128,13 +145,28 @@ void absorb_housekeeping(Plan& plan, const Plan& other) {
   }
 }
 
-// Only the members of a tail know that it was written to. If a quorum of them is away, its outputs may come from it.
-bool may_have_had_other_input(const Plan& version, const Plan& plan) {
+// Only the members of a tail know how far it was written. If a quorum of them is away, so may all be that know.
+bool is_out_of_sight(const Tail& tail, const Plan& plan) {
   const auto is_away = [&](const Member& member) { return !plan.machines.at(member.machine).up; };
+  return tail.state != TailState::idle && std::ranges::count_if(tail.ensemble.members, is_away) >= tail.ensemble.code.w;
+}
+
+// Then its outputs may come from that input.
+bool may_have_had_other_input(const Plan& version, const Plan& plan) {
   return std::ranges::any_of(version.logs, [&](const LogLayout& log) {
-    return is_unknown_tail(log, plan) &&
-           std::ranges::count_if(log.tail.ensemble.members, is_away) >= log.tail.ensemble.code.w;
+    return is_unknown_tail(log, plan) && is_out_of_sight(log.tail, plan);
   });
+}
+
+// Both computed an output from the same input, and the checkpoints that are left may need the longer one. While the
+// plan's may be longer than is known, a plan that has let more input go keeps its own.
+bool has_better_output(const Plan& other, const Plan& plan, LogId log) {
+  const LogLayout& ours = plan.logs[log];
+  const LogLayout& theirs = other.logs[log];
+  const bool is_longer = theirs.written_end() > ours.written_end() &&
+                         (theirs.tail.epoch != ours.tail.epoch || ours.tail.state == TailState::idle);
+  return (is_longer || is_further(other, plan, log)) &&
+         (input_trimmed(other) >= input_trimmed(plan) || !is_out_of_sight(ours.tail, plan));
 }
 
 // Nobody has shown how far the other's tail got. For a feed, a disk that has any of it will say so. An output is made
@@ -169,6 +201,7 @@ void fence(Plan& plan, Sequence at) {
   plan.halted = true;
   for (LogLayout& log : plan.logs) {
     fence(log.tail);
+    log.owed_end = 0;  // Until the feeds have been sealed.
     plan.least_epoch_number = std::max(plan.least_epoch_number, number_of(log.tail.epoch) + kEpochLeap);
   }
 }
@@ -180,6 +213,7 @@ Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
     if (cluster.find_machine(machine.name) == kNoMachine) {
       const auto id = static_cast<MachineId>(cluster.machines.size());
       machine.up = false;
+      machine.address.clear();  // If the disks are copies, the original may be there.
       cluster.machines.push_back(machine);
       const bool is_gone = is_foreign || file.cluster.standing(ids.size()) == Standing::forgotten;
       is_gone ? void(cluster.standings[id] = Standing::forgotten) : void(cluster.unheard[id] = machine.disk);
@@ -194,9 +228,11 @@ Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
   };
   Plan plan = file.plan;
   plan.machines = cluster.machines;
+  plan.may_lack_graph = false;
   renumber(plan.placement);
   renumber(plan.home);
   for (auto& [feed, machine] : plan.standbys) machine = ids[machine];
+  for (auto& [feed, machine] : plan.reserves) machine = ids[machine];
   for (LogLayout& log : plan.logs) {
     for (Segment& segment : log.sealed) renumber_each(segment.holders);
     for (Abandoned& old : log.abandoned) renumber_each(old.ensemble.members);
@@ -235,25 +271,81 @@ void keep_ended_outputs(Plan& version, const std::vector<Round>& seen_ends, cons
   }
 }
 
+bool extend_feeds(Plan& plan, const Plan& version, Sequence at) {
+  if (!plan.unproven || !plan.seen.includes(version.last_served()) || version.logs.size() != plan.logs.size())
+    return false;
+  Plan extended = plan;
+  for (LogId feed = 0; feed < plan.logs.size() && plan.logs[feed].is_feed; ++feed) {
+    if (!has_feed_beyond(version, plan, feed)) continue;
+    const auto end = plan.logs[feed].epoch_ends.find(version.logs[feed].tail.epoch);
+    if (has_feed_beyond(plan, version, feed) || (end != plan.logs[feed].epoch_ends.end() && end->second.is_foreign))
+      return false;
+    leave_behind(extended.logs[feed] = version.logs[feed], plan.logs[feed], version.seen, plan.most_rounds);
+  }
+  fence(extended, at);
+  absorb_housekeeping(extended, plan);
+  plan = std::move(extended);
+  return true;
+}
+
 void absorb(Plan& plan, Plan other, Sequence at) {
   // It may yet turn out to be a fork, whose retention was never meant for these rounds.
-  if (has_unknown_tail(other, plan)) other.options.retain = std::max(other.options.retain, plan.options.retain);
-  absorb_orders(plan, other);
+  absorb_orders(plan, other, !has_unknown_tail(other, plan));
+  absorb_pins(plan, other);
   if (plan.has_started() && other.logs.size() == plan.logs.size()) {
     absorb_counts(plan, other);
     const bool is_in_doubt = may_have_had_other_input(other, plan);
+    // The other follows from the plan, but has sealed its feeds too early, and so perhaps its outputs too.
+    const bool was_cut_short = other.seen.includes(plan.last_served()) && has_input_beyond(plan, other);
     for (LogId log = 0; log < plan.logs.size() && !plan.seen.includes(other.last_served()); ++log) {
-      // Both computed an output from the same input, and the checkpoints that are left may need the longer one. An open
-      // tail may be longer than is known, so a version that has let more input go keeps its own.
-      const bool takes_theirs = plan.unproven && !is_in_doubt && !plan.logs[log].is_feed &&
-                                is_further(other, plan, log) && input_trimmed(other) >= input_trimmed(plan);
+      const bool takes_theirs =
+          plan.unproven && !is_in_doubt && !plan.logs[log].is_feed && has_better_output(other, plan, log);
       if (takes_theirs) std::swap(plan.logs[log], other.logs[log]), fence(plan, at);
-      leave_behind(plan.logs[log], other.logs[log], takes_theirs ? other.seen : plan.seen, plan.most_rounds);
+      const Versions& seen = !takes_theirs ? plan.seen : was_cut_short ? kNothing : other.seen;
+      leave_behind(plan.logs[log], other.logs[log], seen, plan.most_rounds);
     }
     if (plan.unproven) absorb_housekeeping(plan, other);
   }
   plan.least_epoch_number = std::max(plan.least_epoch_number, other.least_epoch_number);
+  plan.trimmed_under = std::min(plan.trimmed_under, other.trimmed_under);
   plan.seen.add(other.seen);
+}
+
+bool stands_in_for(const Plan& merged, const Plan& version, const Plan& other) {
+  if (version.logs.size() != other.logs.size()) return true;
+  // Without all of its input, output is sure to be made again only by a run that has shown that it can go on.
+  const bool may_be_stranded =
+      merged.unproven && input_trimmed(merged) > 0 && !other.seen.includes(version.last_served());
+  for (LogId id = 0; id < version.logs.size(); ++id) {
+    const LogLayout& log = version.logs[id];
+    const LogLayout& left = merged.logs[id];
+    if (!left.kept({0, kForever}).covers(held_against(version, other, id))) return false;
+    if (log.is_feed || !may_be_stranded || log.tail.epoch == left.tail.epoch) continue;
+    const bool may_hide_more = !other.seen.includes(log.tail.opened.in) && is_out_of_sight(log.tail, merged);
+    if (may_hide_more || log.written_end() > left.written_end()) return false;
+  }
+  return true;
+}
+
+void absorb_orders_of_fork(Plan& plan, Plan fork) {
+  if (fork.state == RunState::done || fork.state == RunState::failed) {  // Nobody ordered that.
+    std::tie(fork.state, fork.orders) = std::pair(RunState::running, fork.submitted_at);
+    fork.failure.clear();
+  }
+  absorb_orders(plan, fork, false);
+}
+
+void absorb_redundant_fork(Plan& plan, const Plan& fork) {
+  absorb_retention(plan, fork, true);
+  for (LogId feed = 0; feed < plan.logs.size(); ++feed) {
+    const LogLayout& shown = fork.logs[feed];
+    const auto is_shown = [&](const auto& end) {
+      return !end.second.is_provisional || end.second.is_foreign || shown.epoch_ends.contains(end.first) ||
+             shown.has_epoch(end.first);
+    };
+    LogLayout& log = plan.logs[feed];
+    if (!shown.end_is_guessed && std::ranges::all_of(log.epoch_ends, is_shown)) log.end_is_guessed = false;
+  }
 }
 
 void overrule(Plan& plan, const Plan& fork) {
@@ -265,7 +357,9 @@ void overrule(Plan& plan, const Plan& fork) {
     for (const auto& [epoch, end] : fork.logs[feed].epoch_ends) chain.push_back({epoch});
     for (const Segment& segment : chain) {
       if (!log.has_epoch(segment.epoch)) log.epoch_ends.try_emplace(segment.epoch, EpochEnd{common[feed], false, true});
-      if (log.epoch_ends.contains(segment.epoch)) log.epoch_ends.at(segment.epoch).is_provisional = false;
+      if (!log.epoch_ends.contains(segment.epoch)) continue;
+      log.epoch_ends.at(segment.epoch).is_provisional = false;
+      log.epoch_ends.at(segment.epoch).heard = 0;
     }
   }
   plan.seen.add(fork.seen);

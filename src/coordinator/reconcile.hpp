@@ -1,7 +1,8 @@
 // What becomes of a plan when a disk brings another version of it; cluster/versions.hpp compares the two.
 //
 // The feeds all come from one version, and each output whole from one. Only what operators have ordered is taken from
-// both.
+// both. A version is dropped only if what is left has every round that it must keep. Otherwise it becomes a fork, and
+// the run obeys its orders all the same.
 #pragma once
 
 #include "cluster/plan_file.hpp"
@@ -29,8 +30,21 @@ bool has_unknown_tail(const Plan& one, const Plan& other);
 // `seen_ends` says, by log, how far the disk has records of the version's tail.
 void keep_ended_outputs(Plan& version, const std::vector<Round>& seen_ends, const Plan& plan);
 
+// For a version from the plan's own past, which has more of some feeds than their seals found. Those are sealed again,
+// and the plan is fenced anew, `at`. False, and nothing changes, unless the plan has gone on only with other feeds.
+bool extend_feeds(Plan& plan, const Plan& version, Sequence at);
+
 // Takes in a version that has no input beyond the plan's. If that changes a log, the plan is fenced anew, `at`.
 void absorb(Plan& plan, Plan other, Sequence at);
+
+// Whether what came of `version` and `other` has all that the first must keep: the rounds that its orders hold, unknown
+// to the other, and the output that might never be made again.
+bool stands_in_for(const Plan& merged, const Plan& version, const Plan& other);
+
+// They were given to the run. Its pins stay with its rounds, and it can only lengthen the run's retention.
+void absorb_orders_of_fork(Plan& plan, Plan fork);
+// It has been proven, and has turned out to have no input but the plan's.
+void absorb_redundant_fork(Plan& plan, const Plan& fork);
 
 // Notes that the fork has been given up, so that a disk that was away does not bring it back.
 void overrule(Plan& plan, const Plan& fork);

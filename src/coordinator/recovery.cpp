@@ -31,6 +31,14 @@ Plan with_progress(Plan plan, const OpenRuns& runs) {
   return plan;
 }
 
+// Until the run goes on, it can still go to a version that has all the input, or else to the one that was fed last.
+bool takes_the_name(const Plan& version, const Plan& plan) {
+  if (!plan.unproven || plan.state == RunState::deleted) return false;
+  const bool has_more = has_input_beyond(version, plan);
+  if (!has_input_beyond(plan, version) && has_more) return true;
+  return has_more && last_fed_at(version) > last_fed_at(plan);
+}
+
 // An etcd that is empty has no word on which cluster it is, so most of the disks decide. The others' agents then stop.
 void establish(Proposal& next) {
   if (next.is_established) return;
@@ -99,6 +107,8 @@ void Recovery::steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs
   if (map.phase == Phase::recovering && !graphs_written_) graphs_written_.emplace();
   for (const auto& [run, plan] : map.runs) {
     if (!map.is_fenced(plan)) fence(next.runs.at(run), map.history.recovered_at);
+    if (graphs_written_ && plan.state != RunState::deleted && (!map.is_fenced(plan) || plan.may_lack_graph))
+      next.runs.at(run).may_lack_graph = !graphs_written_->contains(plan.graph.sha256);
     // Machines give a fork its files from the folder of the run that it has left.
     const IndexEntry* parent = index_.find(plan.forked_from);
     if (parent != nullptr && parent->state != RunState::deleted) working_set_.need(parent->run);
@@ -130,7 +140,10 @@ void Recovery::check_forks(const ClusterMap& map, Proposal& next, const OpenRuns
     const RunSteering* parent = runs.at(fork.forked_from).steering();
     ForkCheck& check = fork_checks_.try_emplace(run, loop_, network_).first->second;
     const Plan& origin = map.runs.at(fork.forked_from);
-    if (parent == nullptr || !check.is_redundant(fork, origin, parent->progress())) continue;
+    // A late disk may have added to either in this very step.
+    const bool is_settled = next.runs.at(run) == fork && next.runs.at(origin.run).fenced_at == origin.fenced_at &&
+                            next.runs.at(origin.run).state != RunState::deleted;
+    if (parent == nullptr || !check.is_redundant(fork, origin, parent->progress()) || !is_settled) continue;
     // Its pins are the run's too, unless somebody has made one for it.
     Plan& doomed = next.runs.at(run);
     std::erase_if(doomed.pins, [&](const auto& pin) {
@@ -138,7 +151,11 @@ void Recovery::check_forks(const ClusterMap& map, Proposal& next, const OpenRuns
       return origin.seen.includes(pin.second.made) ||
              (twin != origin.pins.end() && twin->second.span == pin.second.span);
     });
-    if (!remove(doomed, next, loop_.unix_time()).empty()) doomed.pins = fork.pins;
+    Plan heir = next.runs.at(origin.run);
+    absorb_redundant_fork(next.runs.at(origin.run), fork);
+    if (remove(doomed, next, loop_.unix_time()).empty()) continue;
+    doomed.pins = fork.pins;
+    next.runs.at(origin.run) = std::move(heir);
   }
 }
 
@@ -217,8 +234,10 @@ void Recovery::hear(const PlanOffer& offer) {
   if (!file || !inquiry_ || inquiry_->file || PlanFileName::of(file->cluster, file->plan) != inquiry_->name) return;
   inquiry_->seen_ends = offer.seen_ends;
   inquiry_->seen_ends.resize(file->plan.logs.size());
-  for (LogId log = 0; log < file->plan.logs.size() && file->plan.logs[log].is_feed; ++log)
+  for (LogId log = 0; log < file->plan.logs.size(); ++log) {
     file->plan.logs[log].tail.seen_end = std::min(inquiry_->seen_ends[log], kForever);
+    file->plan.logs[log].tail.seen_on = offer.disk;
+  }
   for (LogId log = 0; log < std::min(offer.successors_seen_ends.size(), file->plan.logs.size()); ++log) {
     if (auto& next = file->plan.logs[log].tail.successor)
       next->seen_end = std::min(offer.successors_seen_ends[log], kForever);
@@ -272,6 +291,10 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
   const auto is_covered_by = [&](RunId id) { return covers(map.runs.at(id), inquiry_->file->plan); };
   if (map.runs.contains(run) && index_.find(run) == nullptr) return;  // Its fence lists it again.
   const bool is_listed = !family->empty() && family->front() == run;
+  if (is_listed && map.runs.at(run).may_lack_graph) {
+    if (inquiry_->upload) insist_on_graph(next);
+    return void(next.runs.at(run).may_lack_graph = false);
+  }
   if (is_listed && std::ranges::any_of(*family, is_covered_by)) return inquiry_.reset();
 
   // Only the members of a tail know whether it has been written to, so the other disks are heard first.
@@ -281,12 +304,19 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
                            (has_unknown_tail(*known, offered) || has_unknown_tail(offered, *known));
   if (is_in_doubt && passed_over_.emplace(run, inquiry_->machine).second) return inquiry_.reset();
 
+  if (known != nullptr && !offered.seen.includes(known->last_served()) && awaits_output_ends(run, map)) return;
+
   if (inquiry_->upload) insist_on_graph(next);
   const Plan version = renumbered(*inquiry_->file, next);
   const bool is_ours = !next.is_established || inquiry_->file->cluster.id == next.id;
   if (map.phase == Phase::recovering && is_ours) take_members(inquiry_->file->cluster, next);
   if (!is_listed) return add_run(version, next);
   Plan& plan = next.runs.at(run);
+  if (version.state == RunState::deleted && plan.state == RunState::deleted) {
+    plan.erased.add(version.erased);
+    plan.leaves_a_fork |= version.leaves_a_fork;
+    return;
+  }
   if (version.state == RunState::deleted) {
     // The machine that has the tombstone sees only the plan.
     const Plan present = with_progress(plan, runs);
@@ -294,47 +324,110 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
       if (present.logs[log].is_tail_written()) plan.logs[log].last_written = plan.logs[log].tail.opened;
     }
     if (covers(plan, version)) return;
-    plan = plan.tombstone(0);
-    plan.submitted_at = version.submitted_at;  // A disk that has been fed since keeps that, as a fork.
+    plan = plan.tombstone(version.submitted_at);
+    plan.erased = version.erased;  // A disk that has more than that keeps it, as a fork.
     plan.leaves_a_fork = version.leaves_a_fork;
     return;
   }
-  if (family->size() == 1 && map.phase == Phase::normal && std::exchange(plan.leaves_a_fork, false)) return;
-  if (std::ranges::any_of(*family, [&](RunId id) { return reconcile(version, id, next, runs); })) return;
-  // Until the run goes on, the version that was fed last can still have the name.
-  if (!plan.unproven || plan.state == RunState::deleted || last_fed_at(version) <= last_fed_at(plan))
-    return add_fork(version, next);
-  Plan lesser = std::exchange(plan, version);
-  fence(plan, next.sequence() + 1);
-  std::tie(plan.name, plan.switched_at) = std::pair(lesser.name, plan.fenced_at);
-  std::tie(plan.generation, plan.cuts) =
-      std::max(std::pair(plan.generation, plan.cuts), {lesser.generation, lesser.cuts});
-  plan.orders = std::max(plan.orders, lesser.orders);
-  plan.least_epoch_number = std::max(plan.least_epoch_number, lesser.least_epoch_number);
-  add_fork(std::move(lesser), next);
+  if (plan.state == RunState::deleted && join_deletions(plan, family->size() > 1, map.phase)) return;
+
+  // A bystander's version does not show that its tails were written to, and belongs with whoever has those.
+  std::vector<RunId> kin = *family;
+  std::ranges::stable_partition(kin, [&](RunId id) { return !has_unknown_tail(version, map.runs.at(id)); });
+  const auto heir = std::ranges::find_if(kin, [&](RunId id) { return reconcile(version, id, next, runs); });
+  if (heir != kin.end() && *heir == run) return;
+  if (heir == kin.end() && takes_the_name(version, with_progress(plan, runs))) {
+    Plan lesser = std::exchange(plan, version);
+    fence(plan, next.sequence() + 1);
+    std::tie(plan.name, plan.switched_at) = std::pair(lesser.name, plan.fenced_at);
+    std::tie(plan.generation, plan.cuts) =
+        std::max(std::pair(plan.generation, plan.cuts), {lesser.generation, lesser.cuts});
+    absorb_orders_of_fork(plan, lesser);
+    plan.orders = std::max(plan.orders, lesser.orders);
+    plan.least_epoch_number = std::max(plan.least_epoch_number, lesser.least_epoch_number);
+    return add_fork(std::move(lesser), next);
+  }
+  if (plan.state != RunState::deleted) absorb_orders_of_fork(plan, version);
+  if (heir == kin.end()) add_fork(version, next);
 }
 
-// False if each has input that the other lacks.
+// What was deleted as a fork is deleted under the run's own id too, which is all that a late disk knows it by. Says
+// whether that has changed the tombstone.
+bool Recovery::join_deletions(Plan& tombstone, bool has_living_kin, Phase phase) const {
+  const std::pair before(tombstone.erased, tombstone.leaves_a_fork);
+  bool is_fork_gone = phase == Phase::normal;  // Until then it may be that its plan has yet to be taken in.
+  for (const auto& [id, entry] : index_.entries()) {
+    if (id == tombstone.run || family_of(id) != family_of(tombstone.run) || entry.state != RunState::deleted) continue;
+    is_fork_gone |= entry.erased.includes_all(before.first);
+    tombstone.erased.add(entry.erased);
+  }
+  if (is_fork_gone && !has_living_kin) tombstone.leaves_a_fork = false;
+  return before != std::pair(tombstone.erased, tombstone.leaves_a_fork);
+}
+
+bool Recovery::awaits_output_ends(RunId run, const ClusterMap& map) const {
+  for (MachineId id = 0; id < map.machines.size() && map.phase == Phase::recovering; ++id) {
+    const Report* report = detector_.latest(id);
+    if (report != nullptr && !report->output_ends.contains(run))
+      return loop_.now() - inquiry_->asked_at < kOfferPatience;
+  }
+  return false;
+}
+
+// No plan says how far an open tail has got, and the disk that offers one need not be a member.
+void Recovery::note_output_ends(Plan& version, const ClusterRecord& cluster) const {
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    const Report* report = detector_.latest(id);
+    if (report == nullptr || !report->output_ends.contains(inquiry_->name.run)) continue;
+    for (const auto& [log, epoch, end] : report->output_ends.at(inquiry_->name.run)) {
+      if (log >= version.logs.size() || version.logs[log].is_feed) continue;
+      Tail& tail = version.logs[log].tail;
+      if (tail.epoch == epoch && tail.state != TailState::idle)
+        tail.seen_end = std::clamp(end, tail.seen_end, kForever);
+    }
+  }
+}
+
+// False if both must be kept.
 bool Recovery::reconcile(Plan version, RunId run, Proposal& next, const OpenRuns& runs) {
   if (run != version.run) version.submitted_at = version.orders = 0;  // Those orders were not given to the fork.
   Plan& plan = next.runs.at(run);
   if (plan.state == RunState::deleted) return false;
   if (next.disks_missing_since(plan.served.sequence) < 2) keep_ended_outputs(version, inquiry_->seen_ends, plan);
-  const Relation relation = relation_of(version, with_progress(plan, runs));
-  if (relation == Relation::forked) return false;
-  if (relation == Relation::behind) return absorb(plan, version, next.sequence() + 1), true;
-  inquiry_->held = run;
-  const auto may_be_written = [](const LogLayout& log) {
-    return log.is_feed && log.tail.state != TailState::idle && !log.tail.recovered;
-  };
-  if (std::ranges::any_of(plan.logs, may_be_written)) return loop_.now() - inquiry_->asked_at < kSealPatience;
+  const Sequence at = next.sequence() + 1;
+  Plan present = with_progress(plan, runs);
+  const Relation relation = relation_of(version, present);
+  if (relation == Relation::forked)
+    return plan.unproven && extend_feeds(present, version, at) && (plan = present, true);
 
-  Plan older = std::exchange(plan, version);
-  fence(plan, next.sequence() + 1);
-  fence(older, plan.fenced_at);
-  std::tie(plan.run, plan.name, plan.forked_from) = std::tie(older.run, older.name, older.forked_from);
-  plan.switched_at = version.seen.includes(older.served) ? older.switched_at : plan.fenced_at;
-  absorb(plan, std::move(older), plan.fenced_at);
+  if (!plan.unproven && relation == Relation::behind) present = plan;
+  note_output_ends(version, next);
+  if (present.unproven || relation == Relation::ahead) note_output_ends(present, next);
+  Plan merged = relation == Relation::behind ? present : version;
+  if (relation == Relation::behind) {
+    absorb(merged, version, at);
+  } else {
+    Plan older = present;
+    fence(merged, at);
+    fence(older, at);
+    std::tie(merged.run, merged.name, merged.forked_from) = std::tie(older.run, older.name, older.forked_from);
+    merged.switched_at = version.seen.includes(older.served) ? older.switched_at : at;
+    absorb(merged, std::move(older), at);
+  }
+  if (!stands_in_for(merged, version, present) || !stands_in_for(merged, present, version)) return false;
+
+  if (relation == Relation::ahead) {
+    inquiry_->held = run;
+    // A seal that needs the word of this very machine would never end. Whatever that tail has comes back as a fork.
+    const auto may_be_written = [&](const LogLayout& log) {
+      const Tail& tail = log.tail;
+      const bool is_stuck =
+          tail.is_being_sealed() && !plan.can_vouch(tail.ensemble) && tail.ensemble.includes(inquiry_->machine);
+      return log.is_feed && tail.state != TailState::idle && !tail.recovered && !is_stuck;
+    };
+    if (std::ranges::any_of(plan.logs, may_be_written)) return loop_.now() - inquiry_->asked_at < kSealPatience;
+  }
+  plan = std::move(merged);
   return true;
 }
 
@@ -359,10 +452,11 @@ void Recovery::add_fork(Plan version, Proposal& next) const {
 
 // The latest file says which disk each machine had, and what the operator had said about it.
 void Recovery::take_members(const ClusterRecord& then, Proposal& next) {
-  const bool is_latest = then.sequence() >= members_from_;
-  members_from_ = std::max(members_from_, then.sequence());
+  const bool is_latest = then.sequence() >= next.members_from;
+  next.members_from = std::max(next.members_from, then.sequence());
   next.last_order = std::max(next.last_order, then.last_order);
   next.owners.insert(then.owners.begin(), then.owners.end());
+  if (is_latest) next.released = then.released;
   next.given_up.insert(then.given_up.begin(), then.given_up.end());
   if (!next.is_established && then.machines.size() >= 2) next.id = then.id;
   for (MachineId old = 0; old < then.machines.size(); ++old) {

@@ -59,10 +59,13 @@ class Recovery {
   void insist_on_graph(Proposal& next);
   std::optional<std::vector<RunId>> open_family(RunId run, const ClusterMap& map);
   void take_in(const ClusterMap& map, Proposal& next, const OpenRuns& runs);
+  bool awaits_output_ends(RunId run, const ClusterMap& map) const;
+  void note_output_ends(Plan& version, const ClusterRecord& cluster) const;
+  bool join_deletions(Plan& tombstone, bool has_living_kin, Phase phase) const;
   bool reconcile(Plan version, RunId run, Proposal& next, const OpenRuns& runs);
   void add_run(Plan plan, Proposal& next) const;
   void add_fork(Plan version, Proposal& next) const;
-  void take_members(const ClusterRecord& then, Proposal& next);
+  static void take_members(const ClusterRecord& then, Proposal& next);
 
   Loop& loop_;
   Network& network_;
@@ -72,8 +75,7 @@ class Recovery {
   const FailureDetector& detector_;
   std::optional<Inquiry> inquiry_;
   std::set<std::pair<RunId, MachineId>>
-      passed_over_;            // They did not answer, had no graph to give, or can be judged better later.
-  Sequence members_from_ = 0;  // The latest file that the machines' disks are known from.
+      passed_over_;  // They did not answer, had no graph to give, or can be judged better later.
   std::map<RunId, ForkCheck> fork_checks_;
   std::set<RunId> unlisted_;
   std::optional<RecordCheck> check_;  // It outlasts a request, since a client that has waited for a while asks anew.

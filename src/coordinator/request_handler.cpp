@@ -138,7 +138,7 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   if (plan->submission == request_.submission && named == request_.submission) return {Result::done};
   // A resumption may lengthen the retention, and a recovery must not go back to trimming.
   if (plan->submission == request_.submission || carried_out_) return await_disks(*plan, map);
-  if (plan->options.rerun && request_.options.rerun) request_.options.rerun->cuts = plan->options.rerun->cuts;
+  if (keeps_its_start(*plan) && request_.options.rerun) request_.options.rerun->cuts = plan->options.rerun->cuts;
   if (const auto held_up = vet_rerun(next)) return *held_up;
   return refused_if(submit(request_, named, next, loop_.unix_time()));
 }
@@ -165,10 +165,18 @@ Outcome RequestHandler::apply_pin(const Plan& plan, OpenRun& run, const ClusterM
     next.runs.at(plan.run).pins.erase(request_.name);
     return {};
   }
+  if (const std::optional<Rerun>& rerun = plan.options.rerun) {  // Its lender knows nothing of it once it is closed.
+    const IndexEntry* lender = state_.index.find(rerun->feeds);
+    return refused_if(fmt::format("run {} has no input of its own, and its outputs are never trimmed; pin run {}",
+                                  plan.name, lender != nullptr ? lender->name : rerun->source_name));
+  }
   run.renew_lease(request_.name);
   if ((present != plan.pins.end() && present->second.span == request_.span.within({0, kForever})) || carried_out_)
     return await_disks(plan, map);
-  if (!plan.has_started()) return refused_if(plan.ended() ? "that run ended before it had started" : "");
+  if (!plan.has_started()) {
+    if (plan.ended()) return refused_if("that run ended before it had started");
+    return refused_if(awaits_disks(plan, run.steering()->graph(), map) ? kCannotStart : "");
+  }
   // Until then it is not known which checkpoints there are.
   if (!run.steering()->stretches().ready() || next.runs.at(plan.run).state == RunState::deleted) return {};
   return refused_if(pin(request_, run.steering()->kept(plan), map.history.next(), next.runs.at(plan.run)));

@@ -42,7 +42,8 @@ void Lateness::update(Time now, const Plan& plan, const Graph& graph, const CutS
   const double aim = due - to_seconds(feed_lag) * rate;  // The clocks leave the rest waiting.
   double backlog = 0;
   for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
-    const double possible = std::min(aim, fed + static_cast<double>(shape.offset[graph.log(log).node]));
+    const Round lead = plan.options.clock.pacing == Pacing::barrier ? 0 : shape.offset[graph.log(log).node];
+    const double possible = std::min(aim, fed + static_cast<double>(lead));
     backlog = std::max(backlog, possible - static_cast<double>(progress.committed(log)));
   }
   backlog_.least = std::min(backlog_.least, kLongestBacklog);
@@ -52,6 +53,7 @@ void Lateness::update(Time now, const Plan& plan, const Graph& graph, const CutS
   if (std::exchange(fed_, fed) != fed) fed_at_ = now;
   if (now - fed_at_ > kFeedPatience) wait_ = {};
   if (scheduled_rate > 0) excess_ += excess_wait(now, from_seconds((due - fed) / rate), elapsed);
+  if (now - fed_at_ > kFeedPatience && fed < due) excess_ = 0ms;
 }
 
 // For a while after feeds have been found late by themselves, whatever they do is taken for normal.
@@ -64,23 +66,27 @@ Duration Lateness::excess_wait(Time now, Duration wait, Duration elapsed) {
 }
 
 void RerunPace::update(Time now, Round front, Round stride, std::optional<Duration> excess) {
-  const double elapsed = to_seconds(std::min<Duration>(now - std::exchange(updated_at_, now), kBurst));
+  const double passed = to_seconds(now - std::exchange(updated_at_, now));
+  const double elapsed = std::min(passed, to_seconds(kBurst));
   if (!excess) {
     rate_ = 0;
     ceiling_ = kForever;
     return;
   }
   const auto reached = static_cast<double>(front);
-  if (rate_ == 0) std::tie(rate_, allowed_) = std::pair(kFirstShare * static_cast<double>(stride), reached);
+  const auto stretch = static_cast<double>(stride);
+  // What it is owed does not lapse while reports, directives or its nodes are slow, up to a stretch.
+  owed_ = rate_ == 0 ? reached : std::clamp(owed_ + kLeastShare * stretch * passed, reached, reached + stretch);
+  if (rate_ == 0) std::tie(rate_, allowed_) = std::pair(kFirstShare * stretch, reached);
 
   const double room = std::clamp(1 - to_seconds(*excess) / to_seconds(kTarget), -2.0, 1.0);
   const double most_ahead = std::max(1.0, rate_ * to_seconds(kBurst));
   // A pace that it does not keep up with says nothing about a higher one.
   const bool is_held_back = allowed_ - reached < 0.75 * most_ahead;
   if (room < 0 || is_held_back) rate_ *= std::exp2(room * elapsed / to_seconds(room < 0 ? kHalving : kDoubling));
-  rate_ = std::max(rate_, kLeastShare * static_cast<double>(stride));
+  rate_ = std::max(rate_, kLeastShare * stretch);
   allowed_ = std::clamp(allowed_ + rate_ * elapsed, reached, reached + std::max(1.0, rate_ * to_seconds(kBurst)));
-  ceiling_ = static_cast<Round>(allowed_);
+  ceiling_ = static_cast<Round>(std::max(allowed_, owed_));
 }
 
 }  // namespace tidelock

@@ -45,6 +45,7 @@ class RerunPace {
   Time updated_at_{};
   double rate_ = 0;  // Rounds a second; 0 while nothing holds it back.
   double allowed_ = 0;
+  double owed_ = 0;  // Where the least pace would have taken it.
   Round ceiling_ = 0;
 };
 

@@ -93,6 +93,15 @@ void borrow_logs(Plan& plan, const Graph& graph, const CutShape& shape) {
   }
 }
 
+void borrow_earlier_input(Plan& plan, const Graph& graph, const CutShape& shape) {
+  for (LogId id = 0; graph.is_feed(id); ++id) {
+    const NodeId node = graph.log(id).node;
+    LogLayout& log = plan.logs[id];
+    log.trimmed = log.tail.first =
+        std::min(log.trimmed, shape.round_at(node, plan.options.rerun->cuts[shape.part[node]]));
+  }
+}
+
 void retain_first_checkpoint(Plan& plan, const CutShape& shape) {
   const std::vector<Round> cuts = plan.first_cuts();
   if (plan.is_audit() || cuts.size() != shape.parts) return;

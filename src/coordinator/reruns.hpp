@@ -17,6 +17,8 @@ std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape
 
 // Makes the logs of a re-run that has just started begin where it does.
 void borrow_logs(Plan& plan, const Graph& graph, const CutShape& shape);
+// One that had failed may have been resumed from an earlier checkpoint.
+void borrow_earlier_input(Plan& plan, const Graph& graph, const CutShape& shape);
 
 // A run that begins at a checkpoint keeps it, since nothing else leads to its first rounds. An audit has its source's.
 void retain_first_checkpoint(Plan& plan, const CutShape& shape);

@@ -12,6 +12,13 @@ bool RunReports::all(const RunReport* (RunReports::*report)(MachineId) const) co
   return true;
 }
 
+std::size_t RunReports::in_service() const {
+  std::size_t count = 0;
+  for (MachineId id = 0; id < cluster_.machines.size(); ++id)
+    count += cluster_.machines[id].cores > 0 && cluster_.standing(id) == Standing::in_service ? 1 : 0;
+  return count;
+}
+
 bool RunReports::none_missing() const {
   for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
     if (latest(id) == nullptr && cluster_.standing(id) != Standing::forgotten) return false;

@@ -21,6 +21,11 @@ class RunReports {
   }
   bool calling_roll() const { return detector_.calling_roll(); }
   bool short_of_disk(MachineId id) const { return detector_.short_of_disk(id); }
+  std::optional<std::uint64_t> free_bytes(MachineId id) const {
+    return detector_.latest(id) != nullptr ? std::optional(detector_.latest(id)->free_bytes) : std::nullopt;
+  }
+  // Those that would take work if they were up and well.
+  std::size_t in_service() const;
   int percent_kept(MachineId id) const { return cluster_.percent_kept(id); }
   bool is_calm() const { return detector_.is_calm(); }
   bool settled(MachineId id) const { return detector_.settled(id); }

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include "coordinator/reconcile.hpp"
 #include "coordinator/reruns.hpp"
+#include "coordinator/schedule.hpp"
 
 namespace tidelock {
 namespace {
@@ -16,12 +17,19 @@ std::string why_not_resumed(const Request& request, const Plan& plan) {
   const auto has_other_code = [](const RunOptions& options) { return options.rerun && options.rerun->other_code; };
   const bool same_graph =
       plan.meaning == request.meaning && has_other_code(plan.options) == has_other_code(request.options);
-  if (same_graph && same_feeds) return {};
+  Round reached = 0;
+  for (const LogLayout& log : plan.logs) reached = std::max(reached, log.is_feed ? 0 : log.tail.first);
+  if (same_graph && same_feeds) return why_rate_is_too_low(request.options.clock.rate, reached);
   return fmt::format("there is already a run named {}, of {}; choose another with --name, or delete that one",
                      plan.name, same_graph ? "this graph with other feeds" : "another graph");
 }
 
 }  // namespace
+
+bool keeps_its_start(const Plan& plan) {
+  const std::optional<Rerun>& rerun = plan.options.rerun;
+  return rerun && (plan.state != RunState::failed || rerun->blank || rerun->audit);
+}
 
 std::string submit(const Request& request, RunId named, ClusterMap& map, Duration unix_time) {
   if (request.submission == 0 || request.name.empty()) return "a submission needs an id and a name";
@@ -46,6 +54,7 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
   }
   Plan& plan = map.runs.at(named);
   const bool unchanged = plan.options.rounds == request.options.rounds && plan.options.clock == request.options.clock;
+  if (!keeps_its_start(plan)) plan.options = request.options;
   if (!unchanged || plan.state != RunState::running) {
     plan.halted = true;
     plan.origin_unix_ns = 0;
@@ -55,8 +64,7 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
   plan.submission = request.submission;
   plan.submitted_at = plan.orders = map.next_order(plan, unix_time);
   plan.submitted_in = plan.stamp_at(map.history.next());
-  // A re-run keeps the start that it had, whatever checkpoints its source has by now.
-  if (!plan.options.rerun) plan.options = request.options;
+  plan.retentions = {{plan.submitted_in, plan.options.retain}};
   plan.most_rounds = std::max(plan.most_rounds, request.options.rounds);
   if (plan.options.is_original()) map.latest = plan.run;  // Or the clients of a live run would turn to it.
   return {};

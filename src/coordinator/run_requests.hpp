@@ -9,5 +9,8 @@ namespace tidelock {
 std::string submit(const Request& request, RunId named, ClusterMap& map, Duration unix_time);
 void stop(Plan& plan, ClusterRecord& cluster, Duration unix_time);
 std::string remove(Plan& plan, ClusterMap& map, Duration unix_time);
+// A re-run does when it is resumed, whatever checkpoints its source has by now, unless it may have failed for want of
+// one.
+bool keeps_its_start(const Plan& plan);
 
 }  // namespace tidelock

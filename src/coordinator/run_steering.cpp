@@ -6,6 +6,7 @@
 #include "coordinator/pins.hpp"
 #include "coordinator/proof.hpp"
 #include "coordinator/reruns.hpp"
+#include "coordinator/schedule.hpp"
 #include "core/median.hpp"
 #include "graph/drawing.hpp"
 
@@ -13,6 +14,7 @@ namespace tidelock {
 namespace {
 
 constexpr Duration kTrimPeriod = 2s;
+constexpr Duration kFlagCountPeriod = 2s;
 constexpr Duration kHolderGrace = 1s;  // Holders that are merely restarting are back by then.
 constexpr Duration kWriterGrace = 2s;  // For one that has asked for a feed to be opened, to connect.
 constexpr Duration kTimeToCatchUp = 1s;
@@ -47,7 +49,8 @@ RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progres
       recomputation_(loop, graph_),
       senders_(loop, *graph_) {}
 
-void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts::Heard& links, const Ties& ties) {
+void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts::Heard& links, const Ties& ties,
+                        std::optional<Duration> schedule_age) {
   if (plan.options.rerun && !plan.ended()) {
     if (std::string reason = why_rerun_fails(plan, *graph_, cuts_.shape(), ties); !reason.empty()) {
       plan.enter(RunState::failed);
@@ -59,7 +62,13 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
       reports.workers() >= 2)
     start(plan, reports);
   if (!plan.has_started()) return;
-  progress_.update(plan, *graph_, reports);
+  if (plan.options.rerun && !plan.ended()) borrow_earlier_input(plan, *graph_, cuts_.shape());
+  progress_.update(plan, *graph_, cuts_.shape(), reports);
+  if (std::string reason = why_rate_is_too_low(plan.options.clock.rate, progress_.front());
+      !reason.empty() && !plan.ended()) {
+    plan.enter(RunState::failed);
+    plan.failure = std::move(reason);
+  }
   links_.update(plan, reports, links);
   weigh_evidence(plan, *graph_, cuts_.shape(), reports, progress_);
   recall_saved(plan, reports, progress_);
@@ -69,7 +78,8 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (!plan.options.rerun) watch_pace(plan, reports);  // A re-run is held back on purpose.
   if (reports.workers() < 2) return;                   // Nothing can be saved on one machine.
 
-  follow_catch_up(plan, *graph_, reports, progress_);
+  follow_catch_up(plan, *graph_, reports, progress_, schedule_age);
+  shortages_.update(plan, reports, loop_.now());
   if (plan.computes()) heed_reports(plan, reports);
   if (plan.computes() && progress_.difference) plan.findings.add(*progress_.difference);
   if (plan.state == RunState::running && !plan.unproven && finished(plan)) {
@@ -79,7 +89,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (plan.state == RunState::running && plan.computes() && senders_.is_time_to_draw(plan, reports))
     draw_feeds(plan, reports);
   if (plan.computes()) rewind_if_needed(plan, reports);
-  if (!plan.unproven) recomputation_.steer(plan, reports, progress_, cuts_);
+  if (!plan.unproven || may_be_mended(plan, *graph_, reports)) recomputation_.steer(plan, reports, progress_, cuts_);
   if (plan.options.rerun) fail_without_a_start(plan, reports, ties);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
   if (plan.ended() || plan.unproven ? reports.all_in() : trim(plan, reports, ties.held))
@@ -93,14 +103,29 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (!plan.computes() && plan.generation > 0 && reports.all_current()) {
     plan.peaks.raise_to(links_.peaks);
     plan.processes = progress_.processes;
+    plan.note_furthest(progress_.furthest);
   }
+  note_flagged(plan);
   LogSteering logs(plan, *graph_, reports, progress_, loop_.unix_time());
   for (LogId log = 0; log < plan.logs.size(); ++log) {
-    std::erase_if(plan.logs[log].abandoned, [&](const Abandoned& tail) { return forced_.contains({log, tail.epoch}); });
-    const bool is_closed = plan.unproven || (ties.closes_feeds && graph_->is_feed(log));
+    give_up_forced(plan.logs[log], log);
+    const bool is_closed =
+        (plan.unproven && plan.logs[log].owed_end == 0) || (ties.closes_feeds && graph_->is_feed(log));
     logs.steer(log, !is_closed && is_wanted(plan, reports, log), remedy_for(plan, log));
   }
   steer_standbys(plan, *graph_, reports);
+}
+
+// The plan is on the disks, so these counts outlast etcd. A dead antenna adds to them in every round, hence the pause.
+void RunSteering::note_flagged(Plan& plan) {
+  if (plan.flagged != flagged_in_plan_) {
+    flagged_in_plan_ = plan.flagged;
+    note_flagged_at_ = loop_.now() + kFlagCountPeriod;
+  }
+  for (LogId log = 0; log < progress_.logs.size() && (plan.ended() || loop_.now() >= note_flagged_at_); ++log) {
+    const Progress::Mark& mark = progress_.logs[log];
+    plan.note_flagged(log, {mark.flagged, mark.epoch, mark.flagged_before});
+  }
 }
 
 // A re-run waits for machines that are away, but not for a checkpoint that no disk has.
@@ -154,6 +179,19 @@ bool RunSteering::is_wanted(const Plan& plan, const RunReports& reports, LogId l
   return tail.state == TailState::open && (head == nullptr || head->has_writers);
 }
 
+void RunSteering::give_up_forced(LogLayout& layout, LogId log) {
+  // An order that has been carried out must not also cover the rounds that a disk may yet bring back.
+  for (const auto& [epoch, end] : layout.epoch_ends) {
+    if (!layout.is_feed && std::ranges::count(layout.abandoned, epoch, &Abandoned::epoch) == 0)
+      forced_.erase({log, epoch});
+  }
+  const auto is_forced = [&](const Abandoned& tail) { return forced_.contains({log, tail.epoch}); };
+  for (const Abandoned& tail : layout.abandoned) {
+    if (is_forced(tail) && tail.is_recovered) note_given_up(layout, tail.epoch, progress_.committed(log));
+  }
+  std::erase_if(layout.abandoned, is_forced);
+}
+
 Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
   const Tail& tail = plan.logs[log].tail;
   if (forced_.contains({log, tail.epoch})) return Remedy::accept_loss;
@@ -168,9 +206,15 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
   return can_replay || complete ? Remedy::catch_up : Remedy::spare;
 }
 
+std::vector<Candidate> RunSteering::hosts(const Plan& plan, const RunReports& reports) const {
+  const std::vector<Candidate> all = candidates(plan, reports);
+  std::vector<Candidate> machines = all;
+  for (MachineId id = 0; id < machines.size(); ++id) machines[id].usable &= !shortages_.is_shunned(id);
+  return std::ranges::any_of(machines, &Candidate::usable) ? machines : all;
+}
+
 void RunSteering::start(Plan& plan, const RunReports& reports) {
-  const auto placement =
-      placer_.ask({.seat = plan.options.rerun ? plan.options.rerun->seat : 0}, candidates(plan, reports));
+  const auto placement = placer_.ask({.seat = plan.options.rerun ? plan.options.rerun->seat : 0}, hosts(plan, reports));
   if (!placement) return;
   plan.placement = plan.home = *placement;
   plan.stride = std::min(plan.options.stride, kLongestStride);
@@ -193,17 +237,17 @@ void RunSteering::start(Plan& plan, const RunReports& reports) {
 
 // Nodes go to their new homes as they would after a repair, and the heads of their logs follow them.
 void RunSteering::rebalance(std::uint64_t request, Plan& plan, const RunReports& reports) {
-  const auto homes = placer_.ask({request}, candidates(plan, reports));
+  const auto homes = placer_.ask({request}, hosts(plan, reports));
   if (!homes) return;
   failed_homes_.clear();
-  plan.home = place_inputs(*graph_, candidates(plan, reports), *homes, senders_.inputs(plan, reports, *homes));
+  plan.home = place_inputs(*graph_, hosts(plan, reports), *homes, senders_.inputs(plan, reports, *homes));
   plan.rebalance = request;
 }
 
 // Nodes and heads move at once, so that the feeds and the graph stop at the same time.
 void RunSteering::draw_feeds(Plan& plan, const RunReports& reports) const {
   const Senders::Inputs inputs = senders_.inputs(plan, reports, plan.placement);
-  const std::vector<MachineId> drawn = place_inputs(*graph_, candidates(plan, reports), plan.placement, inputs);
+  const std::vector<MachineId> drawn = place_inputs(*graph_, hosts(plan, reports), plan.placement, inputs);
   for (NodeId node = 0; node < drawn.size(); ++node) {
     if (drawn[node] != plan.placement[node] || inputs.contains(node)) plan.home[node] = drawn[node];
   }
@@ -219,12 +263,14 @@ void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
     if (report == nullptr) continue;
-    plan.halted |= report->broken == plan.generation;
+    // Nothing waits for a machine that has no node, so it does not matter what that one lacks.
+    const bool is_idle = !report->shortage.empty() && std::ranges::count(plan.placement, id) == 0;
+    plan.halted |= report->broken == plan.generation && !is_idle;
     if (!report->failure.empty() && report->submission == plan.submission) {
       plan.enter(RunState::failed);
       plan.failure = report->failure;
-    } else if (!report->shortage.empty() && plan.generation == 1 && !plan.halted) {
-      // A graph that cannot even start does not fit. A shortage that comes later may pass, and is waited out.
+    } else if (!report->shortage.empty() && !is_idle && plan.generation == 1 && !plan.halted) {
+      // A graph that cannot even start does not fit. A shortage that comes later may pass, or be got round.
       plan.enter(RunState::failed);
       plan.failure = "machine " + plan.machines[id].name + ": " + report->shortage;
     }
@@ -252,8 +298,10 @@ std::vector<MachineId> RunSteering::placement_now(Plan& plan, const RunReports& 
     const bool is_time = plan.halted || (reports.settled(home) && is_worth_going_home(plan, node));
     const MachineId now = keep[node];
     const bool is_overloaded = reports.percent_kept(now) < 100 && !relieved_.contains(now);
-    if (is_overloaded || !plan.machines[now].up || reports.is_leaving(now)) keep[node] = kNoMachine;
-    if (keep[node] != home && is_time && reports.takes_work(home) && reports.percent_kept(home) == 100)
+    if (is_overloaded || !plan.machines[now].up || reports.is_leaving(now) || shortages_.is_shunned(now))
+      keep[node] = kNoMachine;
+    if (keep[node] != home && is_time && reports.takes_work(home) && reports.percent_kept(home) == 100 &&
+        !shortages_.is_shunned(home))
       homeward.push_back(node);
   }
   const auto awaits_state = [&](NodeId node) {
@@ -273,7 +321,7 @@ void RunSteering::seat_by_snapshots(std::vector<MachineId>& placement, const Pla
   for (NodeId node = 0; node < placement.size(); ++node) {
     if (placement[node] != kNoMachine || !graph_->nodes[node].has_large_state()) continue;
     for (const MachineId id : cuts_.sources(node)) {
-      if (reports.takes_work(id) && reports.percent_kept(id) == 100 &&
+      if (reports.takes_work(id) && reports.percent_kept(id) == 100 && !shortages_.is_shunned(id) &&
           std::ranges::count(placement, id) < plan.machines[id].cores)
         placement[node] = id;
     }
@@ -283,7 +331,8 @@ void RunSteering::seat_by_snapshots(std::vector<MachineId>& placement, const Pla
 void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) {
   std::erase_if(relieved_, [&](MachineId id) { return reports.percent_kept(id) == 100; });
   for (const MachineId home : plan.home) {
-    if (!plan.machines[home].up || reports.percent_kept(home) < 100) failed_homes_.insert(home);
+    if (!plan.machines[home].up || reports.percent_kept(home) < 100 || shortages_.is_shunned(home))
+      failed_homes_.insert(home);
   }
   std::vector<MachineId> placement = placement_now(plan, reports);
   if (!plan.halted && !cuts_.wants_rewind() && placement == plan.placement) return;
@@ -297,7 +346,7 @@ void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) {
   }
   seat_by_snapshots(placement, plan, reports);
   if (std::ranges::count(placement, kNoMachine) > 0) {
-    const auto placed = placer_.ask({plan.generation, placement}, by_their_queues(candidates(plan, reports), reports));
+    const auto placed = placer_.ask({plan.generation, placement}, by_their_queues(hosts(plan, reports), reports));
     if (!placed) return;
     placement = *placed;
   }
@@ -310,6 +359,7 @@ void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) {
     const MachineId before = plan.placement.at(writer);
     if (before != placement[writer] || !reports.settled(before)) plan.peaks.raise(writer, peaks);
   }
+  plan.note_furthest(progress_.furthest);
   plan.processes = progress_.processes;
   for (std::uint32_t& count : plan.processes) count = std::max(count, std::min(plan.generation, 1U));
   plan.placement = std::move(placement);
@@ -357,6 +407,7 @@ bool RunSteering::trim(Plan& plan, const RunReports& reports, const RoundSet& he
     any |= unwanted > plan.logs[log].trimmed;
     plan.logs[log].trim(unwanted, held);
   }
+  if (any) plan.trimmed_under = std::min(plan.trimmed_under, plan.options.retain);
   return any;
 }
 

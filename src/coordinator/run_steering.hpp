@@ -11,6 +11,7 @@
 #include "coordinator/placer.hpp"
 #include "coordinator/recomputation.hpp"
 #include "coordinator/senders.hpp"
+#include "coordinator/shortages.hpp"
 #include "coordinator/stretch_keeper.hpp"
 #include "coordinator/suspects.hpp"
 
@@ -32,7 +33,8 @@ class RunSteering {
   RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress, LinkCounts links);
 
   // Changes `plan`, which the failure detector has just updated.
-  void steer(Plan& plan, const RunReports& reports, const LinkCounts::Heard& links, const Ties& ties);
+  void steer(Plan& plan, const RunReports& reports, const LinkCounts::Heard& links, const Ties& ties,
+             std::optional<Duration> schedule_age);
   // Spreads the graph afresh over the machines that take work, of which there must be one. It may have to be asked
   // again.
   void rebalance(std::uint64_t request, Plan& plan, const RunReports& reports);
@@ -55,6 +57,7 @@ class RunSteering {
 
  private:
   void start(Plan& plan, const RunReports& reports);
+  std::vector<Candidate> hosts(const Plan& plan, const RunReports& reports) const;
   void heed_reports(Plan& plan, const RunReports& reports) const;
   void draw_feeds(Plan& plan, const RunReports& reports) const;
   std::vector<MachineId> placement_now(Plan& plan, const RunReports& reports) const;
@@ -65,8 +68,10 @@ class RunSteering {
   bool is_worth_going_home(const Plan& plan, NodeId node) const;
   bool trim(Plan& plan, const RunReports& reports, const RoundSet& held);
   bool is_wanted(const Plan& plan, const RunReports& reports, LogId log) const;
+  void give_up_forced(LogLayout& layout, LogId log);
   Remedy remedy_for(const Plan& plan, LogId log);
   bool finished(const Plan& plan);
+  void note_flagged(Plan& plan);
   void fail_without_a_start(Plan& plan, const RunReports& reports, const Ties& ties);
 
   Loop& loop_;
@@ -78,6 +83,7 @@ class RunSteering {
   StretchKeeper stretches_;
   Recomputation recomputation_;
   Senders senders_;
+  Shortages shortages_;
   std::set<std::pair<LogId, Epoch>> forced_;
   std::map<LogId, Time> closed_since_;
   std::map<LogId, Time> asked_at_;
@@ -86,6 +92,8 @@ class RunSteering {
   std::vector<Accusation> accusations_;
   std::set<MachineId> failed_homes_;  // Since the homes were chosen.
   std::set<MachineId> relieved_;      // Stragglers whose nodes have been placed afresh.
+  std::map<LogId, FlagCount> flagged_in_plan_;
+  Time note_flagged_at_ = -kNever;
   Time trim_turn_ends_ = -kNever;
   std::vector<Round> trimmed_before_turn_;  // By log.
   std::optional<Time> saved_at_;

@@ -1,10 +1,19 @@
 #include "coordinator/schedule.hpp"
 
+#include <fmt/format.h>
+
 namespace tidelock {
 namespace {
 constexpr Duration kSlack = 100ms;  // So that a machine with a fast clock does not keep pulling it forward.
 constexpr Duration kAgreement = 1s;
 }  // namespace
+
+std::string why_rate_is_too_low(double rate, Round round) {
+  const double least = static_cast<double>(round) / to_seconds(kOldestSchedule);
+  if (rate == 0 || rate >= least) return {};
+  return fmt::format("a rate of {} is too low for a run that is at round {}; give --rate {:.2g} or more", rate, round,
+                     1.1 * least);
+}
 
 // Each report is late by its own delay, so the one that puts the origin earliest is nearest to the truth.
 void Schedule::hear(const Report& report, const ScheduleReport& told) {
@@ -48,7 +57,8 @@ void Schedule::update(const Plan& plan, bool calling_roll, Round furthest) {
 
 std::optional<Duration> Schedule::age() const {
   if (date_ns_ == 0 || !origin_) return std::nullopt;
-  return loop_.now() - *origin_;
+  // The agents would refuse more, and with it all that they are told of every other run.
+  return std::clamp(loop_.now() - *origin_, -kOldestSchedule, kOldestSchedule);
 }
 
 }  // namespace tidelock

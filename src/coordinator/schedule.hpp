@@ -8,6 +8,11 @@
 
 namespace tidelock {
 
+// Since round 0 was due. Times are counted in nanoseconds, so a late round cannot be given a very low rate.
+inline constexpr Duration kOldestSchedule = std::chrono::years(60);
+// Empty if a schedule at that rate can have got to that round.
+std::string why_rate_is_too_low(double rate, Round round);
+
 class Schedule {
  public:
   Schedule(Loop& loop, const Plan& inherited) : loop_(loop), date_ns_(inherited.origin_unix_ns) {}
@@ -17,6 +22,8 @@ class Schedule {
   void update(const Plan& plan, bool calling_roll, Round furthest);
   // Since round 0 was due. Nothing until that is known.
   std::optional<Duration> age() const;
+  // The same, but only once every machine has had its say.
+  std::optional<Duration> settled_age() const { return settled_ ? age() : std::nullopt; }
 
  private:
   std::optional<Time> by_wall_clocks() const;

@@ -8,8 +8,8 @@ namespace {
 class Hearing {
  public:
   // The rounds that are `kept` are never vetoed.
-  Hearing(const Tail& tail, std::span<const Testimony> members, Trust trust, RoundSet kept = {})
-      : code_(tail.ensemble.code), least_old_(trust == Trust::disks ? 0 : 1), kept_(std::move(kept)) {
+  Hearing(const Tail& tail, std::span<const Testimony> members, RoundSet kept = {})
+      : code_(tail.ensemble.code), kept_(std::move(kept)) {
     TL_ASSERT(members.size() == code_.n);
     for (std::size_t i = 0; i < members.size(); ++i) {
       if (members[i].holding != nullptr)
@@ -62,7 +62,7 @@ class Hearing {
       return !answer.same_process && !answer.sound.overlaps(it) && !has_decayed(answer);
     });
     // The faults that can be seen use up the allowance, but a machine that is merely absent never takes the last of it.
-    const std::ptrdiff_t old = std::max<std::ptrdiff_t>(least_old_, code_.w - code_.k - absent()) - count(has_decayed);
+    const std::ptrdiff_t old = std::max<std::ptrdiff_t>(1, code_.w - code_.k - absent()) - count(has_decayed);
     // A disk whose label has decayed along with the record is one fault, and not two.
     const std::size_t wiped = count([&](const Answer& answer) { return !answer.same_disk && !has_decayed(answer); });
     const std::size_t set_aside = std::max<std::ptrdiff_t>(old, wiped);
@@ -70,7 +70,6 @@ class Hearing {
   }
 
   Code code_;
-  std::ptrdiff_t least_old_;
   RoundSet kept_;
   std::vector<Answer> answers_;
 };
@@ -97,14 +96,14 @@ std::optional<Rounds> choose_end(const LogLayout& log, std::span<const Testimony
   if (members[0].holding != nullptr && members[0].same_process) return Rounds{committed, committed};
   if (trust == Trust::operator_) return Rounds{committed, readable.reach(committed)};
 
-  if (const auto last = end_shown_by(Hearing(log.tail, members, trust), log, readable, committed)) return last;
+  if (const auto last = end_shown_by(Hearing(log.tail, members), log, readable, committed)) return last;
   if (std::ranges::none_of(members, &Testimony::outlived_etcd)) return std::nullopt;
 
   std::vector<Testimony> remembering(members.begin(), members.end());
   for (Testimony& member : remembering) member.same_process = member.outlived_etcd;
   RoundSet kept;
   kept.add({committed, readable.reach(committed)});
-  return end_shown_by(Hearing(log.tail, remembering, trust, kept), log, readable, committed);
+  return end_shown_by(Hearing(log.tail, remembering, kept), log, readable, committed);
 }
 
 }  // namespace tidelock

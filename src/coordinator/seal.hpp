@@ -26,7 +26,6 @@ struct Testimony {
 // What is taken on trust, beyond what the members prove.
 enum class Trust : std::uint8_t {
   none,
-  disks,      // That an absent member uses up the allowance for faults, as a lost one would.
   operator_,  // That nothing was acknowledged beyond what can be read.
 };
 

@@ -3,37 +3,102 @@
 namespace tidelock {
 namespace {
 
-bool is_sound(const RunReports& reports, MachineId id) {
-  return id != kNoMachine && reports.takes_work(id) && !reports.short_of_disk(id);
+// What is known of one feed's sources.
+class Receivers {
+ public:
+  Receivers(const Plan& plan, const RunReports& reports, LogId feed)
+      : plan_(plan), reports_(reports), feed_(feed), head_(plan.logs[feed].tail.head()) {}
+
+  const SourceReport& on(MachineId id) const {
+    static const SourceReport kNone;
+    const SourceReport* source = id == kNoMachine ? nullptr : reports_.source(id, feed_);
+    return source != nullptr ? *source : kNone;
+  }
+  bool is_sound(MachineId id) const {
+    return id != kNoMachine && reports_.takes_work(id) && !reports_.short_of_disk(id);
+  }
+  // One that says nothing is trusted, unless the same command at the head shows that it has only not got that far.
+  bool is_warm(MachineId id) const {
+    const bool is_mute = on(id).warmth == Warmth::unsaid && on(head_).warmth == Warmth::unsaid;
+    return may_lead(id) && on(id).is_steady && (on(id).warmth == Warmth::warm || is_mute);
+  }
+  bool is_ready(MachineId id) const { return is_sound(id) && is_warm(id); }
+  // The first round that it has and the log lacks, or kForever.
+  Round next_held(MachineId id) const {
+    const Rounds held = on(id).held.within({std::max(on(head_).committed, plan_.logs[feed_].tail.first), kForever});
+    return held.empty() || !may_lead(id) ? kForever : held.first;
+  }
+  bool has_samples(MachineId id) const {
+    if (!may_lead(id) || on(id).pid == 0 || on(id).warmth == Warmth::unable) return false;
+    if (id == head_ && reports_.short_of_disk(id)) return on(id).is_supplied;  // Or else its disk may be full.
+    return on(id).is_supplied || on(id).warmth == Warmth::warm || next_held(id) != kForever;
+  }
+  bool is_of_use(MachineId id) const { return is_ready(id) || has_samples(id); }
+
+  // Of these, the one with which least would be lost.
+  MachineId best_of(std::initializer_list<MachineId> ids) const {
+    return std::ranges::min(ids, {}, [&](MachineId id) {
+      return std::tuple(!is_of_use(id), !is_warm(id), is_warm(id) ? 0 : next_held(id), !is_sound(id));
+    });
+  }
+  MachineId best_standby() const { return best_of({plan_.standby_of(feed_), plan_.reserve_of(feed_)}); }
+
+  // Who has to take over at once, or kNoMachine.
+  MachineId rescuer() const {
+    if (!on(head_).failure.empty() && is_of_use(best_standby()) && best_standby() != head_) return best_standby();
+    const MachineId fullest = std::ranges::min({head_, plan_.standby_of(feed_), plan_.reserve_of(feed_)}, {},
+                                               [&](MachineId id) { return next_held(id); });
+    return on(head_).is_starved && fullest != head_ ? fullest : kNoMachine;
+  }
+
+  // Each source takes in a whole stream, so they are spread evenly. One that is running already is warm at once.
+  // The search begins after `last`, so that all machines are tried in turn while standbys stay deaf.
+  MachineId choose(std::span<const std::size_t> streams, MachineId last, MachineId taken = kNoMachine) const {
+    const auto cost = [&](MachineId id) {
+      const bool weighs_load = last == head_;
+      return std::tuple(!is_warm(id), !has_samples(id),
+                        weighs_load && plan_.machines[id].host == plan_.machines[head_].host, !reports_.settled(id),
+                        weighs_load ? streams[id] : 0);
+    };
+    MachineId best = kNoMachine;
+    for (MachineId step = 1; step <= plan_.machines.size(); ++step) {
+      const auto id = static_cast<MachineId>((last + step) % plan_.machines.size());
+      if (id != head_ && id != taken && is_sound(id) && (best == kNoMachine || cost(id) < cost(best))) best = id;
+    }
+    return best;
+  }
+
+ private:
+  // An operator may have been told to switch off a machine that is released.
+  bool may_lead(MachineId id) const {
+    return id != kNoMachine && reports_.latest(id) != nullptr && !reports_.cluster().is_released(id);
+  }
+
+  const Plan& plan_;
+  const RunReports& reports_;
+  LogId feed_;
+  MachineId head_;
+};
+
+void set_place(std::map<LogId, MachineId>& places, LogId feed, MachineId id) {
+  id == kNoMachine ? void(places.erase(feed)) : void(places[feed] = id);
 }
 
-bool has_failed(const RunReports& reports, MachineId id, LogId feed) {
-  return reports.source(id, feed) != nullptr && !reports.source(id, feed)->failure.empty();
-}
-
-bool is_warm(const RunReports& reports, MachineId id, LogId feed) {
-  return is_sound(reports, id) && reports.source(id, feed) != nullptr && reports.source(id, feed)->is_warm;
-}
-
-bool keeps_head(const Plan& plan, const RunReports& reports, LogId log) {
-  const Member& head = plan.logs[log].tail.ensemble.head();
-  return plan.is_present(head) && is_sound(reports, head.machine);
-}
-
-// Each source takes in a whole stream, so they are spread evenly. One that is running already is warm at once.
-MachineId choose_standby(const Plan& plan, const RunReports& reports, LogId feed,
+// Any source that is still running will do, such as that of the last head.
+MachineId choose_reserve(const Plan& plan, const Receivers& receivers, LogId feed, MachineId standby,
                          std::span<const std::size_t> streams) {
   const MachineId head = plan.logs[feed].tail.head();
-  const auto cost = [&](MachineId id) {
-    return std::tuple(!is_warm(reports, id, feed), plan.machines[id].host == plan.machines[head].host,
-                      !reports.settled(id), streams[id]);
-  };
+  if (receivers.is_warm(standby)) return kNoMachine;
   MachineId best = kNoMachine;
-  for (MachineId step = 1; step < plan.machines.size(); ++step) {
-    const auto id = static_cast<MachineId>((head + step) % plan.machines.size());
-    if (is_sound(reports, id) && (best == kNoMachine || cost(id) < cost(best))) best = id;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (id != head && id != standby && receivers.is_of_use(id)) best = receivers.best_of({best, id});
   }
-  return best;
+  if (best != kNoMachine || standby == kNoMachine || !receivers.on(standby).stays_deaf) return best;
+  const MachineId last = plan.reserve_of(feed);
+  const bool is_in_place = last != head && last != standby && receivers.is_sound(last);
+  if (!receivers.on(head).is_supplied || (is_in_place && !receivers.on(last).stays_deaf))
+    return is_in_place ? last : kNoMachine;
+  return receivers.choose(streams, is_in_place ? last : head, standby);
 }
 
 }  // namespace
@@ -43,7 +108,8 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
     const Source* source = plan.ended() || !graph.is_feed(feed) ? nullptr : plan.source_of(graph, feed);
     return source != nullptr && source->standby;
   };
-  std::erase_if(plan.standbys, [&](const auto& standby) { return !wants_one(standby.first); });
+  for (auto* places : {&plan.standbys, &plan.reserves})
+    std::erase_if(*places, [&](const auto& place) { return !wants_one(place.first); });
   if (plan.options.sources.empty() || reports.calling_roll()) return;
 
   std::vector<std::size_t> streams(plan.machines.size());
@@ -52,32 +118,54 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     const Tail& tail = plan.logs[feed].tail;
     if (!wants_one(feed) || tail.state != TailState::open) continue;  // During a seal it is about to be needed.
+    const Receivers receivers(plan, reports, feed);
     const MachineId node = plan.placement[graph.log(feed).node];
     MachineId standby = plan.standby_of(feed);
-    if (node != tail.head() && is_sound(reports, node) && reports.settled(node)) {
+    const MachineId reserve = plan.reserve_of(feed);
+    if (node != tail.head() && receivers.is_sound(node) && reports.settled(node)) {
       standby = node;
-    } else if (standby == tail.head() || !is_sound(reports, standby)) {
-      standby = choose_standby(plan, reports, feed, streams);
+    } else if (!receivers.is_warm(standby) && reserve != tail.head() && receivers.is_ready(reserve)) {
+      standby = reserve;
+    } else if (standby == tail.head() || !receivers.is_sound(standby)) {
+      standby = receivers.choose(streams, tail.head());
       if (standby != kNoMachine) ++streams[standby];
     }
-    plan.standbys[feed] = standby;
-    if (standby == kNoMachine) plan.standbys.erase(feed);
+    set_place(plan.reserves, feed, choose_reserve(plan, receivers, feed, standby, streams));
+    set_place(plan.standbys, feed, standby);
   }
+}
+
+MachineId warm_standby(const Plan& plan, const RunReports& reports, LogId feed) {
+  const Receivers receivers(plan, reports, feed);
+  const MachineId best = receivers.best_standby();
+  return receivers.is_warm(best) && receivers.is_of_use(best) ? best : kNoMachine;
 }
 
 MachineId place_for_head(const Plan& plan, const Graph& graph, const RunReports& reports, LogId log) {
   const MachineId node = plan.placement[graph.log(log).node];
+  if (!plan.standbys.contains(log) && !plan.reserves.contains(log)) return node;
+  const Receivers receivers(plan, reports, log);
+  const Member& member = plan.logs[log].tail.ensemble.head();
+  const MachineId head = member.machine;
+  const MachineId best = receivers.best_standby();
+  if (const MachineId rescuer = receivers.rescuer(); rescuer != kNoMachine) return rescuer;
+  if (plan.is_present(member) && receivers.is_sound(head))
+    return plan.stands_by(node, log) && receivers.is_ready(node) ? node : head;
+  if (receivers.is_ready(best)) return best;
+  // A head that is only leaving waits for its standby.
+  if (plan.is_present(member) && receivers.has_samples(head)) return head;
+  if (const MachineId left = receivers.best_of({best, head}); receivers.is_of_use(left)) return left;
   const MachineId standby = plan.standby_of(log);
-  if (standby == kNoMachine) return node;
-  if (!keeps_head(plan, reports, log))
-    return is_sound(reports, standby) && !has_failed(reports, standby, log) ? standby : node;
-  const bool moves = must_hand_over(plan, reports, log) || (standby == node && is_warm(reports, standby, log));
-  return moves ? standby : plan.logs[log].tail.head();
+  return receivers.is_sound(standby) && receivers.on(standby).failure.empty() ? standby : node;
+}
+
+bool has_samples(const Plan& plan, const RunReports& reports, MachineId id, LogId log) {
+  return (plan.standbys.contains(log) || plan.reserves.contains(log)) && Receivers(plan, reports, log).has_samples(id);
 }
 
 bool must_hand_over(const Plan& plan, const RunReports& reports, LogId log) {
-  const MachineId standby = plan.standby_of(log);
-  return is_warm(reports, standby, log) && has_failed(reports, plan.logs[log].tail.head(), log);
+  return (plan.standbys.contains(log) || plan.reserves.contains(log)) &&
+         Receivers(plan, reports, log).rescuer() != kNoMachine;
 }
 
 }  // namespace tidelock

@@ -3,6 +3,7 @@
 
 #include <deque>
 
+#include "cluster/paged_value.hpp"
 #include "core/codec.hpp"
 #include "core/loop.hpp"
 #include "core/store.hpp"
@@ -12,7 +13,7 @@ namespace tidelock {
 template <class Counts>
 class StoredCounts {
  public:
-  StoredCounts(Loop& loop, Store& store, std::string key) : loop_(loop), store_(store), key_(std::move(key)) { load(); }
+  StoredCounts(Loop& loop, Store& store, std::string key) : loop_(loop), key_(store, std::move(key)) { load(); }
 
   const std::optional<Counts>& inherited() const { return inherited_; }  // Nothing until etcd has answered.
   const Counts& stored() const { return stored_; }
@@ -29,7 +30,7 @@ class StoredCounts {
 
  private:
   void load() {
-    store_.get(key_, kAbsent, life_.guard([this](const std::optional<Stored>& stored) {
+    key_.get(life_.guard([this](const std::optional<Stored>& stored) {
       if (!stored) return loop_.after(100ms, life_.guard([this] { load(); }));
       take(*stored);
       inherited_ = stored_;
@@ -51,24 +52,24 @@ class StoredCounts {
       return std::ranges::any_of(waiting_, &Task::operator bool) ? look(waiting_.size()) : finish(waiting_.size());
     }
     sent_ = next_;
-    store_.put(key_, value, revision_,
-               life_.guard([this, value, served = waiting_.size()](PutResult result, Revision revision) {
-                 if (result == PutResult::conflict) return reload(served);
-                 if (result == PutResult::ok) std::tie(revision_, value_, stored_) = std::tie(revision, value, sent_);
-                 finish(served);
-               }));
+    key_.put(value, revision_,
+             life_.guard([this, value, served = waiting_.size()](PutResult result, Revision revision) {
+               if (result == PutResult::conflict) return reload(served);
+               if (result == PutResult::ok) std::tie(revision_, value_, stored_) = std::tie(revision, value, sent_);
+               finish(served);
+             }));
   }
 
   // Another coordinator may have written more.
   void look(std::size_t served) {
-    store_.get(key_, kAbsent, life_.guard([this, served](const std::optional<Stored>& stored) {
+    key_.get(life_.guard([this, served](const std::optional<Stored>& stored) {
       if (stored && stored->revision != kAbsent) take(*stored);
       finish(served);
     }));
   }
 
   void reload(std::size_t served) {
-    store_.get(key_, kAbsent, life_.guard([this, served](const std::optional<Stored>& stored) {
+    key_.get(life_.guard([this, served](const std::optional<Stored>& stored) {
       if (stored) take(*stored);
       if (stored && revision_ == kAbsent)
         revision_ = kAnyRevision;  // What is there is not ours, and is hidden from us.
@@ -87,8 +88,7 @@ class StoredCounts {
   }
 
   Loop& loop_;
-  Store& store_;
-  std::string key_;
+  PagedValue key_;
   std::optional<Counts> inherited_;
   Counts stored_;
   Buffer value_;  // The same, encoded.

@@ -34,18 +34,34 @@ Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Seg
   }
 }
 
-std::vector<Release> releases_for(MachineId machine, const Plan& plan, const RunReports& reports) {
-  std::vector<Release> releases;
-  if (reports.current(machine) == nullptr || !plan.has_started() || reports.calling_roll()) return releases;
+std::vector<SpareCopy> spare_copies(MachineId machine, const Plan& plan, const RunReports& reports) {
+  std::vector<SpareCopy> spares;
+  if (reports.current(machine) == nullptr || !plan.has_started() || reports.calling_roll()) return spares;
   for (const Holding& holding : reports.current(machine)->holdings) {
     for (const EpochCopy& copy : holding.copies) {
       const Segment* segment = plan.logs[holding.log].find_segment(copy.epoch);
       if (segment == nullptr || std::ranges::count(segment->holders, Holder{machine, copy.shard}) > 0) continue;
-      if (Survey(plan, reports, holding.log, *segment, segment->rounds).is_full())
-        releases.push_back({holding.log, copy.epoch, copy.shard});
+      const Survey survey(plan, reports, holding.log, *segment, segment->rounds);
+      if (!survey.is_full()) continue;
+      SpareCopy& spare = spares.emplace_back(SpareCopy{{holding.log, copy.epoch, copy.shard}});
+      if (!copy.rounds.empty()) spare.heirs = survey.complete;
+      spare.may_go = std::ranges::all_of(spare.heirs, [&](const Holder& heir) {
+        return reports.holding(heir.machine, holding.log)->find(copy.epoch, heir.shard)->read_back_end == kForever;
+      });
     }
   }
-  return releases;
+  return spares;
+}
+
+std::map<MachineId, std::vector<CopyName>> copies_to_read_back(const Plan& plan, const RunReports& reports) {
+  std::map<MachineId, std::vector<CopyName>> copies;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    for (const SpareCopy& spare : spare_copies(id, plan, reports.lenient())) {
+      for (const Holder& heir : spare.heirs)
+        copies[heir.machine].push_back({spare.name.log, spare.name.epoch, heir.shard});
+    }
+  }
+  return copies;
 }
 
 }  // namespace tidelock

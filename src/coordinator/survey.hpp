@@ -27,7 +27,15 @@ struct Survey {
   static bool repeats(const Holder& holder, const std::vector<Holder>& others);
 };
 
-// The copies on that machine that others have taken over, as the holders have just confirmed.
-std::vector<Release> releases_for(MachineId machine, const Plan& plan, const RunReports& reports);
+// A copy that others have taken over, as they have just confirmed.
+struct SpareCopy {
+  CopyName name;
+  std::vector<Holder> heirs;  // None if it has no rounds.
+  bool may_go = false;        // They have read theirs back, so it is not the last sound one of any round.
+};
+std::vector<SpareCopy> spare_copies(MachineId machine, const Plan& plan, const RunReports& reports);
+
+// Those of the heirs of every spare copy, by machine.
+std::map<MachineId, std::vector<CopyName>> copies_to_read_back(const Plan& plan, const RunReports& reports);
 
 }  // namespace tidelock

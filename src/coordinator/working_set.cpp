@@ -4,7 +4,7 @@
 
 namespace tidelock {
 namespace {
-constexpr std::size_t kMostOpen = 32;  // Beyond this, a run that has ended waits for its turn.
+constexpr std::ptrdiff_t kMostOpen = 32;  // Of those that have ended. Any more wait for their turn.
 constexpr Duration kWhileNeeded = 200ms;
 constexpr std::size_t kMostChecks = 4;
 constexpr Duration kCheckPause = 250ms;   // Between one and the next, which bounds their load on etcd.
@@ -69,11 +69,13 @@ void WorkingSet::update(const ClusterMap& map, Proposal& next, const std::functi
   std::set<RunId> wanted{next.latest, scrubbing_};
   for (const auto& [run, until] : wanted_until_) wanted.insert(run);
   for (const auto& [run, opening] : opening_) wanted.insert(run);
+  const auto has_ended = [](const auto& run) { return run.second.ended(); };
   for (const RunId run : wanted) {
     const IndexEntry* entry = index_.find(run);
-    const bool has_room = next.runs.size() < kMostOpen || run == next.latest || borrower_of(run, next) != nullptr ||
-                          needed_.contains(run);
-    if (entry != nullptr && !next.runs.contains(run) && !damaged_.contains(run) && has_room) open(*entry, next);
+    if (entry == nullptr || next.runs.contains(run) || damaged_.contains(run)) continue;
+    const bool has_room = std::ranges::count_if(next.runs, has_ended) < kMostOpen || run == next.latest ||
+                          borrower_of(run, next) != nullptr || needed_.contains(run);
+    if (has_room) open(*entry, next);
   }
 
   needed_.clear();
@@ -121,10 +123,11 @@ void WorkingSet::open(const IndexEntry& entry, Proposal& next) {
     next.runs[entry.run] = {{entry.run, RunState::deleted, next.machines}, entry.name};
     next.runs[entry.run].submitted_at = entry.submitted_at;
     next.runs[entry.run].leaves_a_fork = entry.leaves_a_fork;
+    next.runs[entry.run].erased = entry.erased;
     return;
   }
   Opening& opening = opening_.try_emplace(entry.run, store_, entry.run).first->second;
-  if (opening.loader.damaged()) {
+  if (opening.loader.damaged() || (opening.plan && !opening.plan->numbering.fits(next.machines))) {
     damaged_.insert(entry.run);
     opening_.erase(entry.run);
   } else if (opening.plan) {

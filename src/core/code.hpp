@@ -29,6 +29,16 @@ struct Code {
     return n <= kMirrors ? Code{1, 2, n} : Code{static_cast<std::uint8_t>(n - 3), static_cast<std::uint8_t>(n - 1), n};
   }
 
+  // The same, when only some of the cluster's machines are at hand. Those that are away have not been lost, so among
+  // five or more a feed must still survive the loss of two, and is acknowledged on three whole copies.
+  static Code choose(bool is_feed, std::size_t at_hand, std::size_t in_service) {
+    Code code = choose(is_feed, at_hand);
+    if (is_feed && in_service >= 5 && code.is_mirror() && at_hand >= 3)
+      code = {1, 3, static_cast<std::uint8_t>(at_hand)};
+    return code;
+  }
+
+  std::size_t losses() const { return w - k; }  // That an acknowledged round survives.
   bool is_mirror() const { return k == 1; }
   Shard shard_of(std::size_t member) const { return is_mirror() ? kWhole : static_cast<Shard>(member + 1); }
   // So many members that lack a round show that it was never acknowledged.

@@ -45,6 +45,8 @@ class Disk {
   // Whether a file below `folder` is being written or replaced, and so may yet appear in a list, or change.
   virtual bool is_writing_in(const std::string& folder) = 0;
 
+  // The files' sizes, in that order; 0 for one that is missing.
+  virtual void measure(std::vector<std::string> paths, std::function<void(std::vector<std::uint64_t>)> done) = 0;
   // Gives fewer bytes if the file is shorter, missing or unreadable. Does not wait behind writes.
   virtual void read(const std::string& path, std::uint64_t offset, std::size_t size,
                     std::function<void(Buffer)> done) = 0;
@@ -65,7 +67,7 @@ class Disk {
 
   // A power cut may bring the file back. Later calls on the same path see it gone.
   virtual void remove(const std::string& path) = 0;
-  // The same for all below it, once what is under way there has ended. Nothing may be written there again.
+  // The same for all below it, once what is under way there has ended. What is written there later waits for it.
   virtual void remove_folder(const std::string& folder) = 0;
   // Room is freed as fast as it is being used, and beyond that at no more than this rate, if one is given. Says how
   // many bytes have been freed beyond that since it was last called.

@@ -37,6 +37,8 @@ class Connection {
 
   // If it throws Malformed, the connection closes.
   std::function<void(Message)> on_message;
+  // Now and then while a long message is on its way, in either direction. It must not destroy the connection.
+  std::function<void()> on_progress;
   // At most once, and nothing follows it. Also when the connection could not be made.
   std::function<void(const std::string& reason)> on_close;
 };

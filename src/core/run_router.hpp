@@ -1,4 +1,6 @@
-// Serves one lane for all of a machine's runs. A connection's first message begins with the run that it is about.
+// Serves one lane for all of a machine's runs. A connection's first message begins with the run that it is about, and
+// the agent that it is meant for. An address may lead to another machine, or to a copy of the cluster, and whoever
+// dialled would take that one's answers for the word of the one that it wanted.
 #pragma once
 
 #include "core/machine.hpp"
@@ -12,7 +14,8 @@ class RunRouter {
   // It is given the first message too. Dropping the connection says that the run is not open here.
   using Adopt = std::function<void(RunId, ConnectionPtr, const Message&)>;
 
-  RunRouter(Network& network, Lane lane, Adopt adopt) : network_(network), lane_(lane), adopt_(std::move(adopt)) {
+  RunRouter(Network& network, Lane lane, Incarnation self, Adopt adopt)
+      : network_(network), lane_(lane), self_(self), adopt_(std::move(adopt)) {
     network.serve(lane, [this](ConnectionPtr connection) {
       Caller& caller = callers_.add(std::move(connection));
       caller.connection->on_message = [this, &caller](const Message& message) { route(caller, message); };
@@ -26,11 +29,13 @@ class RunRouter {
   };
   struct Opening {
     RunId run = 0;
-    TL_FIELDS(run)
+    Incarnation to = 0;
+    TL_FIELDS(run, to)
   };
 
   void route(Caller& caller, const Message& message) {
-    const RunId run = decode<Opening>(message.head).run;
+    const auto [run, to] = decode<Opening>(message.head);
+    well_formed(to == self_, "a connection that is meant for another agent");
     ConnectionPtr connection = std::move(caller.connection);
     callers_.close(caller);
     adopt_(run, std::move(connection), message);
@@ -38,6 +43,7 @@ class RunRouter {
 
   Network& network_;
   Lane lane_;
+  Incarnation self_;
   Adopt adopt_;
   Sessions<Caller> callers_;
 };

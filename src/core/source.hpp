@@ -4,6 +4,7 @@
 #include <string>
 
 #include "core/fields.hpp"
+#include "core/round_set.hpp"
 #include "core/types.hpp"
 
 namespace tidelock {
@@ -17,5 +18,14 @@ struct Source {
 };
 
 using SourcesByFeed = std::map<LogId, Source>;
+
+// By a source's own word: whether it could take over without a loss.
+enum class Warmth : std::uint8_t {
+  unsaid,
+  unable,  // Never, since it cannot tell which rounds its frames are for.
+  deaf,    // It is getting no packets.
+  cold,    // It lacks frames that the log does not have yet.
+  warm,
+};
 
 }  // namespace tidelock

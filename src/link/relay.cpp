@@ -28,7 +28,7 @@ void Relay::start(RelayJob job) {
   if (!job.region) return;
   Work& work = runs_[job.run];
   work.job = std::move(job);
-  for (const auto& [peer, address] : work.job.peers) {
+  for (const auto& [peer, machine] : work.job.peers) {
     TrunkGauge* gauge = work.job.gauges ? &work.job.gauges->at(peer) : nullptr;
     Trunk& trunk = work.trunks.try_emplace(peer, loop_, work.job.region, gauge).first->second;
     trunk.on_announcement = [&work] { flush(work); };
@@ -49,8 +49,8 @@ void Relay::keep_connected() {
     const RelayJob& job = work.job;
     for (auto& [peer, trunk] : work.trunks) {
       if (job.self < peer && (!trunk.connected() || now - trunk.heard_at() > kPatience)) {
-        ConnectionPtr connection = network_.dial(job.peers.at(peer), Lane::frames);
-        send(*connection, TrunkHello{run, job.generation, job.self, peer, job.era});
+        ConnectionPtr connection = network_.dial(job.peers.at(peer).address, Lane::frames);
+        send(*connection, TrunkHello{run, job.generation, job.self, job.peers.at(peer).incarnation, job.era});
         trunk.attach(std::move(connection));
       }
       settled &= trunk.answered();
@@ -66,7 +66,7 @@ void Relay::greet(Caller& caller, const Message& message) {
   callers_.close(caller);
   if (!runs_.contains(hello.run)) return;
   auto& [job, trunks] = runs_.at(hello.run);
-  const bool current = hello.era == job.era && hello.generation == job.generation && hello.to == job.self;
+  const bool current = hello.era == job.era && hello.generation == job.generation && hello.to == job.incarnation;
   if (current && connection->may_write() && trunks.contains(hello.from)) {
     trunks.at(hello.from).attach(std::move(connection));
   }

@@ -13,7 +13,7 @@ struct TrunkHello {
   RunId run = 0;
   Generation generation = 0;
   MachineId from = 0;
-  MachineId to = 0;
+  Incarnation to = 0;  // A copy of the cluster would have the same runs, and number its machines alike.
   std::uint64_t era = 0;
   TL_FIELDS(run, generation, from, to, era)
 };

@@ -28,10 +28,11 @@ struct RelayJob {
   MachineId self = 0;
   RegionPtr region;
   std::vector<Crossing> crossings;
-  std::map<MachineId, Address> peers;
+  std::map<MachineId, Machine> peers;
   MachineId barrier_root = kNoMachine;  // Under barrier pacing, the machine that counts arrivals.
   std::uint32_t node_count = 0;
   std::shared_ptr<std::map<MachineId, TrunkGauge>> gauges;  // By peer, if anybody is to read them.
+  Incarnation incarnation = 0;                              // Of `self`.
 };
 
 }  // namespace tidelock

@@ -24,6 +24,7 @@ void Trunk::add(const Crossing& crossing) {
 void Trunk::attach(ConnectionPtr connection) {
   connection_ = std::move(connection);
   connection_->on_message = [this](const Message& message) { receive(message); };
+  connection_->on_progress = [this] { heard_at_ = loop_.now(); };
   connection_->on_close = [this](const std::string&) { connection_.reset(); };
   heard_at_ = loop_.now();
   answered_ = false;

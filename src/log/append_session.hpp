@@ -18,6 +18,7 @@ class AppendSession {
                 const Message& first, OwnCopy own_copy = {}, std::uint64_t source_token = 0);
 
   bool closed() const { return connection_ == nullptr; }
+  bool is_writing() const { return !closed() && !refused_; }
   const Sender& sender() const { return sender_; }
   // Unless it is that source, or no source at all, nothing more is taken from it.
   void fence_unless(std::uint64_t token);

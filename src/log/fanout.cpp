@@ -39,7 +39,8 @@ Fanout::Fanout(LogAccess access, const LogTuning& tuning, LogId log, Tail tail, 
   // Only a forged plan can ask for this, and to obey would give one round two values.
   if (replica.synced_end() != 0) throw Failure("the plan opens an epoch of a log that this machine has written before");
   for (const Member& member : std::span(tail_.ensemble.members).subspan(1)) {
-    links_.emplace_back(access, member.machine, Replicate{access.directory.run, log, tail_.epoch, tail_.first},
+    links_.emplace_back(access, member.machine,
+                        Replicate{access.directory.run, log, tail_.epoch, tail_.first, 0, member.incarnation},
                         on_change_);
   }
 }

@@ -39,8 +39,10 @@ void Fetcher::ask_next() {
     source_ = source;
     connection_ = access_.network.dial(access_.directory.machines[source.machine].address, Lane::log);
     connection_->on_message = [this](const Message& message) { receive(message); };
+    connection_->on_progress = [this] { asked_at_ = access_.loop.now(); };
     connection_->on_close = [this](const std::string&) { give_up_on_source(); };
   }
+  request_.to = source.incarnation;
   send(*connection_, request_);
   asked_at_ = access_.loop.now();
   if (!std::exchange(watching_, true)) access_.loop.after(kWatchPeriod, life_.guard([this] { watch(); }));

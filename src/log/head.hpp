@@ -17,6 +17,11 @@ class Head {
   Replica& replica() const { return tail_->replica(); }
   Round end() const { return tail_->end(); }
   Round committed() const { return committed_; }
+  // What it had committed two ticks before the last.
+  Round overdue_end() const { return committed_at_ticks_[0]; }
+  void tick() { committed_at_ticks_ = {committed_at_ticks_[1], committed_at_ticks_[2], committed_}; }
+  // It takes no rounds from there on, for a moment. That lapses, since a healthy log goes on without a coordinator.
+  void limit(Round end);
   bool has_room() const;
   std::string notice() const;  // Why nothing is being committed, if the reason is known.
   MachineId laggard() const;
@@ -58,6 +63,7 @@ class Head {
     Time time{};
   };
 
+  bool is_at_limit() const { return end() >= limit_ && access_.loop.now() < limited_until_; }
   const LogLayout& layout() const { return access_.directory.logs[log_]; }
   std::unique_ptr<Fanout> open(const Tail& tail, Replica& replica) const;
 
@@ -67,6 +73,9 @@ class Head {
   const Round& furthest_read_;
   Task on_change_;
   Round committed_;
+  std::array<Round, 3> committed_at_ticks_{};
+  Round limit_ = kForever;
+  Time limited_until_{};
   Round heard_ = 0;
   RoundSet uncommitted_flags_;
   Round flagged_ = 0;

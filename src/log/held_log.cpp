@@ -194,7 +194,14 @@ void HeldLog::wake_readers() {
   for (const Task& task : std::exchange(readers_, {})) task();
 }
 
+void HeldLog::limit(Round end) {
+  if (!head_) return;
+  head_->limit(end);
+  for (AppendSession& writer : writers_) writer.advance();
+}
+
 void HeldLog::tick() {
+  if (head_) head_->tick();
   std::erase_if(writers_, [](const AppendSession& writer) { return writer.closed(); });
   for (AppendSession& writer : writers_) writer.keep_alive();
   if (follower_) follower_->answer();
@@ -231,16 +238,16 @@ Holding HeldLog::holding() const {
   holding.fence_saved = saved().tail.epoch == tail.epoch && saved().tail.is_being_sealed() &&
                         saved().tail.as_segment().is_held_by(host_.access.self);
   holding.has_gone_on = role_.synced_end.first > tail.epoch;
-  holding.has_writers = !std::ranges::all_of(writers_, &AppendSession::closed);
+  holding.has_writers = std::ranges::any_of(writers_, &AppendSession::is_writing);
   holding.flagged = in_tail(role_.flagged);
   for (const AppendSession& writer : writers_) {
     const HostId host = writer.sender().host;
-    if (host != 0 && !writer.closed() && std::ranges::count(holding.senders, host) == 0)
+    if (host != 0 && writer.is_writing() && std::ranges::count(holding.senders, host) == 0)
       holding.senders.push_back(host);
   }
   if (head_)
-    std::tie(holding.heard, holding.in_memory_from, holding.laggard) =
-        std::tuple(head_->heard(), head_->in_memory_from(), head_->laggard());
+    std::tie(holding.heard, holding.in_memory_from, holding.laggard, holding.overdue_end) =
+        std::tuple(head_->heard(), head_->in_memory_from(), head_->laggard(), head_->overdue_end());
   if (const Fanout* next = head_ ? head_->successor() : nullptr; next != nullptr && head_->committed() >= next->first())
     holding.successor_first = next->first();
   const std::optional<std::size_t> member = membership();
@@ -251,6 +258,7 @@ Holding HeldLog::holding() const {
     if (!member || id != CopyId{tail.epoch, tail.ensemble.code.shard_of(*member)}) continue;
     // A write that is still on its way can no longer be acknowledged by this machine, so there is no need to wait.
     holding.fenced = tail.state != TailState::open;
+    if (holding.fenced) holding.files_end = replica.files_end();
     holding.decayed = replica.decayed();
     holding.synced_end = std::max({tail.first, in_tail(role_.synced_end), in_tail(role_.successor_synced_end)});
   }

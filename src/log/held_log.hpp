@@ -72,6 +72,7 @@ class HeldLog {
 
   void follow_layout();
   void tick();
+  void limit(Round end);  // See Head.
   // Deletes its copy of a segment that other machines hold now.
   void release(CopyId id);
 
@@ -82,6 +83,7 @@ class HeldLog {
 
   bool empty() const { return replicas_.empty(); }
   Replica* replica(CopyId id);
+  std::map<CopyId, Replica>& replicas() { return replicas_; }
   Head* head(Epoch epoch) const { return head_ && head_->epoch() == epoch ? head_.get() : nullptr; }
   // Whole committed records from `wanted.first` on, if it is or was the head and still has them in memory.
   Buffers recent(Rounds wanted) const {

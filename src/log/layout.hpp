@@ -102,11 +102,12 @@ struct Tail {
   bool recovered = false;       // A recovery has rebuilt it from plans, and there may be later ones on absent disks.
   std::vector<Incarnation> writers;  // By member, once recovered: the processes that had the roles, and have lost them.
   Round seen_end = 0;  // Once recovered: some disk has records up to here, whether or not they were acknowledged.
+  DiskId seen_on = 0;  // That disk, in a version that it offers.
   EpochStart opened;
   std::optional<Successor> successor;
   std::optional<Epoch> predecessor;  // If it was that epoch's successor. What was committed there is committed here.
-  TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers, seen_end, opened, successor,
-            predecessor)
+  TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers, seen_end, seen_on, opened,
+            successor, predecessor)
   bool operator==(const Tail&) const = default;
 
   bool is_being_sealed() const { return state == TailState::sealing || state == TailState::copying; }
@@ -121,19 +122,27 @@ struct Tail {
 struct Abandoned {
   Epoch epoch = 0;
   Ensemble ensemble;
-  Round ceiling = kForever;  // It saved nothing from here on.
-  bool was_idle = false;     // Then only disks that a recovery had not heard can have more.
-  TL_FIELDS(epoch, ensemble, ceiling, was_idle)
+  Round ceiling = kForever;   // It saved nothing from here on.
+  bool was_idle = false;      // Then only disks that a recovery had not heard can have more.
+  bool is_recovered = false;  // A recovery has had to do without some of its members.
+  bool was_hidden = false;    // Disks that it had not heard may have gone on in later epochs.
+  Sequence opened_in = 0;     // Of the plan that opened it, unless there has been a recovery since.
+  TL_FIELDS(epoch, ensemble, ceiling, was_idle, is_recovered, was_hidden, opened_in)
   bool operator==(const Abandoned&) const = default;
 };
 
 // Where a feed left an epoch while some disk that may have more of it, or of what was computed from it, was away.
+// An output has one only where the operator accepted a loss after a recovery.
 struct EpochEnd {
   Round round = 0;
   bool is_provisional = false;  // A disk that comes back with later records is heard. Otherwise they are given up.
   bool is_foreign = false;      // The epoch is of a history that this one has overruled.
   bool is_recovered = false;    // A recovery chose it, so clients may have been told of later rounds.
-  TL_FIELDS(round, is_provisional, is_foreign, is_recovered)
+  // A bit for each member that had restarted, and so gave only its disk's word; and how far any of their files went.
+  // If one of those disks ever has more, an old copy of it was heard.
+  std::uint32_t heard = 0;
+  Round heard_end = 0;
+  TL_FIELDS(round, is_provisional, is_foreign, is_recovered, heard, heard_end)
   bool operator==(const EpochEnd&) const = default;
 };
 
@@ -195,7 +204,7 @@ struct Directory {
   bool ended() const { return state >= RunState::done; }
   // How far the nodes of a run that has ended must still go, to mend its outputs.
   Round owed_end() const;
-  bool computes() const { return !unproven && (state == RunState::running || (ended() && owed_end() > 0)); }
+  bool computes() const { return ended() ? owed_end() > 0 : state == RunState::running && !unproven; }
   // It has ended, and no process has a role in its logs, so nothing is lost if the agents put it out of their minds.
   bool is_at_rest() const;
   Member member(MachineId id) const { return {id, machines[id].incarnation, machines[id].disk}; }

@@ -49,6 +49,7 @@ void MemberLink::connect() {
   heard_at_ = access_.loop.now();
   connection_ = access_.network.dial(access_.directory.machines[machine_].address, Lane::log);
   connection_->on_message = [this](const Message& message) { receive(message); };
+  connection_->on_progress = [this] { heard_at_ = access_.loop.now(); };
   connection_->on_close = [this](const std::string&) {
     ticker_.set_period(kRedialPeriod);
     connection_.reset();
@@ -58,7 +59,9 @@ void MemberLink::connect() {
 }
 
 void MemberLink::replicate(Round first, Buffers records) {
-  send(*connection_, Replicate{opening_.run, opening_.log, opening_.epoch, first, opening_.probe}, std::move(records));
+  Replicate message = opening_;
+  message.first = first;
+  send(*connection_, message, std::move(records));
 }
 
 void MemberLink::receive(const Message& message) {

@@ -10,7 +10,7 @@ namespace tidelock {
 
 class MemberLink {
  public:
-  // `opening` names the epoch and its first round. `on_answer` runs when the member has answered.
+  // `opening` names the member, the epoch and its first round. `on_answer` runs when the member has answered.
   MemberLink(LogAccess access, MachineId machine, const Replicate& opening, Task on_answer);
 
   Round synced_end() const { return answer_.end; }

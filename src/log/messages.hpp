@@ -1,4 +1,5 @@
-// What is said on the log lane. A connection's first message decides what the connection is for.
+// What is said on the log lane. A connection's first message decides what the connection is for, and `to` names the
+// agent that is to have it; see core/run_router.hpp.
 #pragma once
 
 #include "log/layout.hpp"
@@ -26,7 +27,8 @@ struct Append {
   Epoch epoch = 0;  // The latest that it knows of. An earlier one's head may lack rounds, and would call them lost.
   Sender sender;
   RoundSet flagged;  // Those of its frames in which flags stand for samples that the writer never got.
-  TL_FIELDS(run, log, first, heard, epoch, sender, flagged)
+  Incarnation to = 0;
+  TL_FIELDS(run, to, log, first, heard, epoch, sender, flagged)
 };
 
 // Head to writer.
@@ -67,7 +69,8 @@ struct Replicate {
   Epoch epoch = 0;
   Round first = 0;
   std::uint64_t probe = 0;  // The member repeats it, to show that it still follows this head.
-  TL_FIELDS(run, log, epoch, first, probe)
+  Incarnation to = 0;
+  TL_FIELDS(run, to, log, epoch, first, probe)
 };
 
 // That member to the head.
@@ -91,7 +94,8 @@ struct Fetch {
   bool follow = false;
   Shard shard = kWhole;
   bool urgent = false;  // Otherwise old rounds are read with what the holder's live runs leave over.
-  TL_FIELDS(run, log, epoch, rounds, follow, shard, urgent)
+  Incarnation to = 0;
+  TL_FIELDS(run, to, log, epoch, rounds, follow, shard, urgent)
 };
 
 // Holder to reader. The body is records from the first round asked for; perhaps none.
@@ -110,7 +114,8 @@ struct Detour {
   static constexpr std::uint8_t kType = 8;
   RunId run = 0;
   LogId log = 0;
-  TL_FIELDS(run, log)
+  Incarnation to = 0;
+  TL_FIELDS(run, to, log)
 };
 
 }  // namespace tidelock

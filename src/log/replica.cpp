@@ -132,6 +132,35 @@ void Replica::distrust(Rounds file, Rounds sound) {
   decayed_.add(unproven);
 }
 
+std::vector<KeptFile> Replica::kept_files(Round from, std::size_t most) const {
+  std::vector<KeptFile> kept;
+  for (Rounds file = files_.file_from(durable_.next(from)); !file.empty() && kept.size() < most;
+       file = files_.file_from(durable_.next(file.end))) {
+    const Rounds rounds{file.first, durable_.within(file).end()};
+    if (!rounds.empty()) kept.push_back({rounds, {files_.path(file), files_.locate(file, rounds).size}});
+  }
+  return kept;
+}
+
+void Replica::note_size(const KeptFile& file, std::uint64_t size) {
+  if (size >= file.expected.size || !durable_.overlaps(file.rounds)) return;  // Or it has been trimmed meanwhile.
+  spdlog::warn("{} has been deleted or cut short", file.expected.name);
+  distrust(file.rounds, {file.rounds.first, file.rounds.first + size / format_.record_bytes()});
+}
+
+void Replica::check_written_files() {
+  constexpr std::size_t kSampleBytes = 8;  // The end of a record has its checksum.
+  for (const auto& [first, round] : std::exchange(unchecked_, {})) {
+    const Rounds one{round, round + 1};
+    if (!durable_.covers(one)) continue;
+    const FileSpan span = files_.locate(files_.file_from(round), one);
+    disk_.read_afresh(span.path, span.offset + span.size - kSampleBytes, kSampleBytes,
+                      life_.guard([this, one](const Buffer& sample) {
+                        if (!sample.empty() && is_blank(sample)) scrub(one, [] {});
+                      }));
+  }
+}
+
 void Replica::store(Round first, Buffer records) {
   if (records.empty()) return;
   queue_.push_back({first, format_, std::move(records)});
@@ -219,6 +248,8 @@ void Replica::wrote(Rounds file, Rounds rounds, const Buffers& parts, DiskResult
   }
   write_took_ += (loop_.now() - write_began_at_ - write_took_) / 8;
   files_.note_written(file, rounds.end);
+  const bool follows = rounds.first > file.first && durable_.covers({rounds.first - 1, rounds.first});
+  unchecked_.try_emplace(file.first, follows ? rounds.first - 1 : rounds.first);
   durable_.add(rounds);
   decayed_.remove(rounds);
   synced_end_ = std::max(synced_end_, rounds.end);

@@ -11,6 +11,12 @@
 
 namespace tidelock {
 
+// A file, with the size that it must have for the rounds that are counted on.
+struct KeptFile {
+  Rounds rounds;
+  FileInfo expected;  // By its path.
+};
+
 class Replica {
  public:
   // `found` are the files that an earlier process left. `on_change` runs when durable() or idle() may have changed.
@@ -22,6 +28,7 @@ class Replica {
   bool loaded() const { return doubts_ == 0; }
   bool idle() const { return loaded() && !writing_ && queue_.empty(); }
   bool has_files() const { return !files_.files_with({0, kForever}).empty(); }
+  Round files_end() const { return has_files() ? files_.files_with({0, kForever}).back().end : 0; }
   bool disk_full() const { return disk_full_ || (held_ && held_for_room_ && !queue_.empty()); }
   const RoundSet& durable() const { return durable_; }
   // Records that were written whole, and have been damaged since; or that cannot be read.
@@ -44,6 +51,12 @@ class Replica {
   void read(Rounds wanted, std::function<void(Buffer)> done);
   // Looks for damage in readable() rounds, on the medium itself.
   void scrub(Rounds rounds, Task done);
+  // At most so many, from the one that has that round on.
+  std::vector<KeptFile> kept_files(Round from, std::size_t most) const;
+  // Forgets the rounds that a file of that size cannot have.
+  void note_size(const KeptFile& file, std::uint64_t size);
+  // A write makes a deleted file again, at its full size. This looks into those written since it was last called.
+  void check_written_files();
   // Reads what it has of these rounds, and is not loaded() until it has.
   void doubt(Rounds rounds) {
     doubt(rounds, [] {});
@@ -81,7 +94,8 @@ class Replica {
   Round commit_mark_ = 0;
   Round evicted_end_ = 0;
   std::size_t doubts_ = 0;
-  std::deque<Frames> queue_;  // Grows while a write is syncing, which is what makes a group commit.
+  std::deque<Frames> queue_;          // Grows while a write is syncing, which is what makes a group commit.
+  std::map<Round, Round> unchecked_;  // By file that has been written to: a round that it had by then.
   bool looking_again_ = false;
   std::optional<Round> writing_;  // To the file that starts there, or waiting to try it again.
   Time write_began_at_ = -kNever;

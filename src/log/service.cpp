@@ -18,8 +18,11 @@ LogService::LogService(LogHost host)
     : host_(std::move(host)),
       repairer_(host_, logs_),
       scrubber_(logs_, *host_.throttle),
+      read_backs_(host_, logs_),
+      file_watch_(host_, logs_),
       ticker_(host_.access.loop, kTickPeriod, [this] {
         for (auto& [log, held] : logs_) held.tick();
+        read_backs_.tick();
       }) {
   const Directory& directory = host_.access.directory;
   host_.saved.resize(directory.logs.size());
@@ -82,7 +85,9 @@ HeldLog* LogService::find(RunId run, LogId log) {
 void LogService::receive(Session& session, const Message& message) {
   if (session.head) {
     well_formed(session.head->queued_bytes() <= kLogWindowBytes + kMaxMessageBytes, "frames beyond the window");
-    return session.head->send(message.type, message.head, {message.body});
+    auto append = expect<Append>(message);
+    append.to = session.head_is;
+    return send(*session.head, append, {message.body});
   }
   if (message.type == Detour::kType) return lead_to_head(session, expect<Detour>(message));
   if (message.type == Fetch::kType) {
@@ -104,6 +109,7 @@ void LogService::lead_to_head(Session& session, const Detour& detour) {
   if (!session.connection->may_write() || find(detour.run, detour.log) == nullptr) return sessions_.close(session);
   const Directory& directory = host_.access.directory;
   const Machine& head = directory.machines[directory.logs[detour.log].tail.head()];
+  session.head_is = head.incarnation;
   session.head = host_.access.network.dial(head.address, Lane::log);
   session.head->on_close = [this, &session](const std::string&) { sessions_.close(session); };
   session.head->on_message = [&writer = *session.connection](const Message& answer) {
@@ -166,10 +172,22 @@ void LogService::serve(Session& session, const Fetch& request, bool may_wait, bo
   }));
 }
 
+std::vector<FileInfo> LogService::files() {
+  std::vector<FileInfo> files;
+  for (auto& [log, held] : logs_) {
+    for (const auto& [id, replica] : held.replicas()) {
+      for (KeptFile& file : replica.kept_files(0, SIZE_MAX)) files.push_back(std::move(file.expected));
+    }
+  }
+  return files;
+}
+
 std::vector<Holding> LogService::holdings() const {
   std::vector<Holding> holdings;
   for (const auto& [log, held] : logs_) {
-    if (!held.empty()) holdings.push_back(held.holding());
+    if (held.empty()) continue;
+    for (EpochCopy& copy : holdings.emplace_back(held.holding()).copies)
+      copy.read_back_end = read_backs_.end(log, {copy.epoch, copy.shard});
   }
   return holdings;
 }

@@ -2,6 +2,8 @@
 #pragma once
 
 #include "core/sessions.hpp"
+#include "log/file_watch.hpp"
+#include "log/read_backs.hpp"
 #include "log/repairer.hpp"
 #include "log/scrubber.hpp"
 
@@ -15,6 +17,10 @@ class LogService {
   // This version of the directory is on the machine's disk. If it only would be, but for lack of room, then trimming
   // may still go ahead, since that is what makes room.
   void note_saved(const Directory& version, bool durable);
+  void limit(LogId feed, Round end) {
+    if (logs_.contains(feed)) logs_.at(feed).limit(end);
+  }
+  void read_back(LogId log, CopyId id) { read_backs_.ask(log, id); }
   void release(LogId log, CopyId id);
   void adopt(ConnectionPtr connection, const Message& first);
   // From now on, no other source may write to the feed while its head is here.
@@ -22,6 +28,7 @@ class LogService {
   const Head* head(LogId log) const { return logs_.contains(log) ? logs_.at(log).head() : nullptr; }
   void scrub_some() { scrubber_.read_next(); }
 
+  std::vector<FileInfo> files();  // By path, with the sizes that they must have.
   std::vector<Holding> holdings() const;
   std::vector<MemberLag> member_lags() const;
   // The least that any feed of which it is the head has been waiting for a quorum; nothing if there is none.
@@ -36,6 +43,7 @@ class LogService {
   struct Session {
     ConnectionPtr connection;
     ConnectionPtr head;  // For a writer on a detour.
+    Incarnation head_is = 0;
     Lifetime request;
     bool busy = false;  // Each fetch costs a read from the disk, so they must not pile up.
 
@@ -52,6 +60,8 @@ class LogService {
   Sessions<Session> sessions_;  // Readers, and writers on a detour.
   Repairer repairer_;
   Scrubber scrubber_;
+  ReadBacks read_backs_;
+  FileWatch file_watch_;
   Time in_use_until_ = -kNever;
   Ticker ticker_;
 };

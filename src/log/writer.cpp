@@ -58,8 +58,8 @@ void LogWriter::note_told() const {
 }
 
 Append LogWriter::append_of(Rounds rounds) const {
-  return {access_.directory.run,        log_,    rounds.first,           acked_,
-          std::max(epoch_, acked_in()), sender_, flagged_.within(rounds)};
+  return {access_.directory.run,   log_,    rounds.first, acked_, std::max(epoch_, acked_in()), sender_,
+          flagged_.within(rounds), dialled_};
 }
 
 void LogWriter::send_gathered() {
@@ -88,10 +88,13 @@ void LogWriter::keep_connected() {
   heard_at_ = now - answered_at_ > kPatience ? now : answered_at_;  // Dialling again does not put off the detour.
   const std::vector<Member>& members = tail.ensemble.members;
   const std::size_t member = on_detour_ ? 1 + detours_++ % (members.size() - 1) : 0;
-  connection_ = access_.network.dial_wide(access_.directory.machines[members[member].machine].address, Lane::log);
+  const Machine& machine = access_.directory.machines[members[member].machine];
+  dialled_ = machine.incarnation;
+  connection_ = access_.network.dial_wide(machine.address, Lane::log);
   connection_->on_message = [this](const Message& message) { receive(message); };
+  connection_->on_progress = [this] { heard_at_ = answered_at_ = access_.loop.now(); };
   connection_->on_close = [this](const std::string&) { connection_.reset(); };
-  if (on_detour_) send(*connection_, Detour{access_.directory.run, log_});
+  if (on_detour_) send(*connection_, Detour{access_.directory.run, log_, dialled_});
   Rounds rounds{acked_, acked_};
   send(*connection_, append_of(rounds));
   for (const Buffer& frames : unacked_) {

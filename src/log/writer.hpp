@@ -62,6 +62,7 @@ class LogWriter {
   std::size_t detours_ = 0;  // The followers take turns, since one of them may be cut off too.
   bool on_detour_ = false;
   ConnectionPtr connection_;
+  Incarnation dialled_ = 0;
   Epoch epoch_ = 0;           // That the connection was made for.
   Epoch acked_in_ = 0;        // Of the last head that answered,
   Sequence acked_under_ = 0;  // and the recovery that its plan had been through.

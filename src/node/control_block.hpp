@@ -12,6 +12,9 @@ namespace tidelock {
 // Why a node is not running just now.
 enum class Hold : std::uint8_t { none, clock, input, port, barrier, finished, outlet, ceiling };
 
+// Which of the stage's own code a node is in.
+enum class Busy : std::uint8_t { no, stepping, making, saving, restoring };
+
 struct ControlBlock {
   // Written by the agent.
   alignas(kCacheLine) std::atomic<Round> cut_wanted;
@@ -27,7 +30,7 @@ struct ControlBlock {
   std::atomic<float> capacity;
   std::atomic<std::uint32_t> held_by;  // Which input or port.
   std::atomic<Hold> hold;
-  std::atomic<bool> in_step;  // In the stage's own code.
+  std::atomic<Busy> busy;
   std::atomic<Steering> steering;
 };
 

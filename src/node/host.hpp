@@ -3,6 +3,7 @@
 
 #include "checkpoint/snapshot.hpp"
 #include "core/loop.hpp"
+#include "core/source.hpp"
 #include "node/assignment.hpp"
 
 namespace tidelock {
@@ -48,7 +49,9 @@ class SourceProcess {
   virtual bool frozen() const = 0;
   // Such as "exited with code 2". Nothing until all that it printed has been taken.
   virtual std::optional<std::string> ending() const = 0;
-  virtual bool is_cold() const = 0;              // By its own word, it lacks frames that the log does not have yet.
+  virtual Warmth warmth() const = 0;
+  virtual Rounds held() const = 0;  // By its own word: the first unbroken rounds that it has for the log.
+  virtual Time last_spoke_at() const = 0;
   virtual std::string last_message() const = 0;  // On standard error.
 
   std::function<void(Buffer)> on_printed;

@@ -31,18 +31,26 @@ Node::Node(NodeSetup setup, const StageType& type, SharedMemory& control, Checkp
 }
 
 void Node::prepare() {
+  control_.busy = Busy::making;
   if (!stage_) stage_ = type_.make({setup_.spec.params, setup_.input_bytes, setup_.port_bytes});
+  control_.busy = Busy::no;
+}
+
+void Node::leave() {
+  inputs_.clear();
+  ports_.clear();
+  outlet_.reset();
+  loans_.reset();
+  region_.reset();
 }
 
 void Node::assign(Assignment assignment, RegionPtr region, ByteView snapshot, Time now) {
+  leave();
   assignment_ = std::move(assignment);
   region_ = std::move(region);
-  inputs_.clear();
-  ports_.clear();
   for (const RingEnd& end : assignment_.inputs) inputs_.emplace_back(*region_, end.ring);
   for (const RingEnd& end : assignment_.ports) ports_.emplace_back(*region_, end.ring);
   loans_.emplace(*region_);
-  outlet_.reset();
   if (assignment_.outlet && assignment_.outlet->holds_back) outlet_.emplace(*region_, assignment_.outlet->ring);
   round_ = published_ = goal_ = assignment_.cut == 0 ? 0 : assignment_.cut + setup_.cut_offset;
   stretch_end_ = setup_.stretches().end_of(setup_.stretches().containing(round_));
@@ -51,6 +59,7 @@ void Node::assign(Assignment assignment, RegionPtr region, ByteView snapshot, Ti
   control_.generation = assignment_.generation;
 
   const bool blank = assignment_.cut == 0 || assignment_.blank;
+  control_.busy = Busy::making;
   if (std::exchange(stage_is_used_, true) && blank) stage_.reset();
   prepare();
   if (!blank) restore(snapshot);
@@ -73,7 +82,9 @@ void Node::restore(ByteView snapshot) {
       snapshot = snapshot.subspan(end.ring.frame_bytes);
     }
   }
+  control_.busy = Busy::restoring;
   if (!restore_state(*stage_, snapshot)) throw Failure("the stage's state() lists other fields than when it was saved");
+  control_.busy = Busy::no;
 }
 
 void Node::checkpoint_if_wanted() {
@@ -97,7 +108,9 @@ void Node::checkpoint(Round cut, ByteView heading) {
       frame += frames.emplace_back(ports_[port].run(frame, round_ + end.delay)).size() / end.ring.frame_bytes;
     }
   }
+  control_.busy = Busy::saving;
   checkpointer_(cut, frames, *stage_);
+  control_.busy = Busy::no;
 }
 
 ClockSite Node::site() const {
@@ -197,9 +210,9 @@ void Node::run_unbroken(Round end) {
   }
   while (round_ < end) {
     const Step step{round_, input_frames_, port_frames_, type_.most_rounds > 1 ? next_step_rounds(end) : 1};
-    control_.in_step.store(true, kRelaxed);
+    control_.busy.store(Busy::stepping, kRelaxed);
     stage_->step(step);
-    control_.in_step.store(false, kRelaxed);
+    control_.busy.store(Busy::no, kRelaxed);
     if (fingerprints_ != nullptr) audit(setup_, *fingerprints_, step);
     written_.add(step);
     control_.round.store(round_ += step.rounds, std::memory_order_release);

@@ -30,6 +30,8 @@ class Node {
   void prepare();
   // Starts a generation from its cut. Both a first start and a rewind.
   void assign(Assignment assignment, RegionPtr region, ByteView snapshot, Time now);
+  // Lets go of the generation's shared memory, which the next may need the room of.
+  void leave();
   bool superseded() const { return region_->header().superseded.load(); }
   Bell& bell() const { return region_->bell(assignment_.bell); }
 

@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
 """A false status. docs/runs.md: for a folder whose cluster is not running, "`runs`, `status`, `read` and `export` read the folder directly".
 A run ends after 1000 rounds, is resumed for 9000, takes 3000, and `tidelock run` is killed. `status --dir` then exits 0 with the status of the
-first night: state "done", 1000 acknowledged, no problem. `runs` says that it is running, and `read --feed` gives 3000.
-Cause: load_last_status() (src/linux/cluster/last_status.cpp:44-47) checks the saved status against the plan only if the plan has ended."""
-# Open: always
+first night: state "done", 1000 acknowledged, no problem. `runs` says that it is running, and `read --feed` gives 3000."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
 """INTERFACE.md: a node's `round` counts finished rounds, and "`status` and `read` still work when the run is done". After etcd has been lost and
-recovered, the status of a run that is done says that its nodes have finished 0 rounds, beside 2000 saved and with no problem.
-Cause: src/coordinator/describe.cpp:151 gives the furthest round in etcd's marks. Unlike `peak` and `restarts` that is on no disk."""
-# Open: always
+recovered, the status of a run that is done says that its nodes have finished 0 rounds, beside 2000 saved and with no problem."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

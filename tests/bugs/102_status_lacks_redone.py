@@ -1,7 +1,5 @@
 #!/usr/bin/env python3
-"""INTERFACE.md: "`status --json` holds at least the following", and each node has `redone`, the rounds that it has run more than once. It has no such field.
-Cause: it was never written (src/cluster/status.cpp:88)."""
-# Open: always
+"""INTERFACE.md: "`status --json` holds at least the following", and each node has `redone`, the rounds that it has run more than once. It has no such field."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

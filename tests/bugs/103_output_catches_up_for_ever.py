@@ -2,10 +2,7 @@
 """docs/promises.md: while an output with no feed and no last round is being computed again a plain `read` exits 1, and "that lasts until all its
 machines are back". The brief: "Other data may be recomputed, so carry on without it instead of waiting."
 Of five machines, two that hold such an output are replaced, as README.md allows. All are back at once, and the output is computed again far past
-anything that it can have saved. But for the rest of the run every plain `read` and `export` exits 1, and status is never clean. Only `seal` ends that.
-Cause: ceiling_from_members() (src/coordinator/catch_up.cpp:31) gives no bound once `w` members have new disks, and follow_catch_up() does not use
-the bound that the schedule gives: a run with a rate is never ahead of it."""
-# Open: always
+anything that it can have saved. But for the rest of the run every plain `read` and `export` exits 1, and status is never clean. Only `seal` ends that."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

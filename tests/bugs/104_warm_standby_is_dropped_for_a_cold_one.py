@@ -2,10 +2,8 @@
 """docs/sources.md: with `standby = true`, "if the head's machine fails ... the head goes to the standby, and no sample is lost".
 A machine returns from maintenance, so the feed's node goes home to it. The cluster then kills the warm standby, to start a cold one there. If the head's
 machine fails before that is warm, samples are lost to one single failure, although status named a standby a moment before. A receiver that takes
-3 s to start makes the moment easy to hit; with the plain one it was hit by chance, and cost 68 ms.
-Cause: steer_standbys() (src/coordinator/standbys.cpp:58) has one place for a standby, and gives it to the node's machine at once. The warm one
-should be kept until the new one is warm, and take the head if that fails meanwhile."""
-# Open: always
+3 s to start makes the moment easy to hit; with the plain one it was hit by chance, and cost 68 ms."""
+# Cases: WAIT=1.5
 import struct, sys
 sys.dont_write_bytecode = True
 from lab import *
@@ -27,7 +25,7 @@ with Lab() as c:
     need(was := until(lambda: (d := dish())["standby"] not in (None, "m0") and d["machines"][0] != "m0" and d), "no standby after the drain")
     time.sleep(2); first = dish()["acked"]
     need(c("drain", "m0", "--undo").returncode == 0, "undo")
-    until(lambda: dish()["standby"] != was["standby"], 10)
+    until(lambda: dish()["standby"] != was["standby"], float(os.environ.get("WAIT", 10)))  # The shorter ends while the next is starting.
     print(f"with every machine up, head {was['machines'][0]} had the standby {was['standby']}, and then {dish()['standby']}")
     c.kill(was["machines"][0]); target = dish()["acked"] + 6 * RATE
     need(until(lambda: dish()["acked"] > target), "the feed did not go on")

@@ -1,8 +1,6 @@
 #!/usr/bin/env python3
 """docs/runs.md: when etcd is lost "you see `etcd is empty, or older than the disks`, from any command". `unpin` instead says that the run has no such pin,
-with exit code 2. After `recover` the pin is there, so a script that took it for gone keeps the span, and cannot delete the run.
-Cause: unpin() (src/cli/observe/pin.cpp:39-41) looks for the pin in the blank status of a suspended cluster."""
-# Open: always
+with exit code 2. After `recover` the pin is there, so a script that took it for gone keeps the span, and cannot delete the run."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

@@ -3,10 +3,7 @@
 snapshot, start all the machines, feed nothing, and `recover` with all of them. The run, which has --retain, is then dead for good: "no machine that
 is up has a checkpoint". Its acknowledged input is never processed, and `read` of rounds that status counts as saved waits for ever.
 A rack with every copy of one node's checkpoint loses power, and just misses a trim. The others go on acknowledging. etcd is put back, and the rack boots
-first. It works off the logged input, saves more output and later checkpoints, and deletes the earlier one. Needs etcdctl.
-Cause: absorb() (src/coordinator/reconcile.cpp:248) refuses the rack's longer output, because the others have trimmed more input. That output is left to be
-computed again, but CutKeeper::assess() allows no cut beyond an output's end, and the only one before it has gone."""
-# Open: always
+first. It works off the logged input, saves more output and later checkpoints, and deletes the earlier one. Needs etcdctl."""
 import collections, sys
 sys.dont_write_bytecode = True
 from lab import *

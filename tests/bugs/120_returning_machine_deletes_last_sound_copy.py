@@ -3,11 +3,7 @@
 
 A holder of a feed is away, and its copy is rebuilt on a spare machine. One round then rots on the present holders, and nobody has read it yet.
 The former holder returns with that round sound. It is told at once to delete its copy, and a few seconds later the scrub finds the damage.
-With `drain` as its argument the same happens on three machines, where only two copies need be bad: the drained machine deletes the third.
-
-Cause: releases_for (src/coordinator/survey.cpp) asks only whether the holders *report* the segment, and a replica reports whatever its files'
-sizes cover until something reads them (src/log/replica.cpp). Nothing makes the holders read a segment before the other copy of it goes."""
-# Open: always
+With `drain` as its argument the same happens on three machines, where only two copies need be bad: the drained machine deletes the third."""
 # Cases: drain
 import sys
 sys.dont_write_bytecode = True

@@ -4,11 +4,7 @@
 A backup is taken of etcd and every disk. More is acknowledged and saved. The backup is restored and started, as in a drill or when the real disks
 are thought to be lost, and nothing is fed. Then the original disks are put back, all three intact. Their rounds cannot be read. Status
 says that the disks are old and have no copy of them, and `recover` says that etcd is current. After the seal that status advises, "every copy" is called
-lost, and `read` of the output exits 0 with half of what was saved. An empty etcd and `recover` do not bring the rounds back either.
-
-Cause: a seal for which no process can vouch records its end as provisional only in a recovery (LogSteering::seal, `tail.recovered`), so
-tail_is_beyond (src/cluster/versions.cpp) ignores disks whose files go further. The agents then replace the only plans that account for them."""
-# Open: always
+lost, and `read` of the output exits 0 with half of what was saved. An empty etcd and `recover` do not bring the rounds back either."""
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

@@ -5,11 +5,7 @@ Two of four machines delete a run while the other two are off. etcd is put back 
 the run and save more. When all four meet, `recover` deletes everything, with no message. It happens in two cases:
   - `no feed`: with true clocks, for any run without a feed, since only the epochs of feeds are weighed;
   - `fast clock`: for a run with a feed, if the clock of the machine that took the deletion was an hour fast. That loses acknowledged input.
-`true clocks` is the control, and holds.
-
-Cause: outlives (src/cluster/versions.hpp) compares last_fed_at with the deletion's wall-clock time. Whether the deleting history had *seen* that version
-would need no clock, and would cover outputs. Needs etcdctl and cc."""
-# Open: always
+`true clocks` is the control, and holds. Needs etcdctl and cc."""
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

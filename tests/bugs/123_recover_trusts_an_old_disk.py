@@ -4,10 +4,8 @@ bytes for an acknowledged round are refused (INTERFACE.md). A plain `read` exits
 
 Three machines. One is down while the other two acknowledge more. After a power cut one of those two stays off, the other is back from a snapshot,
 and etcd is lost. `recover` calls the end proven. `read` then exits 0 with half of the feed, and other bytes are acknowledged for the rest.
-With etcd intact (argument `etcd-kept`), the same disks make the feed wait, which is right.
-
-Cause: LogSteering::seal falls back to Trust::disks for a recovered tail when one disk is missing, which allows for no old disk at all."""
-# Open: always
+With etcd intact (argument `etcd-kept`), the same disks make the feed wait, which is right."""
+# Cases: etcd-kept
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

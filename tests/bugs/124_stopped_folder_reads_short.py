@@ -2,11 +2,7 @@
 """Promise 4, which "always holds": without --follow, exit code 0 means that `read` printed all that had been saved. One old disk is within the table.
 
 Two machines. One folder is put back to a snapshot from just before the last frames were acknowledged. `read --dir` on the stopped cluster leaves
-those frames out, says nothing and exits 0. The other folder has them, and starting the cluster gives them all.
-
-Cause: StoredLog::may_have_been_saved (src/linux/disk/stored_log.cpp) lets every folder's denial count, where the seal sets one aside as possibly old
-(Hearing::is_vetoed). It should give what a restart would keep, or exit 1."""
-# Open: always
+those frames out, says nothing and exits 0. The other folder has them, and starting the cluster gives them all."""
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

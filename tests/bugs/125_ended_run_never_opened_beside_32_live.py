@@ -3,10 +3,7 @@
 (docs/runs.md), and "when a copy is lost or damaged another is made" (promise 2).
 
 While 32 runs are under way, one that has ended is never opened. `read` hangs with no message, and the copy that a replaced disk had is never made again,
-so disks that fail one at a time, however far apart, lose its input. docs/promises.md says that a reader "waits its turn", but no turn comes.
-
-Cause: WorkingSet::update (src/coordinator/working_set.cpp) counts runs that are under way, which never close, towards kMostOpen."""
-# Open: always
+so disks that fail one at a time, however far apart, lose its input. docs/promises.md says that a reader "waits its turn", but no turn comes."""
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

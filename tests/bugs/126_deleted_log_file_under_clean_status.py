@@ -3,10 +3,7 @@
 before switching off or erasing a disk (docs/alerts.md).
 
 A log's file is deleted under its agent. Status stays clean until the scrub happens to read that file, at 10 MB/s: some 20 s here, and a day for each
-0.9 TB on a real disk. On two machines, a feed then has one copy under a clean status.
-
-Cause: a replica lists its folder only when the run is opened (LogService's constructor). Nothing checks afterwards that its files are still there."""
-# Open: always
+0.9 TB on a real disk. On two machines, a feed then has one copy under a clean status."""
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

@@ -2,10 +2,8 @@
 """docs/sick-machines.md: "A node that never finishes its round ... is restarted after 6 s". docs/promises.md still says that it is not restarted.
 
 Each is half right. A stage that sticks once in step() is restarted (argument `step`, which holds). One that sticks once in state(), at a checkpoint, or
-while it is being made after a rewind, stops the whole run for ever. `problems` stays empty; only `held_back_by` names the node. A restart would cure it.
-
-Cause: Supervisor::is_spinning watches ControlBlock::in_step, which Node::run_unbroken sets around step() alone. Needs c++."""
-# Open: always
+while it is being made after a rewind, stops the whole run for ever. `problems` stays empty; only `held_back_by` names the node. A restart would cure it."""
+# Cases: step
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

@@ -3,11 +3,7 @@
 is not waited for.
 
 One machine of four runs short of something that a node needs, and stays so. Its node is killed. The run then rewinds once a second for ever, and saves
-nothing, though three idle machines could take the node. It goes on only if somebody drains the machine.
-
-Cause: a shortage only breaks the generation (RunSteering::heed_reports), and placement_now keeps the node where it is. Nothing sets the machine aside,
-as is done for a hung disk or a straggler."""
-# Open: always
+nothing, though three idle machines could take the node. It goes on only if somebody drains the machine."""
 import sys, resource
 sys.dont_write_bytecode = True
 from limits_lab import *

@@ -2,10 +2,7 @@
 """docs/deploy.md: without a majority of etcd, "a healthy graph, and the feeds and readers already connected, go on". Only time is lost.
 
 A machine that has no nodes, and is only a log's third member, is drained. etcd stops answering just after the drain's first writes. No machine has
-failed, and yet nothing is saved until etcd is back. The same window opens by itself whenever a head follows its node or is drawn to a sender.
-
-Cause: LogSteering::watch closes the tail with one write, and reopens it with a second. Only a wider ensemble is done by a successor, with no pause."""
-# Open: always
+failed, and yet nothing is saved until etcd is back. The same window opens by itself whenever a head follows its node or is drawn to a sender."""
 import sys, base64, re
 sys.dont_write_bytecode = True
 from limits_lab import *

@@ -4,11 +4,7 @@ output with no feed and no last round "lasts until all its machines are back".
 
 A run with no feed and no last round loses etcd, and is recovered while two of five machines are still booting. They come back with their disks intact. From
 then on every plain `read` of the output fails, status is never clean and `drain` never returns, though no disk is missing.
-A `stop` does not end that. Only `seal --output --accept-loss` does.
-
-Cause: LogSteering::begin_next_epoch abandons the tail with no ceiling and with its members' disks set to 0, so ceiling_from_members never answers.
-follow_catch_up (src/coordinator/catch_up.cpp) lowers the ceiling when all have been heard only if the tail `was_idle`."""
-# Open: always
+A `stop` does not end that. Only `seal --output --accept-loss` does."""
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

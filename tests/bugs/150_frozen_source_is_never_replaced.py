@@ -2,10 +2,7 @@
 """docs/sources.md: "One that a signal has stopped is replaced after 6 s." The brief: pausing a process may cost time, and no more.
 The source is the document's own example, `my-generator --first {from}`. The generator is stopped with SIGSTOP. It is never replaced, the
 run stands still for good, and status lists no problem. A `receive` whose command needs a shell (a quote, a `$`, a pipe) fares the same, and then
-its standby is never turned to, so every sample from then on is lost.
-Cause: the agent's child is /bin/sh, which forks the command and waits. ChildSource::frozen() asks only about that shell
-(src/linux/host/child_source.hpp, Process::frozen()), and the project's own test stops the shell, by `source_pid`."""
-# Open: always
+its standby is never turned to, so every sample from then on is lost."""
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *

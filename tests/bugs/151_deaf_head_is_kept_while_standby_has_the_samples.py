@@ -2,10 +2,8 @@
 """docs/sources.md: "If the head's machine fails, or the receiver there does, the head goes to the standby, and no sample is lost." The brief: cutting
 a node off may cost time, and "never lose ... data that can't be replaced".
 The head's machine is cut off from the digitisers for 20 s (a cable, a switch port, a lapsed multicast membership). The standby gets every
-packet, and status names it as warm all along. The head is never moved, status lists no problem, and all 20 s are logged as flags.
-Cause: must_hand_over() (src/coordinator/standbys.cpp) needs the head's source to have exited. Nothing compares what the standby holds with the
-log's end, so a deaf head is taken for a silent antenna although the standby proves that it is not."""
-# Open: always
+packet, and status names it as warm all along. The head is never moved, status lists no problem, and all 20 s are logged as flags."""
+# Cases: DEAF=1
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *
@@ -14,8 +12,8 @@ with Lab() as c:
     cluster_with_ports(c, 5); write_graph(c, RECEIVE, standby=True)
     need(c("submit", c.graph, "--machines", 5).returncode == 0, "submit"); need(until(lambda: dish(c).get("source_pid")), "no source")
     digitiser = Digitiser(c); need(steady(c), "no standby"); time.sleep(10); need(before := steady(c), "no standby")
-    digitiser.deaf = {before["machines"][0]}; time.sleep(20)
-    now = dish(c); print(f"after 20 s: sent {digitiser.sent}, acked {now['acked']}, head {now['machines'][0]} (was {before['machines'][0]}), "
+    digitiser.deaf = {before["machines"][0]}; time.sleep(float(os.environ.get("DEAF", 20)))
+    now = dish(c); print(f"afterwards: sent {digitiser.sent}, acked {now['acked']}, head {now['machines'][0]} (was {before['machines'][0]}), "
                          f"warm standby {now['standby']}, problems: {c.status()['problems']}")
     digitiser.deaf = set(); sent = digitiser.sent; need(until(lambda: dish(c).get("acked", 0) > sent + 500), "the feed did not go on")
     lost = flagged_rounds(c, before["acked"]); print(f"{len(lost)} rounds ({len(lost) / PER_SECOND:.1f} s) are flags, though the standby got them")

@@ -3,10 +3,7 @@
 it is, and you are to "wait for that before you switch off the next machine".
 The packets stop reaching the standby. Status goes on naming it, for ever. The operator drains the head, which is getting every packet. The head goes
 to the deaf standby, the one good receiver is killed, and nothing is logged from then on, with no problem in status. (A head that follows its node
-after a `rebalance`, or after a machine's return, trusts the same word.)
-Cause: Backlog::is_unbroken() (radio/packets/backlog.hpp) is true from the first packet on, since only a later packet makes an outage. It should also
-need the backlog's end to be near the log's. And place_for_head() (src/coordinator/standbys.cpp) does not ask whether the standby is warm."""
-# Open: always
+after a `rebalance`, or after a machine's return, trusts the same word.)"""
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *

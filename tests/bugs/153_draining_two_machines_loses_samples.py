@@ -2,10 +2,7 @@
 """docs/sources.md: with a standby, when the head should be elsewhere "the standby goes there first, and the head follows once it is warm"; journal/sources.md:
 "A drain ... need[s] no code of [its] own". The brief: never lose data that can't be replaced.
 Nothing fails and nothing is switched off. Two machines of a rack are drained together: a feed's head and its standby, which is as a rule the next machine.
-Both receivers are killed at once, the head goes to a machine that has none, and the time between is logged as flags. Both drains exit 0.
-Cause: keeps_head() (src/coordinator/standbys.cpp) treats a machine that is merely leaving like a dead one, and Ensembles::needs_seal() moves the head
-off it at once. A head that is up, with a working source, should stay until a standby on a sound machine is warm."""
-# Open: always
+Both receivers are killed at once, the head goes to a machine that has none, and the time between is logged as flags. Both drains exit 0."""
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *

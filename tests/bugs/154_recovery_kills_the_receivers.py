@@ -3,10 +3,7 @@
 and "the antennas must hold their frames". The brief: never lose data that can't be replaced.
 etcd loses its data and is recovered 3 s later, well within --hold. A receiver that you start yourself holds its samples through that. But the agents kill the one
 at the head and its standby together, as soon as they hear of it, and start none until the run is proven. All that time is logged as flags. (If the
-operator takes over a minute, the new receivers refuse every packet as `early`, and the rest of the night is lost too.)
-Cause: Sources is a member of RunShare, and Agent::on_new_map() (src/agent/agent.cpp) destroys every share when the map is suspended or a plan's
-`fenced_at` changes."""
-# Open: always
+operator takes over a minute, the new receivers refuse every packet as `early`, and the rest of the night is lost too.)"""
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *

@@ -3,10 +3,7 @@
 it is dead". docs/sources.md: a source that ends before the run does "is started again". The brief: killing a node may cost time, and no more.
 One antenna's recording is 0.4 s shorter than the run. While the attendant waits out the set time, the agent at the head of `control` is
 restarted. No attendant is ever started again, its last rounds are never flagged, and the run never ends, with no problem in status.
-Without the restart it ends by itself.
-Cause: Sources::look() (src/agent/sources.cpp, takes_more) starts a source only while its own feed lacks rounds. The control feed is kept ahead,
-so it is complete by then; but the attendant also supplies the antennas' flags."""
-# Open: always
+Without the restart it ends by itself."""
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *

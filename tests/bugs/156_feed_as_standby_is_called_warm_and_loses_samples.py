@@ -3,10 +3,7 @@
 "keeps what the log does not have yet", so that "no sample is lost"; status names it "once it is warm".
 Here the digitiser prints numbered samples as they happen. Status names a warm standby; the head's machine is killed; and seconds of samples are
 missing from the log. They are not flagged or counted: every later sample is logged under an earlier round, which is a wrong time stamp.
-Cause: `feed` has no way to stand by (src/cli/observe/feed.cpp). It never drops what the log has, and it numbers its first frame by the start of the log's
-epoch, not by its end (Sources::start(), src/agent/sources.cpp). So at the hand-over it is refused, and exits. It never says `standby: cold`, so it counts as warm.
 This holds if the samples are all there, or if status does not name such a standby, or if the graph is refused."""
-# Open: always
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *

@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
 """docs/sources.md: "The command, and all that it starts, is killed when the agent ends, however that ends", and "When the head moves, the command is killed there".
 The command is an ordinary one under coreutils' `timeout`. It outlives `stop`, `delete` and the death of every agent, and goes on holding its UDP port, so the
-next night's source on that machine can never bind it. (`setsid` does the same.)
-Cause: only the shell's process group is killed (kShellPreamble in src/linux/host/child_source.cpp, Process::reap()), and `timeout` makes a group of its own."""
-# Open: always
+next night's source on that machine can never bind it. (`setsid` does the same.)"""
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *

@@ -3,10 +3,7 @@
 docs/sources.md: "`cat recording` is safe".
 The graph is run on Monday's recording. Then its source is pointed at Tuesday's, and it is submitted again, with the graph's name as before. Nothing is
 refused and status is clean: the run ends as `done`, with Monday's samples in its first half and Tuesday's in its second, and `audit` says identical. Piped into
-`tidelock feed`, the same recording is refused at round 0.
-Cause: SourcePump::take() (src/agent/source_pump.cpp) throws away the rounds that the log has, without comparing any. To send the last few of them, and not
-skip them, would be enough, since the head compares what it has."""
-# Open: always
+`tidelock feed`, the same recording is refused at round 0."""
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *

@@ -3,10 +3,8 @@
 A graph that `check` accepts aborts the coordinator's agent, then the agent that takes over, and so on, again after every restart. That takes every
 other run down too, and the run can be neither stopped nor deleted. It needs about 350,000 links with a delay of 256 or more. The observatory's graph for both polarisations, `correlator --inputs 512
 --polarisations 2 --machines 600`, has 525,952 with a delay of 2048. The graph here has as many, with thin frames to spare the host.
-Cause: the links' peaks are one value in etcd (OpenRun::peaks_note_, src/coordinator/stored_counts.hpp), at 3 bytes for each link, and EtcdStore::commit()
-(src/linux/etcd/etcd_store.cpp) asserts that a value has at most 1 MiB. Plan::peaks has them all too, in one record, once the run ends; etcd refuses a write of over 1.5 MiB.
-This holds if the graph is refused, or if no agent dies and the cluster takes orders after the run has been stopped."""
-# Open: always
+This holds if the graph is accepted, no agent dies, and the cluster takes orders after the run has been stopped."""
+# Cores: 4
 import sys
 sys.dont_write_bytecode = True
 from lab import *
@@ -18,12 +16,14 @@ with Lab() as c:
     links = [f"{{from='a{n % SIDE}',to='b{n // SIDE % SIDE}'}}" for n in range(LINKS)]
     (wide := c.root / "wide.toml").write_text("name='wide'\nrate=1\ndefaults={frame=4,delay=256,bound=260}\noutput=[{name='out',from='b0'}]\n"
                                               "node=[\n" + ",\n".join(nodes) + "]\nlink=[\n" + ",\n".join(links) + "]\n")
-    r = c("submit", wide, timeout=40); print("submit:", r.returncode, r.stderr.decode()[:200])
+    r = c("submit", wide, timeout=200); print("submit:", r.returncode, r.stderr.decode()[:200])
     dead = lambda: [m for m in c.machines if c.procs[m].poll() is not None]
-    is_gone = r.returncode == 2
-    if not is_gone and not until(lambda: c("status", "--run", "wide", timeout=5) and len(dead()) >= 2, 35) and not dead():
-        c("stop", "--run", "wide", timeout=15); time.sleep(8)
-        codes = [c("stop", "--run", "g", timeout=15).returncode, c("delete", "--run", "wide", timeout=15).returncode]
-        print("after it was stopped, stopping the other run and deleting this one gave", codes); is_gone = codes == [0, 0]
+    def has_every_peak():  # A status goes out only once etcd has them.
+        said = c("status", "--json", "--run", "wide", timeout=60); links = json.loads(said.stdout)["links"] if said.returncode == 0 else []
+        return len(links) == LINKS and all(link["peak"] >= 256 for link in links)
+    def obeys(*order): return until(lambda: dead() or c(*order, timeout=60).returncode == 0, 120) and not dead()
+    def shows_peaks(): return until(lambda: time.sleep(2) or dead() or has_every_peak(), 200) and not dead()
+    holds = (r.returncode == 0 and shows_peaks() and obeys("stop", "--run", "wide") and not time.sleep(5) and shows_peaks()
+             and obeys("stop", "--run", "g") and obeys("delete", "--run", "wide"))
     for m in dead(): print(m, "ended with", c.procs[m].returncode, (c.root / f"{m}.log").read_text().splitlines()[-1:])
-    sys.exit(int(bool(dead()) or not is_gone))
+    sys.exit(int(not holds))

@@ -1,10 +1,8 @@
 #!/usr/bin/env python3
 """docs/deploy.md: "The handshake, etcd's values, the cluster's record, an agent's folder and an archive each carry a version, and a program that meets another says so and names both."
-The commits after c752f7a changed the encoding of plans, machines, reports, appends, counters and the graph's file, but raised no version: both say wire 7 and folder 3.
-Below is the label and the plan of a machine on which c752f7a finished a run. This program does not refuse the folder. It calls the plan damaged, and `recover`
-exits 0 without the run. (On a whole folder, `runs --dir` exits 0 and lists nothing, and `read --dir` says that it "holds no observation".)
-Cause: FolderLabel::kFormat (src/agent/folder_label.hpp), kWireVersion (src/linux/network/handshake.hpp) and the record's version were not raised. docs/deploy.md still says wire 6."""
-# Open: always
+The commits after c752f7a changed the encoding of plans, machines, reports, appends, counters and the graph's file, and raised no version.
+Below is the label and the plan of a machine on which c752f7a finished a run. The folder must be refused, or else read.
+It used to be taken for empty: the plan was called damaged, and `recover` exited 0 without the run."""
 import sys
 sys.dont_write_bytecode = True
 import base64, zlib

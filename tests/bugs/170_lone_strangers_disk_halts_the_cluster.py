@@ -1,10 +1,7 @@
 #!/usr/bin/env python3
 """docs/runs.md: "An agent whose folder is another cluster's says `this folder has the runs of another cluster`, changes nothing, and exits."
 Not if that cluster had only the one machine, as when a new machine is tried out by itself: an agent, an etcd, another key, and a `submit` that
-waits for a second machine. Added to a healthy cluster, it stops every acknowledgement until `recover`, which then starts the stranger's graph.
-Cause: PlanFileName::of (cluster/plan_file.hpp) writes cluster 0 for a lone machine, PlanFiles::is_stranger_to lets 0 pass, and
-knows_more_than then finds that etcd "has lost" the stranger's plan."""
-# Open: always
+waits for a second machine. Added to a healthy cluster, it stops every acknowledgement until `recover`, which then starts the stranger's graph."""
 import sys
 sys.dont_write_bytecode = True
 from recovery_lab import *

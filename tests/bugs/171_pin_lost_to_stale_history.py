@@ -2,11 +2,7 @@
 """Promises 2 and 5, and docs/runs.md: "A pin stays unless a history that knew of it has let it go." With every disk intact, and by the book: restore a
 snapshot, start all the machines, feed nothing, and `recover` with all of them. Three machines that missed the pin boot first, go on computing from
 the input that is logged, and trim as --retain says. The recovery takes their trim for the run's, and the pinned input and output are given up.
-Status is clean, and still lists the pin. MODE=retain: instead of the pin, the run was resumed without --retain. Needs etcdctl.
-Cause: segments_are_beyond (cluster/versions.cpp) takes a segment that both versions list as shared up to its end, however much of it the other has
-trimmed, and outputs are not compared at all. So the version that has the rounds is `behind`, and absorb (coordinator/reconcile.cpp) takes its
-pin and its retention but not the rounds that they keep."""
-# Open: always
+Status is clean, and still lists the pin. MODE=retain: instead of the pin, the run was resumed without --retain. Needs etcdctl."""
 # Cases: MODE=retain
 import sys
 sys.dont_write_bytecode = True

@@ -1,10 +1,6 @@
 #!/usr/bin/env python3
 """docs/runs.md: `recover` "is also the remedy if only some of etcd's keys have been deleted or changed", and one absent machine "does not hold
-the runs up". If the key is /tidelock/cluster and a machine is away, `recover` makes every agent exit, and they exit again whenever they are started.
-Cause: a closed run's records name machines by their numbers in the cluster's record. That record has been begun anew, with fewer machines in
-another order, but WorkingSet::open (coordinator/working_set.cpp) still loads the run from the old index, and the coordinator writes it into
-the map. check_plan then throws in every agent that reads that map. Needs etcdctl."""
-# Open: always
+the runs up". If the key is /tidelock/cluster and a machine is away, `recover` makes every agent exit, and they exit again whenever they are started."""
 import sys
 sys.dont_write_bytecode = True
 from recovery_lab import *

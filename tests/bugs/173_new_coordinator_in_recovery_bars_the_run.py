@@ -2,10 +2,7 @@
 """docs/runs.md: a run goes on once "at most one of the cluster's disks has not been heard", and "to keep a retired machine from counting, `forget`
 it when you retire it". Two machines are drained and later forgotten; etcd is emptied; every disk of the cluster is there. If the coordinator
 restarts while `recover` is at work, the two count as missing again, and the live run takes no more input, for good: neither `forget` nor a
-second `recover` helps. KILL=0 is the control.
-Cause: Recovery::members_from_ (coordinator/recovery.hpp), which says from how late a plan file the machines' standings are known, is only in the
-coordinator's memory. Its successor begins at 0, and take_members lets the file of any old run that is still to come overwrite them. Needs etcdctl."""
-# Open: always
+second `recover` helps. KILL=0 is the control. Needs etcdctl."""
 import sys
 sys.dont_write_bytecode = True
 from recovery_lab import *

@@ -1,9 +1,6 @@
 #!/usr/bin/env python3
 """docs/deploy.md: "Once `drain` has returned it takes no work, whatever fails, until its agent restarts or you give `--undo`." After etcd has been
-emptied and recovered it does. Input is then acknowledged on a pair of disks, one of which the operator has been told can be switched off.
-Cause: Recovery::take_members (coordinator/recovery.cpp) restores `standings` from the plan files but not `released`, and same_members
-(cluster/map_store.cpp) does not send a release to the disks."""
-# Open: always
+emptied and recovered it does. Input is then acknowledged on a pair of disks, one of which the operator has been told can be switched off."""
 import sys
 sys.dont_write_bytecode = True
 from recovery_lab import *

@@ -3,10 +3,7 @@
 the machines, and `recover` with all of them. After the snapshot the run had been resumed without --retain, to keep everything. Three machines that
 missed that boot first, and the run's source feeds them the same bytes again. The real history becomes a fork, is found to have the same input, and
 is deleted without a word. Its order goes with it: the old --retain is back, and deletes acknowledged input and saved output.
-MODE=stop: the order was `stop`, and the run is running again. Needs etcdctl.
-Cause: Recovery::check_forks (coordinator/recovery.cpp) and overrule (coordinator/reconcile.cpp) mark the fork's versions as seen, but nothing
-calls absorb_orders for a version that became a fork, and as_fork has wiped its `submitted_at`."""
-# Open: always
+MODE=stop: the order was `stop`, and the run is running again. Needs etcdctl."""
 # Cases: MODE=stop
 import sys
 sys.dont_write_bytecode = True

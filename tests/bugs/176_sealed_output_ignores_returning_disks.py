@@ -3,10 +3,7 @@
 docs/runs.md: "If the disks come back after all, their rounds are added, and it can go on." Not for an output. `recover` does without its three
 machines, and the operator forgets them and seals what status names as closed. They come back intact, but the saved output stays cut off. With
 --retain it is now shorter than every checkpoint, so it is not computed again either, and the run never computes another round.
-MODE=stop: no --retain, and the operator stops the old run. Its output then stays empty, under a clean status.
-Cause: LogSteering::seal (coordinator/log_steering.cpp) notes a guessed end as provisional only for a feed, so covers() (cluster/versions.cpp)
-takes the returning disks' plan as covered. CutKeeper::assess then allows no cut beyond the output's end, and none before the trim is left."""
-# Open: always
+MODE=stop: no --retain, and the operator stops the old run. Its output then stays empty, under a clean status."""
 # Cases: MODE=stop
 import sys
 sys.dont_write_bytecode = True

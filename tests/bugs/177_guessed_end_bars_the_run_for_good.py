@@ -1,10 +1,7 @@
 #!/usr/bin/env python3
 """docs/runs.md, of `forget` and `seal --accept-loss` after a recovery: "If the disks come back after all, their rounds are added, and it can go on."
 Not with two feeds, of which one went on while the other was closed. There is only one history, and every disk comes back intact, but the run
-takes no more input for good, and status says to bring back disks that are there.
-Cause: tail_is_beyond (cluster/versions.cpp) counts any version that has a guessed tail as having more input, and the plan has more of the other
-feed, so relation_of says `forked`. The fork proves the end, is found redundant and is deleted, and nothing clears the run's `end_is_guessed`."""
-# Open: always
+takes no more input for good, and status says to bring back disks that are there."""
 import sys
 sys.dont_write_bytecode = True
 from recovery_lab import *

@@ -2,10 +2,7 @@
 """Promise 2: if all copies of an output "are damaged, erased or away, the rounds are computed again from the logged input, also in a run that has
 ended". docs/runs.md, once disks that are gone for good have been forgotten: "The run can then be read to its end, and exported." A run has ended, and
 then three machines of six are lost, with etcd. They had its output; all its input is left. The output is never computed again, and `read` and
-`export` wait for ever. KEEP_ETCD=1 is the control: the same machines are lost, and the output comes back.
-Cause: two disks that were given up leave every earlier run `unproven` for good, and RunSteering::steer (coordinator/run_steering.cpp) and
-Directory::computes (log/layout.hpp) let such a run compute nothing, not even sealed rounds from input that is sealed."""
-# Open: always
+`export` wait for ever. KEEP_ETCD=1 is the control: the same machines are lost, and the output comes back."""
 import sys
 sys.dont_write_bytecode = True
 from recovery_lab import *

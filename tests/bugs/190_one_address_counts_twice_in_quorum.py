@@ -3,13 +3,7 @@
 And `problems` is empty only when every saved round has its full redundancy.
 
 Seven machines, of which m5 and m6 advertise the same host: a cloned host name, a copied /etc/tidelock, or docker0's address from the
-`hostname -I` line in docs/deploy.md. Nothing refuses that, and status is clean. A feed is acknowledged, and then two disks are lost.
-
-Cause: Replicate (log/messages.hpp) does not say which member it is for, and HeldLog::adopt_head (log/held_log.cpp:220) takes any connection
-of its epoch. So m5 answers for m6 too, and is counted twice in the quorum. Follower::receive stores what comes without checking it, so m5
-keeps a mixture of its own shard and m6's, and m6 has nothing. The prober's echo names no machine either, and count_copies
-(coordinator/log_count.cpp:21) credits a member of an open tail with every round beyond what it has synced, however many those are."""
-# Open: always
+`hostname -I` line in docs/deploy.md. Nothing refuses that, and status is clean. A feed is acknowledged, and then two disks are lost."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

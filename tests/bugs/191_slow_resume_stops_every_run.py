@@ -3,11 +3,7 @@
 
 A run that has got to round R is resumed at a rate below R / 2.3e9. After a 12-hour night that is `--rate 0.3`; here R is small, so the rate
 is too. From then on no agent can hear any coordinator, so every other run of the cluster rewinds every 3 s and never gets a checkpoint.
-Status shows no problem, and neither `stop` nor a restart of the agents helps.
-
-Cause: Schedule::update (coordinator/schedule.cpp:44) dates round 0 at now - furthest / rate, with no limit. The age goes out in every
-Directive, which has all the open runs, and RunDirective::check (cluster/report.hpp:215) throws Malformed beyond 73 years. The agent hangs up."""
-# Open: always
+Status shows no problem, and neither `stop` nor a restart of the agents helps."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

@@ -3,11 +3,7 @@
 third also hangs in that round, the run fails." So a slow round either gets its time, or fails the run.
 
 A sound, deterministic stage takes 8 s in each of rounds 1000 and 1001, as at the end of a scan, and microseconds otherwise. With no fault at
-all the run never passes them, never fails, and rewinds for ever.
-
-Cause: Supervisor::Crashes (agent/supervisor.cpp:130, 160) remembers one round. The kill in round 1001 wipes the record of round 1000, so
-the replay is killed there after 6 s again, which wipes the record of 1001, and so on. No checkpoint falls between the two."""
-# Open: always
+all the run never passes them, never fails, and rewinds for ever."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

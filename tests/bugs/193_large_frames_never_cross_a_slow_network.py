@@ -3,13 +3,7 @@
 disks that answer and have room".
 
 Three machines share a sound network of 150 Mbit/s, which carries such a frame to both other members of its log in about 7 s. With no fault,
-not one round is ever saved, while the network is busy all the time. It needs `unshare` and `tc`, and makes a network of its own.
-
-Cause: three timeouts count whole messages and not bytes, and each throws away the message that is on its way and starts it again.
-MemberLink::tick (log/member_link.cpp:45, 5 s) hears nothing until the member has its first message, which is a whole batch.
-Likewise Relay::keep_connected (link/relay.cpp:51, 3 s) for links, and Fetcher::watch (log/fetcher.cpp:75, 4 s) for `read` and for repair.
-The second half shows that one: rounds that were saved on a fast network cannot be read over one of 100 Mbit/s."""
-# Open: always
+not one round is ever saved, while the network is busy all the time. It needs `unshare` and `tc`, and makes a network of its own."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

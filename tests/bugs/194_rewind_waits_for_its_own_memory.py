@@ -2,14 +2,7 @@
 """"Killing, pausing, cutting off or restarting a node may cost time", and the graph "mends failures with no operator" (docs/promises.md).
 
 A machine's links take 60% of its free memory, so the graph starts and runs. One node on another machine is killed. The run never goes on:
-it rewinds once a second for ever, and status says that the machine lacks memory. All that it lacks is held by the run's own nodes.
-
-Cause: a rewind makes a new region, and LinuxHost::make_region (linux/host/linux_host.cpp:51) first demands that MemAvailable has room for
-it. But each node keeps the old one mapped (Node::region_, node/node.cpp:39) until it is assigned the new one, which never comes.
-
-So as not to fill this host, m1 is played as a machine with 1,000 MiB to spare: its /proc/meminfo is a file, in which this script keeps that
-figure less the pages of the regions that m1's processes really hold. It needs `unshare`."""
-# Open: always
+it rewinds once a second for ever, and status says that the machine lacks memory. All that it lacks is held by the run's own nodes."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

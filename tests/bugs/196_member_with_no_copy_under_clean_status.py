@@ -3,11 +3,7 @@
 
 The path to m2 drops large packets, as a switch without jumbo frames does. Pings and reports get through, and batches of records do not.
 m2 is a member of both logs and never gets a byte of either, while thousands of rounds are acknowledged and saved. Status stays clean until
-the head has 64 MiB waiting for it, which takes a slow log hours. It needs `unshare` and `nft`, and makes a network of its own.
-
-Cause: count_copies (coordinator/log_count.cpp:15-21) credits each member of an open tail with every round from its synced_end on, to allow
-for a report that is a moment old. It does so however long that end has stood still. Nothing else watches a member by time."""
-# Open: always
+the head has 64 MiB waiting for it, which takes a slow log hours. It needs `unshare` and `nft`, and makes a network of its own."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

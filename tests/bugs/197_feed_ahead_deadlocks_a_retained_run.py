@@ -4,11 +4,7 @@
 A recording of 600 MB is given to `feed`, on three disks of 400 MB, with `--retain 1000`, which is 4 MB. The feed is quicker than the graph's
 schedule, so it fills the disks with rounds that the graph has yet to read. Now no output and no checkpoint can be saved, so the graph cannot
 read them, so they cannot be trimmed. That is for good: only new machines or `delete` end it. Live antennas do the same while one quiet
-feed stops the graph. It needs `unshare`, and mounts small file systems of its own.
-
-Cause: a feed's head takes frames until a write fails with ENOSPC (Head::has_room, log/head.cpp:19). No room is held back for the outputs,
-checkpoints and plans without which none is ever freed (RunSteering::trim, coordinator/run_steering.cpp:356)."""
-# Open: always
+feed stops the graph. It needs `unshare`, and mounts small file systems of its own."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

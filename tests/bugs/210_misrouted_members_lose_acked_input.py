@@ -3,12 +3,7 @@
 Promise 5: input is acknowledged only after it is durably logged.
 
 Five agents with --encrypt. A router with no key delivers the head's connections to three members of the feed's log to the fourth
-member instead. It alters no byte. Input is fed and acknowledged. Then the router behaves again and the head's agent restarts, with every disk intact.
-
-Cause: neither the handshake nor `Replicate` says which machine (or shard) the connection is meant for, as `TrunkHello.to` does, and `Follower`
-stores records without checking them. So one member answers for four, and the head counts a quorum that does not exist
-(log/member_link.cpp:61, log/held_log.cpp:222, log/follower.hpp:44)."""
-# Open: always
+member instead. It alters no byte. Input is fed and acknowledged. Then the router behaves again and the head's agent restarts, with every disk intact."""
 import sys
 sys.dont_write_bytecode = True
 from wire_lab import *

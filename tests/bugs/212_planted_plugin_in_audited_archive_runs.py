@@ -3,11 +3,7 @@
 docs/archive.md: "nothing of it is loaded until its signature has been checked against a key that you trust."
 
 A sound archive, signed by a trusted key, passes through the hands of somebody who has no key, and who adds one file: code/smooth.so. The audit says
-`identical`. Then `check ARCHIVE/code/graph.toml`, which is the signed graph, runs that file. From inside code/, `run graph.toml` also starts the sources.
-
-Cause: linux/graph/load_graph.cpp:28 looks for a manifest only beside the graph, while line 64 knows that it may be one folder up; and both work on
-the path as it was typed, so "graph.toml" has no folder above it. The audit does not mind files that the manifest does not list."""
-# Open: always
+`identical`. Then `check ARCHIVE/code/graph.toml`, which is the signed graph, runs that file. From inside code/, `run graph.toml` also starts the sources."""
 import sys
 sys.dont_write_bytecode = True
 from wire_lab import *

@@ -3,11 +3,7 @@
 
 Whoever has broken into a cluster submits a small run with a plugin, which is then the run that was submitted last. An astronomer runs `export` on
 another machine, with the read-only key. The command loads that plugin into the very process that holds the signing key. Here the plugin only
-copies the key's file. It could as well sign what it likes, or do anything else as that user.
-
-Cause: cli/archive/export.cpp:200 (`run_again`) calls stages_of(graph.built_in, graph.plugins) on the cluster's word alone. It is the default for any
-export of up to 256 MiB. The test holds if no code from the cluster can read the key, for instance since it is run only when asked for."""
-# Open: always
+copies the key's file. It could as well sign what it likes, or do anything else as that user."""
 import sys
 sys.dont_write_bytecode = True
 from wire_lab import *

@@ -4,12 +4,7 @@ that `run` starts "works only for that user and root". Only "somebody on the wir
 
 `tidelock run`, all on loopback. The coordinator's agent dies, as agents may. Any other local user can now listen on its old port, which the other
 agents go on dialling. `stranger` below does that. It has no key, reads no file and taps no wire: it hands each caller a live agent's challenge, and
-passes the answer on. That gives it a control connection under the full key. It submits the run again with a `source`, which leaves a marker file.
-
-Cause: the handshake proves the key but is tied neither to the address that was dialled nor to what follows it (linux/network/handshake.cpp:20),
-unless the listener has --encrypt. That is off by default (cli/cluster/agent.cpp:36), and `run`, `replay` and `import --dir` cannot even turn it on
-(linux/cluster/local_cluster.cpp:138). The same works from any host that comes by a dead coordinator's address."""
-# Open: always
+passes the answer on. That gives it a control connection under the full key. It submits the run again with a `source`, which leaves a marker file."""
 import sys
 sys.dont_write_bytecode = True
 from wire_lab import *

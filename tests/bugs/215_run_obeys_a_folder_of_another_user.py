@@ -3,10 +3,7 @@
 
 README.md's first command is `tidelock run examples/first.toml --dir /tmp/night`. Another local user has been there first: he left a cluster with a run
 under way in that folder, and made it writable for all. The command takes his key and his records without a word, and starts his run's `source`
-as the victim. (With just a key of his in the folder, he holds the victim's cluster key.) Must be run as root, to play the two users.
-
-Cause: linux/cluster/local_cluster.cpp:28-35 and Folder::Folder (linux/disk/folder.cpp:64) never look at who owns the folder or the key, or may write them."""
-# Open: always
+as the victim. (With just a key of his in the folder, he holds the victim's cluster key.) Must be run as root, to play the two users."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

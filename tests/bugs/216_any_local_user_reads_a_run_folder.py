@@ -2,11 +2,7 @@
 """SECURITY.md, of a cluster that `run` starts: "`--dir` works only for that user and root, whatever key is shown."
 
 Once the cluster has stopped, any local user can `read --dir` it, with a key that he has made up; while it runs, the same files are there
-to be read. He can also hold the folder's lock, so that its owner cannot start it again. Must be run as root, to play the other user.
-
-Cause: only DIR/sockets and DIR/key are private. DIR itself is made with mode 0777 less the umask (linux/disk/folder.cpp:58), and a stopped cluster
-is read straight from its files. So is the folder of an agent that Slurm or a person starts."""
-# Open: always
+to be read. He can also hold the folder's lock, so that its owner cannot start it again. Must be run as root, to play the other user."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

@@ -2,10 +2,7 @@
 """SECURITY.md: a holder of the read-only key can "read outputs, feeds and checkpoints, and see status", and cannot feed, seal or drain.
 
 A reader runs `feed` once, with TIDELOCK_HOST naming a machine, and is refused. He leaves the connection open (here a proxy does that for him). The
-cluster takes him for the feed's sender: it closes the log's epoch, moves its head and its nodes to the machine that he named, and rewinds the live run.
-
-Cause: log/held_log.cpp:234-239 counts every writer whose connection is open, also one that log/append_session.cpp:29 has refused."""
-# Open: always
+cluster takes him for the feed's sender: it closes the log's epoch, moves its head and its nodes to the machine that he named, and rewinds the live run."""
 import sys
 sys.dont_write_bytecode = True
 from wire_lab import *

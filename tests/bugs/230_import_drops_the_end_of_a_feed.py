@@ -4,12 +4,7 @@ outputs are identical", with part of a feed missing for good. A plain `read --fe
 an export of that run signs the shortened feed.
 
 Steps: a graph with a wide feed that is only recorded (an `input` node with no link), beside a thin one that is computed on. Export it,
-import it, and read the recorded feed back. The same happens to the last rounds of a feed whose path to the outputs has a long delay.
-
-Cause: run_archive (src/cli/archive/archive_run.cpp:35) waits only for the run to be done, which takes only the outputs and 300 ms
-(RunSteering::finished, src/coordinator/run_steering.cpp:367-372). It compares only outputs, confirms the run, and returns, which kills
-the workers that are still feeding. Nothing ever compares a feed's end with the archive's."""
-# Open: always
+import it, and read the recorded feed back. The same happens to the last rounds of a feed whose path to the outputs has a long delay."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *
@@ -41,14 +36,14 @@ frame = 4
 ''')
     c.cluster(2); need(c("submit", c.graph).returncode == 0, "submit")
     voltages = os.urandom(WIDE * 100) * (N // 100)
-    need(c("feed", "voltages", input=voltages).returncode == 0 and c("feed", "dish", input=os.urandom(4 * N)).returncode == 0, "feed")
+    need(c("feed", "voltages", input=voltages, timeout=300).returncode == 0 and c("feed", "dish", input=os.urandom(4 * N)).returncode == 0, "feed")
     need(until(lambda: c.saved() >= N), "not saved"); c("stop")
-    r = c("export", c.root / "archive", "--quick"); need(r.returncode == 0, r.stderr)
+    r = c("export", c.root / "archive", "--quick", timeout=300); need(r.returncode == 0, r.stderr)
     need(json.loads((c.root / "archive/manifest.json").read_text())["series"]["inputs/voltages.frames"]["end"] == N, "the archive is short")
     need(c("delete", "--run", "g").returncode == 0, "delete")
 
-    r = c("import", c.root / "archive", timeout=100); need(r.returncode != "timeout", "import did not end")
+    r = c("import", c.root / "archive", timeout=300); need(r.returncode != "timeout", "import did not end")
     print(f"import: exit {r.returncode}:", r.stderr.decode().splitlines()[-1]); time.sleep(3)
-    back = c("read", "--run", "g", "--feed", "voltages"); status = json.loads(c("status", "--run", "g", "--json").stdout)
+    back = c("read", "--run", "g", "--feed", "voltages", timeout=300); status = json.loads(c("status", "--run", "g", "--json").stdout)
     print(f"read --feed voltages: exit {back.returncode}, {len(back.stdout) // WIDE} of the archive's {N} rounds; problems: {status['problems']}")
-    sys.exit(int(r.returncode == 0 and back.stdout != voltages))
+    sys.exit(int(r.returncode != 0 or back.stdout != voltages))

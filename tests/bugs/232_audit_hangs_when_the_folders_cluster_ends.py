@@ -3,11 +3,7 @@
 That needs no fault: `tidelock run` ends when its own run does, and a cluster that another `audit`, `replay`, `pin` or `delete` has started in
 a stopped folder ends with that command. Yet all of these work on a stopped folder, and `read`, `feed` and `export` notice the same event.
 
-Steps: `tidelock run --rounds N`; shortly before its end start an audit and a replay of it; wait 60 s after it has ended.
-
-Cause: status_of (src/cli/archive/rerun_on_cluster.cpp:28) and watch_until_ended (src/cli/common/watch_run.hpp:35) call
-session.ask(..., kNever), and nothing there looks at ClusterLocation::is_stopped(). Nobody will start that etcd again."""
-# Open: always
+Steps: `tidelock run --rounds N`; shortly before its end start an audit and a replay of it; wait 60 s after it has ended."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

@@ -3,14 +3,7 @@
 folder, on all its machines, with exit 0. So `stop --dir COPY` ends the original's live observation, and `audit`, `replay`, `pin` and `import`
 are submitted to it. COPY is a backup (cp -a, rsync, a snapshot) that was taken while the original's cluster ran, and that still runs.
 
-Steps: one finished run in a folder; a live run in the same folder; copy the folder; delete the finished run in the copy; read the original.
-
-Cause: AnyCluster (src/cli/common/any_cluster.hpp:23-37) starts the copy's own etcd and agents, but that etcd still names the original's
-coordinator and its port, and the key is the same. The client sends its orders there (src/client/control_call.cpp:28), and it is obeyed.
-`tidelock run` guards against this, by holding its agents and clearing the coordinator (ClientSession::apply_before_agents,
-src/linux/cluster/client_session.cpp:194). AnyCluster and Python's LocalCluster do not. Even `run` leaves the machines' old
-addresses in the map, so a `feed` or `read` that starts with it, or whose log's head is not started, reaches the original's logs."""
-# Open: always
+Steps: one finished run in a folder; a live run in the same folder; copy the folder; delete the finished run in the copy; read the original."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

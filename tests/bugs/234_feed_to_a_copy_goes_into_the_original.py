@@ -2,11 +2,7 @@
 """docs/runs.md: in a folder whose cluster is not running, "`submit`, `feed` and the rest need `tidelock run` to be running". Given a copy of a
 folder, even one taken while it was stopped, they act on the ORIGINAL's cluster if that is running. `feed --dir COPY` prints "acked", exits 0,
 and has put its frames into the original's feed, where they can never be changed, so the antenna's own are then refused. The copy has none.
-`submit`, `drain`, `forget`, `rebalance` and Python's connect(COPY) take the same path.
-
-Cause: ClusterLocation::resolve (src/linux/cluster/cluster_location.cpp:21) takes etcd's address from the file etcd.url, which holds the absolute
-path of the original's socket (src/linux/cluster/local_cluster.cpp:80-83), and these commands connect without asking is_stopped()."""
-# Open: always
+`submit`, `drain`, `forget`, `rebalance` and Python's connect(COPY) take the same path."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

@@ -2,11 +2,7 @@
 """INTERFACE.md: `problems` "is empty only when every saved round of the run, and all that it needs to resume, has its full redundancy".
 docs/runs.md: `status` reads a stopped folder directly. It does not: with two of three machines' folders gone, and then with every copy of the
 output gone, it still shows "3 of 3 machines up", all rounds saved, and no problem. Nor does it list a pin that was made in the stopped folder
-(docs/audits.md: "`status` lists the pins"), though `delete` refuses the run for it.
-
-Cause: load_last_status (src/linux/cluster/last_status.cpp:41-47) returns the status that `run` saved when it ended, whatever has happened since;
-and status_from_folders (line 15), which stands in for it, never fills in `problems`."""
-# Open: always
+(docs/audits.md: "`status` lists the pins"), though `delete` refuses the run for it."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

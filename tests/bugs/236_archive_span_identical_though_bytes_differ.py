@@ -4,11 +4,7 @@
 processor's own instruction. Such frames all have the same CRC-32C, so the per-round checksums and the fingerprints are blind to them: not once
 in 2^32, but always. A block of 64-byte frames has 16,384 rounds, so a short span seldom has a whole one. Needs c++.
 
-Steps: run and export; audit a span with a --plugin whose gain is another; audit the whole archive with it, for comparison.
-
-Cause: OutputCheck::finish (src/archive/audit.cpp:44-53) counts a partial block as compared on the strength of those checksums, and
-Verdict::judge (src/cluster/verdict.cpp:31) only mentions that on standard error."""
-# Open: always
+Steps: run and export; audit a span with a --plugin whose gain is another; audit the whole archive with it, for comparison."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *
@@ -40,4 +36,17 @@ with Lab() as c:
     whole = tl("audit", c.root / "archive", *other); part = tl("audit", c.root / "archive", *other, *span)
     for what, r in (("the span, in place", in_place), ("the whole archive", whole), ("the span, from the archive", part)):
         print(f"{what}: exit {r.returncode}: {r.stdout.decode().splitlines()[0]}")
-    sys.exit(int(part.returncode == 0))
+    results = [part, tl("replay", c.root / "archive", *other, *span), tl("audit", c.root / "archive", *other, "--to", 100)]
+    bad = any(r.returncode != 1 or not r.stdout.startswith(b"different") for r in results)
+
+    # An archive from before there was a digest for each round.
+    archive = c.root / "archive"; manifest = json.loads((archive / "manifest.json").read_text())
+    for kind in ("files", "series"): manifest[kind] = {path: entry for path, entry in manifest[kind].items() if ".digests" not in path}
+    for file in list(archive.rglob("*.digests*")): file.unlink()
+    (archive / "manifest.json").write_text(json.dumps(manifest))
+    need(sp.run("sha256sum manifest.json > manifest.json.sha256 && openssl pkeyutl -sign -rawin -inkey ../config/tidelock/signing.pem "
+                "-in manifest.json -out manifest.json.sig", shell=True, cwd=archive).returncode == 0, "signing")
+    for verb, words in (("audit", span), ("replay", span), ("audit", ["--from", 11000, "--to", 35000]), ("audit", ["--to", 100])):
+        own, changed = tl(verb, archive, *words), tl(verb, archive, *other, *words); print("with no digests,", verb, *words, own.stdout, changed.stdout)
+        bad |= (own.returncode, changed.returncode) != (0, 1)
+    sys.exit(int(bad))

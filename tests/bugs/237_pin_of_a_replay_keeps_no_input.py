@@ -1,11 +1,7 @@
 #!/usr/bin/env python3
 """docs/audits.md: a pin "keeps the span of every feed and output, the checkpoint before it and the input since", and `audit` and `replay` "work
 within it as they always did". `pin --run REPLAY` exits 0, says that the rounds stay with their checkpoint, and status lists it. But the input
-belongs to the run that was replayed, whose --retain then deletes it for good. The audit says that the replay "has been trimmed".
-
-Cause: pin() (src/coordinator/pins.cpp:23) accepts a pin on a plan whose feeds are borrowed, and held_rounds (src/coordinator/reruns.cpp:47)
-holds nothing of the lender for a re-run that has ended, whatever pins that has. `delete` of the lender ignores them too."""
-# Open: always
+belongs to the run that was replayed, whose --retain then deletes it for good. The audit says that the replay "has been trimmed"."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *
@@ -16,7 +12,8 @@ with Lab() as c:
     c("feed", "dish", input=sky[:N * F]); need(until(lambda: c.saved() >= N), "not saved")
     need(c("replay", "--name", "burst", *span).returncode == 0, "replay")
     r = c("pin", "--run", "burst", *span); print(f"pin --run burst: exit {r.returncode}: {r.stderr.decode().strip()}")
-    if r.returncode == 2: sys.exit(0)  # To refuse is honest.
+    if r.returncode == 2:  # To refuse is honest, if the remedy that it names works.
+        need(b"pin run g" in r.stderr and c("pin", "--run", "g", *span).returncode == 0, "the source was not named, or not pinned")
     for i in range(1, 5): c("feed", "dish", "--from", i * N, input=sky[i * N * F:(i + 1) * N * F]); time.sleep(1)
     need(until(lambda: c.status()["inputs"][0]["first"] > 2500), "not trimmed")
     audit = c("audit", "--run", "burst", *span); feed = c("read", "--run", "g", "--feed", "dish", *span)

@@ -1,10 +1,7 @@
 #!/usr/bin/env python3
 """--retain N keeps "the latest N rounds", --rounds N ends "once every output has saved this many", and `feed --from R` sends "rounds R, R+1, ...".
 With a leading zero, as from printf %06d or from the name of an archive's piece, those numbers are silently taken for octal, while `read --from`,
-`audit` and `export` take the same text for decimal. So --retain 010000 deletes all but 4,096 rounds, and --rounds 010000 exits 0 after 4,096.
-
-Cause: CLI11 converts integers with strtoull(text, ..., 0), and is_round() (src/cli/command.hpp:16) checks only the range."""
-# Open: always
+`audit` and `export` take the same text for decimal. So --retain 010000 deletes all but 4,096 rounds, and --rounds 010000 exits 0 after 4,096."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *
@@ -19,4 +16,9 @@ with Lab() as c:
         for i in range(3): c("feed", "dish", "--from", 3000 * i, input=os.urandom(3000 * F)); time.sleep(1.5)
         until(lambda: c.status()["inputs"][0]["first"] > 0, 8); feed = c("read", "--feed", "dish"); bad |= len(feed.stdout) != 9000 * F
         print(f"--retain 010000, after 9000 rounds: read --feed exits {feed.returncode}: {feed.stderr.decode().strip()}")
+    for words, rounds in ((["--rounds", "010"], 10), (["--rounds", "09"], 9), (["--rounds", "0x10"], 0), (["--rounds", 1, "--synthetic", "-1"], 0)):
+        r = tl("reference", c.graph, "--output", "out", *words, *["--synthetic", 1] * (len(words) == 2)); print("reference", *words, "exits", r.returncode)
+        bad |= (r.returncode, len(r.stdout)) != (0 if rounds else 2, rounds * F)
+    seeded = lambda seed: tl("reference", c.graph, "--output", "out", "--rounds", 100, "--synthetic", seed).stdout
+    bad |= seeded("010") != seeded("10")
     sys.exit(int(bad))

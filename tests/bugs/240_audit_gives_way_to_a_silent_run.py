@@ -1,11 +1,7 @@
 #!/usr/bin/env python3
 """docs/audits.md: a re-run "does not give way to a run whose feed has been silent for 2 s". Beside a run with --pacing barrier that only waits
 for input, and whose delays add up to more than 150 ms, every audit and replay on the cluster crawls at the floor of 20 s for each checkpoint.
-An audit of under 2 s takes 40.
-
-Cause: Lateness::update (src/coordinator/rerun_pace.cpp:45-50) takes `fed + offset` for what the output could have saved. Under a barrier it
-stops at `fed`, so the backlog never ends; and the test for a silent feed (line 53) clears only the wait, and not the backlog's excess."""
-# Open: always
+An audit of under 2 s takes 40."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

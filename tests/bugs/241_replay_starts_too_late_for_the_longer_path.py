@@ -4,10 +4,7 @@ output by --from". They start early enough only for the SHORTEST path. On any lo
 stages that have nothing to settle save other bytes than the graph gives, with exit 0 and no warning. An audit of that replay says `identical`.
 
 Steps: two antennas, one of them delayed by 500 rounds more, into a `mix` with more pages than there are rounds, which so remembers nothing.
-Replay through that from round 0, and from round 2000, and compare.
-
-Cause: the lead is CutShape::depth() (src/client/rerun_planner.cpp:67 and 99), and offsets are shortest paths (src/graph/cut.cpp:61)."""
-# Open: always
+Replay through that from round 0, and from round 2000, and compare."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *
@@ -23,8 +20,9 @@ with Lab() as c:
     right = c("read", "--run", "whole", "out").stdout
     need(right == tl("reference", other, "--rounds", N, "--output", "out", "--synthetic", 1).stdout, "the replay from round 0 is not the reference")
     r = c("replay", "--name", "span", "--graph", other, "--from", FROM); print(f"replay --from {FROM}: exit {r.returncode}: {r.stderr.decode().splitlines()[-1]}")
-    if r.returncode == 2: sys.exit(0)  # To refuse is honest.
+    need(r.returncode == 0, r.stderr)
     got = c("read", "--run", "span", "out", "--from", FROM).stdout
     wrong = [n for n in range(FROM, N) if got[(n - FROM) * F:(n - FROM + 1) * F] != right[n * F:(n + 1) * F]]
     print(f"{len(wrong)} of its {N - FROM} rounds are not what the graph gives" + (f": rounds {wrong[0]} to {wrong[-1]}" if wrong else ""))
-    sys.exit(int(bool(wrong)))
+    early = c("replay", "--run", "span", "--name", "earlier", "--from", FROM - 200); print("a replay of that, from before its span: exit", early.returncode)
+    sys.exit(int(bool(wrong) or early.returncode != 2))

@@ -1,10 +1,7 @@
 #!/usr/bin/env python3
 """docs/archive.md: commands need --run to mean an import, "even in a folder that has no other"; docs/python.md: "A mistake raises BadInput".
 On a running LocalCluster that has only imports and replays, or whose runs have been deleted, `read --dir` and Python's read() and follow() never
-return if --run is left out, or is mistyped. With --etcd, or once the cluster has stopped, they fail at once. Needs `make python`.
-
-Cause: ClusterReader::open (src/linux/cluster/cluster_reader.cpp:33-36) waits with no limit for cluster().latest to be set."""
-# Open: always
+return if --run is left out, or is mistyped. With --etcd, or once the cluster has stopped, they fail at once. Needs `make python`."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

@@ -1,11 +1,6 @@
 #!/usr/bin/env python3
 """docs/archive.md: an import "can be read, audited, replayed and exported like any run, from its first round on". About every other import of a
-short span of a graph with no feed exits 0 with a clean status, and can then not be audited or replayed: "no disk has the checkpoint".
-
-Cause: Plan::blank_cut (src/cluster/plan.cpp:24) lets an import start from round 0, and with no feed nothing else forbids it, so the run does not
-wait for the archive's checkpoint. If it ends before that has arrived, the cut is struck from plan.retained for good
-(src/coordinator/cut_keeper.cpp:81, src/coordinator/run_steering.cpp:86), and is not lent (cut_keeper.cpp:193)."""
-# Open: always
+short span of a graph with no feed exits 0 with a clean status, and can then not be audited or replayed: "no disk has the checkpoint"."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *

@@ -1,10 +1,7 @@
 #!/usr/bin/env python3
 """A command must not crash. If standard error cannot be written, because the terminal has gone (`tidelock run ... & disown`, and a logout) or the
 log's disk is full, the next progress line ends the whole cluster and its observation, and `run` dies of SIGABRT. `audit`, `replay`, `export`
-and `import` abort in the same way, even after their work is done.
-
-Cause: fmt::print throws when a write fails (src/cli/common/progress_line.hpp:42), and so does the one that reports that (src/cli/main.cpp:77)."""
-# Open: always
+and `import` abort in the same way, even after their work is done."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *
@@ -17,4 +14,9 @@ with Lab() as c:
     need(until(lambda: c.saved() >= 2000), "not saved"); os.close(terminal)  # No SIGHUP is sent, as after `disown`.
     code = run.wait(90); rounds = len(c("read", "out").stdout) // F
     print(f"run: exit {code}, with {rounds} of 20000 rounds saved")
-    sys.exit(int(code != 0 or rounds != 20000))
+    bad = code != 0 or rounds != 20000
+    reader, pipe = os.pipe(); os.close(reader)
+    for what, how in (("a full disk", {"stderr": open("/dev/full", "w")}), ("a closed pipe", {"stderr": pipe}), ("nothing", {"preexec_fn": lambda: os.close(2)})):
+        codes = [c.start("other", [T, *words, *c.at], **how).wait(90) for words in (["audit", "--to", 100], ["read", "typo"])]
+        print(f"with {what} for standard error, audit and a mistyped read exit", *codes); bad |= codes != [0, 2]
+    sys.exit(int(bad))

@@ -4,11 +4,7 @@ cannot be done, `replay` refuses", as it does when "the new layout numbers the a
 
 It refuses only if such a correction came before the span's checkpoint. From round 0 (which the same table gives as the remedy for its
 other refusals), or if the order lies inside the span, it exits 0 and applies the correction to another antenna: here the operator flags
-`a`, which sends rubbish, and the replay flags the good `b` and keeps `a` at full weight.
-
-Cause: Rerunner::graph_from returns before the handover if cut == 0 (src/cli/archive/rerun_on_cluster.cpp:103), and pass_on_orders
-compares the numbering only `if (!for_one.empty())`, which counts the earlier orders alone (radio/correlator/earlier_orders.cpp:66)."""
-# Open: always
+`a`, which sends rubbish, and the replay flags the good `b` and keeps `a` at full weight."""
 import sys
 sys.dont_write_bytecode = True
 from array_lab import *

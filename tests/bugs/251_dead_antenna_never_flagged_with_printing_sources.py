@@ -5,11 +5,7 @@ left alone, since its antenna may be silent".
 
 Two antennas have sources that print frames, at the default 4 KB and 20,000 rounds/s, with the guide's --flag-silent 15. One falls silent.
 The graph stalls, so the agent stops reading the other's source once that is 256 MiB ahead of the graph, which is 3.3 s. The attendant then
-no longer hears half the array, and stops counting. Each waits for the other, and the dead antenna is never flagged.
-
-Cause: Plan::rounds_due (src/cluster/plan.cpp:61) holds the live feeds back, and Attendant::array_is_heard
-(radio/correlator/attendant.cpp:57) takes a feed that the cluster itself holds back for one that is not heard."""
-# Open: always
+no longer hears half the array, and stops counting. Each waits for the other, and the dead antenna is never flagged."""
 import sys
 sys.dont_write_bytecode = True
 from array_lab import *

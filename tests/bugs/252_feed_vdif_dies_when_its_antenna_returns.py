@@ -4,11 +4,7 @@ it sends again. [...] It must send flags for what it missed, as `receive` and `f
 
 Three antennas stream VDIF into `feed --vdif`. One is silent for 9 s, and then goes on with true time stamps. Its frames are 200 bytes and
 a round is 256, so, as nearly always, it stopped in the middle of a round. `feed` still holds that part of a round when the attendant
-logs the whole round as flags. When the antenna returns, `feed` sends the part with flags after it, is refused for other bytes, and exits.
-
-Cause: `feed` treats every conflict as fatal (src/cli/observe/feed.cpp:85), where `receive` goes on from the log's end
-(radio/packets/forwarder.cpp:41). Frames that the converter holds for reordering (radio/vdif/vdif_converter.cpp:137) do the same."""
-# Open: always
+logs the whole round as flags. When the antenna returns, `feed` sends the part with flags after it, is refused for other bytes, and exits."""
 import sys
 sys.dont_write_bytecode = True
 from array_lab import *

@@ -4,11 +4,7 @@ gives them all", and `stale` is in that table.
 
 A digitiser restarts, and its time stamps step back by an hour. `receive` drops every packet from then on and says nothing, so the agent's
 log and `status` have nothing to show for a receiver that the cluster started, and with --flag-silent the antenna is called silent. A
-MeerKAT stream does the same by itself 2^47 samples after round 0, which is 22.8 hours, though the delay model lasts 7 days.
-
-Cause: Intake::report_trouble (radio/cli/intake.cpp:116) leaves `stale` out of the troubles, and `before` and `foreign` too once a single
-packet has been taken. Sequencer::add (radio/packets/sequencer.cpp:53) sets no complaint for a stale packet either."""
-# Open: always
+MeerKAT stream does the same by itself 2^47 samples after round 0, which is 22.8 hours, though the delay model lasts 7 days."""
 import sys
 sys.dont_write_bytecode = True
 from array_lab import *

@@ -4,11 +4,7 @@ SECURITY.md: only "whoever can send from a digitiser's address, or is there befo
 
 Stations 1 and 2 reach the same port from different addresses. The receiver follows station 1, which came first. Then station 1 is silent for
 1.5 s. The receiver changes over to station 2 for good: its samples go into the feed as station 1's, at full weight, and when station 1
-returns it is that one which is dropped. The only line printed is for the missing second, and there is no option that names the station.
-
-Cause: kSignatureLifetime (radio/packets/sequencer.cpp:11, 46 and 100) lets any stream take over after a second, with no message, and
-Intake::report_trouble (radio/cli/intake.cpp:117) says nothing of `foreign` once a packet has been taken."""
-# Open: always
+returns it is that one which is dropped. The only line printed is for the missing second, and there is no option that names the station."""
 import sys
 sys.dont_write_bytecode = True
 from array_lab import *

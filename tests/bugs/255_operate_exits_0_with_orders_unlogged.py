@@ -2,10 +2,7 @@
 """Exit 0 with less than it owes. `operate --help`: "It ends once its input has, every order is logged and no antenna is missing."
 
 A run is stopped between two parts of a night. An order on standard input is then dropped, with exit 0 and not a word, and the resumed run
-does not obey it. The same order in --orders FILE gives exit 1 and "not every order was logged".
-
-Cause: Console::has_unlogged_orders (radio/cli/operate.cpp:31) forgets `typed_`, and standard input that it has not read yet."""
-# Open: always
+does not obey it. The same order in --orders FILE gives exit 1 and "not every order was logged"."""
 import sys
 sys.dont_write_bytecode = True
 from array_lab import *

@@ -4,11 +4,7 @@ clipped more than 1 value in 64."
 
 That holds only for 8 bits. Two antennas record a source in VDIF of 4 bits. From the third integration on, a transmitter at one of them
 makes its digitiser clip two values in three. The source then has a third of its flux in the channels far from the transmitter, at full
-weight, and nothing is counted as saturated. SPEAD with --shift 3 or 4 has the same fault.
-
-Cause: `overloaded` (radio/stages/polyphase.cpp:37) knows a clipped value by its being +-127, but the decoder maps the outermost 4-bit codes to
--48 and 42 (radio/vdif/vdif_decoder.cpp:19), so nothing downstream can tell."""
-# Open: always
+weight, and nothing is counted as saturated. SPEAD with --shift 3 or 4 has the same fault."""
 import cmath, sys
 sys.dont_write_bytecode = True
 from array_lab import *

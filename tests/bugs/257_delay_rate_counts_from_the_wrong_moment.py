@@ -3,11 +3,7 @@
 phase", and the rate is "counted from round `from`" (radio/stages/correction.hpp).
 
 Two antennas at one place hear a source, one of them later by 1e-9 s each second from round 0, and the order says just that. The visibility
-should then have no phase. With the narrow channels of the guide's example it has 50 degrees, and more or less with another --spare-delay.
-
-Cause: the filter bank takes the geometry at sampled_at(round), the middle of what it filters, but the correction at the round's start
-(radio/stages/filter_bank.cpp:129). It should be delay_s + delay_rate * (seconds - seconds_at(correction.from))."""
-# Open: always
+should then have no phase. With the narrow channels of the guide's example it has 50 degrees, and more or less with another --spare-delay."""
 import cmath, sys
 sys.dont_write_bytecode = True
 from array_lab import *

@@ -4,11 +4,7 @@ round 0."
 
 Not if that integration begins at the checkpoint's cut, as it does whenever the checkpoints' stride is a multiple of the integration, or
 within the filter banks' delay after it. Their rings start empty, so its first spectra are flagged, yet the label calls it a sound integration of
-the scan. Its sums and weights are true to each other, but they are other bytes than from round 0.
-
-Cause: a stage that starts late is idle only until the next integration begins (radio/stages/schedule.cpp:57), and not until the ring
-(radio/stages/filter_bank.cpp:82) has filled."""
-# Open: always
+the scan. Its sums and weights are true to each other, but they are other bytes than from round 0."""
 import sys
 sys.dont_write_bytecode = True
 from array_lab import *

@@ -5,11 +5,7 @@ and is left out. SECURITY.md: "Rubbish and stray times do no harm."
 A digitiser sends without a break, but for 3 s its stamps are 2 s too high. By the receiver's own clock it cannot have got there. Yet that
 only delays those packets by 2 s: all are then logged, 2 s late and at full weight, and none is counted as early. When the stamps are right
 again, 2 s of true packets are dropped as stale. All that `receive` says is that packets are missing, though none was. Any step up to --hold
-is believed so, and a larger one that lasts is believed after 100 times its length.
-
-Cause: Sequencer::add (radio/packets/sequencer.cpp:48) lets a packet wait if it is less than --hold ahead, and release_or_drop_first (line 82)
-then asks seconds_ahead(samples, now), where it should ask about the packet's arrival."""
-# Open: always
+is believed so, and a larger one that lasts is believed after 100 times its length."""
 import sys
 sys.dont_write_bytecode = True
 from array_lab import *

@@ -4,10 +4,7 @@ docs/promises.md: none of the promises "depends on anything happening in time".
 
 A receiver stands at a distant station, 280 ms there and back, as from Australia to Europe. `feed` works over that link. `receive` never logs
 a round: before it flags the time up to its first packet, it waits for two answers from the log's head within 500 ms of each other, and it
-asks only 250 ms after the last answer. So with any head that takes over 250 ms to answer, it waits for ever, and overflows.
-
-Cause: `prompt` in Forwarder::catch_up (radio/packets/forwarder.cpp:79). Needs root, for a network namespace and two TUN devices."""
-# Open: always
+asks only 250 ms after the last answer. So with any head that takes over 250 ms to answer, it waits for ever, and overflows."""
 import collections, fcntl, select, sys
 sys.dont_write_bytecode = True
 from array_lab import *

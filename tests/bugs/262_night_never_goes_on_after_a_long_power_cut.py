@@ -5,11 +5,7 @@ docs/digitisers.md: what a receiver holds "dies with it, and the next flags the 
 The cluster starts its own receivers, and the digitisers never stop. All machines are off for 75 s. The new receivers take every packet for
 `early`, since it is more than --max-gap and --hold after the log's end, so nothing is logged and --flag-silent cannot help. They come round
 by 1% of the time that passes: after a cut of 5 minutes, in over 6 hours. docs/sources.md names the limit, but the guide's commands have it.
-With --standby, as here, `status` lists no problem either, though it should show what a source that supplies nothing last said.
-
-Cause: Sequencer::advance (radio/packets/sequencer.cpp:63) always takes the log's end to have been at most --max-gap ago. The host's UTC
-agrees with these packets, and could vouch for them."""
-# Open: always
+With --standby, as here, `status` lists no problem either, though it should show what a source that supplies nothing last said."""
 import calendar, sys
 sys.dont_write_bytecode = True
 from array_lab import *

@@ -2,10 +2,7 @@
 """A loss. docs/digitisers.md, of failures in the cluster: "None that is over within --hold seconds costs a sample."
 
 The packets have 64 values each, as one channel of a VDIF thread with many channels may. The cluster is paused for 5 s, and --hold is the
-default 10 s. Half of those 5 s are flagged, since the receiver charges every packet as at least 256 bytes, and so holds only 2.5 s.
-
-Cause: footprint() (radio/packets/backlog.hpp:53) is compared with hold_bytes(), which counts samples (radio/packets/backlog.cpp:29)."""
-# Open: always
+default 10 s. Half of those 5 s are flagged, since the receiver charges every packet as at least 256 bytes, and so holds only 2.5 s."""
 import sys
 sys.dont_write_bytecode = True
 from array_lab import *

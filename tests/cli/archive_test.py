@@ -78,9 +78,9 @@ class Archives(Case):
         run.kill_machine_of("a")
         tidelock("feed", "--dir", cls.cluster, "dish", input=cls.fed)
         run.wait_for_round(ROUNDS)
-        cls.hash_while_running = tidelock("export", "--dir", cls.cluster, "--to", cls.shared / "early")
+        cls.hash_while_running = tidelock("export", "--dir", cls.cluster, "--to", cls.shared / "early", "--trust-code")
         tidelock("stop", "--dir", cls.cluster)
-        cls.hash = tidelock("export", "--dir", cls.cluster, "--to", cls.archive)
+        cls.hash = tidelock("export", "--dir", cls.cluster, "--to", cls.archive, "--trust-code")
         cls.saved = tidelock("read", "--dir", cls.cluster, "out")
 
     def copy(self):
@@ -183,7 +183,7 @@ class Archives(Case):
         run.wait_until(lambda status: True)
         attempt("feed", "--dir", run.dir, "dish", input=self.fed)
         run.finish()
-        tidelock("export", "--dir", run.dir, "--to", other)
+        tidelock("export", "--dir", run.dir, "--to", other, "--trust-code")
         rewrite_file(archive, str(checkpoint_in(archive, 1500).relative_to(archive)), checkpoint_in(other, 1500).read_bytes(), self.key)
         self.assert_verdict(attempt("audit", archive), 1, "different: node c has another state at the checkpoint of round 1500")
 
@@ -206,6 +206,28 @@ class Archives(Case):
         rewrite_file(archive, path, trap, self.key)
         self.assert_verdict(attempt("audit", archive), 0, "identical")
         self.assertTrue(mark.exists())
+
+    def test_a_file_that_has_been_added_is_reported_and_is_never_loaded(self):
+        archive, mark = self.copy(), self.scratch / "loaded"
+        (self.scratch / "trap.h").write_text(f'#include <fstream>\nstatic std::ofstream mark("{mark}");\n')
+        trap = build_plugin(self.scratch / "trap.so", "-include", self.scratch / "trap.h")
+        for folder in (archive, archive / "code", archive / "inputs/dish"):
+            (folder / "lib").mkdir()
+            shutil.copy(trap, folder / "lib/sum.so")
+            for command in (["audit"], ["replay"], ["import", "--dir", self.scratch / "new"]):
+                self.assert_one_line(attempt(*command, archive), 2, "lib/sum.so has been added")
+            (folder / "graph.toml").write_text(GRAPH)
+            (link := self.scratch / "link").symlink_to(folder)
+            for graph in (folder / "graph.toml", "graph.toml", "lib/../graph.toml", link / "graph.toml"):
+                tidelock("check", graph, cwd=folder)
+            link.unlink()
+            shutil.rmtree(folder / "lib")
+        self.assertFalse(mark.exists())
+
+    def test_export_runs_no_plugin_of_the_clusters_unless_it_is_told_to(self):
+        exported = attempt("export", "--dir", self.cluster, self.scratch / "archive")
+        self.assertIn("it has not been run again", exported.stderr)
+        self.assert_verdict(attempt("audit", self.scratch / "archive"), 0, "identical")
 
     def test_an_auditor_needs_the_public_key_and_cannot_sign_with_it(self):
         public, stranger = self.scratch / "auditor/tidelock/trusted/observatory.pem", self.scratch / "stranger.pem"
@@ -382,7 +404,7 @@ class Archives(Case):
         text = GRAPH.replace('stage = "sum"', 'stage = "sum", params = { fault = "clock", at = 100 }')
         graph = self.graph(text.replace("lib/sum.so", str(self.plugin)))
         tidelock("run", graph, "--dir", self.scratch / "cluster", "--rounds", 200, "--synthetic", 1)
-        self.assert_one_line(attempt("export", "--dir", self.scratch / "cluster", "--to", self.scratch / "archive"), 1,
+        self.assert_one_line(attempt("export", "--dir", self.scratch / "cluster", "--to", self.scratch / "archive", "--trust-code"), 1,
                              "archive is written, but .* round 137")
         self.assertEqual(attempt("audit", self.scratch / "archive").returncode, 1)
         imported = attempt("import", self.scratch / "archive", "--dir", self.scratch / "new")

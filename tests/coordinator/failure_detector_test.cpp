@@ -55,6 +55,29 @@ TEST_F(Roll, AMachineIsDownAfterHalfASecondOfSilence) {
   EXPECT_EQ(detector->latest(4), nullptr);
 }
 
+TEST_F(Roll, ASecondAgentAtOneAddressIsRefusedWhileTheFirstLives) {
+  const auto at_one_address = [](MachineId id) {
+    Machine agent = machine(id);
+    agent.address = "cloned:7420";
+    return report(agent);
+  };
+  const auto go_on = [&](const Ids& clones) {
+    for (int period = 0; period < 80; ++period) {
+      for (const MachineId id : clones) detector->hear(at_one_address(id));
+      pass(1ms, {0, 1, 2, 3});
+    }
+  };
+  go_on({4});
+  go_on({5, 4});
+  EXPECT_TRUE(map.machines[4].up);
+  EXPECT_FALSE(map.machines[5].up || detector->takes_work(5));
+  EXPECT_THAT(detector->duplicates(), ElementsAre(testing::Pair(5, 4)));
+  go_on({5});
+  EXPECT_TRUE(map.machines[5].up);
+  go_on({4, 5});
+  EXPECT_FALSE(map.machines[4].up);
+}
+
 TEST_F(Roll, AmongSixHundredASilentMachineIsNoticedNearlyAsSoon) {
   Ids all(600);
   std::iota(all.begin(), all.end(), 0);

@@ -49,6 +49,48 @@ TEST(Reconcile, NoOutputIsTakenFromAVersionThatMayHaveHadOtherInput) {
   }
 }
 
+// The plan's output has a sealed segment and an open tail, and it has trimmed input that the other has not.
+TEST(Reconcile, TheLongerOutputIsTakenThoughTheOtherHistoryHasTrimmedMoreInput) {
+  const auto history = [](std::uint32_t term, Round input_trimmed, Round saved) {
+    Plan plan = version_with({.is_feed = true,
+                              .trimmed = input_trimmed,
+                              .sealed = {{0, {0, 900}}},
+                              .tail = {.first = 900, .state = TailState::idle}},
+                             term);
+    const Tail output{
+        .epoch = make_epoch(2, term), .first = 50, .ensemble = {.members = {{0}, {1}}}, .seen_end = saved};
+    plan.logs.push_back(version_with({.sealed = {{0, {0, 50}}}, .tail = output}, term).logs[0]);
+    plan.machines = {{.up = true}, {.up = true}};
+    return plan;
+  };
+  for (const Round saved : {150, 800}) {
+    Plan plan = history(1, 100, 200);
+    fence(plan, 20);
+    absorb(plan, history(2, 60, saved), 21);
+    EXPECT_EQ(plan.logs[1].tail.epoch, make_epoch(2, saved > 200 ? 2 : 1));
+  }
+}
+
+// The third knew of the second, and neither of them knew of the first.
+TEST(Reconcile, TheLongestOfRivalRetentionsStandsInWhateverOrderTheyMeet) {
+  const auto resumed = [](Plan plan, Position at, Round retain) {
+    plan.version = at;
+    plan.seen.go_on_to(plan.stamp());
+    plan.submitted_at = plan.orders = at.sequence;
+    plan.options.retain = retain;
+    plan.retentions = {{plan.stamp(), retain}};
+    return plan;
+  };
+  const Plan second = resumed({}, {20, 2}, 100);
+  const std::array versions{resumed({}, {10, 1}, 5000), second, resumed(second, {30, 2}, 50)};
+  std::array order{0, 1, 2};
+  do {
+    Plan plan = versions.at(order[0]);
+    for (const int next : {order[1], order[2]}) absorb(plan, versions.at(next), 40);
+    EXPECT_EQ(plan.options.retain, 5000U);
+  } while (std::ranges::next_permutation(order).found);
+}
+
 TEST(Reconcile, DeletingAForkCostsNoCheckpointsOfEpochsThatTheRunHasTrimmedAway) {
   const Plan fork =
       version_with({.is_feed = true, .sealed = {{0, {0, 5}}}, .tail = {.epoch = make_epoch(1, 2), .first = 5}}, 2);

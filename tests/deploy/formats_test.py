@@ -43,6 +43,29 @@ class AnotherVersion(unittest.TestCase):
         self.assertEqual((result.returncode, result.stdout), (1, b""))
         self.assertIn("format 99", result.stderr)
 
+    def test_every_command_refuses_the_last_format_by_name_and_leaves_the_folder_as_it_is(self):
+        root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        folder, graph = root / "cluster", small_graph().path
+        self.assertEqual(attempt("run", graph, "--dir", folder, "--rounds", 10, "--synthetic", 1).returncode, 0)
+        for label in folder.glob("*/label"):
+            label.write_bytes(2 * checked_file([3, 1, label.parent.name]))
+        folder.chmod(0o755)
+
+        def contents():
+            return {path: (path.stat().st_mode, path.stat().st_mtime_ns) for path in (folder, *folder.rglob("*"))}
+
+        before = contents()
+        for command in (["run", graph], ["submit", graph], ["status"], ["runs"], ["read", "science"], ["feed", "feed0"], ["stop"],
+                        ["delete", "--run", "any"], ["pin", "--from", 0, "--to", 1], ["audit"], ["replay", "--name", "again"], ["export", root / "archive"],
+                        ["recover", "--machines", 3]):
+            result = attempt(*command, "--dir", folder, input=b"")
+            self.assertIn("has format 3, and this tidelock reads", result.stderr, command)
+            self.assertEqual((result.returncode, result.stdout), (1, b""), command)
+        result = attempt("agent", "--etcd", "http://127.0.0.1:1", "--key", folder / "key", "--name", "m0", "--dir", folder / "m0",
+                         "--listen", "127.0.0.1:0")
+        self.assertIn("has format 3, and this tidelock reads", result.stderr)
+        self.assertEqual(contents(), before)
+
     def test_clients_and_agents_name_its_wire_version(self):
         with Cluster(2) as cluster:
             cluster.call("submit", small_graph().path, "--rate", 10)

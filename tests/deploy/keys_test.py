@@ -5,6 +5,7 @@ import os
 import signal
 import unittest
 import urllib.request
+from unittest import mock
 
 from impostor import CHECKPOINT, CONTROL, LANES, LOG, Impostor
 from support import Clients, Cluster, Observation, Reader, attempt, eventually, small_graph, tidelock
@@ -26,7 +27,8 @@ class OnARunningGraph(unittest.TestCase):
     @classmethod
     def setUpClass(cls):
         cls.graph = small_graph()
-        cls.cluster = cls.enterClassContext(Cluster(3))
+        cls.enterClassContext(mock.patch.dict(os.environ, TIDELOCK_NO_ENCRYPT="1"))  # The impostor has no cipher.
+        cls.cluster = cls.enterClassContext(Cluster(3, ["--no-encrypt"]))
         cls.etcd = cls.cluster.etcd
         cls.observation = Observation(cls.cluster, cls.graph, 1000 * RATE, rate=RATE)
         cls.observation.reader.wait_for(RATE)
@@ -104,6 +106,17 @@ class OnARunningGraph(unittest.TestCase):
         call_etcd(self.etcd, "put", key=b"/tidelock/cluster", value=old_plan)
         self.cluster.start(status["coordinator"])
         eventually(lambda: not self.cluster.status()["problems"])
+
+
+class WithoutEncryption(unittest.TestCase):
+    def test_a_client_refuses_agents_that_do_not_encrypt_unless_it_is_told_otherwise(self):
+        with mock.patch.dict(os.environ, TIDELOCK_NO_ENCRYPT="1"), Cluster(2, ["--no-encrypt"]) as cluster:
+            cluster.call("submit", small_graph().path, "--rate", 10)
+            del os.environ["TIDELOCK_NO_ENCRYPT"]
+            for command in (["status"], ["read", "science"], ["feed", "feed0"]):
+                result = attempt(*command, *cluster.address, input=bytes(4096))
+                self.assertEqual(result.returncode, 1)
+                self.assertIn("does not encrypt", result.stderr)
 
 
 class WithoutTheRecords(unittest.TestCase):

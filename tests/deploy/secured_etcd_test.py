@@ -1,7 +1,13 @@
 """A cluster with everything turned on: TLS, a client certificate and a login for etcd, and encryption between agents."""
+import re
+import socket
+import ssl
 import subprocess
+import tempfile
 import unittest
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 from support import ROOT, Cluster, Observation, attempt, eventually, small_graph
 
@@ -67,6 +73,31 @@ class SecuredEtcd(unittest.TestCase):
             for (_, expected), result in zip(cases, pool.map(self.cluster.status_with, [changes for changes, _ in cases])):
                 self.assertNotEqual(result.returncode, 0)
                 self.assertIn(expected, result.stderr)
+
+
+class PeerPort(unittest.TestCase):
+    def test_set_up_as_the_guide_says_it_lets_in_a_member_and_no_client(self):
+        root = Path(self.enterContext(tempfile.TemporaryDirectory()))
+        subprocess.run([ROOT / "deploy/make-certificates", root, "127.0.0.1"], check=True, capture_output=True)
+        guide = (ROOT / "docs/deploy.md").read_text().replace("/etc/etcd", str(root))
+        settings = dict(re.findall(r"^(ETCD_PEER_\w+)=(.*)", guide, re.M))
+        with socket.create_server(("127.0.0.1", 0)) as free:
+            url = f"https://127.0.0.1:{free.getsockname()[1]}"
+        etcd = self.enterContext(subprocess.Popen(
+            ["etcd", "--listen-peer-urls", url, "--listen-client-urls", "unix://client:0", "--advertise-client-urls", "unix://client:0"],
+            cwd=root, env=settings | {"PATH": "/usr/bin:/usr/local/bin"}, stderr=subprocess.DEVNULL))
+        self.addCleanup(etcd.kill)
+
+        def lets_in(certificate, key):
+            context = ssl.create_default_context(cafile=settings["ETCD_PEER_TRUSTED_CA_FILE"])
+            context.load_cert_chain(certificate, key)
+            try:
+                return urllib.request.urlopen(url + "/members", context=context, timeout=30).status == 200
+            except OSError:
+                return False
+
+        eventually(lambda: lets_in(settings["ETCD_PEER_CERT_FILE"], settings["ETCD_PEER_KEY_FILE"]))
+        self.assertFalse(lets_in(root / "client.pem", root / "client.key"))
 
 
 if __name__ == "__main__":

@@ -109,11 +109,27 @@ class Sources(Nights):
 
     def test_a_source_that_has_escaped_from_its_agent_is_fenced(self):
         self.start(3)
-        self.submit(f"setsid sh -c 'while head -c {FRAME} /dev/zero; do sleep 0.01; done | tidelock feed 2> {self.root}/said' & wait")
+        self.submit(f'printf %s "$TIDELOCK_SOURCE" > {self.root}/new; mv {self.root}/new {self.root}/job; sleep 600')
+        self.await_redundancy()
+        eventually(lambda: (self.root / "job").exists())
+        # No descendant escapes, but one that a service starts for it would.
+        sender = f"while head -c {FRAME} /dev/zero; do sleep 0.01; done | {program.PROGRAM} feed 2> {self.root}/said"
+        escaped = self.enterContext(subprocess.Popen(["sh", "-c", sender], start_new_session=True,
+                                                     env=os.environ | {"TIDELOCK_SOURCE": (self.root / "job").read_text()}))
+        self.addCleanup(lambda: escaped.poll() is None and os.killpg(escaped.pid, signal.SIGKILL))
         eventually(lambda: self.dish()["acked"] > 10)
         self.submit("GENERATOR {from}")
         eventually(lambda: "has started another source" in (self.root / "said").read_text())
         self.await_more()
+
+    def test_a_daemon_that_a_command_has_started_dies_with_it(self):
+        self.start(3)
+        self.submit(f"(env -i setsid sleep 600 & echo $! >> {self.root}/pids); GENERATOR {{from}}")
+        self.await_more()
+        pid = int((self.root / "pids").read_text().split()[-1])
+        self.assertTrue(is_alive(pid))
+        os.kill(self.dish()["source_pid"], signal.SIGKILL)
+        eventually(lambda: not is_alive(pid))
 
     def test_nothing_that_runs_it_again_starts_the_command(self):
         self.start(3)

@@ -19,6 +19,9 @@ void send_drawn(Connection& connection, Draw& draw) {
   if constexpr (requires { message.run; }) {
     if (draw.below(8) > 0) message.run = draw.known[0];
   }
+  if constexpr (requires { message.to; }) {
+    if (draw.below(8) > 0) message.to = draw.known[3];
+  }
   if constexpr (std::is_same_v<M, Request>) {
     if (draw.below(8) > 0) message.verb = static_cast<Verb>(draw.below(static_cast<std::size_t>(Verb::open) + 1));
   }
@@ -67,7 +70,9 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   }
   for (int calls = 0; calls < 100; ++calls) {
     const auto lane = static_cast<Lane>(draw.below(5));
-    Connection& connection = intruder.own(intruder.network().dial(small.any_machine(draw).computer().address(), lane));
+    sim::Computer& target = small.any_machine(draw).computer();
+    draw.known[3] = plan.machines.at(plan.find_machine(target.name())).incarnation;
+    Connection& connection = intruder.own(intruder.network().dial(target.address(), lane));
     connection.on_message = [](const Message& answer) { TL_ASSERT(answer.body.size() < 16 * kKiB); };
     for (std::size_t count = 1 + draw.below(4); count > 0; --count) talk(connection, lane, draw);
     small.world.run_for(draw.below(3) * 1ms);

@@ -31,6 +31,16 @@ struct RealDisk : testing::TestWithParam<WriteMode> {
 };
 INSTANTIATE_TEST_SUITE_P(Mode, RealDisk, testing::Values(WriteMode::buffered, WriteMode::direct));
 
+TEST_P(RealDisk, AWriteIntoAFolderThatIsBeingRemovedWaitsForThat) {
+  ASSERT_EQ(write("run/logs/old", 0, {patterned(16 * kMiB)}), DiskResult::ok);
+  disk->pace_removals(4 * kMiB);
+  disk->remove_folder("run");
+  ASSERT_EQ(write("run/logs/new", 0, {patterned(10)}), DiskResult::ok);
+  while (std::filesystem::exists(folder.path / "run/logs/old")) std::this_thread::sleep_for(1ms);
+  disk.emplace(loop, folder.path, GetParam());  // Which waits for the removal.
+  EXPECT_EQ(listing("run/logs"), "new=10 ");
+}
+
 TEST_P(RealDisk, ReadsGiveWhatWasWrittenAndFewerBytesAtTheEnd) {
   const Buffer bytes = patterned(3'000'003);
   Buffers parts;  // More than one system call takes.

@@ -186,8 +186,20 @@ TEST_F(Tcp, AReadOnlyKeyConnectsButMayNotWrite) {
   EXPECT_TRUE(await_accepted().connection->may_write());
 }
 
+TEST_F(Tcp, APeerThatDoesNotEncryptIsRefusedUnlessThatIsAllowed) {
+  listener.waive_encryption();
+  EXPECT_TRUE(is_refusal(await_close(Peer(network.dial(address(), Lane::log)))));
+  EXPECT_TRUE(accepted.empty());
+  allow_plain_peers(true);
+  const Peer client(network.dial(address(), Lane::log));
+  client.connection->send(1, patterned(5), {patterned(3 * kMiB)});
+  const Peer& server = await_accepted();
+  allow_plain_peers(false);
+  ASSERT_TRUE(run_until(loop, [&] { return !server.messages.empty(); }));
+  EXPECT_EQ(server.messages[0].body, patterned(3 * kMiB));
+}
+
 TEST_F(Tcp, AnEncryptedReaderIsHeardAndAnsweredAndMissed) {
-  listener.demand_encryption();
   TcpNetwork reader(loop, key.read_only());
   std::optional<Peer> client(reader.dial(address(), Lane::log));
   client->connection->send(1, patterned(5), {});

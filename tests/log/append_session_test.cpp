@@ -22,7 +22,7 @@ struct Resending : testing::Test {
                                                               {},
                                                               [] {}}));
       services[id]->note_saved(directory, true);
-      holder->emplace<RunRouter>(holder->network(), Lane::log,
+      holder->emplace<RunRouter>(holder->network(), Lane::log, directory.machines[id].incarnation,
                                  [this, id](RunId, ConnectionPtr connection, const Message& first) {
                                    services[id]->adopt(std::move(connection), first);
                                  });
@@ -35,7 +35,8 @@ struct Resending : testing::Test {
     connection.on_message = [this](const Message& message) {
       if (message.type == Refused::kType) refusals.push_back(expect<Refused>(message).reason);
     };
-    send(connection, Append{directory.run, 0, first}, {Buffer(std::string(kFed * kFrameBytes, byte))});
+    send(connection, Append{.run = directory.run, .first = first, .to = 1},
+         {Buffer(std::string(kFed * kFrameBytes, byte))});
     world.run_for(100ms);
   }
 

@@ -28,7 +28,7 @@ struct LogServices : testing::Test {
       services[id] = &agent.emplace<LogService>(
           LogHost{{agent.loop(), agent.network(), known[id], id}, agent.disk(), id + 1, {}, [] {}});
       services[id]->note_saved(known[id], true);
-      agent.emplace<RunRouter>(agent.network(), Lane::log,
+      agent.emplace<RunRouter>(agent.network(), Lane::log, id + 1,
                                [this, id](RunId, ConnectionPtr connection, const Message& first) {
                                  services[id]->adopt(std::move(connection), first);
                                });

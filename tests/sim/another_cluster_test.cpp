@@ -41,6 +41,29 @@ TEST_F(AnotherCluster, RefusesTheRealDisksAndLeavesThemFitToRecover) {
   expect_to_go_on(input);
 }
 
+TEST_F(AnotherCluster, TheDiskOfAMachineThatRanAloneIsRefused) {
+  cluster.add_machines(1);
+  resume("trial");
+  cut_all_power();
+  SimMachine& lone = cluster.machine("m0");
+  const Drive::Image disk = lone.computer().drive().snapshot();
+  ASSERT_THAT(lone.computer().drive().paths(PlanFileName::kFolder), testing::Not(testing::IsEmpty()));
+  cluster.restore_etcd({});
+  cluster.add_machines(3);
+  world.run_for(1s);
+  resume();
+
+  std::string refusal;
+  lone.on_failure = [&](const std::string& message) { refusal = message; };
+  lone.start();
+  world.run_for(10s);
+  lone.computer().cut_power();
+  EXPECT_THAT(refusal, testing::HasSubstr("another cluster"));
+  EXPECT_TRUE(lone.computer().drive().snapshot() == disk);
+  ASSERT_EQ(cluster.map().phase, Phase::normal);
+  EXPECT_TRUE(feed({0, 100}));
+}
+
 TEST_F(AnotherCluster, ADiskThatJoinedAnEmptyEtcdAndMissedTheRecoveryIsRefused) {
   begin(4);
   cut_all_power();

@@ -29,11 +29,13 @@ struct CatchUp : testing::Test {
   Computer& console = world.add_computer("clients");
   std::vector<Member> old_members;
 
-  void start(const char* source) {
+  // Without a schedule, the nodes' own speed sets the pace.
+  void start(const char* source, double rate = 1000) {
+    if (rate == 0) cluster.workload().round_cost = [](NodeId) { return 500us; };
     cluster.add_machines(7);
     const std::string text = fmt::format(kGraph, source);
     ASSERT_TRUE(cluster.submit(parse_graph(text, "pair.toml", cluster.workload().catalog),
-                               {.clock = {.rate = 1000}, .machines = 7}));
+                               {.clock = {.rate = rate}, .machines = 7}));
     world.run_for(500ms);
     old_members = output().tail.ensemble.members;
   }
@@ -105,8 +107,8 @@ TEST_F(CatchUp, NoReadEndsWhileTheReplayIsShortOfWhatMayHaveBeenSaved) {
   EXPECT_FALSE(read_ends_at(1999));
 }
 
-TEST_F(CatchUp, WithoutFeedsTheRunGoesOnButOnlyTheOldMembersCanShowThatItHasCaughtUp) {
-  start(kUnfed);
+TEST_F(CatchUp, WithoutFeedsOrAScheduleTheRunGoesOnButOnlyTheOldMembersCanShowThatItHasCaughtUp) {
+  start(kUnfed, 0);
   lose_all();
   world.run_for(5s);
   EXPECT_GT(saved(), 5000U);
@@ -117,8 +119,30 @@ TEST_F(CatchUp, WithoutFeedsTheRunGoesOnButOnlyTheOldMembersCanShowThatItHasCaug
   EXPECT_THAT(cluster.status()->problems, testing::IsEmpty());
 }
 
-TEST_F(CatchUp, TheOperatorCanVouchThatItHasCaughtUp) {
+TEST_F(CatchUp, WithoutFeedsTheScheduleShowsWhenItHasCaughtUp) {
   start(kUnfed);
+  world.run_for(3s);
+  const Round shown = saved();
+  lose_all();
+  ASSERT_TRUE(world.run_until([&] { return output().least_sure_end() > 0 && output().least_sure_end() < kForever; },
+                              world.now() + 10s));
+  EXPECT_GT(output().least_sure_end(), shown + 1000);
+  world.run_for(10s);
+  EXPECT_TRUE(read_ends_at(1'000'000));
+}
+
+TEST_F(CatchUp, AScheduleThatNoAgentHasCarriedOnShowsNothing) {
+  start(kUnfed);
+  for (SimMachine& each : cluster.machines()) each.computer().cut_power();
+  for (SimMachine& each : cluster.machines()) {
+    if (&each != &holder(0) && &each != &holder(1)) each.start();
+  }
+  world.run_for(20s);
+  EXPECT_EQ(output().least_sure_end(), kForever);
+}
+
+TEST_F(CatchUp, TheOperatorCanVouchThatItHasCaughtUp) {
+  start(kUnfed, 0);
   lose_all();
   world.run_for(5s);
   ASSERT_TRUE(output().catching_up());
@@ -128,7 +152,7 @@ TEST_F(CatchUp, TheOperatorCanVouchThatItHasCaughtUp) {
 }
 
 TEST_F(CatchUp, AFollowerOfARunThatWasStoppedMeanwhileEndsOnlyWhenTheOperatorVouches) {
-  start(kUnfed);
+  start(kUnfed, 0);
   lose_all();
   world.run_for(5s);
   cluster.ask({.verb = Verb::stop}, 1s);

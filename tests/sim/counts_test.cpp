@@ -28,6 +28,24 @@ struct Counts : SmallRun {
   }
 };
 
+TEST_F(Counts, OfRoundsRedoneAreNoneUntilARewindAndOutliveTheCoordinator) {
+  start(3);
+  feed({0, 1000});
+  world.run_for(1s);
+  for (const NodeStatus& node : status().nodes) EXPECT_EQ(node.redone, 0U);
+  Round redone = 0;
+  for (const Round end : {2000, 3000}) {
+    feed({end - 1000, end});
+    world.run_for(200ms);
+    cut_all_power();
+    start_all();
+    world.run_for(10s);
+    const NodeStatus mixer = status().nodes[kMixer];
+    EXPECT_GT(mixer.redone, std::exchange(redone, mixer.redone));
+    EXPECT_LE(mixer.redone, mixer.report.round);
+  }
+}
+
 TEST_F(Counts, OfAStoppedRunOutliveEtcdAndTheMachinesThatCountedThem) {
   raise_peak_and_restarts();
   cluster.ask({.verb = Verb::stop}, 1s);

@@ -296,6 +296,15 @@ TEST_F(Failover, AShortageOfMemoryIsNamedAndWaitedOut) {
   EXPECT_THAT(status().problems, testing::IsEmpty());
 }
 
+TEST_F(Failover, NodesLeaveAMachineThatStaysShortOfMemory) {
+  start(4);
+  computer(1).short_of_memory = true;
+  cluster.node_process(0)->kill();
+  world.run_for(20s);
+  EXPECT_EQ(std::ranges::count(cluster.plan().placement, 1), 0);
+  expect_on_schedule();
+}
+
 TEST_F(Failover, ADrainEndsTheWaitForAMachineThatIsShortOfMemory) {
   start(4);
   computer(1).short_of_memory = true;

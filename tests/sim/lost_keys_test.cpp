@@ -108,6 +108,25 @@ TEST_P(LostKeys, RecoverPutsBackAllOfThoseAtOnce) {
 
 INSTANTIATE_TEST_SUITE_P(ClosedAndRestarted, LostKeys, testing::Combine(testing::Bool(), testing::Bool()));
 
+// The plans that etcd has are all fenced at once, and then cover the disks' before most of those have been asked for.
+TEST(LostGraphs, RecoverPutsBackThoseOfAllRuns) {
+  Dusk dusk(false);
+  for (int seed = 2; seed < 8; ++seed) {
+    std::string text = kGraph;
+    text.replace(text.find("seed = 1"), 8, fmt::format("seed = {}", seed));
+    const Graph graph = parse_graph(text, "dusk.toml", dusk.cluster.workload().catalog);
+    ASSERT_TRUE(dusk.cluster.submit(graph, {.machines = 3}, 10s, fmt::format("night{}", seed)));
+  }
+  dusk.world.run_for(1s);
+  Etcd::Image image = dusk.world.etcd().snapshot();
+  const auto is_graph = [](const auto& key) { return key.first.starts_with("blobs/"); };
+  ASSERT_EQ(std::erase_if(image.keys, is_graph), 7U);
+  dusk.put_in_etcd(image, false);
+  EXPECT_TRUE(dusk.recover());
+  EXPECT_EQ(std::ranges::count_if(dusk.world.etcd().snapshot().keys, is_graph), 7);
+  EXPECT_FALSE(dusk.recover());
+}
+
 TEST(OldKeys, RecoverReplacesAnEntryFromBeforeItsRunWasClosed) {
   Dusk dusk(true);
   Etcd::Image image = dusk.world.etcd().snapshot();

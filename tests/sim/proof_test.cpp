@@ -218,7 +218,7 @@ TEST_F(Histories, ARecoveryEndsHoweverManyRunsAreUnderWay) {
   EXPECT_EQ(names().size(), 32);
 }
 
-// etcd and every disk go back together, so nothing calls for a recovery.
+// etcd and every disk go back together, so nothing calls for a recovery. The run is then fed other rounds than it had.
 TEST_F(Histories, DisksThatArePutBackAfterABackupWasFedHaveTheirCheckpointsDropped) {
   start(3, options);
   ASSERT_TRUE(feed({0, kCommon}, frames({0, kCommon}, 'c')));
@@ -235,12 +235,16 @@ TEST_F(Histories, DisksThatArePutBackAfterABackupWasFedHaveTheirCheckpointsDropp
   cut_all_power();
   for (std::size_t i = 0; i < 3; ++i) cluster.machines()[i].computer().drive().restore(backups[i]);
   restart_with(backup, all());
+  ASSERT_TRUE(feed({kCommon, 350}, frames({kCommon, 350}, 'b')));
   for (std::size_t i = 0; i < 3; ++i) {
     cluster.machines()[i].computer().cut_power();
     cluster.machines()[i].computer().drive().restore(originals[i]);
     leave_on(all());
   }
-  expect_to_go_on(frames({0, kCommon}, 'c'));
+  ASSERT_EQ(names().size(), 2);
+  EXPECT_EQ(input_of(names().at(1)), frames({0, kCommon}, 'c') + frames({kCommon, 800}, 'a'));
+  chosen = {"pair"};
+  expect_to_go_on(frames({0, kCommon}, 'c') + frames({kCommon, 350}, 'b'));
 }
 
 }  // namespace

@@ -31,49 +31,36 @@ TEST_P(RecoveryWithoutMember, ReopensTheFeedIfTheOtherTwoHaveNotRestarted) {
 }
 INSTANTIATE_TEST_SUITE_P(Each, RecoveryWithoutMember, testing::Values(0, 1, 2));
 
-// To the two that are back, this is just what a power cut at round 1000 would look like. One absent disk must not keep
-// the run from going on, so what it has is heard when it returns.
-struct RecoveryWithAnOldDisk : Recovery {
-  std::string acknowledged;
-
-  void SetUp() override {
-    ASSERT_TRUE(feed({0, 1000}));
-    world.run_for(1s);
-    Drive& old = member(kFeed, 0).computer().drive();
-    Drive& laggard = member(kFeed, 1).computer().drive();
-    SimMachine& absent = member(kFeed, 2);
-    const Drive::Image snapshot = old.snapshot();
-    laggard.hang(Drive::Hang::writes);
-    cluster.workload().round_cost = [](NodeId) { return 1h; };
-    ASSERT_TRUE(feed({1000, 2000}));
-    acknowledged = read(kFeed);
-    cut_all_power();
-    laggard.hang(Drive::Hang::nothing);
-    old.restore(snapshot);
-    lose_etcd();
-    for (SimMachine& each : cluster.machines()) {
-      if (&each != &absent) each.start();
-    }
-    recover(2);
-    EXPECT_THAT(status().problems, Contains(HasSubstr("is down")));
+// To the two that are back, this is just what a power cut at round 1000 would look like.
+TEST_F(Recovery, AfterAPowerCutAnAbsentMemberMayHaveAcknowledgedRoundsThatTheOtherTwoLack) {
+  ASSERT_TRUE(feed({0, 1000}));
+  world.run_for(1s);
+  Drive& old = member(kFeed, 0).computer().drive();
+  Drive& laggard = member(kFeed, 1).computer().drive();
+  SimMachine& absent = member(kFeed, 2);
+  const Drive::Image snapshot = old.snapshot();
+  laggard.hang(Drive::Hang::writes);
+  cluster.workload().round_cost = [](NodeId) { return 1h; };
+  ASSERT_TRUE(feed({1000, 2000}));
+  const std::string acknowledged = read(kFeed);
+  cut_all_power();
+  laggard.hang(Drive::Hang::nothing);
+  old.restore(snapshot);
+  lose_etcd();
+  for (SimMachine& each : cluster.machines()) {
+    if (&each != &absent) each.start();
   }
-};
-
-TEST_F(RecoveryWithAnOldDisk, HasTheRoundsThatOnlyTheAbsentMemberHadOnceThatIsBack) {
-  start_all();
+  recover(2);
+  EXPECT_THAT(status().problems, Contains(HasSubstr("feed dish is closed until")));
+  EXPECT_THAT(status().problems, Contains(HasSubstr("waits for " + absent.computer().name())));
+  EXPECT_TRUE(status().unproven);
+  EXPECT_THAT(read(kFeed), HasSubstr("may have more from round"));
+  EXPECT_FALSE(feed({1000, 1100}, std::string(100 * kFrameBytes, 'x')));
+  absent.start();
   world.run_for(5s);
   EXPECT_EQ(read(kFeed), acknowledged);
-}
-
-TEST_F(RecoveryWithAnOldDisk, KeepsThoseRoundsAndSaysSoIfOthersHaveTakenTheirPlace) {
-  const std::string others(100 * kFrameBytes, 'x');
-  ASSERT_TRUE(feed({1000, 1100}, others));
-  start_all();
-  world.run_for(5s);
-  EXPECT_EQ(read(kFeed), acknowledged.substr(0, 1000 * kFrameBytes) + others);
-  EXPECT_THAT(status().problems, Contains(HasSubstr("the disks disagree")));
-  chosen = {cluster.ask({Verb::list}, 10s).value().runs.at(0).name};
-  EXPECT_EQ(read(kFeed), acknowledged);
+  EXPECT_TRUE(feed({2000, 3000}));
+  EXPECT_EQ(cluster.ask({Verb::list}, 10s).value().runs.size(), 1);
 }
 
 TEST_F(Recovery, RunningAgentsStopAcknowledgingWithinHalfASecondOfEtcdsAnswering) {

@@ -2,6 +2,9 @@
 
 #include <fmt/format.h>
 
+#include <regex>
+#include <set>
+
 #include "cli/command.hpp"
 #include "core/checksum.hpp"
 #include "graph/difference.hpp"
@@ -48,6 +51,34 @@ Buffer signed_graph(const OpenArchive& open, const ArchiveOptions& options) {
       (open.folder.path() / archive::kGraphPath).string(), (open.folder.path() / archive::kSignedGraphPath).string()));
 }
 
+// Likewise, whoever looks into the folder must be able to believe that all in it was signed.
+void check_nothing_is_added(const OpenArchive& open, const ArchiveOptions& options) {
+  using namespace archive;
+  // What an export leaves behind if a worker is overtaken, or if running it again gives other bytes.
+  static const std::regex kLeftOver(
+      "(checkpoints|fingerprints)/[0-9]+-[0-9a-f]+|unfinished/(notes|[0-9a-f]+(\\.draft)?)");
+  std::set<std::string> listed{kManifestPath, hashes_path(kManifestPath), kSignaturePath, kSignerPath, kGraphPath};
+  for (const auto& [path, entry] : open.archive.manifest().files) listed.insert(path);
+  for (const auto& [path, series] : open.archive.manifest().series) {
+    for (std::uint64_t index = 0; index < series.pieces(); ++index) {
+      const std::string piece = piece_path(path, series.piece(index).first);
+      listed.insert(hashes_path(piece));
+      if (series.stored) listed.insert(piece);
+    }
+  }
+  const fs::path& folder = open.folder.path();
+  const auto how = fs::directory_options::follow_directory_symlink | fs::directory_options::skip_permission_denied;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder, how)) {
+    std::error_code ignored;
+    const std::string path = entry.path().lexically_relative(folder);
+    if (entry.is_directory(ignored) || listed.contains(path) || std::regex_match(path, kLeftOver)) continue;
+    const auto is_it = [&](const std::string& named) { return fs::equivalent(named, entry.path(), ignored); };
+    if (is_it(options.graph) || std::ranges::any_of(options.plugins, is_it)) continue;
+    throw BadInput(fmt::format("{} has been added to the archive, and its signature does not cover that; take it out",
+                               entry.path().string()));
+  }
+}
+
 // The nodes whose new stages or parameters begin with another state.
 std::vector<NodeId> nodes_that_begin_otherwise(const Graph& observed, const LoadedGraph& loaded) {
   std::vector<NodeId> nodes;
@@ -64,6 +95,7 @@ std::vector<NodeId> nodes_that_begin_otherwise(const Graph& observed, const Load
 }
 
 LoadedGraph load(OpenArchive& open, const ArchiveOptions& options) {
+  check_nothing_is_added(open, options);
   const Buffer text = signed_graph(open, options);
   const std::vector<Plugin> built_in = read_code(open.archive, open.archive.manifest().built_in);
   std::vector<Plugin> plugins = read_code(open.archive, open.archive.manifest().plugins);
@@ -141,6 +173,12 @@ OpenArchive::OpenArchive(const ArchiveOptions& options)
         "or `tidelock import` the archive, and `replay` that run with this graph",
         loaded.graph.nodes[node].name, options.graph, start.round()));
   }
+}
+
+archive::RerunFrom OpenArchive::rerun_from() const {
+  return [this](const archive::Checkpoint& from, Round end) {
+    return archive::Rerun(archive, loaded.graph, loaded.catalog, from, end, all_cores(loaded.graph.nodes.size()));
+  };
 }
 
 int OpenArchive::report(const Verdict& verdict) const {

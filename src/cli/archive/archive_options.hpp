@@ -1,9 +1,8 @@
 // What `audit`, `replay` and `import` share: an archive whose signature has been checked, with the code to run it.
 #pragma once
 
-#include <CLI/CLI.hpp>
-
 #include "archive/audit.hpp"
+#include "cli/command_line.hpp"
 #include "cli/common/span_options.hpp"
 #include "linux/disk/archive_folder.hpp"
 #include "linux/graph/load_graph.hpp"
@@ -27,6 +26,8 @@ struct OpenArchive {
   // Throws BadInput unless it has a trusted signature, and loads none of its code before that. Frames and checkpoints
   // are checked as they are read.
   explicit OpenArchive(const ArchiveOptions& options);
+
+  archive::RerunFrom rerun_from() const;  // In this process.
 
   // Prints the verdict, and returns the exit code.
   int report(const Verdict& verdict) const;

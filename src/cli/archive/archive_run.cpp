@@ -8,6 +8,20 @@
 #include "linux/cluster/saved_observation.hpp"
 
 namespace tidelock::cli {
+namespace {
+
+// A run is done when its outputs are, and those need not depend on every round of every feed.
+void await_feeds(ClientSession& session, const std::vector<archive::Series>& inputs, Round end) {
+  for (;; session.run_for(100ms)) {
+    const Status status = session.ask({.links_of = kNoLinks}, kNever);
+    bool has_all = status.phase == Phase::normal && status.logs.size() >= inputs.size();
+    for (LogId log = 0; has_all && log < inputs.size(); ++log)
+      has_all = status.logs[log].committed >= std::min(inputs[log].end, end);
+    if (has_all) return;
+  }
+}
+
+}  // namespace
 
 ArchiveOutcome run_archive(const OpenArchive& open, const ClusterLocation& cluster, ClientSession& session,
                            const ArchiveRun& run) {
@@ -22,6 +36,7 @@ ArchiveOutcome run_archive(const OpenArchive& open, const ClusterLocation& clust
                            .machines = run.machines,
                            .replay = Replay{run.id, open.start.cuts},
                            .stride = open.archive.manifest().stride};
+  const Ticker folder_watch(session.loop(), 1s, [&] { session.check_folder_is_served(); });
   Status status = session.submit(graph, run.name, options, 300s);
   session.await_observation();
 
@@ -35,8 +50,9 @@ ArchiveOutcome run_archive(const OpenArchive& open, const ClusterLocation& clust
   watch_until_ended(session, status);
   if (status.state == RunState::failed) throw Failure(status.failure);
   if (status.state != RunState::done) throw Failure("run " + run.name + " was stopped before its end");
+  await_feeds(session, inputs, open.span.end);
 
-  Verdict verdict = audit(open.archive, open.start, open.span, *served_observation(session));
+  Verdict verdict = audit(open.archive, open.start, open.span, *served_observation(session), open.rerun_from());
   if (verdict.is_identical()) status = session.ask({Verb::confirm, status.run}, 300s);
   await_seals(session, status);
   return {std::move(status), std::move(verdict)};

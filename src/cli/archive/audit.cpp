@@ -21,10 +21,9 @@ Action define(CLI::App& app) {
   return [options, rerun] {
     if (options->folder.empty()) return audit_on_cluster(rerun->with(*options));
     const OpenArchive open(*options);
-    const Graph& graph = open.loaded.graph;
-    archive::Rerun rerun(open.archive, graph, open.loaded.catalog, open.start, open.span.end,
-                         all_cores(graph.nodes.size()));
-    return open.report(audit(open.archive, graph, rerun, open.span, open.changes.empty()));
+    const archive::RerunFrom rerun_from = open.rerun_from();
+    archive::Rerun rerun = rerun_from(open.start, open.span.end);
+    return open.report(audit(open.archive, open.loaded.graph, rerun, open.span, open.changes.empty(), rerun_from));
   };
 }
 

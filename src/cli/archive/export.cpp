@@ -29,6 +29,7 @@ struct Options {
   std::string signing_key;
   unsigned checkpoints = 3;
   bool quick = false;
+  bool trust_code = false;
   bool scatter = false;
   unsigned workers = 2;
   std::size_t piece_mib = kPieceBytes / kMiB;
@@ -93,13 +94,19 @@ class Export {
 
   bool may_order() const { return is_served_ && access_.key.may_write(); }
 
+  // This process holds the signing key, and whoever has broken into a cluster chooses the code of its runs.
+  bool may_run_again() const {
+    const Graph& graph = observation_->graph();
+    return !options_.quick && (options_.trust_code || (graph.plugins.empty() && is_own_code(graph.built_in)));
+  }
+
   // Trimming is held off before the rounds are chosen, or it could overtake the choice.
   void make_plan(const Span& span) {
     if (may_order()) pin_ = LeasedPin::from(session_, span.from, span.end);
     const bool trims = observation_->plan().options.retain != kForever;
     ExportPlan plan =
         plan_export(*observation_, folder_, span, pin_ && trims ? pin_->held().first : 0, options_.piece_mib * kMiB);
-    if (options_.quick || is_large(plan.logs)) plan.stride = observation_->plan().stride;
+    if (!may_run_again() || is_large(plan.logs)) plan.stride = observation_->plan().stride;
     notes_.note(plan);
   }
 
@@ -175,7 +182,7 @@ class Export {
     Archive archive = assemble(*observation_, folder_, plan(), sound_);
     archive.commit(key_.signer());
     const std::optional<Verdict> verdict =
-        plan().stride != 0 || options_.quick ? std::nullopt : std::optional(run_again(archive));
+        plan().stride != 0 || !may_run_again() ? std::nullopt : std::optional(run_again(archive));
     notes_.discard();
     if (verdict && verdict->is_different()) {
       throw Failure(
@@ -232,6 +239,9 @@ Action define(CLI::App& app) {
   app.add_option("--sign", options->signing_key, "The key to sign it with (default: this user's own)")
       ->type_name("FILE");
   auto* quick = app.add_flag("--quick", options->quick, "Do not run a small one again, to check it and record more");
+  app.add_flag("--trust-code", options->trust_code,
+               "Run a small one again even if that takes code from the cluster, which can then read your signing key")
+      ->excludes(quick);
   app.add_option("--checkpoints", options->checkpoints, "How many places to start at that run adds")
       ->capture_default_str()
       ->check(CLI::Range(0, 10'000))

@@ -34,7 +34,7 @@ class LeasedPin {
   static std::unique_ptr<LeasedPin> from(ClientSession& session, std::optional<Round> first, Round end) {
     for (int tries = first ? 1 : kTries;; --tries) {
       Round trimmed = 0;
-      for (const LogStatus& log : session.ask({}).logs) trimmed = std::max(trimmed, log.trimmed);
+      for (const LogStatus& log : session.run_status().logs) trimmed = std::max(trimmed, log.trimmed);
       if (first.value_or(trimmed) >= end) return nullptr;
       try {
         return std::make_unique<LeasedPin>(session, Rounds{first.value_or(trimmed), end});

@@ -100,7 +100,6 @@ class Rerunner {
  private:
   Graph graph_from(Round cut) {
     Graph graph = graph_;
-    if (cut == 0) return graph;
     const auto state_of = [&](NodeId node) { return source_state(node, cut); };
     for (const Handover* handover : handovers_) handover->hand_over(original_.graph, cut, state_of, graph);
     return graph;

@@ -10,6 +10,8 @@
 #include "linux/archive/worker_process.hpp"
 #include "linux/cluster/monitor.hpp"
 #include "linux/disk/file_disk.hpp"
+#include "linux/disk/private_folder.hpp"
+#include "linux/disk/stored_plans.hpp"
 #include "linux/etcd/signed_store.hpp"
 #include "linux/host/linux_host.hpp"
 #include "linux/network/listener.hpp"
@@ -33,7 +35,7 @@ struct Options {
   bool direct_io = false;
   bool coordinate_only = false;
   bool no_pinning = false;
-  bool encrypt = false;
+  bool no_encrypt = false;
 };
 
 Address advertised(const Options& options, std::uint16_t port) {
@@ -56,10 +58,17 @@ std::string page_url(HostPort http, const Fd& socket, const Address& advertised)
 
 int serve(const Options& options) {
   constexpr std::size_t kLeastDescriptors = 256;
+  constexpr std::size_t kLongestName = 255;
   if (options.name.empty()) throw BadInput("--name is empty; give each machine a name of its own");
+  // Every machine's are in the cluster's record, which is one value in etcd.
+  if (std::max({options.name.size(), options.advertise.size()}) > kLongestName)
+    throw BadInput(fmt::format("--name and --advertise may have at most {} characters", kLongestName));
   const ClusterKey key = ClusterKey::load(options.key_file);
   if (!key.may_write()) throw BadInput("an agent needs the cluster's full key, and this one is read-only");
   require_descriptors(kLeastDescriptors);
+  check_format_of_machine(options.dir);
+  make_private(options.dir);
+  allow_plain_peers(options.no_encrypt);
   keep_freed_memory();
   std::signal(SIGPIPE, SIG_IGN);
 
@@ -71,10 +80,9 @@ int serve(const Options& options) {
   const std::vector<std::string> arguments = cluster_arguments({.etcd = options.etcd, .key_file = options.key_file});
   LinuxHost host(loop, key, options.etcd, options.key_file, options.socket_threads);
   WorkerProcesses workers(loop, arguments);
-  network.serve(Lane::archive, std::bind_front(&WorkerProcesses::adopt, &workers));
   EventLoop door_loop;  // So that strangers cost the agent's loop nothing.
   Listener listener(door_loop, key, options.listen);
-  if (options.encrypt) listener.demand_encryption();
+  if (options.no_encrypt) listener.waive_encryption();
   for (const Lane lane : {Lane::control, Lane::log, Lane::checkpoint, Lane::echo, Lane::archive, Lane::stripe}) {
     listener.route(lane, network);
   }
@@ -96,6 +104,7 @@ int serve(const Options& options) {
                      .core_set = core_set,
                      .bandwidth = options.bandwidth,
                      .host = this_host()});
+  network.serve(Lane::archive, std::bind_front(&WorkerProcesses::adopt, &workers, agent.incarnation()));
   const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host), [&] {
     return Monitor::glance_at(agent.map(), {options.name, disk.free_bytes(), agent.latencies()});
   });
@@ -115,7 +124,9 @@ Action define(CLI::App& app) {
   app.add_option("--dir", options->dir, "Where to keep logs and checkpoints")->required()->type_name("DIR");
   app.add_option("--listen", options->listen, "The one port that it serves on")->required()->type_name("HOST:PORT");
   app.add_option("--advertise", options->advertise, "How other machines reach it")->type_name("HOST");
-  app.add_flag("--encrypt", options->encrypt, "Encrypt every connection made to it; give this to all agents");
+  app.add_flag("--no-encrypt", options->no_encrypt,
+               "Let all who can reach its port take the cluster over, to save CPU; give this to all agents or none");
+  app.add_flag("--encrypt")->description("Encrypt every connection, as it does anyway")->excludes("--no-encrypt");
   app.add_option("--http", options->http, "Where to serve the web page and /metrics (default: a free loopback port)")
       ->type_name("HOST:PORT");
   app.add_option("--network-mbit", options->bandwidth.network_mbit_s,

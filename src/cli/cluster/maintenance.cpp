@@ -41,7 +41,7 @@ int set_standing(const Options& options, Standing standing) {
 
 int rebalance(const ClusterOptions& cluster) {
   ClientSession session(cluster.resolve());
-  const RunId run = cluster.run.name.empty() ? 0 : session.ask({}).run;
+  const RunId run = cluster.run.name.empty() ? 0 : session.run_status().run;
   session.ask({.verb = Verb::rebalance, .run = run, .submission = session.loop().random() | 1});
   return 0;
 }

@@ -1,8 +1,7 @@
 // The CLUSTER options: `--dir DIR`, or `--etcd URL[,URL] --key FILE`; and `--run RUN`.
 #pragma once
 
-#include <CLI/CLI.hpp>
-
+#include "cli/command_line.hpp"
 #include "cli/common/etcd_options.hpp"
 #include "linux/cluster/cluster_location.hpp"
 

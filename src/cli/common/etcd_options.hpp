@@ -3,8 +3,7 @@
 
 #include <fmt/format.h>
 
-#include <CLI/CLI.hpp>
-
+#include "cli/command_line.hpp"
 #include "linux/etcd/etcd_access.hpp"
 
 namespace tidelock::cli {

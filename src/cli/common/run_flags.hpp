@@ -1,9 +1,8 @@
 // The RUN OPTIONS that `run` and `submit` share.
 #pragma once
 
-#include <CLI/CLI.hpp>
-
 #include "cli/command.hpp"
+#include "cli/command_line.hpp"
 #include "cluster/plan.hpp"
 
 namespace tidelock::cli {

@@ -1,8 +1,7 @@
 // `--from` and `--to`, each a round or a time in UTC.
 #pragma once
 
-#include <CLI/CLI.hpp>
-
+#include "cli/command_line.hpp"
 #include "cluster/plan.hpp"
 
 namespace tidelock::cli {

@@ -22,7 +22,8 @@ inline void require_room(const Graph& graph, std::size_t machines) {
 inline void await_seals(ClientSession& session, Status& status) {
   for (const Time deadline = session.loop().now() + 5s;
        !(status.on_disks && status.problems.empty()) && session.loop().now() < deadline;) {
-    status = session.ask({});
+    // A recovery's says nothing of the run, and a resumption by somebody else does not undo its end.
+    if (Status latest = session.ask({}); latest.state >= RunState::done) status = std::move(latest);
   }
 }
 

@@ -10,6 +10,7 @@
 #include "linux/cluster/client_session.hpp"
 #include "linux/host/source_environment.hpp"
 #include "log/frame_joiner.hpp"
+#include "log/reader.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -21,10 +22,108 @@ struct Options {
   std::vector<FeedFormat::Open> formats;
 };
 
+// A feed's client. With a decoder, it goes on past rounds that were flagged while its stream was silent.
+class Feeder {
+ public:
+  Feeder(ClusterView& view, LogId log, Round from, Decoder* decoder)
+      : view_(view),
+        log_(log),
+        frame_bytes_(view.plan().logs[log].frame_bytes),
+        from_(from),
+        first_kept_(from),
+        next_(from),
+        decoder_(decoder),
+        reader_(view.access(), log),
+        end_finder_(view.access(), log) {
+    open(from);
+  }
+
+  bool settled() const { return !is_refused_ && client_->settled(); }
+  Round room() const { return is_refused_ ? 0 : client_->room(); }
+  Round passed_over() const { return passed_over_; }
+
+  void push(Buffer frames) {
+    const Round first = std::exchange(next_, next_ + frames.size() / frame_bytes_);
+    if (next_ <= client_->end()) return;
+    frames = frames.slice((client_->end() - first) * frame_bytes_);
+    if (decoder_ != nullptr) kept_.push_back(frames);
+    client_->push(std::move(frames));
+  }
+
+  // Call it now and then.
+  void watch_log() {
+    if (decoder_ == nullptr || std::exchange(watched_, next_) != next_ || std::exchange(is_asking_, true)) return;
+    end_finder_.ask_end([this](std::optional<LogReader::End> end) {
+      is_asking_ = false;
+      if (end) decoder_->note_logged(end->committed);
+    });
+  }
+
+  std::function<void(const Acked&)> on_acked;
+
+ private:
+  void open(Round first) {
+    forget_before(first);
+    is_refused_ = false;
+    client_.emplace(view_, log_, first);
+    client_->on_acked = [this](const Acked& acked) {
+      forget_before(acked.end);
+      on_acked(acked);
+    };
+    client_->on_refused = [this](const Refused& refused) { go_on_after(refused); };
+    for (const Buffer& frames : kept_) client_->push(frames);
+  }
+
+  void forget_before(Round round) {
+    while (first_kept_ < round && !kept_.empty()) {
+      const Round count = std::min<Round>(round - first_kept_, kept_.front().size() / frame_bytes_);
+      kept_.front() = kept_.front().slice(count * frame_bytes_);
+      if (kept_.front().empty()) kept_.pop_front();
+      first_kept_ += count;
+    }
+    first_kept_ = std::max(first_kept_, round);
+  }
+
+  void go_on_after(const Refused& refused) {
+    // If it has been writing, then what was trimmed beyond its last round is what others logged in its silence.
+    const bool is_overtaken = refused.reason == Refusal::trimmed && first_kept_ > from_;
+    if (decoder_ == nullptr || (refused.reason != Refusal::conflict && !is_overtaken)) throw BadInput(explain(refused));
+    is_refused_ = true;
+    if (is_overtaken) return view_.loop().post(life_.guard([this, first = refused.round] { open(first); }));
+    forget_before(refused.round);
+    well_formed(!kept_.empty(), "a conflict in a round that was not sent");
+    const Rounds rounds{refused.round, refused.round + kept_.front().size() / frame_bytes_};
+    reader_.read(rounds, [this, refused](const Frames& logged) {
+      Round round = refused.round;
+      while (round < logged.end() && decoder_->is_flagged(logged.at(round))) ++round;
+      if (round == refused.round && !logged.records.empty()) throw BadInput(explain(refused));
+      passed_over_ += round - refused.round;
+      open(round);
+    });
+  }
+
+  ClusterView& view_;
+  LogId log_;
+  std::size_t frame_bytes_;
+  Round from_;
+  Round first_kept_;
+  Round next_;  // Of the input.
+  Decoder* decoder_;
+  std::deque<Buffer> kept_;  // Until they are acknowledged.
+  std::optional<FeedClient> client_;
+  LogReader reader_;
+  LogReader end_finder_;
+  bool is_refused_ = false;
+  bool is_asking_ = false;
+  Round watched_ = 0;
+  Round passed_over_ = 0;
+  Lifetime life_;
+};
+
 // Moves a descriptor's bytes to a feed, as fast as its window allows.
 class InputPump {
  public:
-  InputPump(EventLoop& loop, int fd, FeedClient& feed, std::size_t frame_bytes)
+  InputPump(EventLoop& loop, int fd, Feeder& feed, std::size_t frame_bytes)
       : loop_(loop), fd_(fd), feed_(feed), frames_(frame_bytes) {
     struct stat info {};
     fstat(fd_, &info);
@@ -40,7 +139,7 @@ class InputPump {
     while (!may_block_ && wants_more()) read_some();
     if (!may_block_ || watch_ || !wants_more()) return;
     watch_ = loop_.watch(fd_, EPOLLIN, [this](std::uint32_t) {
-      read_some();
+      if (wants_more()) read_some();
       if (!wants_more()) watch_ = {};
     });
   }
@@ -62,7 +161,7 @@ class InputPump {
 
   EventLoop& loop_;
   int fd_;
-  FeedClient& feed_;
+  Feeder& feed_;
   FrameJoiner frames_;
   bool may_block_ = false;
   bool ended_ = false;
@@ -70,6 +169,9 @@ class InputPump {
 };
 
 int feed(const Options& options) {
+  const bool is_source = SourceEnvironment::of_this_process() != nullptr;  // What one prints is taken for frames.
+  // It numbers its frames from --from, and would not know which of them the log has by the time that it took over.
+  if (is_source) fmt::print(stderr, "{}\n", standby_word(Warmth::unable));
   ClientSession session(options.cluster.resolve());
   const LogId log = session.await_feed(options.node);
   const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;
@@ -78,11 +180,9 @@ int feed(const Options& options) {
   for (const FeedFormat::Open& open : options.formats) {
     if (!decoder) decoder = open([&] { return session.graph(); }, options.from, frame_bytes);
   }
-  FeedClient client(session.view(), log, options.from);
+  Feeder client(session.view(), log, options.from, decoder.get());
   InputPump input(session.loop(), decoder ? decoder->fd() : STDIN_FILENO, client, frame_bytes);
-  const bool is_source = SourceEnvironment::of_this_process() != nullptr;  // What one prints is taken for frames.
   Acked last{.end = options.from};
-  client.on_refused = [](const Refused& refused) { throw BadInput(explain(refused)); };
   client.on_acked = [&](const Acked& acked) {
     if (acked.end > last.end && !is_source) {
       fmt::print("acked {}\n", acked.end);
@@ -95,12 +195,15 @@ int feed(const Options& options) {
   const auto finished = [&] { return input.ended() && client.settled(); };
   bool was_unproven = false;
   while (!session.run_until(finished, 500ms)) {
+    client.watch_log();
     const bool is_unproven = session.view().plan().unproven;
     if (!std::exchange(was_unproven, is_unproven) && is_unproven)
       fmt::print(stderr, "the run takes no input until a recovery has proven where it ends; see `tidelock status`\n");
     if (options.cluster.is_stopped())
       throw Failure(fmt::format("the cluster has ended; resend from round {}", last.end));
   }
+  if (client.passed_over() > 0)
+    fmt::print(stderr, "{} rounds were passed over, since they had been flagged already\n", client.passed_over());
   if (decoder) decoder->finish();
   if (input.leftover_bytes() > 0) {
     throw BadInput(fmt::format("the input ends {} bytes into a frame of {}; that frame was not sent",

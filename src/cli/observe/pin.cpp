@@ -17,7 +17,8 @@ struct Options {
 int pin(const Options& options) {
   AnyCluster cluster(options.cluster);
   ClientSession& session = cluster.ready_session();
-  session.ask({});  // It refuses a run that there is not.
+  const Status before = session.ask({});  // It refuses a run that there is not.
+  if (before.state == RunState::starting && !before.cannot_go_on.empty()) throw BadInput(kCannotStart);
   session.await_observation();
   const auto [from, to] = options.span.resolve(session.view().plan(), session.graph());
   const Rounds span{from.value_or(0), to.value_or(0)};
@@ -36,7 +37,7 @@ int pin(const Options& options) {
 int unpin(const Options& options) {
   AnyCluster cluster(options.cluster);
   ClientSession& session = cluster.ready_session();
-  const Status status = session.ask({});
+  const Status status = session.run_status();
   if (!status.pins.contains(options.name))
     throw BadInput(fmt::format("run {} has no pin named {}; `tidelock status` lists them", status.name, options.name));
   session.ask({.verb = Verb::unpin, .run = status.run, .name = options.name});

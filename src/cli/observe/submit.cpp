@@ -22,7 +22,7 @@ std::pair<Graph, RunOptions> copy_of_run(const Options& options) {
   ClusterLocation location = options.cluster;
   location.run = {options.like};
   ClientSession session(location.resolve());
-  RunOptions old = session.ask({}).options;
+  RunOptions old = session.run_status().options;
   if (!session.run_until([&] { return session.view().plan().run != 0; }, ClientSession::kPatience))
     throw Failure("cannot fetch the plan of run " + options.like);
   const Graph graph = session.graph();

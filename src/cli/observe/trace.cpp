@@ -17,7 +17,7 @@ struct Options {
 int record(const Options& options) {
   ClientSession session(options.cluster.resolve());
   session.await_observation();
-  const Status first = session.ask({});
+  const Status first = session.run_status();
   if (first.state >= RunState::done) throw Failure("run " + first.name + " has ended, so there is nothing to trace");
   fmt::print("{}\n", trace_heading(first));
   for (const Time start = session.loop().now(); session.loop().now() - start < from_seconds(options.seconds);) {

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "archive/worker_messages.hpp"
 #include "linux/network/tcp_connection.hpp"
 
 namespace tidelock {
@@ -46,7 +47,7 @@ ConnectionPtr WorkerProcesses::start() {
   return std::make_unique<WorkerConnection>(loop_, std::move(ours), processes_.back());
 }
 
-void WorkerProcesses::adopt(ConnectionPtr caller) {
+void WorkerProcesses::adopt(Incarnation self, ConnectionPtr caller) {
   ConnectionPtr worker;
   try {
     if (caller->may_write()) worker = start();
@@ -59,7 +60,11 @@ void WorkerProcesses::adopt(ConnectionPtr caller) {
   const auto pass_to = [](Connection& to) {
     return [&to](const Message& message) { to.send(message.type, message.head, {message.body}); };
   };
-  session.connection->on_message = pass_to(*session.worker);
+  session.connection->on_message = [self, pass = pass_to(*session.worker)](const Message& message) {
+    well_formed(message.type != archive::Job::kType || expect<archive::Job>(message).to == self,
+                "a job that is meant for another agent");
+    pass(message);
+  };
   session.worker->on_message = pass_to(*session.connection);
   session.worker->on_close = [this, &session](const std::string&) { sessions_.close(session); };
 }

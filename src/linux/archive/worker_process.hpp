@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "core/machine.hpp"
 #include "core/sessions.hpp"
 #include "linux/os/process.hpp"
 
@@ -19,8 +20,8 @@ class WorkerProcesses {
 
   // Destroying the connection kills the worker. It must not outlive this. Throws Failure.
   ConnectionPtr start();
-  // Starts one for a command on another machine.
-  void adopt(ConnectionPtr caller);
+  // Starts one for a command on another machine, which must name this agent.
+  void adopt(Incarnation self, ConnectionPtr caller);
 
  private:
   struct Session {

@@ -13,6 +13,7 @@ namespace tidelock {
 namespace {
 constexpr const char* kNoLatestRun =
     "this cluster has no observation; submit a graph first, or name an import or a replay with --run";
+constexpr Duration kFolderCheckPeriod = 1s;
 }  // namespace
 
 ClientSession::ClientSession(const ClusterAccess& access, EventLoop* shared_loop)
@@ -41,10 +42,14 @@ void ClientSession::run_for(Duration duration) {
   run_until([] { return false; }, duration);
 }
 
-void ClientSession::await_store(Duration timeout) {
-  if (run_until([&] { return view_.store_answered(); }, timeout)) return;
+void ClientSession::check_folder_is_served() const {
   if (ClusterLocation{dir_}.is_stopped())
     throw Failure("the cluster in " + dir_ + " is not running; `tidelock run` starts it");
+}
+
+void ClientSession::await_store(Duration timeout) {
+  if (run_until([&] { return view_.store_answered(); }, timeout)) return;
+  check_folder_is_served();
   throw Failure("cannot reach " + store_.last_error());
 }
 
@@ -53,10 +58,12 @@ void ClientSession::await_observation() {
   const auto has_logs = [&] { return view_.check_run_exists(), view_.is_current() && view_.plan().has_started(); };
   // A client may be started together with the `run` or `submit` that makes its run, or that recovers its folder.
   while (!run_until(has_logs, 5s)) {
+    check_folder_is_served();
     if (view_.cluster().phase == Phase::suspended) throw Failure(kNeedsRecovery);
     if (view_.plan().state == RunState::starting || !view_.is_current() || view_.cluster().phase != Phase::normal)
       continue;
     await_choice(kPatience);
+    if (view_.plan().run == 0 && view_.cluster().is_established) throw BadInput(kNoLatestRun);
     throw Failure(view_.plan().run == 0 ? kNoLatestRun : "run " + view_.plan().name + " ended before it had started");
   }
   check_version();
@@ -105,6 +112,7 @@ void ClientSession::check_version() {
 Status ClientSession::ask(Request request, Duration timeout) {
   await_store(std::min<Duration>(timeout, 10s));
   const bool is_order = request.is_an_order_for_a_run();
+  const Ticker folder_watch(loop_, kFolderCheckPeriod, [this] { check_folder_is_served(); });
   if (request.run != 0 || (!is_order && request.verb != Verb::status)) return call(request, timeout);
   request.run = await_choice(timeout);
   if (request.run != 0 || (!is_order && view_.choice().name.empty())) return call(request, timeout);
@@ -123,6 +131,15 @@ Status ClientSession::ask(Request request, Duration timeout) {
   Status status = call({}, timeout);  // With nothing to stop, all is as it was asked to be.
   if (status.run == 0 && !status.others_under_way().empty()) throw BadInput(kNoLatestRun);
   return status;
+}
+
+Status ClientSession::run_status() {
+  for (const Time deadline = loop_.now() + kPatience; loop_.now() < deadline; run_for(100ms)) {
+    Status status = ask({});
+    if (status.phase == Phase::normal) return status;
+    if (status.phase == Phase::suspended) throw Failure(kNeedsRecovery);
+  }
+  throw Failure("the cluster is still being recovered from its disks");
 }
 
 Status ClientSession::call(const Request& request, Duration timeout) {
@@ -191,7 +208,6 @@ void ClientSession::apply_before_agents(const Request& request) {
     const StoredMap map = load_map();
     if (map.revision == kAbsent || map.damaged) return;
     Proposal next{map};
-    next.coordinator = {};  // It is gone, and its port may be another cluster's by now.
     next.history.begin_term(loop_.random());
     for (const auto& [run, plan] : map.runs) {
       if (plan.name != request.name || plan.state == RunState::deleted || !map.is_in_force(plan) || plan.unproven)

@@ -26,6 +26,8 @@ class ClientSession {
 
   // All of these throw Failure, with one line that says what they waited for.
   void await_store(Duration timeout);
+  // The cluster in a folder ends with the command that started it, and nobody will start it again.
+  void check_folder_is_served() const;
   // Until the chosen run has its logs.
   void await_observation();
   // The same, for a client that supplies a feed: as its source, if an agent started it as that, or else as a sender
@@ -35,6 +37,8 @@ class ClientSession {
 
   // About the chosen run, unless the request names one. A refusal is BadInput.
   Status ask(Request request, Duration timeout = kPatience);
+  // The chosen run's status, and never the blank one of a cluster that is out of service.
+  Status run_status();
   // Delivers the graph to the cluster, and returns once the plan has it. The run is then the chosen one. Without a
   // name, it has the graph's.
   Status submit(const Graph& graph, const std::string& name, const RunOptions& options, Duration timeout);

@@ -3,6 +3,9 @@
 #include <fstream>
 
 #include "linux/disk/folder.hpp"
+#include "linux/disk/private_folder.hpp"
+#include "linux/disk/stored_plans.hpp"
+#include "linux/etcd/unix_url.hpp"
 #include "linux/host/source_environment.hpp"
 
 namespace tidelock {
@@ -17,11 +20,15 @@ ClusterAccess ClusterLocation::resolve() const {
   if (!etcd.urls.empty()) return {etcd, ClusterKey::load(key_file), run};
   if (dir.empty()) throw BadInput("name a cluster, with --dir DIR or with --etcd URL --key FILE");
   const std::filesystem::path folder = dir;
-  std::string url;
-  if (!(std::ifstream(folder / "etcd.url") >> url)) {
+  check_may_use(folder);
+  check_format_of_cluster(folder);
+  if (!std::ifstream(folder / "etcd.url")) {
     throw BadInput(dir + " holds no cluster; start one with `tidelock run GRAPH --dir " + dir + "`");
   }
-  return {{url}, ClusterKey::load(key_file.empty() ? folder / "key" : std::filesystem::path(key_file)), run, dir};
+  // Not what that file says, which in a copy is the way to the original.
+  EtcdAccess own{unix_url(etcd_socket_in(folder))};
+  own.locked_folder = absolute(folder);
+  return {own, ClusterKey::load(key_file.empty() ? folder / "key" : std::filesystem::path(key_file)), run, dir};
 }
 
 }  // namespace tidelock

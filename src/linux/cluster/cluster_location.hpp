@@ -19,6 +19,9 @@ struct ClusterAccess {
   ClusterAccess read_only() const { return {etcd, key.read_only(), run, dir}; }
 };
 
+// By which the cluster in that folder is reached. It is a link, which is made once etcd is fit to be read.
+inline std::filesystem::path etcd_socket_in(const std::filesystem::path& dir) { return dir / "sockets" / "ready"; }
+
 struct ClusterLocation {
   std::string dir;
   EtcdAccess etcd;

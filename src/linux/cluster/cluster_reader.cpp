@@ -29,11 +29,13 @@ void ClusterReader::open() {
   ClientSession& session = session_.emplace(cluster_.resolve().read_only());
   pauses_.emplace(session.loop(), kPausePeriod, pause_);
   const ClusterView& view = session.view();
-  // `run` may be about to submit it.
-  const auto is_settled = [&] {
-    return view.plan().has_started() || (view.is_current() && view.cluster().latest != 0);
+  const auto await_folder = [&](const std::function<bool()>& done, Duration timeout) {
+    session.run_until([&] { return cluster_.dir.empty() || cluster_.is_stopped() || done(); }, timeout);
   };
-  session.run_until([&] { return cluster_.dir.empty() || cluster_.is_stopped() || is_settled(); });
+  await_folder([&] { return view.store_answered(); }, kNever);
+  // `run` may be about to submit the folder's first.
+  const auto is_settled = [&] { return view.cluster().latest != 0 || view.cluster().is_established; };
+  await_folder(is_settled, ClientSession::kPatience);
   if (cluster_.is_stopped()) {
     const Plan& plan = stored_.emplace(cluster_.dir, name_, is_feed_, rounds_, cluster_.run).plan();
     cluster_.run = {plan.name, plan.run};

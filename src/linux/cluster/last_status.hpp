@@ -7,7 +7,7 @@ namespace tidelock {
 
 // By whoever watched the run until its cluster ended.
 void save_last_status(const std::string& dir, const Status& status);
-// If nobody saw the run end, it has only what the machines' folders show. Throws Failure or BadInput.
+// What the machines' folders show now, with the counts of the last that was saved. Throws Failure or BadInput.
 Status load_last_status(const ClusterLocation& cluster);
 
 }  // namespace tidelock

@@ -7,6 +7,8 @@
 
 #include <csignal>
 
+#include "cluster/records.hpp"
+#include "linux/disk/private_folder.hpp"
 #include "linux/disk/stored_plans.hpp"
 #include "linux/etcd/unix_url.hpp"
 #include "linux/network/socket.hpp"
@@ -25,6 +27,12 @@ void save(Folder& folder, const std::string& name, std::string content, mode_t m
   throw Failure(fmt::format("cannot write {}: {}", (folder.path() / name).string(), error_text()));
 }
 
+std::filesystem::path claim(const std::filesystem::path& dir) {
+  check_format_of_cluster(dir);
+  make_private(dir);
+  return dir;
+}
+
 ClusterKey lock_and_load_key(Folder& folder) {
   if (!folder.try_lock()) {
     throw Failure(fmt::format("the folder {} is in use by another run; stop that, or choose another folder",
@@ -36,7 +44,7 @@ ClusterKey lock_and_load_key(Folder& folder) {
 
 // etcd asks its callers for nothing, so this folder's mode is all that keeps other users out.
 std::filesystem::path make_socket_folder(const std::filesystem::path& dir) {
-  const std::filesystem::path folder = dir / "sockets";
+  const std::filesystem::path folder = etcd_socket_in(dir).parent_path();
   remove_all(folder);
   or_fail(mkdir(folder.c_str(), 0700), "make " + folder.string());
   return folder;
@@ -74,15 +82,15 @@ std::set<std::size_t> LocalCluster::machines_in(const std::filesystem::path& dir
 LocalCluster::LocalCluster(EventLoop& loop, Options options)
     : loop_(loop),
       options_(std::move(options)),
-      folder_(options_.dir),
+      folder_(claim(options_.dir)),
       key_(lock_and_load_key(folder_)),
       sockets_(make_socket_folder(options_.dir)),
-      etcd_url_(unix_url(sockets_ / kClientSocket)) {
+      etcd_url_(unix_url(etcd_socket_in(options_.dir))) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // A dead agent's nodes become ours, so that we can wait for them to be gone.
   options_.http = settle_port(options_.http, page_port_);
   save(folder_, "etcd.url", etcd_url_ + "\n", 0666);
   start_etcd();
-  probe_.emplace(loop_, std::vector{etcd_url_});
+  probe_.emplace(loop_, EtcdAccess{unix_url(sockets_ / kClientSocket)}, key_);
   await_etcd(loop_.now() + kEtcdStartTimeout);
 }
 
@@ -113,18 +121,35 @@ void LocalCluster::start_etcd() {
   }
 }
 
+// The record names the ports of agents that are gone, or that still serve the folder that this is a copy of, under the
+// same key. Whoever dialled them would be obeyed, so nobody gets to see it until they are struck out. That decides
+// nothing, and leaves the history where it was for the disks to judge.
 void LocalCluster::await_etcd(Time deadline) {
-  probe_->get("probe", kAbsent, [this, deadline](const std::optional<Stored>& answer) {
-    if (answer) {
-      probe_.reset();
-      if (!options_.hold_agents) start_agents();
-      return Task{on_ready}();
-    }
-    if (loop_.now() > deadline) {
-      throw Failure(fmt::format("{}; see {}", probe_->last_error(), (options_.dir / "etcd.log").string()));
-    }
-    loop_.after(kEtcdPollPeriod, life_.guard([this, deadline] { await_etcd(deadline); }));
+  probe_->get(kClusterKey, kAbsent, [this, deadline](const std::optional<Stored>& stored) {
+    if (!stored) return try_etcd_again(deadline);
+    if (stored->revision == kAbsent) return open_etcd();
+    ClusterRecord record = decode_record(stored->value);
+    record.coordinator = {};
+    for (Machine& machine : record.machines) machine.address.clear();
+    probe_->put(kClusterKey, encode(record), stored->revision, [this, deadline](PutResult result, Revision) {
+      result == PutResult::ok ? open_etcd() : try_etcd_again(deadline);
+    });
   });
+}
+
+void LocalCluster::try_etcd_again(Time deadline) {
+  if (loop_.now() > deadline) {
+    throw Failure(fmt::format("{}; see {}", probe_->last_error(), (options_.dir / "etcd.log").string()));
+  }
+  loop_.after(kEtcdPollPeriod, life_.guard([this, deadline] { await_etcd(deadline); }));
+}
+
+void LocalCluster::open_etcd() {
+  probe_.reset();
+  const std::filesystem::path link = etcd_socket_in(options_.dir);
+  or_fail(symlink(kClientSocket, link.c_str()), "make " + link.string());
+  if (!options_.hold_agents) start_agents();
+  Task{on_ready}();
 }
 
 void LocalCluster::start_agents() {

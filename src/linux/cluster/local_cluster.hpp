@@ -11,7 +11,7 @@
 
 #include "linux/cluster/cluster_location.hpp"
 #include "linux/disk/folder.hpp"
-#include "linux/etcd/etcd_store.hpp"
+#include "linux/etcd/signed_store.hpp"
 #include "linux/os/service.hpp"
 
 namespace tidelock {
@@ -48,6 +48,8 @@ class LocalCluster {
  private:
   void start_etcd();
   void await_etcd(Time deadline);
+  void try_etcd_again(Time deadline);
+  void open_etcd();
   void start_agent(const std::string& name);
   void start_service(const std::string& name, ProcessOptions process, Task prepare = {});
 
@@ -58,7 +60,7 @@ class LocalCluster {
   std::filesystem::path sockets_;
   Fd page_port_;
   std::string etcd_url_;
-  std::optional<EtcdStore> probe_;
+  std::optional<SignedStore> probe_;
   std::list<Service> services_;
   Lifetime life_;
 };

@@ -23,7 +23,7 @@ std::string host_of(const std::string& text) {
 }  // namespace
 
 Monitor::Glance Monitor::glance_at(const ClusterMap& map, MachineFigures figures) {
-  Glance glance{std::move(figures), map.coordinator.address};
+  Glance glance{std::move(figures), map.coordinator};
   glance.figures.needs_recovery = map.phase != Phase::normal;
   for (const Machine& machine : map.machines) glance.machines.push_back(machine.address);
   for (const auto& [run, plan] : map.runs) {

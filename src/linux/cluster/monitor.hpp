@@ -22,7 +22,7 @@ class Monitor {
   // What it needs from the agent.
   struct Glance {
     MachineFigures figures;
-    Address coordinator;
+    Machine coordinator;
     std::vector<Address> machines;
     std::set<RunId> open;
     std::vector<RunId> others_under_way;  // Besides the one that was submitted last.

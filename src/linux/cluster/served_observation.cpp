@@ -71,15 +71,15 @@ class ServedObservation final : public archive::SavedObservation {
           if (std::erase(missing, snapshot.node) > 0) snapshots.push_back(snapshot);
         }
       };
-      const SnapshotRequest request(session_.loop(), session_.view().network(), machine.address, plan().run, cut,
-                                    missing, take);
+      const SnapshotRequest request(session_.loop(), session_.view().network(), machine, plan().run, cut, missing,
+                                    take);
       session_.run_until([&] { return answered; });
     }
     return snapshots;
   }
 
  private:
-  const Status& status() { return status_ ? *status_ : status_.emplace(session_.ask({})); }
+  const Status& status() { return status_ ? *status_ : status_.emplace(session_.run_status()); }
 
   std::optional<Round> ask_end(LogId log) {
     if (plan().state == RunState::done && !plan().logs[log].is_feed) return plan().options.rounds;

@@ -11,12 +11,13 @@ class StatusCall {
   // It gets nothing if the coordinator refuses, or does not answer in time. It may destroy the call.
   using Done = std::function<void(std::optional<Status>)>;
 
-  StatusCall(Loop& loop, Network& network, const Address& coordinator, const Request& request, Done done)
+  StatusCall(Loop& loop, Network& network, const Machine& coordinator, Request request, Done done)
       : done_(std::move(done)) {
     constexpr Duration kPatience = 1500ms;
-    loop.after(coordinator.empty() ? Duration{} : kPatience, life_.guard([this] { finish(std::nullopt); }));
-    if (coordinator.empty()) return;
-    connection_ = network.dial(coordinator, Lane::control);
+    loop.after(coordinator.address.empty() ? Duration{} : kPatience, life_.guard([this] { finish(std::nullopt); }));
+    if (coordinator.address.empty()) return;
+    request.to = coordinator.incarnation;
+    connection_ = network.dial(coordinator.address, Lane::control);
     connection_->on_close = [this](const std::string&) { finish(std::nullopt); };
     connection_->on_message = [this](const Message& message) {
       auto answer = expect<Answer>(message);

@@ -71,6 +71,8 @@ Buffer ArchiveFolder::read(const std::string& name, std::uint64_t offset, std::s
 }
 
 std::unique_ptr<archive::Draft> ArchiveFolder::draft(const std::string& name) {
+  // The names of logs and of code come from the cluster.
+  if (!archive::stays_inside(name)) throw BadInput("the run names a file outside the archive: " + name);
   return std::make_unique<FileDraft>(path_, name);
 }
 

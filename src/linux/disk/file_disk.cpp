@@ -77,6 +77,19 @@ void FileDisk::make_durable(const std::vector<std::string>& paths) {
   if (!synced) or_fail(-1, "sync the files in " + folder_.path().string());
 }
 
+void FileDisk::measure(std::vector<std::string> paths, std::function<void(std::vector<std::uint64_t>)> done) {
+  const auto sizes = [this, paths = std::move(paths)] {
+    std::vector<std::uint64_t> found;
+    for (const std::string& path : paths) {
+      std::error_code missing;
+      const std::uint64_t size = fs::file_size(folder_.path() / path, missing);
+      found.push_back(missing ? 0 : size);
+    }
+    return found;
+  };
+  readers_.submit(sizes, std::move(done));
+}
+
 void FileDisk::read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) {
   // Most reads are of bytes just written, and copying those takes less than waking a thread.
   std::optional<Buffer> bytes = being_removed(path) ? Buffer() : recent_.read(path, offset, size);
@@ -103,8 +116,10 @@ void FileDisk::replace(const std::string& path, Buffers bytes, Done done) {
 }
 
 void FileDisk::link(const std::string& existing, const std::string& path, Done done) {
+  if (waits_for_folder(path, [=, this] { link(existing, path, done); })) return;
   writers_.submit([this, existing, path] { return folder_.link(existing, path); },
-                  [path, done = std::move(done)](DiskResult result) {
+                  [this, path, entry = linking_.insert(path), done = std::move(done)](DiskResult result) {
+                    linking_.erase(entry);
                     stop_if_failed(result, path);
                     done(result);
                   });
@@ -113,7 +128,9 @@ void FileDisk::link(const std::string& existing, const std::string& path, Done d
 void FileDisk::remove(const std::string& path) { enqueue(path, Kind::remove, {}, nullptr); }
 
 void FileDisk::remove_folder(const std::string& folder) {
-  if (std::ranges::any_of(changes_, [&](const auto& change) { return change.first.starts_with(folder + '/'); })) {
+  const auto is_below = [&](const std::string& path) { return path.starts_with(folder + '/'); };
+  if (going_.contains(folder) || std::ranges::any_of(linking_, is_below) ||
+      std::ranges::any_of(changes_, [&](const auto& change) { return is_below(change.first); })) {
     return loop_.after(kFolderRetry, life_.guard([this, folder] { remove_folder(folder); }));
   }
   const auto remove_all = [this, folder, ticket = removal_pace_.ask()] {
@@ -126,7 +143,20 @@ void FileDisk::remove_folder(const std::string& folder) {
     }
     return fs::remove_all(folder_.path() / folder, error);
   };
-  remover_.submit(remove_all, [](std::uintmax_t) {});
+  going_.try_emplace(folder);
+  remover_.submit(remove_all, [this, folder](std::uintmax_t) {
+    for (const Task& task : std::vector(std::move(going_.extract(folder).mapped()))) task();
+  });
+}
+
+// A write whose folder vanished under it would pass for a failure of the disk.
+bool FileDisk::waits_for_folder(const std::string& path, Task again) {
+  const auto folder =
+      std::ranges::find_if(going_, [&](const auto& each) { return path.starts_with(each.first + '/'); });
+  if (folder == going_.end()) return false;
+  folder->second.push_back(std::move(again));
+  removal_pace_.hurry();
+  return true;
 }
 
 std::uint64_t FileDisk::free_bytes() {
@@ -149,6 +179,7 @@ void FileDisk::enqueue(const std::string& path, Kind kind, Folder::Extent extent
 }
 
 void FileDisk::start_next(const std::string& path) {
+  if (waits_for_folder(path, [this, path] { start_next(path); })) return;
   Change& change = changes_.at(path).front();
   if (change.kind == Kind::remove) return start_removal(path);
   writers_.submit(

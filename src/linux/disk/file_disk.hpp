@@ -2,6 +2,8 @@
 // sync. Different paths go side by side, so that the file system can commit them together.
 #pragma once
 
+#include <map>
+#include <set>
 #include <unordered_map>
 
 #include "linux/disk/folder.hpp"
@@ -19,6 +21,7 @@ class FileDisk final : public Disk {
   std::vector<FileInfo> list(const std::string& folder) override;
   std::vector<std::string> list_folders(const std::string& folder) override;
   bool is_writing_in(const std::string& folder) override;
+  void measure(std::vector<std::string> paths, std::function<void(std::vector<std::uint64_t>)> done) override;
   void read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) override;
   void read_afresh(const std::string& path, std::uint64_t offset, std::size_t size,
                    std::function<void(Buffer)> done) override;
@@ -45,6 +48,7 @@ class FileDisk final : public Disk {
   void start_next(const std::string& path);
   void start_removal(const std::string& path);
   void finish(const std::string& path, DiskResult result);
+  bool waits_for_folder(const std::string& path, Task again);
   bool being_removed(const std::string& path) const;
   void make_durable(const std::vector<std::string>& paths);
 
@@ -53,6 +57,8 @@ class FileDisk final : public Disk {
   WriteMode mode_;
   RecentWrites recent_;  // Empty unless writes are direct.
   std::unordered_map<std::string, Changes> changes_;
+  std::multiset<std::string> linking_;              // The new names.
+  std::map<std::string, std::vector<Task>> going_;  // The folders that are being removed, with what waits for that.
   std::size_t files_listed_ = 0;
   bool all_synced_ = false;
   std::uint64_t free_bytes_ = 0;

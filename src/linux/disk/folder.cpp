@@ -51,18 +51,18 @@ std::size_t bytes_present(const Fd& file, std::uint64_t offset, std::size_t size
 
 Fd open_folder(const fs::path& path) { return Fd(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)); }
 
-void create_durably(const fs::path& path) {
+void create_durably(const fs::path& path, mode_t mode) {
   if (access(path.c_str(), F_OK) == 0) return;
-  create_durably(path.parent_path());
+  create_durably(path.parent_path(), path.has_filename() ? 0777 : mode);
   const std::string action = "create the folder " + path.string();
-  if (mkdir(path.c_str(), 0777) < 0 && errno != EEXIST) or_fail(-1, action);
+  if (mkdir(path.c_str(), mode) < 0 && errno != EEXIST) or_fail(-1, action);
   if (const Fd parent = open_folder(path.parent_path())) or_fail(fsync(parent.get()), action);
 }
 
 }  // namespace
 
-Folder::Folder(fs::path path) : path_(std::move(path)) {
-  create_durably(fs::absolute(path_));
+Folder::Folder(fs::path path, mode_t mode) : path_(std::move(path)) {
+  create_durably(fs::absolute(path_), mode);
   const std::string action = "open the folder " + path_.string();
   fd_ = open_folder(path_);
   or_fail(fd_.get(), action);

@@ -26,7 +26,7 @@ class Folder {
   static constexpr std::string_view kDraftSuffix = ".replacing";
 
   // Creates it if need be. Throws Failure.
-  explicit Folder(std::filesystem::path path);
+  explicit Folder(std::filesystem::path path, mode_t mode = 0777);
   const std::filesystem::path& path() const { return path_; }
 
   // Waits a moment for a holder that is dying. The lock lasts as long as this object, and no child inherits it.

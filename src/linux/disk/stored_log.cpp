@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include "core/checked_file.hpp"
 #include "linux/disk/file_io.hpp"
+#include "log/coverage.hpp"
 #include "log/file_name.hpp"
 
 namespace tidelock {
@@ -72,6 +73,34 @@ void StoredLog::check_end_is_known() const {
   }
 }
 
+StoredLog::Copies StoredLog::count_copies(Round end, std::size_t machines) const {
+  Copies copies;
+  std::vector<Segment> segments = layout_.sealed;
+  segments.push_back(layout_.tail.as_segment());
+  for (const Segment& segment : segments) {
+    const ErasureCoder codes = coder(segment);
+    Coverage coverage(segment.code);
+    for (auto place = files_.lower_bound({segment.epoch, 0, 0}); place != files_.end(); ++place) {
+      const auto [epoch, shard, machine] = place->first;
+      if (epoch != segment.epoch || shard > segment.code.n) break;
+      RoundSet has;
+      for (const auto& [first, path] : place->second)
+        has.add({first, first + size_of(path) / codes.format(shard).record_bytes()});
+      coverage.add(shard, has);
+    }
+    const Code code = segment.code;
+    const bool is_whole = code.is_mirror() || machines < code.w;
+    const std::size_t wanted = is_whole ? std::clamp<std::size_t>(machines, 2, Code::kMirrors)
+                                        : std::min<std::size_t>(machines, code.n) - code.k + 1;
+    const RoundSet kept = layout_.kept(segment.rounds.within({0, end}));
+    copies.none.add(coverage.readable().missing(kept));
+    copies.one.add(coverage.with_copies(2).missing(kept));
+    copies.are_full &= coverage.with_copies(wanted).covers(kept);
+  }
+  copies.one.remove(copies.none);
+  return copies;
+}
+
 // An agent acts on a plan while it is still writing it to its folder.
 Round StoredLog::first_of_later_epochs() const {
   const Tail& tail = layout_.tail;
@@ -84,6 +113,7 @@ Round StoredLog::first_of_later_epochs() const {
 }
 
 // Some have a record for it, and too few lack one to rule it out. A torn one counts only beside a sound one.
+// As in a seal, so many denials are set aside as there may be old disks; see coordinator/seal.hpp.
 bool StoredLog::may_have_been_saved(Round round, const std::vector<Holder>& known) const {
   std::size_t sound = 0;
   std::size_t torn = 0;
@@ -101,7 +131,10 @@ bool StoredLog::may_have_been_saved(Round round, const std::vector<Holder>& know
   }
   const Code code = layout_.tail.ensemble.code;
   const std::size_t denials = lacking + (sound >= code.k ? 0 : torn);
-  return denials < std::min(known.size(), code.veto());
+  const std::ptrdiff_t absent = code.n - std::ssize(known);
+  const std::ptrdiff_t decayed = std::ssize(known) - static_cast<std::ptrdiff_t>(sound + torn + lacking);
+  const std::size_t old = std::max<std::ptrdiff_t>(0, std::max<std::ptrdiff_t>(1, code.w - code.k - absent) - decayed);
+  return denials < std::min(known.size(), code.veto() + old);
 }
 
 Round StoredLog::commit_mark_on(const Holder& member) const {

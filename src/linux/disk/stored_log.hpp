@@ -21,6 +21,14 @@ class StoredLog {
   // One or more frames from `wanted.first` on. Throws Failure if the folders have too little of that round.
   Frames read(Rounds wanted) const;
 
+  struct Copies {
+    RoundSet none;
+    RoundSet one;
+    bool are_full = true;
+  };
+  // Of the rounds before `end`, in a cluster of so many machines. It goes by the files' sizes, and reads none.
+  Copies count_copies(Round end, std::size_t machines) const;
+
  private:
   using Files = std::map<Round, std::filesystem::path>;  // By first round.
   using Place = std::tuple<Epoch, Shard, MachineId>;

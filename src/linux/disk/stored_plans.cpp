@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "agent/folder_label.hpp"
 #include "cluster/plan_file.hpp"
 #include "linux/disk/file_io.hpp"
 
@@ -16,7 +17,23 @@ std::vector<fs::path> entries_of(const fs::path& folder) {
   return {fs::directory_iterator(folder, ignored), fs::directory_iterator()};
 }
 
+void check_format_of_machine(const fs::path& folder) {
+  const std::optional<FolderLabel> label = decode_label(read_if_possible(folder / FolderLabel::kPath, 0, kMiB));
+  if (label && label->format != FolderLabel::kFormat) {
+    throw Failure(fmt::format("the folder {} has format {}, and this tidelock reads {}; use the one that wrote it",
+                              folder.string(), label->format, FolderLabel::kFormat));
+  }
+  if (label) return;
+  // It is about to get a new label, which must not be put on old plans. Those have a version of their own.
+  for (const fs::path& path : entries_of(folder / PlanFileName::kFolder)) decode_plan_file(read_if_possible(path));
+}
+
+void check_format_of_cluster(const fs::path& dir) {
+  for (const fs::path& machine : entries_of(dir)) check_format_of_machine(machine);
+}
+
 std::vector<Plan> stored_plans(const fs::path& dir) {
+  check_format_of_cluster(dir);
   std::multimap<PlanFileName, fs::path, std::greater<>> files;
   for (const fs::path& machine : entries_of(dir)) {
     for (const fs::path& path : entries_of(machine / PlanFileName::kFolder)) {

@@ -6,6 +6,11 @@
 
 namespace tidelock {
 
+// Throws Failure if another version wrote that machine's folder. It changes nothing.
+void check_format_of_machine(const std::filesystem::path& folder);
+// The same for all that are inside `dir`.
+void check_format_of_cluster(const std::filesystem::path& dir);
+
 // The latest plan of each run that any of the machine folders inside `dir` has, oldest run first. Deleted ones are left
 // out.
 std::vector<Plan> stored_plans(const std::filesystem::path& dir);

@@ -16,6 +16,8 @@ struct EtcdAccess {
   std::string cert_file;          // This client's certificate,
   std::string cert_key_file;      // and its private key.
   std::string login_file;         // Holds USER:PASSWORD.
+  // It counts only while this is locked. In a copy that is made of links, the socket is still the original's.
+  std::string locked_folder;
 };
 
 }  // namespace tidelock

@@ -9,6 +9,7 @@
 
 #include "core/store.hpp"
 #include "core/types.hpp"
+#include "linux/disk/folder.hpp"
 #include "linux/etcd/unix_url.hpp"
 #include "linux/network/socket.hpp"
 #include "linux/os/thread.hpp"
@@ -121,6 +122,7 @@ EtcdGateway::~EtcdGateway() {
 }
 
 EtcdGateway::Reply EtcdGateway::post(const std::string& path, const std::string& body, Deadline deadline) {
+  if (!access_.locked_folder.empty() && !Folder::is_locked(access_.locked_folder)) return {};
   if (login_request_.empty()) return exchange(path, body, {}, deadline);
   std::string used;
   for (int tries = 0; tries < 2; ++tries) {

@@ -1,6 +1,7 @@
 #include "linux/etcd/etcd_store.hpp"
 
 #include <openssl/evp.h>
+#include <spdlog/spdlog.h>
 
 #include <charconv>
 #include <nlohmann/json.hpp>
@@ -196,7 +197,13 @@ void EtcdStore::scan(const Scan& scan, std::function<void(std::optional<Page>)> 
 // cause may be the first. An unconditional one may not: a late first copy could undo a newer write.
 void EtcdStore::commit(const std::string& key, Buffer value, Revision expected, std::vector<Change> also,
                        Written done) {
-  TL_ASSERT(value.size() <= kMaxValueBytes + kSpareBytes && also.size() <= kMostChanges);
+  if (value.size() > kMaxValueBytes + kSpareBytes || also.size() > kMostChanges) {
+    // Whoever took over would try the same, so this must not be the end of the process.
+    spdlog::error("cannot write {} to etcd: {} bytes and {} other changes are too much", key, value.size(),
+                  also.size());
+    return workers_.submit([] { return PutResult::unknown; },
+                           [done = std::move(done)](PutResult result) { done(result, kAbsent); });
+  }
   workers_.submit(
       [=, this, deadline = new_deadline()] {
         return transact(gateway_, transaction(key, expected, value, also), expected != kAnyRevision, deadline);

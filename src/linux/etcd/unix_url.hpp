@@ -12,7 +12,7 @@ namespace tidelock {
 // Commas and spaces separate URLs, so they are escaped.
 inline std::string unix_url(const std::filesystem::path& socket) {
   std::string url = "unix://";
-  for (const unsigned char c : weakly_canonical(absolute(socket)).string()) {
+  for (const unsigned char c : (weakly_canonical(absolute(socket).parent_path()) / socket.filename()).string()) {
     url += c <= ' ' || c > '~' || c == ',' || c == '%' ? fmt::format("%{:02X}", c) : std::string(1, char(c));
   }
   return url;

@@ -17,15 +17,28 @@
 namespace tidelock {
 namespace {
 
-bool is_in_archive(const std::filesystem::path& graph) {
-  return ArchiveFolder(graph.parent_path()).size(archive::hashes_path(archive::kManifestPath)).has_value();
+namespace fs = std::filesystem;
+
+// The archive that the graph lies in, however deep. Links may lead into one or out of one, so each way counts.
+std::optional<fs::path> archive_around(const fs::path& graph) {
+  std::error_code ignored;
+  const fs::path typed = absolute(graph, ignored);
+  for (fs::path folder : {typed.lexically_normal().parent_path(), weakly_canonical(typed.parent_path(), ignored),
+                          weakly_canonical(typed, ignored).parent_path()}) {
+    for (;; folder = folder.parent_path()) {
+      if (exists(folder / archive::hashes_path(archive::kManifestPath), ignored)) return folder;
+      if (exists(folder / archive::kSignaturePath, ignored) && exists(folder / archive::kSignerPath, ignored))
+        return folder;
+      if (!folder.has_relative_path()) break;
+    }
+  }
+  return std::nullopt;
 }
 
 // An archive keeps its graph as it was written, and its plugins under other names. Loading one runs it, so that takes
 // a signature that this user trusts.
-Buffer read_plugin(const std::filesystem::path& graph, const std::string& name) {
-  ArchiveFolder folder(graph.parent_path());
-  if (!is_in_archive(graph)) return Buffer(read_file(folder.path() / name));
+Buffer read_archived_plugin(const fs::path& path, const std::string& name) {
+  ArchiveFolder folder(path);
   const archive::Archive archive(folder, trust_in({}));
   const auto archived = archive.manifest().plugins.find(name);
   if (archived != archive.manifest().plugins.end()) return archive.read(archived->second);
@@ -53,16 +66,16 @@ LoadedGraph load_graph(const std::string& path) { return load_graph(read_file(pa
 
 LoadedGraph load_graph(std::string_view text, const std::string& path) {
   LoadedGraph loaded{.catalog = built_in_stages()};
+  const std::optional<fs::path> archive = archive_around(path);
   loaded.graph = parse_graph(text, path, loaded.catalog, [&](const std::string& name) {
-    const Buffer code = read_plugin(path, name);
+    const Buffer code =
+        archive ? read_archived_plugin(*archive, name) : Buffer(read_file(fs::path(path).parent_path() / name));
     Plugin plugin{name, sha256(code.view()), code};
     load_plugin(plugin, loaded.catalog);
     return plugin;
   });
   // They were for another night, and perhaps another observatory.
-  if (!loaded.graph.sources.empty() &&
-      (is_in_archive(path) || is_in_archive(std::filesystem::path(path).parent_path())))
-    loaded.graph.sources.clear();
+  if (archive) loaded.graph.sources.clear();
   loaded.graph.built_in = own_code_for(loaded.graph);
   return loaded;
 }

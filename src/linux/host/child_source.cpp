@@ -15,11 +15,7 @@ constexpr int kPipeBytes = 1 * kMiB;
 constexpr std::size_t kLongestLine = 400;
 constexpr Duration kErrorsPeriod = 100ms;  // So that one that complains without end costs the agent little.
 constexpr std::size_t kMostErrorBytes = 16 * kKiB;
-
-// A shell's children outlive it. So it gets a process group, and a watcher that kills the group when descriptor 3
-// closes, which it does however the agent ends.
-constexpr const char* kShellPreamble =
-    "( (read -r _ <&3; kill -KILL 0) >/dev/null 2>&1 & ); exec 3<&-; tidelock() { \"$TIDELOCK_PROGRAM\" \"$@\"; }\n";
+constexpr Duration kWordLifetime = 1s;
 
 std::size_t bytes_waiting(const Fd& pipe) {
   int bytes = 0;
@@ -41,12 +37,12 @@ ProcessOptions options_for(const std::string& command) {
     words[0] = self_exe();
     return {.argv = std::move(words), .program = kRunningProgram};
   }
-  // For the scripts that it runs. A folder such as /usr/bin is not put before others without need.
-  const std::string path = R"sh([ "$(command -v tidelock)" -ef "$TIDELOCK_PROGRAM" ] || PATH="$1:$PATH"; shift; )sh";
-  return {
-      .argv = {"/bin/sh", "-c", path + kShellPreamble + command, "sh", std::filesystem::path(self_exe()).parent_path()},
-      .environment = {"TIDELOCK_PROGRAM=" + own_program()},
-      .own_group = true};
+  // A leading space, so that the command is not taken for an option.
+  return {.argv = {self_exe(), "keep", " " + command},
+          .program = kRunningProgram,
+          .environment = {"TIDELOCK_PROGRAM=" + own_program(),
+                          "TIDELOCK_FOLDER=" + std::filesystem::path(self_exe()).parent_path().string()},
+          .cleans_up = true};
 }
 
 }  // namespace
@@ -55,26 +51,27 @@ ChildSource::ChildSource(EventLoop& loop, const SourceEnvironment& environment, 
     : loop_(loop),
       dying_(dying),
       name_(environment.job.feeds.at(0)),
-      ticker_(loop, kErrorsPeriod, [this] { read_errors(); }) {
+      ticker_(loop, kErrorsPeriod, [this] { read_news(), read_errors(); }) {
   Pipe output = make_pipe();
   Pipe errors = make_pipe();
-  Pipe lifeline = make_pipe();
+  Pipe news = make_pipe();
   ProcessOptions options = options_for(environment.job.command);
   options.environment.push_back(environment.setting());
   options.output = output.writing.get();
   options.errors = errors.writing.get();
-  if (options.own_group) options.fds = {lifeline.reading.get()};
+  has_keeper_ = options.cleans_up;
+  if (has_keeper_) options.fds = {news.writing.get()};
   process_ = std::make_unique<Process>(loop, options, life_.guard([this](ExitStatus status) {
     status_ = status;
     read_errors();
   }));
   output_ = std::move(output.reading);
   errors_ = std::move(errors.reading);
-  lifeline_ = std::move(lifeline.writing);
+  news_ = std::move(news.reading);
 }
 
 ChildSource::~ChildSource() {
-  process_->signal(SIGKILL);
+  process_->end();
   dying_.push_back(std::move(process_));
   dying_.remove_if([](const std::unique_ptr<Process>& process) { return !process->running(); });
 }
@@ -101,6 +98,11 @@ void ChildSource::read_output() {
   if (got > 0) on_printed(piece.slice(0, got));
 }
 
+void ChildSource::read_news() {
+  while (bytes_waiting(news_) >= sizeof told_ && read(news_.get(), &told_, sizeof told_) > 0) {
+  }
+}
+
 void ChildSource::read_errors() {
   std::string text(std::min(bytes_waiting(errors_), status_ ? 4 * kMostErrorBytes : kMostErrorBytes), '\0');
   if (!text.empty()) text.resize(std::max<ssize_t>(0, read(errors_.get(), text.data(), text.size())));
@@ -109,14 +111,27 @@ void ChildSource::read_errors() {
     if (letter != '\n') {
       if (unfinished_line_.size() < kLongestLine)
         unfinished_line_ += std::isprint(letter) != 0 ? static_cast<char>(letter) : '?';
-    } else if (unfinished_line_ == kStandbyIsCold || unfinished_line_ == kStandbyIsWarm) {
-      is_cold_ = std::exchange(unfinished_line_, {}) == kStandbyIsCold;
     } else if (!unfinished_line_.empty()) {
-      last_line_ = std::exchange(unfinished_line_, {});
-      spdlog::info("the source of feed {} says: {}", name_, last_line_);
+      take_line(std::exchange(unfinished_line_, {}));
     }
   }
 }
+
+void ChildSource::take_line(std::string line) {
+  if (const auto* word = std::ranges::find(kStandbyWords, line); word != kStandbyWords.end()) {
+    warmth_ = static_cast<Warmth>(word - kStandbyWords.begin());
+  } else if (line.starts_with(kStandbyHolds)) {
+    held_ = {};
+    std::istringstream(line.substr(kStandbyHolds.size())) >> held_.first >> held_.end;
+    held_at_ = loop_.now();
+  } else {
+    last_line_ = std::move(line);
+    spoke_at_ = loop_.now();
+    spdlog::info("the source of feed {} says: {}", name_, last_line_);
+  }
+}
+
+Rounds ChildSource::held() const { return loop_.now() - held_at_ < kWordLifetime ? held_ : Rounds{}; }
 
 std::optional<std::string> ChildSource::ending() const {
   if (!status_ || bytes_waiting(output_) > 0) return std::nullopt;

@@ -4,6 +4,7 @@
 #include <list>
 
 #include "linux/host/source_environment.hpp"
+#include "linux/host/source_keeper.hpp"
 #include "linux/os/process.hpp"
 
 namespace tidelock {
@@ -16,26 +17,35 @@ class ChildSource final : public SourceProcess {
   ChildSource(EventLoop& loop, const SourceEnvironment& environment, DyingProcesses& dying);
   ~ChildSource() override;
 
-  int pid() const override { return process_->pid(); }
+  int pid() const override { return has_keeper_ ? told_.pid : process_->pid(); }
   void want(std::size_t bytes) override;
-  bool frozen() const override { return process_->frozen(); }
+  bool frozen() const override { return told_.is_frozen != 0 || process_->frozen(); }
   std::optional<std::string> ending() const override;
-  bool is_cold() const override { return is_cold_; }
+  Warmth warmth() const override { return warmth_; }
+  Rounds held() const override;
+  Time last_spoke_at() const override { return spoke_at_; }
   std::string last_message() const override { return last_line_; }
 
  private:
   void read_output();
+  void read_news();
   void read_errors();
+  void take_line(std::string line);
 
   EventLoop& loop_;
   DyingProcesses& dying_;
   std::string name_;
   Fd output_;
   Fd errors_;
-  Fd lifeline_;
+  Fd news_;
+  bool has_keeper_ = false;
+  KeeperNews told_;
   std::size_t wanted_ = 0;
   bool has_printed_ = false;
-  bool is_cold_ = false;
+  Warmth warmth_ = Warmth::unsaid;
+  Rounds held_;
+  Time held_at_ = -kNever;
+  Time spoke_at_ = -kNever;
   std::string unfinished_line_;
   std::string last_line_;
   std::optional<ExitStatus> status_;

@@ -25,6 +25,8 @@ namespace {
 
 constexpr std::size_t kForkAboveBytes = 2 * kMiB;  // Copying more than this takes longer than a fork.
 constexpr std::size_t kCopyBytes = 256 * kKiB;     // Stays in the cache.
+constexpr Duration kLeastTimeToSave = 20s;
+constexpr std::size_t kSlowestSavedBytesPerS = 4 * kMiB;
 constexpr Duration kShortSlice = 200us;
 constexpr int kYieldingNiceness = 10;  // A tenth of the weight of a live node.
 
@@ -70,6 +72,7 @@ void send_snapshot(const std::string& node, Round cut, Node::HeldFrames frames, 
 // A large state is saved by a copy of this process, while the original goes on with its rounds. A copy has none of the
 // stage's other threads, only their held locks and half-done work, so a stage with threads waits while it is saved.
 void checkpoint(const std::string& node, Round cut, Node::HeldFrames frames, Stage& stage) {
+  const Time began = monotonic_now();
   std::size_t state_bytes = 0;
   save_state(stage, [&](ByteView bytes) { state_bytes += bytes.size(); });
   std::size_t frame_bytes = 0;
@@ -86,6 +89,10 @@ void checkpoint(const std::string& node, Round cut, Node::HeldFrames frames, Sta
   if (child == 0) {
     prctl(PR_SET_PDEATHSIG, SIGKILL);
     unpin(0);
+    // The agent does not see a copy that sticks, and no checkpoint would ever be complete again.
+    std::signal(SIGALRM, SIG_DFL);
+    alarm((kLeastTimeToSave + 10 * (monotonic_now() - began)) / 1s +
+          (frame_bytes + state_bytes) / kSlowestSavedBytesPerS);
   }
   send_snapshot(node, cut, frames, stage, frame_bytes + state_bytes);
   if (child == 0) _exit(0);
@@ -107,6 +114,7 @@ void run_generation(Node& node, MappedRegion& region) {
     sleep ? region.sleep(sleep->until) : region.carry_on();
   }
   region.leave();
+  node.leave();
 }
 
 [[noreturn]] void serve() {
@@ -117,12 +125,13 @@ void run_generation(Node& node, MappedRegion& region) {
   if (setup.yields) setpriority(PRIO_PROCESS, 0, getpriority(PRIO_PROCESS, 0) + kYieldingNiceness);
   std::signal(SIGCHLD, reap_copies);
 
+  MappedControlBlock control{Fd(kControlBlockFd)};
+  control.at<ControlBlock>(0).busy = Busy::making;  // To load a plugin is to run it.
   const Catalog catalog = setup.built_in.empty() && setup.plugins.empty()
                               ? built_in_stages()
                               : stages_of(std::exchange(setup.built_in, {}), std::exchange(setup.plugins, {}));
   const StageType* type = catalog.find(setup.spec.stage);
   if (type == nullptr) throw Failure("this machine's tidelock has no stage '" + setup.spec.stage + "'");
-  MappedControlBlock control{Fd(kControlBlockFd)};
   const Node::Checkpointer checkpointer = std::bind_front(checkpoint, setup.spec.name);
   Node node(std::move(setup), *type, control, checkpointer);
   node.prepare();

@@ -2,14 +2,19 @@
 // it, so a source needs no CLUSTER, --run or node.
 #pragma once
 
+#include <array>
+
 #include "linux/etcd/etcd_access.hpp"
 #include "node/host.hpp"
 
 namespace tidelock {
 
-// Lines on standard error, by which a source says whether it could take over without a loss.
-inline constexpr std::string_view kStandbyIsCold = "standby: cold";
-inline constexpr std::string_view kStandbyIsWarm = "standby: warm";
+// Lines on standard error, by which a source says whether it could take over without a loss. By Warmth.
+inline constexpr std::array<std::string_view, 5> kStandbyWords = {"", "standby: unable", "standby: deaf",
+                                                                  "standby: cold", "standby: warm"};
+inline std::string_view standby_word(Warmth warmth) { return kStandbyWords.at(static_cast<std::size_t>(warmth)); }
+// Then a first round and an end: what it has for the log, without a break. That is believed for a second.
+inline constexpr std::string_view kStandbyHolds = "standby: holds ";
 
 struct SourceEnvironment {
   EtcdAccess etcd;

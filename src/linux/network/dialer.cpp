@@ -48,6 +48,7 @@ bool Dialer::shake_hands() {
   if (!challenge_.complete()) {
     if (!receive(challenge_, socket_)) return false;
     response_ = handshake::respond(key_, challenge_.record, lane_, secret_);
+    handshake::check_encrypts(challenge_.record);
     well_formed(send_at_once(socket_, handshake::bytes_of(response_)), kHungUp);
     return false;
   }

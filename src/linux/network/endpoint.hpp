@@ -26,6 +26,10 @@ class Endpoint : public Connection {
     return true;
   }
 
+  void report_progress() const {
+    if (on_progress) on_progress();
+  }
+
   // The connection may be gone on return.
   void close(const std::string& reason) {
     if (std::exchange(closed_, true)) return;

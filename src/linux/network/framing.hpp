@@ -52,6 +52,7 @@ class Inbox {
   // Both steps, for bytes that are elsewhere. Takes them from the front of `bytes`, up to the end of one message.
   std::optional<Message> take(ByteView& bytes);
 
+  bool is_inside_message() const { return memory_ != nullptr; }
   // Whether the latest message is large enough for a system call of its own to be cheaper than a copy.
   bool in_bulk() const { return payload_.size() >= 32 * kKiB; }
 

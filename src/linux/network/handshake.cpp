@@ -7,11 +7,18 @@ namespace {
 
 constexpr std::string_view kWrongKey = "wrong key";
 constexpr std::string_view kWrongVersion = "wire version mismatch";
+constexpr std::string_view kPlainPeer = "the peer does not encrypt";
+constexpr const char* kPlainVariable = "TIDELOCK_NO_ENCRYPT";
 
 }  // namespace
 
 bool is_refusal(std::string_view close_reason) {
-  return close_reason.starts_with(kWrongKey) || close_reason.starts_with(kWrongVersion);
+  return close_reason.starts_with(kWrongKey) || close_reason.starts_with(kWrongVersion) ||
+         close_reason.starts_with(kPlainPeer);
+}
+
+void allow_plain_peers(bool allow) {
+  allow ? setenv(kPlainVariable, "1", 1) : unsetenv(kPlainVariable);  // NOLINT(*mt-unsafe)
 }
 
 namespace handshake {
@@ -40,6 +47,14 @@ std::optional<SessionKeys> agree(const Digest& secret, const Digest& theirs, con
 }
 
 }  // namespace
+
+void check_encrypts(const Challenge& challenge) {
+  if (challenge.encrypt != 0) return;
+  const char* allowed = std::getenv(kPlainVariable);  // NOLINT(*mt-unsafe)
+  if (allowed != nullptr && allowed == std::string_view("1")) return;
+  throw Malformed(fmt::format("{}; start no agent with --no-encrypt, or else all of them, and give clients {}=1",
+                              kPlainPeer, kPlainVariable));
+}
 
 Response respond(const ClusterKey& key, const Challenge& challenge, Lane lane, const Digest& secret) {
   well_formed(challenge.preamble.magic == Preamble{}.magic, "the peer is not a Tidelock agent");

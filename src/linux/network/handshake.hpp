@@ -17,11 +17,17 @@
 
 namespace tidelock {
 
-inline constexpr std::uint8_t kWireVersion = 7;
+inline constexpr std::uint8_t kWireVersion = 8;
 inline constexpr std::size_t kLaneCount = static_cast<std::size_t>(Lane::stripe) + 1;
 
-// Whether a connection closed for a reason that another try cannot cure: a wrong key or another wire version.
+// Whether a connection closed for a reason that another try cannot cure: a wrong key, another wire version, or a peer
+// that does not encrypt.
 bool is_refusal(std::string_view close_reason);
+
+// Without encryption nothing ties a connection to its handshake, so whoever is dialled can pass the proof on, and take
+// the dialer's place. It takes TIDELOCK_NO_ENCRYPT=1 to risk that. This sets it, for child processes too, so call it
+// before there are threads.
+void allow_plain_peers(bool allow);
 
 namespace handshake {
 
@@ -58,6 +64,9 @@ struct Admission {
   Verdict verdict;
   std::optional<SessionKeys> keys;
 };
+
+// Throws Malformed if the listener does not encrypt, and that has not been allowed.
+void check_encrypts(const Challenge& challenge);
 
 // The dialer's two steps, with one fresh `secret` for both. They throw Malformed, with the reason for closing.
 Response respond(const ClusterKey& key, const Challenge& challenge, Lane lane, const Digest& secret = random_digest());

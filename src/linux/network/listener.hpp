@@ -16,7 +16,7 @@ class Listener {
   std::uint16_t port() const { return local_port(socket_); }
   // The network may belong to another thread's loop. It must exist for as long as this listener's loop runs.
   void route(Lane lane, TcpNetwork& network) { routes_.at(static_cast<std::size_t>(lane)) = &network; }
-  void demand_encryption() { encrypt_ = true; }
+  void waive_encryption() { encrypt_ = false; }
 
  private:
   struct Stranger {
@@ -39,7 +39,7 @@ class Listener {
   Fd socket_;
   Watch watch_;
   std::size_t max_strangers_;
-  bool encrypt_ = false;
+  bool encrypt_ = true;
   Strangers strangers_;
   std::array<TcpNetwork*, kLaneCount> routes_{};
   Ticker sweep_;

@@ -23,7 +23,10 @@ class LocalConnection final : public Endpoint {
     if (peer_ == nullptr) return;
     Message message{type, std::move(head), Buffer::join(body)};
     const std::size_t size = message.head.size() + message.body.size();
-    TL_ASSERT(size <= kMaxMessageBytes);
+    if (size > kMaxMessageBytes) {
+      release();
+      return loop_.post(life_.guard([this] { close("a message is too long"); }));
+    }
     peer_->incoming_bytes_ += size;
     loop_.post(peer_->life_.guard([peer = peer_, size, message = std::move(message)]() mutable {
       peer->incoming_bytes_ -= size;

@@ -22,13 +22,15 @@ class Proxy final : public Endpoint {
       if (!closed()) deliver(message);
     });
     const auto end = life_.guard([this](const std::string& reason) { close(reason); });
-    side.post([&owner, far = far_.get(), may_write, connect = std::move(connect), arrive, end] {
+    const auto progress = life_.guard([this] { report_progress(); });
+    side.post([&owner, far = far_.get(), may_write, connect = std::move(connect), arrive, end, progress] {
       far->connection = connect();
       far->connection->on_message = [&owner, far, may_write, arrive](const Message& message) {
         const std::size_t undelivered = far->undelivered_bytes += weight_of(message);
         well_formed(may_write || undelivered <= kMaxUndeliveredBytes, "a flood of requests");
         owner.post(std::bind_front(arrive, message));
       };
+      far->connection->on_progress = [&owner, progress] { owner.post(progress); };
       far->connection->on_close = [&owner, end](const std::string& reason) {
         owner.post(std::bind_front(end, reason));
       };

@@ -40,6 +40,7 @@ void StripedConnection::attach(std::size_t index, ConnectionPtr connection) {
     stripe.early.push_back(std::move(message));
     drain();
   };
+  stripe.connection->on_progress = [this] { report_progress(); };
   stripe.connection->on_close = [this, &stripe](const std::string& reason) {
     stripe.why_closed = reason;
     loop_.after(kLastWords, life_.guard([this, reason] { close(reason); }));

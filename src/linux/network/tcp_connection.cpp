@@ -11,6 +11,12 @@ constexpr std::size_t kBytesPerTurn = kMiB;  // Each way, so that one busy conne
 constexpr std::size_t kReadAheadBytes = 64 * kKiB;
 constexpr std::size_t kBulkReadAheadBytes = 512;        // Enough for the next header, and little to copy.
 constexpr std::size_t kReadersMessageBytes = 2 * kMiB;  // Room for a batch of frames, to be told that it may not feed.
+// A message that is slow to come says so at both ends, or they would take the silence for a failure, and start it
+// again.
+constexpr std::uint8_t kStillComingType = 255;
+constexpr std::string_view kStillComing = "still coming";
+constexpr Duration kProgressPeriod = 250ms;
+constexpr std::size_t kLeastProgressBytes = 32 * kKiB;
 
 }  // namespace
 
@@ -57,6 +63,10 @@ void TcpConnection::release() {
 
 void TcpConnection::send(std::uint8_t type, Buffer head, Buffers body) {
   if (closed() || send_error_ != 0) return;
+  if (head.size() + Buffer::total_size(body) > kMaxMessageBytes) {
+    send_error_ = EMSGSIZE;
+    return loop_.post(life_.guard([this] { close(error_text(EMSGSIZE)); }));
+  }
   outbox_.push(type, head, std::move(body));
   if (!std::exchange(flush_pending_, true)) loop_.at_turn_end(life_.guard([this] { flush(); }));
 }
@@ -106,9 +116,20 @@ void TcpConnection::receive() {
     const auto count = static_cast<std::size_t>(result);
     const std::size_t in_place = std::min(count, space.size());
     if (!dispatch(in_place, ByteView(ahead).first(count - in_place))) return;
+    note_arrival(count);
     if (count < space.size() + ahead_bytes) return;  // Drained: spare the call that would only say so.
     total += count;
   }
+}
+
+void TcpConnection::note_arrival(std::size_t bytes) {
+  if (!inbox_.is_inside_message()) return;
+  if (!unfinished_) unfinished_ = {loop_.now()};
+  unfinished_->bytes += bytes;
+  if (unfinished_->bytes < kLeastProgressBytes || loop_.now() - unfinished_->since < kProgressPeriod) return;
+  unfinished_ = {loop_.now()};
+  if (outbox_.bytes() == 0) send(kStillComingType, Buffer(std::string(kStillComing)), {});
+  report_progress();
 }
 
 // Returns whether the connection still exists and is open.
@@ -117,7 +138,12 @@ bool TcpConnection::dispatch(std::size_t bytes_in_place, ByteView rest) {
     std::optional<Message> message = inbox_.advance(bytes_in_place);
     if (!message) message = inbox_.take(rest);
     for (; message; message = inbox_.take(rest)) {
-      if (!deliver(std::move(*message))) return false;
+      unfinished_.reset();
+      if (message->type == kStillComingType && message->head.text() == kStillComing) {
+        report_progress();
+      } else if (!deliver(std::move(*message))) {
+        return false;
+      }
     }
     return true;
   } catch (const Malformed& error) {

@@ -20,11 +20,18 @@ class TcpConnection final : public Endpoint {
   bool may_write() const override { return may_write_; }
 
  private:
+  // What has come of a message since it began, or since that was last reported.
+  struct Arrival {
+    Time since{};
+    std::size_t bytes = 0;
+  };
+
   void start(Fd socket, const std::optional<SessionKeys>& keys);
   void release() override;
   void flush();
   bool write_some();
   void receive();
+  void note_arrival(std::size_t bytes);
   bool dispatch(std::size_t bytes_in_place, ByteView rest);
 
   EventLoop& loop_;
@@ -34,6 +41,7 @@ class TcpConnection final : public Endpoint {
   Watch watch_;
   Outbox outbox_;
   Inbox inbox_;
+  std::optional<Arrival> unfinished_;
   bool flush_pending_ = true;  // A flush is bound to come: once connected, at the turn's end, or when there is room.
   int send_error_ = 0;
 };

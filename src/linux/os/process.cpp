@@ -25,7 +25,7 @@ struct Launch {
 // Returns only on failure.
 void become_child(Launch& launch) {
   if (launch.options.own_group && setpgid(0, 0) < 0) return;
-  if (prctl(PR_SET_PDEATHSIG, SIGKILL) < 0 || getppid() != launch.parent) return;
+  if (prctl(PR_SET_PDEATHSIG, launch.options.cleans_up ? SIGTERM : SIGKILL) < 0 || getppid() != launch.parent) return;
   if (!launch.options.folder.empty() && chdir(launch.options.folder.c_str()) < 0) return;
 
   // First out of the way, since one descriptor's new number may be another's old one.
@@ -102,7 +102,7 @@ std::string ExitStatus::text() const {
 }
 
 Process::Process(EventLoop& loop, const ProcessOptions& options, OnExit on_exit)
-    : pid_(spawn(options)), own_group_(options.own_group) {
+    : pid_(spawn(options)), own_group_(options.own_group), cleans_up_(options.cleans_up) {
   try {
     pidfd_ = Fd(static_cast<int>(or_fail(syscall(SYS_pidfd_open, pid_, 0), "watch a process")));
     watch_ = loop.watch(pidfd_.get(), EPOLLIN, [this, on_exit = std::move(on_exit)](std::uint32_t) {
@@ -128,9 +128,14 @@ void Process::signal(int number) const {
   if (running_) kill(pid_, number);
 }
 
+void Process::end() const {
+  signal(cleans_up_ ? SIGTERM : SIGKILL);
+  if (cleans_up_) signal(SIGCONT);
+}
+
 ExitStatus Process::reap() {
   // Until it is waited for, no other process or group can have its number.
-  kill(pid_, SIGKILL);
+  end();
   if (own_group_) kill(-pid_, SIGKILL);
   int status = 0;
   while (waitpid(pid_, &status, 0) < 0 && errno == EINTR) {

@@ -26,6 +26,7 @@ struct ProcessOptions {
   std::filesystem::path log;             // Standard output and error are appended to it; ours if not given.
   std::filesystem::path folder;          // Its working directory; ours if not given.
   bool own_group = false;                // It leads a new process group, which is killed when it ends.
+  bool cleans_up = false;                // It is ended by SIGTERM and not SIGKILL, since it has others to end first.
 };
 
 struct ExitStatus {
@@ -50,12 +51,14 @@ class Process {
   bool running() const { return running_; }
   bool frozen() const;  // Stopped by a signal.
   void signal(int number) const;
+  void end() const;  // Without waiting for it.
 
  private:
   ExitStatus reap();
 
   pid_t pid_;
   bool own_group_;
+  bool cleans_up_;
   bool running_ = true;
   Fd pidfd_;
   Watch watch_;

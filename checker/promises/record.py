@@ -1,0 +1,144 @@
+"""record.py PROFILE SEED SECONDS FOLDER [EPISODE...]: plays one night, and writes FOLDER/history.jsonl. `check` gives it its namespaces."""
+import json, random, signal, sys, time, traceback
+from pathlib import Path
+sys.dont_write_bytecode = True
+import truth
+from clients import Lab, Run, large_graph, small_graph, split_graph
+from faults import Stuck
+from mishaps import Mishaps
+from world import Folder, World, until
+
+STORMS = "storm storm storm flurry flurry lose_disks lose_in_a_storm lose_in_a_storm lose_in_a_storm damage damage scatter blackout frozen_node kill_storm"
+PROFILES = {  # The machines, etcd's members, the episodes that are drawn, and those that it begins with.
+    "pair": ([2], 1, f"{STORMS} stop_and_resume", "quiet_feed"),
+    "storm3": ([3, 3, 4], 3, f"{STORMS} lasting lasting erase_output without_etcd foreign_disk attrition", "frozen_node"),
+    "storm6": ([5, 6, 6], 3, f"{STORMS} lasting lasting lose_disks erase_output drain attrition", "draw_head without_etcd"),
+    "storm11": ([11], 1, f"{STORMS} lasting lasting lose_disks rebalance attrition drain_two", "draw_head blackout"),
+    "crowded": ([3, 4], 1, f"{STORMS} lasting frozen_node kill_storm stop_and_resume rebalance calm_audit", "frozen_node"),
+    "flood": ([3, 5, 6], 1, "storm storm flurry flurry lose_disks lose_in_a_storm lose_in_a_storm damage blackout lasting drain stop_and_resume", "lasting"),
+    "operators": ([3, 5, 6], 1, "storm storm flurry lose_disks lose_in_a_storm damage scatter attrition drain drain drain_two stop_and_resume stop_and_resume erase_output rebalance calm_audit blackout lose_etcd", "rebalance"),
+    "sources": ([3, 5, 6], 1, "storm storm flurry standby standby lasting lose_disks lose_in_a_storm blackout stop_and_resume drain rebalance lose_etcd", "standby"),
+    "etcd-loss": ([5, 6], 1, "lose_etcd lose_etcd lose_etcd shifts shifts storm flurry lose_disks damage stop_and_resume drain attrition crowd", "foreign_disk shifts"),
+    "folder": ([3, 5], 0, "kill_in_folder restart_folder restart_folder erase_output", "restart_folder"),
+    "addresses": ([7], 1, "same_address small_packets storm lose_disks", "same_address small_packets"),
+    "deaf": ([5, 6], 1, "deaf_head deaf_standby drain_both receive_without_etcd frozen_generator storm", "deaf_head deaf_standby drain_both receive_without_etcd frozen_generator"),
+    "cramped": ([3], 1, "storm flurry", "feed_ahead"),
+    "backups": ([3], 1, "recover_with_an_old_disk restore_a_backup drain_the_last_copy storm", "recover_with_an_old_disk drain_the_last_copy restore_a_backup"),
+    "requests": ([5], 1, "storm stop_and_resume", "leading_zeros pin_a_replay import_a_recorded_feed slow_resumption lose_the_clusters_key"),
+    "copied": ([3], 0, "copied_folder kill_in_folder restart_folder", "copied_folder"),
+}
+LIKE = {"deaf": "sources", "copied": "folder"}  # These have another profile's cluster and load.
+
+
+def add_sources(world, run):
+    """a prints and b sends, each start with bytes of its own; c prints from round 0; d receives packets and f sends, both with a standby."""
+    def command(mode, stream): return f"env SKEW=0 {sys.executable} -S {truth.HERE}/source.py {mode} {stream} {run.size} {run.graph['rate']} {run.began}"
+    nodes, sky = {node["name"]: node for node in run.graph["node"]}, run.stream("d", "source")
+    nodes["a"]["source"] = command("fresh", world.root / "a.starts") + " {from}"
+    nodes["b"]["source"] = command("fresh", world.root / "b.starts") + " {from} | tidelock feed --from {from}"
+    nodes["c"]["source"] = command("fixed", run.stream("c", "source"))
+    nodes["f"] |= {"standby": True, "source": command("fixed", run.stream("f", "source")) + " {from} | tidelock feed --from {from}"}
+    nodes["d"] |= {"standby": True, "source": "tidelock receive --listen 239.77.0.1:7148 --interface eth0 --hold 600 --max-gap 3600 --patience 0.5 "
+                                              f"--start 2020-01-01T00:00:00 --sample-rate {run.size * run.graph['rate']}"}
+    world.note("stream", run=run.id, log="d", stream=truth.FLAGS, kind="source")
+    world.spawn("digitiser", [*command("packets", sky).split(), "239.77.0.1", world.address["client"]])
+    run.file.write_text(truth.toml(run.graph))
+
+
+def begin(profile, world, lab, rng, machines):
+    size, rate = rng.choice([(64, 1000), (256, 1000), (256, 500), (1024, 500)])
+    world.crowded = profile == "crowded"  # With one core each, its agents make their nodes take turns.
+    graph = small_graph(rng, "main", 4096, 5000) if profile == "flood" else large_graph(rng, "main", size, rate, "abcdf" if profile == "sources" else "ab", 36 * world.crowded)
+    if profile in ("addresses", "cramped"): graph = small_graph(rng, "main", 1024 if profile == "addresses" else 64, 1000)
+    main = Run(lab, "main", graph)
+    if profile == "sources": add_sources(world, main)
+    world.boot(machines)
+    if profile == "folder":
+        world.run_words = [main.file, "--rounds", 10**9]  # With no last round, Ctrl-C would end the run.
+        world.note("call", id=-1, verb="submit", words=[], run=main.id, rounds=10**9, retain=None, rate=None)
+        world.start("run"), until(lambda: lab.status(main) and main.status["state"] == "running", 60)
+        world.note("exit", id=-1, code=0, why=None, err="", out="", reached=0)
+    else:
+        lab.submit(main, retain=25000 if profile == "flood" else None, pacing=rng.choice(["elastic", "elastic", "greedy"]),
+                   words=["--machines", machines, *rng.choice([[], [], ["--checkpoint-every", 300]])])
+    assert until(lambda: lab.status(main), 60), "the first run did not start"
+    lab.load(main, rivals="b" * (profile not in ("etcd-loss", "folder", "backups")), roaming="a")
+    if profile in ("operators", "etcd-loss") or (profile not in ("folder", "sources", "flood", "cramped", "backups") and rng.random() < .6):
+        trimmed = Run(lab, "trimmed", rng.choice([small_graph(rng, "trimmed", 4096, 1000), split_graph(rng, "trimmed", size, 1000), large_graph(rng, "trimmed", size, 1000, "a")]))
+        assert lab.submit(trimmed, retain=4000).code == 0 and until(lambda: lab.status(trimmed), 60), "the second run did not start"
+        lab.pin(trimmed, 1000, 1900), lab.load(trimmed)
+    if profile == "operators": lab.thread("east", lab.operator, "east"), lab.thread("west", lab.operator, "west"), lab.thread("intruder", lab.intruder, main)
+    if profile in ("operators", "sources", "folder") or (profile != "backups" and rng.random() < .4): lab.thread("analyst", lab.analyst)
+
+
+def finish(world, lab, nemesis, rng):
+    """With every fault healed, the runs must reach their ends and mend themselves, and everything is read back."""
+    lab.ending = True
+    for run in lab.runs: run.last = run.due() + 200
+    nemesis.wait("finishes", lambda: all(min(run.followed.values()) >= run.last for run in lab.runs), 180)
+    for thread, steady in lab.threads: steady or thread.join(400)
+    nemesis.mends()
+    for run in lab.runs:
+        if not run.retain: lab.audit(rng, run, first := rng.randrange(run.last - 900), first + 900, final=True)
+    nemesis.mends(), nemesis.census("clean", lab.kept)
+    world.processes.pop("run", None)  # It ends with its run.
+    for run in lab.runs: lab.insist(lambda: run("stop"))
+    time.sleep(2)
+
+
+def read_back(world, lab):
+    lab.ending = lab.ended = True
+    lab.held, stopped = False, isinstance(world, Folder)
+    for thread, _ in lab.threads: thread.join(5)
+    deadline = world.now() + 240
+    for run in (run for run in lab.kept if world.now() < deadline):
+        for log in run.outputs if run.of else run.logs:
+            for span in [None, *run.pins.values()]:
+                for _ in range(4):
+                    status = (not span and lab.status(run, patience=20)) or {"inputs": [], "outputs": []}
+                    first = max([run.first] + [each["first"] for each in status["inputs"] + status["outputs"] if each["name"] == log and run.retain])
+                    result = lab.read(run, log, *span or [first], patience=20, stopped=stopped)
+                    if result.code == 0 or result.why: break
+                    time.sleep(2)
+                world.note("final", id=result.id)
+    lab.call("runs", "--json", patience=30), time.sleep(2)
+    world.note("folders", logs={machine: sorted({path.parts[-3] for path, *_ in world.log_files(machine)}) for machine in world.machines})
+
+
+def main(profile, seed, seconds, out, *chosen):
+    rng, out = random.Random(f"{profile}/{seed}"), Path(out)
+    sizes, members, episodes, first = PROFILES[profile]
+    profile, first = LIKE.get(profile, profile), " ".join(chosen) or first
+    (out / "root").mkdir()
+    world = (Folder if profile == "folder" else World)(out / "root", out, rng.choice(sizes), members, rng, "480M" if profile == "cramped" else "32G")
+    if profile == "addresses": world.port = 7420
+    lab = Lab(world, seed)
+    world.note("begin", profile=profile, seed=seed, machines=len(world.machines), options=world.options, skew=world.skew)
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        machines = rng.choice([2, 3, *[len(world.machines)] * 4]) if profile.startswith("storm") else len(world.machines)  # The rest join later.
+        begin(profile, world, lab, rng, machines)
+        nemesis, plan, deck = Mishaps(lab, random.Random(f"{profile}/{seed}/faults")), ["grow"] * (machines < len(world.machines)) + first.split(), []
+        try:
+            nemesis.goes_on()
+            while plan or world.now() < float(seconds):
+                deck = deck or rng.sample(episodes.split(), len(episodes.split()))
+                episode = (plan or deck).pop(0)
+                if episode == "crowd" and (len(lab.kept) > 30 or rng.random() < .6): continue
+                world.note("episode", name=episode)
+                getattr(nemesis, episode)()
+                if rng.random() < .7: nemesis.goes_on()
+            finish(world, lab, nemesis, rng)
+        except Stuck: pass
+        read_back(world, lab)
+        for feed in "ab":
+            for line in open(path) if (path := world.root / f"{feed}.starts").exists() else []:
+                world.note("stream", run=lab.runs[0].id, log=feed, kind="fresh", **json.loads(line))
+        world.note("end")
+    except KeyboardInterrupt: pass
+    except Exception: world.note("error", text=traceback.format_exc())
+    finally:
+        for machine in list(world.hung): world.hang(machine, False)
+
+
+if __name__ == "__main__": main(*sys.argv[1:])

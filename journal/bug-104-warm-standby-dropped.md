@@ -1,0 +1,11 @@
+# 104: a warm standby was dropped for a cold one
+
+When a feed's node went home, the standby was moved there at once. A failure of the head just then cost samples.
+
+**Cause.** The plan had one place for a standby.
+
+**Fix.** It also has a *reserve*: a former standby or head, kept running until the standby is warm. The head goes to whichever of them would lose least.
+
+**Test.** `tests/bugs/104_*.py`, with a second case that kills the head while the new standby is starting.
+
+**Cost.** A third receiver for a moment, and a new field in the plan.

@@ -1,0 +1,9 @@
+# 105: before `recover`, `unpin` denied that a pin exists
+
+**Showed.** With etcd lost, `unpin` said that the run had no such pin, and exited 2. After `recover` the pin was there.
+
+**Cause.** It looked in the blank status of a suspended cluster. So did `submit --like`, `rebalance --run`, `trace` and `export`.
+
+**Fix.** They use `ClientSession::run_status`, which says that etcd is lost, and waits for a recovery that is under way.
+
+**Test.** tests/bugs/105_unpin_denies_a_pin_before_recover.py.

@@ -1,0 +1,13 @@
+# 106: after a restored snapshot, a run with `--retain` never computed again
+
+One history had trimmed more input. The other had saved more output and later checkpoints, and deleted the earlier one. `recover` kept the shorter output, to which no
+checkpoint led any more.
+
+**Cause.** No plan says how far an open tail has got, so a plan that had trimmed more input kept its own output, in case that was the longer.
+
+**Fix.** During a recovery every agent reports how far its disk has each output's tail, and the longer output is taken. If the machines that know are away, and input has been trimmed,
+the version whose output would be dropped is kept as a fork.
+
+**Test.** `TheLongerOutputIsTakenThoughTheOtherHistoryHasTrimmedMoreInput` in tests/coordinator/reconcile_test.cpp, and tests/bugs/106.
+
+**Cost.** Reports have a new field. Where two histories meet, a recovery waits for one more report from each machine.

@@ -1,0 +1,12 @@
+# 130: A log stalled if etcd died during a drain
+
+The drained machine was only a log's third member, and nothing had failed. Yet nothing was saved until etcd was back.
+
+**Cause.** The tail was closed by one write to etcd and reopened by a second.
+
+**Fix.** A drained member is replaced by [a successor](sealing-without-a-pause.md), so the head never stops.
+Moving the head itself still takes a seal, since two processes must never both take appends.
+
+**Test.** `tests/bugs/130_*.py`.
+
+**Cost.** Rounds are written twice between the two writes.

@@ -1,0 +1,7 @@
+# 150: a source that a signal had stopped was never replaced
+
+**Cause.** The agent looked only at the shell.
+
+**Fix.** The shell's [keeper](bug-157-source-outlives-its-agent.md) looks at all its descendants twice a second, and tells the agent if one is stopped.
+
+**Test.** `tests/bugs/150_*.py`.

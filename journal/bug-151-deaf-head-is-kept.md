@@ -1,0 +1,12 @@
+# 151: a head that got no packets was kept, while its standby got them all
+
+Twenty seconds were logged as flags, under a clean status.
+
+**Cause.** Only the death of the head's source moved the head.
+
+**Fix.** A receiver tells its agent which unbroken rounds it holds for the log. A head that has been sent no samples for half a second goes to the source that has the earliest of them.
+A receiver with a standby waits 1.5 s before it flags an outage, so that one which is over quickly is filled too.
+
+**Test.** `tests/bugs/151_*.py`, also with an outage of one second.
+
+**Cost.** That wait, after every outage of both. A source's report has new fields. Gaps of under half a second at the head are still flagged, and counted.

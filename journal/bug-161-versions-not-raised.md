@@ -1,0 +1,12 @@
+# 161: a folder of the last version was taken for empty
+
+**How it showed.** `recover` exited 0 without the run, `runs --dir` listed nothing, and the plans were called damaged.
+
+**Cause.** Encodings had changed, and no version had been raised. Nothing that reads a stopped folder looked at its label.
+
+**Fix.** The wire is at 8, the cluster's record at 6 and the folder at 4. Every command that is given `--dir`, and every agent, reads the labels before it
+changes anything (`linux/disk/stored_plans`). Where the label is missing, the plans' own version decides.
+
+**Test.** `tests/bugs/161_folder_of_the_last_version_is_taken_for_empty.py`; `tests/deploy/formats_test.py` tries each command, and compares the folder afterwards.
+
+**Cost.** Earlier folders and etcds are refused, not converted: [export and import](../docs/deploy.md#maintenance) their runs. Archives are as they were.

@@ -1,0 +1,13 @@
+# 162: `flagged` fell to 0 when etcd was lost
+
+**Showed.** Status counted 1,000 flagged rounds, and after `recover` none.
+
+**Cause.** The count was only in etcd.
+
+**Fix.** The plan takes it when it rises: at once if the run has ended, and otherwise at most every 2 s. So a live run can still lose the
+count of its last 2 s, if etcd and the head go together; that is part of bug 276.
+
+**Tests.** tests/bugs/162_recovery_forgets_the_flagged_rounds.py, whose set-up now waits for the count and not for the clock, and
+`ALiveRunStillCountsItsFlaggedRounds` in tests/sim/after_etcd_is_lost_test.cpp.
+
+**Cost.** A field in the plan, and a change of the plan every 2 s while any feed is being flagged.

@@ -1,0 +1,9 @@
+# 192: two slow rounds in a row rewound for ever
+
+**How it showed.** A stage that took 8 s in each of two rounds was killed in one and then the other, without end.
+
+**Cause.** Only the last hang was remembered, so each wiped out the longer patience that the other had earned.
+
+**Fix.** Every hang since the checkpoint is remembered, and its patience holds for all rounds up to its own (`agent/supervisor`). So patience never shrinks while the run is stuck.
+
+**Test.** `tests/bugs/192_two_slow_rounds_rewind_for_ever.py`.

@@ -1,0 +1,7 @@
+# 217: the read-only key could move a feed's head, and so rewind a run
+
+**Cause.** A writer that had been refused counted as a sender for as long as its connection was open.
+
+**Fix.** A refused writer is no sender, and does not keep a feed open.
+
+**Test.** `tests/bugs/217_*.py`.

@@ -1,0 +1,8 @@
+# 231: a long export was signed, and could not be opened
+
+After about 136,000 checkpoints the manifest passes 64 MiB. The reader hashed only that much of it, and called the archive damaged. Parsing also took quadratic time, because of a callback.
+
+The whole manifest is now read, and checked after it is parsed. Reader and writer share one limit of 16 GiB, so nothing is signed that would be refused. Archives that were refused now open.
+
+Test: `tests/bugs/231_long_export_signs_an_unreadable_archive.py`. The first reproduction made the checkpoints for real, which took 4 GB and a quiet disk.
+This one signs a manifest of the same size, and demands that `audit` and `import` succeed, where that one took a timeout for a pass.

@@ -1,0 +1,7 @@
+# 251: `--flag-silent` never fired when sources printed frames
+
+**Cause.** The stalled graph held the live sources at their cap, so the attendant no longer heard half the array.
+
+**Fix.** A feed with a source that has reached its cap counts as heard, and is never taken for silent itself.
+
+**Test.** `tests/bugs/251_*.py`, and `AttendantTest.CountsAnAntennaThatTheClusterHoldsBackAsHeardAndNeverFlagsIt`.

@@ -1,0 +1,7 @@
+# 255: `operate` exited 0 with orders that it had not logged
+
+**Cause.** When the run had ended, it forgot what was on standard input.
+
+**Fix.** It reads on for up to 2 s, and exits 1 if there is an order, or if the run had ended before it began and its input is still open.
+
+**Test.** `tests/bugs/255_*.py`.

@@ -1,0 +1,12 @@
+# 260: stamps that jumped ahead were believed after a delay
+
+Packets were logged 2 s late at full weight, and true ones were then dropped as stale.
+
+**Cause.** A packet after a gap waited until the receiver's clock had caught up with it.
+
+**Fix.** It is judged by when it arrived, against the packet that came soonest in the last 10 to 20 s, with a quarter of a second for jitter.
+Stamps that have been refused stay refused, so that they do not grow into the allowance for drift.
+
+**Test.** `tests/bugs/260_*.py`, and `Packets.StampsThatHaveJumpedAheadAreNotBelievedHoweverLongTheyLast`.
+
+**Cost.** If the new stamps are the right ones, the receiver has to be restarted. A smaller step cannot be told from jitter.

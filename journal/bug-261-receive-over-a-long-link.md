@@ -1,0 +1,7 @@
+# 261: `receive` logged nothing over a round trip of 280 ms
+
+**Cause.** Before it flags the time up to its first packet, it waited for two answers within 500 ms.
+
+**Fix.** It allows for the round trip, which it takes to be the shorter of its last two. One slow answer still means that the log had no head.
+
+**Test.** `tests/bugs/261_*.py`.

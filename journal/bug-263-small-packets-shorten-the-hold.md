@@ -1,0 +1,9 @@
+# 263: small packets shortened `--hold`
+
+**Cause.** Each packet was charged as at least 256 bytes, against a limit that counts samples.
+
+**Fix.** Only samples are counted, so the limit is one of time.
+
+**Test.** `tests/bugs/263_*.py`.
+
+**Cost.** Each packet that is held takes about 100 bytes beyond its samples.

@@ -1,0 +1,35 @@
+#include "coordinator/shortages.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tidelock {
+namespace {
+constexpr int kFirstTries = 10;  // About one a second.
+constexpr int kLaterTries = 2;
+constexpr Generation kLongestGap = 3;
+constexpr Duration kRest = 30s;
+constexpr int kMostDoublings = 6;
+}  // namespace
+
+void Shortages::update(const Plan& plan, const RunReports& reports, Time now) {
+  std::erase_if(shunned_until_, [&](const auto& entry) { return now >= entry.second; });
+  bool any_left = false;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const RunReport* report = reports.latest(id);
+    const bool is_short = report != nullptr && !report->shortage.empty() && report->broken == plan.generation;
+    if (is_short && records_[id].last != plan.generation && std::ranges::count(plan.placement, id) > 0) {
+      Record& record = records_[id];
+      // Another machine's failure may end a generation before this one has said anything.
+      record.in_a_row = plan.generation - record.last <= kLongestGap ? record.in_a_row + 1 : 1;
+      record.last = plan.generation;
+      if (record.in_a_row >= (record.times_shunned == 0 ? kFirstTries : kLaterTries)) {
+        shunned_until_[id] = now + kRest * (1 << std::min(record.times_shunned++, kMostDoublings));
+        spdlog::warn("{}: its nodes leave machine {}: {}", plan.name, plan.machines[id].name, report->shortage);
+      }
+    }
+    any_left |= reports.takes_work(id) && !is_shunned(id);
+  }
+  if (!any_left) shunned_until_.clear();
+}
+
+}  // namespace tidelock

@@ -1,0 +1,127 @@
+#include "linux/host/source_keeper.hpp"
+
+#include <fmt/format.h>
+#include <sys/prctl.h>
+#include <sys/resource.h>
+#include <sys/wait.h>
+
+#include <charconv>
+#include <csignal>
+#include <fstream>
+#include <map>
+#include <sstream>
+
+#include "linux/os/process.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr int kNewsFd = 3;
+constexpr Duration kLookPeriod = 500ms;
+
+// In case the keeper itself is killed, the shell gets a process group, and a watcher that kills the group when
+// descriptor 3 closes.
+constexpr const char* kShellPreamble =
+    "( (read -r _ <&3; kill -KILL 0) >/dev/null 2>&1 & ); exec 3<&-; tidelock() { \"$TIDELOCK_PROGRAM\" \"$@\"; }\n";
+// For the scripts that it runs. A folder such as /usr/bin is not put before others without need.
+constexpr const char* kPathPreamble =
+    R"sh([ "$(command -v tidelock)" -ef "$TIDELOCK_PROGRAM" ] || PATH="$TIDELOCK_FOLDER:$PATH"; )sh";
+
+struct Stat {
+  char state = 0;
+  pid_t parent = 0;
+};
+
+Stat stat_of(pid_t pid) {
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line, '\0');
+  Stat stat;
+  std::istringstream(line.substr(line.rfind(')') + 1)) >> stat.state >> stat.parent;
+  return stat;
+}
+
+// Not every kernel lists a process's children. But a stranger never becomes a descendant, so each is read only once.
+class Descendants {
+ public:
+  std::map<pid_t, Stat> look() {
+    std::map<pid_t, Stat> candidates;
+    std::vector<pid_t> strangers;
+    std::error_code error;
+    for (std::filesystem::directory_iterator entry("/proc", error), end; entry != end; entry.increment(error)) {
+      const std::string name = entry->path().filename();
+      pid_t pid = 0;
+      if (std::from_chars(name.data(), name.data() + name.size(), pid).ec != std::errc()) continue;
+      std::ranges::binary_search(strangers_, pid) ? strangers.push_back(pid) : void(candidates[pid] = stat_of(pid));
+    }
+    std::map<pid_t, Stat> found;
+    const auto is_found = [&](const auto& each) {
+      return (each.second.parent == self_ || found.contains(each.second.parent)) && found.insert(each).second;
+    };
+    while (std::erase_if(candidates, is_found) > 0) {
+    }
+    for (const auto& [pid, stat] : candidates) {
+      if (stat_of(pid).parent == stat.parent) strangers.push_back(pid);  // Or else it has just been orphaned.
+    }
+    std::ranges::sort(strangers);
+    strangers_ = std::move(strangers);
+    return found;
+  }
+
+ private:
+  pid_t self_ = getpid();
+  std::vector<pid_t> strangers_;
+};
+
+// One that forks meanwhile leaves an orphan, which comes to this process and is found the next time.
+void kill_descendants() {
+  for (bool any = true; any;) {
+    any = false;
+    for (const auto& [pid, stat] : Descendants().look()) any |= kill(pid, SIGKILL) == 0;
+    while (waitpid(-1, nullptr, WNOHANG) > 0) {
+    }
+    if (any) usleep(2000);
+  }
+}
+
+}  // namespace
+
+int keep_source(const std::string& command) {
+  EventLoop loop;
+  for (const int number : {SIGTERM, SIGHUP, SIGINT}) loop.on_signal(number, [&] { loop.stop(); });
+  std::signal(SIGPIPE, SIG_IGN);
+  // It has to outlive the agent's group, which may be killed all at once.
+  or_fail(setpgid(0, 0), "make a process group");
+  or_fail(prctl(PR_SET_CHILD_SUBREAPER, 1), "take in orphans");
+  const Pipe lifeline = make_pipe();
+  const ProcessOptions options{.argv = {"/bin/sh", "-c", std::string(kPathPreamble) + kShellPreamble + command, "sh"},
+                               .fds = {lifeline.reading.get()},
+                               .own_group = true};
+  ExitStatus status{.signal = SIGKILL};
+  {
+    const Process shell(loop, options, [&](ExitStatus ended) { status = ended, loop.stop(); });
+    KeeperNews news{shell.pid()};
+    const auto tell = [&] { std::ignore = write(kNewsFd, &news, sizeof news); };
+    tell();
+    Descendants descendants;
+    const Ticker ticker(loop, kLookPeriod, [&] {
+      int is_frozen = 0;
+      for (const auto& [pid, stat] : descendants.look()) {
+        if (stat.state == 'T') is_frozen = 1;
+        if (stat.state == 'Z' && pid != shell.pid()) waitpid(pid, nullptr, WNOHANG);
+      }
+      if (std::exchange(news.is_frozen, is_frozen) != is_frozen) tell();
+    });
+    loop.run();
+  }
+  kill_descendants();
+  if (status.signal == 0) return status.code;
+  const rlimit no_core{};
+  setrlimit(RLIMIT_CORE, &no_core);
+  std::signal(status.signal, SIG_DFL);
+  sigset_t none;
+  sigemptyset(&none);
+  pthread_sigmask(SIG_SETMASK, &none, nullptr);
+  return raise(status.signal);
+}
+
+}  // namespace tidelock

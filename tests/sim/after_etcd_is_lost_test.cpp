@@ -1,0 +1,139 @@
+// What clients are told when etcd has lost some or all of what it had.
+#include "cluster/records.hpp"
+#include "small_run.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using testing::HasSubstr;
+
+struct AfterEtcdIsLost : SmallRun {
+  Graph graph() { return parse_graph(kGraph, "pair.toml", cluster.workload().catalog); }
+
+  // Ends a run, and returns its input once it is closed.
+  std::string close_a_run() {
+    start(5);
+    EXPECT_TRUE(feed({0, 200}));
+    cluster.ask({.verb = Verb::stop, .run = cluster.plan().run}, 5s);
+    world.run_for(1s);
+    const std::string input = read(kFeed, {0, 200});
+    const RunId run = cluster.plan().run;
+    EXPECT_TRUE(cluster.submit(graph(), {.machines = 5}, 5s, "later"));
+    EXPECT_TRUE(world.run_until([&] { return !cluster.map().open.contains(run); }, world.now() + 15s));
+    chosen = {"pair"};
+    return input;
+  }
+
+  // The machines join the new record last first, and those before `first` stay away.
+  void lose_the_clusters_record(int first) {
+    cut_all_power();
+    Etcd::Image image = world.etcd().snapshot();
+    image.keys.erase(kClusterKey);
+    world.etcd().on_write = nullptr;
+    world.etcd().restore(image);
+    for (int id = 4; id >= first; --id, world.run_for(200ms)) cluster.machines()[id].start();
+    recover(5 - first);
+  }
+  std::set<std::string> holders_of_output() {
+    const auto [process, view] = client();
+    std::set<std::string> names;
+    for (const Holder& holder : view.plan().logs.at(kOutput).sealed.at(0).holders)
+      names.insert(view.plan().machines.at(holder.machine).name);
+    process.kill();
+    return names;
+  }
+};
+
+TEST_F(AfterEtcdIsLost, AClosedRunIsReadThoughTheNewRecordHasFewerMachines) {
+  const std::string input = close_a_run();
+  lose_the_clusters_record(1);
+  EXPECT_EQ(read(kFeed, {0, 200}), input);
+  for (int id = 1; id < 5; ++id) EXPECT_TRUE(cluster.machines()[id].running());
+}
+
+TEST_F(AfterEtcdIsLost, AClosedRunStaysOnItsMachinesThoughTheNewRecordHasThemInAnotherOrder) {
+  const std::string input = close_a_run();
+  const std::set<std::string> before = holders_of_output();
+  lose_the_clusters_record(0);
+  EXPECT_EQ(holders_of_output(), before);
+  EXPECT_EQ(read(kFeed, {0, 200}), input);
+}
+
+TEST_F(AfterEtcdIsLost, AFollowerDoesNotEndWhereTheRunDidBeforeItWasResumed) {
+  start(3, {.rounds = 100});
+  ASSERT_TRUE(feed({0, 100}));
+  world.run_for(2s);
+  ASSERT_EQ(cluster.plan().state, RunState::done);
+  const Etcd::Image when_done = world.etcd().snapshot();
+  ASSERT_TRUE(cluster.submit(graph(), {.machines = 3}));
+  ASSERT_TRUE(feed({100, 300}));
+  world.run_for(1s);
+  ASSERT_GE(status().logs[kOutput].committed, 300U);
+
+  for (SimMachine& each : cluster.machines()) world.etcd().set_reachable(each.computer(), false);
+  cluster.restore_etcd(when_done);
+  const auto [process, view] = client();
+  bool has_ended = false;
+  auto& reader = process.emplace<ReadClient>(view, kOutput, Rounds{0, kForever}, true);
+  std::function<void(std::optional<Frames>)> take = [&](const std::optional<Frames>& frames) {
+    frames ? reader.next(take) : void(has_ended = true);
+  };
+  reader.next(take);
+  world.run_for(3s);
+  EXPECT_FALSE(has_ended);
+  process.kill();
+}
+
+TEST_F(AfterEtcdIsLost, APinOfARunThatCannotStartIsRefused) {
+  start(4);
+  const RunId waiting = cluster.submit(graph(), {.machines = 5}, 5s, "waiting").value().run;
+  world.run_for(1s);
+  cut_all_power();
+  lose_etcd();
+  for (const char* name : {"m2", "m3"}) cluster.machine(name).start();
+  recover(2);
+  ASSERT_THAT(cluster.ask({.run = waiting}, 5s).value().cannot_go_on, HasSubstr("takes no more input"));
+  EXPECT_THROW(cluster.ask({.verb = Verb::pin, .run = waiting, .name = "burst", .span = {0, 10}}, 10s), BadInput);
+}
+
+TEST_F(AfterEtcdIsLost, TheNodesOfAStoppedRunAreAsFarAsTheyWere) {
+  start(3);
+  ASSERT_TRUE(feed({0, 200}));
+  world.run_for(1s);
+  cluster.ask({.verb = Verb::stop, .run = cluster.plan().run}, 5s);
+  world.run_for(1s);
+  const Round before = status().nodes[kMixer].report.round;
+  ASSERT_GE(before, 200U);
+  cut_all_power();
+  lose_etcd();
+  start_all();
+  recover(3);
+  EXPECT_EQ(status().nodes[kMixer].report.round, before);
+}
+
+TEST_F(AfterEtcdIsLost, ALiveRunStillCountsItsFlaggedRounds) {
+  start(3);
+  const auto flag = [&](Rounds rounds) {
+    const auto [process, view] = client();
+    auto& writer = process.emplace<LogWriter>(view.access(), kFeed, rounds.first, kMiB);
+    writer.on_acked = [](const Acked&) {};
+    RoundSet flagged;
+    flagged.add(rounds);
+    writer.flag(flagged);
+    writer.push(Buffer(std::string(rounds.count() * kFrameBytes, 'f')));
+    world.run_for(3s);
+    process.kill();
+  };
+  flag({0, 100});
+  ASSERT_EQ(status().logs[kFeed].flagged, 100U);
+  cut_all_power();
+  lose_etcd();
+  start_all();
+  recover(3);
+  EXPECT_EQ(status().logs[kFeed].flagged, 100U);
+  flag({100, 150});
+  EXPECT_EQ(status().logs[kFeed].flagged, 150U);
+}
+
+}  // namespace
+}  // namespace tidelock::sim

@@ -1,0 +1,350 @@
+// A version of a run goes only if what is left has every round that it must keep, and every order that it was given.
+#include "histories.hpp"
+
+namespace tidelock::sim {
+namespace {
+
+using testing::Contains;
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+struct Wings : Histories {
+  const Group east{"m0", "m1", "m2"};
+  const Group west{"m3", "m4", "m5"};
+  Etcd::Image snapshot;
+
+  void use_graph(const char* text) { graph = parse_graph(text, "pair.toml", cluster.workload().catalog); }
+  void do_without_a_feed() {
+    use_graph(R"(
+name = "pair"
+defaults = { frame = 16 }
+node = [{ name = "dish", stage = "noise", params = { seed = 1 } }]
+output = [{ name = "out", from = "dish" }])");
+  }
+  void turn_to_the_west() { restart_with(snapshot, west); }
+  void meet() {
+    leave_on(all());
+    if (cluster.map().phase == Phase::suspended) recover(cluster.machines().size());
+    world.run_for(15s);
+  }
+  void pin(Rounds span) {
+    ASSERT_TRUE(cluster.ask({.verb = Verb::pin, .run = id_of("pair"), .name = "burst", .span = span}, 10s));
+  }
+  void move_clocks(Duration by) {
+    for (SimMachine& each : cluster.machines()) each.computer().jump_unix_time(by);
+  }
+  void feed_slowly(Rounds rounds, char voice) {
+    for (Round first = rounds.first; first < rounds.end; first += 20, world.run_for(100ms))
+      ASSERT_TRUE(feed({first, first + 20}, frames({first, first + 20}, voice)));
+    world.run_for(3s);
+  }
+  // What each run gives of those rounds.
+  std::vector<std::string> read_each(LogId id, Rounds rounds) {
+    std::vector<std::string> found;
+    for (const std::string& name : names()) {
+      chosen = {name};
+      found.push_back(read(id, rounds));
+    }
+    chosen = {};
+    return found;
+  }
+  Status status_of(const std::string& name) { return cluster.ask({.run = id_of(name)}, 10s).value(); }
+};
+
+// The east is given an order that keeps rounds. The west misses it, computes the same rounds, and trims them.
+struct AMissedOrder : Wings, testing::WithParamInterface<std::tuple<bool, bool, bool>> {};
+
+TEST_P(AMissedOrder, KeepsItsRoundsThoughTheOtherHistoryHasTrimmedThem) {
+  const auto [is_pin, is_fed, is_etcd_emptied] = GetParam();
+  constexpr Rounds kSpan{1000, 1100};
+  if (!is_fed) do_without_a_feed();
+  options = {.clock = {Pacing::greedy, 100}, .retain = 300, .machines = 6, .stride = 100};
+  cluster.add_machines(6);
+  resume();
+  options.machines = 2;
+  if (is_fed) {
+    ASSERT_TRUE(feed({0, 4000}, frames({0, 4000}, 'c')));
+    // So that either wing has all of it.
+    for (const Group& wing : {Group{"m0", "m1", "m3", "m4"}, all()}) leave_on(wing);
+  }
+  snapshot = world.etcd().snapshot();
+  const LogId output = is_fed ? kOutput : 0;
+  ASSERT_LT(log(output).trimmed, kSpan.first - 100);
+  leave_on(east);
+  options.retain = kForever;
+  is_pin ? pin(kSpan) : resume();
+  world.run_for(12s);
+  const std::string saved_output = read(output, kSpan);
+  ASSERT_EQ(saved_output.size(), kSpan.count() * kFrameBytes);
+  turn_to_the_west();
+  ASSERT_TRUE(world.run_until([&] { return log(output).trimmed > 2500; }, world.now() + 60s));
+  if (is_etcd_emptied) restart_with({}, all());
+  meet();
+  EXPECT_THAT(read_each(output, kSpan), Contains(saved_output));
+  if (!is_fed) return;
+  EXPECT_THAT(read_each(kFeed, kSpan), Contains(frames(kSpan, 'c')));
+}
+INSTANTIATE_TEST_SUITE_P(PinFedAndEmptied, AMissedOrder,
+                         testing::Combine(testing::Bool(), testing::Bool(), testing::Bool()));
+
+// The parameter is what the west is fed: the east's bytes again, or others.
+struct OrdersOfAFork : Wings, testing::WithParamInterface<char> {
+  void give_the_east(const std::function<void()>& an_order) {
+    options.retain = 1000;
+    begin(6);
+    resume();
+    snapshot = world.etcd().snapshot();
+    leave_on(east);
+    feed_slowly({kCommon, 500}, 'a');
+    an_order();
+    turn_to_the_west();
+    feed_slowly({kCommon, 700}, GetParam());
+    meet();
+    EXPECT_EQ(names().size(), GetParam() == 'a' ? 1U : 2U);
+  }
+};
+
+TEST_P(OrdersOfAFork, StopTheRun) {
+  give_the_east([&] { order(Verb::stop, "pair"); });
+  EXPECT_EQ(status_of("pair").state, RunState::stopped);
+}
+
+TEST_P(OrdersOfAFork, LengthenTheRunsRetention) {
+  give_the_east([&] { options.retain = kForever, resume(); });
+  EXPECT_EQ(status_of("pair").options.retain, kForever);
+}
+
+TEST_P(OrdersOfAFork, ShortenItOnlyOnceTheInputIsKnownToBeTheSame) {
+  give_the_east([&] { options.retain = 900, resume(); });
+  EXPECT_EQ(status_of("pair").options.retain, GetParam() == 'a' ? 900U : 1000U);
+}
+INSTANTIATE_TEST_SUITE_P(Voices, OrdersOfAFork, testing::Values('a', 'b'));
+
+// The parameter says whether etcd is emptied before the wings meet.
+struct ADeletion : Wings, testing::WithParamInterface<bool> {
+  void delete_in_the_east() {
+    leave_on(east);
+    order(Verb::remove, "pair");
+    world.run_for(10s);
+  }
+  void meet_again() {
+    if (GetParam()) restart_with({}, all());
+    meet();
+  }
+};
+
+TEST_P(ADeletion, SparesInputThatItDidNotKnowOfWhateverTheClocksSay) {
+  snapshot = begin(6);
+  move_clocks(1h);
+  delete_in_the_east();
+  move_clocks(-1h);
+  turn_to_the_west();
+  go_on(800, 'b');
+  meet_again();
+  EXPECT_THAT(read_each(kFeed, {kCommon, 800}), ElementsAre(frames({kCommon, 800}, 'b')));
+}
+
+TEST_P(ADeletion, SparesOutputThatItDidNotKnowOf) {
+  do_without_a_feed();
+  cluster.add_machines(6);
+  options.rounds = 100;
+  resume();
+  world.run_for(3s);
+  snapshot = world.etcd().snapshot();
+  delete_in_the_east();
+  turn_to_the_west();
+  options.rounds = kForever;
+  options.clock.rate = 100;
+  resume();
+  world.run_for(5s);
+  const std::string saved_later = read(0, {100, 200});
+  ASSERT_EQ(saved_later.size(), 100 * kFrameBytes);
+  meet_again();
+  EXPECT_THAT(read_each(0, {100, 200}), ElementsAre(saved_later));
+}
+
+TEST_P(ADeletion, StandsAgainstMachinesThatHaveOnlyServedAnOldSnapshot) {
+  snapshot = begin(6);
+  delete_in_the_east();
+  turn_to_the_west();
+  world.run_for(10s);
+  meet_again();
+  EXPECT_THAT(names(), IsEmpty());
+}
+INSTANTIATE_TEST_SUITE_P(Emptied, ADeletion, testing::Bool());
+
+struct ForkLeftovers : Wings {
+  // The east is fed up to round 700, and the west, from an old etcd, up to 800.
+  std::string feed_both(char western_voice, const std::function<void()>& in_the_east) {
+    snapshot = begin(6);
+    leave_on(east);
+    const std::string first = go_on(700, 'a');
+    order(Verb::stop, "pair");
+    in_the_east();
+    turn_to_the_west();
+    go_on(800, western_voice);
+    leave_on(all());
+    recover(6);
+    world.run_for(10s);
+    return first;
+  }
+};
+
+// It has the run's bytes, and stays for the sake of its pin. Then it is given rounds of its own.
+TEST_F(ForkLeftovers, AForkThatWasFedAfterItWasComparedIsNotDeleted) {
+  std::string input = feed_both('a', [&] { pin({400, 500}); });
+  ASSERT_EQ(names().size(), 2);
+  const std::string fork = names().at(1);
+  chosen = {fork};
+  ASSERT_EQ(read(kFeed, {0, kForever}), input);
+  world.run_for(1s);
+  ASSERT_TRUE(feed({700, 750}, frames({700, 750}, 'f')));
+  input += frames({700, 750}, 'f');
+  ASSERT_EQ(read(kFeed, {0, kForever}), input);
+  ASSERT_TRUE(cluster.ask({.verb = Verb::unpin, .run = id_of(fork), .name = "burst"}, 10s));
+  world.run_for(10s);
+  ASSERT_THAT(names(), Contains(fork));
+  EXPECT_EQ(input_of(fork), input);
+}
+
+TEST_F(ForkLeftovers, ARunThatWasDeletedWithItsForkStaysDeleted) {
+  feed_both('b', [] {});
+  ASSERT_EQ(names().size(), 2);
+  const std::string fork = names().at(1);
+  leave_on({"m0", "m1", "m2", "m3", "m4"});
+  world.run_for(10s);
+  order(Verb::stop, "pair");
+  order(Verb::remove, "pair");
+  order(Verb::remove, fork);
+  world.run_for(10s);
+  restart_with({}, all());
+  recover(6);
+  EXPECT_THAT(names(), IsEmpty());
+}
+
+// etcd and every disk are put back and run. Then the original disks return. The parameter is how many there are.
+struct ABackup : Wings, testing::WithParamInterface<std::uint32_t> {
+  std::map<std::string, Drive::Image> originals;
+  const std::string input = frames({0, 200}, 'c') + frames({200, 500}, 'a');
+
+  std::map<std::string, Drive::Image> copy_disks() {
+    std::map<std::string, Drive::Image> disks;
+    for (const std::string& name : all()) disks[name] = cluster.machine(name).computer().drive().snapshot();
+    return disks;
+  }
+  void hold_a_drill() {
+    start(GetParam(), options);
+    feed_slowly({0, 200}, 'c');
+    snapshot = world.etcd().snapshot();
+    const auto backup = copy_disks();
+    feed_slowly({200, 500}, 'a');
+    cut_all_power();
+    originals = copy_disks();
+    for (const auto& [name, disk] : backup) cluster.machine(name).computer().drive().restore(disk);
+    restart_with(snapshot, all());
+    world.run_for(5s);
+    ASSERT_EQ(log(kFeed).tail.first, 200U);
+  }
+  void put_back(const Group& group) {
+    for (const std::string& name : group) {
+      cluster.machine(name).computer().cut_power();
+      cluster.machine(name).computer().drive().restore(originals.at(name));
+    }
+    meet();
+  }
+};
+
+TEST_P(ABackup, GivesWayToTheOriginalDisks) {
+  hold_a_drill();
+  put_back(all());
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  expect_whole(input);
+  expect_to_go_on(input);
+}
+
+TEST_P(ABackup, ThatWasStoppedGivesWayToo) {
+  hold_a_drill();
+  order(Verb::stop, "pair");
+  put_back(all());
+  expect_whole(input);
+}
+
+TEST_P(ABackup, ThatWasFedLeavesTheOriginalsRoundsToAFork) {
+  hold_a_drill();
+  feed_slowly({200, 300}, 'b');
+  put_back(all());
+  EXPECT_THAT(read_each(kFeed, {0, kForever}), Contains(input));
+}
+
+TEST_P(ABackup, GivesWayToOriginalsThatReturnOneByOne) {
+  hold_a_drill();
+  for (const std::string& name : all()) put_back({name});
+  EXPECT_THAT(read_each(kFeed, {0, kForever}), Contains(input));
+}
+INSTANTIATE_TEST_SUITE_P(Machines, ABackup, testing::Values(3, 6));
+
+// One feed is closed while the other goes on, and its end is guessed. The parameter is how far it had really got.
+struct AGuessedEnd : Wings, testing::WithParamInterface<Round> {
+  bool feed_one(LogId id, Rounds rounds) {
+    const auto [process, view] = client();
+    auto& feeder = process.emplace<FeedClient>(view, id, rounds.first, kMiB);
+    feeder.on_acked = [](const Acked&) {};
+    feeder.on_refused = [](const Refused&) {};
+    feeder.push(Buffer(frames(rounds, 'c')));
+    const bool acknowledged = world.run_until([&] { return feeder.settled(); }, world.now() + 5s);
+    process.kill();
+    return acknowledged;
+  }
+};
+
+TEST_P(AGuessedEnd, IsShownByTheDisksThatComeBackThoughAnotherFeedHasGoneOn) {
+  constexpr LogId kFar = 1;
+  use_graph(R"(
+name = "pair"
+defaults = { frame = 16 }
+node = [{ name = "dish", stage = "input", machine = "m0" }, { name = "far", stage = "input", machine = "m3" },
+        { name = "sum", stage = "mix", params = { seed = 2 } }]
+link = [{ from = "dish", to = "sum" }, { from = "far", to = "sum" }]
+output = [{ name = "out", from = "sum" }])");
+  cluster.add_machines(4);
+  options.machines = 4;
+  resume();
+  ASSERT_TRUE(feed_one(kFeed, {0, 100}) && feed_one(kFar, {0, 100}));
+  world.run_for(1s);
+  Group away;
+  for (const MachineId id : log(kFar).tail.ensemble.machines()) {
+    if (away.size() < 2 && cluster.plan().machines[id].name != "m0") away.push_back(cluster.plan().machines[id].name);
+  }
+  Group rest = all();
+  std::erase_if(rest, [&](const std::string& name) { return std::ranges::count(away, name) > 0; });
+  ASSERT_TRUE(GetParam() == 100 || feed_one(kFar, {100, GetParam()}));
+  leave_on(rest);
+  ASSERT_TRUE(feed_one(kFeed, {100, 200}));
+  world.run_for(1s);
+  cut_all_power();
+  // The third member was behind.
+  for (const std::string& name : rest) {
+    Drive& drive = cluster.machine(name).computer().drive();
+    Drive::Image disk = drive.snapshot();
+    for (auto& [path, bytes] : disk) {
+      const auto file = LogFileName::parse(path.substr(path.rfind('/') + 1));
+      if (file && file->log == kFar) bytes.resize(bytes.size() / GetParam() * 100);
+    }
+    drive.restore(disk);
+  }
+  restart_with({}, rest);
+  recover(2);
+  set_standing(away, Standing::forgotten);
+  ASSERT_TRUE(cluster.ask({.verb = Verb::seal, .run = id_of("pair"), .log = kFar, .epoch = log(kFar).tail.epoch}, 10s));
+  world.run_for(3s);
+  ASSERT_TRUE(log(kFar).end_is_guessed);
+  meet();
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  EXPECT_EQ(read(kFar), frames({0, GetParam()}, 'c'));
+  EXPECT_EQ(read(kFeed), frames({0, 200}, 'c'));
+  EXPECT_TRUE(feed_one(kFar, {GetParam(), 300}));
+}
+INSTANTIATE_TEST_SUITE_P(Ends, AGuessedEnd, testing::Values(100, 150));
+
+}  // namespace
+}  // namespace tidelock::sim
