@@ -10,3 +10,5 @@ An event's text and a machine's name are bounded. A write or a message that is t
 **Test.** `tests/bugs/160_many_links_crash_every_agent.py`, which no longer accepts a refusal of the graph; `tests/sim/large_values_test.cpp`.
 
 **Cost.** The records in etcd have another format. A large value takes one write for each page.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -11,3 +11,5 @@ fingerprints that an export can leave behind, which nothing reads.
 **Test.** `tests/bugs/212_planted_plugin_in_audited_archive_runs.py`; `tests/cli/archive_test.py` has other places and other ways to name the graph.
 
 **Cost.** Notes of one's own must be kept outside the archive's folder.
+
+**Found by** the review that listed the known bugs at c29404f.

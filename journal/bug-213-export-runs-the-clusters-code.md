@@ -10,3 +10,5 @@ the notes of an unfinished export nor the cluster's plan can change it.
 **Test.** `tests/bugs/213_export_hands_signing_key_to_cluster.py`. The tests in `tests/cli/archive_test.py` that need a plugin to be run again now say `--trust-code`.
 
 **Cost.** By default such an export is like a `--quick` one: it has the run's own checkpoints and fingerprints, and only `audit` shows that it can be repeated.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -11,3 +11,5 @@ Clients refuse another user's `--dir`, unless they are root's.
 **Test.** `tests/bugs/215_run_obeys_a_folder_of_another_user.py`, `tests/bugs/216_any_local_user_reads_a_run_folder.py` and `tests/cli/private_folder_test.py`.
 
 **Cost.** A folder cannot be shared between users; export the run instead. Root can still read a user's stopped cluster, but not start it.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -6,3 +6,5 @@ The whole manifest is now read, and checked after it is parsed. Reader and write
 
 Test: `tests/bugs/231_long_export_signs_an_unreadable_archive.py`. The first reproduction made the checkpoints for real, which took 4 GB and a quiet disk.
 This one signs a manifest of the same size, and demands that `audit` and `import` succeed, where that one took a timeout for a pass.
+
+**Found by** the review that listed the known bugs at c29404f.

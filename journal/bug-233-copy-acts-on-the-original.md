@@ -9,3 +9,5 @@
 
 Tests, in `tests/bugs`: `233_delete_in_a_copy_deletes_the_original.py`, `234_feed_to_a_copy_goes_into_the_original.py`, and `233_started_copy_dials_the_original.py` with its cases.
 Cost: one more write to etcd at each start. Status has no address for a machine that has been away since then.
+
+**Found by** the review that listed the known bugs at c29404f.

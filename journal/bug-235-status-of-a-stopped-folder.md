@@ -7,3 +7,5 @@ too few copies of a log, of the graph and plan, or of a checkpoint that stands i
 
 Tests, in `tests/bugs`: `235_status_of_a_stopped_folder_is_falsely_clean.py` and `100_stopped_folder_shows_an_old_status.py`.
 Cost: it lists the files of every run in the folder, and reads the checkpoints of those that were trimmed.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -9,3 +9,5 @@ To run whole blocks always was rejected: a span would need input from outside it
 Test: `tests/bugs/236_archive_span_identical_though_bytes_differ.py`, for `audit` and `replay`, with and without digests.
 Cost: an archive has 16 more bytes for each round of each output with frames of up to 512 KiB, and its export hashes those twice. The format is still 2.
 A span of an earlier archive reads and runs up to a block and a checkpoint's distance more at each end.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -6,3 +6,5 @@ A replay that has failed now takes the start that the command has just planned. 
 What it has saved stays, and is compared.
 
 Test: `tests/bugs/238_replay_never_gets_past_a_lost_checkpoint.py`, which now also compares the bytes, and audits the replay.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -6,3 +6,5 @@ The lead is now the longest path to any output (`longest_lead`). Through loops i
 A replay of a replay could also be asked for rounds before that one's span, which had not settled. That is refused.
 
 Test: `tests/bugs/241_replay_starts_too_late_for_the_longer_path.py`. Cost: such a replay needs that much more input before its span, and is refused if it has been trimmed.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -9,3 +9,5 @@
 **Test.** `tests/deploy/secured_etcd_test.py` starts an etcd with the guide's settings, and knocks with both certificates.
 
 **Cost.** An etcd that was set up earlier needs the new certificate.
+
+**Found by** the review that listed the known bugs at c29404f, as a suspicion.

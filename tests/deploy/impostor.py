@@ -29,6 +29,12 @@ def pack(value):
     return b"\xdc" + struct.pack(">H", len(value)) + b"".join(map(pack, value))
 
 
+def incarnation_in(record, address):
+    """Of the agent at that address, from the cluster's record in etcd, where it follows the address."""
+    after = record.split(bytes([0xA0 + len(address)]) + address.encode())[1]
+    return int.from_bytes(after[1:1 + {0xCE: 4, 0xCF: 8}[after[0]]], "big")
+
+
 class Impostor:
     def __init__(self, address, key_file, lane, claims_to_write=False):
         host, port = address.split(":")

@@ -7,7 +7,7 @@ import unittest
 import urllib.request
 from unittest import mock
 
-from impostor import CHECKPOINT, CONTROL, LANES, LOG, Impostor
+from impostor import CHECKPOINT, CONTROL, LANES, LOG, Impostor, incarnation_in
 from support import Clients, Cluster, Observation, Reader, attempt, eventually, small_graph, tidelock
 
 RATE = 200
@@ -63,6 +63,8 @@ class OnARunningGraph(unittest.TestCase):
         addresses = {machine["name"]: machine["address"] for machine in status["machines"]}
         head, *followers = (addresses[name] for name in status["inputs"][0]["machines"])
         coordinator, run = addresses[status["coordinator"]], int(status["run"], 16)
+        record = base64.b64decode(call_etcd(self.etcd, "range", key=b"/tidelock/cluster")["kvs"][0]["value"])
+        to = {address: incarnation_in(record, address) for address in addresses.values()}
 
         def peer(address, lane, **claims):
             return Impostor(address, self.readers_key, lane, **claims)
@@ -71,18 +73,19 @@ class OnARunningGraph(unittest.TestCase):
         self.assertFalse(any(peer(head, lane, claims_to_write=True).admitted for lane in LANES))
         self.assertIsNone(peer(coordinator, CONTROL).ask(REPORT, [["m9", "127.0.0.1:1", 9, 9, 1, True]]))
         for verb in set(range(1, 12)) - {LIST}:  # With a log named, which makes OPEN a request to write.
-            self.assertIn(b"read-only", peer(coordinator, CONTROL).ask(REQUEST, [verb, run, 1, "", [], "", [], 0])[1])
-        self.assertEqual(peer(head, LOG).ask(APPEND, [run, 0, 0], bytes(4096))[0], REFUSED)
+            request = [verb, run, 1, "", [], "", [], 0, 0, "", 0, [], False, 0, 0, "", to[coordinator]]
+            self.assertIn(b"read-only", peer(coordinator, CONTROL).ask(REQUEST, request)[1])
+        self.assertEqual(peer(head, LOG).ask(APPEND, [run, to[head], 0, 0], bytes(4096))[0], REFUSED)
         for epoch in range(status["rewinds"] + 2):
             for follower in followers:
-                self.assertIsNone(peer(follower, LOG).ask(REPLICATE, [run, 0, epoch, 0]))
-        self.assertIsNone(peer(head, CHECKPOINT).ask(CHUNK, [run, 4], b"junk"))
-        self.assertEqual(peer(head, CHECKPOINT).ask(WANT_PIECES, [run, 2**64 - 1, [0, 2**32 - 1]])[0], CHUNK)
+                self.assertIsNone(peer(follower, LOG).ask(REPLICATE, [run, to[follower], 0, epoch, 0]))
+        self.assertIsNone(peer(head, CHECKPOINT).ask(CHUNK, [run, to[head], 4], b"junk"))
+        self.assertEqual(peer(head, CHECKPOINT).ask(WANT_PIECES, [run, to[head], 2**64 - 1, [0, 2**32 - 1]])[0], CHUNK)
         edges = (0, 7, 2**62, 2**64 - 1)
-        for fields in ([run, log, 0, [a, b], follow] for log in (0, 2**32 - 1) for a in edges for b in edges for follow in (False, True)):
+        for fields in ([run, to[head], log, 0, [a, b], follow] for log in (0, 2**32 - 1) for a in edges for b in edges for follow in (False, True)):
             self.assertEqual(peer(head, LOG).ask(FETCH, fields)[0], FETCHED)
         for shard in (1, 11, 255):
-            self.assertEqual(peer(head, LOG).ask(FETCH, [run, 0, 0, [0, 7], False, shard])[0], FETCHED)
+            self.assertEqual(peer(head, LOG).ask(FETCH, [run, to[head], 0, 0, [0, 7], False, shard])[0], FETCHED)
 
     def test_a_wrong_key_gets_one_line_from_every_command(self):
         wrong = self.cluster.root / "wrong.key"

@@ -53,13 +53,20 @@ class StoredReading : public testing::Test {
 TEST_F(StoredReading, EndsWhereTheSavedRoundsEnd) {
   EXPECT_EQ(read(), 0U);
   store("m0", records(20));
-  store("m1", records(15));
-  EXPECT_EQ(read(), 15U);
+  store("m1", records(20));
+  EXPECT_EQ(read(), 20U);
 }
 
-TEST_F(StoredReading, LeavesOutRoundsThatReachedOnlyOneDiskOrWereTornOnBoth) {
+// The other may be a snapshot from before they were acknowledged.
+TEST_F(StoredReading, GivesRoundsThatOnlyOneDiskHasAsARestartWould) {
   store("m0", make_records(format, {0, 10}));
-  EXPECT_EQ(read(), 0U);
+  EXPECT_EQ(read(), 10U);
+  store("m0", records(20));
+  store("m1", records(15));
+  EXPECT_EQ(read(), 20U);
+}
+
+TEST_F(StoredReading, LeavesOutRoundsThatWereTornOnBoth) {
   const Buffer zeros(std::string(5 * format.record_bytes(), '\0'));
   for (const char* machine : {"m0", "m1"}) store(machine, Buffer::join(Buffers{records(15), zeros}));
   EXPECT_EQ(read(), 15U);
@@ -85,7 +92,7 @@ TEST_F(StoredReading, TakesNoWordFromAMachineThatHasStartedAgainOnAnEmptyDisk) {
 TEST_F(StoredReading, GivesTheLastRoundsThoughEachCopyHasItsOwnDamage) {
   store("m0", damaged(records(20), 12));
   store("m1", damaged(records(18), 17));
-  EXPECT_EQ(read(), 18U);
+  EXPECT_EQ(read(), 20U);
 }
 
 TEST_F(StoredReading, NamesALastRoundThatIsDamagedInBothCopies) {

@@ -37,12 +37,13 @@ TEST_F(Counts, OfRoundsRedoneAreNoneUntilARewindAndOutliveTheCoordinator) {
   for (const Round end : {2000, 3000}) {
     feed({end - 1000, end});
     world.run_for(200ms);
+    const Round shown = status().nodes[kMixer].report.round;
     cut_all_power();
     start_all();
     world.run_for(10s);
-    const NodeStatus mixer = status().nodes[kMixer];
-    EXPECT_GT(mixer.redone, std::exchange(redone, mixer.redone));
-    EXPECT_LE(mixer.redone, mixer.report.round);
+    ASSERT_GT(shown, cluster.plan().cuts[0] + kDelay);
+    redone += shown - (cluster.plan().cuts[0] + kDelay);
+    EXPECT_EQ(status().nodes[kMixer].redone, redone);
   }
 }
 
