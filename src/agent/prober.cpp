@@ -60,10 +60,10 @@ bool Prober::Peer::unreachable() const { return unanswered > kPingsPerConnection
 Prober::Prober(Loop& loop, Network& network, const ClusterMap& map, Incarnation self)
     : network_(network), map_(map), ticker_(loop, kPingPeriod, [this] { ping_all(); }) {
   network.serve(Lane::echo, [this, self](ConnectionPtr accepted) {
-    Connection& connection = *callers_.add(std::move(accepted)).connection;
-    connection.on_message = [&connection, self](const Message& ping) {
-      well_formed(expect<Ping>(ping).to == self, "a ping that is meant for another agent");
-      if (connection.queued_bytes() == 0) connection.send(0, {}, {});
+    auto& caller = callers_.add(std::move(accepted));
+    caller.connection->on_message = [this, &caller, self](const Message& ping) {
+      if (expect<Ping>(ping).to != self) return callers_.close(caller);
+      if (caller.connection->queued_bytes() == 0) caller.connection->send(0, {}, {});
     };
   });
 }

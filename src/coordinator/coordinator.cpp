@@ -53,7 +53,7 @@ void Coordinator::receive(Session& session, const Message& message) {
   }
   well_formed(session.connection->queued_bytes() == 0, "a client that does not read");
   const auto request = expect<Request>(message);
-  well_formed(request.to == self_, "a request that is meant for another coordinator");
+  if (request.to != self_) return sessions_.close(session);
   if (!request.only_reads() && !session.connection->may_write()) return send(*session.connection, Answer{kReadOnlyKey});
   if (request.verb == Verb::plan) return send(*session.connection, plan_for(request));
   session.request.emplace(loop_, state_, request).on_news = [this] { step_soon(); };

@@ -35,10 +35,10 @@ class RunRouter {
 
   void route(Caller& caller, const Message& message) {
     const auto [run, to] = decode<Opening>(message.head);
-    well_formed(to == self_, "a connection that is meant for another agent");
     ConnectionPtr connection = std::move(caller.connection);
     callers_.close(caller);
-    adopt_(run, std::move(connection), message);
+    // The caller need not be at fault: it may not have heard yet that this machine has restarted.
+    if (to == self_) adopt_(run, std::move(connection), message);
   }
 
   Network& network_;

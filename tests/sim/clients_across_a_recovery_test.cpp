@@ -128,10 +128,9 @@ TEST_F(ClientsAcrossARecovery, GoOnWithoutRecordsThatOnlyAnEarlierRecoveryHadSee
 
   cut_all_power();
   hang_disks(Drive::Hang::nothing);
-  Group others = all();
-  std::erase(others, head.computer().name());
-  restart_with({}, others);
-  recover(2);
+  head.computer().drive().wipe();
+  restart_with({}, all());
+  recover(3);
   ASSERT_TRUE(feed({kCommon, 400}, frames({kCommon, 400}, 'b')));
   world.run_for(1s);
   EXPECT_EQ(of_feed.failure, "");
@@ -154,7 +153,7 @@ TEST_F(ClientsAcrossARecovery, GiveUpIfOldDisksEndAnEpochShortOfWhatTheyWereTold
   ASSERT_TRUE(feed({0, kCommon}, frames({0, kCommon}, 'c')));
   world.run_for(1s);
   std::map<std::string, Drive::Image> old;
-  for (const char* name : {"m0", "m2"}) old[name] = cluster.machine(name).computer().drive().snapshot();
+  for (const std::string& name : all()) old[name] = cluster.machine(name).computer().drive().snapshot();
   follow(of_feed, kFeed);
   follow(of_output, kOutput);
   write({kCommon, 700});
@@ -165,6 +164,8 @@ TEST_F(ClientsAcrossARecovery, GiveUpIfOldDisksEndAnEpochShortOfWhatTheyWereTold
   for (const auto& [name, image] : old) cluster.machine(name).computer().drive().restore(image);
   restart_with({}, {"m0", "m2"});
   recover(2);
+  ASSERT_FALSE(feed({kCommon, 800}, frames({kCommon, 800}, 'b')));
+  leave_on(all());
   ASSERT_TRUE(feed({kCommon, 800}, frames({kCommon, 800}, 'b')));
   world.run_for(5s);
   EXPECT_EQ(of_feed.got.size(), 700 * kFrameBytes);

@@ -6,12 +6,12 @@ namespace tidelock::sim {
 namespace {
 
 struct EtcdDuringASeal : SmallRun {
-  void lose_etcd_while_a_machine_is_taken_back_in() {
-    start(3);
+  void lose_etcd_while_a_machine_is_taken_back_in(std::uint32_t machines = 3) {
+    start(machines);
     ASSERT_TRUE(feed({0, 100}));
     cluster.machine("m0").computer().cut_power();
     world.run_for(5s);
-    ASSERT_EQ(log(kFeed).tail.ensemble.members.size(), 2U);
+    ASSERT_EQ(log(kFeed).tail.ensemble.members.size(), machines - 1);
     const auto [process, view] = client();  // One that starts later would need etcd to find the log.
     feeder = &process.emplace<FeedClient>(view, kFeed, 100, kMiB);
     feeder->on_acked = [](const Acked&) {};
@@ -29,8 +29,9 @@ struct EtcdDuringASeal : SmallRun {
   }
 
   // Those machines' disks miss the plan that makes the successor the tail. All is then recovered without the head's.
+  // The feed is coded, since a mirror would wait for that.
   void recover_from_between_the_plans(std::initializer_list<const char*> behind) {
-    ASSERT_NO_FATAL_FAILURE(lose_etcd_while_a_machine_is_taken_back_in());
+    ASSERT_NO_FATAL_FAILURE(lose_etcd_while_a_machine_is_taken_back_in(6));
     ASSERT_TRUE(is_acknowledged());
     first_plan = cluster.plan();
     for (const char* name : behind) cluster.machine(name).computer().drive().hang(Drive::Hang::writes);
@@ -41,9 +42,9 @@ struct EtcdDuringASeal : SmallRun {
     cut_all_power();
     for (const char* name : behind) cluster.machine(name).computer().drive().hang(Drive::Hang::nothing);
     lose_etcd();
-    for (const char* name : {"m0", "m2"}) cluster.machine(name).start();
+    for (const char* name : {"m0", "m2", "m3", "m4", "m5"}) cluster.machine(name).start();
     world.run_for(2s);
-    recover(2);
+    recover(5);
     ASSERT_EQ(log(kFeed).tail.first, 200U);
   }
   void expect_the_late_disk_to_change_nothing() {
@@ -93,7 +94,7 @@ TEST_F(EtcdDuringASeal, TheSuccessorAloneIsNotEnoughUntilDisksSayThatItIsTheTail
 }
 
 TEST_F(EtcdDuringASeal, ALateDiskThatAloneHasTheSuccessorAsItsTailIsNoFork) {
-  ASSERT_NO_FATAL_FAILURE(recover_from_between_the_plans({"m0", "m2"}));
+  ASSERT_NO_FATAL_FAILURE(recover_from_between_the_plans({"m0", "m2", "m3", "m4", "m5"}));
   Round& seen_end = second_plan.logs[kFeed].tail.seen_end;
   seen_end = 200;
   EXPECT_FALSE(has_input_beyond(second_plan, cluster.plan()));

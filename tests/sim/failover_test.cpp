@@ -396,9 +396,13 @@ TEST_F(Failover, AnOutputWhoseTwoDisksComeBackEmptyGoesOnAndIsComputedAgain) {
     machine.computer().drive().wipe();
     machine.start();
   }
+  // Empty disks cannot show how far it had got, so it must be made as far as was due.
+  ASSERT_TRUE(world.run_until([&] { return cluster.plan().logs[0].catching_up(); }, world.now() + 10s));
+  ASSERT_TRUE(world.run_until([&] { return cluster.plan().logs[0].least_sure_end() < kForever; }, world.now() + 1s));
+  EXPECT_GT(cluster.plan().logs[0].least_sure_end(), saved + 1000);
   world.run_for(20s);
   const LogStatus log = status().logs[0];
-  EXPECT_TRUE(cluster.plan().logs[0].catching_up());  // Empty disks cannot show how far it had got.
+  EXPECT_FALSE(cluster.plan().logs[0].catching_up());
   EXPECT_GT(log.committed, saved);
   EXPECT_TRUE(log.no_copy.empty());
   EXPECT_TRUE(cluster.plan().logs[0].lost.empty());
