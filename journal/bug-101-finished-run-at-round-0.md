@@ -9,3 +9,5 @@
 **Tests.** tests/bugs/101_finished_run_shows_round_0.py, and `TheNodesOfAStoppedRunAreAsFarAsTheyWere` in tests/sim/after_etcd_is_lost_test.cpp.
 
 **Cost.** A number for each node in the plan.
+
+**Found by** the review that listed the known bugs at c29404f.

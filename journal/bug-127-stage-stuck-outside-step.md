@@ -10,3 +10,5 @@ state, and four times what it has been seen to need. The copy of a process that 
 **Test.** `tests/bugs/127_stage_that_hangs_outside_step.py`, with its case `step`.
 
 **Cost.** A constructor or a `state()` that takes over 6 s may cost a rewind or two before it is given its time.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -11,3 +11,5 @@ count of its last 2 s, if etcd and the head go together; that is part of bug 276
 `ALiveRunStillCountsItsFlaggedRounds` in tests/sim/after_etcd_is_lost_test.cpp.
 
 **Cost.** A field in the plan, and a change of the plan every 2 s while any feed is being flagged.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -12,3 +12,5 @@ lost, for the coordinator, the agents and clients alike, so the run is taken fro
 **Tests.** tests/bugs/172_deleted_cluster_key_kills_every_agent.py, and the two `AClosedRun` tests in tests/sim/after_etcd_is_lost_test.cpp.
 
 **Cost.** A field in the plan.
+
+**Found by** the review that listed the known bugs at c29404f.

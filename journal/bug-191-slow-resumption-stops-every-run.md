@@ -10,3 +10,5 @@ show how far the run is, it fails with that message instead, and can be resumed.
 **Test.** `tests/bugs/191_slow_resume_stops_every_run.py`.
 
 **Cost.** After twelve hours at 20,000 rounds a second, the least rate is 0.5.
+
+**Found by** the review that listed the known bugs at c29404f.

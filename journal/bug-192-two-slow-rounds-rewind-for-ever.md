@@ -4,6 +4,11 @@
 
 **Cause.** Only the last hang was remembered, so each wiped out the longer patience that the other had earned.
 
-**Fix.** Every hang since the checkpoint is remembered, and its patience holds for all rounds up to its own (`agent/supervisor`). So patience never shrinks while the run is stuck.
+**Fix.** Every hang since the checkpoint is remembered, and its patience holds for all rounds up to its own (`agent/supervisor`). The plan carries them too, since the node may be moved or its agent restarted (`cluster/hangs.hpp`).
+So patience never shrinks while the run is stuck.
 
-**Test.** `tests/bugs/192_two_slow_rounds_rewind_for_ever.py`.
+**Test.** `tests/bugs/192_two_slow_rounds_rewind_for_ever.py`, with its case `moved`.
+
+**Cost.** A field more in the plan and in a node's report.
+
+**Found by** the review that listed the known bugs at c29404f.

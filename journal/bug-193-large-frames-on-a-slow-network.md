@@ -10,3 +10,5 @@ trunks, snapshots and requests count that as an answer. It takes 32 KiB each tim
 **Test.** `tests/bugs/193_large_frames_never_cross_a_slow_network.py`.
 
 **Cost.** One more kind of message on the wire.
+
+**Found by** the review that listed the known bugs at c29404f.

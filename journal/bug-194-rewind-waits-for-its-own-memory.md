@@ -9,3 +9,5 @@
 **Test.** `tests/bugs/194_rewind_waits_for_its_own_memory.py`.
 
 **Cost.** Such a machine may still ask before its nodes have let go. The rewind then takes a second try, a second later.
+
+**Found by** the review that listed the known bugs at c29404f.

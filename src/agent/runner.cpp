@@ -91,7 +91,7 @@ void Runner::employ() {
   for (NodeId node = 0; node < plan_.placement.size(); ++node) {
     if (plan_.placement[node] == access_.self) mine.push_back(node);
   }
-  supervisor_.employ(mine, plan_.processes);
+  supervisor_.employ(mine, plan_);
   for (const NodeId node : mine) nodes_[shape_.part[node]].push_back(node);
   if (nodes_ != before) recorder_.flush();
 }

@@ -37,7 +37,7 @@ Supervisor::Supervisor(Loop& loop, Host& host, std::shared_ptr<const Graph> grap
       yields_(plan.options.rerun.has_value()),
       ticker_(loop, kFrozenCheckPeriod, [this] { replace_frozen(); }) {}
 
-void Supervisor::employ(const std::vector<NodeId>& nodes, const std::vector<std::uint32_t>& processes) {
+void Supervisor::employ(const std::vector<NodeId>& nodes, const Plan& plan) {
   std::erase_if(members_, [&](const auto& member) { return !std::ranges::binary_search(nodes, member.first); });
   for (const NodeId node : nodes) {
     if (!members_.contains(node)) {
@@ -47,7 +47,8 @@ void Supervisor::employ(const std::vector<NodeId>& nodes, const std::vector<std:
       members_[node].memory = std::move(memory);
     }
     Member& member = members_.at(node);
-    member.processes = std::max(member.processes, processes[node]);
+    member.processes = std::max(member.processes, plan.processes[node]);
+    if (plan.hangs.contains(node)) member.hangs.raise_to(plan.hangs.at(node));
     member.wanted = true;
     member.undelivered.reset();
   }
@@ -61,7 +62,7 @@ void Supervisor::dismiss() {
     member.process.reset();
     member.crashes = {};
     member.deaths = {};
-    member.hangs.clear();
+    member.hangs = {};
     member.start_at = {};
   }
 }
@@ -121,7 +122,7 @@ void Supervisor::deliver_assignment(Member& member) {
   member.process->assign(member.undelivered->assignment, member.undelivered->region, member.undelivered->snapshot);
   member.assigned = member.undelivered->assignment.generation;
   if (const Round cut = member.undelivered->assignment.cut; cut > member.deaths.cut) member.deaths = {cut};
-  member.hangs.erase(member.hangs.begin(), member.hangs.lower_bound(member.undelivered->assignment.cut));
+  member.hangs.start_from(member.undelivered->assignment.cut);
   member.undelivered.reset();
 }
 
@@ -173,11 +174,12 @@ double Supervisor::patience_s(NodeId node, const Member& member) const {
   double first_s = std::max(kLeastSpinS, kLongestOverUsual * usual_s);
   int tries = 0;
   if (member.checked_busy == Busy::stepping) {
-    for (const auto& [round, count] : member.hangs) tries = std::max(tries, round >= member.checked_round ? count : 0);
+    for (const auto& [round, count] : member.hangs.in_rounds)
+      tries = std::max<int>(tries, round >= member.checked_round ? count : 0);
   } else {
     first_s = std::max(first_s, 4 * member.most_checks_outside_step * to_seconds(kFrozenCheckPeriod));
     first_s += static_cast<double>(graph_->nodes[node].state_bytes) / kSlowestStateBytesPerS;
-    tries = member.deaths.stuck;
+    tries = member.hangs.outside_step;
   }
   return std::ldexp(first_s, 2 * tries);
 }
@@ -186,14 +188,16 @@ void Supervisor::replace_stuck(NodeId node, Member& member) {
   const int seconds = std::exchange(member.busy_checks, 0);
   const Busy busy = std::exchange(member.checked_busy, Busy::no);
   if (busy == Busy::stepping) {
-    ++member.hangs[member.checked_round];
+    const int earlier = member.hangs.in_rounds[member.checked_round]++;
+    if (member.crashes.round != member.checked_round) member.crashes = {member.checked_round};
+    member.crashes.count = std::max(member.crashes.count, earlier);
     return bury(node, {NodeExit::Cause::crashed, fmt::format("it did not finish the round in {} s", seconds)});
   }
   const char* work = busy == Busy::making   ? "making its stage"
                      : busy == Busy::saving ? "saving its state"
                                             : "restoring its state";
   const std::string message = fmt::format("it did not finish {} in {} s", work, seconds);
-  if (++member.deaths.stuck < kMostCrashes) return bury(node, {NodeExit::Cause::killed, message});
+  if (++member.hangs.outside_step < kMostCrashes) return bury(node, {NodeExit::Cause::killed, message});
   member.process.reset();
   member.wanted = false;
   on_failure(fmt::format("node {} was stuck {} times: {}", graph_->nodes[node].name, kMostCrashes, message));
@@ -244,6 +248,7 @@ std::vector<NodeReport> Supervisor::report() {
                        control.generation, control.round, control.ticks, control.stalled_ticks, member.speed.rate(),
                        control.capacity, control.hold, control.held_by, member.frozen_checks > 0});
     reports.back().steering = control.steering;
+    if (!member.hangs.empty()) reports.back().hangs = member.hangs;
     const bool has_got_on = member.process && control.round > member.deaths.round;
     if (member.deaths.count > kFreeDeaths && !has_got_on) reports.back().deaths = member.deaths.count;
   }

@@ -12,8 +12,8 @@ class Supervisor {
  public:
   Supervisor(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape, const Plan& plan);
 
-  // Exactly these nodes run here from now on. `processes` is the plan's count of those that each has had.
-  void employ(const std::vector<NodeId>& nodes, const std::vector<std::uint32_t>& processes);
+  // Exactly these nodes run here from now on. The plan says what each has been through elsewhere.
+  void employ(const std::vector<NodeId>& nodes, const Plan& plan);
   // Ends the processes, and keeps their last figures.
   void dismiss();
   void assign(NodeId node, const Assignment& assignment, RegionPtr region, Buffer snapshot);
@@ -50,7 +50,6 @@ class Supervisor {
     Round cut = 0;
     std::uint32_t count = 0;
     Round round = 0;  // The furthest in which one happened.
-    int stuck = 0;    // How many of them were for being stuck outside a step.
   };
   struct Member {
     std::shared_ptr<SharedMemory> memory;
@@ -68,7 +67,7 @@ class Supervisor {
     Busy checked_busy = Busy::no;
     int busy_checks = 0;               // One after another at which it was at that same work, in that same round.
     int most_checks_outside_step = 0;  // After which it went on.
-    std::map<Round, int> hangs;        // In rounds that a rewind may yet go through.
+    Hangs hangs;
     Speedometer speed;
 
     ControlBlock& control() const { return memory->at<ControlBlock>(0); }

@@ -44,7 +44,8 @@ struct ExportPlan {
   Records first;  // The checkpoint that it starts from.
   std::vector<Series> logs;
   Round stride = 0;  // Of the run's stretches, if their records are to be copied.
-  TL_FIELDS(run, asked, end, first, logs, stride)
+  Plan history;      // The run's plan when the rounds were chosen. Another version of the run has the same id.
+  TL_FIELDS(run, asked, end, first, logs, stride, history)
 
   const Checkpoint& start() const { return first.checkpoints.at(0); }
   // Earliest first, since those are the next to be trimmed.

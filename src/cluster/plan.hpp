@@ -8,6 +8,7 @@
 
 #include "clock/settings.hpp"
 #include "cluster/blob.hpp"
+#include "cluster/hangs.hpp"
 #include "cluster/history.hpp"
 #include "cluster/peaks.hpp"
 #include "cluster/rerun.hpp"
@@ -122,11 +123,12 @@ struct Plan : Directory {
   Numbering numbering;                 // As of its last change.
   std::vector<Round> furthest;         // By node: how far it had got when the generation began, or the run ended.
   std::map<LogId, FlagCount> flagged;  // Of the feeds that have any.
+  std::map<NodeId, Hangs> hangs;       // Of the nodes that have any.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
-            may_lack_graph, standbys, numbering, furthest, flagged, reserves)
+            may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs)
   bool operator==(const Plan&) const = default;
 
   // A position that also tells the run, since a fork has versions of its own in the same terms.

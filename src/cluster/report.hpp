@@ -4,6 +4,7 @@
 
 #include "checkpoint/checkpoint_store.hpp"
 #include "checkpoint/stretch_store.hpp"
+#include "cluster/hangs.hpp"
 #include "cluster/plan_file.hpp"
 #include "core/lag.hpp"
 #include "graph/cut.hpp"
@@ -28,8 +29,9 @@ struct NodeReport {
   std::uint32_t deaths =
       0;  // One after another with no progress, once there are so many that its restarts are delayed.
   Steering steering = Steering::starting;
+  std::optional<Hangs> hangs;
   TL_FIELDS(node, pid, processes, generation, round, ticks, stalled_ticks, rate, capacity, hold, held_by, frozen,
-            deaths, steering)
+            deaths, steering, hangs)
 };
 
 // From the writers' machine, which counts a frame until the credit for it has come back.

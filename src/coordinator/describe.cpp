@@ -219,7 +219,7 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   status.feed_lag_s = to_seconds(run.feed_lag());
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
-    if (report == nullptr || report->shortage.empty()) continue;
+    if (report == nullptr || report->shortage.empty() || std::ranges::count(plan.placement, id) == 0) continue;
     status.problems.push_back(
         fmt::format("machine {} keeps trying to run its nodes: {}", plan.machines[id].name, report->shortage));
   }

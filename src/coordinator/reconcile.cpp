@@ -112,6 +112,23 @@ void absorb_counts(Plan& plan, const Plan& other) {
   for (const auto& [feed, count] : other.flagged) plan.note_flagged(feed, count);
 }
 
+void absorb_trim(Plan& plan, const Plan& other, LogId id) {
+  LogLayout& log = plan.logs[id];
+  const LogLayout& theirs = other.logs[id];
+  RoundSet held = theirs.kept({0, kForever});
+  for (const auto& [name, pin] : plan.pins) held.add(pin.held);
+  const bool same_tail = log.tail.epoch == theirs.tail.epoch && log.tail.state != TailState::idle;
+  const Round unwanted = std::min(theirs.trimmed, retained_against(plan, other, id));
+  log.trim(same_tail ? unwanted : std::min(unwanted, log.tail.first), held);
+}
+
+// A plan that has gone on keeps its input, since it may have let go of the checkpoint that stood in for that.
+void absorb_trims_of_outputs(Plan& plan, const Plan& other) {
+  for (LogId id = 0; id < plan.logs.size(); ++id) {
+    if (!plan.logs[id].is_feed && other.logs[id].trimmed > plan.logs[id].trimmed) absorb_trim(plan, other, id);
+  }
+}
+
 // The other version's machines have acted on it: they have trimmed, kept checkpoints for that, and moved copies.
 void absorb_housekeeping(Plan& plan, const Plan& other) {
   const auto unite = [](std::vector<Holder>& holders, const std::vector<Holder>& more) {
@@ -122,11 +139,8 @@ void absorb_housekeeping(Plan& plan, const Plan& other) {
   for (LogId id = 0; id < plan.logs.size(); ++id) {
     LogLayout& log = plan.logs[id];
     const LogLayout& theirs = other.logs[id];
-    RoundSet held = theirs.kept({0, kForever});
-    for (const auto& [name, pin] : plan.pins) held.add(pin.held);
+    absorb_trim(plan, other, id);
     const bool same_tail = log.tail.epoch == theirs.tail.epoch && log.tail.state != TailState::idle;
-    const Round unwanted = std::min(theirs.trimmed, retained_against(plan, other, id));
-    log.trim(same_tail ? unwanted : std::min(unwanted, log.tail.first), held);
     for (Segment& segment : log.sealed) {
       if (const Segment* same = theirs.find_segment(segment.epoch)) unite(segment.holders, same->holders);
     }
@@ -305,7 +319,7 @@ void absorb(Plan& plan, Plan other, Sequence at) {
       const Versions& seen = !takes_theirs ? plan.seen : was_cut_short ? kNothing : other.seen;
       leave_behind(plan.logs[log], other.logs[log], seen, plan.most_rounds);
     }
-    if (plan.unproven) absorb_housekeeping(plan, other);
+    plan.unproven ? absorb_housekeeping(plan, other) : absorb_trims_of_outputs(plan, other);
   }
   plan.least_epoch_number = std::max(plan.least_epoch_number, other.least_epoch_number);
   plan.trimmed_under = std::min(plan.trimmed_under, other.trimmed_under);

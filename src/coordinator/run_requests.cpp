@@ -59,6 +59,7 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
     plan.halted = true;
     plan.origin_unix_ns = 0;
     plan.failure.clear();
+    plan.hangs.clear();
   }
   plan.enter(plan.has_started() ? RunState::running : RunState::starting);
   plan.submission = request.submission;

@@ -37,6 +37,17 @@ std::vector<Candidate> by_their_queues(std::vector<Candidate> machines, const Ru
   return machines;
 }
 
+void note_hangs(Plan& plan, const CutShape& shape, const Progress& progress) {
+  for (NodeId node = 0; node < progress.nodes.size(); ++node) {
+    const NodeReport& report = progress.nodes[node];
+    if (!report.hangs && !plan.hangs.contains(node)) continue;
+    Hangs& hangs = plan.hangs[node];
+    if (report.hangs) hangs.raise_to(*report.hangs);
+    hangs.start_from(plan.cuts[shape.part[node]]);
+    if (hangs.empty()) plan.hangs.erase(node);
+  }
+}
+
 }  // namespace
 
 RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress, LinkCounts links)
@@ -364,6 +375,7 @@ void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) {
   for (std::uint32_t& count : plan.processes) count = std::max(count, std::min(plan.generation, 1U));
   plan.placement = std::move(placement);
   plan.cuts = std::move(cuts);
+  note_hangs(plan, cuts_.shape(), progress_);
   plan.halted = false;
   ++plan.generation;
   note_compared(plan, progress_);

@@ -4,7 +4,7 @@
 
 namespace tidelock {
 namespace {
-constexpr int kFirstTries = 10;  // About one a second.
+constexpr int kFirstTries = 12;  // About one a second.
 constexpr int kLaterTries = 2;
 constexpr Generation kLongestGap = 3;
 constexpr Duration kRest = 30s;

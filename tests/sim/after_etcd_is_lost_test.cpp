@@ -1,5 +1,6 @@
 // What clients are told when etcd has lost some or all of what it had.
 #include "cluster/records.hpp"
+#include "coordinator/reconcile.hpp"
 #include "small_run.hpp"
 
 namespace tidelock::sim {
@@ -133,6 +134,20 @@ TEST_F(AfterEtcdIsLost, ALiveRunStillCountsItsFlaggedRounds) {
   EXPECT_EQ(status().logs[kFeed].flagged, 100U);
   flag({100, 150});
   EXPECT_EQ(status().logs[kFeed].flagged, 150U);
+}
+
+TEST_F(AfterEtcdIsLost, ATrimThatOnlyALateDiskKnowsOfStands) {
+  start(3, {.retain = 100});
+  ASSERT_TRUE(feed({0, 50}));
+  cluster.ask({.verb = Verb::stop, .run = cluster.plan().run}, 5s);
+  world.run_for(2s);
+  Plan plan = cluster.plan();
+  Plan late = plan;
+  ASSERT_FALSE(plan.unproven);
+  ASSERT_GT(plan.logs[kOutput].tail.first, 20U);
+  late.logs[kOutput].trim(20, {});
+  absorb(plan, late, plan.version.sequence + 1);
+  EXPECT_EQ(plan.logs[kOutput].trimmed, 20U);
 }
 
 }  // namespace

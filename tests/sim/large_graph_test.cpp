@@ -37,9 +37,19 @@ TEST_F(LargeGraph, HasEveryLinkInItsStatusUnlessFewerAreAskedFor) {
 
 TEST_F(LargeGraph, LeavesItsLinksOutOfWhatGoesToEtcdAgainAndAgain) {
   EXPECT_LT(world.etcd().peek(progress_key(cluster.plan().run)).value.size(), kSide * kSide / 4);
-  const Revision peaks_written = (status(), world.etcd().peek(peaks_key(cluster.plan().run)).revision);
-  status();
-  EXPECT_EQ(world.etcd().peek(peaks_key(cluster.plan().run)).revision, peaks_written);
+  const auto revision = [&] { return world.etcd().peek(peaks_key(cluster.plan().run)).revision; };
+  int quiet = 0;
+  Status before = status();
+  for (int i = 0; i < 10; ++i) {
+    const Revision written = revision();
+    const Status after = status();
+    if (std::ranges::equal(before.links, after.links, {}, &LinkStatus::peak, &LinkStatus::peak)) {
+      EXPECT_EQ(revision(), written);
+      ++quiet;
+    }
+    before = after;
+  }
+  EXPECT_GE(quiet, 5);
   EXPECT_LT(cluster.plan().graph.size, 8 * kSide * kSide);
 }
 

@@ -8,6 +8,7 @@
 #include "cli/archive/leased_pin.hpp"
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
+#include "cluster/versions.hpp"
 #include "linux/archive/export_notes.hpp"
 #include "linux/archive/worker_process.hpp"
 #include "linux/cluster/saved_observation.hpp"
@@ -81,6 +82,7 @@ class Export {
                      " holds an unfinished export of another run or span; ask for that again to "
                      "finish it, or choose a new folder");
     }
+    check_history();
     pieces_ = plan().pieces();
     write_pieces([&](std::size_t piece) { return !notes_.written().contains(piece); });
     if (!options_.scatter) return finish();
@@ -107,7 +109,18 @@ class Export {
     ExportPlan plan =
         plan_export(*observation_, folder_, span, pin_ && trims ? pin_->held().first : 0, options_.piece_mib * kMiB);
     if (!may_run_again() || is_large(plan.logs)) plan.stride = observation_->plan().stride;
+    plan.history = observation_->plan();
+    plan.history.peaks = {};
     notes_.note(plan);
+  }
+
+  void check_history() const {
+    const std::vector<Round> ends = common_input(plan().history, observation_->plan());
+    for (LogId feed = 0; feed < ends.size(); ++feed) {
+      if (ends[feed] >= plan().logs.at(feed).rounds().end) continue;
+      throw BadInput(options_.folder +
+                     " holds an unfinished export of another version of this run; choose a new folder");
+    }
   }
 
   // The first pin also holds what the run has yet to make.
@@ -179,6 +192,7 @@ class Export {
     const std::size_t kept = read_back();
     write_pieces([&](std::size_t piece) { return !sound_.contains(piece); });
     if (!has_records(folder_, plan().first)) rewrite_start(*observation_, folder_, plan());
+    check_history();
     Archive archive = assemble(*observation_, folder_, plan(), sound_);
     archive.commit(key_.signer());
     const std::optional<Verdict> verdict =

@@ -1,6 +1,7 @@
 #include "linux/cluster/client_session.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "coordinator/run_requests.hpp"
 #include "core/codec.hpp"
@@ -14,6 +15,8 @@ namespace {
 constexpr const char* kNoLatestRun =
     "this cluster has no observation; submit a graph first, or name an import or a replay with --run";
 constexpr Duration kFolderCheckPeriod = 1s;
+constexpr Duration kPulsePollPeriod = 20ms;
+constexpr Duration kPulsePatience = 10s;
 }  // namespace
 
 ClientSession::ClientSession(const ClusterAccess& access, EventLoop* shared_loop)
@@ -53,6 +56,30 @@ void ClientSession::await_store(Duration timeout) {
   throw Failure("cannot reach " + store_.last_error());
 }
 
+void ClientSession::await_pulse(Duration timeout) {
+  // A folder's etcd is its own, and a source has been given its agent's.
+  if (!may_write_ || !dir_.empty() || SourceEnvironment::of_this_process() != nullptr) return;
+  const Time began = loop_.now();
+  const Lifetime life;
+  std::optional<Revision> first;
+  for (bool has_warned = false; !has_seen_pulse_;) {
+    bool answered = false;
+    store_.get(kPulseKey, kAbsent, life.guard([&](const std::optional<Stored>& pulse) {
+      if (pulse && !first) first = pulse->revision;
+      has_seen_pulse_ = pulse && pulse->revision != first;
+      answered = true;
+    }));
+    run_until([&] { return answered; });
+    if (has_seen_pulse_) return;
+    const Duration waited = loop_.now() - began;
+    if (waited >= timeout)
+      throw Failure(first ? "no agent of this cluster answers" : "cannot reach " + store_.last_error());
+    if (waited >= kPulsePatience && !std::exchange(has_warned, true))
+      spdlog::warn("no agent writes to this etcd; waiting for one");
+    run_for(std::clamp<Duration>(waited / 4, kPulsePollPeriod, 500ms));
+  }
+}
+
 void ClientSession::await_observation() {
   await_store(10s);
   const auto has_logs = [&] { return view_.check_run_exists(), view_.is_current() && view_.plan().has_started(); };
@@ -78,6 +105,7 @@ LogId ClientSession::await_feed(const std::string& node) {
   if (node.empty() && source == nullptr) throw BadInput("name the input node");
   await_observation();
   const LogId feed = view_.plan().find_log(node.empty() ? source->job.feeds.at(0) : node, true);
+  await_pulse();
   if (source == nullptr) view_.send_as(feed, {.host = this_host()});
   return feed;
 }
@@ -143,6 +171,7 @@ Status ClientSession::run_status() {
 }
 
 Status ClientSession::call(const Request& request, Duration timeout) {
+  if (!request.only_reads() || !request.machine.empty()) await_pulse(timeout);
   std::optional<Answer> answer;
   const ControlCall pending(view_, request, [&](Answer given) {
     answer = std::move(given);

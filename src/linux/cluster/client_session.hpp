@@ -28,6 +28,8 @@ class ClientSession {
   void await_store(Duration timeout);
   // The cluster in a folder ends with the command that started it, and nobody will start it again.
   void check_folder_is_served() const;
+  // Before anything is changed. A copy of etcd names the original's machines, but no coordinator writes to it.
+  void await_pulse(Duration timeout = kNever);
   // Until the chosen run has its logs.
   void await_observation();
   // The same, for a client that supplies a feed: as its source, if an agent started it as that, or else as a sender
@@ -63,6 +65,7 @@ class ClientSession {
   EventLoop& loop_;
   bool may_write_;
   std::string dir_;
+  bool has_seen_pulse_ = false;
   TcpNetwork network_;
   SignedStore store_;
   ClusterView view_;

@@ -3,6 +3,10 @@
 #include <spdlog/spdlog.h>
 #include <thread>
 
+#include "cluster/versions.hpp"
+#include "graph/cut.hpp"
+#include "linux/cluster/saved_observation.hpp"
+
 namespace tidelock {
 namespace {
 constexpr Duration kPausePeriod = 50ms;
@@ -16,12 +20,17 @@ ClusterReader::ClusterReader(ClusterLocation cluster, std::string name, bool is_
       is_feed_(is_feed),
       rounds_(rounds),
       follow_(follow),
-      pause_(std::move(pause)) {
+      pause_(std::move(pause)),
+      first_(rounds.first) {
   open();
 }
 
 // It keeps to the run that it finds first.
 void ClusterReader::open() {
+  if (!unchecked_ && rounds_.first > first_) {
+    unchecked_ = stored_ ? stored_->plan() : session_->view().plan();
+    unchecked_may_lag_ = !stored_;
+  }
   stored_.reset();
   live_.reset();
   pauses_.reset();
@@ -40,7 +49,7 @@ void ClusterReader::open() {
     const Plan& plan = stored_.emplace(cluster_.dir, name_, is_feed_, rounds_, cluster_.run).plan();
     cluster_.run = {plan.name, plan.run};
     frame_bytes_ = stored_->frame_bytes();
-    return;
+    return check_history(plan);
   }
   session.await_observation();
   cluster_.run = view.choice();
@@ -61,7 +70,8 @@ std::optional<Frames> ClusterReader::next() {
   while (!rounds_.empty()) {
     if (stored_ && follow_ && !stored_->plan().ended() && !stored_->has_more()) {
       await_restart();
-    } else if (stored_ || session_->run_until([this] { return answer_.has_value(); }, kFolderCheckPeriod)) {
+    } else if (stored_ || session_->run_until([this] { return answer_ && is_history_settled(); }, kFolderCheckPeriod)) {
+      check_history(stored_ ? stored_->plan() : session_->view().plan());
       std::optional<Frames> frames = stored_ ? stored_->next() : *std::exchange(answer_, std::nullopt);
       rounds_.first = frames ? frames->end() : rounds_.end;
       if (frames && live_) ask_for_more();
@@ -71,6 +81,27 @@ std::optional<Frames> ClusterReader::next() {
     }
   }
   return std::nullopt;
+}
+
+bool ClusterReader::is_history_settled() {
+  const auto is_unsettled = [](const LogLayout& log) { return log.is_feed && log.tail.is_being_sealed(); };
+  return !unchecked_ || std::ranges::none_of(session_->view().plan().logs, is_unsettled);
+}
+
+// While its cluster was not running, the folder may have been put back from a backup.
+void ClusterReader::check_history(const Plan& plan) {
+  std::optional<Plan> before = std::exchange(unchecked_, std::nullopt);
+  if (!before || plan.options.rerun) return;
+  const bool may_lag = unchecked_may_lag_ && plan.seen.includes(before->last_served());
+  const std::vector<Round> ends = may_lag ? common_input_told(*before, plan) : common_input(*before, plan);
+  if (ends.empty() || rounds_.first <= std::ranges::min(ends)) return;
+  const LogId log = plan.find_log(name_, is_feed_);
+  const Graph graph = stored_ ? stored_observation(cluster_.dir, cluster_.run)->graph() : session_->graph();
+  const Round common = rounds_from_input(graph, ends)[graph.log(log).node];
+  if (rounds_.first <= common) return;
+  unchecked_ = std::move(before);  // Whoever asks again is refused again.
+  throw Failure(fmt::format("{} now has another version of run {}, which lacks the input of rounds {} up to {}",
+                            cluster_.dir, plan.name, std::max(common, first_), rounds_.first));
 }
 
 // To end here would pass part of the run off as all of it.

@@ -21,6 +21,8 @@ class ClusterReader {
   void open();
   void ask_for_more();
   void await_restart();
+  bool is_history_settled();
+  void check_history(const Plan& plan);
 
   ClusterLocation cluster_;
   std::string name_;
@@ -29,6 +31,10 @@ class ClusterReader {
   bool follow_;
   Task pause_;
   std::size_t frame_bytes_ = 0;
+  Round first_;
+  std::optional<Plan>
+      unchecked_;  // Under which rounds were given out, until the present plan is known to have them too.
+  bool unchecked_may_lag_ = false;
   std::optional<ClientSession> session_;
   std::optional<Ticker> pauses_;
   std::optional<ReadClient> live_;

@@ -84,10 +84,17 @@ class FolderSurvey {
       NodeStatus& node = status_.nodes[id];
       std::tie(node.name, node.machine) = std::tie(graph_->nodes[id].name, plan_.placement.at(id));
       if (id < plan_.processes.size()) node.report.processes = std::max(node.report.processes, plan_.processes[id]);
+      if (id < plan_.furthest.size()) node.report.round = std::max(node.report.round, plan_.furthest[id]);
     }
     status_.links.resize(graph_->links.size());
     for (LinkId id = 0; id < graph_->links.size(); ++id)
       std::tie(status_.links[id].spec, status_.links[id].id) = std::tie(graph_->links[id], id);
+    for (const auto& [writer, peaks] : plan_.peaks.by_writer) {
+      for (std::size_t port = 0; port < peaks.size(); ++port) {
+        LinkStatus& link = status_.links.at(graph_->nodes.at(writer).links.at(port));
+        link.peak = std::max<decltype(link.peak)>(link.peak, peaks[port]);
+      }
+    }
   }
 
   void describe_log(LogId log) {
@@ -100,6 +107,7 @@ class FolderSurvey {
     entry.open |= entry.name.empty();
     std::tie(entry.name, entry.is_feed, entry.node, entry.trimmed, entry.pinned) =
         std::tie(layout.name, layout.is_feed, node, layout.trimmed, layout.pinned);
+    if (plan_.flagged.contains(log)) entry.flagged = std::max(entry.flagged, plan_.flagged.at(log).total);
     if (layout.borrowed && layout.is_feed) entry.committed = plan_.end_of(node);
     if (layout.borrowed) return;
 

@@ -3,6 +3,7 @@
 namespace tidelock {
 namespace {
 
+constexpr Duration kTurnTimeout = 10s;
 constexpr Duration kResolveTimeout = 5s;
 constexpr Duration kConnectTimeout = 2s;
 constexpr const char* kHungUp = "the peer closed the connection during the handshake";
@@ -15,10 +16,14 @@ bool receive(Incoming<Record>& incoming, const Fd& socket) {
 
 }  // namespace
 
-Dialer::Dialer(EventLoop& loop, Resolver& resolver, const ClusterKey& key, const Address& address, Lane lane, Done done)
+Dialer::Dialer(EventLoop& loop, Resolver& resolver, DialQueue& queue, const ClusterKey& key, const Address& address,
+               Lane lane, Done done)
     : loop_(loop), key_(key), lane_(lane), done_(std::move(done)) {
-  give_up_after(kResolveTimeout, "the name server did not answer");
-  resolver.resolve(address, step_.guard([this](const std::optional<SocketAddress>& found) { connect(found); }));
+  give_up_after(kTurnTimeout, "too many connections to it are being made");
+  ticket_ = queue.join(address, lane, step_.guard([this, &resolver, address] {
+    give_up_after(kResolveTimeout, "the name server did not answer");
+    resolver.resolve(address, step_.guard([this](const std::optional<SocketAddress>& found) { connect(found); }));
+  }));
 }
 
 void Dialer::connect(const std::optional<SocketAddress>& address) {
@@ -65,6 +70,7 @@ void Dialer::give_up_after(Duration timeout, const char* reason) {
 void Dialer::finish(Fd socket, const std::string& reason) {
   step_.renew();
   watch_ = {};
+  ticket_.reset();
   std::exchange(done_, nullptr)(std::move(socket), reason);
 }
 

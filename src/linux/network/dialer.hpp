@@ -1,6 +1,7 @@
 // Takes an address to an authenticated socket: resolve, connect, handshake.
 #pragma once
 
+#include "linux/network/dial_queue.hpp"
 #include "linux/network/handshake.hpp"
 #include "linux/network/socket.hpp"
 #include "linux/os/event_loop.hpp"
@@ -11,7 +12,8 @@ class Dialer {
  public:
   // Gets a socket, or else the reason why not. Called once, never inside the constructor, and may destroy the dialer.
   using Done = std::function<void(Fd socket, const std::string& reason)>;
-  Dialer(EventLoop& loop, Resolver& resolver, const ClusterKey& key, const Address& address, Lane lane, Done done);
+  Dialer(EventLoop& loop, Resolver& resolver, DialQueue& queue, const ClusterKey& key, const Address& address,
+         Lane lane, Done done);
 
   const std::optional<SessionKeys>& keys() const { return keys_; }  // If the listener asked to encrypt.
 
@@ -34,6 +36,7 @@ class Dialer {
   handshake::Response response_;
   std::optional<SessionKeys> keys_;
   Incoming<handshake::Verdict> verdict_;
+  DialQueue::Ticket ticket_;
   Lifetime step_;  // Renewed with each step, which cancels the last one's timeout.
 };
 

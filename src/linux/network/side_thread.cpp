@@ -81,7 +81,7 @@ ConnectionPtr SideThread::adopt(Fd socket, bool may_write, const std::optional<S
 
 ConnectionPtr SideThread::dial(const ClusterKey& key, const Address& address, Lane lane) {
   const auto connect = [this, &key, address, lane] {
-    return std::make_unique<TcpConnection>(loop_, resolver_, key, address, lane);
+    return std::make_unique<TcpConnection>(loop_, resolver_, dials_, key, address, lane);
   };
   return std::make_unique<Proxy>(owner_, loop_, users_, key.may_write(), connect);
 }

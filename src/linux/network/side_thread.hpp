@@ -3,6 +3,7 @@
 // that saves the output. So are the relay's trunks, on a machine that moves more bytes than one core can.
 #pragma once
 
+#include "linux/network/dial_queue.hpp"
 #include "linux/network/endpoint.hpp"
 #include "linux/network/handshake.hpp"
 #include "linux/network/socket.hpp"
@@ -23,6 +24,7 @@ class SideThread {
   Loop& owner_;
   EventLoop loop_;
   Resolver resolver_{loop_};
+  DialQueue dials_{loop_};
   std::shared_ptr<char> users_ = std::make_shared<char>();
   LoopThread thread_;
 };

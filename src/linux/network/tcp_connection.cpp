@@ -26,14 +26,15 @@ TcpConnection::TcpConnection(EventLoop& loop, Fd socket, bool may_write, const s
   start(std::move(socket), keys);
 }
 
-TcpConnection::TcpConnection(EventLoop& loop, Resolver& resolver, const ClusterKey& key, const Address& address,
-                             Lane lane)
+TcpConnection::TcpConnection(EventLoop& loop, Resolver& resolver, DialQueue& queue, const ClusterKey& key,
+                             const Address& address, Lane lane)
     : loop_(loop), may_write_(key.may_write()) {
-  dialer_ = std::make_unique<Dialer>(loop, resolver, key, address, lane, [this](Fd socket, const std::string& reason) {
-    const auto keys = dialer_->keys();
-    dialer_.reset();
-    socket ? start(std::move(socket), keys) : close(reason);
-  });
+  dialer_ =
+      std::make_unique<Dialer>(loop, resolver, queue, key, address, lane, [this](Fd socket, const std::string& reason) {
+        const auto keys = dialer_->keys();
+        dialer_.reset();
+        socket ? start(std::move(socket), keys) : close(reason);
+      });
 }
 
 TcpConnection::~TcpConnection() {

@@ -12,7 +12,8 @@ class TcpConnection final : public Endpoint {
   // One that was accepted.
   TcpConnection(EventLoop& loop, Fd socket, bool may_write, const std::optional<SessionKeys>& keys);
   // One that is yet to be made.
-  TcpConnection(EventLoop& loop, Resolver& resolver, const ClusterKey& key, const Address& address, Lane lane);
+  TcpConnection(EventLoop& loop, Resolver& resolver, DialQueue& queue, const ClusterKey& key, const Address& address,
+                Lane lane);
   ~TcpConnection() override;
 
   void send(std::uint8_t type, Buffer head, Buffers body) override;

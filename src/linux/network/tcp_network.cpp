@@ -20,7 +20,7 @@ SideThread& TcpNetwork::least_used_thread() {
 ConnectionPtr TcpNetwork::dial(const Address& address, Lane lane) {
   if (address != own_address_ || lane == Lane::frames || !server(lane)) {
     if (!socket_threads_.empty()) return least_used_thread().dial(key_, address, lane);
-    return std::make_unique<TcpConnection>(loop_, resolver_, key_, address, lane);
+    return std::make_unique<TcpConnection>(loop_, resolver_, dials_, key_, address, lane);
   }
   auto [near, far] = LocalConnection::make_pair(loop_);
   // A task has to be copyable, hence the shared pointer.

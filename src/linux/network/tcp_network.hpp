@@ -34,6 +34,7 @@ class TcpNetwork final : public Network {
   EventLoop& loop_;
   ClusterKey key_;
   Resolver resolver_;
+  DialQueue dials_{loop_};
   Address own_address_;
   std::array<std::function<void(ConnectionPtr)>, kLaneCount> servers_;
   std::optional<SideThread> readers_;  // From the first reader on.
