@@ -132,6 +132,29 @@ class Mishaps(Nemesis):
             finally: over = True
         path.unlink(), self.lab.insist(lambda: run("stop")), self.lab.insist(lambda: run("delete"))
 
+    # Five machines or more, some of them down
+
+    @contextmanager
+    def short_handed(self):
+        """All but three or four are off, and the run has gone on without them."""
+        self.mends()
+        with self.power_cut(*self.pick(len(self.world.machines) - self.rng.choice([3, 4]))):
+            time.sleep(1), self.goes_on("outlasts", 1000, fault="short-handed")
+            yield
+
+    def lose_two_short_handed(self):
+        """320: two of those that are left lose their disks."""
+        if self.tainted: return
+        with ExitStack() as stack:
+            stack.enter_context(self.short_handed())
+            for machine in (victims := self.pick(2)): self.back_up(machine)
+            self.pause(2)
+            with self.lose(victims): self.rng.random() < .5 and stack.close(), self.pause(1)
+            self.pause(2)
+
+    def storm_short_handed(self):
+        with self.short_handed(): self.overlap(self.rng.randint(2, 5)), self.goes_on("outlasts", fault="short-handed, after a storm")
+
     # Old disks and backups
 
     def recover_with_an_old_disk(self):

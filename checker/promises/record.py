@@ -25,6 +25,7 @@ PROFILES = {  # The machines, etcd's members, the episodes that are drawn, and t
     "cramped": ([3], 1, "storm flurry", "feed_ahead"),
     "backups": ([3], 1, "recover_with_an_old_disk restore_a_backup drain_the_last_copy storm", "recover_with_an_old_disk drain_the_last_copy restore_a_backup"),
     "requests": ([5], 1, "storm stop_and_resume", "leading_zeros pin_a_replay import_a_recorded_feed slow_resumption lose_the_clusters_key"),
+    "depleted": ([5, 5, 6], 1, "lose_two_short_handed lose_two_short_handed storm_short_handed", "lose_two_short_handed storm_short_handed"),
     "copied": ([3], 0, "copied_folder kill_in_folder restart_folder", "copied_folder"),
 }
 LIKE = {"deaf": "sources", "copied": "folder"}  # These have another profile's cluster and load.
