@@ -58,7 +58,8 @@ void ClusterView::choose(RunChoice choice) {
   digest_.clear();
   plan_ = {};
   told_.clear();
-  current_ = deleted_ = is_overruled_ = is_misnumbered_ = false;
+  told_under_plan_.clear();
+  current_ = is_plan_current_ = deleted_ = is_overruled_ = is_misnumbered_ = false;
   poll();
 }
 
@@ -113,6 +114,7 @@ void ClusterView::ask_to_open(std::optional<LogId> feed) {
 void ClusterView::poll() {
   polling_ = true;
   polled_at_ = loop_.now();
+  told_at_poll_ = told_;
   next_poll_ = polled_at_ + resting_period();
   // After a restore, the same revision may have another record.
   if (++polls_ % kPollsPerFullRead == 0 || (loader_ && loader_->has_missed())) revision_ = kAbsent;
@@ -125,6 +127,8 @@ void ClusterView::poll() {
       cluster_ = revision_ == kAbsent ? ClusterRecord{} : decode_record(stored->value);
       current_ = false;
     }
+    if (current_ && is_plan_current_) told_under_plan_ = told_at_poll_;
+    is_plan_current_ &= current_;
     current_ ? finish(true) : locate();
   }));
 }
@@ -184,10 +188,28 @@ bool ClusterView::is_later(const Plan& plan) const {
 // keep their checkpoints. Nothing while the graph is being fetched, which says how far an output runs ahead of a feed.
 std::optional<bool> ClusterView::has_all_told(const Plan& plan) {
   const bool is_descendant = plan.fenced_at == plan_.fenced_at && plan.seen.includes(plan_.stamp());
-  if (plan_.logs.empty() || (is_descendant && !plan_.unproven)) return true;
+  if (plan_.logs.empty() || (is_descendant && !plan_.unproven)) return ends_reach_told(plan);
   if (!is_descendant && has_input_beyond(without_seen_ends(plan_), plan)) return false;
-  const std::vector<Round> ends = common_input_told(plan_, plan);
-  for (const auto& [log, told] : told_) {
+  return is_within(told_, common_input_told(plan_, plan), plan);
+}
+
+// A seal that takes the word of old disks, or of an operator, may end an epoch short of what this client has had of it.
+std::optional<bool> ClusterView::ends_reach_told(const Plan& plan) {
+  std::vector<Round> ends;
+  for (LogId feed = 0; feed < std::min(plan_.logs.size(), plan.logs.size()) && plan.logs[feed].is_feed; ++feed) {
+    const Tail& tail = plan_.logs[feed].tail;
+    const auto end = plan.logs[feed].epoch_ends.find(tail.epoch);
+    const bool has_ended = tail.state != TailState::idle && end != plan.logs[feed].epoch_ends.end();
+    ends.push_back(has_ended && plan.fenced_at == plan_.fenced_at ? end->second.round : kForever);
+  }
+  std::map<LogId, Round> read = told_under_plan_;
+  for (const LogId feed : written_) read.erase(feed);  // Its head will say which rounds are to be sent again.
+  return is_within(read, ends, plan);
+}
+
+std::optional<bool> ClusterView::is_within(const std::map<LogId, Round>& told_of, const std::vector<Round>& ends,
+                                           const Plan& plan) {
+  for (const auto& [log, told] : told_of) {
     if (ends.empty() || told <= (log < ends.size() ? ends[log] : std::ranges::min(ends))) continue;
     if (log < ends.size()) return false;
     const std::shared_ptr<const Graph> graph = graphs_.get(plan.graph);
@@ -204,13 +226,16 @@ void ClusterView::take(Plan plan) {
   if (deleted_ || !is_later(plan)) return finish(true);
   const std::optional<bool> has_all = has_all_told(plan);
   // Machines that serve an old snapshot may yet be overruled themselves, so only a recovery settles it.
-  is_overruled_ = has_all == false && !plan.unproven && (plan.fenced_at != plan_.fenced_at || plan_.unproven);
+  is_overruled_ = has_all == false && !plan.unproven &&
+                  (plan.fenced_at != plan_.fenced_at || plan_.unproven || plan.seen.includes(plan_.stamp()));
   if (has_all != true) return finish(has_all.has_value());
   if (plan.version.sequence > cluster_.sequence())
     return finish(false);  // It may name machines that have joined since.
   is_misnumbered_ = !plan.numbering.fits(cluster_.machines);
   if (is_misnumbered_) return finish(false);
   adopt(std::move(plan));
+  told_under_plan_ = told_at_poll_;
+  is_plan_current_ = true;
   finish(true);
 }
 

@@ -3,6 +3,8 @@
 // While etcd does not answer, the coordinator is asked, since the machines may have acted on a later plan.
 #pragma once
 
+#include <set>
+
 #include "cluster/index_entry.hpp"
 #include "cluster/plan_loader.hpp"
 #include "log/fetcher.hpp"
@@ -31,6 +33,7 @@ class ClusterView {
   // Who this client is to that feed's head.
   void send_as(LogId feed, Sender sender) { senders_[feed] = std::move(sender); }
   Sender sender_of(LogId feed) const { return senders_.contains(feed) ? senders_.at(feed) : Sender{}; }
+  void note_writer(LogId feed) { written_.insert(feed); }
 
   bool store_answered() const { return store_answered_; }
   // All that follows has been looked up, for the cluster's record as it was last read.
@@ -58,6 +61,8 @@ class ClusterView {
   void take(Plan plan);
   bool is_later(const Plan& plan) const;
   std::optional<bool> has_all_told(const Plan& plan);
+  std::optional<bool> ends_reach_told(const Plan& plan);
+  std::optional<bool> is_within(const std::map<LogId, Round>& told, const std::vector<Round>& ends, const Plan& plan);
   void adopt(Plan plan);
   void ask_for_plan();
   void finish(bool current);
@@ -69,15 +74,20 @@ class ClusterView {
   RunChoice choice_;
   MachineId machine_ = kNoMachine;
   std::map<LogId, Sender> senders_;
+  std::set<LogId> written_;
   ClusterRecord cluster_;
   Revision revision_ = kAbsent;
   std::optional<PlanLoader> loader_;
   RecordHash digest_;  // Of the plan.
   Plan plan_;
   std::map<LogId, Round> told_;  // By its readers and writers.
+  std::map<LogId, Round> told_at_poll_;
+  // Before etcd was last seen to have this plan. So none of it comes from an epoch that the plan does not name.
+  std::map<LogId, Round> told_under_plan_;
   GraphCache graphs_;
   bool store_answered_ = false;
   bool current_ = false;
+  bool is_plan_current_ = false;  // And it is the plan that that record names.
   bool deleted_ = false;
   bool is_overruled_ = false;    // The history that it has followed is no longer the run's.
   bool is_misnumbered_ = false;  // Its records are from before the cluster's own was lost.

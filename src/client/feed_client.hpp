@@ -16,7 +16,9 @@ class FeedClient : public LogWriter {
           if (finds_log_idle()) view.wake_feed(log);
           // Hundreds of feeds on a saturated disk all wait a little. Those that have lost their head wait for ever.
           if (!connected() || waited() > 4 * view.plan().report_period()) view.hurry();
-        }) {}
+        }) {
+    view.note_writer(log);
+  }
 
  private:
   Ticker ticker_;

@@ -7,7 +7,8 @@ machines keep taking each other for dead, and every time all the logs are sealed
 Cause: each log dials a connection of its own to each member, all in one turn, and again 20 ms after each failure with no back-off
 (log/member_link.cpp:7, 52). The listener holds 1,024 handshakes, and evicts each after 250 ms while more are waiting
 (linux/network/listener.cpp:8-12), which is less than a turn of the dialler's loop now takes. Reports and pings share that listener and that loop."""
-# Open: always
+# Open: by timing
+# Cores: 8
 import sys
 sys.dont_write_bytecode = True
 from lab import *

@@ -2,7 +2,7 @@
 
 namespace tidelock {
 namespace {
-constexpr std::size_t kMostAtOnce = 32;
+constexpr std::size_t kMostAtOnce = 256;  // A quarter of what a listener holds.
 }  // namespace
 
 DialQueue::Ticket DialQueue::join(const Address& address, Lane lane, Task on_turn) {
