@@ -9,3 +9,5 @@ When a feed's node went home, the standby was moved there at once. A failure of 
 **Test.** `tests/bugs/104_*.py`, with a second case that kills the head while the new standby is starting.
 
 **Cost.** A third receiver for a moment, and a new field in the plan.
+
+**Found by** the review that listed the known bugs at c29404f.

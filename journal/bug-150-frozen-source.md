@@ -5,3 +5,5 @@
 **Fix.** The shell's [keeper](bug-157-source-outlives-its-agent.md) looks at all its descendants twice a second, and tells the agent if one is stopped.
 
 **Test.** `tests/bugs/150_*.py`.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -9,4 +9,6 @@ A receiver with a standby waits 1.5 s before it flags an outage, so that one whi
 
 **Test.** `tests/bugs/151_*.py`, also with an outage of one second.
 
-**Cost.** That wait, after every outage of both. A source's report has new fields. Gaps of under half a second at the head are still flagged, and counted.
+**Cost.** That wait, after every outage of both. A source's report has new fields. For shorter gaps see [363](bug-363-head-that-loses-packets.md).
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -8,3 +8,5 @@ A drain of the head then killed the one good receiver.
 A source that has said nothing yet is not warm if the same command at the head does speak, and nor is one that is stopped.
 
 **Test.** `tests/bugs/152_*.py`.
+
+**Found by** the review that listed the known bugs at c29404f.

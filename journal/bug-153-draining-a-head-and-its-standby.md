@@ -10,3 +10,5 @@ If the head dies meanwhile, that one takes over, unless it has been released.
 **Test.** `tests/bugs/153_*.py`.
 
 **Cost.** A drain of the head waits for ever if no other machine gets the packets. Status says which do not.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -8,3 +8,5 @@ All the time until `recover` was logged as flags, though it was well within `--h
 They are clients like any that is started by hand, so they do not follow from one history into another.
 
 **Test.** `tests/bugs/154_*.py`.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -8,3 +8,5 @@ The head's machine was killed. Samples vanished, and later ones lay under earlie
 A stream with no time stamps cannot be placed after any gap; `receive` is for those that must be.
 
 **Test.** `tests/bugs/156_*.py`.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -9,3 +9,5 @@ It kept its port, so the next night's could not bind it.
 **Test.** `tests/bugs/157_*.py`, and `tests/deploy/sources_test.py` for a daemon. Its test of fencing escaped by `setsid`, and now starts the sender itself, with the source's environment.
 
 **Cost.** One more process for each source that needs a shell, which lists /proc twice a second.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -5,3 +5,5 @@
 **Fix.** A refused writer is no sender, and does not keep a feed open.
 
 **Test.** `tests/bugs/217_*.py`.
+
+**Found by** the review that listed the known bugs at c29404f.

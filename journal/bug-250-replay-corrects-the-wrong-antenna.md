@@ -7,3 +7,5 @@
 **Test.** `tests/bugs/250_*.py`.
 
 **Cost.** A run with a control feed cannot be replayed with a re-sorted layout, even if it had no orders.
+
+**Found by** the review that listed the known bugs at c29404f.

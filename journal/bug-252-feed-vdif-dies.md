@@ -6,3 +6,5 @@
 A jump in time beyond `--max-gap` is accepted if the log's flags have got as far.
 
 **Test.** `tests/bugs/252_*.py`.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -9,3 +9,5 @@ Its samples were logged at full weight, and the true station was dropped when it
 **Test.** `tests/bugs/254_*.py`, and `Packets.AnotherStationIsNotMixedInEvenIfTheFirstIsSilent`, which replaces a test that asked for the takeover.
 
 **Cost.** A digitiser that is replaced by one with another address or station needs its receiver restarted.
+
+**Found by** the review that listed the known bugs at c29404f.

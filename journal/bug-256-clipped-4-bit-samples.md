@@ -10,3 +10,5 @@ MeerKAT's two outermost codes are flagged under every shift.
 **Test.** `tests/bugs/256_*.py`, and `Spead.WhatTheDigitiserClippedIsFlaggedUnderEveryShift`.
 
 **Cost.** Such a recording gives other frames than it did. Clipping below the threshold, which costs up to about 5% of the flux, is not seen.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -7,3 +7,7 @@ A source had a phase of 50 degrees at 22 GHz.
 **Fix.** Both are taken at the middle. Runs and archives carry their stages' code, so earlier ones audit as before.
 
 **Test.** `tests/bugs/257_*.py`.
+
+**Cost.** A new run with a `rate` has other bits than an earlier one, so the digest in `SameBits.FromTheFilterBank` has changed.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -7,3 +7,5 @@
 **Test.** `tests/bugs/259_*.py`.
 
 **Cost.** A graph file that was written earlier allows one round; write it again, or give `settling`.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -10,3 +10,5 @@ Stamps that have been refused stay refused, so that they do not grow into the al
 **Test.** `tests/bugs/260_*.py`, and `Packets.StampsThatHaveJumpedAheadAreNotBelievedHoweverLongTheyLast`.
 
 **Cost.** If the new stamps are the right ones, the receiver has to be restarted. A smaller step cannot be told from jitter.
+
+**Found by** the review that listed the known bugs at c29404f.

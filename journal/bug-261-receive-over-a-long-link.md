@@ -5,3 +5,5 @@
 **Fix.** It allows for the round trip, which it takes to be the shorter of its last two. One slow answer still means that the log had no head.
 
 **Test.** `tests/bugs/261_*.py`.
+
+**Found by** the review that listed the known bugs at c29404f.

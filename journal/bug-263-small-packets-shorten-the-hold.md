@@ -7,3 +7,5 @@
 **Test.** `tests/bugs/263_*.py`.
 
 **Cost.** Each packet that is held takes about 100 bytes beyond its samples.
+
+**Found by** the review that listed the known bugs at c29404f.

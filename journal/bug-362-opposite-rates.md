@@ -9,3 +9,5 @@ Their baseline then lost up to four times as much.
 **Test.** `ControllerTest.RefusesARateThatIsTooHighBesideItsOpposite`.
 
 **Cost.** The highest rate for one antenna is half of what it was.
+
+**Found by** the review that listed the known bugs at c29404f, as a suspicion.

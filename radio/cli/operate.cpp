@@ -97,7 +97,7 @@ int operate(const Options& options) {
   session.run_until([&] { return console.has_unlogged_orders() || console.input_ended(); }, kLastOrderPatience);
   if (console.has_unlogged_orders()) throw Failure("the run has ended, and not every order was logged");
   if (had_ended && !console.input_ended()) throw Failure("the run has ended, and takes no orders");
-  return console.mistaken() ? 2 : 0;
+  return console.done() && console.mistaken() ? 2 : 0;
 }
 
 Action define(CLI::App& app) {

@@ -34,6 +34,7 @@ void PacketFlags::add_to(CLI::App& app) {
   auto* file = app.add_option("--pcap", pcap, "Or a capture of them")->type_name("FILE")->excludes(live);
   app.add_option("--port", port, "Take only those in it that went to this port")->needs(file);
   app.add_option("--sender", sender, "Take only those from this host")->type_name("HOST");
+  app.add_option("--station", station, "Take only those with this station's or digitiser's number");
   app.add_option("--patience", patience_s, "Seconds to wait for a late packet")
       ->check(CLI::Range(0.0, 60.0))
       ->capture_default_str();
@@ -89,7 +90,7 @@ std::unique_ptr<radio::Receiver> PacketFlags::make_receiver(const Graph& graph, 
       .max_gap = std::chrono::seconds(stream.max_gap_s)};
   const auto only = sender.empty() ? std::nullopt : std::optional(ip_address_of(sender));
   return std::make_unique<radio::Receiver>(
-      radio::ReceiverOptions{round_bytes, from, sequence, pcap.empty(), only, port}, std::move(depacketiser));
+      radio::ReceiverOptions{round_bytes, from, sequence, pcap.empty(), only, port, station}, std::move(depacketiser));
 }
 
 }  // namespace tidelock::cli

@@ -15,6 +15,7 @@ struct PacketFlags {
   std::string pcap;
   std::string sender;
   std::optional<std::uint16_t> port;
+  std::optional<std::uint64_t> station;
   double patience_s = 0.05;
   double hold_s = 10;
   VdifFlags vdif;  // Its times and rates serve both formats.

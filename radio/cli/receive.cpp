@@ -72,8 +72,8 @@ bool ended_after(Duration unix_time, const ClusterLocation& cluster) {
   }
 }
 
-// However long there has been no receiver, the wall clock can vouch for the first packets. Their stamps agree either
-// with UTC, or with the time at which the log's last rounds began to be written.
+// However long there has been no receiver, the wall clock can vouch for the first packets. Their stamps agree with
+// UTC, with the time at which the run was submitted, or with that at which the log's last rounds began to be written.
 void expect_stream(radio::Sequencer& sequencer, const ClusterView& view, LogId log, Round from,
                    const radio::VdifOptions& stream, double bytes_per_s) {
   const LogLayout& layout = view.plan().logs[log];
@@ -89,6 +89,7 @@ void expect_stream(radio::Sequencer& sequencer, const ClusterView& view, LogId l
   if (stream.start &&
       (from > 0 || static_cast<double>(*stream.start + stream.max_gap_s) > seconds(view.plan().submitted_at)))
     expect(0, static_cast<double>(*stream.start));
+  if (from > 0) expect(0, seconds(view.plan().submitted_at));
   if (from > layout.tail.first) expect(layout.tail.first, seconds(layout.tail.opened.at));
   if (layout.last_written && !layout.sealed.empty())
     expect(layout.sealed.back().rounds.first, seconds(layout.last_written->at));

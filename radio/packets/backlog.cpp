@@ -15,22 +15,21 @@ std::optional<Rounds> Backlog::outage_after(Round round) const {
   return outage != outages_.end() ? std::optional(*outage) : std::nullopt;
 }
 
-Rounds Backlog::unbroken_from(Round round) const {
-  std::optional<Rounds> outage;
-  while ((outage = outage_after(round)) && outage->first <= round) round = outage->end;
-  return {round, outage ? outage->first : ready()};
-}
-
 void Backlog::flag_up_to(Position position) {
   if (position <= end_) return;
-  if (end_ == first_ || position - end_ >= outage_bytes_)
+  if (end_ == first_ || position - end_ >= outage_bytes_) {
     outages_.push_back({ready(), divide_up(position, round_bytes_)});
+  } else {  // The worst is forgotten in ten seconds.
+    recent_loss_ =
+        std::min(recent_loss_ + static_cast<double>(position - end_), static_cast<double>(outage_bytes_) / 5);
+  }
   end_ = position;
 }
 
 bool Backlog::append(Buffer values) {
   Stretch stretch{end_, std::move(values)};
   end_ = stretch.end();
+  recent_loss_ = std::max(0.0, recent_loss_ - static_cast<double>(stretch.values.size()) / 100);
   if (end_ <= begin_) return true;
   if (bytes_ >= most_bytes_) return false;
   bytes_ += stretch.values.size();

@@ -21,11 +21,11 @@ class Backlog {
   // The first outage that ends after `round`: a gap of `outage_bytes` or more, or the one before the first packet.
   std::optional<Rounds> outage_after(Round round) const;
 
-  // The first rounds from there on that it has between outages.
-  Rounds unbroken_from(Round round) const;
-
   // It has had packets, and has no outage among the rounds that it still keeps.
   bool is_unbroken() const { return end_ > first_ && outages_.empty(); }
+
+  // Shorter gaps have lately made up more than 1% of the stream, or 10 ms at once.
+  bool is_lossy() const { return recent_loss_ >= static_cast<double>(outage_bytes_) / 50; }
 
   void flag_up_to(Position position);
   // False if it is full, and has flagged them instead.
@@ -50,6 +50,7 @@ class Backlog {
   Position first_;
   Position begin_;
   Position end_;
+  double recent_loss_ = 0;
 };
 
 }  // namespace tidelock::radio

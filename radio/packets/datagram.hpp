@@ -42,7 +42,8 @@ struct Signature {
 struct Samples {
   Position position = 0;
   Signature signature;
-  Buffer values;  // Empty if the digitiser says that they are invalid.
+  Buffer values;      // Empty if the digitiser says that they are invalid.
+  Position wrap = 0;  // If the stamps wrap, it may lie any number of these further on.
 
   Position size() const { return signature.size; }
   Position end() const { return position + size(); }

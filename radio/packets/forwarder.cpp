@@ -9,6 +9,7 @@ constexpr Duration kStandbyPeriod = 100ms;
 constexpr Duration kRetry = 20ms;
 constexpr Duration kCatchUpPeriod = 250ms;
 constexpr Duration kHandOverTime = 1500ms;  // For the cluster to turn to a standby that has what this one lacks.
+constexpr Duration kLoneGapTime = 250ms;    // To see whether more follow. A lone one is not worth a new head.
 constexpr Duration kLeastSilence = 400ms;
 constexpr Duration kMostSilence = 2s;
 constexpr Duration kHoldingPeriod = 300ms;
@@ -57,12 +58,17 @@ void Forwarder::note_acked(Round end) {
 
 Warmth Forwarder::warmth() const {
   if (view_.loop().now() - heard_at_ > std::clamp(2 * heard_after_, kLeastSilence, kMostSilence)) return Warmth::deaf;
-  return backlog_.is_unbroken() ? Warmth::warm : Warmth::cold;
+  if (!backlog_.is_unbroken()) return Warmth::cold;
+  return backlog_.is_lossy() ? Warmth::lossy : Warmth::warm;
 }
 
 // A standby tells of them late, so that it does not seem to be ahead of a head that has them too.
 Rounds Forwarder::held() const {
-  return backlog_.unbroken_from(acked_).within({0, client_->stands_by() ? ready_earlier_ : kForever});
+  Round first = acked_;
+  auto gap = gaps_.begin();
+  for (; gap != gaps_.end() && gap->rounds.first <= first; ++gap) first = std::max(first, gap->rounds.end);
+  return Rounds{first, gap != gaps_.end() ? gap->rounds.first : std::max(first, scanned_)}.within(
+      {0, client_->stands_by() ? ready_earlier_ : kForever});
 }
 
 void Forwarder::watch_backlog() {
@@ -74,6 +80,22 @@ void Forwarder::watch_backlog() {
   if (client_->stands_by()) outages_seen_.clear();
   const auto newest = [&] { return outages_seen_.empty() ? acked_ : outages_seen_.rbegin()->first; };
   while (const auto outage = backlog_.outage_after(newest())) outages_seen_[outage->end] = now;
+
+  while (!gaps_.empty() && gaps_.front().rounds.end <= acked_) gaps_.pop_front();
+  const Rounds fresh{std::max(acked_, scanned_), backlog_.ready()};
+  if (fresh.empty()) return;
+  const RoundSet flagged = backlog_.flagged(fresh);
+  for (const Rounds gap : flagged.runs()) gaps_.push_back({gap, now});
+  scanned_ = fresh.end;
+}
+
+// Each is waited for from when it was seen, so the waits do not add up.
+Round Forwarder::first_awaited_gap() const {
+  if (!view_.plan().standbys.contains(log_)) return kForever;
+  const Time since = view_.loop().now() - (backlog_.is_lossy() ? kHandOverTime : kLoneGapTime);
+  const auto gap = std::ranges::partition_point(
+      gaps_, [&](const Gap& each) { return each.seen_at < since || each.rounds.first < client_->end(); });
+  return gap != gaps_.end() ? gap->rounds.first : kForever;
 }
 
 bool Forwarder::awaits_standby(Rounds outage) const {
@@ -86,7 +108,7 @@ void Forwarder::send() {
   watch_backlog();
   if (client_->stands_by()) return stand_by();
   if (lacks_end_) return catch_up();
-  const Round end = std::min(backlog_.ready(), next_outage().value_or(Rounds{kForever}).first);
+  const Round end = std::min({backlog_.ready(), next_outage().value_or(Rounds{kForever}).first, first_awaited_gap()});
   for (int batch = 0; batch < kMostBatches && client_->end() < end && client_->room() > 0; ++batch) {
     const Round count = std::min(client_->room(), end - client_->end());
     client_->flag(backlog_.flagged({client_->end(), client_->end() + count}));

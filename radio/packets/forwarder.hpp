@@ -8,7 +8,8 @@
 // behind. So before it flags an outage, it waits until the log has stopped growing, or grows only by flags.
 //
 // One that the cluster keeps as a standby writes nothing, and only drops what the log has. When the head comes to its
-// machine, it goes on from the log's end. And the one at the head leaves time for that before it flags an outage.
+// machine, it goes on from the log's end. And the one at the head leaves time for that before it flags an outage,
+// or any gap while it is losing packets.
 #pragma once
 
 #include "client/feed_client.hpp"
@@ -41,6 +42,12 @@ class Forwarder {
   Rounds held() const;  // The first unbroken rounds that it has for the log.
 
  private:
+  struct Gap {
+    Rounds rounds;
+    Time seen_at{};
+  };
+
+  Round first_awaited_gap() const;
   void open();
   void watch_backlog();
   bool awaits_standby(Rounds outage) const;
@@ -62,6 +69,8 @@ class Forwarder {
   Round ready_earlier_ = 0;  // and the time before.
   Time ready_at_{};
   std::map<Round, Time> outages_seen_;  // By their ends: since when this has had them to flag.
+  std::deque<Gap> gaps_;                // All that are not yet logged, however short,
+  Round scanned_ = 0;                   // up to this round.
   EndFinder finder_;
   LogReader reader_;
   std::optional<FeedClient> client_;

@@ -78,7 +78,8 @@ std::optional<Samples> MeerkatDepacketiser::take(const Datagram& datagram, Tally
   if (sample % 2 != 0) return tally.leave_out(&Tally::malformed, "it is an odd number of samples from round 0");
   Buffer values = options_.wide ? widen(packed) : narrow(packed, tally);
   const Signature signature{datagram.sender, *digitiser, static_cast<Position>(values.size())};
-  return Samples{sample * (options_.wide ? 2 : 1), signature, std::move(values)};
+  const Position sample_bytes = options_.wide ? 2 : 1;
+  return Samples{sample * sample_bytes, signature, std::move(values), sample_bytes << 48};
 }
 
 Buffer make_meerkat_packet(const MeerkatOptions& options, Position position, ByteView values) {

@@ -16,6 +16,7 @@ struct ReceiverOptions {
   // The packets to heed, if not all.
   std::optional<IpAddress> sender;
   std::optional<std::uint16_t> port;
+  std::optional<std::uint64_t> station;
 };
 
 class Receiver {
@@ -34,6 +35,8 @@ class Receiver {
         datagram.port != options_.port.value_or(datagram.port)) {
       tally_.leave_out(&Tally::foreign, "it is from another --sender, or to another --port");
     } else if (auto samples = format_->take(datagram, tally_)) {
+      if (const auto station = samples->signature.station; station != options_.station.value_or(station))
+        return void(tally_.leave_out(&Tally::foreign, "it is of --station " + std::to_string(station)));
       sequencer_.add(std::move(*samples), datagram.arrival);
     }
   }

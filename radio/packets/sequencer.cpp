@@ -13,6 +13,10 @@ constexpr std::ptrdiff_t kWitnesses = 4;
 constexpr double kClockTolerance = 1.001;
 constexpr double kJitterSeconds = 0.25;  // Of arrivals, beyond the least delay that has been seen lately.
 constexpr Duration kFixLifetime = 10s;
+constexpr std::ptrdiff_t kStreamPackets = kWitnesses - 1;  // So that the second is known before the first is believed.
+constexpr Duration kCandidateLifetime = 1s;                // Of a mere burst.
+constexpr std::size_t kMostCandidates = 64;
+constexpr const char* kAmbiguous = "several streams come here; say which is this feed's, with --sender or --station";
 constexpr const char* kOfAnotherStream = "it is of another sender, station or size than the stream so far";
 
 }  // namespace
@@ -78,9 +82,48 @@ bool Sequencer::is_witnessed() const {
   return static_cast<double>(std::next(waiting_.begin(), kWitnesses - 1)->first - first.position) <= reach(first);
 }
 
+void Sequencer::unwrap(Samples& samples, Time arrival) const {
+  for (const Fix& fix : expected_) {
+    const double wrap_s = static_cast<double>(samples.wrap) / options_.bytes_per_s;
+    const double behind_s = -lead(samples, arrival, fix);
+    const double wraps = std::round(behind_s / wrap_s);
+    if (wraps > 0 && std::abs(behind_s - wraps * wrap_s) < to_seconds(options_.max_gap))
+      samples.position += static_cast<Position>(wraps) * samples.wrap;
+  }
+}
+
+// A receiver that starts while two streams are under way cannot tell which the feed has had, or was meant to.
+void Sequencer::note_candidate(const Samples& samples, Time arrival) {
+  auto candidate = std::ranges::find(candidates_, samples.signature, &Candidate::signature);
+  if (candidate == candidates_.end()) {
+    if (candidates_.size() == kMostCandidates)
+      candidates_.erase(std::ranges::min_element(candidates_, {}, &Candidate::packets));
+    candidate = candidates_.insert(candidates_.end(), {samples.signature, arrival});
+  }
+  ++candidate->packets;
+  candidate->heard_at = arrival;
+  std::erase_if(candidates_, [&](const Candidate& each) {
+    const bool has_lasted = each.heard_at - each.began_at > kCandidateLifetime;
+    return !has_lasted && arrival - each.heard_at > kCandidateLifetime;
+  });
+}
+
+bool Sequencer::is_ambiguous() const {
+  return !signature_ &&
+         std::ranges::count_if(candidates_, [](const Candidate& each) { return each.packets >= kStreamPackets; }) > 1;
+}
+
+// It is not of the one stream that keeps coming.
+bool Sequencer::is_stray(const Samples& samples) const {
+  return !signature_ && std::ranges::any_of(candidates_, [&](const Candidate& each) {
+    return each.packets >= kStreamPackets && each.signature != samples.signature;
+  });
+}
+
 void Sequencer::add(Samples samples, Time arrival) {
   advance(arrival);
   if (done()) return;
+  if (!has_flowed_ && samples.wrap > 0) unwrap(samples, arrival);
   const double from_next_s = static_cast<double>(samples.position - backlog_.end()) / options_.bytes_per_s;
   if (samples.end() <= first_ && !signature_) {
     tally_.leave_out(&Tally::before, fmt::format("it is {:.3f} s before round {}", -from_next_s, backlog_.ready()));
@@ -90,9 +133,16 @@ void Sequencer::add(Samples samples, Time arrival) {
     tally_.leave_out(&Tally::early, why_early(samples));
   } else if (static_cast<double>(backlog_.end() - samples.end()) > std::max(reach(samples), options_.bytes_per_s / 2)) {
     tally_.leave_out(&Tally::stale, fmt::format("it is {:.3f} s before round {}", -from_next_s, backlog_.ready()));
-  } else if (samples.end() <= backlog_.end() || waiting_.contains(samples.position)) {
+  } else if (samples.end() <= backlog_.end()) {
     ++tally_.stale;
   } else {
+    if (!signature_ && !samples.values.empty()) note_candidate(samples, arrival);
+    if (const auto twin = waiting_.find(samples.position); twin != waiting_.end()) {
+      ++tally_.stale;
+      if (!twin->second.samples.values.empty()) return;
+      waiting_bytes_ -= twin->second.samples.size();
+      waiting_.erase(twin);
+    }
     waiting_bytes_ += samples.size();
     const Position position = samples.position;
     waiting_.emplace(position, Waiting{std::move(samples), arrival});
@@ -118,6 +168,8 @@ void Sequencer::finish() {
 bool Sequencer::release_or_drop_first(Time now) {
   const auto& [samples, arrival] = waiting_.begin()->second;
   if (is_foreign(samples)) return drop(waiting_.begin(), &Tally::foreign, kOfAnotherStream), true;
+  if (is_stray(samples))
+    return drop(waiting_.begin(), &Tally::foreign, is_ambiguous() ? kAmbiguous : kOfAnotherStream), true;
   if (samples.position > backlog_.end()) {
     const bool overdue =
         now - std::max(latest_, arrival) >= options_.patience || waiting_bytes_ > options_.hold_bytes();

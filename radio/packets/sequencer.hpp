@@ -50,6 +50,18 @@ class Sequencer {
   };
   using Queue = std::map<Position, Waiting>;
 
+  // One that has been sending while none has been chosen.
+  struct Candidate {
+    Signature signature;
+    Time began_at{};
+    Time heard_at{};
+    std::ptrdiff_t packets = 0;
+  };
+
+  void unwrap(Samples& samples, Time arrival) const;
+  void note_candidate(const Samples& samples, Time arrival);
+  bool is_ambiguous() const;
+  bool is_stray(const Samples& samples) const;
   double reach(const Samples& samples) const;
   double lead(const Samples& samples, Time now, const Fix& fix) const;
   bool has_jumped(const Samples& samples, Time arrival);
@@ -78,6 +90,7 @@ class Sequencer {
   std::vector<Fix> expected_;
   std::optional<Fix> refused_;          // The latest packet whose stamp had jumped.
   std::optional<Signature> signature_;  // Of the first samples that were taken.
+  std::vector<Candidate> candidates_;
   Time now_{};
   Time latest_ = -kNever;  // Arrival, among the packets that were released.
   Time swept_at_ = -kNever;

@@ -108,7 +108,7 @@ TEST_F(EarlierOrders, AreAllKeptHoweverManyAreStillToCome) {
   EXPECT_GE(orders_of(setup_of(graph_, label_)).size(), 10'000U);
 }
 
-TEST(Orders, NoneIsDroppedHoweverManyAreStillToCome) {
+TEST(WaitingOrders, NoneIsDroppedHoweverManyAreStillToCome) {
   Obedient stage;
   for (Round round = 0; round < 20'000; round += 2) {
     const Round from = 24 * (1000 + round);

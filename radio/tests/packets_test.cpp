@@ -170,10 +170,43 @@ TEST_F(Packets, TheWallClockVouchesForALateStartAndForNoLaterJump) {
   EXPECT_EQ(ready(), 1'000'100);
 }
 
-TEST_F(Packets, WhatIsHeldEndsAtAnOutage) {
-  stream(3, 10), wait(1s), stream(1010, 1100);
-  EXPECT_EQ(receiver->backlog().unbroken_from(0), (Rounds{3, 10}));
-  EXPECT_EQ(receiver->backlog().unbroken_from(10), (Rounds{1010, 1100}));
+TEST_F(Packets, AStreamIsLossyForAWhileAfterMoreThanOneInAHundredWereLost) {
+  for (Position number = 0; number < 20'000; number += 200) stream(number, number + 199), wait(1ms);
+  EXPECT_FALSE(receiver->backlog().is_lossy());
+  for (Position number = 20'000; number < 30'000; number += 50) stream(number, number + 49), wait(1ms);
+  EXPECT_TRUE(receiver->backlog().is_lossy());
+  stream(30'000, 40'000);
+  EXPECT_FALSE(receiver->backlog().is_lossy());
+}
+
+TEST_F(Packets, OfTwoStationsThatAreBothSendingAlreadyNeitherIsChosenByChance) {
+  start(10);
+  for (Position number = 100; number < 2000; ++number) wait(1ms), send(number, 111, 7), send(number);
+  for (Position number = 2000; number < 5000; ++number) wait(1ms), send(number, 111, 7);
+  EXPECT_EQ(tally().taken, 0);
+  EXPECT_THAT(tally().complaint, testing::HasSubstr("--station"));
+}
+
+TEST_F(Packets, AStrayOfAnotherStationDoesNotBecomeTheStream) {
+  start(10), send(99, 111, 7), stream(100, 300);
+  EXPECT_EQ(tally().taken, 200);
+  EXPECT_EQ(flagged().size(), 90);
+}
+
+TEST_F(Packets, OneMarkedInvalidGivesWayToATrueOne) {
+  send(0), send(2, kFlag), send(2), send(1);
+  EXPECT_THAT(rounds(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(Packets, TheWallClockSaysHowOftenStampsHaveWrappedInAnOutage) {
+  constexpr Position kWrap = 1'000'000;
+  receiver->sequencer().expect(0, now - 2700s);
+  for (Position number = 2'700'000; number < 2'700'010; ++number) {
+    const Buffer values = Buffer::copy_of(std::array<std::byte, kBytes>{});
+    receiver->sequencer().add({(number - 3 * kWrap) * kBytes, {.size = kBytes}, values, kWrap * kBytes}, now += 1ms);
+  }
+  wait(1s);
+  EXPECT_EQ(ready(), 2'700'010);
 }
 
 TEST_F(Packets, OnesMarkedInvalidAreFlaggedAtOnce) {

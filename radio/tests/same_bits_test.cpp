@@ -64,7 +64,7 @@ TEST_P(SameBits, FromTheFilterBank) {
     }
     rig.stage().state(digest_);
   }
-  EXPECT_EQ(digest_.value, 0xD1D0FF26433A3641U);
+  EXPECT_EQ(digest_.value, 0x570E8EDC70D43667U);
 }
 
 TEST_P(SameBits, FromCrossMultiplication) {

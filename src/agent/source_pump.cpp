@@ -7,7 +7,6 @@ namespace {
 constexpr Duration kPacePeriod = 4ms;
 constexpr std::size_t kWindowBytes = 16 * kMiB;
 constexpr std::size_t kWorthReadingBytes = 32 * kKiB;
-constexpr std::size_t kComparedBytes = 4 * kMiB;  // At each end of the log.
 
 // The attendant logs such frames while a source is away.
 bool is_flagged(ByteView frame) {
@@ -28,10 +27,6 @@ SourcePump::SourcePump(LogAccess access, const Plan& plan, const ScheduleAge& sc
       reader_(access, feed),
       read_(plan.logs[feed].trimmed),
       frames_(plan.logs[feed].frame_bytes) {
-  const Round count = std::max<Round>(1, kComparedBytes / plan.logs[feed].frame_bytes);
-  const Round oldest = std::max(known.first, plan.logs[feed].trimmed);
-  to_compare_.add(known.within({oldest, oldest + count}));
-  to_compare_.add(known.within({known.end - std::min(known.end, count), known.end}));
   process_.on_printed = [this](Buffer piece) { take(std::move(piece)); };
   skip_ahead();
   process_.want(1);  // Less than any frame.
@@ -81,8 +76,10 @@ void SourcePump::check() {
 }
 
 void SourcePump::skip_ahead() {
-  const Round next = std::min(first_, to_compare_.next(next_known_));
-  bytes_to_skip_ = (next - next_known_) * plan_.logs[feed_].frame_bytes;
+  const LogLayout& layout = plan_.logs[feed_];
+  const Round next = std::clamp(layout.trimmed, next_known_, first_);
+  if (frames_.leftover_bytes() > 0) return;
+  bytes_to_skip_ = (next - next_known_) * layout.frame_bytes;
   next_known_ = next;
 }
 
@@ -91,7 +88,7 @@ void SourcePump::ask_for_more() {
   if (bytes_to_skip_ > 0) return process_.want(std::min<std::uint64_t>(bytes_to_skip_, kLogBatchBytes));
   if (next_known_ < first_) {
     const Round most = std::max<Round>(1, kLogBatchBytes / plan_.logs[feed_].frame_bytes);
-    return process_.want(frames_.bytes_for(std::min(most, to_compare_.reach(next_known_) - next_known_)));
+    return process_.want(frames_.bytes_for(std::min(most, first_ - next_known_)));
   }
   const Rounds due{writer_->end(), plan_.rounds_due(feed_, read_, schedule_age_())};
   process_.want(frames_.bytes_for(std::min(due.count(), writer_->room())));

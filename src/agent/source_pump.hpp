@@ -14,8 +14,8 @@ using ScheduleAge = std::function<Duration()>;
 
 class SourcePump {
  public:
-  // The process prints from `known.first` on, and the log has the rounds up to `known.end` already. The first and the
-  // last of those are compared, so that one recording does not go on where another left off.
+  // The process prints from `known.first` on, and the log has the rounds up to `known.end` already. Those are
+  // compared, so that one recording does not go on where another left off.
   SourcePump(LogAccess access, const Plan& plan, const ScheduleAge& schedule_age, LogId feed, SourceProcess& process,
              std::uint64_t token, Rounds known);
   ~SourcePump() { process_.want(0); }
@@ -40,7 +40,6 @@ class SourcePump {
   std::uint64_t token_;
   Round first_;
   Round next_known_;  // That it is to print.
-  RoundSet to_compare_;
   std::uint64_t bytes_to_skip_ = 0;
   Buffer unchecked_;  // The frames from `next_known_` on.
   LogReader reader_;

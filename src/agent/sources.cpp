@@ -121,6 +121,7 @@ void Sources::watch(const Job& job, State& state) {
   if (age > kLongestPause || (works && !state.process->ending())) state.failure.clear();
 
   // What a standby prints, or a source that has been one, does not follow on from the log. So it starts again.
+  state.prints |= state.has_printed || (state.pump && state.pump->has_taken_any());
   if (!is_head(feed)) state.pump.reset();
   state.has_stood_by |= !is_head(feed);
   const Warmth warmth = state.process->warmth();
@@ -194,9 +195,10 @@ std::vector<SourceReport> Sources::report() const {
       report.committed = state.supply.committed;
       report.is_supplied = now - state.supply.last_at < kLately;
       report.is_starved = state.supply.is_starved;
+      if (state.prints) report.warmth = Warmth::unable;
       if (!state.process) continue;
       report.pid = state.process->pid();
-      report.warmth = state.process->warmth();
+      if (!state.prints) report.warmth = state.process->warmth();
       const bool has_begun = report.warmth != Warmth::unsaid || now - state.started_at > kWarmUp;
       report.is_steady = has_begun && state.failure.empty() && state.frozen_looks == 0;
       report.stays_deaf = now - state.heard_at > kLongestPause;

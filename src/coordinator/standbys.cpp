@@ -20,7 +20,10 @@ class Receivers {
   // One that says nothing is trusted, unless the same command at the head shows that it has only not got that far.
   bool is_warm(MachineId id) const {
     const bool is_mute = on(id).warmth == Warmth::unsaid && on(head_).warmth == Warmth::unsaid;
-    return may_lead(id) && on(id).is_steady && (on(id).warmth == Warmth::warm || is_mute);
+    return may_lead(id) && on(id).is_steady && (on(id).warmth == Warmth::warm || is_mute || both_are_lossy(id));
+  }
+  bool both_are_lossy(MachineId id) const {
+    return on(id).warmth == Warmth::lossy && on(head_).warmth == Warmth::lossy;
   }
   bool is_ready(MachineId id) const { return is_sound(id) && is_warm(id); }
   // The first round that it has and the log lacks, or kForever.
@@ -31,7 +34,7 @@ class Receivers {
   bool has_samples(MachineId id) const {
     if (!may_lead(id) || on(id).pid == 0 || on(id).warmth == Warmth::unable) return false;
     if (id == head_ && reports_.short_of_disk(id)) return on(id).is_supplied;  // Or else its disk may be full.
-    return on(id).is_supplied || on(id).warmth == Warmth::warm || next_held(id) != kForever;
+    return on(id).is_supplied || on(id).warmth >= Warmth::lossy || next_held(id) != kForever;
   }
   bool is_of_use(MachineId id) const { return is_ready(id) || has_samples(id); }
 
@@ -48,7 +51,7 @@ class Receivers {
     if (!on(head_).failure.empty() && is_of_use(best_standby()) && best_standby() != head_) return best_standby();
     const MachineId fullest = std::ranges::min({head_, plan_.standby_of(feed_), plan_.reserve_of(feed_)}, {},
                                                [&](MachineId id) { return next_held(id); });
-    return on(head_).is_starved && fullest != head_ ? fullest : kNoMachine;
+    return on(head_).is_starved && fullest != head_ && !both_are_lossy(fullest) ? fullest : kNoMachine;
   }
 
   // Each source takes in a whole stream, so they are spread evenly. One that is running already is warm at once.

@@ -25,6 +25,7 @@ enum class Warmth : std::uint8_t {
   unable,  // Never, since it cannot tell which rounds its frames are for.
   deaf,    // It is getting no packets.
   cold,    // It lacks frames that the log does not have yet.
+  lossy,   // It is missing some of its packets, so it is no better than a head that is too.
   warm,
 };
 

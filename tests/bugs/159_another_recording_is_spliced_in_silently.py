@@ -4,13 +4,16 @@ docs/sources.md: "`cat recording` is safe".
 The graph is run on Monday's recording. Then its source is pointed at Tuesday's, and it is submitted again, with the graph's name as before. Nothing is
 refused and status is clean: the run ends as `done`, with Monday's samples in its first half and Tuesday's in its second, and `audit` says identical. Piped into
 `tidelock feed`, the same recording is refused at round 0."""
+# Cases: middle
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *
 
-N = 1000
+N = 12000 if "middle" in sys.argv else 1000
 with Lab() as c:
     c.cluster(3); nights = {name: os.urandom(2 * N * FRAME) for name in ("monday", "tuesday")}
+    if "middle" in sys.argv:  # They differ in one bit of the rounds that both have.
+        nights["tuesday"] = bytearray(nights["monday"][:N * FRAME] + nights["tuesday"][N * FRAME:]); nights["tuesday"][N * FRAME // 2] ^= 1
     for rounds, (name, frames) in zip((N, 2 * N), nights.items()):
         (c.root / name).write_bytes(frames); write_graph(c, f"cat {c.root / name}")
         r = c("submit", c.graph, "--machines", 3, "--rounds", rounds); done = until(lambda: c.saved() >= rounds, 15)

@@ -10,8 +10,8 @@
 namespace tidelock {
 
 // Lines on standard error, by which a source says whether it could take over without a loss. By Warmth.
-inline constexpr std::array<std::string_view, 5> kStandbyWords = {"", "standby: unable", "standby: deaf",
-                                                                  "standby: cold", "standby: warm"};
+inline constexpr std::array<std::string_view, 6> kStandbyWords = {
+    "", "standby: unable", "standby: deaf", "standby: cold", "standby: lossy", "standby: warm"};
 inline std::string_view standby_word(Warmth warmth) { return kStandbyWords.at(static_cast<std::size_t>(warmth)); }
 // Then a first round and an end: what it has for the log, without a break. That is believed for a second.
 inline constexpr std::string_view kStandbyHolds = "standby: holds ";

@@ -1,0 +1,14 @@
+# 363: a head that lost packets was kept, while its standby got them all
+
+A third of the samples were flagged for as long as the fault lasted.
+
+**Cause.** Only a gap of half a second counted as an outage, for which a receiver leaves its standby time to take over.
+
+**Fix.** A receiver that has lately lost over 1 packet in 100, or 10 ms on end, says `standby: lossy`. At the head it then waits at every gap as at an outage, so the head goes to a standby that has the samples.
+A lossy standby is warm only beside a lossy head, so the head does not come back, nor go to and fro when the packets are lost before they reach either.
+
+**Test.** `tests/bugs/363_*.py`, and `Packets.AStreamIsLossyForAWhileAfterMoreThanOneInAHundredWereLost`.
+
+**Cost.** With a standby, a feed is 1.5 s late while it is lossy, and 0.25 s after a lone lost packet. A smaller loss at the head is flagged and counted, as each would cost a new epoch.
+
+**Found by** its author, while fixing 151.
