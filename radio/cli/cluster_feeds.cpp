@@ -60,6 +60,7 @@ void ClusterFeeds::report(const Status& status) {
   radio::Progress progress = {.now = session_.loop().now(), .filtered = kForever, .rounds = status.options.rounds};
   for (const LogStatus& log : status.logs) {
     if (log.is_feed) progress.acked[log.name] = log.committed;
+    if (log.source_catches_up) progress.catching_up.insert(log.name);
   }
   if (status.nodes.empty() || progress.acked.empty()) return;  // A coordinator that has only just taken over.
   for (const radio::Input& input : correlator_.inputs) {

@@ -113,12 +113,12 @@ int print_graph(const Options& options) {
   plan_array(options, design);
   plan_sky(options, design);
   const Catalog catalog = plan_stages(options, design);
-  const std::string text = radio::write_graph(design);
-  const Graph graph = parse_graph(text, "the graph", catalog);
+  std::string text = radio::write_graph(design);
+  Graph graph = parse_graph(text, "the graph", catalog);
+  design.moving_window = radio::needs_moving_window(radio::Correlator::in(graph));
+  if (design.moving_window) graph = parse_graph(text = radio::write_graph(design), "the graph", catalog);
   const auto correlator = radio::Correlator::in(graph);
   radio::check_fringes(correlator);
-  if (const std::string doubt = doubt_about_channels(correlator); !doubt.empty())
-    fmt::print(stderr, "warning: {}\n", doubt);
   write_fully(STDOUT_FILENO, std::as_bytes(std::span(text)));
   fmt::print(stderr, "{} nodes, {} links, {:g} rounds/s; K integrations take {} + {} K rounds\n", graph.nodes.size(),
              graph.links.size(), graph.rate, correlator.first_slice(0), correlator.integration_rounds);

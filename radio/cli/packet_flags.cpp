@@ -69,11 +69,13 @@ std::unique_ptr<radio::Receiver> PacketFlags::make_receiver(const Graph& graph, 
     throw BadInput("the packets do not say how many samples make a second; give --sample-rate");
   }
   const bool needs_origin = logged && pcap.empty();
+  stream.needs_start = logged && from > 0;
   std::unique_ptr<radio::Depacketiser> depacketiser;
-  // With no correlator to say, VDIF is taken for complex: that errs towards holding more.
+  // With no correlator to say, VDIF is taken for complex until its packets do: that errs towards holding more.
   double sample_bytes = stream.choice.real == true ? 1 : 2;
   if (format == "spead") {
-    const radio::MeerkatOptions options = resolve_meerkat(*this, stream);
+    radio::MeerkatOptions options = resolve_meerkat(*this, stream);
+    options.needs_first_sample = stream.needs_start;
     if (needs_origin && !options.first_sample)
       throw BadInput("say where round 0 is, with --sync-time or --first-sample");
     depacketiser = std::make_unique<radio::MeerkatDepacketiser>(options);

@@ -123,10 +123,15 @@ int receive(const Options& options) {
   if (!from || session.view().plan().ended()) throw Failure("the run has ended");
 
   const auto receiver = options.packets.make_receiver(graph, *from, frame_bytes, true);
-  if (options.packets.pcap.empty()) {
-    expect_stream(receiver->sequencer(), session.view(), log, *from,
-                  options.packets.vdif.resolve(graph, *from, frame_bytes), receiver->bytes_per_s());
-  }
+  const radio::VdifOptions stream = options.packets.vdif.resolve(graph, *from, frame_bytes);
+  if (options.packets.pcap.empty())
+    expect_stream(receiver->sequencer(), session.view(), log, *from, stream, receiver->bytes_per_s());
+  // Again and again, since the wall clock may be set, or the other may stand still.
+  const Ticker clock_reader(session.loop(), 100ms, [&] {
+    if (!stream.start || !options.packets.pcap.empty() || receiver->tally().taken == 0) return;
+    const double age_s = to_seconds(session.loop().unix_time()) - static_cast<double>(*stream.start);
+    if (age_s > 0) receiver->sequencer().set_origin(session.loop().now() - from_seconds(age_s));
+  });
   radio::Forwarder forwarder(session.view(), log, receiver->backlog());
   Progress progress(options.json, intake, receiver->backlog(), forwarder);
   std::optional<Ticker> teller;

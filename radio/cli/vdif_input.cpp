@@ -24,17 +24,15 @@ void convert_standard_input(const radio::VdifOptions& options, int output) {
   if (!converter.advice().empty()) fmt::print(stderr, "{}\n", converter.advice());
 }
 
-bool VdifPipe::is_flagged(ByteView frame) const {
-  return std::ranges::all_of(frame, [](std::byte value) { return value == radio::kFlagByte; });
-}
-
 VdifPipe::VdifPipe(radio::VdifOptions options) {
-  // A live stream that comes back after an outage agrees with UTC, or with the flags that were logged for it meanwhile.
-  options.vouches = [logged = logged_, bytes = options.round_bytes, most_s = options.max_gap_s,
-                     rate = options.sample_rate](radio::Position position, std::int64_t second) {
-    const std::int64_t now = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
-    const double beyond_log = static_cast<double>(position) - static_cast<double>(*logged * bytes);
-    return std::abs(second - now) <= most_s || beyond_log <= static_cast<double>(rate) * most_s;
+  options.needs_start = options.from > 0;
+  // The log's end is asked for while the input is idle, so this waits for the second answer, which is a fresh one.
+  options.is_logged = [logged = logged_, bytes = options.round_bytes](radio::Position position) {
+    const auto is_far_enough = [&] { return position <= radio::position_of_round(logged->end, bytes); };
+    const std::uint64_t fresh = logged->answers + 2;
+    for (int tries = 0; tries < 1000 && !is_far_enough() && logged->answers < fresh; ++tries)
+      std::this_thread::sleep_for(10ms);
+    return is_far_enough();
   };
   Pipe pipe = make_pipe();
   frames_ = std::move(pipe.reading);

@@ -18,11 +18,15 @@ class VdifPipe final : public Decoder {
   explicit VdifPipe(radio::VdifOptions options);
   int fd() const override { return frames_.get(); }
   void finish() override { outcome_.get(); }
-  bool is_flagged(ByteView frame) const override;
-  void note_logged(Round end) override { *logged_ = end; }
+  void note_logged(Round end) override { logged_->end = end, ++logged_->answers; }
 
  private:
-  std::shared_ptr<std::atomic<Round>> logged_ = std::make_shared<std::atomic<Round>>(0);
+  struct Logged {
+    std::atomic<Round> end;
+    std::atomic<std::uint64_t> answers;
+  };
+
+  std::shared_ptr<Logged> logged_ = std::make_shared<Logged>();
   Fd frames_;
   std::future<void> outcome_;
 };

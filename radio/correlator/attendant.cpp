@@ -20,6 +20,7 @@ void Attendant::observe(Progress progress) {
     const auto acked = progress_.acked.find(input.name);
     if (acked == progress_.acked.end()) continue;
     Antenna& antenna = antennas_.try_emplace(input.name, Antenna{.acked = acked->second}).first->second;
+    if (progress_.catching_up.contains(input.name)) antenna.heard_at = progress_.now;
     if (acked->second <= antenna.acked) continue;
     antenna.acked = acked->second;
     antenna.silent_since.reset();
@@ -102,7 +103,7 @@ void Attendant::watch(const std::string& name, Antenna& antenna, bool suspect) {
 void Attendant::stand_in_for(const std::string& name, Antenna& antenna, Round array_round) {
   const Time now = progress_.now;
   const FeedWriter& writer = *antenna.stand_in;
-  const bool back = writer.refused_at() || antenna.acked > writer.end();
+  const bool back = writer.refused_at() || antenna.acked > writer.end() || progress_.catching_up.contains(name);
   if (back || now > antenna.answered_at + kPatience) {
     say_(back ? name + " is back" : name + " may be back, since its log is slow to answer");
     antenna.stand_in.reset();

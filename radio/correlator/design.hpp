@@ -31,6 +31,7 @@ struct Design {
   std::string telescope;
   double dish_m = 1;
   bool real = false;
+  bool moving_window = false;  // See needs_moving_window().
   std::size_t channels = 128;
   std::size_t taps = 4;
   Round integration = 20000;

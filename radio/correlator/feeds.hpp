@@ -28,6 +28,7 @@ struct Progress {
   std::map<std::string, Round> acked;  // By feed.
   Round filtered = 0;                  // By the slowest filter bank. It sets the pace if no antenna is a feed.
   std::set<std::string> held_back;     // Feeds whose sources the cluster reads no further, until the graph goes on.
+  std::set<std::string> catching_up;   // Feeds whose sources are printing rounds that the log has.
   Round rounds = kForever;             // At which the run ends.
 };
 

@@ -52,13 +52,10 @@ void check_fringes(const Correlator& correlator, double extra_rate) {
                       : fmt::format("make them {:g} Hz wide, or leave out the furthest antennas", enough_hz)));
 }
 
-std::string doubt_about_channels(const Correlator& correlator) {
+bool needs_moving_window(const Correlator& correlator) {
   const double samples = longest_baseline_m(correlator, false) / kLightSpeed * correlator.observation.bandwidth_hz;
   const double loss = delay_loss(correlator.taps, std::min(samples, 1.0) / static_cast<double>(correlator.channels));
-  if (loss <= kMostLoss) return "";
-  return fmt::format(
-      "with only {} channels, a baseline can lose {:.1f}% of its flux; twice as many lose a quarter of that",
-      correlator.channels, 100 * loss);
+  return loss > kMostLoss;
 }
 
 }  // namespace tidelock::radio

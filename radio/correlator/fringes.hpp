@@ -11,7 +11,7 @@ namespace tidelock::radio {
 void check_fringes(const Correlator& correlator, double extra_rate = 0);
 
 // The part of a delay that is less than a sample is made up for only in the middle of each channel, which matters if
-// they are very few. A warning if that could cost a baseline as much, or else nothing.
-std::string doubt_about_channels(const Correlator& correlator);
+// they are very few. Whether that could cost a baseline as much.
+bool needs_moving_window(const Correlator& correlator);
 
 }  // namespace tidelock::radio

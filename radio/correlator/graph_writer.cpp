@@ -139,8 +139,9 @@ class Writer {
     const Node voltages = add_user_stages({name}, design_.voltage_stages, "voltages", input);
     Node filter = {"filter_" + name, voltages.path + hop_};
     node(filter.name, "filter_bank",
-         fmt::format("{}, real = {}, taps = {}, max_delay = {}, lag = {}{}{}", place, design_.real, design_.taps,
-                     max_delay(), filter.path.delay, time_slices(), bandpass_of(input)));
+         fmt::format("{}, real = {}, taps = {}, max_delay = {}, lag = {}{}{}{}", place, design_.real, design_.taps,
+                     max_delay(), filter.path.delay, time_slices(), bandpass_of(input),
+                     design_.moving_window ? ", moving_window = true" : ""));
     link(voltages.name, filter.name, frame_bytes());
     link_control(filter);
     if (design_.spectrum_stages.empty()) return filter;

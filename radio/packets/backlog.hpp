@@ -27,6 +27,7 @@ class Backlog {
   // Shorter gaps have lately made up more than 1% of the stream, or 10 ms at once.
   bool is_lossy() const { return recent_loss_ >= static_cast<double>(outage_bytes_) / 50; }
 
+  void set_outage_bytes(Position bytes) { outage_bytes_ = bytes; }
   void flag_up_to(Position position);
   // False if it is full, and has flagged them instead.
   [[nodiscard]] bool append(Buffer values);

@@ -35,6 +35,7 @@ struct Signature {
   IpAddress sender;
   std::uint64_t station = 0;
   Position size = 0;
+  std::uint64_t bytes_per_s = 0;  // If the packets have a say in that.
   bool operator==(const Signature&) const = default;
 };
 

@@ -72,6 +72,12 @@ std::optional<Samples> MeerkatDepacketiser::take(const Datagram& datagram, Tally
   if (*digitiser % 2 != options_.polarisation) {
     return tally.leave_out(&Tally::foreign, fmt::format("it is of --polarisation {}", *digitiser % 2));
   }
+  if (!options_.first_sample && options_.needs_first_sample) {
+    throw BadInput(
+        fmt::format("the feed has rounds already, so say where round 0 is, with --sync-time or --first-sample; "
+                    "this stream begins at {}",
+                    *stamp));
+  }
   if (!options_.first_sample) options_.first_sample = *stamp;
   // Stamps have 48 bits, and wrap, so it is the nearest to the stream that has this stamp.
   const Position sample = near_ + (static_cast<Position>((*stamp - *options_.first_sample - near_) << 16) >> 16);

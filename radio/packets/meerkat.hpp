@@ -10,6 +10,7 @@ struct MeerkatOptions {
   std::optional<std::uint64_t> first_sample;  // The time stamp of round 0. By default, that of the first heap.
   std::uint32_t shift = 2;                    // The low bits that are rounded off, to fit a byte.
   bool wide = false;                          // Keep all the bits instead, in a little-endian 16.
+  bool needs_first_sample = false;            // The feed has rounds, so the first heap may not be its first.
 };
 
 class MeerkatDepacketiser final : public Depacketiser {

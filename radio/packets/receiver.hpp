@@ -6,8 +6,6 @@
 
 namespace tidelock::radio {
 
-inline constexpr Duration kOutage = 500ms;  // No shorter than the wait that it costs, so that such waits cannot add up.
-
 struct ReceiverOptions {
   std::size_t round_bytes = 4096;
   Round from = 0;

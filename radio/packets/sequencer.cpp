@@ -43,17 +43,23 @@ double Sequencer::lead(const Samples& samples, Time now, const Fix& fix) const {
 double Sequencer::seconds_ahead(const Samples& samples, Time now) const {
   const auto vouches = [&](const Fix& fix) { return std::abs(lead(samples, now, fix)) < to_seconds(options_.max_gap); };
   if (!has_flowed_ && std::ranges::any_of(expected_, vouches)) return 0;
-  const auto ahead_of = [&](const Fix& fix) {
-    return lead(samples, now, fix) - (kClockTolerance - 1) * to_seconds(now - fix.time);
-  };
-  return std::min(ahead_of(*fix_), ahead_of(earlier_fix_)) - reach(samples) / options_.bytes_per_s;
+  if (is_on_time(samples, now)) return 0;
+  const double drift_s = (kClockTolerance - 1) * to_seconds(now - fix_->time);
+  return lead(samples, now, *fix_) - drift_s - reach(samples) / options_.bytes_per_s;
+}
+
+bool Sequencer::is_on_time(const Samples& samples, Time arrival) const {
+  return utc_ && std::abs(lead(samples, arrival, *utc_)) < kJitterSeconds;
 }
 
 // Clocks drift, so the allowance grows with time. Stamps that have been refused must not grow into it.
 bool Sequencer::has_jumped(const Samples& samples, Time arrival) {
+  if (is_on_time(samples, arrival)) return false;
   const bool goes_on = refused_ && arrival - refused_->time < kFixLifetime && is_far(samples) &&
                        std::abs(lead(samples, arrival, *refused_)) < kJitterSeconds / 2;
-  if (!goes_on && seconds_ahead(samples, arrival) <= kJitterSeconds) return false;
+  // Arrivals say little of a stream that is outrunning the clock.
+  const double allowed_s = gained_s_ > kJitterSeconds ? to_seconds(options_.hold) : kJitterSeconds;
+  if (!goes_on && seconds_ahead(samples, arrival) <= allowed_s) return false;
   if (has_flowed_) refused_ = {samples.position, arrival};
   return true;
 }
@@ -64,22 +70,25 @@ std::string Sequencer::why_early(const Samples& samples) const {
                      has_flowed_ ? ", and ahead of this host's clock" : "; if that is right, raise --max-gap");
 }
 
-// A packet that was held up says too little, so the one that came soonest is kept for a while.
+// A packet that was held up says too little, so the one that came soonest is kept, but for what clocks can drift.
 void Sequencer::note_fix(const Samples& samples, Time arrival) {
-  const Fix fix{samples.position, arrival};
-  if (!has_flowed_ || arrival - fixes_since_ > kFixLifetime) {
-    earlier_fix_ = std::exchange(has_flowed_, true) ? *fix_ : fix;
-    fixes_since_ = arrival;
-    fix_ = fix;
-  } else if (lead(samples, arrival, *fix_) >= 0) {
-    fix_ = fix;
-  }
+  const double lead_s = lead(samples, arrival, *fix_);
+  const double age_s = to_seconds(arrival - fix_->time);
+  if (has_flowed_ && lead_s < -(kClockTolerance - 1) * age_s) return;
+  if (std::exchange(has_flowed_, true)) gained_s_ = std::clamp(gained_s_ + lead_s - age_s / 10, 0.0, 1.0);
+  fix_ = {samples.position, arrival};
 }
 
 bool Sequencer::is_witnessed() const {
   if (std::ssize(waiting_) < kWitnesses) return false;
   const Samples& first = waiting_.begin()->second.samples;
   return static_cast<double>(std::next(waiting_.begin(), kWitnesses - 1)->first - first.position) <= reach(first);
+}
+
+void Sequencer::take_rate(const Signature& signature) {
+  if (signature_ || signature.bytes_per_s == 0) return;
+  options_.bytes_per_s = static_cast<double>(signature.bytes_per_s);
+  backlog_.set_outage_bytes(static_cast<Position>(options_.bytes_per_s * to_seconds(kOutage)));
 }
 
 void Sequencer::unwrap(Samples& samples, Time arrival) const {
@@ -123,6 +132,7 @@ bool Sequencer::is_stray(const Samples& samples) const {
 void Sequencer::add(Samples samples, Time arrival) {
   advance(arrival);
   if (done()) return;
+  take_rate(samples.signature);
   if (!has_flowed_ && samples.wrap > 0) unwrap(samples, arrival);
   const double from_next_s = static_cast<double>(samples.position - backlog_.end()) / options_.bytes_per_s;
   if (samples.end() <= first_ && !signature_) {
@@ -139,7 +149,13 @@ void Sequencer::add(Samples samples, Time arrival) {
     if (!signature_ && !samples.values.empty()) note_candidate(samples, arrival);
     if (const auto twin = waiting_.find(samples.position); twin != waiting_.end()) {
       ++tally_.stale;
-      if (!twin->second.samples.values.empty()) return;
+      Samples& first = twin->second.samples;
+      const bool differ = !samples.values.empty() && !std::ranges::equal(first.values.view(), samples.values.view());
+      if (!first.values.empty()) {
+        // One of the two has a wrong stamp.
+        if (differ && first.signature == samples.signature) first.values = {};
+        return;
+      }
       waiting_bytes_ -= twin->second.samples.size();
       waiting_.erase(twin);
     }
@@ -151,7 +167,7 @@ void Sequencer::add(Samples samples, Time arrival) {
 }
 
 void Sequencer::advance(Time now) {
-  if (!fix_) fix_ = earlier_fix_ = {first_, now - options_.max_gap};
+  if (!fix_) fix_ = {first_, now - options_.max_gap};
   now_ = now;
   while (!waiting_.empty() && !done() && release_or_drop_first(now)) {
   }
@@ -175,7 +191,7 @@ bool Sequencer::release_or_drop_first(Time now) {
         now - std::max(latest_, arrival) >= options_.patience || waiting_bytes_ > options_.hold_bytes();
     if (!overdue) return false;
     if (has_jumped(samples, arrival)) return drop(waiting_.begin(), &Tally::early, why_early(samples)), true;
-    if (seconds_ahead(samples, now) > 0) return false;
+    if (!is_on_time(samples, arrival) && seconds_ahead(samples, now) > 0) return false;
     if (is_far(samples) && !is_witnessed()) {
       if (std::ssize(waiting_) < kWitnesses) return false;
       return drop(waiting_.begin()), true;  // It stands in the way of those that may agree.
@@ -193,6 +209,7 @@ void Sequencer::release_first() {
   if (gap > 0) tally_.missing += divide_up(gap, samples.size());
   if (gap <= 0) note_fix(samples, arrival);  // A lone packet after a gap may be an old one, sent again.
   latest_ = std::max(latest_, arrival);
+  take_rate(samples.signature);
   if (!samples.values.empty()) signature_ = samples.signature;
 
   backlog_.flag_up_to(backlog_.end() + gap);

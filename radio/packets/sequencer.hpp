@@ -14,6 +14,8 @@
 
 namespace tidelock::radio {
 
+inline constexpr Duration kOutage = 500ms;  // No shorter than the wait that it costs, so that such waits cannot add up.
+
 struct SequencerOptions {
   double bytes_per_s = 0;
   Position end = kFar;
@@ -31,6 +33,8 @@ class Sequencer {
   // The stream is likely to have been there at that time. So the first packets are believed if they agree with that to
   // within `max_gap`, however long the log has gone without.
   void expect(Position position, Time time) { expected_.push_back({position, time}); }
+  // Position 0 was sampled then, by UTC. Packets that agree with that have not jumped, however late the others were.
+  void set_origin(Time time) { utc_ = {0, time}; }
   void add(Samples samples, Time arrival);
   // No packet that arrived before `now` is still to be added.
   void advance(Time now);
@@ -58,12 +62,14 @@ class Sequencer {
     std::ptrdiff_t packets = 0;
   };
 
+  void take_rate(const Signature& signature);
   void unwrap(Samples& samples, Time arrival) const;
   void note_candidate(const Samples& samples, Time arrival);
   bool is_ambiguous() const;
   bool is_stray(const Samples& samples) const;
   double reach(const Samples& samples) const;
   double lead(const Samples& samples, Time now, const Fix& fix) const;
+  bool is_on_time(const Samples& samples, Time arrival) const;
   bool has_jumped(const Samples& samples, Time arrival);
   std::string why_early(const Samples& samples) const;
   void note_fix(const Samples& samples, Time arrival);
@@ -84,8 +90,8 @@ class Sequencer {
   Queue waiting_;
   std::size_t waiting_bytes_ = 0;
   std::optional<Fix> fix_;
-  Fix earlier_fix_;
-  Time fixes_since_{};
+  std::optional<Fix> utc_;
+  double gained_s_ = 0;      // On the clock, lately.
   bool has_flowed_ = false;  // A packet has followed on from another, so those two are of the stream itself.
   std::vector<Fix> expected_;
   std::optional<Fix> refused_;          // The latest packet whose stamp had jumped.

@@ -35,10 +35,11 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
     if (!misfit.empty()) return tally.leave_out(&Tally::malformed, misfit);
   }
   if (!options_.start && header.invalid) return tally.leave_out(&Tally::before, "it is marked invalid");
-  if (!options_.start) options_.start = header.unix_time();
+  if (!options_.start) options_.start = start_by_default(options_, header);
 
-  Samples samples{header.position(*options_.start, options_.sample_rate),
-                  {datagram.sender, format.station, static_cast<Position>(format.values())}};
+  Samples samples{
+      header.position(*options_.start, options_.sample_rate),
+      {datagram.sender, format.station, static_cast<Position>(format.values()), options_.sample_rate * format.parts}};
   if (header.invalid) return samples;
   samples.values = Buffer::build(format.values(), [&](std::span<std::byte> values) {
     if (!decoder_.decode(format, frame.subspan(format.header_bytes), values)) tally.saturated += values.size();

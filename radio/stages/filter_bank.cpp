@@ -5,7 +5,8 @@
 //   params  those of an Observation and a Schedule; `position`; `input`, the number that corrections know it by; `lag`;
 //           `taps`; `time_slices`; `real`, if the voltages are; `max_delay`, in samples, the same for all antennas; and
 //           what holds until a correction changes it: `gain`, `phase`, `delay`, and `bandpass`, which has a first
-//           channel, a last channel, a gain and a phase for each of any number of ranges; `orders`: see orders.hpp
+//           channel, a last channel, a gain and a phase for each of any number of ranges; `orders`: see orders.hpp;
+//           `moving_window`, which very few channels need: the window then follows the remainder of the delay too
 //
 // Every antenna is held back by max_delay samples, give or take its own delay. The whole samples of that are taken
 // from a ring, and the remainder is a phase slope across the channels. A delay beyond max_delay flags the input, and
@@ -73,6 +74,7 @@ class FilterBank : public Stage {
         lag_(setup.get("lag")),
         max_delay_(setup.get("max_delay")),
         time_slices_(time_slices(setup)),
+        moves_window_(setup.params.contains("moving_window") && setup.get<bool>("moving_window")),
         gains_(setup.input_bytes[0] / sizeof(Cell)),
         cells_(gains_.size()),
         polyphase_(gains_.size(), setup.get("taps"), setup.get<bool>("real")),
@@ -134,6 +136,7 @@ class FilterBank : public Stage {
 
     read_ring(head + frame_samples(), max_delay_ + static_cast<std::int64_t>(whole));
     set_gains(correction.gain, correction.phase_deg / 360 - early * observation_.frequency_hz, samples - whole);
+    if (moves_window_) polyphase_.shift_window(samples - whole);
     const auto fringe = fringe_turns(advance_rate(position_, centre) - correction.delay_rate);
     polyphase_.channelise(delayed_, gains_, fringe ? &*fringe : nullptr, cells);
     flag_masked_channels(cells);
@@ -185,6 +188,7 @@ class FilterBank : public Stage {
   const Round lag_;
   const std::int64_t max_delay_;
   const std::size_t time_slices_;
+  const bool moves_window_;
   std::vector<Complex> gains_;
   std::vector<Cell> cells_;
   Polyphase polyphase_;
@@ -216,18 +220,22 @@ Cost cost(const Setup& setup) {
 }  // namespace
 
 StageType filter_bank_type() {
-  const std::vector<Parameter> own = {{"position", Kind::reals},
-                                      {"input", Kind::integer, std::nullopt, 0, kMaxInputs - 1},
-                                      lag_parameter(),
-                                      {"taps", Kind::integer, 4, 1, kMaxTaps},
-                                      time_slices_parameter(),
-                                      {"real", Kind::boolean, false},
-                                      {"max_delay", Kind::integer, 1024, 0, 1 << 26},
-                                      {"gain", Kind::real, 1.0},
-                                      {"phase", Kind::real, 0.0},
-                                      {"delay", Kind::real, 0.0},
-                                      {"bandpass", Kind::reals, std::vector<double>{}},
-                                      orders_parameter()};
+  const std::vector<Parameter> own = {
+      {"position", Kind::reals},
+      {"input", Kind::integer, std::nullopt, 0, kMaxInputs - 1},
+      lag_parameter(),
+      {"taps", Kind::integer, 4, 1, kMaxTaps},
+      time_slices_parameter(),
+      {"real", Kind::boolean, false},
+      // Gains up to 9% of the flux with 4 channels, and nothing worth its time with many. `correlator` turns it on
+      // where 2% could be lost. See journal/bug-366-few-channels-lose-flux.md.
+      {"moving_window", Kind::boolean, false},
+      {"max_delay", Kind::integer, 1024, 0, 1 << 26},
+      {"gain", Kind::real, 1.0},
+      {"phase", Kind::real, 0.0},
+      {"delay", Kind::real, 0.0},
+      {"bandpass", Kind::reals, std::vector<double>{}},
+      orders_parameter()};
   return {.name = "filter_bank",
           .inputs = {1, 2},
           .ports = {1},

@@ -11,11 +11,11 @@ namespace {
 
 constexpr std::size_t kPointsATap = 64;  // For working out losses.
 
-std::vector<double> windowed_sinc(std::size_t length, std::size_t taps, double energy) {
+std::vector<double> windowed_sinc(std::size_t length, std::size_t taps, double energy, double shift = 0) {
   std::vector<double> weights(length);
   double sum_of_squares = 0;
   for (std::size_t n = 0; n < length; ++n) {
-    const double x = (static_cast<double>(n) + 0.5) / static_cast<double>(length);
+    const double x = (static_cast<double>(n) + 0.5 + shift) / static_cast<double>(length);
     weights[n] = (1 - phasor(x).re) * sinc((x - 0.5) * static_cast<double>(taps));
     sum_of_squares += weights[n] * weights[n];
   }
@@ -74,16 +74,23 @@ double delay_loss(std::size_t taps, double spectra) {
 
 Polyphase::Polyphase(std::size_t channels, std::size_t taps, bool real)
     : channels_(channels), taps_(taps), real_(real), reversed_(channels), scratch_(channels) {
-  const std::size_t per_sample = real ? 2 : 1;
-  const std::vector<double> weights =
-      windowed_sinc(per_sample * taps * channels, taps, static_cast<double>(per_sample));
+  shift_window(0);
   for (std::size_t point = 0; point < channels; ++point) {
-    for (std::size_t tap = 0; tap < taps; ++tap) {
-      const std::size_t n = per_sample * (tap * channels + point);
-      window_.push_back({static_cast<float>(weights[n]), static_cast<float>(weights[n + per_sample - 1])});
-    }
     twiddles_.push_back(narrowed(phasor(-0.5 * static_cast<double>(point) / static_cast<double>(channels))));
     reversed_[point] = static_cast<std::uint16_t>(reversed_[point / 2] / 2 + point % 2 * (channels / 2));
+  }
+}
+
+void Polyphase::shift_window(double samples) {
+  const std::size_t per_sample = real_ ? 2 : 1;
+  const auto scale = static_cast<double>(per_sample);
+  const std::vector<double> weights = windowed_sinc(per_sample * taps_ * channels_, taps_, scale, scale * samples);
+  window_.clear();
+  for (std::size_t point = 0; point < channels_; ++point) {
+    for (std::size_t tap = 0; tap < taps_; ++tap) {
+      const std::size_t n = per_sample * (tap * channels_ + point);
+      window_.push_back({static_cast<float>(weights[n]), static_cast<float>(weights[n + per_sample - 1])});
+    }
   }
 }
 

@@ -20,6 +20,9 @@ class Polyphase {
   // In bandwidths from the frequency that the receiver mixes down to 0.
   double first_channel() const { return real_ ? 0 : -0.5; }
 
+  // Moves the window as if the signal were later by that part of a sample. Gains can do so only for a channel's middle.
+  void shift_window(double samples);
+
   // A spectrum is flagged if any sample under its window is. All are saturated if the digitiser was.
   void channelise(std::span<const Sample> samples, std::span<const Complex> gains, const FringeTurns* fringe,
                   std::span<Cell> cells);

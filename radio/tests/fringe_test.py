@@ -1,6 +1,5 @@
 """Narrow channels on long baselines: the fringe turns a long way in each round."""
 # Cores: 1
-import re
 import unittest
 
 import numpy as np
@@ -58,14 +57,14 @@ class Fringes(Scratch):
         self.assertEqual((done.returncode, done.stdout), (2, b""))
         self.assertRegex(done.stderr, r"would lose 2\.\d% of the flux; make them 2000 Hz wide")
 
-    def test_very_few_channels_bring_a_warning_of_what_the_worst_baseline_loses(self):
+    def test_with_very_few_channels_the_worst_baseline_keeps_its_flux_too(self):
         sky = self.write_sky([dict(ra_deg=170, dec_deg=-50, flux=3)])
-        options = "--inputs", 24, "--integration", 4096, "--centre", "170,-50", "--simulate", "--sky", sky
-        self.assertNotIn("warning", attempt("correlator", *options, "--channels", 16).stderr)
-        warned = float(re.search(r"can lose (\S+)%", attempt("correlator", *options, "--channels", 4).stderr)[1]) / 100
-        self.design(*options, "--channels", 4)
-        kept = abs(taql(f"select DATA from {self.export(self.simulate(1))} where ANTENNA1 != ANTENNA2").getcol("DATA")[:, 2]) / 3
-        self.assertAlmostEqual(1 - kept.min(), warned, delta=0.015)
+        for channels in (4, 8, 16):
+            self.design("--inputs", 24, "--integration", 4096, "--centre", "170,-50", "--simulate", "--sky", sky, "--channels", channels)
+            data = taql(f"select DATA from {self.export(self.simulate(1))} where ANTENNA1 != ANTENNA2").getcol("DATA")
+            kept = abs(data[:, channels // 2]) / 3
+            print(channels, "channels kept", kept.min(), "to", kept.max())
+            np.testing.assert_allclose(kept, 1, atol=0.02)
 
 
 if __name__ == "__main__":

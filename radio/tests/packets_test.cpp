@@ -162,6 +162,30 @@ TEST_F(Packets, ALossInABurstThatWasHeldUpIsNoJump) {
   EXPECT_EQ(tally().early, 0);
 }
 
+TEST_F(Packets, NorIsTheEndOfAQueueThatHasStoodForMinutes) {
+  stream(0, 100), wait(600ms), stream(100, 100'000);
+  receiver->backlog().forget_before(first = 100'000), stream(100'600, 100'700);
+  EXPECT_EQ(ready(), 100'700);
+}
+
+TEST_F(Packets, NorAreStampsThatHaveComeToAgreeWithUtc) {
+  receiver->sequencer().set_origin(now - 30s);
+  stream(0, 100), stream(30'100, 30'200);
+  EXPECT_EQ(ready(), 30'200);
+}
+
+TEST_F(Packets, NorIsAGapInACaptureWhoseTimesAreAllTheSame) {
+  for (Position number = 0; number < 3000; ++number) number < 1000 || number >= 2000 ? send(number) : void();
+  receiver->sequencer().finish();
+  EXPECT_EQ(ready(), 3000);
+  EXPECT_EQ(tally().taken, 2000);
+}
+
+TEST_F(Packets, TwoWithOneStampAndOtherSamplesAreBothLeftOut) {
+  send(0), send(2, 111), send(2), send(1), send(3);
+  EXPECT_THAT(rounds(), ElementsAre(0, 1, kFlag, 3));
+}
+
 TEST_F(Packets, TheWallClockVouchesForALateStartAndForNoLaterJump) {
   receiver->sequencer().expect(0, now - 1000s);
   stream(100'000, 100'100);

@@ -1,5 +1,6 @@
 #include "radio/vdif/vdif_converter.hpp"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 #include <array>
@@ -25,6 +26,13 @@ const char* guess(std::uint32_t first_word) {
 }
 
 }  // namespace
+
+std::int64_t start_by_default(const VdifOptions& options, const VdifHeader& first) {
+  if (!options.needs_start) return first.unix_time();
+  throw BadInput(
+      fmt::format("the feed has rounds already, so say when round 0 is, with --start; this stream begins at {:%FT%T}",
+                  fmt::gmtime(static_cast<std::time_t>(first.unix_time()))));
+}
 
 VdifConverter::VdifConverter(const VdifOptions& options, Sink sink)
     : options_(options),
@@ -68,6 +76,7 @@ void VdifConverter::push(ByteView bytes) {
 
 void VdifConverter::finish() {
   if (done()) return;
+  drop_strays_at_the_end();
   while (!held_.empty()) release_first();
   if (!done() && !unparsed_.empty()) refuse_damage(fmt::format("it is cut short, after {} bytes", unparsed_.size()));
   if (counts_.frames + counts_.invalid == 0) refuse_absent_thread();
@@ -106,7 +115,7 @@ void VdifConverter::take(const VdifHeader& header, ByteView payload) {
     }
     return;
   }
-  if (!options_.start) options_.start = header.unix_time();
+  if (!options_.start) options_.start = start_by_default(options_, header);
   if (const std::string problem = misfit(header); !problem.empty()) refuse(problem);
   ++counts_.frames;
   std::vector<std::byte> values(header.format.values());
@@ -122,14 +131,21 @@ std::string VdifConverter::misfit(const VdifHeader& header) const {
   const double gap_s =
       static_cast<double>(position_of(header) - next_) / static_cast<double>(options_.sample_rate * format.parts);
   const bool before_the_feed = next_ == first_ && gap_s < 0;
-  if (std::abs(gap_s) > options_.max_gap_s && !before_the_feed) {
-    const bool may_be_an_outage = gap_s > 0 && gap_s < kLongestOutageSeconds && next_ > 0 && options_.vouches;
-    if (may_be_an_outage && options_.vouches(position_of(header), header.unix_time())) return {};
+  if (std::abs(gap_s) > options_.max_gap_s && !before_the_feed && !is_after_an_outage(header, gap_s)) {
     return fmt::format(
         "its time, {} s since 1970, is {:+.0f} s from that of round {}; if that is right, raise --max-gap",
         header.unix_time(), gap_s, next_ / options_.round_bytes);
   }
   return {};
+}
+
+// At round 0 UTC proves nothing, since the start may be wrong.
+bool VdifConverter::is_after_an_outage(const VdifHeader& header, double gap_s) const {
+  if (!options_.is_logged || header.invalid || gap_s < 0 || gap_s > kLongestOutageSeconds) return false;
+  const std::int64_t now = std::chrono::system_clock::to_time_t(std::chrono::system_clock::now());
+  const auto most = static_cast<Position>(options_.max_gap_s * options_.sample_rate * header.format.parts);
+  return (next_ > 0 && std::abs(header.unix_time() - now) <= options_.max_gap_s) ||
+         options_.is_logged(position_of(header) - most);
 }
 
 // The stamp of an invalid frame may be rubbish too. Believed, it would have true frames given up for lost.
@@ -141,21 +157,47 @@ bool VdifConverter::follows_on(const VdifHeader& header) const {
 void VdifConverter::hold(Position position, std::vector<std::byte> values) {
   const Position end = position + std::ssize(values);
   if (end <= first_) return;
-  if (const auto same = held_.find(position); same != held_.end() && same->second.front() == kFlagByte) {
-    held_.erase(same);
+  if (end <= next_) return void(++counts_.dropped);
+  if (const auto same = held_.find(position); same != held_.end()) {
     ++counts_.dropped;
+    std::vector<std::byte>& first = same->second.values;
+    if (first.front() == kFlagByte) {
+      first = std::move(values);
+    } else if (values.front() != kFlagByte && values != first) {
+      std::ranges::fill(first, kFlagByte);  // One of the two has a wrong stamp.
+    }
+    return;
   }
-  if (end <= next_ || !held_.emplace(position, std::move(values)).second) ++counts_.dropped;
+  // Left to wait until the stream came up to it, a frame with a damaged stamp would take a true one's place.
+  for (auto later = std::next(held_.emplace(position, Held{std::move(values)}).first); later != held_.end();) {
+    const bool is_stray = ++later->second.overtaken > kReorderFrames;
+    counts_.dropped += is_stray ? 1 : 0;
+    later = is_stray ? held_.erase(later) : std::next(later);
+  }
   while (!held_.empty() && (held_.begin()->first <= next_ || held_.size() > kReorderFrames)) release_first();
+}
+
+// Too few have followed to count them out, but those that did are far behind.
+void VdifConverter::drop_strays_at_the_end() {
+  Position reached = next_;
+  for (auto frame = held_.begin(); frame != held_.end();) {
+    const Position size = std::ssize(frame->second.values);
+    if (frame->second.overtaken > 0 && frame->first - reached > static_cast<Position>(kReorderFrames) * size) {
+      ++counts_.dropped;
+      frame = held_.erase(frame);
+    } else {
+      reached = frame++->first + size;
+    }
+  }
 }
 
 void VdifConverter::release_first() {
   const auto frame = held_.extract(held_.begin());
   flag_up_to(frame.key());
-  const Position end = std::min(frame.key() + std::ssize(frame.mapped()), end_);
+  const Position end = std::min(frame.key() + std::ssize(frame.mapped().values), end_);
   if (end <= next_) return;
-  if (frame.mapped().front() == kFlagByte) counts_.flagged_bytes += end - next_;
-  sink_(ByteView(frame.mapped()).subspan(next_ - frame.key(), end - next_));
+  if (frame.mapped().values.front() == kFlagByte) counts_.flagged_bytes += end - next_;
+  sink_(ByteView(frame.mapped().values).subspan(next_ - frame.key(), end - next_));
   next_ = end;
 }
 

@@ -20,11 +20,15 @@ struct VdifOptions {
   std::uint64_t round_bytes = 4096;
   Round from = 0;
   std::optional<Round> until;  // Stop here, with flags if the stream ends sooner.
+  bool needs_start = false;    // The feed has rounds, so this stream's first second may not be its first.
   // Flags cannot be taken out of a log again, so a longer jump in time is taken for damage.
   std::uint32_t max_gap_s = 60;
-  // Unless this says that a frame at that place, stamped with that second, is to be expected now.
-  std::function<bool(Position, std::int64_t)> vouches;
+  // Unless a live stream has come to where UTC is, or this says that others have logged the feed that far.
+  std::function<bool(Position)> is_logged;
 };
+
+// The start that a stream's first valid frame implies. Throws BadInput if it had to be given.
+std::int64_t start_by_default(const VdifOptions& options, const VdifHeader& first);
 
 inline constexpr double kLongestOutageSeconds = 7 * 86400;  // That the wall clock alone can vouch for.
 
@@ -63,6 +67,8 @@ class VdifConverter {
   }
   void hold(Position position, std::vector<std::byte> values);
   bool follows_on(const VdifHeader& header) const;
+  bool is_after_an_outage(const VdifHeader& header, double gap_s) const;
+  void drop_strays_at_the_end();
   void release_first();
   void flag_up_to(Position position);
   void refuse_absent_thread() const;
@@ -76,7 +82,11 @@ class VdifConverter {
   std::uint32_t last_length_ = 0;
   bool recognised_ = false;  // Two frames in a row have had the same length, which chance would not give.
   std::map<std::uint32_t, VdifFormat> threads_;
-  std::map<Position, std::vector<std::byte>> held_;
+  struct Held {
+    std::vector<std::byte> values;
+    std::size_t overtaken = 0;  // How many frames from before it have come after it.
+  };
+  std::map<Position, Held> held_;
   Position first_;
   Position next_;
   Position end_;

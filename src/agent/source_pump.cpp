@@ -7,91 +7,114 @@ namespace {
 constexpr Duration kPacePeriod = 4ms;
 constexpr std::size_t kWindowBytes = 16 * kMiB;
 constexpr std::size_t kWorthReadingBytes = 32 * kKiB;
-
-// The attendant logs such frames while a source is away.
-bool is_flagged(ByteView frame) {
-  return std::ranges::all_of(frame, [](std::byte value) { return value == std::byte{0x80}; });
-}
+constexpr Duration kLately = 1s;
 }  // namespace
 
 SourcePump::SourcePump(LogAccess access, const Plan& plan, const ScheduleAge& schedule_age, LogId feed,
-                       SourceProcess& process, std::uint64_t token, Rounds known)
+                       SourceProcess& process, std::uint64_t token, Rounds known, std::function<Round()> committed)
     : access_(access),
       plan_(plan),
       schedule_age_(schedule_age),
       feed_(feed),
       process_(process),
       token_(token),
-      first_(known.end),
-      next_known_(known.first),
+      committed_(std::move(committed)),
+      known_end_(known.end),
+      next_(known.first),
       reader_(access, feed),
       read_(plan.logs[feed].trimmed),
       frames_(plan.logs[feed].frame_bytes) {
   process_.on_printed = [this](Buffer piece) { take(std::move(piece)); };
-  skip_ahead();
   process_.want(1);  // Less than any frame.
 }
 
+bool SourcePump::is_catching_up() const { return reader_.busy() || access_.loop.now() - passed_at_ < kLately; }
+
 void SourcePump::open() {
-  writer_.emplace(access_, feed_, first_, kWindowBytes, Sender{token_});
-  writer_->on_refused = [this](const Refused&) { failure_ = "did not follow on from the log's end"; };
+  first_sent_ = next_;
+  writer_.emplace(access_, feed_, next_, kWindowBytes, Sender{token_});
+  writer_->on_refused = [this](const Refused& refused) {
+    is_refused_ = true;
+    access_.loop.post(life_.guard([this, refused] { go_back(refused); }));
+  };
   writer_->on_acked = [this](const Acked& acked) {
+    for (; !sent_.empty() && first_sent_ + sent_.front().size() / frame_bytes() <= acked.end; sent_.pop_front()) {
+      first_sent_ += sent_.front().size() / frame_bytes();
+      has_added_ = true;
+    }
     read_ = std::max(read_, acked.read);
+    advance();
     ask_for_more();
   };
-  ticker_.emplace(access_.loop, kPacePeriod, [this] { ask_for_more(); });
+}
+
+// Somebody else has logged rounds that were sent, so those are compared instead.
+void SourcePump::go_back(const Refused& refused) {
+  writer_.reset();
+  is_refused_ = false;
+  if (refused.reason != Refusal::conflict && refused.reason != Refusal::trimmed) {
+    failure_ = "did not follow on from the log's end";
+    return;
+  }
+  waiting_.insert(waiting_.begin(), sent_.begin(), sent_.end());
+  sent_.clear();
+  next_ = first_sent_;
+  known_end_ = std::max(refused.round + (refused.reason == Refusal::conflict ? 1 : 0), committed_());
+  advance();
 }
 
 void SourcePump::take(Buffer piece) {
-  if (!writer_) open();
-  if (bytes_to_skip_ > 0) {
-    bytes_to_skip_ -= piece.size();
-  } else if (next_known_ < first_) {
-    unchecked_ = frames_.add(piece);
-    if (!unchecked_.empty()) check();
-  } else if (Buffer frames = frames_.add(piece); !frames.empty()) {
-    writer_->push(std::move(frames));
-  }
+  if (!ticker_) ticker_.emplace(access_.loop, kPacePeriod, [this] { ask_for_more(); });
+  if (Buffer frames = frames_.add(piece); !frames.empty()) waiting_.push_back(std::move(frames));
+  advance();
   // A trickle waits for the next tick, or each frame would wake the agent.
   piece.size() < kWorthReadingBytes ? process_.want(0) : ask_for_more();
 }
 
-void SourcePump::check() {
-  const std::size_t frame_bytes = plan_.logs[feed_].frame_bytes;
-  reader_.read({next_known_, next_known_ + unchecked_.size() / frame_bytes}, [this, frame_bytes](const Frames& logged) {
-    // A round that is trimmed or lost cannot be compared.
-    for (const Round end = std::max(logged.end(), next_known_ + 1); next_known_ < end; ++next_known_) {
-      if (next_known_ < logged.end() && !is_flagged(logged.at(next_known_)) &&
-          !std::ranges::equal(logged.at(next_known_), unchecked_.view().first(frame_bytes))) {
-        failure_ = fmt::format("printed other bytes for round {} than the feed has; give a new observation a new name",
-                               next_known_);
-        return;
-      }
-      unchecked_ = unchecked_.slice(frame_bytes);
+void SourcePump::advance() {
+  while (!reader_.busy() && !is_refused_ && failure_.empty()) {
+    if (next_ >= known_end_ && !writer_) open();
+    if (waiting_.empty()) return;
+    const Round count = waiting_.front().size() / frame_bytes();
+    if (writer_) {
+      if (count > writer_->room()) return;
+      writer_->push(sent_.emplace_back(waiting_.front()));
+      waiting_.pop_front();
+      next_ += count;
+    } else if (const Round end = std::min(next_ + count, known_end_); next_ < plan_.logs[feed_].trimmed) {
+      pass_over(std::min(end, plan_.logs[feed_].trimmed) - next_);
+    } else {
+      return reader_.read({next_, end}, [this](const Frames& logged) { compare(logged); });
     }
-    if (!unchecked_.empty()) return check();
-    skip_ahead();
-    ask_for_more();
-  });
+  }
 }
 
-void SourcePump::skip_ahead() {
-  const LogLayout& layout = plan_.logs[feed_];
-  const Round next = std::clamp(layout.trimmed, next_known_, first_);
-  if (frames_.leftover_bytes() > 0) return;
-  bytes_to_skip_ = (next - next_known_) * layout.frame_bytes;
-  next_known_ = next;
+void SourcePump::compare(const Frames& logged) {
+  if (logged.end() <= next_) pass_over(1);  // A round that is trimmed or lost cannot be compared.
+  for (; next_ < logged.end(); pass_over(1)) {
+    if (is_flagged(logged.at(next_)) ||
+        std::ranges::equal(logged.at(next_), waiting_.front().view().first(frame_bytes())))
+      continue;
+    failure_ =
+        fmt::format("printed other bytes for round {} than the feed has; give a new observation a new name", next_);
+    return;
+  }
+  advance();
+  ask_for_more();
+}
+
+void SourcePump::pass_over(Round count) {
+  next_ += count;
+  waiting_.front() = waiting_.front().slice(count * frame_bytes());
+  if (waiting_.front().empty()) waiting_.pop_front();
+  passed_at_ = access_.loop.now();
 }
 
 void SourcePump::ask_for_more() {
-  if (!unchecked_.empty()) return process_.want(0);
-  if (bytes_to_skip_ > 0) return process_.want(std::min<std::uint64_t>(bytes_to_skip_, kLogBatchBytes));
-  if (next_known_ < first_) {
-    const Round most = std::max<Round>(1, kLogBatchBytes / plan_.logs[feed_].frame_bytes);
-    return process_.want(frames_.bytes_for(std::min(most, first_ - next_known_)));
-  }
-  const Rounds due{writer_->end(), plan_.rounds_due(feed_, read_, schedule_age_())};
-  process_.want(frames_.bytes_for(std::min(due.count(), writer_->room())));
+  if (!waiting_.empty() || is_refused_ || !failure_.empty()) return process_.want(0);
+  const Round batch = std::max<Round>(1, kLogBatchBytes / frame_bytes());
+  const Rounds due{next_, writer_ ? plan_.rounds_due(feed_, read_, schedule_age_()) : known_end_};
+  process_.want(frames_.bytes_for(std::min(due.count(), writer_ ? writer_->room() : batch)));
 }
 
 }  // namespace tidelock

@@ -107,9 +107,10 @@ void Sources::start(const Job& job, State& state) {
   } catch (const Failure& failure) {
     return note_failure(job, state, fmt::format("could not be started: {}", failure.what()));
   }
-  if (is_head(feed))
-    state.pump.emplace(access_, plan_, schedule_age_, feed, *state.process, order.token,
-                       Rounds{printed_from, state.first});
+  if (!is_head(feed)) return;
+  state.pump.emplace(access_, plan_, schedule_age_, feed, *state.process, order.token,
+                     Rounds{printed_from, state.first},
+                     [this, feed] { return logs_.head(feed) != nullptr ? logs_.head(feed)->committed() : 0; });
 }
 
 void Sources::watch(const Job& job, State& state) {
@@ -165,6 +166,8 @@ void Sources::watch_supply(LogId feed, Supply& supply) {
 
 void Sources::note_failure(const Job& job, State& state, std::string failure) {
   if (!failure.empty()) spdlog::warn("the source of {} {}", plan_.logs[job.feeds.front()].title(), failure);
+  if (state.pump && state.pump->has_taken_any())
+    state.fell_short_at = state.pump->has_added_any() ? 0 : state.pump->next() + 1;
   state.pump.reset();
   state.process.reset();
   state.failure = std::move(failure);
@@ -202,6 +205,8 @@ std::vector<SourceReport> Sources::report() const {
       const bool has_begun = report.warmth != Warmth::unsaid || now - state.started_at > kWarmUp;
       report.is_steady = has_begun && state.failure.empty() && state.frozen_looks == 0;
       report.stays_deaf = now - state.heard_at > kLongestPause;
+      // A recording that is too short is played again and again, and must not pass for a live antenna.
+      report.is_catching_up = state.pump && state.pump->is_catching_up() && state.pump->next() >= state.fell_short_at;
       report.held = state.process->held();
       report.complaint = complaint(job, state, feed);
     }

@@ -37,6 +37,7 @@ class Sources {
     bool has_stood_by = false;
     bool prints = false;  // So it cannot stand by, whatever it says.
     Round first = 0;
+    Round fell_short_at = 0;  // Just beyond what the last one printed, if it added nothing to the log.
     Time started_at{};
     Time heard_at{};  // When it last did not say that it is deaf.
     Time restart_at = -kNever;

@@ -64,13 +64,15 @@ struct SourceReport {
   bool is_steady = false;   // It has run for a moment, and has neither failed nor been stopped.
   bool stays_deaf = false;  // It has had no packets for a long time.
   Rounds held;              // The first unbroken rounds that it has for the log.
-  // These three are of a head.
+  // These four are of a head.
+  bool is_catching_up = false;  // It is printing rounds that the log has, and may have later ones.
   Round committed = 0;
   bool is_supplied = false;  // Samples have been committed in the last few seconds.
   bool is_starved = false;   // It has been sent none for a moment.
   std::string failure;       // How the last one ended, until its successor is seen to work.
   std::string complaint;     // What it last said, if that may be why it supplies nothing.
-  TL_FIELDS(feed, pid, warmth, is_steady, stays_deaf, held, committed, is_supplied, is_starved, failure, complaint)
+  TL_FIELDS(feed, pid, warmth, is_steady, stays_deaf, held, is_catching_up, committed, is_supplied, is_starved, failure,
+            complaint)
 };
 
 // A machine's share of one run, once it has looked at what its disk holds of it.

@@ -50,8 +50,9 @@ struct LogStatus {
   Round flagged = 0;               // At least so many of a feed's rounds have flags for samples that nobody could send.
   int source_pid = 0;              // On the head's machine.
   MachineId standby = kNoMachine;  // Once it is warm.
+  bool source_catches_up = false;  // So its antenna is not silent, though nothing reaches the log.
   TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments, epoch,
-            pinned, flagged, source_pid, standby)
+            pinned, flagged, source_pid, standby, source_catches_up)
 
   bool keeps(Rounds rounds) const { return pinned.covers(rounds.within({0, trimmed})); }
 };

@@ -100,6 +100,7 @@ void describe_sources(const Plan& plan, const RunReports& reports, Status& statu
       const bool is_standby = head != id && plan.stands_by(id, source.feed);
       if (is_standby) status.logs[source.feed].standby = warm_standby(plan, reports, source.feed);
       if (head == id) status.logs[source.feed].source_pid = source.pid;
+      if (head == id) status.logs[source.feed].source_catches_up = source.is_catching_up;
       const SourceReport* at_head = reports.source(head, source.feed);
       std::string trouble;
       if (!source.failure.empty()) {

@@ -1,9 +1,16 @@
 // Makes whole frames of a stream that comes in pieces of any size.
 #pragma once
 
+#include <algorithm>
+
 #include "core/buffer.hpp"
 
 namespace tidelock {
+
+// The attendant logs such frames while a source is away.
+inline bool is_flagged(ByteView frame) {
+  return std::ranges::all_of(frame, [](std::byte value) { return value == std::byte{0x80}; });
+}
 
 class FrameJoiner {
  public:

@@ -18,8 +18,6 @@ class Decoder {
   virtual int fd() const = 0;
   // Call it once the frames have ended. Throws whatever ended them early.
   virtual void finish() = 0;
-  // Others may log such frames while its stream is silent. Those rounds are passed over, and are no conflict.
-  virtual bool is_flagged(ByteView frame) const = 0;
   virtual void note_logged(Round end) = 0;  // By anybody.
 };
 

@@ -22,7 +22,8 @@ struct Options {
   std::vector<FeedFormat::Open> formats;
 };
 
-// A feed's client. With a decoder, it goes on past rounds that were flagged while its stream was silent.
+// A feed's client. With a decoder, or as a source, it goes on past rounds that were flagged while its stream was
+// silent.
 class Feeder {
  public:
   Feeder(ClusterView& view, LogId log, Round from, Decoder* decoder)
@@ -46,7 +47,7 @@ class Feeder {
     const Round first = std::exchange(next_, next_ + frames.size() / frame_bytes_);
     if (next_ <= client_->end()) return;
     frames = frames.slice((client_->end() - first) * frame_bytes_);
-    if (decoder_ != nullptr) kept_.push_back(frames);
+    if (passes_flags_) kept_.push_back(frames);
     client_->push(std::move(frames));
   }
 
@@ -86,8 +87,11 @@ class Feeder {
 
   void go_on_after(const Refused& refused) {
     // If it has been writing, then what was trimmed beyond its last round is what others logged in its silence.
-    const bool is_overtaken = refused.reason == Refusal::trimmed && first_kept_ > from_;
-    if (decoder_ == nullptr || (refused.reason != Refusal::conflict && !is_overtaken)) throw BadInput(explain(refused));
+    // So it is if its stream begins with a silence, or it was told where the log ended.
+    const bool was_silent = first_kept_ > from_ || SourceEnvironment::of_this_process() != nullptr ||
+                            (!kept_.empty() && is_flagged(kept_.front().view().first(frame_bytes_)));
+    const bool is_overtaken = refused.reason == Refusal::trimmed && was_silent;
+    if (!passes_flags_ || (refused.reason != Refusal::conflict && !is_overtaken)) throw BadInput(explain(refused));
     is_refused_ = true;
     if (is_overtaken) return view_.loop().post(life_.guard([this, first = refused.round] { open(first); }));
     forget_before(refused.round);
@@ -95,7 +99,7 @@ class Feeder {
     const Rounds rounds{refused.round, refused.round + kept_.front().size() / frame_bytes_};
     reader_.read(rounds, [this, refused](const Frames& logged) {
       Round round = refused.round;
-      while (round < logged.end() && decoder_->is_flagged(logged.at(round))) ++round;
+      while (round < logged.end() && is_flagged(logged.at(round))) ++round;
       if (round == refused.round && !logged.records.empty()) throw BadInput(explain(refused));
       passed_over_ += round - refused.round;
       open(round);
@@ -109,6 +113,7 @@ class Feeder {
   Round first_kept_;
   Round next_;  // Of the input.
   Decoder* decoder_;
+  bool passes_flags_ = decoder_ != nullptr || SourceEnvironment::of_this_process() != nullptr;
   std::deque<Buffer> kept_;  // Until they are acknowledged.
   std::optional<FeedClient> client_;
   LogReader reader_;

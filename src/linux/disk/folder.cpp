@@ -1,6 +1,7 @@
 #include "linux/disk/folder.hpp"
 
 #include <fcntl.h>
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 #include <sys/file.h>
 #include <sys/stat.h>
@@ -59,6 +60,39 @@ void create_durably(const fs::path& path, mode_t mode) {
   if (const Fd parent = open_folder(path.parent_path())) or_fail(fsync(parent.get()), action);
 }
 
+// A child that is forked and runs no other program, such as a Python worker, would share the lock, and keep it. So
+// there its descriptor is made one more of the folder's plain one.
+class Lock {
+ public:
+  Lock(Fd fd, int plain) : fd_(std::move(fd)), plain_(plain) {
+    [[maybe_unused]] static const int kRegistered =
+        pthread_atfork([] { mutex_.lock(); }, [] { mutex_.unlock(); }, disown_all);
+    const std::lock_guard guard(mutex_);
+    all().insert(this);
+  }
+  ~Lock() {
+    const std::lock_guard guard(mutex_);
+    all().erase(this);
+    flock(fd_.get(), LOCK_UN);  // A child may not have got that far.
+  }
+  Lock(const Lock&) = delete;
+  Lock& operator=(const Lock&) = delete;
+
+ private:
+  static std::unordered_set<Lock*>& all() {
+    static auto* const kAll = new std::unordered_set<Lock*>;  // Never destroyed, since a lock may outlive it.
+    return *kAll;
+  }
+  static void disown_all() {
+    for (const Lock* lock : all()) dup3(lock->plain_, lock->fd_.get(), O_CLOEXEC);
+    mutex_.unlock();
+  }
+
+  static inline std::mutex mutex_;
+  Fd fd_;
+  int plain_;
+};
+
 }  // namespace
 
 Folder::Folder(fs::path path, mode_t mode) : path_(std::move(path)) {
@@ -69,8 +103,13 @@ Folder::Folder(fs::path path, mode_t mode) : path_(std::move(path)) {
 }
 
 bool Folder::try_lock() {
+  if (lock_) return true;
+  Fd own(or_fail(openat(fd_.get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC), "open the folder " + path_.string()));
   for (int tries = 0; tries < kPatientTries; ++tries) {
-    if (flock(fd_.get(), LOCK_EX | LOCK_NB) == 0) return true;
+    if (flock(own.get(), LOCK_EX | LOCK_NB) == 0) {
+      lock_ = std::make_shared<Lock>(std::move(own), fd_.get());
+      return true;
+    }
     if (errno != EWOULDBLOCK) or_fail(-1, "lock the folder " + path_.string());
     std::this_thread::sleep_for(kPatientPause);
   }

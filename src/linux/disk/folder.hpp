@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <unordered_set>
@@ -61,6 +62,7 @@ class Folder {
 
   std::filesystem::path path_;
   Fd fd_;
+  std::shared_ptr<void> lock_;
   std::mutex mutex_;
   std::unordered_set<std::string> durable_names_;  // Only a cache: forgetting one costs a sync.
 };
