@@ -1,6 +1,7 @@
 #include "radio/correlator/order.hpp"
 
 #include <bit>
+#include <cmath>
 
 #include "radio/correlator/fringes.hpp"
 #include "radio/correlator/gains.hpp"
@@ -41,6 +42,17 @@ Order parse_absence(Words words, const Correlator& correlator) {
   return order;
 }
 
+// Beyond what its ring holds, a filter bank can only flag the input.
+void check_delay(const Correlator& correlator, std::size_t input, double delay_s) {
+  const std::size_t ring = correlator.held_back - (correlator.taps - 1) * correlator.channels / 2;
+  const Vector& place = correlator.inputs[input].position;
+  const double spare_s =
+      static_cast<double>(ring) / correlator.observation.bandwidth_hz - std::sqrt(dot(place, place)) / kLightSpeed;
+  insist(delay_s == 0 || std::abs(delay_s) <= spare_s,
+         fmt::format("{} can be delayed by at most {:.3g} s; more needs a graph with a larger --spare-delay",
+                     correlator.inputs[input].name, spare_s));
+}
+
 Order parse_correction(Words words, const Correlator& correlator) {
   const Settings settings = read_settings(words.subspan(2), {"from", "gain", "phase", "delay", "rate", "channels"});
   Correction correction = {.tag = Correction::kTag, .input = Correction::kAllInputs, .from = first_round(settings)};
@@ -59,6 +71,8 @@ Order parse_correction(Words words, const Correlator& correlator) {
   expect(correction.fields != 0, "that corrects nothing");
   insist(correction.in_range(), "keep gain within 0 to 1e6, phase within 360, delay within 1 and rate within 0.001");
   if (settings.contains("channels")) set_channels(correction, settings.at("channels"), correlator.channels);
+  for (const std::size_t input : inputs_named(correlator.input_names(), words[1]))
+    check_delay(correlator, input, correction.delay_s);
 
   Order order = {.from = correction.from, .effect = words[1] + " is corrected"};
   if (words[1] == "all") {

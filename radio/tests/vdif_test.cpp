@@ -141,7 +141,7 @@ TEST(Vdif, TheStampsOfInvalidFramesCostNoTrueOne) {
 }
 
 TEST(Vdif, ALongOutageIsFlaggedIfSomethingVouchesForItsEnd) {
-  const Values values = rounds({{0}, {1, 1000}}, {.vouches = [](Position, std::int64_t) { return true; }});
+  const Values values = rounds({{0}, {1, 1000}}, {.is_logged = [](Position) { return true; }});
   EXPECT_EQ(values.size(), 4002);
 }
 

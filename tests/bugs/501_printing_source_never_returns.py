@@ -16,8 +16,9 @@ PACED = "while [ $(head -c 25600 | tee /dev/fd/4 | wc -c) -gt 0 ]; do sleep 0.1;
 with Lab() as c:
     script, broken = c.root / "generator.sh", c.root / "broken"
     script.write_text(f'[ -e {broken}$1 ] && exit 1\nsleep {os.environ.get("START", 0.6)}\nexec tr "\\0" "\\5" < /dev/zero\n')
+    if "feed" in sys.argv: script.write_text(script.read_text().replace("exec tr", f'[ $1 = 2 ] && tr "\\0" "\\5" < /dev/zero | {PACED} | tidelock feed --from $2\n[ $1 = 2 ] || exec tr'))
     design(c.graph, "--inputs", 3, "--bandwidth", 64000, "--channels", 8, "--integration", 128, "--flag-silent", 3,
-           "--source", f"sh {script} {{input}} {{from}}" + f" | {PACED} | tidelock feed --from {{from}}" * ("feed" in sys.argv))
+           "--source", f"exec sh {script} {{input}} {{from}}")
     c.cluster(3); ok(c("submit", c.graph, "--machines", 3), "submit")
     need(until(lambda: c.saved() > 2 * RATE and feed_status(c, "ant2").get("source_pid"), 60), "the night did not begin")
     has_outage = os.environ.get("OUTAGE") != "0"
