@@ -50,6 +50,7 @@ class ControllerTest : public testing::Test {
                                             .ephemeris = make_ephemeris(0, 1)},
                             .channels = 4,
                             .taps = 4,
+                            .held_back = 1030,
                             .inputs = {{"a"}, {"b"}, {"c"}},
                             .control = "control",
                             .integration_rounds = 400};
@@ -174,6 +175,7 @@ TEST_F(ControllerTest, MistakesAreRefused) {
                            "correct a channels=4 gain=1",
                            "correct a channels=2-1 gain=1",
                            "correct a channels=1 delay=0",
+                           "correct all delay=-0.1",
                            "scan now",
                            "scan now x 10 61",
                            "scan now x 10 -91",

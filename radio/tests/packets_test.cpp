@@ -151,8 +151,10 @@ TEST_F(Packets, NorIfItCameWhileTheFirstPacketsWereWaiting) {
 TEST_F(Packets, StampsThatHaveJumpedAheadAreNotBelievedHoweverLongTheyLast) {
   stream(0, 100);
   for (Position number = 100; number < 1'000'000; ++number) wait(1ms), send(number + 500, 111);
-  stream(1'000'000, 1'000'100);
-  EXPECT_EQ(tally().taken, 200);
+  stream(1'000'000, 1'000'600);
+  first = 1'000'000;
+  EXPECT_THAT(flagged(), ElementsAre());
+  EXPECT_EQ(tally().taken, 700);
   EXPECT_EQ(tally().early, 999'900);
 }
 
