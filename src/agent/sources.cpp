@@ -77,9 +77,9 @@ void Sources::look() {
   for (auto& [job, state] : jobs_) {
     watch_supply(job.feeds.front(), state.supply);
     if (state.process) watch(job, state);
-    const auto takes_more = [&](LogId feed) {
+    const auto takes_more = [&, attends = job.attends](LogId feed) {
       const Head* head = logs_.head(feed);
-      return !is_head(feed) || (head != nullptr && (job.attends || head->end() < plan_.options.rounds));
+      return !is_head(feed) || (head != nullptr && (attends || head->end() < plan_.options.rounds));
     };
     if (state.process || plan_.unproven || access_.loop.now() < state.restart_at) continue;
     if (std::ranges::any_of(job.feeds, takes_more)) start(job, state);
