@@ -56,9 +56,9 @@ std::multimap<std::string, std::int64_t> inputs_of(const Graph& graph) {
 // Orders may lie anywhere in the span, or be yet to come, so it is not enough that there have been none so far.
 void check_numbering(const Graph& source, const Graph& graph) {
   const auto before = inputs_of(source);
-  for (const auto& [name, number] : inputs_of(graph)) {
-    const auto is_same = [&](const auto& old) { return old.first == name && old.second == number; };
-    const auto clashes = [&](const auto& old) { return old.first == name || old.second == number; };
+  for (const auto& input : inputs_of(graph)) {
+    const auto is_same = [&](const auto& old) { return old == input; };
+    const auto clashes = [&](const auto& old) { return old.first == input.first || old.second == input.second; };
     insist(std::ranges::any_of(before, is_same) || std::ranges::none_of(before, clashes),
            "the run's corrections know its antennas by their numbers; list them in the same order as it did");
   }

@@ -40,7 +40,7 @@ class Receivers {
 
   // Of these, the one with which least would be lost.
   MachineId best_of(std::initializer_list<MachineId> ids) const {
-    return std::ranges::min(ids, {}, [&](MachineId id) {
+    return *std::ranges::min_element(ids, {}, [&](MachineId id) {
       return std::tuple(!is_of_use(id), !is_warm(id), is_warm(id) ? 0 : next_held(id), !is_sound(id));
     });
   }
@@ -49,8 +49,8 @@ class Receivers {
   // Who has to take over at once, or kNoMachine.
   MachineId rescuer() const {
     if (!on(head_).failure.empty() && is_of_use(best_standby()) && best_standby() != head_) return best_standby();
-    const MachineId fullest = std::ranges::min({head_, plan_.standby_of(feed_), plan_.reserve_of(feed_)}, {},
-                                               [&](MachineId id) { return next_held(id); });
+    const std::array ids = {head_, plan_.standby_of(feed_), plan_.reserve_of(feed_)};
+    const MachineId fullest = *std::ranges::min_element(ids, {}, [&](MachineId id) { return next_held(id); });
     return on(head_).is_starved && fullest != head_ && !both_are_lossy(fullest) ? fullest : kNoMachine;
   }
 
