@@ -80,6 +80,11 @@ void ClusterView::hurry() {
   if (store_is_silent_ && plan_.run != 0) ask_for_plan();
 }
 
+bool ClusterView::read_since(Time time) {
+  if (read_at_ < time && !polling_ && (polled_at_ < time || loop_.now() >= polled_at_ + hurried_period())) poll();
+  return read_at_ >= time;
+}
+
 void ClusterView::ask_for_plan() {
   if (asking_ || loop_.now() < ask_again_at_) return;
   ask_again_at_ = loop_.now() + kAskingPause;
@@ -136,6 +141,7 @@ void ClusterView::poll() {
 void ClusterView::finish(bool current) {
   polling_ = false;
   current_ = current;
+  if (!store_is_silent_ && (current || plan_.run == 0)) read_at_ = polled_at_;
   if (!current || !plan_.has_started()) next_poll_ = polled_at_ + hurried_period();
 }
 

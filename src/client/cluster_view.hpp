@@ -48,6 +48,8 @@ class ClusterView {
   void choose(RunChoice choice);
   // Call while held up. If the run has been closed, this has it opened.
   void hurry();
+  // Whether the record, and the plan if there is one, have been read since then. If not, it sees to that.
+  bool read_since(Time time);
   // Call while a feed is idle that is to be written to.
   void wake_feed(LogId log);
 
@@ -94,6 +96,7 @@ class ClusterView {
   std::uint64_t polls_ = 0;
   bool polling_ = false;
   Time polled_at_{};
+  Time read_at_ = -kNever;  // When the last poll began that etcd saw through.
   Time next_poll_{};
   std::unique_ptr<ControlCall> opening_;
   Time open_again_at_ = -kNever;

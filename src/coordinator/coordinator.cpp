@@ -144,7 +144,9 @@ void Coordinator::step() {
   }
   if (state_.recovery.is_taking_in()) next.unused_graphs.clear();  // The run that is on its way may have the same.
   if (map().phase == Phase::normal) hand_over_if_better(next, state_.detector);
-  if (static_cast<const ClusterMap&>(next) != map() && !proposing_) propose(std::move(next));
+  const bool has_news = static_cast<const ClusterMap&>(next) != map();
+  has_recorded_roll_ |= !has_news && !state_.detector.calling_roll();
+  if (has_news && !proposing_) propose(std::move(next));
 }
 
 void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost) {
@@ -293,22 +295,27 @@ void Coordinator::answer(const Question& question, const std::vector<Session*>& 
 void Coordinator::propose(Proposal next) {
   proposing_ = true;
   proposed_on_ = map().history.now();
-  holder_.commit(std::move(next), life_.guard([this](const StoredMap* written, const std::vector<IndexEntry>& entries) {
-    // Otherwise the next pulse finds out what etcd has.
-    if (written == nullptr) return loop_.after(kProposalRetry, life_.guard([this] { proposing_ = false; }));
-    proposing_ = false;
-    if (written->sequence() <= map().sequence()) return;
-    state_.history.note_decision(map(), *written);
-    state_.index.note_written(entries);
-    expected_ = written->history.now();
-  }));
+  const bool has_roll = !state_.detector.calling_roll();
+  holder_.commit(std::move(next),
+                 life_.guard([this, has_roll](const StoredMap* written, const std::vector<IndexEntry>& entries) {
+                   // Otherwise the next pulse finds out what etcd has.
+                   if (written == nullptr)
+                     return loop_.after(kProposalRetry, life_.guard([this] { proposing_ = false; }));
+                   proposing_ = false;
+                   has_recorded_roll_ |= has_roll;
+                   if (written->sequence() <= map().sequence()) return;
+                   state_.history.note_decision(map(), *written);
+                   state_.index.note_written(entries);
+                   expected_ = written->history.now();
+                 }));
 }
 
 void Coordinator::pulse() {
   if (store_calls_ > 0) return;
   if (!state_.detector.gives_way() || map().machines.size() < 2 || loop_.now() - began_at_ < 1s) {
     ++store_calls_;
-    store_.put(kPulseKey, {}, kAnyRevision, life_.guard([this](PutResult, Revision) { --store_calls_; }));
+    store_.put(kPulseKey, Buffer(std::string(has_recorded_roll_ ? "+" : "")), kAnyRevision,
+               life_.guard([this](PutResult, Revision) { --store_calls_; }));
   }
   const Report* own = state_.detector.last_words(map().coordinator.name);
   const auto has_trunks = [](const auto& run) { return !run.second.trunks.empty(); };

@@ -72,6 +72,7 @@ class Coordinator {
   Time store_heard_at_;
   Time began_at_;
   Time refresh_at_{};
+  bool has_recorded_roll_ = false;  // etcd shows as up only machines that it has heard. Its pulse is empty until then.
   Ticker steps_;
   Ticker pulses_;
   Lifetime life_;

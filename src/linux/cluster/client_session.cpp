@@ -56,6 +56,13 @@ void ClientSession::await_store(Duration timeout) {
   throw Failure("cannot reach " + store_.last_error());
 }
 
+// The copy may have been given agents of its own since the view was read.
+void ClientSession::refresh_view(Duration timeout) {
+  const Time asked_at = loop_.now();
+  if (!run_until([&] { return view_.read_since(asked_at); }, timeout))
+    throw Failure("cannot reach " + store_.last_error());
+}
+
 void ClientSession::await_pulse(Duration timeout) {
   // A folder's etcd is its own, and a source has been given its agent's.
   if (!may_write_ || !dir_.empty() || SourceEnvironment::of_this_process() != nullptr) return;
@@ -66,11 +73,11 @@ void ClientSession::await_pulse(Duration timeout) {
     bool answered = false;
     store_.get(kPulseKey, kAbsent, life.guard([&](const std::optional<Stored>& pulse) {
       if (pulse && !first) first = pulse->revision;
-      has_seen_pulse_ = pulse && pulse->revision != first;
+      has_seen_pulse_ = pulse && pulse->revision != first && !pulse->value.empty();
       answered = true;
     }));
     run_until([&] { return answered; });
-    if (has_seen_pulse_) return;
+    if (has_seen_pulse_) return refresh_view(timeout);
     const Duration waited = loop_.now() - began;
     if (waited >= timeout)
       throw Failure(first ? "no agent of this cluster answers" : "cannot reach " + store_.last_error());

@@ -57,6 +57,7 @@ class ClientSession {
 
  private:
   Status call(const Request& request, Duration timeout);
+  void refresh_view(Duration timeout);
   void check_version();
   BlobName upload(const Graph& graph, Duration timeout);
   RunId await_choice(Duration timeout);
