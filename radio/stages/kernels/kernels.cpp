@@ -16,6 +16,8 @@ std::vector<const Kernels*> usable_kernels() {
 }
 
 const Kernels& chosen_kernels() {
+  // Lets one CPU show that all kernels give the same bits; no gain in speed was measured. Unset, the widest are used.
+  // Set it to test or to compare them. See journal/correlator-same-bits.md.
   const char* wanted = std::getenv("TIDELOCK_KERNELS");
   if (wanted == nullptr) return *usable_kernels().back();
   std::string names;

@@ -151,6 +151,9 @@ void ArchiveOptions::add_to(CLI::App& app) {
   span.add_to(app);
   app.add_option("--graph", graph, "Run this graph instead; for an archive, it may differ only in parameters")
       ->type_name("FILE");
+  // Shows whether this release gives the same bytes; there is no speed to measure. Off, since only the code that made a
+  // run can vouch for it. Turn it on to try a release, or on another kind of processor. See
+  // journal/a-run-carries-its-code.md.
   app.add_flag("--other-code", other_code, "Run this tidelock's built-in stages instead of those that made it");
   app.add_option("--plugin", plugins, "Run this instead of the archive's plugin of the same file name")
       ->type_name("FILE")

@@ -252,7 +252,13 @@ Action define(CLI::App& app) {
   app.add_option("--until,--rounds", options->span.to, "The same as --to with a round or time")->type_name("R|UTC");
   app.add_option("--sign", options->signing_key, "The key to sign it with (default: this user's own)")
       ->type_name("FILE");
+  // Took 0.15 s and 180 KB for 6,000 rounds of the 900 nodes, against 1.10 s and 39 MB. Off, since the archive is then
+  // not shown to run, and an audit may name only an output. Turn it on when time or room is short. See
+  // journal/what-an-archive-holds.md.
   auto* quick = app.add_flag("--quick", options->quick, "Do not run a small one again, to check it and record more");
+  // Gives a run with plugins, or another release's stages, the check that --quick leaves out; its cost for those was
+  // not measured. Off, since that code could read the signing key. Turn it on if you trust all who could submit to the
+  // cluster. See journal/bug-213-export-runs-the-clusters-code.md.
   app.add_flag("--trust-code", options->trust_code,
                "Run a small one again even if that takes code from the cluster, which can then read your signing key")
       ->excludes(quick);
@@ -269,6 +275,9 @@ Action define(CLI::App& app) {
       ->capture_default_str()
       ->check(CLI::Range(1, 1 << 20))
       ->group(large);
+  // Lets the machines write in parallel with no shared file system; that gain was not measured. Off, since the pieces
+  // must be gathered and the command run again. Turn it on for a large export from such machines. See
+  // journal/exporting-in-pieces.md.
   app.add_flag("--scatter", options->scatter,
                "They share no file system, so each writes to its own folder of that name")
       ->group(large);

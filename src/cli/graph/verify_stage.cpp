@@ -84,6 +84,9 @@ Action define(CLI::App& app) {
       ->check(CLI::Range(Round{1}, kForever))
       ->capture_default_str();
   app.add_option("--synthetic", options->synthetic, "The seed of the noise that feeds input nodes");
+  // Spares a stage that fails on noise; no gain in time was measured. Off, since noise reaches code that the graph's
+  // own frames may not. Turn it on for a stage that needs well-formed frames. It has no journal entry; see
+  // docs/tutorial-stage.md.
   app.add_flag("--no-noise", options->no_noise, "For a stage that cannot take noise straight on its inputs");
   return [options] { return verify(*options); };
 }
