@@ -11,3 +11,5 @@ Otherwise, and under `--rate max`, nothing that survives bounds what the lost di
 **Tests.** `tests/bugs/103_*.py`, and two in `tests/sim/catch_up_test.cpp`. Three others there, of an output without a ceiling, now run without a schedule.
 
 **Cost.** A field more in the plan. A run that is stopped while it catches up computes as far as was due, which is up to a second beyond what it can have saved.
+
+**Found by** the review that listed the known bugs at c29404f.

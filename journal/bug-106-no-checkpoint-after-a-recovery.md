@@ -11,3 +11,5 @@ the version whose output would be dropped is kept as a fork.
 **Test.** `TheLongerOutputIsTakenThoughTheOtherHistoryHasTrimmedMoreInput` in tests/coordinator/reconcile_test.cpp, and tests/bugs/106.
 
 **Cost.** Reports have a new field. Where two histories meet, a recovery waits for one more report from each machine.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -9,3 +9,5 @@ Seen once: `cannot write runs/.../stretches/...: No such file or directory`, 19 
 **Test.** `RealDisk.AWriteIntoAFolderThatIsBeingRemovedWaitsForThat`. The original took a race that no seed repeats.
 
 **Cost.** None.
+
+**Found by** the review that listed the known bugs at c29404f.

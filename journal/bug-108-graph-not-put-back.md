@@ -10,3 +10,5 @@ and then covered the disks'. So only the run that happened to be asked for first
 **Test.** `LostGraphs` in tests/sim/lost_keys_test.cpp.
 
 **Cost.** A recovery from a snapshot takes one more offer for each distinct graph. The plan's encoding has changed.
+
+**Found by** the review that listed the known bugs at c29404f.

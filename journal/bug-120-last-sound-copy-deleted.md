@@ -11,3 +11,5 @@ so an old reading releases nothing. `drain` waits until the machine's copies hav
 **Tests.** `tests/bugs/120_*.py`, both cases.
 
 **Cost.** A drain, and the freeing of a returning machine's disk, take as long again as one reading of those segments, under the throttle. Reports and directives have a field more.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -11,3 +11,5 @@ it was a copy that answered. Its plan is then offered like a late disk's: the fe
 **Test.** `ABackup` in tests/sim/what_versions_keep_test.cpp, mirrored and coded, and tests/bugs/121.
 
 **Cost.** The encodings of plans, reports and offers have changed.
+
+**Found by** the review that listed the known bugs at c29404f.

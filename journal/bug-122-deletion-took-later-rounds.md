@@ -12,3 +12,5 @@ outside that. No clock is asked. Two tombstones of one run are joined.
 
 **Cost.** The encodings of plans and of the index have changed. A run comes back, stopped, whenever the deletion had not heard of some of its rounds, even
 if they are older than the deletion. It must then be deleted again.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -13,3 +13,5 @@ with more checks, in place of the two tests that b21fbff had put there.
 
 **Cost.** Availability. If etcd is lost in a power cut from which one of a mirrored feed's machines does not return, the run waits for it. If it never does,
 `seal --accept-loss` lets the run be read, and the night goes on as a new run. A coded feed is not affected, and nor are members that kept running.
+
+**Found by** the review that listed the known bugs at c29404f.

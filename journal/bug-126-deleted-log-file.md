@@ -11,3 +11,5 @@ It goes on watching a run that has been closed, and has it opened again if a fil
 **Tests.** `tests/bugs/126_*.py`, and `tests/sim/vanished_files_test.cpp`.
 
 **Cost.** Those calls, off the agent's loop, and the names of closed runs' files in memory.
+
+**Found by** the review that listed the known bugs at c29404f.

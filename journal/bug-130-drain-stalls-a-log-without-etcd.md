@@ -10,3 +10,5 @@ Moving the head itself still takes a seal, since two processes must never both t
 **Test.** `tests/bugs/130_*.py`.
 
 **Cost.** Rounds are written twice between the two writes.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -9,3 +9,5 @@ A run with no feed and no last round was recovered without two machines. They ca
 **Test.** `tests/bugs/131_*.py`.
 
 **Cost.** A field more in the plan.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -11,3 +11,5 @@ joined on trial, and if the result lacks any of those (`stands_in_for`) both are
 **Test.** `AMissedOrder` in tests/sim/what_versions_keep_test.cpp, with a pin or a retention, with and without a feed, and with etcd old or empty; and tests/bugs/171.
 
 **Cost.** A plan records the shortest retention that has trimmed it. Such a run has a fork until an operator deletes one of them, though their bytes agree.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -9,3 +9,5 @@ Two machines had been drained and forgotten. If the coordinator was restarted in
 **Test.** tests/bugs/173.
 
 **Cost.** The record's encoding has changed.
+
+**Found by** the review that listed the known bugs at c29404f.

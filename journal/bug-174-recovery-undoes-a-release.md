@@ -9,3 +9,5 @@ A machine that `drain` had said could be switched off took work again after etcd
 **Test.** `tests/bugs/174_*.py`.
 
 **Cost.** `drain` takes one sync longer.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -11,3 +11,5 @@ retention until its input is known to be the run's. Its pins stay with it, and k
 **Test.** `OrdersOfAFork` in tests/sim/what_versions_keep_test.cpp, and tests/bugs/175.
 
 **Cost.** A stop in a forked history now stops the run too, if it is the later order.
+
+**Found by** the review that listed the known bugs at c29404f.

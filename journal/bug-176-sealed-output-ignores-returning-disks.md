@@ -11,3 +11,5 @@ gone on in a later epoch meanwhile, or the run has met another history, it is co
 **Tests.** `tests/bugs/176_*.py`, both modes.
 
 **Cost.** None. It is the one case in which a sealed segment's end moves, and `cluster/invariants.cpp` allows just that.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -8,3 +8,5 @@ One of two feeds was closed while the other went on. After a recovery its end wa
 So its later rounds are added too, where before they stayed in a fork. And a redundant fork that has shown a guessed end now clears the guess.
 
 **Test.** `AGuessedEnd` in tests/sim/what_versions_keep_test.cpp, and tests/bugs/177.
+
+**Found by** the review that listed the known bugs at c29404f.

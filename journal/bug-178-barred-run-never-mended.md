@@ -10,3 +10,5 @@ One that was under way has to be stopped first.
 **Test.** `tests/bugs/178_*.py`.
 
 **Cost.** None.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -9,3 +9,5 @@ its fork came back when etcd was lost while one machine had missed both deletion
 the fork. A tombstone takes over what its deleted forks' tombstones cover, and stops sparing once the fork that it left has been deleted (`join_deletions`).
 
 **Test.** `ForkLeftovers` in tests/sim/what_versions_keep_test.cpp.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -23,3 +23,5 @@ A second live agent at one address is also refused: it stays down, and status na
 **Tests.** `tests/bugs/190_*.py`, `tests/bugs/210_*.py`, `tests/sim/misrouting_test.cpp`, and `Roll.ASecondAgentAtOneAddressIsRefusedWhileTheFirstLives`.
 
 **Cost.** The protocol changes, by up to nine bytes in those messages. A client must have heard of an agent's restart before it can use that agent.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -9,3 +9,5 @@ The path to one member dropped large packets. It had no byte of either log, and 
 **Test.** `tests/bugs/196_*.py`.
 
 **Cost.** One more number in a report. Status is not clean while a member's disk is over a second behind.
+
+**Found by** the review that listed the known bugs at c29404f.

@@ -5,9 +5,11 @@ With no room for outputs and checkpoints the graph could not read its input, so 
 **Cause.** A head took frames until a write failed.
 
 **Fix.** With `--retain`, the coordinator tells each feed's head how far it may go: as far as leaves room on every member for the outputs and checkpoints, and
-always a little beyond the graph (`coordinator/feed_limits.hpp`). Status and `feed` say when that holds a feed back. A limit lapses after five seconds without a coordinator.
+always a little beyond the graph (`coordinator/feed_limits.hpp`). Status and `feed` say when that holds a feed back.
 
 **Test.** `tests/bugs/197_*.py`.
 
-**Cost.** On a disk that is nearly full, such a feed waits sooner: 64 MiB stay free, with 128 MiB and the rest of the retention for each output there, and room for checkpoints.
+**Cost.** On a disk that is nearly full, such a feed waits sooner: room stays free for the output of the input that is there, and for checkpoints.
 A field more in a directive.
+
+**Found by** the review that listed the known bugs at c29404f.

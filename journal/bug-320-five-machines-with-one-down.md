@@ -11,3 +11,5 @@ With only two left no code can survive two losses, and the run goes on, as it is
 **Test.** `tests/sim/one_machine_down_test.cpp`.
 
 **Cost.** Meanwhile a feed writes four copies, not three. With three machines it waits for the slowest.
+
+**Found by** the list of promises, as a limit that fell short of promise 5.

@@ -10,3 +10,5 @@ had never heard of the long one. It was found by reading.
 **Test.** `TheLongestOfRivalRetentionsStandsInWhateverOrderTheyMeet` in tests/coordinator/reconcile_test.cpp.
 
 **Cost.** The plan's encoding has changed.
+
+**Found by** the review that listed the known bugs at c29404f, as a suspicion.

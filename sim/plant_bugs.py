@@ -40,7 +40,8 @@ BUGS = {
     "never restore the last shard": (
         "coordinator/survey.cpp", "Code::kMirrors : code.n;", "Code::kMirrors : code.n - 1;"),
     "mirror a feed that could be coded": (
-        "coordinator/ensembles.cpp", "Code::choose(log.is_feed, roomy_ >= 2", "Code::choose(false, roomy_ >= 2"),
+        "coordinator/ensembles.cpp", "ensemble{.code = code_for(log, roomy_ >= 2",
+        "ensemble{.code = Code::choose(false, roomy_ >= 2"),
     "code a feed no wider than seven": (
         "core/code.hpp", "machines >= 5 ? kWidest :", "machines >= 5 ? 7 :"),
     "decode with the wrong row": (

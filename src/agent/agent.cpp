@@ -170,6 +170,7 @@ Report Agent::make_report() {
   report.page = config_.page;
   report.unreachable = prober_.unreachable();
   report.newest_seen = follower_.served_until();
+  report.outlived_etcd = follower_.served_until() > 0;
   report.lacking_files = closed_.lacking_files();
   plans_->report(report);
   for (auto& [run, share] : shares_) {

@@ -3,12 +3,14 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/versions.hpp"
+#include "core/checked_file.hpp"
 #include "log/file_map.hpp"
 #include "log/file_name.hpp"
 
 namespace tidelock {
 namespace {
 constexpr std::size_t kMostMentioned = 8;
+constexpr Duration kCheckPeriod = 3s;
 
 std::vector<PlanFileName> files_of(const std::set<PlanFileName>& files, RunId run) {
   return {files.lower_bound({run}), files.lower_bound({run, {UINT64_MAX, UINT64_MAX}})};
@@ -17,7 +19,9 @@ std::vector<PlanFileName> files_of(const std::set<PlanFileName>& files, RunId ru
 }  // namespace
 
 PlanFiles::PlanFiles(Loop& loop, Disk& disk, DiskId id, const ClusterMap& map, const RunGraphs& graphs)
-    : loop_(loop), disk_(disk), id_(id), map_(map), graphs_(graphs) {
+    : loop_(loop), disk_(disk), id_(id), map_(map), graphs_(graphs), checks_(loop, kCheckPeriod, [this] {
+        check_next_file();
+      }) {
   for (const FileInfo& file : disk.list(PlanFileName::kFolder)) {
     const auto name = PlanFileName::parse(file.name);
     if (name) files_.insert(*name);
@@ -32,9 +36,10 @@ PlanFiles::PlanFiles(Loop& loop, Disk& disk, DiskId id, const ClusterMap& map, c
 }
 
 bool PlanFiles::is_stranger_to(const ClusterRecord& cluster) const {
-  // A machine that was alone has written no cluster's id, and its plans are foreign all the same.
-  return (cluster_ != 0 || !files_.empty()) && cluster.is_established && cluster.id != cluster_ &&
-         !cluster.knows_disk(id_);
+  if (!cluster.is_established || cluster.id == cluster_ || cluster.knows_disk(id_)) return false;
+  // A cluster of one machine writes no id. Its plans are foreign all the same, unless it has grown into this one.
+  const auto is_foreign = [&](const PlanFileName& file) { return !cluster.history.includes(file.version); };
+  return cluster_ != 0 || std::ranges::any_of(files_, is_foreign);
 }
 
 void PlanFiles::check_belongs_to(const ClusterRecord& cluster) const {
@@ -231,6 +236,23 @@ void PlanFiles::save(const Plan& plan, OpenRun& open) {
     note(result == DiskResult::ok);
     if (name.deleted) follow_map();
     loop_.after(result == DiskResult::ok ? 0ms : kFullDiskRetry, go_on);
+  }));
+}
+
+// The open runs take turns. One may stay open for ever, and its plan may never change.
+void PlanFiles::check_next_file() {
+  auto next = open_.upper_bound(checked_last_);
+  if (next == open_.end()) next = open_.begin();
+  if (next == open_.end()) return;
+  OpenRun& open = next->second;
+  checked_last_ = next->first;
+  if (open.versions.empty() || open.saving) return;
+  const PlanFileName name = open.versions.rbegin()->first;
+  disk_.read_afresh(name.path(), 0, kMaxMessageBytes, open.life.guard([this, name, &open](const Buffer& bytes) {
+    if (open.saving || open.saved != name.version.sequence || is_sound_file(bytes)) return;
+    spdlog::warn("{} is damaged, and is written again", name.path());
+    open.saved = 0;
+    on_change();
   }));
 }
 

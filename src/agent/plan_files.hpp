@@ -41,7 +41,7 @@ class PlanFiles {
   Task on_change;  // follow_map() has more to do.
 
  private:
-  // It is saved anew whenever it is opened, which also mends a file that has decayed.
+  // It is saved anew whenever it is opened, and whenever its file is found to have decayed.
   struct OpenRun {
     std::map<PlanFileName, std::optional<Plan>> versions;  // Of its files, once they have been read.
     std::optional<Plan> followed;                          // By the folder. A full disk may not have it.
@@ -64,6 +64,7 @@ class PlanFiles {
   bool has_taken_from_kin(const Plan& plan, OpenRun& open);
   bool has_carried(const Plan& version, const Plan& plan, OpenRun& open);
   void save(const Plan& plan, OpenRun& open);
+  void check_next_file();
   void supersede_others(const PlanFileName& kept);
   void free_room(RunId run);
 
@@ -82,6 +83,8 @@ class PlanFiles {
   std::deque<RunId> planless_;  // The next to be mentioned comes first.
   Position vetted_;             // The map that `uncovered_` was worked out for.
   PlanFileName mentioned_;
+  RunId checked_last_ = 0;
+  Ticker checks_;
   Lifetime life_;
 };
 

@@ -24,6 +24,20 @@ std::size_t ClusterRecord::disks_missing_since(Sequence then) const {
   return unheard.size() + std::ranges::count_if(given_up, [&](const auto& disk) { return disk.second > then; });
 }
 
+// Among five or more, a feed's epoch is on three disks before it acknowledges anything.
+bool ClusterRecord::awaits_lone_disk() const {
+  if (unheard.size() != 1 || !doubts_heard_disks) return false;
+  const MachineId id = unheard.begin()->first;
+  return machines[id].cores > 0 && standing(id) == Standing::in_service && in_service() < Code::kLeastCoded;
+}
+
+std::size_t ClusterRecord::in_service() const {
+  std::size_t count = 0;
+  for (MachineId id = 0; id < machines.size(); ++id)
+    count += machines[id].cores > 0 && standing(id) == Standing::in_service ? 1 : 0;
+  return count;
+}
+
 void ClusterRecord::give_up_disk(MachineId id) {
   const auto disk = unheard.extract(id);
   // One that is missing alone hides nothing, and must not count towards the next recovery's.

@@ -40,8 +40,9 @@ struct ClusterRecord {
   std::map<MachineId, DiskId> unheard;         // Disks that the last recovery had to do without.
   std::map<DiskId, Sequence> given_up;         // When the operator gave up waiting for each of those.
   std::map<DiskId, ClusterId> owners;  // Of the disks that joined before it was established which cluster this is.
-  Sequence members_from =
-      0;  // The latest plan file from which a recovery has learnt the machines' disks and standings.
+  // The latest plan file from which a recovery has learnt the machines' disks and standings.
+  Sequence members_from = 0;
+  bool doubts_heard_disks = false;  // While any is unheard: one that has been heard had restarted, and may be old.
   std::uint64_t last_order = 0;
   ClusterId id = 0;
   bool is_established = false;  // A run has started. Until then this may be an etcd that has lost another cluster.
@@ -51,7 +52,7 @@ struct ClusterRecord {
   // Agents of drained machines that an operator may have been told to switch off. That holds until they restart.
   std::set<Incarnation> released;
   TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open, stragglers,
-            given_up, members_from, last_order, id, is_established, owners, released)
+            given_up, members_from, doubts_heard_disks, last_order, id, is_established, owners, released)
   bool operator==(const ClusterRecord&) const = default;
 
   Sequence sequence() const { return history.sequence; }
@@ -59,6 +60,12 @@ struct ClusterRecord {
   bool is_released(MachineId id) const { return released.contains(machines[id].incarnation); }
   // Those that are unheard, or have been given up since then.
   std::size_t disks_missing_since(Sequence then) const;
+  // Whether the one disk that is unheard may have acknowledged rounds together with one that has forgotten them.
+  bool awaits_lone_disk() const;
+  // Whether a run that was last served then may have had epochs that no disk has told of.
+  bool may_hide_epochs_since(Sequence then) const { return disks_missing_since(then) >= 2 || awaits_lone_disk(); }
+  // The machines that would take work if they were up and well.
+  std::size_t in_service() const;
   void give_up_disk(MachineId id);
   bool is_foreign(DiskId disk) const { return is_established && owners.contains(disk) && owners.at(disk) != id; }
   bool knows_disk(DiskId disk) const;

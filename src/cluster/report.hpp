@@ -147,6 +147,7 @@ struct Report {
   std::map<RunId, Sequence> saved;      // By open run: the version of the plan that its disk has.
   std::vector<PlanFileName> uncovered;  // The first few plans on its disk that the map has nothing to cover.
   Sequence newest_seen = 0;             // Among all of those, and the maps that it has served under.
+  bool outlived_etcd = false;           // This process was in service when etcd lost its data, so its disk is not old.
   std::map<RunId, std::vector<OutputEnd>> output_ends;  // While versions of the run may have to be compared.
   RunId also_holds = 0;              // Each run on its disk in turn, in case it was deleted while this was away.
   RunId also_began = 0;              // Likewise, of those whose graph reached the disk and whose plan did not.
@@ -154,7 +155,7 @@ struct Report {
   std::vector<RunId> lacking_files;  // Closed runs of which it has lost some since they were last open.
   TL_FIELDS(machine, pid, position, urgent, hears_coordinator, free_bytes, disk_full, disk_wait_ms, stall_ms,
             unreachable, page, unix_ns, runs, saved, uncovered, output_ends, newest_seen, also_holds, also_began,
-            cluster, lacking_files, echo_ms)
+            cluster, lacking_files, outlived_etcd, echo_ms)
   void check() const { well_formed(unix_ns >= 0 && unix_ns <= kLatestUnixTime.count(), "an absurd time"); }
 
   Duration disk_wait() const { return disk_wait_ms * 1ms; }
@@ -236,9 +237,10 @@ struct RunDirective {
   std::optional<std::vector<Shelf>> shelves;  // For an audit: its source's records of this machine's nodes.
   std::vector<std::int64_t> feed_lags_ns;     // By part, if there are any; see FeedLag.
   std::vector<CopyName> read_backs;           // Another machine's release waits for these.
+  std::vector<CopyName> pressing_repairs;     // Some of their rounds have only one copy within reach.
   std::map<LogId, Round> feed_limits;         // For their heads; see coordinator/feed_limits.hpp.
   TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves, feed_lags_ns, read_backs,
-            feed_limits)
+            pressing_repairs, feed_limits)
   void check() const {
     well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule");
     well_formed(std::ranges::all_of(feed_lags_ns, is_sane_time), "an absurd lag");

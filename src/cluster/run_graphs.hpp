@@ -1,5 +1,5 @@
 // The graphs of the open runs, on an agent. Each comes from the machine's own disk if that has it, and otherwise from
-// etcd, and is then written to the disk.
+// etcd, and is then written to the disk. So it is again if the file is found to have decayed.
 #pragma once
 
 #include "cluster/plan_file.hpp"
@@ -34,7 +34,9 @@ class RunGraphs {
   };
 
   void load(RunId run, const BlobName& name, Entry& entry);
-  void write(RunId run, Entry& entry);
+  void fetch(RunId run, const BlobName& name, Entry& entry);
+  void write(RunId run, const BlobName& name, Entry& entry);
+  void check_later(RunId run, const BlobName& name, Entry& entry);
 
   Loop& loop_;
   Disk& disk_;

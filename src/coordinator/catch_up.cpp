@@ -131,12 +131,12 @@ void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, 
   if (std::ranges::none_of(plan.logs, &LogLayout::catching_up)) return;
   const std::vector<Round> from_input = ceilings_from_input(plan, graph, reports);
   // Two disks that have not been heard may know of a submission that asked for more.
-  const Round from_orders = reports.unheard().size() < 2 && reports.all_plans_taken_in() ? plan.most_rounds : kForever;
+  const Round from_orders = !reports.may_hide_epochs() && reports.all_plans_taken_in() ? plan.most_rounds : kForever;
   // Their plans have then brought whatever tails they knew of.
   const bool all_heard = reports.cluster().disks_missing_since(0) == 0 && reports.all_plans_taken_in() &&
                          reports.all_current() && reports.none_missing();
   const bool no_epoch_is_hidden =
-      reports.cluster().disks_missing_since(plan.served.sequence) < 2 && reports.all_plans_taken_in();
+      !reports.cluster().may_hide_epochs_since(plan.served.sequence) && reports.all_plans_taken_in();
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     std::vector<Abandoned>& abandoned = plan.logs[log].abandoned;
     for (Abandoned& tail : abandoned) {

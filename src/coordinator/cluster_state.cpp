@@ -49,7 +49,7 @@ Need unheard_disks(const ClusterMap& map, const FailureDetector& detector) {
         report != nullptr && (!map.has_admitted(report->machine) || !report->uncovered.empty() ||
                               (is_unheard && map.unheard.at(id) == report->machine.disk));
     if (is_being_heard) need.finding = Finding::unknown;
-    if (is_being_heard || (is_unheard && map.unheard.size() >= 2)) need.relies_on.add(id);
+    if (is_being_heard || (is_unheard && (map.unheard.size() >= 2 || map.awaits_lone_disk()))) need.relies_on.add(id);
   }
   return need;
 }

@@ -21,7 +21,9 @@ std::string names_of(const Plan& plan, const std::vector<MachineId>& ids) {
 
 std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, const LogCount& count) {
   const Tail& tail = plan.logs[log].tail;
-  if (const std::vector<MachineId> absent = reports.may_hide_end_of(tail); !absent.empty()) {
+  const std::vector<MachineId> absent = reports.may_hide_end_of(tail);
+  const bool is_member = absent.size() == 1 && tail.is_being_sealed() && tail.ensemble.includes(absent[0]);
+  if (!absent.empty() && !is_member) {
     return fmt::format(
         "is closed, since the disks of {} may have later rounds, and the recovery has not heard them; bring "
         "them back, or see `tidelock recover --help`",
@@ -186,7 +188,8 @@ std::string why_it_cannot_go_on(const Plan& plan, const Graph& graph, const Clus
   std::vector<MachineId> unheard;
   for (const auto& [id, disk] : cluster.unheard) unheard.push_back(id);
   std::string cause = "disks that were given up may have later rounds";
-  if (unheard.size() >= 2) cause = "the disks of " + names_of(plan, unheard) + " may have later rounds";
+  if (unheard.size() >= 2 || cluster.awaits_lone_disk())
+    cause = "the disks of " + names_of(plan, unheard) + " may have later rounds";
   const bool is_dated = start_time_of(graph).has_value();
   return fmt::format(
       "run {} can be read, but takes no more input, since {}; bring them back, or go on as a new run with "

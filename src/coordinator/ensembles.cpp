@@ -73,7 +73,7 @@ bool Ensembles::needs_seal(const LogLayout& log, MachineId beside, bool is_neede
 
 bool Ensembles::wants_successor(const LogLayout& log) const {
   const auto is_leaving = [&](const Member& member) { return reports_.is_leaving(member.machine); };
-  if (std::ranges::any_of(log.tail.ensemble.members, is_leaving)) return true;
+  if (std::ranges::any_of(all_but_head(log.tail.ensemble), is_leaving)) return true;  // A successor keeps the head.
   const Code code = log.tail.ensemble.code;
   // A newcomer must prove itself first, unless the log would survive one more loss with it.
   const Code best = code_for(log, roomy_);

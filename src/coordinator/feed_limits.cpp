@@ -9,22 +9,48 @@ constexpr double kCheckpointsKept = 8;
 constexpr double kLeastLeadBytes = 8 * kMiB;
 constexpr double kLeastLeadS = 0.5;
 
+// What a run needs of one machine's disk.
 struct Room {
-  double reserved_bytes = kFileBytes;
-  double feed_bytes = 0;  // In each round.
+  double fixed_bytes = kFileBytes;  // For checkpoints, and for input that has been trimmed but shares a file.
+  double unread_bytes = 0;          // Of the input that is there.
+  double feed_bytes = 0;            // In each round.
+  double output_bytes = 0;          // Likewise.
+  double owed_bytes = 0;            // For the output of the input that is there.
+  double most_owed_bytes = 0;       // For all the output that will ever be kept.
+
+  // How many more rounds of input fit. An output grows only with the input, and only until it is trimmed.
+  double rounds_within(double free_bytes) const {
+    // On a small disk the estimate may be more than there is, and must not leave the feeds nothing.
+    const double left = free_bytes - std::min(fixed_bytes, (free_bytes + unread_bytes) / 2);
+    return std::max((left - most_owed_bytes) / feed_bytes, (left - owed_bytes) / (feed_bytes + output_bytes));
+  }
 };
+
+double rounds_between(Round first, Round end) { return static_cast<double>(end - std::min(first, end)); }
 
 std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run) {
   std::vector<Room> rooms(plan.machines.size());
+  Round fed_end = 0;
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const LogLayout& layout = plan.logs[log];
     const Ensemble& ensemble = layout.tail.ensemble;
-    const Round kept = run.progress().committed(log) - std::min(run.progress().committed(log), layout.trimmed);
-    const auto to_come = static_cast<double>(plan.options.retain - std::min(plan.options.retain, kept));
+    const Round end = run.progress().committed(log);
+    if (layout.is_feed) fed_end = std::max(fed_end, end);  // The feeds come first.
+    const double until_trimmed =
+        std::max(0.0, rounds_between(0, plan.options.retain) - rounds_between(layout.trimmed, end));
+    const double to_come =
+        std::min(until_trimmed + 2 * kFileBytes / layout.frame_bytes, rounds_between(end, plan.options.rounds));
     for (const Holder& holder : ensemble.holders()) {
       const double bytes = ensemble.code.shard_bytes(holder.shard, layout.frame_bytes);
-      if (layout.is_feed) rooms[holder.machine].feed_bytes += bytes;
-      if (!layout.is_feed) rooms[holder.machine].reserved_bytes += to_come * bytes + 2 * kFileBytes;
+      Room& room = rooms[holder.machine];
+      if (layout.is_feed) {
+        room.feed_bytes += bytes;
+        room.unread_bytes += bytes * rounds_between(run.progress().furthest[run.graph().log(log).node], end);
+      } else {
+        room.output_bytes += bytes;
+        room.owed_bytes += bytes * std::min(to_come, rounds_between(end, fed_end));
+        room.most_owed_bytes += bytes * to_come;
+      }
     }
   }
   // A machine also has the snapshots of one or two others.
@@ -32,7 +58,7 @@ std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run) {
   for (NodeId node = 0; node < plan.placement.size(); ++node)
     states[plan.placement[node]] += static_cast<double>(run.graph().nodes[node].state_bytes);
   const double state_bytes = std::ranges::max(states);
-  for (Room& room : rooms) room.reserved_bytes += kCheckpointsKept * 3 * state_bytes;
+  for (Room& room : rooms) room.fixed_bytes += kCheckpointsKept * 3 * state_bytes;
   return rooms;
 }
 
@@ -54,10 +80,8 @@ std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, con
     auto fits = static_cast<double>(kForever);
     for (const Member& member : layout.tail.ensemble.members) {
       const std::optional<std::uint64_t> free_bytes = reports.free_bytes(member.machine);
-      const Room& room = rooms[member.machine];
       // Half, since the figure is a moment old.
-      if (free_bytes)
-        fits = std::min(fits, (static_cast<double>(*free_bytes) - room.reserved_bytes) / room.feed_bytes / 2);
+      if (free_bytes) fits = std::min(fits, rooms[member.machine].rounds_within(static_cast<double>(*free_bytes)) / 2);
     }
     const double lead = std::max({2.0, kLeastLeadBytes / layout.frame_bytes, kLeastLeadS * plan.options.clock.rate});
     const Round front = std::max(fronts[shape.part[run.graph().log(feed).node]], layout.trimmed);

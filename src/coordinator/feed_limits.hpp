@@ -1,6 +1,6 @@
 // With a retention, room is freed only as the graph reads its input and saves outputs and checkpoints. A feed that
 // filled the disks with rounds that the graph has yet to read would stop that for good. So each may go only as far
-// ahead of the graph as leaves room for those.
+// ahead of the graph as leaves room for those. A limit stands while nobody coordinates, since nothing is trimmed then.
 #pragma once
 
 #include "coordinator/run_steering.hpp"

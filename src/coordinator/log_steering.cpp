@@ -39,8 +39,8 @@ LogSteering::LogSteering(Plan& plan, const Graph& graph, const RunReports& repor
 
 void LogSteering::create_all() {
   // A run from before a recovery may have been started already, on disks that have not been heard.
-  const bool may_have_begun = reports_.unheard().size() >= 2 && !plan_.options.rerun &&
-                              reports_.cluster().history.has_lost_term(plan_.first_term);
+  const bool may_have_begun =
+      reports_.may_hide_epochs() && !plan_.options.rerun && reports_.cluster().history.has_lost_term(plan_.first_term);
   for (LogId log = 0; log < graph_.log_count(); ++log) {
     const LogSpec& spec = graph_.log(log);
     LogLayout layout{.name = spec.name, .is_feed = graph_.is_feed(log), .frame_bytes = spec.frame_bytes};

@@ -25,6 +25,7 @@ class LogSteering {
   void create_all();
   // A log that is not `wanted` is sealed, and left idle.
   void steer(LogId log, bool wanted, Remedy remedy);
+  const CopiesByMachine& pressing_repairs() const { return segments_.pressing_repairs; }
 
  private:
   MachineId beside(LogId log) const { return place_for_head(plan_, graph_, reports_, log); }

@@ -132,6 +132,8 @@ RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const R
     if (plan.logs[feed].tail.head() == machine) directive.feed_limits[feed] = end;
   }
   if (read_backs_.contains(machine)) directive.read_backs = read_backs_.at(machine);
+  if (const CopiesByMachine& repairs = steering_->pressing_repairs(); repairs.contains(machine))
+    directive.pressing_repairs = repairs.at(machine);
   for (const SpareCopy& spare : spare_copies(machine, plan, reports)) {
     if (spare.may_go) directive.releases.push_back(spare.name);
   }

@@ -61,7 +61,7 @@ class OpenRun {
   std::map<std::string, Time> leased_at_;  // By pin.
   std::unique_ptr<RunSteering> steering_;
   std::vector<Round> trimmed_;  // By log.
-  std::map<MachineId, std::vector<CopyName>> read_backs_;
+  CopiesByMachine read_backs_;
   std::map<LogId, Round> feed_limits_;
 };
 

@@ -9,7 +9,7 @@ bool takes_input(const Plan& plan, const Graph& graph) { return !graph.feeds.emp
 
 bool awaits_disks(const Plan& plan, const Graph& graph, const ClusterRecord& cluster) {
   if (!plan.unproven || !takes_input(plan, graph)) return false;
-  return cluster.disks_missing_since(plan.served.sequence) >= 2 ||
+  return cluster.may_hide_epochs_since(plan.served.sequence) ||
          std::ranges::any_of(plan.logs, &LogLayout::end_is_guessed);
 }
 

@@ -181,6 +181,7 @@ bool has_better_output(const Plan& other, const Plan& plan, LogId log) {
   const bool is_longer = theirs.written_end() > ours.written_end() &&
                          (theirs.tail.epoch != ours.tail.epoch || ours.tail.state == TailState::idle);
   return (is_longer || is_further(other, plan, log)) &&
+         theirs.kept({0, kForever}).covers(held_against(plan, other, log)) &&
          (input_trimmed(other) >= input_trimmed(plan) || !is_out_of_sight(ours.tail, plan));
 }
 
@@ -340,6 +341,30 @@ bool stands_in_for(const Plan& merged, const Plan& version, const Plan& other) {
     if (may_hide_more || log.written_end() > left.written_end()) return false;
   }
   return true;
+}
+
+std::optional<Plan> joined(const Plan& plan, const Plan& version, Relation relation, Sequence at) {
+  Plan merged = relation == Relation::behind ? plan : version;
+  if (relation == Relation::behind) {
+    absorb(merged, version, at);
+  } else {
+    Plan older = plan;
+    fence(merged, at);
+    fence(older, at);
+    std::tie(merged.run, merged.name, merged.forked_from) = std::tie(older.run, older.name, older.forked_from);
+    merged.switched_at = version.seen.includes(older.served) ? older.switched_at : at;
+    absorb(merged, std::move(older), at);
+  }
+  if (!stands_in_for(merged, version, plan) || !stands_in_for(merged, plan, version)) return std::nullopt;
+  return merged;
+}
+
+bool have_same_input(const Plan& version, const Plan& plan) {
+  const auto ends_alike = [](const LogLayout& one, const LogLayout& other) {
+    return !one.is_feed || one.tail.first == other.tail.first;
+  };
+  return !has_input_beyond(version, plan) && !has_input_beyond(plan, version) &&
+         !plan.seen.includes(version.last_served()) && std::ranges::equal(version.logs, plan.logs, ends_alike);
 }
 
 void absorb_orders_of_fork(Plan& plan, Plan fork) {

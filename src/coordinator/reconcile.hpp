@@ -41,6 +41,11 @@ void absorb(Plan& plan, Plan other, Sequence at);
 // to the other, and the output that might never be made again.
 bool stands_in_for(const Plan& merged, const Plan& version, const Plan& other);
 
+// The two as one, with the feeds of whichever is ahead. Nothing unless that stands in for both.
+std::optional<Plan> joined(const Plan& plan, const Plan& version, Relation relation, Sequence at);
+// Of a version that is not from the plan's own past: whether neither is ahead but for outputs and trims.
+bool have_same_input(const Plan& version, const Plan& plan);
+
 // They were given to the run. Its pins stay with its rounds, and it can only lengthen the run's retention.
 void absorb_orders_of_fork(Plan& plan, Plan fork);
 // It has been proven, and has turned out to have no input but the plan's.

@@ -161,6 +161,7 @@ void Recovery::check_forks(const ClusterMap& map, Proposal& next, const OpenRuns
 
 void Recovery::note_holdings(const ClusterMap& map, Proposal& next) {
   const bool in_service = map.phase == Phase::normal && next.phase == map.phase;
+  if (in_service && map.unheard.empty()) next.doubts_heard_disks = false;
   for (MachineId id = 0; id < map.machines.size(); ++id) {
     const Report* report = detector_.current(id);
     if (in_service && map.standing(id) == Standing::forgotten) next.give_up_disk(id);
@@ -169,6 +170,7 @@ void Recovery::note_holdings(const ClusterMap& map, Proposal& next) {
     if (report->newest_seen > next.sequence() && report->newest_seen < kBeyondAnyClock)
       next.leap_to = std::max(next.leap_to, report->newest_seen + 1);
     const bool same_disk = next.unheard.contains(id) && next.unheard.at(id) == report->machine.disk;
+    next.doubts_heard_disks |= same_disk && !report->outlived_etcd && report->machine.cores > 0;
     if (report->uncovered.empty() && (in_service || all_heard(map))) {
       if (same_disk) next.unheard.erase(id);
       next.given_up.erase(report->machine.disk);
@@ -396,25 +398,23 @@ bool Recovery::reconcile(Plan version, RunId run, Proposal& next, const OpenRuns
   if (next.disks_missing_since(plan.served.sequence) < 2) keep_ended_outputs(version, inquiry_->seen_ends, plan);
   const Sequence at = next.sequence() + 1;
   Plan present = with_progress(plan, runs);
-  const Relation relation = relation_of(version, present);
+  Relation relation = relation_of(version, present);
   if (relation == Relation::forked)
     return plan.unproven && extend_feeds(present, version, at) && (plan = present, true);
 
   if (!plan.unproven && relation == Relation::behind) present = plan;
   note_output_ends(version, next);
   if (present.unproven || relation == Relation::ahead) note_output_ends(present, next);
-  Plan merged = relation == Relation::behind ? present : version;
-  if (relation == Relation::behind) {
-    absorb(merged, version, at);
-  } else {
-    Plan older = present;
-    fence(merged, at);
-    fence(older, at);
-    std::tie(merged.run, merged.name, merged.forked_from) = std::tie(older.run, older.name, older.forked_from);
-    merged.switched_at = version.seen.includes(older.served) ? older.switched_at : at;
-    absorb(merged, std::move(older), at);
+  std::optional<Plan> merged = joined(present, version, relation, at);
+  if (!merged && have_same_input(version, present)) {
+    // Either may then be the one that is kept, and the other way round it may lack nothing.
+    Plan base = present;
+    if (relation == Relation::behind) note_output_ends(base, next);
+    if (relation == Relation::ahead) fence(base, at);
+    merged = joined(base, version, relation == Relation::ahead ? Relation::behind : Relation::ahead, at);
+    relation = Relation::ahead;
   }
-  if (!stands_in_for(merged, version, present) || !stands_in_for(merged, present, version)) return false;
+  if (!merged) return false;
 
   if (relation == Relation::ahead) {
     inquiry_->held = run;
@@ -427,7 +427,7 @@ bool Recovery::reconcile(Plan version, RunId run, Proposal& next, const OpenRuns
     };
     if (std::ranges::any_of(plan.logs, may_be_written)) return loop_.now() - inquiry_->asked_at < kSealPatience;
   }
-  plan = std::move(merged);
+  plan = std::move(*merged);
   return true;
 }
 
@@ -457,6 +457,7 @@ void Recovery::take_members(const ClusterRecord& then, Proposal& next) {
   next.last_order = std::max(next.last_order, then.last_order);
   next.owners.insert(then.owners.begin(), then.owners.end());
   if (is_latest) next.released = then.released;
+  next.doubts_heard_disks |= is_latest && then.doubts_heard_disks && !then.unheard.empty();
   next.given_up.insert(then.given_up.begin(), then.given_up.end());
   if (!next.is_established && then.machines.size() >= 2) next.id = then.id;
   for (MachineId old = 0; old < then.machines.size(); ++old) {

@@ -12,13 +12,6 @@ bool RunReports::all(const RunReport* (RunReports::*report)(MachineId) const) co
   return true;
 }
 
-std::size_t RunReports::in_service() const {
-  std::size_t count = 0;
-  for (MachineId id = 0; id < cluster_.machines.size(); ++id)
-    count += cluster_.machines[id].cores > 0 && cluster_.standing(id) == Standing::in_service ? 1 : 0;
-  return count;
-}
-
 bool RunReports::none_missing() const {
   for (MachineId id = 0; id < cluster_.machines.size(); ++id) {
     if (latest(id) == nullptr && cluster_.standing(id) != Standing::forgotten) return false;
@@ -64,9 +57,11 @@ std::vector<MachineId> RunReports::unheard() const {
 }
 
 // Nothing is acknowledged in an epoch until at least two of its members have it on disk, so it takes two to hide one.
+// One of those may be here, and old.
+bool RunReports::may_hide_epochs() const { return unheard().size() >= 2 || cluster_.awaits_lone_disk(); }
+
 std::vector<MachineId> RunReports::may_hide_end_of(const Tail& tail) const {
-  const std::vector<MachineId> unheard = this->unheard();
-  return tail.recovered && unheard.size() >= 2 ? unheard : std::vector<MachineId>{};
+  return tail.recovered && may_hide_epochs() ? unheard() : std::vector<MachineId>{};
 }
 
 }  // namespace tidelock

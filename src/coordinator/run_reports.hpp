@@ -24,8 +24,7 @@ class RunReports {
   std::optional<std::uint64_t> free_bytes(MachineId id) const {
     return detector_.latest(id) != nullptr ? std::optional(detector_.latest(id)->free_bytes) : std::nullopt;
   }
-  // Those that would take work if they were up and well.
-  std::size_t in_service() const;
+  std::size_t in_service() const { return cluster_.in_service(); }
   int percent_kept(MachineId id) const { return cluster_.percent_kept(id); }
   bool is_calm() const { return detector_.is_calm(); }
   bool settled(MachineId id) const { return detector_.settled(id); }
@@ -74,6 +73,7 @@ class RunReports {
   bool has_saved(MachineId id, Sequence version) const;
 
   std::vector<MachineId> unheard() const;  // By the last recovery, and not forgotten.
+  bool may_hide_epochs() const;
   // Those, if they could have gone on from this tail without the others' knowledge.
   std::vector<MachineId> may_hide_end_of(const Tail& tail) const;
 

@@ -51,6 +51,7 @@ class RunSteering {
   const Pace& pace() const { return pace_; }
   const std::vector<Accusation>& accusations() const { return accusations_; }
   const StretchKeeper& stretches() const { return stretches_; }
+  const CopiesByMachine& pressing_repairs() const { return pressing_repairs_; }
   KeptCheckpoints kept(const Plan& plan) const;
   // Those after its checkpoint, as far as their records are due.
   RoundSet stretches_within(const Pin& pin, const Plan& plan) const;
@@ -85,6 +86,7 @@ class RunSteering {
   Senders senders_;
   Shortages shortages_;
   std::set<std::pair<LogId, Epoch>> forced_;
+  CopiesByMachine pressing_repairs_;
   std::map<LogId, Time> closed_since_;
   std::map<LogId, Time> asked_at_;
   Pace pace_{0};

@@ -62,7 +62,9 @@ class Hearing {
       return !answer.same_process && !answer.sound.overlaps(it) && !has_decayed(answer);
     });
     // The faults that can be seen use up the allowance, but a machine that is merely absent never takes the last of it.
-    const std::ptrdiff_t old = std::max<std::ptrdiff_t>(1, code_.w - code_.k - absent()) - count(has_decayed);
+    // Nor any of it where one denial is a veto, since old disks could then end the segment with nobody to second them.
+    const std::size_t away = code_.veto() == 1 ? 0 : absent();
+    const std::ptrdiff_t old = std::max<std::ptrdiff_t>(1, code_.w - code_.k - away) - count(has_decayed);
     // A disk whose label has decayed along with the record is one fault, and not two.
     const std::size_t wiped = count([&](const Answer& answer) { return !answer.same_disk && !has_decayed(answer); });
     const std::size_t set_aside = std::max<std::ptrdiff_t>(old, wiped);

@@ -1,5 +1,7 @@
 #include "coordinator/segment_steering.hpp"
 
+#include <ranges>
+
 namespace tidelock {
 
 bool SegmentSteering::awaited(const std::vector<Holder>& holders) const {
@@ -18,6 +20,14 @@ void SegmentSteering::steer(LogId log, Segment& segment) {
     for (const Holder& stray : missing.empty() ? std::vector<Holder>{} : strays(log, segment)) {
       const auto helps = [&](Rounds run) { return reports_.copy_on(stray, log, segment.epoch)->overlaps(run); };
       if (std::ranges::any_of(missing.runs(), helps)) return segment.holders.push_back(stray);
+    }
+    const auto is_loading = [&](const Holder& holder) {
+      return plan_.machines[holder.machine].up && reports_.copy_on(holder, log, segment.epoch) == nullptr;
+    };
+    if (std::ranges::none_of(segment.holders, is_loading) &&
+        !survey.coverage.with_copies(2).covers(survey.coverage.readable().within(kept))) {
+      for (const Holder& holder : survey.able | std::views::drop(survey.complete.size()))
+        pressing_repairs[holder.machine].push_back({log, segment.epoch, holder.shard});
     }
   }
   note_losses(log, segment.rounds, survey);

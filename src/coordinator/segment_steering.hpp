@@ -19,6 +19,8 @@ class SegmentSteering {
   // Whether any of them is up, and has yet to say what it makes of the present plan.
   bool awaited(const std::vector<Holder>& holders) const;
 
+  CopiesByMachine pressing_repairs;  // Of the segments that it has steered; see RunDirective.
+
  private:
   std::vector<Holder> strays(LogId log, const Segment& segment) const;
   bool is_needless(const Holder& holder, const Survey& survey) const;

@@ -53,8 +53,8 @@ std::vector<SpareCopy> spare_copies(MachineId machine, const Plan& plan, const R
   return spares;
 }
 
-std::map<MachineId, std::vector<CopyName>> copies_to_read_back(const Plan& plan, const RunReports& reports) {
-  std::map<MachineId, std::vector<CopyName>> copies;
+CopiesByMachine copies_to_read_back(const Plan& plan, const RunReports& reports) {
+  CopiesByMachine copies;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     for (const SpareCopy& spare : spare_copies(id, plan, reports.lenient())) {
       for (const Holder& heir : spare.heirs)

@@ -35,7 +35,9 @@ struct SpareCopy {
 };
 std::vector<SpareCopy> spare_copies(MachineId machine, const Plan& plan, const RunReports& reports);
 
-// Those of the heirs of every spare copy, by machine.
-std::map<MachineId, std::vector<CopyName>> copies_to_read_back(const Plan& plan, const RunReports& reports);
+using CopiesByMachine = std::map<MachineId, std::vector<CopyName>>;
+
+// Those of the heirs of every spare copy.
+CopiesByMachine copies_to_read_back(const Plan& plan, const RunReports& reports);
 
 }  // namespace tidelock

@@ -14,6 +14,7 @@ inline constexpr Shard kWhole = 0;  // Not a shard, but the whole frame.
 struct Code {
   static constexpr std::size_t kWidest = 10;
   static constexpr std::size_t kMirrors = 3;
+  static constexpr std::size_t kLeastCoded = 5;  // Machines.
 
   std::uint8_t k = 1;
   std::uint8_t w = 2;
@@ -25,7 +26,8 @@ struct Code {
   // Input cannot be made again, so it gets two shards to lose, and one more so as never to wait for the slowest. An
   // output is promised two whole copies, and so is everything on a cluster that is too small for that.
   static Code choose(bool is_feed, std::size_t machines) {
-    const auto n = static_cast<std::uint8_t>(std::min(machines, is_feed && machines >= 5 ? kWidest : kMirrors));
+    const auto n =
+        static_cast<std::uint8_t>(std::min(machines, is_feed && machines >= kLeastCoded ? kWidest : kMirrors));
     return n <= kMirrors ? Code{1, 2, n} : Code{static_cast<std::uint8_t>(n - 3), static_cast<std::uint8_t>(n - 1), n};
   }
 
@@ -33,7 +35,7 @@ struct Code {
   // five or more a feed must still survive the loss of two, and is acknowledged on three whole copies.
   static Code choose(bool is_feed, std::size_t at_hand, std::size_t in_service) {
     Code code = choose(is_feed, at_hand);
-    if (is_feed && in_service >= 5 && code.is_mirror() && at_hand >= 3)
+    if (is_feed && in_service >= kLeastCoded && code.is_mirror() && at_hand >= 3)
       code = {1, 3, static_cast<std::uint8_t>(at_hand)};
     return code;
   }

@@ -16,12 +16,6 @@ std::unique_ptr<Fanout> Head::open(const Tail& tail, Replica& replica) const {
   return std::make_unique<Fanout>(access_, tuning_, log_, tail, replica, committed_, furthest_read_, on_change_);
 }
 
-void Head::limit(Round end) {
-  constexpr Duration kLapse = 5s;
-  limit_ = end;
-  limited_until_ = access_.loop.now() + kLapse;
-}
-
 bool Head::has_room() const {
   return !is_at_limit() && (end() - committed_) * layout().frame_bytes < kLogWindowBytes && !tail_->backlog_is_full() &&
          !(successor_ && successor_->backlog_is_full());

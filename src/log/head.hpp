@@ -20,8 +20,8 @@ class Head {
   // What it had committed two ticks before the last.
   Round overdue_end() const { return committed_at_ticks_[0]; }
   void tick() { committed_at_ticks_ = {committed_at_ticks_[1], committed_at_ticks_[2], committed_}; }
-  // It takes no rounds from there on, for a moment. That lapses, since a healthy log goes on without a coordinator.
-  void limit(Round end);
+  // It takes no rounds from there on, until told otherwise. Says whether that is news.
+  bool limit(Round end) { return std::exchange(limit_, end) != end; }
   bool has_room() const;
   std::string notice() const;  // Why nothing is being committed, if the reason is known.
   MachineId laggard() const;
@@ -63,7 +63,7 @@ class Head {
     Time time{};
   };
 
-  bool is_at_limit() const { return end() >= limit_ && access_.loop.now() < limited_until_; }
+  bool is_at_limit() const { return end() >= limit_; }
   const LogLayout& layout() const { return access_.directory.logs[log_]; }
   std::unique_ptr<Fanout> open(const Tail& tail, Replica& replica) const;
 
@@ -75,7 +75,6 @@ class Head {
   Round committed_;
   std::array<Round, 3> committed_at_ticks_{};
   Round limit_ = kForever;
-  Time limited_until_{};
   Round heard_ = 0;
   RoundSet uncommitted_flags_;
   Round flagged_ = 0;

@@ -101,17 +101,19 @@ void HeldLog::release(CopyId id) {
   Replica* copy = replica(id);
   if (segment == nullptr || copy == nullptr || !copy->idle()) return;
   TL_ASSERT(segment->holders.size() >= 2 && id.first < layout().tail.epoch);
-  if (std::ranges::count(duties(), id, &Duty::id) > 0) return;
+  if (std::ranges::count(duties(id.first), id, &Duty::id) > 0) return;
   copy->trim(kForever);
   replicas_.erase(id);
 }
 
 // Files that no segment accounts for stay. They hold what was never acknowledged, or what a recovery has not heard of.
 void HeldLog::trim() {
-  const std::vector<Duty> mine = duties();
+  std::vector<CopyId> mine;
+  for (const Duty& duty : duties()) mine.push_back(duty.id());
+  std::ranges::sort(mine);
   for (auto entry = replicas_.begin(); entry != replicas_.end();) {
     auto& [id, replica] = *entry;
-    const bool needed = std::ranges::count(mine, id, &Duty::id) > 0;
+    const bool needed = std::ranges::binary_search(mine, id);
     if (!needed) replica.drop_unwritten();
     TL_ASSERT(saved().trimmed <= layout().trimmed);
     replica.trim(saved().trimmed, saved().pinned);
@@ -119,21 +121,21 @@ void HeldLog::trim() {
   }
 }
 
-std::vector<Duty> HeldLog::duties() const {
+std::vector<Duty> HeldLog::duties(std::optional<Epoch> only) const {
   std::vector<Duty> duties;
-  const auto add = [&](Segment segment, Rounds rounds, const Holder& holder, bool urgent) {
-    if (holder.machine != host_.access.self ||
-        std::ranges::count(duties, CopyId{segment.epoch, holder.shard}, &Duty::id) > 0)
+  std::size_t rivals_from = 0;  // No earlier duty is of the epoch at hand.
+  const auto add = [&](const Segment& segment, Rounds rounds, const Holder& holder, bool urgent) {
+    if (holder.machine != host_.access.self || only.value_or(segment.epoch) != segment.epoch ||
+        std::ranges::count(std::span(duties).subspan(rivals_from), CopyId{segment.epoch, holder.shard}, &Duty::id) > 0)
       return;
-    const RoundSet kept = layout().kept(rounds);
-    segment.rounds = {kept.next(0), rounds.end};
-    duties.push_back({std::move(segment), holder.shard, urgent, kept});
+    Duty& duty = duties.emplace_back(Duty{segment, holder.shard, urgent, layout().kept(rounds)});
+    duty.segment.rounds = {duty.kept.next(0), rounds.end};
   };
   for (const Segment& segment : layout().sealed) {
-    for (const Holder& holder : segment.holders) {
-      if (holder.machine == host_.access.self) add(segment, segment.rounds, holder, false);
-    }
+    rivals_from = duties.size();
+    for (const Holder& holder : segment.holders) add(segment, segment.rounds, holder, false);
   }
+  rivals_from = 0;
   // Of an abandoned tail it need fetch nothing, but must be able to say how far its copy goes.
   for (const Abandoned& old : layout().abandoned) {
     for (const Holder& holder : old.ensemble.holders()) add({old.epoch, {}, {}, old.ensemble.code}, {}, holder, false);
@@ -195,8 +197,7 @@ void HeldLog::wake_readers() {
 }
 
 void HeldLog::limit(Round end) {
-  if (!head_) return;
-  head_->limit(end);
+  if (!head_ || !head_->limit(end)) return;
   for (AppendSession& writer : writers_) writer.advance();
 }
 

@@ -93,7 +93,7 @@ class HeldLog {
   // Runs `task` once, when the head commits more or stops, or within a second or so.
   void await_commit(Task task) { readers_.push_back(std::move(task)); }
 
-  std::vector<Duty> duties() const;
+  std::vector<Duty> duties(std::optional<Epoch> only = std::nullopt) const;
   Holding holding() const;
   const Head* head() const { return head_.get(); }
   bool loading() const;

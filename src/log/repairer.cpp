@@ -6,22 +6,30 @@ namespace tidelock {
 namespace {
 constexpr Duration kLookPeriod = 100ms;
 constexpr Duration kDiskPoll = 1ms;
+constexpr Duration kPressMemory = 1s;
 constexpr std::size_t kBackgroundJobs = 2;
+constexpr std::size_t kLogsPerPoll = 64;  // So many are looked at in well under that time.
 }  // namespace
 
 Repairer::Repairer(const LogHost& host, HeldLogs& logs)
     : host_(host), logs_(logs), ticker_(host.access.loop, kLookPeriod, [this] { look(); }) {}
 
+void Repairer::press(LogId log, CopyId id) { pressed_until_[{log, id}] = host_.access.loop.now() + kPressMemory; }
+
 void Repairer::look() {
+  std::erase_if(pressed_until_, [&](const auto& each) { return each.second < host_.access.loop.now(); });
   std::size_t active = 0;
+  std::size_t pressing = 0;
   for (auto& [key, job] : jobs_) {
     job.needed = false;
     active += job.active ? 1 : 0;
+    pressing += job.active && job.urgent ? 1 : 0;
   }
   const auto start = [&](Key key) {
     Job& job = jobs_.at(key);
     job.active = true;
     ++active;
+    pressing += job.urgent ? 1 : 0;
     step(key, job);
   };
   std::set<std::pair<Time, Key>> rested;  // They take turns, or a few that keep timing out would starve the others.
@@ -30,9 +38,9 @@ void Repairer::look() {
       const Replica* replica = held.replica(duty.id());
       if (!replica->loaded() || replica->durable().covers(duty.kept)) continue;
       const Key key{log, duty.id()};
-      if (jobs_.contains(key) && jobs_.at(key).urgent != duty.urgent) jobs_.erase(key);
       LogAccess access = host_.access;
-      access.urgent = duty.urgent;
+      access.urgent = duty.urgent || pressed_until_.contains(key);
+      if (jobs_.contains(key) && jobs_.at(key).urgent != access.urgent) jobs_.erase(key);
       Job& job = jobs_.try_emplace(key, access, log).first->second;
       job.needed = true;
       if (job.active) continue;
@@ -44,7 +52,10 @@ void Repairer::look() {
     }
   }
   for (const auto& [since, key] : rested) {
-    if (active < kBackgroundJobs) start(key);
+    if (jobs_.at(key).urgent && pressing < kBackgroundJobs) start(key);
+  }
+  for (const auto& [since, key] : rested) {
+    if (!jobs_.at(key).urgent && active < kBackgroundJobs) start(key);
   }
   std::erase_if(jobs_, [](const auto& entry) { return !entry.second.needed; });
 }
@@ -53,12 +64,17 @@ void Repairer::rest(Job& job) {
   job.active = false;
   job.cursor = 0;
   job.resume_at = host_.access.loop.now() + 5 * kLookPeriod;
-  host_.access.loop.after(kDiskPoll, job.life.guard([this] { look(); }));
+  // A look takes a pass over all the logs, and a thousand jobs may end together.
+  if (std::exchange(is_look_due_, true)) return;
+  host_.access.loop.after(kDiskPoll * (1 + logs_.size() / kLogsPerPoll), life_.guard([this] {
+    is_look_due_ = false;
+    look();
+  }));
 }
 
 void Repairer::step(Key key, Job& job) {
   HeldLog& held = logs_.at(key.first);
-  const std::vector<Duty> duties = held.duties();
+  const std::vector<Duty> duties = held.duties(key.second.first);
   const auto duty = std::ranges::find(duties, key.second, &Duty::id);
   if (duty == duties.end()) return rest(job);
 

@@ -13,12 +13,14 @@ class Repairer {
  public:
   Repairer(const LogHost& host, HeldLogs& logs);
   void look();
+  // For a moment, that repair goes before the others, and is not throttled.
+  void press(LogId log, CopyId id);
 
  private:
   using Key = std::pair<LogId, CopyId>;
   struct Job {
     Job(LogAccess access, LogId log) : urgent(access.urgent), gatherer(access, log) {}
-    bool urgent;
+    bool urgent;  // It is not throttled.
     Gatherer gatherer;
     Round cursor = 0;  // Moves past gaps that nobody could fill, so that they do not hide those after them.
     Time resume_at{};
@@ -34,7 +36,10 @@ class Repairer {
   const LogHost& host_;
   HeldLogs& logs_;
   std::map<Key, Job> jobs_;
+  std::map<Key, Time> pressed_until_;
+  bool is_look_due_ = false;
   Ticker ticker_;
+  Lifetime life_;
 };
 
 }  // namespace tidelock

@@ -116,5 +116,24 @@ TEST(Reconcile, AForkIsNotKeptForOutputThatTheRunHasTrimmed) {
   EXPECT_TRUE(check.is_redundant(fork, run, progress));
 }
 
+TEST(Reconcile, AVersionThatHasTrimmedMoreGivesWayToOneThatMustKeepThoseRounds) {
+  const auto history = [](std::uint32_t term, Round saved, Round retain) {
+    const Tail tail{.epoch = make_epoch(2, term), .first = saved, .state = TailState::idle};
+    Plan plan =
+        version_with({.trimmed = saved - retain, .sealed = {{make_epoch(1, term), {0, saved}}}, .tail = tail}, term);
+    plan.retentions = {{plan.stamp(), retain}};
+    plan.trimmed_under = retain;
+    return plan;
+  };
+  Plan plan = history(1, 110, 50);
+  const Plan version = history(2, 120, 10);
+  fence(plan, 20);
+  ASSERT_TRUE(have_same_input(version, plan));
+  const std::optional<Plan> merged = joined(plan, version, Relation::behind, 21);
+  ASSERT_TRUE(merged);
+  EXPECT_LE(merged->logs[0].trimmed, 70);
+  EXPECT_EQ(merged->logs[0].least_sure_end(), 120);
+}
+
 }  // namespace
 }  // namespace tidelock

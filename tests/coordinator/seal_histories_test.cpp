@@ -94,14 +94,17 @@ class Histories {
   }
 
   std::ptrdiff_t allowance() const { return code_.w - code_.k - count(Fate::absent); }
-  bool within_fault_model() const { return faults() <= std::max<std::ptrdiff_t>(1, allowance()); }
+  bool within_fault_model() const {
+    return faults() <= std::max<std::ptrdiff_t>(1, code_.w == code_.n ? code_.w - code_.k : allowance());
+  }
   bool head_knows() const { return history_[0]->fate == Fate::running && !recovered_; }
 
   // With all of the allowance absent, one member that has restarted is too much, since its disk may be old.
   bool may_wait() const {
     if (recovered_)
       return faults() > 0 || (count(Fate::running) < static_cast<int>(code_.veto()) && count(Fate::absent) > 0);
-    return !head_knows() && (faults() > allowance() || (allowance() == 0 && count(Fate::restarted) > 0));
+    const bool has_none_to_spare = allowance() == 0 || (code_.w == code_.n && count(Fate::absent) > 0);
+    return !head_knows() && (faults() > allowance() || (has_none_to_spare && count(Fate::restarted) > 0));
   }
 
   void check_with_every_mark() {
@@ -176,6 +179,11 @@ void check_every_history(Code code, Round rounds, bool recovered = false) {
 TEST(SealHistories, AMirrorKeepsEveryAcknowledgedRoundAndWaitsOnlyWhenItMust) {
   check_every_history({1, 2, 2}, 3);
   check_every_history({1, 2, 3}, 3);
+}
+
+TEST(SealHistories, ThreeWholeCopiesOutlastTwoOldDisksThoughTheThirdIsAway) {
+  check_every_history({1, 3, 3}, 2);
+  check_every_history({1, 3, 4}, 2);
 }
 
 TEST(SealHistories, AfterARecoveryAMirrorWaitsOnlyIfTooFewOfItsProcessesAreLeft) {

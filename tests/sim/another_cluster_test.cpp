@@ -64,6 +64,26 @@ TEST_F(AnotherCluster, TheDiskOfAMachineThatRanAloneIsRefused) {
   EXPECT_TRUE(feed({0, 100}));
 }
 
+TEST_F(AnotherCluster, APlanFromWhenThisClusterHadOneMachineMakesNoStranger) {
+  cluster.add_machines(1);
+  resume();
+  const Drive::Image alone = cluster.machine("m0").computer().drive().snapshot();
+  cluster.add_machines(2);
+  world.run_for(3s);
+  ASSERT_TRUE(cluster.map().is_established);
+
+  cluster.add_machines(1);
+  SimMachine& late = cluster.machine("m3");
+  late.computer().cut_power();
+  for (const auto& [path, bytes] : alone) {
+    if (path.starts_with(PlanFileName::kFolder)) late.computer().drive().plant(path, bytes);
+  }
+  late.on_failure = [](const std::string& message) { ADD_FAILURE() << message; };
+  late.start();
+  world.run_for(3s);
+  EXPECT_EQ(std::ranges::count(cluster.map().machines, true, &Machine::up), 4);
+}
+
 TEST_F(AnotherCluster, ADiskThatJoinedAnEmptyEtcdAndMissedTheRecoveryIsRefused) {
   begin(4);
   cut_all_power();

@@ -197,6 +197,7 @@ TEST_F(ClientsAcrossARecovery, ALateDiskWithNoLaterRoundsLeavesAnOutputWhereItEn
   restart_with({}, group);
   recover(3);
   order(Verb::stop, "pair");
+  set_standing({late}, Standing::forgotten);
   const std::string whole = read(kOutput);
   ASSERT_EQ(whole.size(), (kCommon + kDelay) * kFrameBytes);
 

@@ -28,10 +28,26 @@ struct TwoStaleDisks : Histories {
   }
 };
 
-TEST_F(TwoStaleDisks, TakeNoInputUntilAllButOneOfTheOthersAreBack) {
+TEST_F(TwoStaleDisks, TakeNoInputUntilTheOthersHaveShownWhereTheirMirrorEnds) {
   expect_no_input();
   leave_on({"m0", "m3", "m4"});
   expect_no_input();
+  leave_on({"m0", "m1", "m3", "m4"});
+  EXPECT_EQ(status().cannot_go_on, "");
+  EXPECT_FALSE(feed({800, 900}, frames({800, 900}, 'b')));
+  leave_on(all());
+  expect_to_go_on(acknowledged);
+}
+
+TEST_F(Histories, AmongFiveAStoppedRunTakesInputOnceAllButOneOfTheDisksAreBack) {
+  begin(5);
+  leave_on({"m0", "m1", "m2"});
+  const std::string acknowledged = go_on(800, 'a');
+  order(Verb::stop, "pair");
+  world.run_for(1s);
+  restart_with({}, {"m0", "m3", "m4"});
+  recover(3);
+  EXPECT_THROW(cluster.submit(graph, options), BadInput);
   leave_on({"m0", "m1", "m3", "m4"});
   expect_to_go_on(acknowledged);
 }
@@ -201,6 +217,8 @@ TEST_F(Histories, MachinesThatTheRecoveryHadNeverHeardOfAddTheirRounds) {
   const std::string acknowledged = go_on(800, 'a');
   restart_with({}, {"m0", "m1"});
   recover(2);
+  EXPECT_TRUE(status().unproven);
+  set_standing({"m2"}, Standing::forgotten);
   EXPECT_FALSE(status().unproven);
   leave_on(all());
   expect_whole(acknowledged);
@@ -245,6 +263,42 @@ TEST_F(Histories, DisksThatArePutBackAfterABackupWasFedHaveTheirCheckpointsDropp
   EXPECT_EQ(input_of(names().at(1)), frames({0, kCommon}, 'c') + frames({kCommon, 800}, 'a'));
   chosen = {"pair"};
   expect_to_go_on(frames({0, kCommon}, 'c') + frames({kCommon, 350}, 'b'));
+}
+
+// Only m0 and m1 know that the run was resumed and fed. m0 stays off, and m1 is back from a snapshot.
+struct OneAbsentAndOneOld : Histories {
+  std::string input;
+
+  void SetUp() override {
+    begin(3);
+    const Drive::Image snapshot = cluster.machine("m1").computer().drive().snapshot();
+    leave_on({"m0", "m1"});
+    input = go_on(600, 'a');
+    cut_all_power();
+    cluster.machine("m1").computer().drive().restore(snapshot);
+    restart_with({}, {"m1", "m2"});
+    recover(2);
+    EXPECT_TRUE(status().unproven);
+    EXPECT_THAT(status().problems, testing::Contains(testing::HasSubstr("the disks of m0 may have later rounds")));
+    EXPECT_THAT(read(kFeed), testing::HasSubstr("may have more"));
+    EXPECT_THAT(read(kOutput), testing::HasSubstr("may have more"));
+    EXPECT_FALSE(feed({kCommon, 400}, frames({kCommon, 400}, 'b')));
+  }
+};
+
+TEST_F(OneAbsentAndOneOld, HideNoEpoch) {
+  leave_on(all());
+  world.run_for(5s);
+  EXPECT_EQ(names().size(), 1);
+  expect_to_go_on(input);
+}
+
+TEST_F(OneAbsentAndOneOld, HoldTheRunUpOnlyUntilTheAbsentOneIsForgotten) {
+  set_standing({"m0"}, Standing::forgotten);
+  EXPECT_FALSE(status().unproven);
+  leave_on(all());
+  world.run_for(5s);
+  expect_to_go_on(input);
 }
 
 }  // namespace

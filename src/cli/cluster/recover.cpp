@@ -25,6 +25,8 @@ void tell_of_absent_disks(const ClusterMap& map) {
     }
   }
   if (map.unheard.size() >= 2) fmt::print("a run, a stop or a deletion that only those disks knew of is missing\n");
+  if (map.awaits_lone_disk())
+    fmt::print("  others have restarted, and may have old disks, so the runs wait until it is started or forgotten\n");
 }
 
 // Waits a little for the run's end to be proven, and says what is still amiss with it.
@@ -78,7 +80,7 @@ int recover(const Options& options) {
     const bool is_wanted = run.state < RunState::done || run.run == map.latest;
     is_wanted ? tell_of_run(cluster, run, options.cluster) : ended.push_back(run.name);
   }
-  if (map.unheard.size() >= 2 && !ended.empty())
+  if ((map.unheard.size() >= 2 || map.awaits_lone_disk()) && !ended.empty())
     fmt::print("these have ended and can be read, but take no more input either: {}\n", fmt::join(ended, ", "));
   return 0;
 }

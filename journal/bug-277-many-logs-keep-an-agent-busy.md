@@ -1,0 +1,11 @@
+# 277: With a thousand logs, mending kept an agent from all else
+
+With 1,024 logs and over 100 restarts, nothing was saved for 70 s after the last fault.
+
+**Cause.** Each repair that ended led to a pass over all logs, and a pass over one log took the square of its segments.
+
+**Fix.** Repairs that end together share one pass, which is linear, and comes the less often the more logs there are. A repair looks only at its own segment.
+
+**Test.** `ManyLogs.CostNoMoreEachToMendThanAFew`. The original was seen twice on a loaded host and has no script, so it has not been run again.
+
+**Found by** the review that listed the known bugs at c29404f.
