@@ -4,7 +4,7 @@ With 1,024 logs and over 100 restarts, nothing was saved for 70 s after the last
 
 **Cause.** Each repair that ended led to a pass over all logs, and a pass over one log took the square of its segments.
 
-**Fix.** Repairs that end together share one pass, which is linear, and comes the less often the more logs there are. A repair looks only at its own segment.
+**Fix.** A repair that ends only lets the next one start. The pass is linear, and a repair looks only at its own segment.
 
 **Test.** `ManyLogs.CostNoMoreEachToMendThanAFew`. The original was seen twice on a loaded host and has no script, so it has not been run again.
 

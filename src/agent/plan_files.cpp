@@ -246,13 +246,16 @@ void PlanFiles::check_next_file() {
   if (next == open_.end()) return;
   OpenRun& open = next->second;
   checked_last_ = next->first;
-  if (open.versions.empty() || open.saving) return;
+  if (open.versions.empty() || open.saving || disk_.longest_wait() > kCheckPeriod / 2) return;
   const PlanFileName name = open.versions.rbegin()->first;
-  disk_.read_afresh(name.path(), 0, kMaxMessageBytes, open.life.guard([this, name, &open](const Buffer& bytes) {
+  const auto judge = open.life.guard([this, name, &open](const Buffer& bytes) {
     if (open.saving || open.saved != name.version.sequence || is_sound_file(bytes)) return;
     spdlog::warn("{} is damaged, and is written again", name.path());
     open.saved = 0;
     on_change();
+  });
+  disk_.measure({name.path()}, open.life.guard([this, name, judge](const std::vector<std::uint64_t>& sizes) {
+    disk_.read_afresh(name.path(), 0, std::min<std::uint64_t>(sizes.at(0), kMaxMessageBytes), judge);
   }));
 }
 

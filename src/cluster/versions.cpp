@@ -23,7 +23,7 @@ bool tail_is_beyond(const Plan& one, const Plan& other, LogId feed) {
     const EpochEnd& end = theirs.epoch_ends.at(epoch);
     // A disk that was there when the end was chosen has had its say.
     if (!end.is_provisional || one.fenced_at == other.fenced_at) return false;
-    return theirs.end_is_guessed || seen_end > end.round;
+    return (theirs.end_is_guessed && end.round >= theirs.tail.first) || seen_end > end.round;
   };
   if (theirs.epoch_ends.contains(tail.epoch))
     return passes_end_of(tail.epoch, written_end) || belies(tail, theirs.epoch_ends.at(tail.epoch));
@@ -49,6 +49,10 @@ bool segments_are_beyond(const Plan& one, const Plan& other, LogId feed) {
   return std::ranges::any_of(ours.sealed, [&](const Segment& segment) {
     const auto end = theirs.epoch_ends.find(segment.epoch);
     if (end != theirs.epoch_ends.end() && end->second.is_foreign) return end->second.is_provisional;
+    // They have ended that epoch earlier, so what they have trimmed from there on was other input.
+    if (end != theirs.epoch_ends.end() && end->second.round < segment.rounds.end &&
+        !ours.kept(segment.rounds.within({end->second.round, kForever})).empty())
+      return true;
     if (is_in_their_tail && segment.epoch == theirs.tail.epoch) return false;
     const Segment* same = theirs.find_segment(segment.epoch);
     const Round shared_end = std::min(segment.rounds.end, same != nullptr ? same->rounds.end : segment.rounds.first);

@@ -10,9 +10,11 @@ bool ForkCheck::is_redundant(const Plan& fork, const Plan& run, const Progress& 
     const LogLayout& layout = fork.logs[log];
     if (!layout.tail.is_final() || std::max(layout.tail.first, layout.least_sure_end()) > of_run.committed(log))
       return false;
-    // Output that the run has trimmed is given up, as it is when a version is taken in. Input could not be compared.
+    // What the run has trimmed is given up, as it is when a version is taken in, but for input of the fork's own. That
+    // could not be compared.
     const RoundSet kept = layout.kept({0, layout.tail.first});
-    const RoundSet wanted = layout.is_feed ? kept : kept.within(held_against(fork, run, log));
+    const RoundSet wanted =
+        layout.is_feed && has_feed_beyond(fork, run, log) ? kept : kept.within(held_against(fork, run, log));
     if (!run.logs[log].kept({0, kForever}).covers(wanted)) return false;
     if (!layout.lost.covers(run.logs[log].lost.within(kept))) return false;
   }
@@ -35,7 +37,8 @@ bool ForkCheck::is_redundant(const Plan& fork, const Plan& run, const Progress& 
   is_same_ = false;
   for (const Round common : common_epochs_end(fork, run)) {
     const LogLayout& layout = fork.logs[left_.size()];
-    left_.push_back({layout.kept({common, kForever}).next(0), layout.tail.first});
+    const Round first = has_feed_beyond(fork, run, left_.size()) ? layout.kept({common, kForever}).next(0) : kForever;
+    left_.push_back({first, layout.tail.first});
   }
   compare_next();
   return false;

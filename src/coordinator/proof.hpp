@@ -18,6 +18,9 @@ namespace tidelock {
 // Whether the proof has to wait for disks that are away. Otherwise it takes only a moment, or a seal.
 bool awaits_disks(const Plan& plan, const Graph& graph, const ClusterRecord& cluster);
 
+// Once every disk is back, and none has more of a feed whose end was guessed, that end has been shown after all.
+void confirm_guesses(Plan& plan, const RunReports& reports);
+
 bool is_end_proven(const Plan& plan, const Graph& graph, const RunReports& reports);
 
 // Whether a run that has ended, and that may never be proven, can compute lost output again all the same. The input

@@ -185,6 +185,16 @@ bool has_better_output(const Plan& other, const Plan& plan, LogId log) {
          (input_trimmed(other) >= input_trimmed(plan) || !is_out_of_sight(ours.tail, plan));
 }
 
+// Whether the members of every epoch that may go beyond this feed's end have shown the other version where it ends.
+bool has_shown_end(const LogLayout& theirs, const LogLayout& feed) {
+  return !theirs.end_is_guessed && std::ranges::all_of(feed.epoch_ends, [&](const auto& each) {
+    const auto& [epoch, end] = each;
+    const auto shown = theirs.epoch_ends.find(epoch);
+    return !end.is_provisional || end.is_foreign || end.round < feed.tail.first ||
+           theirs.find_segment(epoch) != nullptr || (shown != theirs.epoch_ends.end() && !shown->second.is_foreign);
+  });
+}
+
 // Nobody has shown how far the other's tail got. For a feed, a disk that has any of it will say so. An output is made
 // again that far.
 void leave_behind(LogLayout& log, const LogLayout& theirs, const Versions& seen, Round most_rounds) {
@@ -314,6 +324,8 @@ void absorb(Plan& plan, Plan other, Sequence at) {
     // The other follows from the plan, but has sealed its feeds too early, and so perhaps its outputs too.
     const bool was_cut_short = other.seen.includes(plan.last_served()) && has_input_beyond(plan, other);
     for (LogId log = 0; log < plan.logs.size() && !plan.seen.includes(other.last_served()); ++log) {
+      if (plan.logs[log].end_is_guessed && has_shown_end(other.logs[log], plan.logs[log]))
+        plan.logs[log].end_is_guessed = false;
       const bool takes_theirs =
           plan.unproven && !is_in_doubt && !plan.logs[log].is_feed && has_better_output(other, plan, log);
       if (takes_theirs) std::swap(plan.logs[log], other.logs[log]), fence(plan, at);

@@ -68,6 +68,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
       plan.failure = std::move(reason);
     }
   }
+  if (plan.unproven) confirm_guesses(plan, reports);
   if (plan.unproven && !ties.closes_feeds && is_end_proven(plan, *graph_, reports)) plan.unproven = false;
   if (plan.state == RunState::starting && !plan.unproven && reports.alive() >= plan.options.machines &&
       reports.workers() >= 2)

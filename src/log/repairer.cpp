@@ -8,7 +8,6 @@ constexpr Duration kLookPeriod = 100ms;
 constexpr Duration kDiskPoll = 1ms;
 constexpr Duration kPressMemory = 1s;
 constexpr std::size_t kBackgroundJobs = 2;
-constexpr std::size_t kLogsPerPoll = 64;  // So many are looked at in well under that time.
 }  // namespace
 
 Repairer::Repairer(const LogHost& host, HeldLogs& logs)
@@ -66,7 +65,7 @@ void Repairer::rest(Job& job) {
   job.resume_at = host_.access.loop.now() + 5 * kLookPeriod;
   // A look takes a pass over all the logs, and a thousand jobs may end together.
   if (std::exchange(is_look_due_, true)) return;
-  host_.access.loop.after(kDiskPoll * (1 + logs_.size() / kLogsPerPoll), life_.guard([this] {
+  host_.access.loop.after(kDiskPoll, life_.guard([this] {
     is_look_due_ = false;
     look();
   }));

@@ -135,5 +135,48 @@ TEST(Reconcile, AVersionThatHasTrimmedMoreGivesWayToOneThatMustKeepThoseRounds) 
   EXPECT_EQ(merged->logs[0].least_sure_end(), 120);
 }
 
+// The fork has the first 100 rounds of the run's first epoch, and the run has trimmed all of that.
+struct ATrimmedRun : testing::Test {
+  static constexpr Epoch kShared = make_epoch(1);
+  Plan run = version_with({.is_feed = true, .trimmed = 400, .tail = {.epoch = make_epoch(2, 1), .first = 100}}, 1);
+  Plan fork = version_with({.is_feed = true,
+                            .sealed = {{kShared, {0, 100}}},
+                            .tail = {.epoch = make_epoch(2), .first = 100, .state = TailState::idle},
+                            .last_written = EpochStart{run.stamp()}},
+                           2);
+
+  bool is_fork_redundant() {
+    sim::World world{1, sim::Weather{}};
+    sim::Process& process = world.add_computer("m0").spawn("agent");
+    ForkCheck check(process.loop(), process.network());
+    Progress progress;
+    progress.logs = {{.committed = 500}};
+    check.is_redundant(fork, run, progress);
+    return check.is_redundant(fork, run, progress);
+  }
+};
+
+TEST_F(ATrimmedRun, NeedsNoForkThatHasOnlyItsOwnOldInput) { EXPECT_TRUE(is_fork_redundant()); }
+
+TEST_F(ATrimmedRun, DoesNotStandInForRoundsBeyondWhereItEndedTheirEpoch) {
+  run.logs[0].epoch_ends[kShared] = {.round = 60};
+  EXPECT_TRUE(has_input_beyond(fork, run));
+  EXPECT_FALSE(is_fork_redundant());
+}
+
+TEST(Reconcile, AGuessCastsNoDoubtOnAnEpochThatEndedBeforeIt) {
+  const Plan past = version_with({.is_feed = true, .tail = {.epoch = make_epoch(1)}}, 1);
+  Plan plan = version_with({.is_feed = true,
+                            .trimmed = 400,
+                            .sealed = {{make_epoch(2), {100, 500}}},
+                            .tail = {.epoch = make_epoch(3), .first = 500, .state = TailState::idle},
+                            .epoch_ends = {{make_epoch(1), {100, true}}, {make_epoch(2), {500, true}}},
+                            .end_is_guessed = true},
+                           2);
+  plan.seen.add(past.seen);
+  fence(plan, 20);
+  EXPECT_EQ(relation_of(past, plan), Relation::behind);
+}
+
 }  // namespace
 }  // namespace tidelock

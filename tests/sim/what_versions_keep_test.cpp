@@ -346,5 +346,41 @@ output = [{ name = "out", from = "sum" }])");
 }
 INSTANTIATE_TEST_SUITE_P(Ends, AGuessedEnd, testing::Values(100, 150));
 
+// Three of five recover without the rest, and seal the feed. The other two do likewise, but must guess its end.
+TEST_F(Wings, AnEndThatWasGuessedIsShownByAHistoryThatHasSealedIt) {
+  start(5, options);
+  ASSERT_TRUE(feed({0, kCommon}, frames({0, kCommon}, 'c')));
+  world.run_for(1s);
+  const auto recover_alone = [&](const Group& group, const Group& rest) {
+    restart_with({}, group);
+    recover(group.size());
+    set_standing(rest, Standing::forgotten);
+  };
+  recover_alone(east, {"m3", "m4"});
+  ASSERT_TRUE(log(kFeed).tail.is_final() && !log(kFeed).end_is_guessed);
+  recover_alone({"m3", "m4"}, east);
+  accept_loss();
+  ASSERT_TRUE(log(kFeed).end_is_guessed);
+  meet();
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  expect_to_go_on(frames({0, kCommon}, 'c'));
+}
+
+// No disk is left whose plan has the tail that was guessed, and yet all of its members are back.
+TEST_F(Wings, AnEndThatWasGuessedTwiceIsShownOnceEveryDiskIsBack) {
+  start(3, options);
+  ASSERT_TRUE(feed({0, kCommon}, frames({0, kCommon}, 'c')));
+  world.run_for(1s);
+  for (const Group& group : {Group{"m0", "m1"}, Group{"m1", "m2"}}) {
+    restart_with({}, group);
+    recover(2);
+    accept_loss();
+    ASSERT_TRUE(log(kFeed).end_is_guessed);
+  }
+  meet();
+  EXPECT_THAT(names(), ElementsAre("pair"));
+  expect_to_go_on(frames({0, kCommon}, 'c'));
+}
+
 }  // namespace
 }  // namespace tidelock::sim
