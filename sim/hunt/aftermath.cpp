@@ -23,7 +23,10 @@ void Aftermath::act_as_operator() {
                          referee_.drives().traces({log, tail.epoch}, confirmed - 1) < code.k;
     const int absent = std::ranges::count_if(members, gone);
     const int suspects = std::max<int>(std::ranges::any_of(members, restarted), std::ranges::count_if(members, wiped));
-    if (absent + suspects <= code.w - code.k && !too_old) continue;
+    // Of three whole copies one may be gone and the other two old, and then they look just like these.
+    const bool all_may_be_old =
+        code.w == code.n && absent > 0 && absent + std::ranges::count_if(members, restarted) == code.n;
+    if (absent + suspects <= code.w - code.k && !too_old && !all_may_be_old) continue;
     spdlog::warn("the operator seals {}", plan().logs[log].title());
     ++tally_["seals by the operator"];
     cluster_.ask({.verb = Verb::seal, .log = log, .epoch = tail.epoch}, 10s);

@@ -1,7 +1,5 @@
 #include "coordinator/segment_steering.hpp"
 
-#include <ranges>
-
 namespace tidelock {
 
 bool SegmentSteering::awaited(const std::vector<Holder>& holders) const {
@@ -26,7 +24,7 @@ void SegmentSteering::steer(LogId log, Segment& segment) {
     };
     if (std::ranges::none_of(segment.holders, is_loading) &&
         !survey.coverage.with_copies(2).covers(survey.coverage.readable().within(kept))) {
-      for (const Holder& holder : survey.able | std::views::drop(survey.complete.size()))
+      for (const Holder& holder : std::span(survey.able).subspan(survey.complete.size()))
         pressing_repairs[holder.machine].push_back({log, segment.epoch, holder.shard});
     }
   }
