@@ -115,13 +115,20 @@ void Operator::submit(const std::string& name, std::shared_ptr<const Graph> grap
   for (const auto& [run, account] : ledger_.accounts()) {
     if (account.name == name && account.has_rounds() && !account.doomed) holder = &account;
   }
-  ask(request, [=, this, &submission, asked_at = world_.now()](const Answer& answer, bool sound) {
+  // On a small cluster, disks that have restarted cannot vouch for one that is unheard.
+  const auto is_disk_awaited = [this] {
+    const ClusterMap& map = cluster_.map();
+    return map.unheard.size() == 1 && map.doubts_heard_disks && map.in_service() < 5;
+  };
+  ask(request, [=, this, &submission, was_disk_awaited = is_disk_awaited(), asked_at = world_.now()](
+                   const Answer& answer, bool sound) {
     spdlog::warn("SUBMITTED {} as {:x}: {}", name, answer.status.run, answer.refusal);
     submission.answered_at = world_.now();
     submission.run = answer.status.run;
     if (sound && holder != nullptr && !holder->doomed && holder->name == name) {
       const bool resumes = meaning_of(*holder->graph()) == request.meaning;
-      const bool is_barred = answer.refusal.find("takes no more input") != std::string::npos && may_be_barred(*holder);
+      const bool is_barred = answer.refusal.find("takes no more input") != std::string::npos &&
+                             (may_be_barred(*holder) || was_disk_awaited || is_disk_awaited());
       check(is_barred || answer.status.run == (resumes ? holder->run() : 0), "names",
             "{} was neither resumed nor refused", name);
     }
