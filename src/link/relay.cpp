@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kDialPeriod = 5ms;
 constexpr Duration kPatience = 3s;
+constexpr int kMostDoublings = 3;  // The silence may be one long message, which a new connection would begin again.
 constexpr Duration kBeatPerTrunk = 1ms;  // So that the messages which no link insists on take little of a core.
 constexpr Duration kLongestBeat = 20ms;
 
@@ -48,7 +49,9 @@ void Relay::keep_connected() {
   for (auto& [run, work] : runs_) {
     const RelayJob& job = work.job;
     for (auto& [peer, trunk] : work.trunks) {
-      if (job.self < peer && (!trunk.connected() || now - trunk.heard_at() > kPatience)) {
+      const bool is_silent = trunk.connected() && now - trunk.heard_at() > kPatience * (1 << trunk.silences);
+      if (job.self < peer && (!trunk.connected() || is_silent)) {
+        if (is_silent) trunk.silences = std::min(trunk.silences + 1, kMostDoublings);
         ConnectionPtr connection = network_.dial(job.peers.at(peer).address, Lane::frames);
         send(*connection, TrunkHello{run, job.generation, job.self, job.peers.at(peer).incarnation, job.era});
         trunk.attach(std::move(connection));

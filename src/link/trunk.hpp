@@ -25,6 +25,7 @@ class Trunk {
   bool connected() const { return connection_ != nullptr; }
   bool answered() const { return connected() && answered_; }
   Time heard_at() const { return heard_at_; }
+  int silences = 0;  // For which it has been dialled again.
 
   // Sends the frames and credits that are new, and with `always` something even if there are none.
   void flush(bool always = false);
