@@ -9,6 +9,12 @@ namespace tidelock {
 
 class CounterFile {
  public:
+  struct Counters {
+    Peaks peaks;
+    std::map<NodeId, std::uint32_t> processes;
+    TL_FIELDS(peaks, processes)
+  };
+
   // `on_loaded` runs later, and only if there is a file to read.
   CounterFile(Loop& loop, Disk& disk, RunId run, Task on_loaded);
 
@@ -19,12 +25,6 @@ class CounterFile {
   void reconcile(RunReport& report);
 
  private:
-  struct Counters {
-    Peaks peaks;
-    std::map<NodeId, std::uint32_t> processes;
-    TL_FIELDS(peaks, processes)
-  };
-
   void save();
 
   Loop& loop_;

@@ -1,5 +1,7 @@
 #include <fmt/format.h>
 
+#include <set>
+
 #include "archive/export.hpp"
 #include "archive/extent.hpp"
 #include "archive/records.hpp"
@@ -21,7 +23,13 @@ class Planner {
     find_end();
     ExportPlan plan{observation_.plan().run, span_, end_};
     std::vector<Round> cuts(shape_.parts);
-    for (PartId part = 0; part < shape_.parts; ++part) cuts[part] = find_start(part);
+    std::set<PartId> saving;
+    for (const LogSpec& output : graph_.outputs) saving.insert(shape_.part[output.node]);
+    for (const PartId part : saving) cuts[part] = find_start(part);
+    const Round first = first_output_round(graph_, shape_, cuts);
+    for (PartId part = 0; part < shape_.parts; ++part) {
+      if (!saving.contains(part)) cuts[part] = find_start_by(part, first);
+    }
     write_checkpoint(files, cuts, snapshots_, plan.first);
     for (LogId log = 0; log < graph_.log_count(); ++log) {
       const LogSpec& spec = graph_.log(log);
@@ -85,6 +93,19 @@ class Planner {
         fmt::format("the start of the observation has been trimmed, and no checkpoint of node {} is left "
                     "between there and round {}",
                     graph_.nodes[nodes[0]].name, span_.from.value_or(end_)));
+  }
+
+  // A part with no output should have the rounds that the archive is said to have, too.
+  Round find_start_by(PartId part, Round first) {
+    if (!span_.from) return find_start(part);
+    const Round asked = std::exchange(*span_.from, std::min(*span_.from, first));
+    std::optional<Round> cut;
+    try {
+      cut = find_start(part);
+    } catch (const Failure&) {  // Trimmed.
+    }
+    span_.from = asked;
+    return cut ? *cut : find_start(part);
   }
 
   SavedObservation& observation_;

@@ -24,6 +24,8 @@ void ControlCall::keep_trying() {
 
   request_.to = asked_ = coordinator.incarnation;
   if (request_.term == 0) request_.term = view_.cluster().history.now().term;
+  if (request_.verb == Verb::set_standing && request_.standing == Standing::forgotten)
+    request_.forgets_disk |= view_.cluster().has_new_disk(view_.cluster().find_machine(request_.machine));
   asked_at_ = view_.loop().now();
   connection_ = view_.network().dial(coordinator.address, Lane::control);
   connection_->on_progress = [this] { asked_at_ = view_.loop().now(); };

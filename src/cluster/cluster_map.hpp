@@ -67,6 +67,10 @@ struct ClusterRecord {
   // The machines that would take work if they were up and well.
   std::size_t in_service() const;
   void give_up_disk(MachineId id);
+  // Whether it is up, with another disk than the one that is unheard.
+  bool has_new_disk(MachineId id) const {
+    return unheard.contains(id) && machines[id].up && unheard.at(id) != machines[id].disk;
+  }
   bool is_foreign(DiskId disk) const { return is_established && owners.contains(disk) && owners.at(disk) != id; }
   bool knows_disk(DiskId disk) const;
   // A number for an operator's order to that run. It is the time, unless that would not be later than all before it.

@@ -27,6 +27,11 @@ Plan Plan::tombstone(std::uint64_t order) const {
   return rest;
 }
 
+bool Plan::is_replay_to_be_mended() const {
+  return options.rerun && !is_audit() && state != RunState::failed && ended() &&
+         std::ranges::any_of(logs, [](const LogLayout& log) { return !log.lost.empty() || !log.recompute.empty(); });
+}
+
 std::optional<Round> Plan::blank_cut() const {
   if (!options.rerun) return 0;
   if (options.rerun->blank) return options.rerun->cut();

@@ -138,6 +138,9 @@ struct Plan : Directory {
   bool has_started() const { return !placement.empty(); }
   bool awaits_comparison() const { return options.replay && !is_confirmed; }
   bool is_audit() const { return options.rerun && options.rerun->audit; }
+  // A replay that has ended needs its input again once some of its output has to be computed anew.
+  bool is_replay_to_be_mended() const;
+  bool borrows() const { return options.rerun && (!ended() || owed_end() > 0); }
   Round end_of(NodeId node) const { return options.rerun ? options.rerun->ends.at(node) : last_round(); }
   // The cut that it can start from without a checkpoint, if there is one.
   std::optional<Round> blank_cut() const;

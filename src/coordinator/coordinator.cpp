@@ -177,10 +177,13 @@ void Coordinator::pace_reruns() {
   }
   for (auto& [id, run] : state_.runs) {
     const Plan& plan = map().runs.at(id);
-    if (!plan.options.rerun || plan.ended()) continue;
+    if (!plan.borrows() && !plan.is_replay_to_be_mended()) continue;
     run.set_pace(plan, excess);
-    for (const RunId lender : {plan.options.rerun->source, plan.options.rerun->feeds})
-      state_.working_set.want(lender, kLenderLinger);
+    for (const RunId lender : {plan.options.rerun->source, plan.options.rerun->feeds}) {
+      const IndexEntry* entry = state_.index.find(lender);
+      if (plan.borrows() || (entry != nullptr && entry->state != RunState::deleted))
+        state_.working_set.want(lender, kLenderLinger);
+    }
   }
 }
 

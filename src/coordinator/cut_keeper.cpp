@@ -64,7 +64,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
                        const std::vector<Shelf>& records, const CutKeeper* lender) {
   gather(plan, reports);
   borrow(plan, progress, records);
-  if (plan.options.rerun && !plan.ended() && lender != nullptr) borrow_retained(plan, *lender);
+  if (plan.options.rerun && has_input_ && lender != nullptr) borrow_retained(plan, *lender);
   // Trimming is what frees room, so it must not wait for more copies than there is room for.
   std::ptrdiff_t roomy = 0;
   for (MachineId id = 0; id < plan.machines.size(); ++id) roomy += reports.takes_work(id) && !reports.short_of_disk(id);
@@ -170,7 +170,7 @@ std::set<Round> CutKeeper::recorded_starts(PartId id, const Plan& plan, const Pr
       const auto has_passed = [&, &pin = pin](LogId log) { return plan.logs[log].trimmed > pin.cut; };
       if (pin.cut && std::ranges::any_of(parts_[id].logs, has_passed)) cuts.insert(*pin.cut);
     }
-  } else if (!plan.ended()) {
+  } else if (has_input_) {
     const Round first = plan.options.rerun->cuts[id];
     cuts = {first, plan.is_audit() ? std::max(first, progress.audited_cut(shape_, plan.stride)) : first};
     if (plan.is_audit() && !plan.cuts.empty()) cuts.insert(plan.cuts[id]);
@@ -234,7 +234,7 @@ void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) c
     if (std::ranges::all_of(copies, has_spare)) part.held = cut;
     if (is_on_enough_disks(part, copies)) part.safe = cut;
   }
-  if (plan.options.rerun && plan.ended()) part.starts.clear();  // Its input is no longer held for it.
+  if (!has_input_) part.starts.clear();
   part.best_start = part.usable = part.starts.empty() ? std::nullopt : std::optional(part.starts.back());
   if (part.usable) add_pinned_starts(part, plan);
   for (const Round cut : part.starts) {

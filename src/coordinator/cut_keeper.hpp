@@ -23,6 +23,8 @@ class CutKeeper {
   CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph);
   const CutShape& shape() const { return shape_; }
 
+  // That of a re-run is no longer held for it once it has ended.
+  void set_has_input(bool has_input) { has_input_ = has_input; }
   // It can also start from some of the `records` of stretches: its own, or if it is a re-run its source's. A re-run can
   // start from the `lender`'s retained cuts too.
   void update(const Plan& plan, const RunReports& reports, const Progress& progress,
@@ -110,6 +112,7 @@ class CutKeeper {
   CutShape shape_;
   std::vector<Part> parts_;
   std::ptrdiff_t enough_ = 2;  // Copies of a snapshot.
+  bool has_input_ = true;
   bool wants_rewind_ = false;
   // By keeper, cut, source, whether that lends them, and medium.
   std::map<std::tuple<MachineId, Round, MachineId, bool, Medium>, std::vector<NodeId>> orders_;

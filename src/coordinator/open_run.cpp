@@ -78,7 +78,7 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
 }
 
 void OpenRun::set_pace(const Plan& plan, std::optional<Duration> excess) {
-  if (!steering_ || plan.state != RunState::running || plan.halted) return;
+  if (!steering_ || (plan.state != RunState::running && !plan.computes()) || plan.halted) return;
   Round front = std::ranges::min(plan.cuts);
   for (const NodeReport& node : steering_->progress().nodes) {
     const Round offset = steering_->cuts().shape().offset[node.node];

@@ -197,9 +197,8 @@ void RequestHandler::look_for_graph() {
 Outcome RequestHandler::apply_standing(const ClusterMap& map, Proposal& next) {
   const MachineId id = map.find_machine(request_.machine);
   // A machine that is up with another disk stays in service, and what is forgotten is the disk that it had.
-  forgets_disk_ |= request_.standing == Standing::forgotten && map.unheard.contains(id) && map.machines[id].up &&
-                   map.unheard.at(id) != map.machines[id].disk;
-  if (forgets_disk_) return next.give_up_disk(id), done_if(!map.unheard.contains(id));
+  request_.forgets_disk |= request_.standing == Standing::forgotten && map.has_new_disk(id);
+  if (request_.forgets_disk) return next.give_up_disk(id), done_if(!map.unheard.contains(id));
   if (id != kNoMachine && map.standing(id) == request_.standing) return {Result::done};
   return refused_if(set_standing(request_.machine, request_.standing, next));
 }

@@ -47,7 +47,6 @@ class RequestHandler {
   Time asked_at_;
   Outcome outcome_;
   bool has_recovered_ = false;
-  bool forgets_disk_ = false;
   std::uint64_t stop_order_ = UINT64_MAX;                 // As first proposed. Any later order stands in for it.
   std::optional<std::pair<Sequence, Time>> carried_out_;  // In which version of the plan, and when.
   bool has_seen_graph_ = false;

@@ -10,7 +10,7 @@ constexpr std::uint64_t kBytesAhead = 64 * kMiB;  // Of one node's records.
 
 bool borrows_from(const Plan& plan, RunId run) {
   const std::optional<Rerun>& rerun = plan.options.rerun;
-  return rerun && !plan.ended() && (rerun->source == run || rerun->feeds == run);
+  return plan.borrows() && (rerun->source == run || rerun->feeds == run);
 }
 
 // Why the lender's feeds, or else its outputs, cannot give those rounds.
@@ -80,6 +80,12 @@ std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape
       return fmt::format("run {} has no {} with frames of that size", lender.name, log.title());
   }
   return {};
+}
+
+bool can_borrow(const Plan& plan, const Graph& graph, const CutShape& shape, const Ties& ties) {
+  if (!plan.ended()) return true;
+  return plan.is_replay_to_be_mended() && ties.source != nullptr && ties.feeds != nullptr && !ties.feeds->unproven &&
+         why_rerun_fails(plan, graph, shape, ties).empty();
 }
 
 void borrow_logs(Plan& plan, const Graph& graph, const CutShape& shape) {

@@ -15,6 +15,9 @@ const Plan* borrower_of(RunId run, const ClusterMap& map);
 std::string why_rerun_is_refused(const Rerun& rerun, const ClusterMap& map);
 std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape& shape, const Ties& ties);
 
+// Whether a re-run may compute. One that has ended may only to mend its output, and if its input is still there.
+bool can_borrow(const Plan& plan, const Graph& graph, const CutShape& shape, const Ties& ties);
+
 // Makes the logs of a re-run that has just started begin where it does.
 void borrow_logs(Plan& plan, const Graph& graph, const CutShape& shape);
 // One that had failed may have been resumed from an earlier checkpoint.

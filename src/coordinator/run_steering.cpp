@@ -86,6 +86,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   recall_saved(plan, reports, progress_);
   stretches_.update(plan, reports);
   const StretchKeeper* records = plan.options.rerun ? ties.stretches : &stretches_;
+  cuts_.set_has_input(!plan.options.rerun || can_borrow(plan, *graph_, cuts_.shape(), ties));
   cuts_.update(plan, reports, progress_, records != nullptr ? records->shelves() : std::vector<Shelf>{}, ties.cuts);
   if (!plan.options.rerun) watch_pace(plan, reports);  // A re-run is held back on purpose.
   if (reports.workers() < 2) return;                   // Nothing can be saved on one machine.

@@ -9,8 +9,9 @@ constexpr Duration kWhileNeeded = 200ms;
 constexpr std::size_t kMostChecks = 4;
 constexpr Duration kCheckPause = 250ms;   // Between one and the next, which bounds their load on etcd.
 constexpr Duration kFailoverGrace = 1s;   // Live runs come first.
-constexpr Duration kCheckPatience = 10s;  // With no progress. It is tried again when any machine comes or goes.
+constexpr Duration kCheckPatience = 10s;  // With no progress. It is tried again later.
 constexpr Duration kScrubTurn = 20s;      // At least.
+constexpr Duration kRetryPause = 30s;     // Before the next of those that could not be mended.
 
 // That could each take a copy or a shard. No log is spread over more than the widest code has.
 std::size_t machines_to_spread_over(const ClusterRecord& cluster) {
@@ -93,10 +94,18 @@ void WorkingSet::begin_check(const ClusterMap& map) {
   if (std::exchange(disturbed_at_, disturbed_at) != disturbed_at) next_check_at_ = loop_.now() + kFailoverGrace;
   if (loop_.now() < next_check_at_ || closing_.size() + opening_.size() >= kMostChecks) return;
   next_check_at_ = loop_.now() + kCheckPause;
+  const IndexEntry* unsound = nullptr;
   for (const auto& [run, entry] : index_.entries()) {
     if (map.runs.contains(run) || opening_.contains(run) || damaged_.contains(run)) continue;
     if (is_due(entry, map, disturbed_at)) return void(opening_.try_emplace(run, store_, run));
+    if (entry.sound || entry.state == RunState::deleted) continue;
+    if (unsound == nullptr || entry.checked_at < unsound->checked_at) unsound = &entry;
   }
+  // What stood in the way, such as full disks, can go without any machine coming or going.
+  if (unsound == nullptr) next_retry_at_ = loop_.now() + kRetryPause;
+  if (loop_.now() < next_retry_at_) return;
+  next_retry_at_ = loop_.now() + kRetryPause;
+  opening_.try_emplace(unsound->run, store_, unsound->run);
 }
 
 void WorkingSet::pass_scrub_on(const ClusterMap& map, const std::function<Checkup(const Plan&)>& examine) {

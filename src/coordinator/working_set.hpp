@@ -63,6 +63,7 @@ class WorkingSet {
   std::set<RunId> damaged_;
   RunId scrubbing_ = 0;
   Time next_check_at_{};
+  Time next_retry_at_{};
   Time next_scrub_at_{};
   Sequence disturbed_at_ = 0;
 };

@@ -269,4 +269,21 @@ Graph parse_graph(std::string_view text, const std::string& path, const Catalog&
   return graph;
 }
 
+void read_params_again(Graph& graph, const std::vector<StageType>& types, bool from_plugin) {
+  const Section file = Section::parse(graph.text, "the run's graph");
+  const Section shared = file.table("defaults").table("params");
+  const std::vector<Section> sections = file.tables("node");
+  for (NodeId id = 0; id < graph.nodes.size(); ++id) {
+    NodeSpec& node = graph.nodes[id];
+    const auto type = std::ranges::find(types, node.stage, &StageType::name);
+    if (type == types.end() || node.from_plugin != from_plugin) continue;
+    node.params = read_params(sections.at(id).table("params"), shared, *type);
+    try {
+      if (type->check) type->check(setup_of(graph, id));
+    } catch (const std::exception& refusal) {
+      sections[id].fail("name", fmt::format("stage '{}' cannot run as '{}'", node.stage, node.name), refusal.what());
+    }
+  }
+}
+
 }  // namespace tidelock

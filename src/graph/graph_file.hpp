@@ -18,4 +18,8 @@ using PluginLoader = std::function<Plugin(const std::string& name)>;
 Graph parse_graph(std::string_view text, const std::string& path, const Catalog& catalog,
                   const PluginLoader& load_plugin = {});
 
+// For a graph that has been given other code for these stages. Their nodes' parameters are read from its text again,
+// since those that it leaves out may now have other fallbacks. Throws BadInput.
+void read_params_again(Graph& graph, const std::vector<StageType>& types, bool from_plugin);
+
 }  // namespace tidelock

@@ -10,10 +10,12 @@
 #include "graph/difference.hpp"
 #include "graph/graph_file.hpp"
 #include "graph/stage_state.hpp"
+#include "linux/disk/private_folder.hpp"
 #include "linux/graph/plugin.hpp"
 #include "linux/graph/stage_code.hpp"
 #include "linux/keys/signing_key.hpp"
 #include "linux/os/cores.hpp"
+#include "linux/os/fd.hpp"
 #include "linux/os/limits.hpp"
 #include "linux/os/thread_team.hpp"
 
@@ -53,29 +55,18 @@ Buffer signed_graph(const OpenArchive& open, const ArchiveOptions& options) {
 
 // Likewise, whoever looks into the folder must be able to believe that all in it was signed.
 void check_nothing_is_added(const OpenArchive& open, const ArchiveOptions& options) {
-  using namespace archive;
-  // What an export leaves behind if a worker is overtaken, or if running it again gives other bytes.
-  static const std::regex kLeftOver(
-      "(checkpoints|fingerprints)/[0-9]+-[0-9a-f]+|unfinished/(notes|[0-9a-f]+(\\.draft)?)");
-  std::set<std::string> listed{kManifestPath, hashes_path(kManifestPath), kSignaturePath, kSignerPath, kGraphPath};
-  for (const auto& [path, entry] : open.archive.manifest().files) listed.insert(path);
-  for (const auto& [path, series] : open.archive.manifest().series) {
-    for (std::uint64_t index = 0; index < series.pieces(); ++index) {
-      const std::string piece = piece_path(path, series.piece(index).first);
-      listed.insert(hashes_path(piece));
-      if (series.stored) listed.insert(piece);
-    }
-  }
   const fs::path& folder = open.folder.path();
-  const auto how = fs::directory_options::follow_directory_symlink | fs::directory_options::skip_permission_denied;
-  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder, how)) {
+  // In either case, whoever loads its graph would not take that for an archive's.
+  if (is_for_all_users(folder))
+    throw BadInput(fmt::format("any user can add files to {0}; `chmod o-w {0}`", folder.string()));
+  if (const fs::path code = (folder / archive::kSignedGraphPath).parent_path(); is_symlink(code))
+    throw BadInput(code.string() + " is a link; put the folder itself there");
+  for (const fs::path& path : unlisted_files(folder, open.archive.manifest())) {
     std::error_code ignored;
-    const std::string path = entry.path().lexically_relative(folder);
-    if (entry.is_directory(ignored) || listed.contains(path) || std::regex_match(path, kLeftOver)) continue;
-    const auto is_it = [&](const std::string& named) { return fs::equivalent(named, entry.path(), ignored); };
+    const auto is_it = [&](const std::string& named) { return fs::equivalent(named, path, ignored); };
     if (is_it(options.graph) || std::ranges::any_of(options.plugins, is_it)) continue;
     throw BadInput(fmt::format("{} has been added to the archive, and its signature does not cover that; take it out",
-                               entry.path().string()));
+                               path.string()));
   }
 }
 
@@ -195,6 +186,33 @@ int OpenArchive::report(const Verdict& verdict) const {
   fmt::print(stderr, "{}: run again from round {} up to {}{}\n{}", archive.manifest().name, start.round(), span.end,
              start.file.empty() ? "" : ", trusting the signed state in " + start.file, verdict.grounds());
   return verdict.is_identical() ? 0 : 1;
+}
+
+std::vector<fs::path> unlisted_files(const fs::path& folder, const archive::Manifest& manifest) {
+  using namespace archive;
+  // What an export leaves behind if a worker is overtaken, or if running it again gives other bytes.
+  static const std::regex kLeftOver(
+      "(checkpoints|fingerprints)/[0-9]+-[0-9a-f]+|unfinished/(notes|[0-9a-f]+(\\.draft)?)");
+  std::set<std::string> listed{kManifestPath, hashes_path(kManifestPath), kSignaturePath, kSignerPath, kGraphPath};
+  for (const auto& [path, entry] : manifest.files) listed.insert(path);
+  for (const auto& [path, series] : manifest.series) {
+    for (std::uint64_t index = 0; index < series.pieces(); ++index) {
+      const std::string piece = piece_path(path, series.piece(index).first);
+      listed.insert(hashes_path(piece));
+      if (series.stored) listed.insert(piece);
+    }
+  }
+  std::vector<fs::path> found;
+  const auto how = fs::directory_options::follow_directory_symlink | fs::directory_options::skip_permission_denied;
+  for (const fs::directory_entry& entry : fs::recursive_directory_iterator(folder, how)) {
+    std::error_code ignored;
+    const std::string path = entry.path().lexically_relative(folder);
+    if (entry.is_directory(ignored) && path != "lost+found" && access(entry.path().c_str(), R_OK) != 0)
+      throw BadInput(fmt::format("cannot see what is in {}: {}", entry.path().string(), error_text()));
+    if (!entry.is_directory(ignored) && !listed.contains(path) && !std::regex_match(path, kLeftOver))
+      found.push_back(entry.path());
+  }
+  return found;
 }
 
 archive::ForEach all_cores(std::size_t tasks) {

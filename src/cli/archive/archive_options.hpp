@@ -44,4 +44,8 @@ struct OpenArchive {
 // Shares so many tasks at a time among this machine's cores.
 archive::ForEach all_cores(std::size_t tasks);
 
+// Those in the folder that are no part of that archive. Throws BadInput if it cannot see them all.
+std::vector<std::filesystem::path> unlisted_files(const std::filesystem::path& folder,
+                                                  const archive::Manifest& manifest);
+
 }  // namespace tidelock::cli

@@ -83,6 +83,7 @@ class Export {
                      "finish it, or choose a new folder");
     }
     check_history();
+    if (span == Span{}) left_out_ = what_is_left_out();
     pieces_ = plan().pieces();
     write_pieces([&](std::size_t piece) { return !notes_.written().contains(piece); });
     if (!options_.scatter) return finish();
@@ -97,9 +98,9 @@ class Export {
   bool may_order() const { return is_served_ && access_.key.may_write(); }
 
   // This process holds the signing key, and whoever has broken into a cluster chooses the code of its runs.
-  bool may_run_again() const {
-    const Graph& graph = observation_->graph();
-    return !options_.quick && (options_.trust_code || (graph.plugins.empty() && is_own_code(graph.built_in)));
+  bool may_run_again() const { return !options_.quick && (options_.trust_code || !has_foreign_code()); }
+  bool has_foreign_code() const {
+    return !observation_->graph().plugins.empty() || !is_own_code(observation_->graph().built_in);
   }
 
   // Trimming is held off before the rounds are chosen, or it could overtake the choice.
@@ -194,6 +195,7 @@ class Export {
     if (!has_records(folder_, plan().first)) rewrite_start(*observation_, folder_, plan());
     check_history();
     Archive archive = assemble(*observation_, folder_, plan(), sound_);
+    check_for_strays(archive.manifest());
     archive.commit(key_.signer());
     const std::optional<Verdict> verdict =
         plan().stride != 0 || !may_run_again() ? std::nullopt : std::optional(run_again(archive));
@@ -211,8 +213,40 @@ class Export {
     fmt::print(stderr, "signed: {} pieces that were hashed as they were written, and {} that were read back\n{}",
                sound_.size() - kept, kept,
                verdict ? verdict->grounds() : "it has not been run again; `tidelock audit` does that\n");
+    if (has_foreign_code() && !options_.trust_code)
+      fmt::print(stderr, "it has code from the cluster, which an audit runs; if in doubt, audit it as another user\n");
+    fmt::print(stderr, "{}", left_out_);
     fmt::print("{}\n", archive.sha256());
     return 0;
+  }
+
+  // Pieces of an earlier export may have been gathered with this one's. An audit would refuse them.
+  void check_for_strays(const Manifest& manifest) const {
+    const std::vector<std::filesystem::path> strays = unlisted_files(folder_.path(), manifest);
+    for (const std::filesystem::path& path : strays) fmt::print(stderr, "{}\n", path.string());
+    if (!strays.empty()) throw BadInput("those files are no part of this export; take them out, and run it again");
+  }
+
+  // Whoever asks for a whole run may be about to delete it.
+  std::string what_is_left_out() const {
+    const Plan& run = observation_->plan();
+    const Round first = first_round(observation_->graph(), plan().start());
+    std::string text;
+    for (const auto& [name, pin] : run.pins) {
+      if (pin.leased || pin.span.first >= first) continue;
+      text += fmt::format("not in it: pin {}; export that too, with --from {} --to {}\n", name, pin.span.first,
+                          std::min(pin.span.end, plan().end));
+    }
+    for (LogId log = 0; run.ended() && observation_->graph().is_feed(log); ++log) {
+      const Round end = plan().logs[log].end;
+      try {
+        if (observation_->end(log, end + 1) <= end) continue;
+      } catch (const Failure&) {  // It may have more.
+      }
+      return text + fmt::format("not in it: any input beyond the outputs, such as that of {} from round {} on; {}\n",
+                                run.logs[log].title(), end, "`tidelock read --feed` gives it");
+    }
+    return text;
   }
 
   // If it differs, the manifest on disk knows nothing of what this added.
@@ -235,6 +269,7 @@ class Export {
   ExportNotes notes_;
   std::unique_ptr<LeasedPin> pin_;
   std::vector<Piece> pieces_;
+  std::string left_out_;
   std::map<std::size_t, Written> sound_;  // Written or read back by this command. Nothing else is signed.
 };
 

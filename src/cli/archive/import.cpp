@@ -19,7 +19,7 @@ int import_archive(const Options& options) {
   const std::string& name = options.cluster.run.name;
   const ArchiveRun run{name.empty() ? open.archive.manifest().name : name,
                        std::stoull(open.archive.sha256().substr(0, 16), nullptr, 16), options.machines.value_or(2)};
-  AnyCluster cluster(options.cluster, options.machines.value_or(3));
+  AnyCluster cluster(options.cluster, {options.machines.value_or(3), run.machines});
   ClientSession& session = cluster.ready_session();
   const auto [status, verdict] = run_archive(open, options.cluster, session, run);
   if (!verdict.is_identical()) {

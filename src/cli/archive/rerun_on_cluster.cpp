@@ -9,9 +9,11 @@
 #include "cli/common/watch_run.hpp"
 #include "client/audit_verdict.hpp"
 #include "client/rerun_planner.hpp"
+#include "graph/graph_file.hpp"
 #include "linux/cluster/last_status.hpp"
 #include "linux/cluster/saved_observation.hpp"
 #include "linux/graph/load_graph.hpp"
+#include "linux/graph/plugin.hpp"
 #include "linux/graph/stage_code.hpp"
 
 namespace tidelock::cli {
@@ -38,6 +40,19 @@ void replace_plugin(Graph& graph, const std::string& file) {
     throw BadInput(fmt::format("the run has no plugin with the file name of {}", file));
   plugin->code = Buffer(read_file(file));
   plugin->sha256 = sha256(plugin->code.view());
+  read_params_again(graph, stages_in(*plugin), true);  // It is the user's own. None of the cluster's code is loaded.
+}
+
+void use_own_code(Graph& graph, bool was_handed_over) {
+  const std::vector<NodeSpec> before = graph.nodes;
+  graph.built_in = own_code_for(graph);
+  for (const Plugin& family : graph.built_in) read_params_again(graph, built_in_family(family.name), false);
+  // What a handover has put into them is text, and is not in the file.
+  for (NodeId node = 0; was_handed_over && node < before.size(); ++node) {
+    for (const auto& [name, value] : before[node].params) {
+      if (std::holds_alternative<std::string>(value)) graph.nodes[node].params[name] = value;
+    }
+  }
 }
 
 // A run that is to be repeated, and the graph to do that with.
@@ -51,9 +66,13 @@ class Rerunner {
     const auto [from, to] = options.span.resolve(session.view().plan(), graph_);
     wish_ = {audit, from, to, options.at_once};
     if (!options.graph.empty()) graph_ = load_graph(options.graph).graph;
-    if (options.other_code) graph_.built_in = own_code_for(graph_);
+    const bool fits = checkpoints_fit(original_.graph, graph_);
+    if (options.other_code) use_own_code(graph_, options.graph.empty() && session.view().plan().options.rerun);
     other_built_ins_ = options.other_code && !is_own_code(original_.graph.built_in);
     for (const std::string& file : options.plugins) replace_plugin(graph_, file);
+    // A fallback is part of the code, and other code starts from the run's checkpoint.
+    for (NodeId node = 0; fits && node < graph_.nodes.size(); ++node)
+      original_.graph.nodes[node].params = graph_.nodes[node].params;
     std::ranges::copy_if(Handover::all(), std::back_inserter(handovers_), [&](const Handover* handover) {
       return !checkpoints_fit(original_.graph, graph_) && handover->is_needed(graph_);
     });

@@ -31,6 +31,7 @@ struct Options {
   std::string advertise;
   std::string http = "127.0.0.1:0";
   Bandwidth bandwidth;
+  std::uint64_t spare_bytes = 0;
   unsigned socket_threads = 0;
   bool direct_io = false;
   bool coordinate_only = false;
@@ -74,7 +75,7 @@ int serve(const Options& options) {
 
   EventLoop loop;
   for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [&] { loop.stop(); });
-  FileDisk disk(loop, options.dir, options.direct_io ? WriteMode::direct : WriteMode::buffered);
+  FileDisk disk(loop, options.dir, options.direct_io ? WriteMode::direct : WriteMode::buffered, options.spare_bytes);
   SignedStore store(loop, options.etcd, key);
   TcpNetwork network(loop, key);
   const std::vector<std::string> arguments = cluster_arguments({.etcd = options.etcd, .key_file = options.key_file});
@@ -142,6 +143,7 @@ Action define(CLI::App& app) {
                  "Share the links' sockets among this many threads; for links of more than about 8 Gbit/s each way")
       ->check(CLI::Range(0, 64))
       ->type_name("N");
+  app.add_option("--spare-bytes", options->spare_bytes)->group("");  // For the etcd of `run`, on the same disk.
   // Wrote a third faster with one log, and a little slower with many. Off, since buffered writes are simpler and hold
   // no memory of their own. Turn it on for a few fast logs, if it measures faster on your disks; it was not measured on
   // cloud machines. See journal/buffered-or-direct-writes.md.

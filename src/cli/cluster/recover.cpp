@@ -78,7 +78,11 @@ int recover(const Options& options) {
   std::vector<std::string> ended;
   for (const RunSummary& run : runs) {
     const bool is_wanted = run.state < RunState::done || run.run == map.latest;
-    is_wanted ? tell_of_run(cluster, run, options.cluster) : ended.push_back(run.name);
+    try {
+      is_wanted ? tell_of_run(cluster, run, options.cluster) : ended.push_back(run.name);
+    } catch (const BadInput& refusal) {  // It has been deleted since.
+      fmt::print("run {}: {}\n", run.name, refusal.what());
+    }
   }
   if ((map.unheard.size() >= 2 || map.awaits_lone_disk()) && !ended.empty())
     fmt::print("these have ended and can be read, but take no more input either: {}\n", fmt::join(ended, ", "));

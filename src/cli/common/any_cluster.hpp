@@ -10,21 +10,30 @@ namespace tidelock::cli {
 // If it has to start the cluster, that lasts as long as this does.
 class AnyCluster {
  public:
-  // With `machines_if_new`, a folder that has no cluster yet gets one.
-  explicit AnyCluster(const ClusterLocation& location, std::uint32_t machines_if_new = 0) : run_(location.run) {
+  struct Start {
+    std::uint32_t machines_if_new = 0;  // With this, a folder that has no cluster yet gets one.
+    std::uint32_t least_machines = 2;
+    RunId stopping = 0;  // This run is stopped before any agent can go on with it.
+  };
+
+  explicit AnyCluster(const ClusterLocation& location) : AnyCluster(location, Start{}) {}
+  AnyCluster(const ClusterLocation& location, const Start& start) : run_(location.run) {
     const std::filesystem::path dir = location.dir;
-    const bool is_new = machines_if_new > 0 && !dir.empty() && (!exists(dir) || is_empty(dir));
+    const bool is_new = start.machines_if_new > 0 && !dir.empty() && LocalCluster::is_unused(dir);
     if (!is_new) location.resolve();
     if (location.is_stopped()) {
       // A folder that is missing is a machine that is down.
       std::set<std::size_t> machines = LocalCluster::machines_in(dir);
-      for (std::size_t i = 0; machines.size() < (is_new ? machines_if_new : 2); ++i) machines.insert(i);
+      for (std::size_t i = 0; machines.size() < (is_new ? start.machines_if_new : start.least_machines); ++i)
+        machines.insert(i);
       machines_ = static_cast<std::uint32_t>(machines.size());
-      local_.emplace(loop_, LocalCluster::Options{.dir = dir, .machines = 0, .others = machines});
+      local_.emplace(loop_, LocalCluster::Options{.dir = dir, .machines = 0, .hold_agents = true, .others = machines});
       local_->on_ready = [this] { loop_.stop(); };
       loop_.run();
     }
     session_.emplace(location.resolve(), &loop_);
+    if (local_ && start.stopping != 0) session_->apply_before_agents({Verb::stop, start.stopping});
+    if (local_) local_->start_agents();
   }
 
   ClientSession& session() { return *session_; }

@@ -7,6 +7,7 @@
 #include "cli/common/watch_run.hpp"
 #include "linux/cluster/last_status.hpp"
 #include "linux/cluster/local_cluster.hpp"
+#include "linux/disk/stored_plans.hpp"
 #include "linux/graph/load_graph.hpp"
 
 namespace tidelock::cli {
@@ -50,7 +51,7 @@ int run(const Options& options) {
     cluster.on_ready = [&] { loop.stop(); };
     loop.run();
     const Request request = session.emplace(cluster.access(), &loop).prepare(graph, options.run.name, run, 300s);
-    session->apply_before_agents(request);
+    session->apply_before_agents(request, [&] { note_resumption(options.dir, request.name); });
     cluster.start_agents();
     if (session->recover(run.machines, 300s))
       fmt::print(stderr, "etcd's records have been rebuilt from the machines' folders\n");

@@ -10,8 +10,9 @@ namespace {
 // A run that was interrupted is still under way, and would go on when the cluster is next started.
 void stop_in_folder(const ClusterOptions& location) {
   if (location.run.name.empty() && stored_plans(location.dir).empty()) return;
-  if (stored_plan(location.dir, location.run).ended()) return;
-  AnyCluster cluster(location);
+  const Plan plan = stored_plan(location.dir, location.run);
+  if (plan.ended()) return;
+  AnyCluster cluster(location, {.stopping = plan.run});
   Status status = cluster.ready_session().ask({Verb::stop});
   await_seals(cluster.session(), status);
   save_last_status(location.dir, status);

@@ -17,6 +17,8 @@ constexpr const char* kNoLatestRun =
 constexpr Duration kFolderCheckPeriod = 1s;
 constexpr Duration kPulsePollPeriod = 20ms;
 constexpr Duration kPulsePatience = 10s;
+// Anybody may listen where a dead agent did, and pass for one with another key or version. A failover takes less.
+constexpr Duration kRefusalPatience = 3s;
 }  // namespace
 
 ClientSession::ClientSession(const ClusterAccess& access, EventLoop* shared_loop)
@@ -136,10 +138,20 @@ Graph ClientSession::graph(Duration timeout) {
 // The protocols take every closed connection for a passing failure, and would try agents of another version for ever.
 void ClientSession::check_version() {
   const Plan& plan = view_.plan();
-  for (const Member& holder : std::span(plan.logs[loop_.random() % plan.logs.size()].tail.ensemble.members).first(2)) {
+  struct Probes {
+    std::size_t open = 0;
+    Time until;
+    std::string refusal;
+  };
+  const std::vector<Member>& members = plan.logs[loop_.random() % plan.logs.size()].tail.ensemble.members;
+  const auto probes = std::make_shared<Probes>();
+  *probes = {std::min<std::size_t>(members.size(), Code::kMirrors), loop_.now() + kPatience};
+  for (const Member& holder : std::span(members).first(probes->open)) {
     probes_.push_back(network_.dial(plan.machines[holder.machine].address, Lane::log));
-    probes_.back()->on_close = [](const std::string& reason) {
-      if (is_refusal(reason)) throw Failure(reason);
+    probes_.back()->on_close = [this, probes](const std::string& reason) {
+      if (is_refusal(reason)) probes->refusal = reason;
+      if (--probes->open == 0 && !probes->refusal.empty() && loop_.now() < probes->until)
+        throw Failure(probes->refusal);
     };
   }
 }
@@ -184,7 +196,14 @@ Status ClientSession::call(const Request& request, Duration timeout) {
     answer = std::move(given);
     loop_.stop();
   });
-  run_until([&] { return answer || is_refusal(pending.last_error()); }, timeout);
+  std::optional<Time> refused_at;
+  const auto is_refused = [&] {
+    if (was_answered_ || !is_refusal(pending.last_error())) return false;
+    refused_at = refused_at.value_or(loop_.now());
+    return loop_.now() - *refused_at > kRefusalPatience;
+  };
+  run_until([&] { return answer || is_refused(); }, timeout);
+  was_answered_ |= answer.has_value();
   if (!answer && request.verb == Verb::recover && pending.last_error().empty()) {
     const auto up = std::ranges::count(load_map().machines, true, &Machine::up);
     throw Failure(fmt::format("the recovery has not finished; it waits for {} machines, and {} are up",
@@ -238,7 +257,7 @@ StoredMap ClientSession::load_map(Duration timeout) {
   }
 }
 
-void ClientSession::apply_before_agents(const Request& request) {
+void ClientSession::apply_before_agents(const Request& request, const Task& on_accepted) {
   MapStore etcd(store_);
   for (const Time deadline = loop_.now() + kPatience; loop_.now() < deadline;) {
     const StoredMap map = load_map();
@@ -246,10 +265,12 @@ void ClientSession::apply_before_agents(const Request& request) {
     Proposal next{map};
     next.history.begin_term(loop_.random());
     for (const auto& [run, plan] : map.runs) {
-      if (plan.name != request.name || plan.state == RunState::deleted || !map.is_in_force(plan) || plan.unproven)
-        continue;
+      if (plan.state == RunState::deleted || !map.is_in_force(plan) || plan.unproven) continue;
+      if (request.verb == Verb::stop && run == request.run) stop(next.runs.at(run), next, loop_.unix_time());
+      if (request.verb == Verb::stop || plan.name != request.name) continue;
       if (const std::string refusal = tidelock::submit(request, run, next, loop_.unix_time()); !refusal.empty())
         throw BadInput(refusal);
+      on_accepted();
     }
     std::optional<bool> written;
     etcd.commit(map, next, [&](const std::optional<StoredMap>& result, const auto&) { written = result.has_value(); });

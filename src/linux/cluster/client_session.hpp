@@ -47,9 +47,10 @@ class ClientSession {
   // The two halves of that.
   Request prepare(const Graph& graph, const std::string& name, const RunOptions& options, Duration timeout);
   Status submit(const Graph& graph, const Request& request, Duration timeout);
-  // For a cluster none of whose agents is running. If the request resumes a run, it goes straight into the plan, or the
-  // agents would go on under the old options until they heard it. A refusal is BadInput.
-  void apply_before_agents(const Request& request);
+  // For a cluster none of whose agents is running. If the request resumes or stops a run, it goes straight into the
+  // plan, or the agents would go on under the old options until they heard it. A refusal is BadInput.
+  void apply_before_agents(
+      const Request& request, const Task& on_accepted = [] {});
   // Waits for so many agents, and rebuilds etcd from their disks if it needs that. Says whether it did.
   bool recover(std::uint32_t machines, Duration timeout);
   // The cluster's map, as etcd has it now.
@@ -71,6 +72,7 @@ class ClientSession {
   SignedStore store_;
   ClusterView view_;
   std::vector<ConnectionPtr> probes_;
+  bool was_answered_ = false;  // So its key and its version are the cluster's.
 };
 
 }  // namespace tidelock

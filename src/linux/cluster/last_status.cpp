@@ -4,6 +4,7 @@
 
 #include <numeric>
 
+#include "agent/counter_file.hpp"
 #include "checkpoint/bundle.hpp"
 #include "coordinator/describe.hpp"
 #include "core/checked_file.hpp"
@@ -31,6 +32,7 @@ class FolderSurvey {
     find_graph();
     if (!plan.has_started() || !graph_) return;
     describe_nodes();
+    for (const Machine& machine : plan.machines) add_counters(dir_ / machine.name);
     status.logs.resize(plan.logs.size());
     for (LogId log = 0; log < plan.logs.size(); ++log) describe_log(log);
     check_checkpoints();
@@ -130,6 +132,22 @@ class FolderSurvey {
       stored.check_end_is_known();
     } catch (const Failure& doubt) {
       problem(doubt.what());
+    }
+  }
+
+  // The plan has them only as of the last rewind.
+  void add_counters(const fs::path& machine) {
+    const auto counters = decode_file<CounterFile::Counters>(read_if_possible(machine / CounterFile::path(plan_.run)));
+    if (!counters) return;
+    for (const auto& [node, count] : counters->processes) {
+      std::uint32_t& processes = status_.nodes.at(node).report.processes;
+      processes = std::max(processes, count);
+    }
+    for (const auto& [writer, peaks] : counters->peaks.by_writer) {
+      for (std::size_t port = 0; port < peaks.size(); ++port) {
+        LinkStatus& link = status_.links.at(graph_->nodes.at(writer).links.at(port));
+        link.peak = std::max<decltype(link.peak)>(link.peak, peaks[port]);
+      }
     }
   }
 

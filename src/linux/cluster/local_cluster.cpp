@@ -18,6 +18,8 @@ namespace {
 
 constexpr Duration kEtcdStartTimeout = 60s;
 constexpr Duration kEtcdPollPeriod = 10ms;
+// It dies on a full disk, and nothing can be deleted without it. Its log grows by 64 MB at a time.
+constexpr std::uintmax_t kEtcdRoom = 96 * kMiB;
 // etcd takes a socket's name only in the form of HOST:PORT, and makes it in its working directory.
 constexpr const char* kClientSocket = "client:0";
 constexpr const char* kPeerSocket = "peer:0";
@@ -77,6 +79,13 @@ std::set<std::size_t> LocalCluster::machines_in(const std::filesystem::path& dir
     if (name == fmt::format("m{}", number) && is_directory(path)) present.insert(number);
   }
   return present;
+}
+
+bool LocalCluster::is_unused(const std::filesystem::path& dir) {
+  return std::ranges::all_of(entries_of(dir), [](const std::filesystem::path& path) {
+    const std::string name = path.stem();
+    return name == "key" || name == "sockets" || name == "etcd" || name == "etcd.url";
+  });
 }
 
 LocalCluster::LocalCluster(EventLoop& loop, Options options)
@@ -162,6 +171,9 @@ void LocalCluster::start_agent(const std::string& name) {
   std::vector<std::string> argv = options_.agent_command;
   argv.insert(argv.end(), {"--etcd", etcd_url_, "--key", options_.dir / "key", "--name", name, "--dir",
                            options_.dir / name, "--listen", "127.0.0.1:0"});
+  std::error_code ignored;
+  const std::uintmax_t spare = std::min(kEtcdRoom, space(options_.dir, ignored).capacity / 8);
+  argv.insert(argv.end(), {"--spare-bytes", std::to_string(spare)});
   if (name == "m0") argv.insert(argv.end(), {"--http", options_.http});
   start_service(name, {.argv = std::move(argv)});
 }

@@ -30,6 +30,9 @@ class LocalCluster {
   // The numbers of the machines that have a folder in `dir`. There may be gaps between them.
   static std::set<std::size_t> machines_in(const std::filesystem::path& dir);
 
+  // Whether `dir` has nothing, or only what a first start makes before its agents.
+  static bool is_unused(const std::filesystem::path& dir);
+
   // Starts etcd now, and the agents once it answers. Throws Failure.
   LocalCluster(EventLoop& loop, Options options);
   ~LocalCluster();

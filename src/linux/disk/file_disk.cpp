@@ -15,15 +15,17 @@ constexpr std::size_t kRecentBytes = 256 * kMiB;
 constexpr std::size_t kMaxInlineReadBytes = kMiB;
 // Syncing the whole file system takes one call, but waits for other programs' data too. A few files go one by one.
 constexpr std::size_t kMaxSingleSyncs = 64;
+constexpr std::size_t kSmallFileBytes = 256 * kKiB;
 constexpr Duration kFreeBytesLifetime = 100ms;
 constexpr Duration kFolderRetry = 20ms;
 
 }  // namespace
 
-FileDisk::FileDisk(Loop& loop, const fs::path& folder, WriteMode mode)
+FileDisk::FileDisk(Loop& loop, const fs::path& folder, WriteMode mode, std::uint64_t spare_bytes)
     : loop_(loop),
       folder_(folder),
       mode_(mode),
+      spare_bytes_(spare_bytes),
       recent_(kRecentBytes),
       readers_(loop, "disk-read", kReaders),
       writers_(loop, "disk-write", kWriters),
@@ -161,7 +163,7 @@ bool FileDisk::waits_for_folder(const std::string& path, Task again) {
 
 std::uint64_t FileDisk::free_bytes() {
   if (loop_.now() >= free_bytes_expiry_) {
-    free_bytes_ = folder_.free_bytes();
+    free_bytes_ = std::max(folder_.free_bytes(), spare_bytes_) - spare_bytes_;
     free_bytes_expiry_ = loop_.now() + kFreeBytesLifetime;
   }
   return free_bytes_;
@@ -184,10 +186,20 @@ void FileDisk::start_next(const std::string& path) {
   if (change.kind == Kind::remove) return start_removal(path);
   writers_.submit(
       [this, path, kind = change.kind, extents = std::span(change.extents)] {
+        if (!has_room(kind, extents)) return DiskResult::full;
         if (kind == Kind::write) return folder_.write(path, extents, mode_);
         return folder_.replace(path, extents.front().bytes);
       },
       [this, path](DiskResult result) { finish(path, result); });
+}
+
+// A small file, such as the plan that ends or deletes a run, may take some of the spare room.
+bool FileDisk::has_room(Kind kind, std::span<const Folder::Extent> extents) {
+  if (spare_bytes_ == 0) return true;
+  std::uint64_t size = 0;
+  for (const Folder::Extent& extent : extents) size += Buffer::total_size(extent.bytes);
+  const std::uint64_t free = folder_.free_bytes();
+  return free >= size + spare_bytes_ || (kind == Kind::replace && size <= kSmallFileBytes);
 }
 
 void FileDisk::start_removal(const std::string& path) {

@@ -15,8 +15,9 @@ namespace tidelock {
 
 class FileDisk final : public Disk {
  public:
-  // Creates the folder if need be, and locks it. Throws Failure.
-  FileDisk(Loop& loop, const std::filesystem::path& folder, WriteMode mode = WriteMode::buffered);
+  // Creates the folder if need be, and locks it. It counts as full while only `spare_bytes` are free. Throws Failure.
+  FileDisk(Loop& loop, const std::filesystem::path& folder, WriteMode mode = WriteMode::buffered,
+           std::uint64_t spare_bytes = 0);
 
   std::vector<FileInfo> list(const std::string& folder) override;
   std::vector<std::string> list_folders(const std::string& folder) override;
@@ -46,6 +47,7 @@ class FileDisk final : public Disk {
 
   void enqueue(const std::string& path, Kind kind, Folder::Extent extent, Done done);
   void start_next(const std::string& path);
+  bool has_room(Kind kind, std::span<const Folder::Extent> extents);
   void start_removal(const std::string& path);
   void finish(const std::string& path, DiskResult result);
   bool waits_for_folder(const std::string& path, Task again);
@@ -55,6 +57,7 @@ class FileDisk final : public Disk {
   Loop& loop_;
   Folder folder_;
   WriteMode mode_;
+  std::uint64_t spare_bytes_;
   RecentWrites recent_;  // Empty unless writes are direct.
   std::unordered_map<std::string, Changes> changes_;
   std::multiset<std::string> linking_;              // The new names.

@@ -73,6 +73,11 @@ void make_private(const fs::path& folder) {
   }
 }
 
+bool is_for_all_users(const fs::path& folder) {
+  FileStatus status{};
+  return stat(folder.c_str(), &status) == 0 && is_shared(status);
+}
+
 void check_may_use(const fs::path& folder) {
   FileStatus status{};
   if (geteuid() == 0 || stat(folder.c_str(), &status) < 0) return;

@@ -9,6 +9,9 @@ namespace tidelock {
 // and Failure if it cannot be made.
 void make_private(const std::filesystem::path& folder);
 
+// Like /tmp, where anybody can leave a file.
+bool is_for_all_users(const std::filesystem::path& folder);
+
 // For those who only use it. Throws BadInput if it is another user's, unless this is root.
 void check_may_use(const std::filesystem::path& folder);
 

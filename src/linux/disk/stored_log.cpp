@@ -84,8 +84,10 @@ StoredLog::Copies StoredLog::count_copies(Round end, std::size_t machines) const
       const auto [epoch, shard, machine] = place->first;
       if (epoch != segment.epoch || shard > segment.code.n) break;
       RoundSet has;
-      for (const auto& [first, path] : place->second)
-        has.add({first, first + size_of(path) / codes.format(shard).record_bytes()});
+      for (const auto& [first, path] : place->second) {
+        const Rounds rounds{first, first + size_of(path) / codes.format(shard).record_bytes()};
+        has.add(sound_rounds(place->first, codes.format(shard), rounds.within({0, std::min(end, segment.rounds.end)})));
+      }
       coverage.add(shard, has);
     }
     const Code code = segment.code;
@@ -99,6 +101,26 @@ StoredLog::Copies StoredLog::count_copies(Round end, std::size_t machines) const
   }
   copies.one.remove(copies.none);
   return copies;
+}
+
+// Of one file. To read all of every file could take days, so a large one is believed if both its ends are sound.
+RoundSet StoredLog::sound_rounds(const Place& place, const RecordFormat& format, Rounds rounds) const {
+  const auto is_sound = [&](Round round) {
+    return !format.sound_prefix(round, read_unchecked(place, format, {round, round + 1})).empty();
+  };
+  RoundSet sound;
+  if (rounds.count() > format.fit(kLogBatchBytes) && is_sound(rounds.first) && is_sound(rounds.end - 1)) {
+    sound.add(rounds);
+    return sound;
+  }
+  while (!rounds.empty()) {
+    const Buffer records = read_unchecked(place, format, rounds);
+    for (Round i = 0; i < format.count(records); ++i) {
+      if (format.is_sound(rounds.first, records, i)) sound.add({rounds.first + i, rounds.first + i + 1});
+    }
+    rounds.first += std::max<Round>(1, format.count(records));
+  }
+  return sound;
 }
 
 // An agent acts on a plan while it is still writing it to its folder.

@@ -26,7 +26,7 @@ class StoredLog {
     RoundSet one;
     bool are_full = true;
   };
-  // Of the rounds before `end`, in a cluster of so many machines. It goes by the files' sizes, and reads none.
+  // Of the rounds before `end`, in a cluster of so many machines. It does not read all of a large file.
   Copies count_copies(Round end, std::size_t machines) const;
 
  private:
@@ -45,6 +45,7 @@ class StoredLog {
   Round commit_mark_on(const Holder& member) const;
   bool may_have_been_saved(Round round, const std::vector<Holder>& known) const;
   void find_end(const std::filesystem::path& dir, const Plan& plan);
+  RoundSet sound_rounds(const Place& place, const RecordFormat& format, Rounds rounds) const;
   Round first_of_later_epochs() const;  // kForever if none has a file.
 
   RunId run_;

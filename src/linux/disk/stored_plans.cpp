@@ -6,11 +6,17 @@
 
 #include "agent/folder_label.hpp"
 #include "cluster/plan_file.hpp"
+#include "core/checked_file.hpp"
 #include "linux/disk/file_io.hpp"
+#include "linux/disk/folder.hpp"
 
 namespace tidelock {
 
 namespace fs = std::filesystem;
+
+namespace {
+std::string resumption_path(RunId run) { return fmt::format("status/{:016x}.resumed", run); }
+}  // namespace
 
 std::vector<fs::path> entries_of(const fs::path& folder) {
   std::error_code ignored;
@@ -58,7 +64,19 @@ std::vector<Plan> stored_plans(const fs::path& dir) {
   }
   std::erase_if(plans, [](const Plan& plan) { return plan.state == RunState::deleted; });
   std::ranges::sort(plans, {}, &Plan::submitted_at);
+  for (Plan& plan : plans) {
+    if (plan.ended() && decode_file<Position>(read_if_possible(dir / resumption_path(plan.run))) == plan.version)
+      plan.state = plan.has_started() ? RunState::running : RunState::starting;
+  }
   return plans;
+}
+
+void note_resumption(const fs::path& dir, const std::string& name) {
+  for (const Plan& plan : stored_plans(dir)) {
+    if (plan.name != name || !plan.ended()) continue;
+    if (Folder(dir).replace(resumption_path(plan.run), encode_file(plan.version)) != DiskResult::ok)
+      throw Failure(fmt::format("cannot write in {}: {}", dir.string(), error_text()));
+  }
 }
 
 Plan stored_plan(const fs::path& dir, const RunChoice& choice) {

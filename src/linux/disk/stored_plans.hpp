@@ -11,6 +11,9 @@ void check_format_of_machine(const std::filesystem::path& folder);
 // The same for all that are inside `dir`.
 void check_format_of_cluster(const std::filesystem::path& dir);
 
+// etcd is about to hear that the run of that name is resumed. Until a machine has, its plan here would say otherwise.
+void note_resumption(const std::filesystem::path& dir, const std::string& name);
+
 // The latest plan of each run that any of the machine folders inside `dir` has, oldest run first. Deleted ones are left
 // out.
 std::vector<Plan> stored_plans(const std::filesystem::path& dir);

@@ -1,6 +1,7 @@
 #include "linux/graph/load_graph.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include <array>
 #include <cstring>
@@ -10,6 +11,7 @@
 #include "core/checksum.hpp"
 #include "graph/graph_file.hpp"
 #include "linux/disk/archive_folder.hpp"
+#include "linux/disk/private_folder.hpp"
 #include "linux/graph/plugin.hpp"
 #include "linux/graph/stage_code.hpp"
 #include "linux/keys/signing_key.hpp"
@@ -26,9 +28,10 @@ std::optional<fs::path> archive_around(const fs::path& graph) {
   for (fs::path folder : {typed.lexically_normal().parent_path(), weakly_canonical(typed.parent_path(), ignored),
                           weakly_canonical(typed, ignored).parent_path()}) {
     for (;; folder = folder.parent_path()) {
-      if (exists(folder / archive::hashes_path(archive::kManifestPath), ignored)) return folder;
-      if (exists(folder / archive::kSignaturePath, ignored) && exists(folder / archive::kSignerPath, ignored))
-        return folder;
+      const auto has = [&](const std::string& name) { return exists(folder / name, ignored); };
+      const bool is_marked = has(archive::hashes_path(archive::kManifestPath)) ||
+                             (has(archive::kSignaturePath) && has(archive::kSignerPath));
+      if (is_marked && !is_for_all_users(folder)) return folder;
       if (!folder.has_relative_path()) break;
     }
   }
@@ -75,7 +78,8 @@ LoadedGraph load_graph(std::string_view text, const std::string& path) {
     return plugin;
   });
   // They were for another night, and perhaps another observatory.
-  if (archive) loaded.graph.sources.clear();
+  if (archive && !std::exchange(loaded.graph.sources, {}).empty())
+    spdlog::warn("{} lies in the archive {}, so its sources are not started", path, archive->string());
   loaded.graph.built_in = own_code_for(loaded.graph);
   return loaded;
 }
