@@ -13,6 +13,7 @@ constexpr Duration kLongestFreeze = 6s;  // As for a node.
 constexpr Duration kWarmUp = 2s;         // Also how long the coordinator is given to turn to a standby.
 constexpr Duration kStarvation = 500ms;  // Of a head, after which a standby that has the next rounds takes over.
 constexpr Duration kLately = 3s;
+constexpr Duration kLongestLinger = 5s;  // For a standby to start with the new command.
 
 // Says whether the command has that placeholder.
 bool fill_in(std::string& command, std::string_view placeholder, const std::string& value) {
@@ -37,11 +38,11 @@ void Sources::follow(const Graph& graph) {
     }
     wanted.back().feeds.push_back(feed);
   }
-  std::erase_if(jobs_, [&](const auto& entry) {
-    if (std::ranges::count(wanted, entry.first) > 0) return false;
-    for (const LogId feed : entry.first.feeds) logs_.admit_source(feed, 0);
-    return true;
-  });
+  for (auto& [job, state] : jobs_) {
+    const Time since = state.outdated_at.value_or(access_.loop.now());
+    state.outdated_at = std::ranges::count(wanted, job) > 0 ? std::nullopt : std::optional(since);
+  }
+  drop_outdated();
   const bool is_resubmitted = std::exchange(submission_, plan_.submission) != plan_.submission;
   for (const Job& job : wanted) {
     State& state = jobs_[job];
@@ -50,6 +51,28 @@ void Sources::follow(const Graph& graph) {
   if (jobs_.empty()) return ticker_.reset();
   if (!ticker_) ticker_.emplace(access_.loop, kLookPeriod, [this] { look(); });
   look();
+}
+
+// If the head's receiver and its standby were started again together, nobody would have the samples between.
+bool Sources::may_linger(const Job& job, const State& state) const {
+  const LogId feed = job.feeds.front();
+  return plan_.state == RunState::running && !plan_.options.synthetic && plan_.options.sources.contains(feed) &&
+         is_head(feed) && plan_.standbys.contains(feed) && state.process && state.process->warmth() >= Warmth::cold &&
+         access_.loop.now() - *state.outdated_at < kLongestLinger;
+}
+
+bool Sources::awaits_predecessor(const Job& job) const {
+  return std::ranges::any_of(jobs_, [&](const auto& other) {
+    return other.second.outdated_at && other.first != job && other.first.feeds == job.feeds;
+  });
+}
+
+void Sources::drop_outdated() {
+  std::erase_if(jobs_, [&](const auto& entry) {
+    if (!entry.second.outdated_at || may_linger(entry.first, entry.second)) return false;
+    for (const LogId feed : entry.first.feeds) logs_.admit_source(feed, 0);
+    return true;
+  });
 }
 
 Sources::Jobs Sources::release_receivers() {
@@ -74,6 +97,7 @@ void Sources::adopt(Jobs receivers) {
 }
 
 void Sources::look() {
+  drop_outdated();
   for (auto& [job, state] : jobs_) {
     watch_supply(job.feeds.front(), state.supply);
     if (state.process) watch(job, state);
@@ -81,7 +105,11 @@ void Sources::look() {
       const Head* head = logs_.head(feed);
       return !is_head(feed) || (head != nullptr && (attends || head->end() < plan_.options.rounds));
     };
+    // What failed beside the last head's source may work in its place.
+    if (!state.process && is_head(job.feeds.front()) && std::exchange(state.has_stood_by, false))
+      std::tie(state.restart_at, state.pause) = std::pair(-kNever, 0s);
     if (state.process || plan_.unproven || access_.loop.now() < state.restart_at) continue;
+    if (state.outdated_at || awaits_predecessor(job)) continue;
     if (std::ranges::any_of(job.feeds, takes_more)) start(job, state);
   }
 }
@@ -172,7 +200,8 @@ void Sources::note_failure(const Job& job, State& state, std::string failure) {
   state.process.reset();
   state.failure = std::move(failure);
   // A new receiver would flag the time between, for which a standby has the samples.
-  const bool has_standby = is_head(job.feeds.front()) && plan_.standbys.contains(job.feeds.front());
+  const bool is_head_standby = plan_.standby_of(job.feeds.front()) == access_.self;  // The head has only just come.
+  const bool has_standby = is_head(job.feeds.front()) && plan_.standbys.contains(job.feeds.front()) && !is_head_standby;
   state.pause = std::clamp(2 * state.pause, has_standby ? kWarmUp : kLeastPause, kLongestPause);
   state.restart_at = access_.loop.now() + state.pause;
 }
@@ -193,6 +222,7 @@ std::vector<SourceReport> Sources::report() const {
   const Time now = access_.loop.now();
   std::vector<SourceReport> reports;
   for (const auto& [job, state] : jobs_) {
+    if (!state.process && awaits_predecessor(job)) continue;
     for (const LogId feed : job.feeds) {
       SourceReport& report = reports.emplace_back(SourceReport{.feed = feed, .failure = state.failure});
       report.committed = state.supply.committed;

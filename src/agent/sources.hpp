@@ -41,6 +41,7 @@ class Sources {
     Time started_at{};
     Time heard_at{};  // When it last did not say that it is deaf.
     Time restart_at = -kNever;
+    std::optional<Time> outdated_at;  // When its command was changed.
     Duration pause{};
     int frozen_looks = 0;
     Supply supply;
@@ -64,6 +65,9 @@ class Sources {
 
  private:
   bool is_head(LogId feed) const { return plan_.logs[feed].tail.head() == access_.self; }
+  bool may_linger(const Job& job, const State& state) const;
+  bool awaits_predecessor(const Job& job) const;
+  void drop_outdated();
   void look();
   void start(const Job& job, State& state);
   void watch(const Job& job, State& state);

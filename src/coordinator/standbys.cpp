@@ -38,6 +38,11 @@ class Receivers {
   }
   bool is_of_use(MachineId id) const { return is_ready(id) || has_samples(id); }
 
+  bool has_standby() const { return plan_.standbys.contains(feed_) || plan_.reserves.contains(feed_); }
+  // A receiver that has no standby gets one for as long as its head is to move.
+  bool is_guarded() const { return has_standby() || on(head_).warmth >= Warmth::cold; }
+  bool is_to_move(MachineId node) const { return !is_sound(head_) || (node != head_ && is_sound(node)); }
+
   // Of these, the one with which least would be lost.
   MachineId best_of(std::initializer_list<MachineId> ids) const {
     return *std::ranges::min_element(ids, {}, [&](MachineId id) {
@@ -83,6 +88,10 @@ class Receivers {
   MachineId head_;
 };
 
+bool has_had_a_source(const Plan& plan, LogId log) {
+  return plan.options.sources.contains(log) && !plan.logs[log].tail.ensemble.members.empty();
+}
+
 void set_place(std::map<LogId, MachineId>& places, LogId feed, MachineId id) {
   id == kNoMachine ? void(places.erase(feed)) : void(places[feed] = id);
 }
@@ -109,7 +118,10 @@ MachineId choose_reserve(const Plan& plan, const Receivers& receivers, LogId fee
 void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
   const auto wants_one = [&](LogId feed) {
     const Source* source = plan.ended() || !graph.is_feed(feed) ? nullptr : plan.source_of(graph, feed);
-    return source != nullptr && source->standby;
+    if (source == nullptr || source->standby) return source != nullptr;
+    const Receivers receivers(plan, reports, feed);
+    if (plan.logs[feed].tail.state != TailState::open) return receivers.has_standby();
+    return receivers.is_guarded() && receivers.is_to_move(plan.placement[graph.log(feed).node]);
   };
   for (auto* places : {&plan.standbys, &plan.reserves})
     std::erase_if(*places, [&](const auto& place) { return !wants_one(place.first); });
@@ -146,8 +158,11 @@ MachineId warm_standby(const Plan& plan, const RunReports& reports, LogId feed) 
 
 MachineId place_for_head(const Plan& plan, const Graph& graph, const RunReports& reports, LogId log) {
   const MachineId node = plan.placement[graph.log(log).node];
-  if (!plan.standbys.contains(log) && !plan.reserves.contains(log)) return node;
+  if (!has_had_a_source(plan, log)) return node;
   const Receivers receivers(plan, reports, log);
+  if (!receivers.is_guarded()) return node;
+  // Nobody has promised that such a command can run twice at once.
+  if (!plan.options.sources.at(log).standby && !receivers.on(plan.standby_of(log)).failure.empty()) return node;
   const Member& member = plan.logs[log].tail.ensemble.head();
   const MachineId head = member.machine;
   const MachineId best = receivers.best_standby();
@@ -163,7 +178,9 @@ MachineId place_for_head(const Plan& plan, const Graph& graph, const RunReports&
 }
 
 bool has_samples(const Plan& plan, const RunReports& reports, MachineId id, LogId log) {
-  return (plan.standbys.contains(log) || plan.reserves.contains(log)) && Receivers(plan, reports, log).has_samples(id);
+  if (!has_had_a_source(plan, log)) return false;
+  const Receivers receivers(plan, reports, log);
+  return receivers.is_guarded() && receivers.has_samples(id);
 }
 
 bool must_hand_over(const Plan& plan, const RunReports& reports, LogId log) {

@@ -1,0 +1,11 @@
+# 367: changing a receiver's command lost samples, in spite of a standby
+
+**Cause.** The head's receiver and its standby were started again together.
+
+**Fix.** The one at the head goes on for 5 s, while it is getting packets. The standby then has what comes between, and takes over.
+
+**Test.** `tests/bugs/367_*.py`.
+
+**Cost.** The old command logs for 5 s more. A new one that takes longer than that to start still leaves a gap.
+
+**Found by** its author, while fixing 153.
