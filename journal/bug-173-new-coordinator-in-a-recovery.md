@@ -6,7 +6,7 @@ Two machines had been drained and forgotten. If the coordinator was restarted in
 
 **Fix.** It is in the cluster's record (`members_from`).
 
-**Test.** tests/bugs/173.
+**Test.** tests/bugs/173_*.py.
 
 **Cost.** The record's encoding has changed.
 

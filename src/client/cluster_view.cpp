@@ -12,6 +12,7 @@ constexpr Duration kOpeningPause = 500ms;
 constexpr Duration kAskingPause = 500ms;
 constexpr Duration kRestingPeriodPerLog = 20ms;
 constexpr Duration kHurriedPeriodPerLog = 500us;
+constexpr Duration kStrandedPatience = 15s;
 constexpr std::uint64_t kPollsPerFullRead = 64;
 
 // A recovery notes records that it has seen on some disk, acknowledged or not. No client was told of those.
@@ -56,6 +57,7 @@ void ClusterView::choose(RunChoice choice) {
   loader_.reset();
   asking_.reset();
   digest_.clear();
+  stranded_since_.reset();
   plan_ = {};
   told_.clear();
   told_under_plan_.clear();
@@ -65,7 +67,7 @@ void ClusterView::choose(RunChoice choice) {
 
 void ClusterView::check_run_exists() const {
   if (deleted_) throw Failure("run " + choice_.name + " has been deleted");
-  if (is_overruled_)
+  if (is_overruled_ || (stranded_since_ && loop_.now() - *stranded_since_ > kStrandedPatience))
     throw Failure("the disks disagree on the input of run " + choice_.name +
                   ", and another version has that name now; see `tidelock status`");
   if (loader_ && (loader_->damaged() || is_misnumbered_) && plan_.run == 0) {
@@ -146,7 +148,7 @@ void ClusterView::finish(bool current) {
 }
 
 void ClusterView::locate() {
-  if (cluster_.phase != Phase::normal) return finish(true);
+  if (cluster_.phase != Phase::normal) return stranded_since_.reset(), finish(true);
   if (choice_.run == 0 && choice_.name.empty()) choice_.run = cluster_.latest;
   if (cluster_.open.contains(choice_.run)) return load(cluster_.open.at(choice_.run));
   if (choice_.run == 0 && choice_.name.empty()) return finish(true);
@@ -229,6 +231,11 @@ void ClusterView::take(Plan plan) {
   choice_.name = plan.name;
   deleted_ |= plan.state == RunState::deleted;
   is_overruled_ = false;
+  // The cluster has gone on without what this client has seen, and no machine is left that could bring that back.
+  const bool has_gone_astray = plan_.run != 0 && !plan.unproven && !plan.seen.includes(plan_.stamp()) &&
+                               !plan_.seen.includes(plan.stamp()) &&
+                               std::ranges::all_of(cluster_.machines, &Machine::up);
+  stranded_since_ = has_gone_astray ? std::optional(stranded_since_.value_or(loop_.now())) : std::nullopt;
   if (deleted_ || !is_later(plan)) return finish(true);
   const std::optional<bool> has_all = has_all_told(plan);
   // Machines that serve an old snapshot may yet be overruled themselves, so only a recovery settles it.
@@ -250,6 +257,7 @@ void ClusterView::adopt(Plan plan) {
   plan.machines.resize(std::max(plan.machines.size(), plan_.machines.size()));
   check_plan(plan);
   plan_ = std::move(plan);
+  stranded_since_.reset();
 }
 
 }  // namespace tidelock

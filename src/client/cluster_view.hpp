@@ -93,6 +93,7 @@ class ClusterView {
   bool deleted_ = false;
   bool is_overruled_ = false;    // The history that it has followed is no longer the run's.
   bool is_misnumbered_ = false;  // Its records are from before the cluster's own was lost.
+  std::optional<Time> stranded_since_;
   std::uint64_t polls_ = 0;
   bool polling_ = false;
   Time polled_at_{};

@@ -12,6 +12,7 @@
 #include "linux/archive/export_notes.hpp"
 #include "linux/archive/worker_process.hpp"
 #include "linux/cluster/saved_observation.hpp"
+#include "linux/disk/stored_plans.hpp"
 #include "linux/graph/stage_code.hpp"
 #include "linux/os/cores.hpp"
 
@@ -82,7 +83,7 @@ class Export {
                      " holds an unfinished export of another run or span; ask for that again to "
                      "finish it, or choose a new folder");
     }
-    check_history();
+    check_history(observation_->plan());
     if (span == Span{}) left_out_ = what_is_left_out();
     pieces_ = plan().pieces();
     write_pieces([&](std::size_t piece) { return !notes_.written().contains(piece); });
@@ -115,8 +116,24 @@ class Export {
     notes_.note(plan);
   }
 
-  void check_history() const {
-    const std::vector<Round> ends = common_input(plan().history, observation_->plan());
+  // This command's own view keeps to the history that it first saw, but a worker reads whichever it finds.
+  Plan present_plan() const {
+    ClusterAccess access = access_.read_only();
+    access.run = {observation_->plan().name, plan().run};
+    for (;;) {
+      if (options_.cluster.is_stopped()) return stored_plan(access.dir, access.run);
+      try {
+        ClientSession fresh(access);
+        fresh.await_observation();
+        return fresh.view().plan();
+      } catch (const Failure&) {
+        if (!options_.cluster.is_stopped()) throw;
+      }
+    }
+  }
+
+  void check_history(const Plan& now) const {
+    const std::vector<Round> ends = common_input(plan().history, now);
     for (LogId feed = 0; feed < ends.size(); ++feed) {
       if (ends[feed] >= plan().logs.at(feed).rounds().end) continue;
       throw BadInput(options_.folder +
@@ -193,7 +210,7 @@ class Export {
     const std::size_t kept = read_back();
     write_pieces([&](std::size_t piece) { return !sound_.contains(piece); });
     if (!has_records(folder_, plan().first)) rewrite_start(*observation_, folder_, plan());
-    check_history();
+    check_history(present_plan());
     Archive archive = assemble(*observation_, folder_, plan(), sound_);
     check_for_strays(archive.manifest());
     archive.commit(key_.signer());

@@ -20,6 +20,12 @@ class LeasedPin {
                  .span = span,
                  .leased = true},
         renewals_(std::in_place, session.loop(), kRenewal, [this] { renew(); }) {
+    try {
+      session.await_pulse(kPatience);
+    } catch (const Failure&) {  // This etcd may be a copy, so nothing is asked of the machines that it names.
+      renewals_.reset();
+      return;
+    }
     std::optional<Answer> answer;
     call_.emplace(session.view(), request_, [&](Answer given) { answer = std::move(given); });
     const auto is_in_view = [&] { return session.view().hurry(), session.view().plan().pins.contains(request_.name); };
