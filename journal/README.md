@@ -102,3 +102,157 @@ present ones. Begin with the first four.
 - [Fuzzing the protocols](fuzzing-the-protocols.md)
 - [The build and its checks](build-and-checks.md)
 - [Scheduling the tests so that they do not starve each other](scheduling-the-tests.md)
+
+## Bugs
+
+How each showed, what caused it, how it was fixed, and which test shows it.
+
+- [101: after `recover`, a finished run showed its nodes at round 0](bug-101-finished-run-at-round-0.md)
+- [102: `status --json` had no `redone`](bug-102-status-lacks-redone.md)
+- [103: An output with no feed caught up for ever after two disks were replaced](bug-103-output-catches-up-for-ever.md)
+- [104: a warm standby was dropped for a cold one](bug-104-warm-standby-dropped.md)
+- [105: before `recover`, `unpin` denied that a pin exists](bug-105-unpin-before-recover.md)
+- [106: after a restored snapshot, a run with `--retain` never computed again](bug-106-no-checkpoint-after-a-recovery.md)
+- [107: An agent exited as if its disk had failed, when a fork was deleted](bug-107-write-into-a-deleted-fork.md)
+- [108: `recover` did not put back a graph that etcd had lost](bug-108-graph-not-put-back.md)
+- [120: A returning or drained machine deleted the last sound copy](bug-120-last-sound-copy-deleted.md)
+- [121: the original disks were ignored after a backup had been run](bug-121-original-disks-after-a-backup.md)
+- [122: a deletion in one history removed rounds that another saved later](bug-122-deletion-took-later-rounds.md)
+- [123: `recover` believed an old disk](bug-123-recover-trusts-an-old-disk.md)
+- [124: `read --dir` of a stopped cluster exited 0 with rounds missing](bug-124-stopped-folder-reads-short.md)
+- [125: beside 32 live runs, an ended run was never read, mended or deleted](bug-125-ended-run-never-opened.md)
+- [126: A deleted file of a log left status clean](bug-126-deleted-log-file.md)
+- [127: a stage that stuck in `state()` or its constructor was never restarted](bug-127-stage-stuck-outside-step.md)
+- [128: one machine that was short of memory stalled the run for good](bug-128-one-short-machine-stalls-the-run.md)
+- [129: a coordinator with a slow card blamed sound machines](bug-129-slow-card-on-the-coordinator.md)
+- [130: A log stalled if etcd died during a drain](bug-130-drain-stalls-a-log-without-etcd.md)
+- [131: An output stayed in doubt after every disk was back](bug-131-output-in-doubt-for-ever.md)
+- [150: a source that a signal had stopped was never replaced](bug-150-frozen-source.md)
+- [151: a head that got no packets was kept, while its standby got them all](bug-151-deaf-head-is-kept.md)
+- [152: a standby that got no packets stayed warm](bug-152-deaf-standby-stays-warm.md)
+- [153: draining a head and its standby together lost samples](bug-153-draining-a-head-and-its-standby.md)
+- [154: losing etcd killed the receiver and its standby together](bug-154-recovery-kills-receivers.md)
+- [155: the attendant was not restarted near a run's end](bug-155-attendant-is-not-restarted.md)
+- [156: `feed` as a standby was called warm](bug-156-feed-as-standby.md)
+- [157: a source under `timeout` outlived its agent](bug-157-source-outlives-its-agent.md)
+- [159: resuming with another recording spliced two nights together](bug-159-another-recording-is-spliced-in.md)
+- [160: a graph of over 350,000 links aborted every agent, again after each restart](bug-160-many-links-abort-every-agent.md)
+- [161: a folder of the last version was taken for empty](bug-161-versions-not-raised.md)
+- [162: `flagged` fell to 0 when etcd was lost](bug-162-flagged-rounds-forgotten.md)
+- [170: the disk of a machine that had run alone suspended a healthy cluster](bug-170-disk-of-a-lone-machine.md)
+- [171: a recovery gave up pinned rounds that another history had trimmed](bug-171-pin-lost-to-a-stale-history.md)
+- [172: `recover` after the cluster's key in etcd was deleted made every agent exit](bug-172-deleted-cluster-key.md)
+- [173: a coordinator that restarted during `recover` barred every run](bug-173-new-coordinator-in-a-recovery.md)
+- [174: `recover` undid a drain's release](bug-174-recovery-undoes-a-release.md)
+- [175: a fork took its orders with it](bug-175-a-forks-orders.md)
+- [176: An output that was sealed in a recovery ignored its disks when they came back](bug-176-sealed-output-ignores-returning-disks.md)
+- [177: a guessed end barred a run though every disk was back](bug-177-guessed-end-never-cleared.md)
+- [178: A run that takes no more input never computed lost output again](bug-178-barred-run-never-mended.md)
+- [179: a fork was deleted after it had been fed, and a deleted run came back](bug-179-forks-left-over.md)
+- [190, 210: One machine answered for several members of a quorum](bug-190-210-one-address-counts-twice.md)
+- [191: resuming one run at a very low rate stopped every run](bug-191-slow-resumption-stops-every-run.md)
+- [192: two slow rounds in a row rewound for ever](bug-192-two-slow-rounds-rewind-for-ever.md)
+- [193: large frames never crossed a slow network](bug-193-large-frames-on-a-slow-network.md)
+- [194: a rewind waited for memory that the run's own nodes held](bug-194-rewind-waits-for-its-own-memory.md)
+- [196: A member that had received nothing counted as a copy](bug-196-member-with-no-copy.md)
+- [197: A feed that got ahead filled the disks, and a run with `--retain` never moved again](bug-197-feed-ahead-fills-the-disks.md)
+- [198: thousands of outputs are slow to get going, or never do](bug-198-thousands-of-outputs.md) **(open)**
+- [212: a file planted in a signed archive passed `audit`, and `check` then ran it](bug-212-planted-file-in-an-archive.md)
+- [213: `export` ran the cluster's plugins beside the signing key](bug-213-export-runs-the-clusters-code.md)
+- [214: a local user with no key could run a command as the cluster](bug-214-local-user-takes-over.md)
+- [215, 216: `run --dir` obeyed a folder that another user had left, and any user could read a stopped one](bug-215-216-folders-of-other-users.md)
+- [217: the read-only key could move a feed's head, and so rewind a run](bug-217-reader-moves-a-head.md)
+- [230: `import` exited 0 with part of a feed missing](bug-230-import-drops-the-end-of-a-feed.md)
+- [231: a long export was signed, and could not be opened](bug-231-long-export-cannot-be-opened.md)
+- [232: `audit`, `replay` and `import --dir` waited for ever when the folder's cluster ended](bug-232-commands-outlive-the-folders-cluster.md)
+- [233, 234: commands on a copy of a folder acted on the running original](bug-233-copy-acts-on-the-original.md)
+- [235, 100: the status of a stopped folder was old, and falsely clean](bug-235-status-of-a-stopped-folder.md)
+- [236: the audit of an archive's span said `identical` of frames that differ](bug-236-archive-span-identical.md)
+- [237: a pin on a replay was confirmed, and kept no input](bug-237-pin-of-a-replay.md)
+- [238: a replay never got past a lost checkpoint](bug-238-replay-and-a-lost-checkpoint.md)
+- [239: `--retain 010000` kept 4,096 rounds](bug-239-leading-zeros-are-octal.md)
+- [240, 275: an audit took far longer than promised](bug-240-275-audits-crawl.md)
+- [241: a replay through another graph started too late for its longer paths](bug-241-replay-starts-too-late.md)
+- [242: `read --dir` never returned on a cluster that had only imports](bug-242-read-hangs-with-no-latest-run.md)
+- [243: a short import of a graph with no feed often could not be audited](bug-243-import-forgets-its-checkpoint.md)
+- [244: `run` aborted when standard error could not be written](bug-244-messages-end-the-run.md)
+- [250: a replay with a re-sorted layout corrected the wrong antenna](bug-250-replay-corrects-the-wrong-antenna.md)
+- [251: `--flag-silent` never fired when sources printed frames](bug-251-flag-silent-with-printing-sources.md)
+- [252: `feed --vdif` died when its flagged antenna returned](bug-252-feed-vdif-dies.md)
+- [253: stamps that stepped back were dropped without a word](bug-253-stamps-that-step-back.md)
+- [254: another station took a feed over after a second of silence](bug-254-another-station-takes-over.md)
+- [255: `operate` exited 0 with orders that it had not logged](bug-255-operate-drops-orders.md)
+- [256: clipping of 4-bit samples was not seen](bug-256-clipped-4-bit-samples.md)
+- [257: `rate=` counted from the wrong moment](bug-257-rate-counts-from-the-wrong-moment.md)
+- [258: an order beyond 8,192 waiting was confirmed, and dropped](bug-258-confirmed-order-is-dropped.md)
+- [259: a replay's first whole integration differed from the run's](bug-259-first-integration-of-a-replay.md)
+- [260: stamps that jumped ahead were believed after a delay](bug-260-stamps-that-jump-ahead.md)
+- [261: `receive` logged nothing over a round trip of 280 ms](bug-261-receive-over-a-long-link.md)
+- [262: after an outage of over a minute, receivers refused every packet for hours](bug-262-receivers-refuse-after-an-outage.md)
+- [263: small packets shortened `--hold`](bug-263-small-packets-shorten-the-hold.md)
+- [270: a follower ended short just after etcd was put back](bug-270-follower-ends-short.md)
+- [271: a command got no answer](bug-271-pin-gets-no-answer.md)
+- [272: a trim was undone by a recovery](bug-272-trim-undone.md)
+- [273: after a rewind, one slow card held a run up for good](bug-273-slow-card-after-a-rewind.md)
+- [274: Rounds with one copy left were mended at the throttle's least rate](bug-274-repair-of-a-last-copy-is-throttled.md)
+- [276: `peak` and `saved` can go back after `recover`](bug-276-counts-go-back-after-a-recovery.md) **(open)**
+- [277: With a thousand logs, mending kept an agent from all else](bug-277-many-logs-keep-an-agent-busy.md)
+- [300: Two old disks ended a feed while the third machine was booting](bug-300-two-old-disks-and-a-slow-boot.md)
+- [301: A long `--retain` stopped a feed on empty disks](bug-301-long-retention-stalls-a-feed.md)
+- [302: A feed filled the disks while nobody coordinated](bug-302-feed-fills-the-disks-without-a-coordinator.md)
+- [304: a stopped folder showed a second run's peaks and rounds as 0](bug-304-stopped-folder-forgets-counts.md)
+- [305: One old disk and one absent one hid a whole epoch from `recover`](bug-305-old-disk-hides-an-epoch.md)
+- [307: A drained head opened epoch after epoch](bug-307-drained-head-opens-epochs.md)
+- [308: the status of a stopped folder lowered `restarts`](bug-308-stopped-folder-lowers-restarts.md)
+- [309: `recover` exited 2 if a run was deleted while it reported](bug-309-recover-exits-2.md)
+- [310: A fork with no input of its own never went](bug-310-needless-fork-never-goes.md)
+- [320: On five machines with one down, acknowledged input did not survive the loss of two](bug-320-five-machines-with-one-down.md)
+- [321: A run was forked though one version could stand in for both](bug-321-fork-of-a-run-with-the-same-input.md)
+- [322: A machine's own disk was refused as another cluster's](bug-322-own-disk-taken-for-a-strangers.md)
+- [323: Two more ways for a guessed end to bar a run though every disk was back](bug-323-guessed-end-outlasts-the-disks-return.md)
+- [324: A guessed end made a fork of the run's own past, which could not be read](bug-324-a-guess-forks-the-past.md)
+- [325: A trim hid that another version had other input](bug-325-trim-hides-other-input.md)
+- [340: of three resumptions, the shorter retention could win](bug-340-shorter-retention-won.md)
+- [360: `vdif` believed the stamps of frames that are marked invalid](bug-360-stamps-of-invalid-frames.md)
+- [361: the discovery tutorial's pulse was 50 ms late](bug-361-tutorials-pulse-is-late.md)
+- [362: opposite rates on two antennas each passed the check of 2%](bug-362-opposite-rates.md)
+- [363: a head that lost packets was kept, while its standby got them all](bug-363-head-that-loses-packets.md)
+- [364: a standby that prints frames was called warm](bug-364-source-that-prints-is-called-warm.md)
+- [365 and 504: a receiver that was started again took another station's stream](bug-365-504-new-receiver-takes-another-station.md)
+- [366: with 4 or 8 channels a baseline lost up to 9% of its flux](bug-366-few-channels-lose-flux.md)
+- [381: a stranger at a dead agent's port could end `tidelock run`](bug-381-stranger-ends-the-run.md)
+- [382, 540: a file that anybody could leave in /tmp kept sources from starting](bug-382-540-file-in-tmp-drops-sources.md)
+- [383: an ended run that full disks had kept unsound was not mended once there was room](bug-383-unsound-run-not-tried-again.md)
+- [384: `forget` exited 2, though it had taken effect](bug-384-forget-exits-2.md)
+- [385: a replay that had ended said that somebody had stopped it](bug-385-ended-replay-says-stopped.md)
+- [400: the readers' certificate was accepted on etcd's peer port](bug-400-client-passes-for-etcd-member.md)
+- [401: a cluster could have `export` write outside the archive](bug-401-export-writes-outside-the-archive.md)
+- [500: a lost machine had a recording's antenna flagged](bug-500-lost-machine-flags-a-recording.md)
+- [501: a source that prints frames never came back once it was flagged](bug-501-printing-source-never-returns.md)
+- [502: real VDIF was reckoned to run at twice its rate](bug-502-real-vdif-at-twice-its-rate.md)
+- [505: the second file of a stream was logged in the wrong rounds](bug-505-second-capture-in-wrong-rounds.md)
+- [506: a forked Python worker kept a closed cluster's folder locked](bug-506-forked-worker-keeps-the-lock.md)
+- [507: a VDIF frame with a damaged stamp took a true frame's place](bug-507-vdif-stray-takes-a-true-frames-place.md)
+- [508: a true stream was refused for good after a queue was lost](bug-508-true-stream-refused.md)
+- [509: `feed --vdif` refused an antenna that was dead when the night began](bug-509-antenna-that-starts-late.md)
+- [510: a delay beyond `--spare-delay` was confirmed, and flagged the antenna](bug-510-delay-beyond-the-ring.md)
+- [520: a follower went on in a folder that had been put back from a backup](bug-520-follower-splices-a-restored-folder.md)
+- [521: an export that was resumed on another history signed a mixture](bug-521-export-resumed-on-another-history.md)
+- [522: an order that was given to a copy of etcd reached the original cluster](bug-522-order-to-a-copy-of-etcd.md)
+- [523: the lost output of a replay that had ended was never computed again](bug-523-replays-output-never-made-again.md)
+- [524: `audit --plugin` said `identical` of a plugin whose fix changes a fallback](bug-524-other-code-keeps-old-fallbacks.md)
+- [525: the steps for an upgrade left pins and input behind](bug-525-upgrade-leaves-data-behind.md)
+- [526, 527: a follower went on past a seal that had cut off rounds that it had given out](bug-526-527-follower-splices-across-a-short-seal.md)
+- [528: The plan and the graph of an open run were never mended](bug-528-plan-and-graph-files-never-mended.md)
+- [529: an import that was interrupted as its new folder started waited for ever](bug-529-interrupted-import-waits.md)
+- [530: a run that was called stopped went on when its folder was next started](bug-530-resumption-only-in-etcd.md)
+- [531: `export` signed a folder that `audit` then refused](bug-531-export-signs-strays.md)
+- [532: an archive could not be audited or pinned from the round that it was said to begin at](bug-532-part-with-no-output-starts-late.md)
+- [533: a `run` that filled its disk could be neither stopped nor deleted](bug-533-full-disk-kills-the-folders-etcd.md)
+- [534: an order that waited for a copy's agents went to the original cluster](bug-534-order-waits-and-reaches-the-original.md)
+- [541: an audit of one's own export runs the cluster's code beside the signing key](bug-541-audit-runs-code-that-export-signed.md) **(open)**
+- [542: the status of a stopped folder was clean with every copy overwritten](bug-542-stopped-status-goes-by-sizes.md)
+- [543: a file could still be planted in an archive, behind a link](bug-543-planted-file-behind-a-link.md)
+- [562: an export that kept running across a restore signed two histories](bug-562-running-export-across-a-restore.md)
+- [563: an export from a copy of etcd put pins on the original's run](bug-563-export-from-a-copy-pins-the-original.md)
+- [564: a follower hung, in silence, on a cluster that had been restored](bug-564-follower-hangs-on-a-restored-cluster.md)
