@@ -19,14 +19,7 @@ ROUNDS = 30000
 SECTION = (ROOT / "README.md").read_text().split("## Five minutes")[1].split("\n## ")[0]
 START, FIRST_TIME, SECOND_TIME = (block.splitlines() for block in re.findall(r"```sh\n(.*?)```", SECTION, re.S)[:3])
 
-# The build is done. And other tests have nodes of the same name, so only the cluster in {folder} may be hit.
-STAND_INS = """
-make() {{ :; }}
-pkill() {{
-  mine=$({program} status --dir {folder} --json | grep -oP '"pid": *\\K\\d+')
-  kill "$1" $(pgrep "${{@:2}}" | grep -xF "$mine")
-}}
-"""
+STAND_INS = "make() { :; }\n"  # The build is done.
 
 
 class FiveMinutes(unittest.TestCase):
@@ -36,7 +29,7 @@ class FiveMinutes(unittest.TestCase):
         (self.scratch / "build").symlink_to(PROGRAM.parent.resolve())
 
     def terminal(self, lines, **options):
-        script = STAND_INS.format(program="build/tidelock", folder="/tmp/night") + "\n".join(lines)
+        script = STAND_INS + "\n".join(lines)
         shell = subprocess.Popen(["bash", "-eo", "pipefail", "-c", script.replace("/tmp/", f"{self.scratch}/")],
                                  cwd=self.scratch, stdin=subprocess.DEVNULL, text=True, process_group=0, **options)
         self.enterContext(shell)
