@@ -43,7 +43,7 @@ BUGS = {
         "coordinator/ensembles.cpp", "ensemble{.code = code_for(log, roomy_ >= 2",
         "ensemble{.code = Code::choose(false, roomy_ >= 2"),
     "code a feed no wider than seven": (
-        "core/code.hpp", "machines >= 5 ? kWidest :", "machines >= 5 ? 7 :"),
+        "core/code.hpp", "machines >= kLeastCoded ? kWidest :", "machines >= kLeastCoded ? 7 :"),
     "decode with the wrong row": (
         "log/erasure_coder.cpp", "inverse.begin() + (shard - 1) * k, inverse.begin() + shard * k",
         "inverse.begin(), inverse.begin() + k"),
@@ -143,7 +143,7 @@ OPERATORS_BUGS = {
         "coordinator/recovery.cpp", "= relation_of(version, present);",
         "= relation_of(version, present) == Relation::forked ? Relation::forked : Relation::behind;"),
     "a recovery forgets a trim": (
-        "coordinator/recovery.cpp", "    fence(older, at);\n",
+        "coordinator/reconcile.cpp", "    fence(older, at);\n",
         "    fence(older, at);\n"
         "    for (LogLayout& log : merged.logs) log.trimmed = 0, log.pinned = {};\n"),
     "recover a current etcd": (
@@ -163,7 +163,7 @@ OPERATORS_BUGS = {
 # These need a recovery that hears only disks that are behind.
 SHIFTS_BUGS = {
     "reopen a feed whose end absent machines may hide": (
-        "coordinator/proof.cpp", "cluster.disks_missing_since(plan.served.sequence) >= 2", "false"),
+        "coordinator/proof.cpp", "cluster.may_hide_epochs_since(plan.served.sequence)", "false"),
 }
 
 ANALYSTS_BUGS = {

@@ -1,6 +1,9 @@
 // All that anybody has been told about one run's rounds. Whoever first sees a round fixes its bytes.
 #pragma once
 
+#include <set>
+
+#include "cluster/history.hpp"
 #include "cluster/request.hpp"
 #include "operators/stock.hpp"
 
@@ -37,6 +40,10 @@ class Account {
   bool owes_output() const {
     return std::ranges::any_of(logs, [](const Log& log) { return log.owed_from != kForever; });
   }
+  // Whether some history has opened a log, or made a pin, of which the one that deleted the run had not heard.
+  bool may_outlive_deletion() const {
+    return std::ranges::any_of(begun_in, [&](const Position& stamp) { return !deleted_knowing.includes(stamp); });
+  }
   std::string title(LogId log) const { return graph_->log(log).name + " of " + name; }
 
   // `who` has been told that the round is durable, and has these bytes.
@@ -46,9 +53,13 @@ class Account {
 
   std::vector<Log> logs;
   std::vector<Order> orders;
-  std::string name;                     // As etcd last had it.
-  bool doomed = false;                  // Somebody has asked for its deletion, and has not been refused.
-  bool deleted = false;                 // And has been told that it is done.
+  std::set<Position> begun_in;  // The stamps of the plans that have opened an epoch or made a pin.
+  Versions deleted_knowing;
+  std::vector<std::pair<Position, Round>> trims;    // By which plan, and under which retention.
+  std::map<Position, Versions> retentions_knowing;  // What had been seen where each submission was taken.
+  std::string name;                                 // As etcd last had it.
+  bool doomed = false;                              // Somebody has asked for its deletion, and has not been refused.
+  bool deleted = false;                             // And has been told that it is done.
   bool stays_short = false;             // It will make no more of any output that it owes, until it is resumed.
   bool has_tombstone = false;           // In etcd, at any time.
   bool has_had_fork = false;            // Likewise.

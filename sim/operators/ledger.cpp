@@ -9,6 +9,30 @@ Submission& Ledger::note(Submission submission) {
   return submissions_[id] = std::move(submission);
 }
 
+namespace {
+
+void note_beginnings(const Plan& plan, Account& account) {
+  for (const auto& [name, pin] : plan.pins) account.begun_in.insert(pin.made);
+  for (const LogLayout& log : plan.logs) {
+    if (log.tail.state == TailState::open) account.begun_in.insert(log.tail.opened.in);
+  }
+}
+
+// A trim gives way to a longer retention that was asked for where nobody had heard of that trim.
+void allow_for_longer_retention(const Plan& plan, Account& account) {
+  for (const Retention& asked : plan.retentions) {
+    const Versions& knowing = account.retentions_knowing.try_emplace(asked.made, plan.seen).first->second;
+    const auto is_overruled = [&](const auto& trim) {
+      return trim.second < asked.rounds && !knowing.includes(trim.first);
+    };
+    if (std::ranges::none_of(account.trims, is_overruled)) continue;
+    for (LogId log = 0; log < plan.logs.size(); ++log)
+      account.logs[log].trim_shown = std::min(account.logs[log].trim_shown, plan.logs[log].trimmed);
+  }
+}
+
+}  // namespace
+
 Account* Ledger::origin_of(RunId fork) {
   const auto found =
       std::ranges::find(accounts_, family_of(fork), [](const auto& run) { return family_of(run.first); });
@@ -34,7 +58,10 @@ void Ledger::judge_map(const Amnesia& amnesia) {
     check(plan.state != RunState::failed, "finishes", "{} failed: {}", plan.name, plan.failure);
     check(plan.state != RunState::deleted || account.doomed, "never-lost", "{} was deleted unasked", plan.name);
     account.has_tombstone |= plan.state == RunState::deleted;
+    if (plan.state == RunState::deleted && !account.deleted) account.deleted_knowing = plan.erased;
     if (plan.state == RunState::deleted) continue;
+    note_beginnings(plan, account);
+    allow_for_longer_retention(plan, account);
     judge_trims(plan, account);
     for (LogId log = 0; log < plan.logs.size() && map.is_in_force(plan); ++log) {
       Round& owed_from = account.logs[log].owed_from;
@@ -48,13 +75,15 @@ void Ledger::judge_map(const Amnesia& amnesia) {
 void Ledger::judge_fork(const Plan& fork, const Amnesia& amnesia) {
   check(amnesia.strikes() > 0, "false-alarm", "{} has appeared, and etcd has never been lost", fork.name);
   Account* origin = origin_of(fork.run);
-  check(origin != nullptr && !origin->graph()->feeds.empty(), "false-alarm", "{} is a fork of no run that takes input",
-        fork.name);
+  const bool is_spared = origin != nullptr && origin->has_tombstone && origin->may_outlive_deletion();
+  check(is_spared || (origin != nullptr && !origin->graph()->feeds.empty()), "false-alarm",
+        "{} is a fork of no run that takes input", fork.name);
   origin->has_had_fork = true;
 }
 
 void Ledger::judge_orders(const Plan& plan, const Account& account) const {
   const Time submitted_by = submissions_.at(plan.submission).answered_at;
+  if (account.deleted && account.may_outlive_deletion()) return;  // The reckoning deletes it again.
   check(!account.deleted, "orders-last", "{} is back after its deletion", plan.name);
   for (const auto& [verb, asked_at, yields_from] : account.orders) {
     if (asked_at < submitted_by) continue;
@@ -79,6 +108,7 @@ void Ledger::judge_trims(const Plan& plan, Account& account) const {
     account.logs[log].trim_ordered = trimmed;
     // The plan may have had a new submission in the very change that trimmed it under the old one.
     const Round retain = std::min(submissions_.at(plan.submission).request.options.retain, account.retain);
+    account.trims.emplace_back(plan.stamp(), retain);
     if (!stock) stock.emplace(cluster_, plan.run, *account.graph());
     check(retain < kMostRounds && stock->copies_of_round(log, trimmed + retain - 1, {}) > 0, "retention",
           "{} is trimmed to {}, which leaves too little", account.title(log), trimmed);

@@ -118,7 +118,7 @@ void Operator::submit(const std::string& name, std::shared_ptr<const Graph> grap
   // On a small cluster, disks that have restarted cannot vouch for one that is unheard.
   const auto is_disk_awaited = [this] {
     const ClusterMap& map = cluster_.map();
-    return map.unheard.size() == 1 && map.doubts_heard_disks && map.in_service() < 5;
+    return map.unheard.size() == 1 && map.doubts_heard_disks;
   };
   ask(request, [=, this, &submission, was_disk_awaited = is_disk_awaited(), asked_at = world_.now()](
                    const Answer& answer, bool sound) {
@@ -134,7 +134,8 @@ void Operator::submit(const std::string& name, std::shared_ptr<const Graph> grap
     }
     ++tally_[answer.refusal.empty() ? "submissions confirmed" : "submissions refused"];
     if (answer.status.run == 0 || answer.status.run == request.submission)
-      return;  // Only a resumption undoes anything.
+      return;                                       // Only a resumption undoes anything.
+    if (!ledger_.knows(answer.status.run)) return;  // What a deletion has spared has the name.
     note_order(ledger_.accounts().at(answer.status.run), Verb::submit, asked_at, sound);
   });
 }

@@ -96,9 +96,13 @@ void Reckoning::delete_forks() {
     return std::string();
   });
   for (const RunSummary& run : ask({Verb::list}).runs) {
-    if (ledger_.knows(run.run)) continue;
+    const auto account = ledger_.accounts().find(run.run);
+    const bool is_spared =
+        account != ledger_.accounts().end() && account->second.deleted && account->second.may_outlive_deletion();
+    if (ledger_.knows(run.run) && !is_spared) continue;
     check(deleted_forks_.insert(run.run).second, "orders-last", "{} is back after its deletion", run.name);
     const Status status = ask({.run = run.run});
+    if (status.state < RunState::done) ask({Verb::stop, run.run});
     for (const auto& [name, pin] : status.pins) ask({.verb = Verb::unpin, .run = run.run, .name = name});
     ask({Verb::remove, run.run});
     ++tally_["forks deleted"];

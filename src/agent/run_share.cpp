@@ -78,7 +78,6 @@ void RunShare::obey(const RunDirective& directive, Incarnation coordinator) {
   runner_->obey(directive, coordinator);
   computed_->replicator.obey(directive);
   if (stretches_wanted_) computed_->stretches.keep_only(*stretches_wanted_);
-  if (plan_.options.retain == kForever) logs_.lift_limits();
   for (const auto& [feed, end] : directive.feed_limits) logs_.limit(feed, end);
   for (const auto [log, epoch, shard] : directive.pressing_repairs) logs_.press_repair(log, {epoch, shard});
   for (const auto [log, epoch, shard] : directive.read_backs) logs_.read_back(log, {epoch, shard});

@@ -211,6 +211,11 @@ std::optional<bool> ClusterView::ends_reach_told(const Plan& plan) {
     ends.push_back(has_ended && plan.fenced_at == plan_.fenced_at ? end->second.round : kForever);
   }
   std::map<LogId, Round> read = told_under_plan_;
+  // What it has read since may come from a later epoch of a feed. But then its own log would still have it.
+  for (const auto& [log, told] : told_) {
+    if (log < std::min(plan_.logs.size(), plan.logs.size()) && has_cut_off(plan.logs[log], plan_.logs[log], told))
+      read[log] = told;
+  }
   for (const LogId feed : written_) read.erase(feed);  // Its head will say which rounds are to be sent again.
   return is_within(read, ends, plan);
 }

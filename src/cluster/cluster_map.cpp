@@ -24,11 +24,10 @@ std::size_t ClusterRecord::disks_missing_since(Sequence then) const {
   return unheard.size() + std::ranges::count_if(given_up, [&](const auto& disk) { return disk.second > then; });
 }
 
-// Among five or more, a feed's epoch is on three disks before it acknowledges anything.
 bool ClusterRecord::awaits_lone_disk() const {
   if (unheard.size() != 1 || !doubts_heard_disks) return false;
   const MachineId id = unheard.begin()->first;
-  return machines[id].cores > 0 && standing(id) == Standing::in_service && in_service() < Code::kLeastCoded;
+  return machines[id].cores > 0 && standing(id) != Standing::forgotten;
 }
 
 std::size_t ClusterRecord::in_service() const {

@@ -16,7 +16,7 @@ struct IndexEntry {
   BlobName graph;
   bool is_original = true;
   bool leaves_a_fork = false;
-  Versions erased;
+  Erased erased;
 
   // As they were when it was last closed.
   RecordHash digest;

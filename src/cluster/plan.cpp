@@ -23,7 +23,16 @@ Plan Plan::tombstone(std::uint64_t order) const {
   Plan rest{{run, RunState::deleted, machines}, name, version, graph};
   rest.fenced_at = fenced_at;
   rest.submitted_at = order;
-  rest.erased = seen;
+  rest.erased.add(seen);
+  constexpr std::size_t kMostEnds = 256;  // A tombstone is kept for ever.
+  for (LogId feed = 0; feed < logs.size() && logs[feed].is_feed; ++feed) {
+    for (const auto& [epoch, end] : logs[feed].epoch_ends) {
+      if (end.heard == 0) continue;
+      std::map<Epoch, EpochEnd>& kept = rest.erased.ends[feed];
+      kept[epoch] = end;
+      if (kept.size() > std::max<std::size_t>(2, kMostEnds / logs.size())) kept.erase(kept.begin());
+    }
+  }
   return rest;
 }
 

@@ -74,6 +74,13 @@ struct Retention {
   bool operator==(const Retention&) const = default;
 };
 
+// What a deletion knew of: the versions that had been seen, and the latest ends of feeds that rest on disks' word.
+struct Erased : Versions {
+  std::map<LogId, std::map<Epoch, EpochEnd>> ends;
+  TL_FIELDS(last, ends)
+  bool operator==(const Erased&) const = default;
+};
+
 // Its machines are a copy of the cluster's, and are not encoded with it.
 struct Plan : Directory {
   std::string name;
@@ -110,7 +117,7 @@ struct Plan : Directory {
   std::uint32_t least_epoch_number = 0;  // Beyond those that other histories may have used.
   Sequence switched_at = 0;              // When another history last took the place of its own.
   Position lender_stamp;                 // Of a re-run: the version of the run whose feeds it was made from.
-  Versions erased;                       // Of a tombstone: the versions that had been seen where it was deleted.
+  Erased erased;                         // Of a tombstone.
   bool leaves_a_fork = false;   // Of a tombstone: its folders may have files of another version, which lives on.
   bool may_lack_graph = false;  // In etcd, since a recovery. The disks offer their versions until one has brought it.
   RunId forked_from = 0;        // The run whose history this is a second version of.

@@ -154,7 +154,12 @@ RoundSet held_against(const Plan& one, const Plan& other, LogId log) {
   return held;
 }
 
-bool has_anything_beyond(const Plan& version, const Versions& seen) {
+bool has_anything_beyond(const Plan& version, const Erased& seen) {
+  for (const auto& [feed, ends] : seen.ends) {
+    if (feed >= version.logs.size() || version.logs[feed].tail.state == TailState::idle) continue;
+    const Tail& tail = version.logs[feed].tail;
+    if (ends.contains(tail.epoch) && belies(tail, ends.at(tail.epoch))) return true;
+  }
   if (seen.includes(version.stamp())) return false;
   const auto has_rounds = [&](const LogLayout& log) {
     return (log.last_written && !seen.includes(log.last_written->in)) ||
@@ -176,6 +181,13 @@ bool covers(const Plan& plan, const Plan& version) {
     return is_deleted ? !outlives(version, plan) : has_anything_beyond(plan, version.erased);
   }
   return plan.seen.includes(version.stamp()) && !has_input_beyond(version, plan) && !shows_tail_written(version, plan);
+}
+
+bool has_cut_off(const LogLayout& now, const LogLayout& before, Round told) {
+  const Tail& tail = before.tail;
+  if (tail.state == TailState::idle || now.tail.epoch == tail.epoch || now.tail.predecessor == tail.epoch) return false;
+  const Segment* sealed = now.find_segment(tail.epoch);
+  return told > (sealed != nullptr ? sealed->rounds.end : std::max(tail.first, now.trimmed));
 }
 
 std::vector<Round> common_epochs_end(const Plan& version, const Plan& plan) {

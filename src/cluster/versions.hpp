@@ -28,17 +28,20 @@ std::uint64_t last_fed_at(const Plan& plan);
 // The same, as the stamp of the plan that opened it.
 Position last_fed_in(const Plan& plan);
 
-// Whether it has rounds of any log, or a pin, that are not of those versions.
-bool has_anything_beyond(const Plan& version, const Versions& seen);
+// Whether it has rounds of any log, or a pin, that the deletion did not know of.
+bool has_anything_beyond(const Plan& version, const Erased& seen);
 
 // Whether the version has something that the deletion did not know of. That is a tombstone, or its entry in the index.
 bool outlives(const Plan& version, const auto& deletion) {
-  return has_anything_beyond(version, deletion.leaves_a_fork ? Versions{} : deletion.erased);
+  return has_anything_beyond(version, deletion.leaves_a_fork ? Erased{} : deletion.erased);
 }
 
 // Whether the plan has taken in that version, and can give all of its input. A deletion covers all that its history had
 // seen, and is overruled by what another has been fed, has saved or has pinned.
 bool covers(const Plan& plan, const Plan& version);
+
+// Whether the log has since ended the epoch that was its tail, short of what a reader was given of that.
+bool has_cut_off(const LogLayout& now, const LogLayout& before, Round told);
 
 // By feed: up to which round the two name the same epochs.
 std::vector<Round> common_epochs_end(const Plan& version, const Plan& plan);

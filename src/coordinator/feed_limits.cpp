@@ -46,7 +46,7 @@ std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run) {
       if (layout.is_feed) {
         room.feed_bytes += bytes;
         room.unread_bytes += bytes * rounds_between(run.progress().furthest[run.graph().log(log).node], end);
-      } else {
+      } else if (plan.options.retain != kForever) {  // Otherwise input comes first, but for room to begin trimming.
         room.output_bytes += bytes;
         room.owed_bytes += bytes * std::min(to_come, rounds_between(end, fed_end));
         room.most_owed_bytes += bytes * to_come;
@@ -66,8 +66,9 @@ std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run) {
 
 std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, const RunReports& reports) {
   std::map<LogId, Round> limits;
-  if (plan.options.retain == kForever) return limits;
   const std::vector<Room> rooms = rooms_of(plan, run);
+  // Every open run may be given the same room, and the figure is a moment old.
+  const auto shares = static_cast<double>(reports.cluster().open.size() + 1);
   const CutShape& shape = run.cuts().shape();
   // One sender may supply several feeds in step, so all that are connected go by the same front.
   std::vector<Round> fronts(shape.parts);
@@ -80,8 +81,8 @@ std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, con
     auto fits = static_cast<double>(kForever);
     for (const Member& member : layout.tail.ensemble.members) {
       const std::optional<std::uint64_t> free_bytes = reports.free_bytes(member.machine);
-      // Half, since the figure is a moment old.
-      if (free_bytes) fits = std::min(fits, rooms[member.machine].rounds_within(static_cast<double>(*free_bytes)) / 2);
+      if (free_bytes)
+        fits = std::min(fits, rooms[member.machine].rounds_within(static_cast<double>(*free_bytes)) / shares);
     }
     const double lead = std::max({2.0, kLeastLeadBytes / layout.frame_bytes, kLeastLeadS * plan.options.clock.rate});
     const Round front = std::max(fronts[shape.part[run.graph().log(feed).node]], layout.trimmed);

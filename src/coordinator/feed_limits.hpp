@@ -7,7 +7,7 @@
 
 namespace tidelock {
 
-// By open feed: the round before which its head must stop for now. None without a retention.
+// By open feed: the round before which its head must stop for now. Also without a retention, which may yet be given.
 std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, const RunReports& reports);
 
 }  // namespace tidelock

@@ -206,6 +206,12 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
     layout.epoch_ends[tail.epoch] = {last->end, tail.recovered, false, tail.recovered};
   if (layout.is_feed && !is_guessed && !plan_.can_vouch(tail.ensemble))
     note_disks_heard(layout.epoch_ends.at(tail.epoch), tail, *members);
+  if (!layout.is_feed && proven) {
+    // If all spoke only for their disks, and one ever has more, those were copies; see take_back_given_up.
+    EpochEnd end{last->end};
+    note_disks_heard(end, tail, *members);
+    if (end.heard + 1 == 1U << members->size()) layout.epoch_ends.try_emplace(tail.epoch, EpochEnd{end.heard_end});
+  }
   if (!layout.is_feed && !proven && remedy == Remedy::accept_loss && tail.recovered) {
     note_given_up(layout, tail.epoch, last->end);
     if (tail.successor) note_given_up(layout, tail.successor->epoch, last->end);

@@ -58,6 +58,23 @@ void establish(Proposal& next) {
   std::erase_if(next.owners, [&](const auto& disk) { return !next.is_foreign(disk.first); });
 }
 
+// Among five or more, a feed's epoch is on three disks before it acknowledges anything. What counts is how many there
+// were, so neither new machines nor later orders change the answer.
+bool may_have_one_old_among_few(const ClusterRecord& cluster, const FailureDetector& detector) {
+  std::size_t worked = 0;
+  std::size_t absent = 0;
+  bool has_any_restarted = false;
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    if (cluster.machines[id].cores == 0 || cluster.standing(id) == Standing::forgotten) continue;
+    const Report* report = cluster.machines[id].up ? detector.latest(id) : nullptr;
+    const bool is_new = report != nullptr && report->cluster == 0 && cluster.is_established;
+    worked += cluster.standing(id) == Standing::in_service && !is_new ? 1 : 0;
+    absent += report == nullptr ? 1 : 0;
+    has_any_restarted |= report != nullptr && !report->outlived_etcd;
+  }
+  return worked < Code::kLeastCoded && (has_any_restarted || absent >= 2);
+}
+
 }  // namespace
 
 bool Recovery::all_heard(const ClusterMap& map) const {
@@ -128,6 +145,7 @@ void Recovery::steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs
   if (latest != nullptr && latest->state == RunState::deleted) next.latest = index_.submitted_last(next);
   if (map.phase != Phase::recovering || !all_heard(map) || detector_.calling_roll() || next.runs != map.runs) return;
   next.phase = Phase::normal;
+  next.doubts_heard_disks |= may_have_one_old_among_few(next, detector_);
   next.latest = index_.submitted_last(map);
   std::erase_if(next.unheard, [&](const auto& disk) { return next.standing(disk.first) == Standing::forgotten; });
   working_set_.forget_damage();
@@ -170,7 +188,6 @@ void Recovery::note_holdings(const ClusterMap& map, Proposal& next) {
     if (report->newest_seen > next.sequence() && report->newest_seen < kBeyondAnyClock)
       next.leap_to = std::max(next.leap_to, report->newest_seen + 1);
     const bool same_disk = next.unheard.contains(id) && next.unheard.at(id) == report->machine.disk;
-    next.doubts_heard_disks |= same_disk && !report->outlived_etcd && report->machine.cores > 0;
     if (report->uncovered.empty() && (in_service || all_heard(map))) {
       if (same_disk) next.unheard.erase(id);
       next.given_up.erase(report->machine.disk);

@@ -214,7 +214,8 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
   if (loop_.now() - closed_since < kHolderGrace) return Remedy::wait;
   if (graph_->is_feed(log) || plan.unproven) return Remedy::spare;
   // After a recovery, the outputs of every run that has ended may be in doubt, and only those disks can settle it.
-  const bool would_run = !plan.ended() || (!tail.recovered && plan.state != RunState::failed && is_fed(*graph_, log));
+  const bool has_ceiling = is_fed(*graph_, log) || plan.options.clock.rate > 0;
+  const bool would_run = !plan.ended() || (!tail.recovered && plan.state != RunState::failed && has_ceiling);
   const bool can_replay = would_run && cuts_.usable(cuts_.shape().part[graph_->log(log).node]);
   const bool complete = progress_.committed(log) >= plan.most_rounds;
   return can_replay || complete ? Remedy::catch_up : Remedy::spare;

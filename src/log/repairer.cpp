@@ -1,6 +1,6 @@
 #include "log/repairer.hpp"
 
-#include <set>
+#include <algorithm>
 
 namespace tidelock {
 namespace {
@@ -17,21 +17,7 @@ void Repairer::press(LogId log, CopyId id) { pressed_until_[{log, id}] = host_.a
 
 void Repairer::look() {
   std::erase_if(pressed_until_, [&](const auto& each) { return each.second < host_.access.loop.now(); });
-  std::size_t active = 0;
-  std::size_t pressing = 0;
-  for (auto& [key, job] : jobs_) {
-    job.needed = false;
-    active += job.active ? 1 : 0;
-    pressing += job.active && job.urgent ? 1 : 0;
-  }
-  const auto start = [&](Key key) {
-    Job& job = jobs_.at(key);
-    job.active = true;
-    ++active;
-    pressing += job.urgent ? 1 : 0;
-    step(key, job);
-  };
-  std::set<std::pair<Time, Key>> rested;  // They take turns, or a few that keep timing out would starve the others.
+  for (auto& [key, job] : jobs_) job.needed = false;
   for (auto& [log, held] : logs_) {
     for (const Duty& duty : held.duties()) {
       const Replica* replica = held.replica(duty.id());
@@ -42,32 +28,47 @@ void Repairer::look() {
       if (jobs_.contains(key) && jobs_.at(key).urgent != access.urgent) jobs_.erase(key);
       Job& job = jobs_.try_emplace(key, access, log).first->second;
       job.needed = true;
-      if (job.active) continue;
-      if (duty.urgent) {
-        start(key);
-      } else if (job.resume_at <= host_.access.loop.now()) {
-        rested.emplace(job.resume_at, key);
-      }
+      job.holds_log_up = duty.urgent;
     }
   }
-  for (const auto& [since, key] : rested) {
-    if (jobs_.at(key).urgent && pressing < kBackgroundJobs) start(key);
-  }
-  for (const auto& [since, key] : rested) {
-    if (!jobs_.at(key).urgent && active < kBackgroundJobs) start(key);
-  }
   std::erase_if(jobs_, [](const auto& entry) { return !entry.second.needed; });
+  start_jobs();
 }
 
+// They take turns, or a few that keep timing out would starve the others.
+void Repairer::start_jobs() {
+  const auto start = [this](Key key, Job& job) {
+    job.active = true;
+    step(key, job);
+  };
+  std::size_t active = 0;
+  std::size_t urgent = 0;
+  std::vector<std::tuple<bool, Time, Key>> rested;
+  for (auto& [key, job] : jobs_) {
+    if (job.needed && !job.active && job.holds_log_up) start(key, job);
+    active += job.active ? 1 : 0;
+    urgent += job.active && job.urgent ? 1 : 0;
+    if (job.needed && !job.active && job.resume_at <= host_.access.loop.now())
+      rested.emplace_back(!job.urgent, job.resume_at, key);
+  }
+  const std::size_t most = std::min(rested.size(), kBackgroundJobs);
+  std::ranges::partial_sort(rested, rested.begin() + static_cast<std::ptrdiff_t>(most));
+  for (const auto& [is_throttled, since, key] : std::span(rested).first(most)) {
+    if ((is_throttled ? active : urgent++) >= kBackgroundJobs) return;
+    ++active;
+    start(key, jobs_.at(key));
+  }
+}
+
+// This leads to no look, since that takes a pass over every segment of every log.
 void Repairer::rest(Job& job) {
   job.active = false;
   job.cursor = 0;
   job.resume_at = host_.access.loop.now() + 5 * kLookPeriod;
-  // A look takes a pass over all the logs, and a thousand jobs may end together.
-  if (std::exchange(is_look_due_, true)) return;
+  if (std::exchange(is_start_due_, true)) return;
   host_.access.loop.after(kDiskPoll, life_.guard([this] {
-    is_look_due_ = false;
-    look();
+    is_start_due_ = false;
+    start_jobs();
   }));
 }
 
@@ -75,7 +76,8 @@ void Repairer::step(Key key, Job& job) {
   HeldLog& held = logs_.at(key.first);
   const std::vector<Duty> duties = held.duties(key.second.first);
   const auto duty = std::ranges::find(duties, key.second, &Duty::id);
-  if (duty == duties.end()) return rest(job);
+  job.needed = duty != duties.end() && !held.replica(key.second)->durable().covers(duty->kept);
+  if (!job.needed) return rest(job);
 
   const Replica& replica = *held.replica(key.second);
   const auto again = job.life.guard([this, key, &job] { step(key, job); });
@@ -90,6 +92,9 @@ void Repairer::step(Key key, Job& job) {
     return host_.access.loop.after(kDiskPoll, again);
   }
 
+  // A run that trims frees room only as long as it can save outputs and checkpoints.
+  const bool is_trimmed = host_.access.directory.logs[key.first].trimmed > 0;
+  if (!job.urgent && is_trimmed && host_.disk.free_bytes() < host_.tuning.file_bytes) return rest(job);
   fetch(key, job, *duty, gaps.runs().front());
 }
 

@@ -24,11 +24,13 @@ class Repairer {
     Gatherer gatherer;
     Round cursor = 0;  // Moves past gaps that nobody could fill, so that they do not hide those after them.
     Time resume_at{};
+    bool holds_log_up = false;  // It is closed meanwhile, so this waits for no turn.
     bool active = false;
     bool needed = true;
     Lifetime life;
   };
 
+  void start_jobs();
   void step(Key key, Job& job);
   void fetch(Key key, Job& job, const Duty& duty, Rounds gap);
   void rest(Job& job);
@@ -37,7 +39,7 @@ class Repairer {
   HeldLogs& logs_;
   std::map<Key, Job> jobs_;
   std::map<Key, Time> pressed_until_;
-  bool is_look_due_ = false;
+  bool is_start_due_ = false;
   Ticker ticker_;
   Lifetime life_;
 };

@@ -20,9 +20,6 @@ class LogService {
   void limit(LogId feed, Round end) {
     if (logs_.contains(feed)) logs_.at(feed).limit(end);
   }
-  void lift_limits() {
-    for (auto& [log, held] : logs_) held.limit(kForever);
-  }
   void press_repair(LogId log, CopyId id) { repairer_.press(log, id); }
   void read_back(LogId log, CopyId id) { read_backs_.ask(log, id); }
   void release(LogId log, CopyId id);

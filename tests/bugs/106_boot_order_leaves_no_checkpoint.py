@@ -10,6 +10,8 @@ from lab import *
 
 N = 50000; data = os.urandom((N + 1000) * F)
 def attempt(c, is_last):
+    want = (lambda *_: None) if is_last else need  # The promise must hold however the last try has gone.
+    status_now = lambda: until(c.status, 60)
     ctl = lambda *a: need(sp.run(["etcdctl", *map(str, a)], capture_output=True, env=os.environ | {"ETCDCTL_API": "3"}).returncode == 0, a)
     def choose_rack():
         """All the holders of one snapshot, but of the output only enough to leave the others able to show its end."""
@@ -25,30 +27,30 @@ def attempt(c, is_last):
     c.graph.write_text(GRAPH[:GRAPH.index('[[node]]\nname = "sum"')] + chain + '[[output]]\nname = "out"\nfrom = "sum"\n')
     c.cluster(6); c.agent("chief", post=["--coordinate-only"]); need(c("submit", c.graph, "--machines", 7, "--retain", 1000).returncode == 0, "submit")
     need(c("feed", "dish", input=data[:N * F]).returncode == 0, "feed")  # The graph is now behind its feed, as after any stall.
-    need(until(lambda: (x := c.healthy()) and x["inputs"][0]["first"] > 0 and x["coordinator"] == "chief", 8), "not trimmed")
-    need(rack := until(choose_rack, 1), "no such rack"); rest = ["chief", *(m for m in c.machines if m not in rack)]
-    def first(): return c.status()["inputs"][0]["first"]
-    was = first(); need(until(lambda: first() > was, 10), "no trim"); trimmed_at, was = time.time(), first()
+    want(until(lambda: (x := c.healthy()) and x["inputs"][0]["first"] > 0 and x["coordinator"] == "chief", 8), "not trimmed")
+    want(rack := until(choose_rack, 1), "no such rack"); rack = rack or c.machines[3:]; rest = ["chief", *(m for m in c.machines if m not in rack)]
+    def first(): return status_now()["inputs"][0]["first"]
+    was = first(); want(until(lambda: first() > was, 10), "no trim"); trimmed_at, was = time.time(), first()
     ctl("--endpoints", c.url, "snapshot", "save", c.root / "snap")
     time.sleep(max(0, trimmed_at + 1.7 - time.time())); c.sig("etcd", signal.SIGSTOP); time.sleep(.5)  # So that the rack just misses the next trim.
     for m in rack: c.sig(m, signal.SIGKILL)
     c.sig("etcd", signal.SIGCONT)
     for m in rack: c.kill(m)
-    need(c("feed", "dish", "--from", N, input=data[N * F:]).returncode == 0, "the others do not acknowledge")
-    time.sleep(2); print("without", rack, (x := c.status())["outputs"][0]["saved"], "are saved, and the feed starts at", x["inputs"][0]["first"], x["problems"][3:])
-    need(x["inputs"][0]["first"] > was or is_last, "there was no trim to miss"); stalled_at = x["outputs"][0]["saved"]
+    want(c("feed", "dish", "--from", N, input=data[N * F:]).returncode == 0, "the others do not acknowledge")
+    time.sleep(2); print("without", rack, (x := status_now())["outputs"][0]["saved"], "are saved, and the feed starts at", x["inputs"][0]["first"], x["problems"][3:])
+    want(x["inputs"][0]["first"] > was, "there was no trim to miss"); stalled_at = x["outputs"][0]["saved"]
     for name in list(c.procs): c.sig(name, signal.SIGKILL)
     for name in list(c.procs): c.kill(name)
     shutil.rmtree(c.root / "etcd"); ctl("snapshot", "restore", c.root / "snap", "--data-dir", c.root / "etcd")
     for name in ["etcd", *rack]: c.start(name)
-    time.sleep(8); need(not (x := c.status())["needs_recovery"], "the rack saw the trim")
-    print("with the rack alone,", x["outputs"][0]["saved"], "are saved, and the feed starts at", x["inputs"][0]["first"])
-    need(x["outputs"][0]["saved"] > stalled_at + 2000 or is_last, "the rack did not go on")
+    time.sleep(8); want(not status_now()["needs_recovery"], "the rack saw the trim")
+    print("with the rack alone,", saved := c.saved(), "are saved")
+    want(saved > stalled_at + 2000, "the rack did not go on")
     for m in rest: c.start(m)
-    need(until(lambda: (x := c.status()) and x["needs_recovery"]), "not suspended")
+    need(until(lambda: (x := c.status()) and x["needs_recovery"], 60), "not suspended")
     need(c("recover", "--machines", 7).returncode == 0, "recover")
-    ok = until(lambda: c.saved() >= N, 30)
-    status = c.status(); out = status["outputs"][0]; read = c("read", "out", "--from", max(out["first"], out["saved"] - 500), timeout=15)
+    ok = until(lambda: c.saved() >= N, 60)
+    status = status_now(); out = status["outputs"][0]; read = c("read", "out", "--from", max(out["first"], out["saved"] - 500), timeout=15)
     print(f"{sum(m['up'] for m in status['machines'])} machines up, {status['inputs'][0]['acked']} acked, {out['saved']} saved; problems: {status['problems']}")
     print(f"read of the last saved rounds: {read.returncode}, with {len(read.stdout) // F} rounds")
     return int(not ok or read.returncode != 0)

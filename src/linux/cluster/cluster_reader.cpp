@@ -92,10 +92,11 @@ bool ClusterReader::is_history_settled() {
 void ClusterReader::check_history(const Plan& plan) {
   std::optional<Plan> before = std::exchange(unchecked_, std::nullopt);
   if (!before || plan.options.rerun) return;
-  const bool may_lag = unchecked_may_lag_ && plan.seen.includes(before->last_served());
+  const LogId log = plan.find_log(name_, is_feed_);
+  const bool may_lag = unchecked_may_lag_ && plan.seen.includes(before->last_served()) &&
+                       !has_cut_off(plan.logs[log], before->logs.at(log), rounds_.first);
   const std::vector<Round> ends = may_lag ? common_input_told(*before, plan) : common_input(*before, plan);
   if (ends.empty() || rounds_.first <= std::ranges::min(ends)) return;
-  const LogId log = plan.find_log(name_, is_feed_);
   const Graph graph = stored_ ? stored_observation(cluster_.dir, cluster_.run)->graph() : session_->graph();
   const Round common = rounds_from_input(graph, ends)[graph.log(log).node];
   if (rounds_.first <= common) return;
