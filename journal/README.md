@@ -220,6 +220,8 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [364: a standby that prints frames was called warm](bug-364-source-that-prints-is-called-warm.md)
 - [365 and 504: a receiver that was started again took another station's stream](bug-365-504-new-receiver-takes-another-station.md)
 - [366: with 4 or 8 channels a baseline lost up to 9% of its flux](bug-366-few-channels-lose-flux.md)
+- [367: changing a receiver's command lost samples, in spite of a standby](bug-367-new-command-loses-samples.md)
+- [368: a drain, or a head's going home, lost samples if the feed had no standby](bug-368-planned-move-loses-samples.md)
 - [381: a stranger at a dead agent's port could end `tidelock run`](bug-381-stranger-ends-the-run.md)
 - [382, 540: a file that anybody could leave in /tmp kept sources from starting](bug-382-540-file-in-tmp-drops-sources.md)
 - [383: an ended run that full disks had kept unsound was not mended once there was room](bug-383-unsound-run-not-tried-again.md)
@@ -253,6 +255,17 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [541: an audit of one's own export runs the cluster's code beside the signing key](bug-541-audit-runs-code-that-export-signed.md) **(open)**
 - [542: the status of a stopped folder was clean with every copy overwritten](bug-542-stopped-status-goes-by-sizes.md)
 - [543: a file could still be planted in an archive, behind a link](bug-543-planted-file-behind-a-link.md)
+- [560, 561: A follower that was paused went on in another history](bug-560-561-paused-follower-splices.md)
 - [562: an export that kept running across a restore signed two histories](bug-562-running-export-across-a-restore.md)
 - [563: an export from a copy of etcd put pins on the original's run](bug-563-export-from-a-copy-pins-the-original.md)
 - [564: a follower hung, in silence, on a cluster that had been restored](bug-564-follower-hangs-on-a-restored-cluster.md)
+- [580: A drain, or two new machines, ended the wait for a lone disk](bug-580-drain-ends-the-wait-for-a-disk.md)
+- [581: Among five or more, old disks and one absent one can hide an epoch from `recover`](bug-581-old-disks-hide-an-epoch-among-five.md) **(open)**
+- [582: Deleting a run from a restored backup also deleted what only the originals had](bug-582-deletion-on-a-backup.md)
+- [583: After a backup had been run, the original disks' later output was ignored](bug-583-originals-output-ignored.md)
+- [584: Repair took the room that had been kept for the graph](bug-584-repair-takes-the-last-room.md)
+- [585: `--retain` did not help once a feed had filled the disks](bug-585-retain-comes-too-late.md)
+- [586: A coded feed can reopen short if two disks are lost while a third machine is away](bug-586-absent-member-uses-up-a-loss.md) **(open)**
+- [587: An output with no feed stayed closed if its run was stopped as its disks were lost](bug-587-stopped-output-stays-closed.md)
+- [588: A fed run's output stayed short when the original disks returned one by one](bug-588-output-short-after-originals-return.md)
+- [589: Three runs filled the disks while nobody coordinated](bug-589-runs-share-the-last-room.md)
