@@ -102,10 +102,13 @@ void WorkingSet::begin_check(const ClusterMap& map) {
     if (unsound == nullptr || entry.checked_at < unsound->checked_at) unsound = &entry;
   }
   // What stood in the way, such as full disks, can go without any machine coming or going.
+  if (const IndexEntry* last = index_.find(retried_); last != nullptr && last->sound)
+    std::tie(retried_, next_retry_at_) = std::pair(0, loop_.now());  // So the next may well be mended too.
   if (unsound == nullptr) next_retry_at_ = loop_.now() + kRetryPause;
   if (loop_.now() < next_retry_at_) return;
   next_retry_at_ = loop_.now() + kRetryPause;
-  opening_.try_emplace(unsound->run, store_, unsound->run);
+  retried_ = unsound->run;
+  opening_.try_emplace(retried_, store_, retried_);
 }
 
 void WorkingSet::pass_scrub_on(const ClusterMap& map, const std::function<Checkup(const Plan&)>& examine) {

@@ -62,6 +62,7 @@ class WorkingSet {
   std::set<RunId> needed_;
   std::set<RunId> damaged_;
   RunId scrubbing_ = 0;
+  RunId retried_ = 0;
   Time next_check_at_{};
   Time next_retry_at_{};
   Time next_scrub_at_{};

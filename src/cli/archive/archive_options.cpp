@@ -58,7 +58,7 @@ void check_nothing_is_added(const OpenArchive& open, const ArchiveOptions& optio
   const fs::path& folder = open.folder.path();
   // In either case, whoever loads its graph would not take that for an archive's.
   if (is_for_all_users(folder))
-    throw BadInput(fmt::format("any user can add files to {0}; `chmod o-w {0}`", folder.string()));
+    throw BadInput(fmt::format("other users can add files to {0}; `chmod go-w {0}`", folder.string()));
   if (const fs::path code = (folder / archive::kSignedGraphPath).parent_path(); is_symlink(code))
     throw BadInput(code.string() + " is a link; put the folder itself there");
   for (const fs::path& path : unlisted_files(folder, open.archive.manifest())) {

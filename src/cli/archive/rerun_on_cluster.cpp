@@ -43,6 +43,20 @@ void replace_plugin(Graph& graph, const std::string& file) {
   read_params_again(graph, stages_in(*plugin), true);  // It is the user's own. None of the cluster's code is loaded.
 }
 
+bool differs_only_in_plugins(Graph original, const LoadedGraph& loaded) {
+  if (checkpoints_fit(original, loaded.graph)) return true;
+  std::vector<StageType> types;
+  for (const std::string& name : loaded.catalog.names()) {
+    if (loaded.catalog.from_plugin(name)) types.push_back(*loaded.catalog.find(name));
+  }
+  try {
+    read_params_again(original, types, true);
+  } catch (const BadInput&) {
+    return false;
+  }
+  return checkpoints_fit(original, loaded.graph);
+}
+
 void use_own_code(Graph& graph, bool was_handed_over) {
   const std::vector<NodeSpec> before = graph.nodes;
   graph.built_in = own_code_for(graph);
@@ -65,8 +79,12 @@ class Rerunner {
     source_ = session.view().plan().run;
     const auto [from, to] = options.span.resolve(session.view().plan(), graph_);
     wish_ = {audit, from, to, options.at_once};
-    if (!options.graph.empty()) graph_ = load_graph(options.graph).graph;
-    const bool fits = checkpoints_fit(original_.graph, graph_);
+    bool fits = true;
+    if (!options.graph.empty()) {
+      LoadedGraph loaded = load_graph(options.graph);
+      fits = differs_only_in_plugins(original_.graph, loaded);
+      graph_ = std::move(loaded.graph);
+    }
     if (options.other_code) use_own_code(graph_, options.graph.empty() && session.view().plan().options.rerun);
     other_built_ins_ = options.other_code && !is_own_code(original_.graph.built_in);
     for (const std::string& file : options.plugins) replace_plugin(graph_, file);

@@ -75,7 +75,8 @@ void make_private(const fs::path& folder) {
 
 bool is_for_all_users(const fs::path& folder) {
   FileStatus status{};
-  return stat(folder.c_str(), &status) == 0 && is_shared(status);
+  return stat(folder.c_str(), &status) == 0 && (status.st_mode & S_ISVTX) != 0 &&
+         (status.st_mode & (S_IWGRP | S_IWOTH)) != 0;
 }
 
 void check_may_use(const fs::path& folder) {

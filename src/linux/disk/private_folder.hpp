@@ -9,7 +9,7 @@ namespace tidelock {
 // and Failure if it cannot be made.
 void make_private(const std::filesystem::path& folder);
 
-// Like /tmp, where anybody can leave a file.
+// Like /tmp, or a group's, where others can leave a file.
 bool is_for_all_users(const std::filesystem::path& folder);
 
 // For those who only use it. Throws BadInput if it is another user's, unless this is root.

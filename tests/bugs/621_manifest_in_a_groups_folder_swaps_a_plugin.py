@@ -1,0 +1,46 @@
+#!/usr/bin/env python3
+"""SECURITY.md: nobody but a holder of the key "can change what is saved". This is bug 540 in a group's shared folder (mode 3775).
+The sticky bit keeps a colleague from touching the victim's closed folder there.
+
+Steps: a user has published an archive, and has since fixed his plugin. He works in a closed folder of his own in the shared one. A colleague copies the
+published archive's files into the shared folder. `run` exits 0, and has saved what the OLD plugin gives. With just an empty manifest.json.sha256, a graph with a
+source records nothing. With the argument `all` the folder has mode 3777, and all is well. Must be run as root, to play the two users. Needs c++."""
+import sys
+sys.dont_write_bytecode = True
+from lab import *
+
+SOURCE = r'''#include <tidelock/stage.hpp>
+struct Gain : tidelock::Stage {
+  explicit Gain(const tidelock::Setup&) {}
+  void step(const tidelock::Step& step) override {
+    const auto in = step.inputs[0].as<std::uint32_t>();
+    const auto out = step.ports[0].as<std::uint32_t>();
+    for (std::size_t i = 0; i < out.size(); ++i) out[i] = in[i] * GAIN;
+  }
+};
+TIDELOCK_PLUGIN({.name = "gain", .inputs = {1, 1}, .ports = {1, 1}, .make = tidelock::make<Gain>})
+'''
+need(os.getuid() == 0, "not root"); STRANGER, VICTIM = ({"user": n, "group": n, "extra_groups": [60000], "umask": 0o22} for n in (60001, 60002))
+with Lab() as c:
+    os.chown(c.root, 0, 60000); c.root.chmod(0o3777 if "all" in sys.argv else 0o3775); program = shutil.copy(T, c.root); home = c.root / "victim"; work = home / "project/graphs"
+    os.environ["XDG_CONFIG_HOME"] = str(home / "config"); sp.run(["mkdir", "-p", work], **VICTIM); home.chmod(0o700)
+    def victim(*words, timeout=120):
+        p = c.start("victim", [program, *words], cwd=home, stdout=open(c.root / "stdout", "wb"), **VICTIM)
+        until(lambda: p.poll() is not None, timeout); code = p.poll(); c.kill("victim"); return code, (c.root / "stdout").read_bytes()
+    def build(gain):
+        (work / "gain.cpp").write_text(SOURCE)
+        need(sp.run(["c++", "-std=c++20", "-shared", "-fPIC", "-Iinclude", f"-DGAIN={gain}", work / "gain.cpp", "-o", work / "gain.so"]).returncode == 0, "c++")
+    def night(name):
+        code, _ = victim("run", work / "g.toml", "--dir", name, "--rounds", 200, "--synthetic", 1); return code, victim("read", "--dir", name, "out")[1]
+    (work / "g.toml").write_text('plugins = ["gain.so"]\n' + GRAPH.replace('"mix"\nparams = { seed = 1 }', '"gain"'))
+    (work / "source.toml").write_text(GRAPH.replace('stage = "input"', 'stage = "input"\nsource = "cat /dev/urandom"'))
+    build(3); _, old = night("first"); need(victim("export", c.root / "published", "--dir", "first")[0] == 0, "export")
+    build(5); code, fixed = night("second"); need(code == 0 and len(fixed) == len(old) == 200 * F and fixed != old, "the fixed plugin")
+    need(victim("run", work / "source.toml", "--dir", "third", "--rounds", 200)[0] == 0, "the run with a source")
+
+    sp.run(["touch", c.root / "manifest.json.sha256"], **STRANGER)
+    recorded, _ = victim("run", work / "source.toml", "--dir", "fourth", "--rounds", 200, timeout=30)
+    print("with a stranger's empty file, the run with a source", "waits for input for ever" if recorded is None else f"exits {recorded}")
+    need(sp.run(["cp", "-r", f"{c.root}/published/.", c.root], **STRANGER).returncode == 0, "cp")
+    code, saved = night("fifth"); print(f"with his copy of the archive, run exits {code}; it saved the old plugin's bytes: {saved == old}")
+    sys.exit(int(recorded is None or (code == 0 and saved != fixed)))
