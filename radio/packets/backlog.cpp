@@ -22,6 +22,7 @@ void Backlog::flag_up_to(Position position) {
   } else {  // The worst is forgotten in ten seconds.
     recent_loss_ =
         std::min(recent_loss_ + static_cast<double>(position - end_), static_cast<double>(outage_bytes_) / 5);
+    heavy_loss_ = std::min(heavy_loss_ + static_cast<double>(position - end_), static_cast<double>(outage_bytes_));
   }
   end_ = position;
 }
@@ -30,6 +31,7 @@ bool Backlog::append(Buffer values) {
   Stretch stretch{end_, std::move(values)};
   end_ = stretch.end();
   recent_loss_ = std::max(0.0, recent_loss_ - static_cast<double>(stretch.values.size()) / 100);
+  heavy_loss_ = std::max(0.0, heavy_loss_ - static_cast<double>(stretch.values.size()) / 10);
   if (end_ <= begin_) return true;
   if (bytes_ >= most_bytes_) return false;
   bytes_ += stretch.values.size();

@@ -27,6 +27,10 @@ class Backlog {
   // Shorter gaps have lately made up more than 1% of the stream, or 10 ms at once.
   bool is_lossy() const { return recent_loss_ >= static_cast<double>(outage_bytes_) / 50; }
 
+  // More than 10%, or 50 ms at once.
+  bool is_very_lossy() const { return heavy_loss_ >= static_cast<double>(outage_bytes_) / 10; }
+  bool is_half_full() const { return bytes_ >= most_bytes_ / 2; }
+
   void set_outage_bytes(Position bytes) { outage_bytes_ = bytes; }
   void flag_up_to(Position position);
   // False if it is full, and has flagged them instead.
@@ -52,6 +56,7 @@ class Backlog {
   Position begin_;
   Position end_;
   double recent_loss_ = 0;
+  double heavy_loss_ = 0;
 };
 
 }  // namespace tidelock::radio

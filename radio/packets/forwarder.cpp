@@ -10,6 +10,7 @@ constexpr Duration kRetry = 20ms;
 constexpr Duration kCatchUpPeriod = 250ms;
 constexpr Duration kHandOverTime = 1500ms;  // For the cluster to turn to a standby that has what this one lacks.
 constexpr Duration kLoneGapTime = 250ms;    // To see whether more follow. A lone one is not worth a new head.
+constexpr Duration kStorePatience = 1s;
 constexpr Duration kLeastSilence = 400ms;
 constexpr Duration kMostSilence = 2s;
 constexpr Duration kHoldingPeriod = 300ms;
@@ -58,7 +59,7 @@ void Forwarder::note_acked(Round end) {
 
 Warmth Forwarder::warmth() const {
   if (view_.loop().now() - heard_at_ > std::clamp(2 * heard_after_, kLeastSilence, kMostSilence)) return Warmth::deaf;
-  if (!backlog_.is_unbroken()) return Warmth::cold;
+  if (!backlog_.is_unbroken() || backlog_.is_very_lossy()) return Warmth::cold;
   return backlog_.is_lossy() ? Warmth::lossy : Warmth::warm;
 }
 
@@ -89,23 +90,39 @@ void Forwarder::watch_backlog() {
   scanned_ = fresh.end;
 }
 
+// No head moves without etcd, so the wait for a standby goes on until that is back, or half the hold is used.
+void Forwarder::watch_store() {
+  const bool waits = !outages_seen_.empty() || (backlog_.is_lossy() && !gaps_.empty());
+  if (!waits || client_->stands_by() || !view_.plan().standbys.contains(log_)) return void(waiting_since_ = kNever);
+  const Time now = view_.loop().now();
+  waiting_since_ = std::min(waiting_since_, now);
+  const bool is_fresh = view_.read_since(now - kStorePatience / 2) || view_.read_since(now - kStorePatience);
+  if (!is_fresh && now - waiting_since_ > kStorePatience) store_was_silent_at_ = now;
+}
+
+bool Forwarder::awaits_store() const {
+  return view_.loop().now() - store_was_silent_at_ < 2 * kHandOverTime && !backlog_.is_half_full();
+}
+
 // Each is waited for from when it was seen, so the waits do not add up.
 Round Forwarder::first_awaited_gap() const {
   if (!view_.plan().standbys.contains(log_)) return kForever;
   const Time since = view_.loop().now() - (backlog_.is_lossy() ? kHandOverTime : kLoneGapTime);
-  const auto gap = std::ranges::partition_point(
-      gaps_, [&](const Gap& each) { return each.seen_at < since || each.rounds.first < client_->end(); });
+  const auto gap = std::ranges::partition_point(gaps_, [&](const Gap& each) {
+    return (each.seen_at < since && !awaits_store()) || each.rounds.first < client_->end();
+  });
   return gap != gaps_.end() ? gap->rounds.first : kForever;
 }
 
 bool Forwarder::awaits_standby(Rounds outage) const {
   const auto seen = outages_seen_.find(outage.end);
   return view_.plan().standbys.contains(log_) &&
-         (seen == outages_seen_.end() || view_.loop().now() - seen->second < kHandOverTime);
+         (seen == outages_seen_.end() || awaits_store() || view_.loop().now() - seen->second < kHandOverTime);
 }
 
 void Forwarder::send() {
   watch_backlog();
+  watch_store();
   if (client_->stands_by()) return stand_by();
   if (lacks_end_) return catch_up();
   const Round end = std::min({backlog_.ready(), next_outage().value_or(Rounds{kForever}).first, first_awaited_gap()});

@@ -48,6 +48,8 @@ class Forwarder {
   };
 
   Round first_awaited_gap() const;
+  void watch_store();
+  bool awaits_store() const;
   void open();
   void watch_backlog();
   bool awaits_standby(Rounds outage) const;
@@ -71,6 +73,8 @@ class Forwarder {
   std::map<Round, Time> outages_seen_;  // By their ends: since when this has had them to flag.
   std::deque<Gap> gaps_;                // All that are not yet logged, however short,
   Round scanned_ = 0;                   // up to this round.
+  Time waiting_since_ = kNever;         // For a standby.
+  Time store_was_silent_at_ = -kNever;
   EndFinder finder_;
   LogReader reader_;
   std::optional<FeedClient> client_;

@@ -12,6 +12,7 @@ constexpr double kReachPackets = 64;
 constexpr std::ptrdiff_t kWitnesses = 4;
 constexpr double kClockTolerance = 1.001;
 constexpr double kJitterSeconds = 0.25;  // Of arrivals, beyond the least delay that has been seen lately.
+constexpr double kLongPathSeconds = 1;
 constexpr Duration kFixLifetime = 10s;
 constexpr std::ptrdiff_t kStreamPackets = kWitnesses - 1;  // So that the second is known before the first is believed.
 constexpr Duration kCandidateLifetime = 1s;                // Of a mere burst.
@@ -49,7 +50,11 @@ double Sequencer::seconds_ahead(const Samples& samples, Time now) const {
 }
 
 bool Sequencer::is_on_time(const Samples& samples, Time arrival) const {
-  return utc_ && std::abs(lead(samples, arrival, *utc_)) < kJitterSeconds;
+  if (!utc_) return false;
+  // One that is far behind may have jumped all the same, so it has to last.
+  const bool has_lasted = refused_ && refused_->time - refused_since_ > kFixLifetime;
+  const double lead_s = lead(samples, arrival, *utc_);
+  return lead_s < kJitterSeconds && -lead_s < (has_lasted ? to_seconds(options_.max_gap) : kLongPathSeconds);
 }
 
 // Clocks drift, so the allowance grows with time. Stamps that have been refused must not grow into it.
@@ -60,6 +65,7 @@ bool Sequencer::has_jumped(const Samples& samples, Time arrival) {
   // Arrivals say little of a stream that is outrunning the clock.
   const double allowed_s = gained_s_ > kJitterSeconds ? to_seconds(options_.hold) : kJitterSeconds;
   if (!goes_on && seconds_ahead(samples, arrival) <= allowed_s) return false;
+  if (!goes_on) refused_since_ = arrival;
   if (has_flowed_) refused_ = {samples.position, arrival};
   return true;
 }
@@ -77,6 +83,7 @@ void Sequencer::note_fix(const Samples& samples, Time arrival) {
   if (has_flowed_ && lead_s < -(kClockTolerance - 1) * age_s) return;
   if (std::exchange(has_flowed_, true)) gained_s_ = std::clamp(gained_s_ + lead_s - age_s / 10, 0.0, 1.0);
   fix_ = {samples.position, arrival};
+  refused_since_ = arrival;
 }
 
 bool Sequencer::is_witnessed() const {
@@ -112,8 +119,7 @@ void Sequencer::note_candidate(const Samples& samples, Time arrival) {
   ++candidate->packets;
   candidate->heard_at = arrival;
   std::erase_if(candidates_, [&](const Candidate& each) {
-    const bool has_lasted = each.heard_at - each.began_at > kCandidateLifetime;
-    return !has_lasted && arrival - each.heard_at > kCandidateLifetime;
+    return arrival - each.heard_at > std::max(kCandidateLifetime, 3 * (each.heard_at - each.began_at));
   });
 }
 
@@ -186,6 +192,9 @@ bool Sequencer::release_or_drop_first(Time now) {
   if (is_foreign(samples)) return drop(waiting_.begin(), &Tally::foreign, kOfAnotherStream), true;
   if (is_stray(samples))
     return drop(waiting_.begin(), &Tally::foreign, is_ambiguous() ? kAmbiguous : kOfAnotherStream), true;
+  // The stream has come up to it only now, and nothing has followed on from it.
+  if (latest_ - arrival > options_.patience && !waiting_.contains(samples.end()) && samples.position == backlog_.end())
+    return drop(waiting_.begin()), true;
   if (samples.position > backlog_.end()) {
     const bool overdue =
         now - std::max(latest_, arrival) >= options_.patience || waiting_bytes_ > options_.hold_bytes();

@@ -97,6 +97,7 @@ class Sequencer {
   std::optional<Fix> refused_;          // The latest packet whose stamp had jumped.
   std::optional<Signature> signature_;  // Of the first samples that were taken.
   std::vector<Candidate> candidates_;
+  Time refused_since_{};
   Time now_{};
   Time latest_ = -kNever;  // Arrival, among the packets that were released.
   Time swept_at_ = -kNever;

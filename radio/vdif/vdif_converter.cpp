@@ -170,7 +170,7 @@ void VdifConverter::hold(Position position, std::vector<std::byte> values) {
   }
   // Left to wait until the stream came up to it, a frame with a damaged stamp would take a true one's place.
   for (auto later = std::next(held_.emplace(position, Held{std::move(values)}).first); later != held_.end();) {
-    const bool is_stray = ++later->second.overtaken > kReorderFrames;
+    const bool is_stray = ++later->second.overtaken >= kReorderFrames;
     counts_.dropped += is_stray ? 1 : 0;
     later = is_stray ? held_.erase(later) : std::next(later);
   }
@@ -182,7 +182,8 @@ void VdifConverter::drop_strays_at_the_end() {
   Position reached = next_;
   for (auto frame = held_.begin(); frame != held_.end();) {
     const Position size = std::ssize(frame->second.values);
-    if (frame->second.overtaken > 0 && frame->first - reached > static_cast<Position>(kReorderFrames) * size) {
+    const bool is_far = frame->first - reached > static_cast<Position>(kReorderFrames) * size;
+    if (frame->first > reached && frame->second.overtaken > (is_far ? 0 : kReorderFrames / 16)) {
       ++counts_.dropped;
       frame = held_.erase(frame);
     } else {

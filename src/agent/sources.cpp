@@ -23,6 +23,9 @@ bool fill_in(std::string& command, std::string_view placeholder, const std::stri
   return found;
 }
 
+// How far `feed` has got, if it has just moved on. It holds nothing, and uses those words for this.
+Round fed_up_to(const SourceProcess& process) { return process.warmth() == Warmth::unable ? process.held().end : 0; }
+
 }  // namespace
 
 void Sources::follow(const Graph& graph) {
@@ -154,7 +157,7 @@ void Sources::watch(const Job& job, State& state) {
   if (!is_head(feed)) state.pump.reset();
   state.has_stood_by |= !is_head(feed);
   const Warmth warmth = state.process->warmth();
-  if (warmth != Warmth::deaf) state.heard_at = access_.loop.now();
+  if (warmth < Warmth::deaf || warmth == Warmth::warm) state.heard_at = access_.loop.now();
   if (!state.pump) {
     state.process->want(is_head(feed) ? 1 : 0);
     state.process->on_printed = [&state](const Buffer&) { state.has_printed = true, state.process->want(0); };
@@ -194,6 +197,8 @@ void Sources::watch_supply(LogId feed, Supply& supply) {
 
 void Sources::note_failure(const Job& job, State& state, std::string failure) {
   if (!failure.empty()) spdlog::warn("the source of {} {}", plan_.logs[job.feeds.front()].title(), failure);
+  if (const Round fed = state.process ? fed_up_to(*state.process) : 0; fed > 0)
+    state.fell_short_at = fed > state.first ? 0 : fed + 1;
   if (state.pump && state.pump->has_taken_any())
     state.fell_short_at = state.pump->has_added_any() ? 0 : state.pump->next() + 1;
   state.pump.reset();
@@ -236,8 +241,10 @@ std::vector<SourceReport> Sources::report() const {
       report.is_steady = has_begun && state.failure.empty() && state.frozen_looks == 0;
       report.stays_deaf = now - state.heard_at > kLongestPause;
       // A recording that is too short is played again and again, and must not pass for a live antenna.
-      report.is_catching_up = state.pump && state.pump->is_catching_up() && state.pump->next() >= state.fell_short_at;
-      report.held = state.process->held();
+      const bool moves_on = fed_up_to(*state.process) > 0 || (state.pump && state.pump->is_catching_up());
+      const Round reached = state.prints && state.pump ? state.pump->next() : fed_up_to(*state.process);
+      report.is_catching_up = moves_on && reached >= state.fell_short_at;
+      if (report.warmth != Warmth::unable) report.held = state.process->held();
       report.complaint = complaint(job, state, feed);
     }
   }

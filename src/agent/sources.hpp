@@ -39,7 +39,7 @@ class Sources {
     Round first = 0;
     Round fell_short_at = 0;  // Just beyond what the last one printed, if it added nothing to the log.
     Time started_at{};
-    Time heard_at{};  // When it last did not say that it is deaf.
+    Time heard_at{};  // When it last did not say that it lacks packets.
     Time restart_at = -kNever;
     std::optional<Time> outdated_at;  // When its command was changed.
     Duration pause{};

@@ -109,8 +109,9 @@ void describe_sources(const Plan& plan, const RunReports& reports, Status& statu
         trouble = "is being started again; it " + source.failure;
       } else if (!source.complaint.empty()) {
         trouble = "has supplied nothing, and last said: " + source.complaint;
-      } else if (is_standby && source.stays_deaf && at_head != nullptr && at_head->is_supplied) {
-        trouble = "is getting no packets";
+      } else if (is_standby && source.stays_deaf && at_head != nullptr && at_head->is_supplied &&
+                 (source.warmth == Warmth::deaf || status.logs[source.feed].standby == kNoMachine)) {
+        trouble = source.warmth == Warmth::deaf ? "is getting no packets" : "is missing packets";
       } else {
         continue;
       }

@@ -54,9 +54,13 @@ class Receivers {
   // Who has to take over at once, or kNoMachine.
   MachineId rescuer() const {
     if (!on(head_).failure.empty() && is_of_use(best_standby()) && best_standby() != head_) return best_standby();
+    const MachineId best = best_standby();
+    if (on(head_).warmth == Warmth::cold && best != head_ && is_sound(best) && on(best).is_steady &&
+        on(best).warmth >= Warmth::lossy && next_held(best) != kForever)
+      return best;
     const std::array ids = {head_, plan_.standby_of(feed_), plan_.reserve_of(feed_)};
     const MachineId fullest = *std::ranges::min_element(ids, {}, [&](MachineId id) { return next_held(id); });
-    return on(head_).is_starved && fullest != head_ && !both_are_lossy(fullest) ? fullest : kNoMachine;
+    return on(head_).is_starved && fullest != head_ ? fullest : kNoMachine;
   }
 
   // Each source takes in a whole stream, so they are spread evenly. One that is running already is warm at once.
@@ -103,7 +107,9 @@ MachineId choose_reserve(const Plan& plan, const Receivers& receivers, LogId fee
   if (receivers.is_warm(standby)) return kNoMachine;
   MachineId best = kNoMachine;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
-    if (id != head && id != standby && receivers.is_of_use(id)) best = receivers.best_of({best, id});
+    if (id != head && id != standby && receivers.is_of_use(id) &&
+        (receivers.is_warm(id) || !receivers.on(id).stays_deaf || !receivers.on(head).is_supplied))
+      best = receivers.best_of({best, id});
   }
   if (best != kNoMachine || standby == kNoMachine || !receivers.on(standby).stays_deaf) return best;
   const MachineId last = plan.reserve_of(feed);
@@ -168,7 +174,8 @@ MachineId place_for_head(const Plan& plan, const Graph& graph, const RunReports&
   const MachineId best = receivers.best_standby();
   if (const MachineId rescuer = receivers.rescuer(); rescuer != kNoMachine) return rescuer;
   if (plan.is_present(member) && receivers.is_sound(head))
-    return plan.stands_by(node, log) && receivers.is_ready(node) ? node : head;
+    return plan.stands_by(node, log) && receivers.is_ready(node) && receivers.on(node).warmth != Warmth::lossy ? node
+                                                                                                               : head;
   if (receivers.is_ready(best)) return best;
   // A head that is only leaving waits for its standby.
   if (plan.is_present(member) && receivers.has_samples(head)) return head;

@@ -30,7 +30,6 @@ class Feeder {
       : view_(view),
         log_(log),
         frame_bytes_(view.plan().logs[log].frame_bytes),
-        from_(from),
         first_kept_(from),
         next_(from),
         decoder_(decoder),
@@ -41,6 +40,7 @@ class Feeder {
 
   bool settled() const { return !is_refused_ && client_->settled(); }
   Round room() const { return is_refused_ ? 0 : client_->room(); }
+  Round reached() const { return first_kept_; }  // Acknowledged or passed over.
   Round passed_over() const { return passed_over_; }
 
   void push(Buffer frames) {
@@ -68,6 +68,7 @@ class Feeder {
     is_refused_ = false;
     client_.emplace(view_, log_, first);
     client_->on_acked = [this](const Acked& acked) {
+      has_written_ |= acked.end > first_kept_;
       forget_before(acked.end);
       on_acked(acked);
     };
@@ -85,15 +86,26 @@ class Feeder {
     first_kept_ = std::max(first_kept_, round);
   }
 
+  // If it has been writing, or was told where the log ended, then what was trimmed beyond that is what others logged in
+  // its silence. Otherwise it may leave out only its own flags.
+  Round end_of_silence(Round trimmed) const {
+    if (has_written_ || SourceEnvironment::of_this_process() != nullptr) return std::max(first_kept_, trimmed);
+    Round round = first_kept_;
+    for (const Buffer& frames : kept_) {
+      for (std::size_t at = 0; at < frames.size(); at += frame_bytes_, ++round) {
+        if (round >= trimmed || !is_flagged(frames.view().subspan(at, frame_bytes_))) return round;
+      }
+    }
+    return round;
+  }
+
   void go_on_after(const Refused& refused) {
-    // If it has been writing, then what was trimmed beyond its last round is what others logged in its silence.
-    // So it is if its stream begins with a silence, or it was told where the log ended.
-    const bool was_silent = first_kept_ > from_ || SourceEnvironment::of_this_process() != nullptr ||
-                            (!kept_.empty() && is_flagged(kept_.front().view().first(frame_bytes_)));
-    const bool is_overtaken = refused.reason == Refusal::trimmed && was_silent;
-    if (!passes_flags_ || (refused.reason != Refusal::conflict && !is_overtaken)) throw BadInput(explain(refused));
+    const Round next = refused.reason == Refusal::trimmed ? end_of_silence(refused.round) : first_kept_;
+    if (!passes_flags_ || (refused.reason != Refusal::conflict && next == first_kept_))
+      throw BadInput(explain(refused));
     is_refused_ = true;
-    if (is_overtaken) return view_.loop().post(life_.guard([this, first = refused.round] { open(first); }));
+    passed_over_ += next - first_kept_;
+    if (next > first_kept_) return view_.loop().post(life_.guard([this, next] { open(next); }));
     forget_before(refused.round);
     well_formed(!kept_.empty(), "a conflict in a round that was not sent");
     const Rounds rounds{refused.round, refused.round + kept_.front().size() / frame_bytes_};
@@ -109,7 +121,6 @@ class Feeder {
   ClusterView& view_;
   LogId log_;
   std::size_t frame_bytes_;
-  Round from_;
   Round first_kept_;
   Round next_;  // Of the input.
   Decoder* decoder_;
@@ -119,6 +130,7 @@ class Feeder {
   LogReader reader_;
   LogReader end_finder_;
   bool is_refused_ = false;
+  bool has_written_ = false;
   bool is_asking_ = false;
   Round watched_ = 0;
   Round passed_over_ = 0;
@@ -199,6 +211,13 @@ int feed(const Options& options) {
   };
   const auto finished = [&] { return input.ended() && client.settled(); };
   bool was_unproven = false;
+  // While it is behind the log's end, this is all that shows that its antenna is not silent.
+  Round told = options.from;
+  const auto tell_agent = [&] {
+    if (is_source && std::exchange(told, client.reached()) < client.reached())
+      fmt::print(stderr, "{}{} {}\n", kStandbyHolds, options.from, told);
+  };
+  const Ticker teller(session.loop(), 200ms, tell_agent);
   while (!session.run_until(finished, 500ms)) {
     client.watch_log();
     const bool is_unproven = session.view().plan().unproven;
@@ -207,8 +226,10 @@ int feed(const Options& options) {
     if (options.cluster.is_stopped())
       throw Failure(fmt::format("the cluster has ended; resend from round {}", last.end));
   }
+  tell_agent();
   if (client.passed_over() > 0)
-    fmt::print(stderr, "{} rounds were passed over, since they had been flagged already\n", client.passed_over());
+    fmt::print(stderr, "{} rounds were passed over, since they had been flagged or trimmed already\n",
+               client.passed_over());
   if (decoder) decoder->finish();
   if (input.leftover_bytes() > 0) {
     throw BadInput(fmt::format("the input ends {} bytes into a frame of {}; that frame was not sent",

@@ -92,6 +92,7 @@ int keep_source(const std::string& command) {
   // It has to outlive the agent's group, which may be killed all at once.
   or_fail(setpgid(0, 0), "make a process group");
   or_fail(prctl(PR_SET_CHILD_SUBREAPER, 1), "take in orphans");
+  prctl(PR_SET_NAME, "source-keeper");  // So that it is spared if every `tidelock` is killed by name.
   const Pipe lifeline = make_pipe();
   const ProcessOptions options{.argv = {"/bin/sh", "-c", std::string(kPathPreamble) + kShellPreamble + command, "sh"},
                                .fds = {lifeline.reading.get()},

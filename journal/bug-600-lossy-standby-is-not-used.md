@@ -1,0 +1,11 @@
+# 600: a head kept its place, whatever it lost, if its standby had lost anything
+
+**Cause.** The head was never handed to a lossy standby, and one that lost packets steadily was never starved.
+
+**Fix.** A starved head goes to whichever has the next rounds. A receiver that loses over 1 packet in 10 says that it is cold, and a cold head goes at once to a standby that is not. A head does not go home to a lossy receiver.
+
+**Test.** `tests/bugs/600_*.py`.
+
+**Cost.** No standby is warm while that much is lost before it reaches either.
+
+**Found by** an independent tester, who attacked the fix of 363.

@@ -1,0 +1,9 @@
+# 607: a lost machine had an antenna flagged whose recording `feed` was sending again
+
+**Cause.** That of [606](bug-606-live-feed-source-never-returns.md): nothing showed that it was at work.
+
+**Fix.** The same.
+
+**Test.** `tests/bugs/607_*.py`.
+
+**Found by** an independent tester, who attacked the fix of 500.

@@ -1,0 +1,11 @@
+# 610: two kinds of stray VDIF frame were still logged
+
+**Cause.** One that was just 65 ahead was released as it was about to be dropped. At the end, only one over 64 ahead was dropped.
+
+**Fix.** It is dropped one frame sooner. At the end, so is any after a gap that more than four earlier frames have followed.
+
+**Test.** `tests/bugs/610_*.py`.
+
+**Cost.** A damaged stamp on one of the last five frames may still pass for a gap.
+
+**Found by** an independent tester, who attacked the fix of 507.
