@@ -128,7 +128,7 @@ int receive(const Options& options) {
     expect_stream(receiver->sequencer(), session.view(), log, *from, stream, receiver->bytes_per_s());
   // Again and again, since the wall clock may be set, or the other may stand still.
   const Ticker clock_reader(session.loop(), 100ms, [&] {
-    if (!stream.start || !options.packets.pcap.empty() || receiver->tally().taken == 0) return;
+    if (!stream.start || !options.packets.pcap.empty()) return;
     const double age_s = to_seconds(session.loop().unix_time()) - static_cast<double>(*stream.start);
     if (age_s > 0) receiver->sequencer().set_origin(session.loop().now() - from_seconds(age_s));
   });

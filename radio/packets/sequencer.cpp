@@ -50,7 +50,7 @@ double Sequencer::seconds_ahead(const Samples& samples, Time now) const {
 }
 
 bool Sequencer::is_on_time(const Samples& samples, Time arrival) const {
-  if (!utc_) return false;
+  if (!utc_ || !has_flowed_) return false;  // Before that, the origin itself may be wrong.
   // One that is far behind may have jumped all the same, so it has to last.
   const bool has_lasted = refused_ && refused_->time - refused_since_ > kFixLifetime;
   const double lead_s = lead(samples, arrival, *utc_);

@@ -56,7 +56,7 @@ class Receivers {
     if (!on(head_).failure.empty() && is_of_use(best_standby()) && best_standby() != head_) return best_standby();
     const MachineId best = best_standby();
     if (on(head_).warmth == Warmth::cold && best != head_ && is_sound(best) && on(best).is_steady &&
-        on(best).warmth >= Warmth::lossy && next_held(best) != kForever)
+        on(best).warmth >= Warmth::lossy && may_lead(best))
       return best;
     const std::array ids = {head_, plan_.standby_of(feed_), plan_.reserve_of(feed_)};
     const MachineId fullest = *std::ranges::min_element(ids, {}, [&](MachineId id) { return next_held(id); });
