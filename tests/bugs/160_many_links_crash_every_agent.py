@@ -16,12 +16,12 @@ with Lab() as c:
     links = [f"{{from='a{n % SIDE}',to='b{n // SIDE % SIDE}'}}" for n in range(LINKS)]
     (wide := c.root / "wide.toml").write_text("name='wide'\nrate=1\ndefaults={frame=4,delay=256,bound=260}\noutput=[{name='out',from='b0'}]\n"
                                               "node=[\n" + ",\n".join(nodes) + "]\nlink=[\n" + ",\n".join(links) + "]\n")
-    r = c("submit", wide, timeout=200); print("submit:", r.returncode, r.stderr.decode()[:200])
+    r = c("submit", wide, timeout=40); print("submit:", r.returncode, r.stderr.decode()[:200])
     dead = lambda: [m for m in c.machines if c.procs[m].poll() is not None]
     def has_every_peak():  # A status goes out only once etcd has them.
         said = c("status", "--json", "--run", "wide", timeout=60); links = json.loads(said.stdout)["links"] if said.returncode == 0 else []
         return len(links) == LINKS and all(link["peak"] >= 256 for link in links)
-    def obeys(*order): return until(lambda: dead() or c(*order, timeout=60).returncode == 0, 120) and not dead()
+    def obeys(*order): return c(*order, timeout=15).returncode == 0 and not dead()
     def shows_peaks(): return until(lambda: time.sleep(2) or dead() or has_every_peak(), 200) and not dead()
     holds = (r.returncode == 0 and shows_peaks() and obeys("stop", "--run", "wide") and not time.sleep(5) and shows_peaks()
              and obeys("stop", "--run", "g") and obeys("delete", "--run", "wide"))

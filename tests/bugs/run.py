@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """run.py SCRIPT [ARGUMENT | NAME=VALUE]: runs one reproduction of a bug, in a network of its own, and judges how it ended.
 
-A reproduction exits 0 if the promise holds, 1 if it is broken, and 2 if it could not set the case up. That of a fixed bug must
+A reproduction exits 0 if the promise holds, 1 if it is broken, and 2 if it could not set the case up, or 77 if the host lacks the means. That of a fixed bug must
 exit 0. That of an open bug has one of these lines, and a row in the README's known issues:
 
     # Open: always       It is expected to fail, and so the test fails if the promise holds: the line must go.
@@ -44,7 +44,7 @@ def main(script, *cases):
         said = process.communicate()[0]
     print(said, end="")
     if not mark:
-        return int(process.returncode != HOLDS)
+        return SKIPPED if process.returncode == SKIPPED else int(process.returncode != HOLDS)
     if process.returncode == BROKEN and "Traceback (most recent call last)" not in said:
         print("This bug is open, and the test failed as expected.")
         return 0

@@ -98,7 +98,7 @@ void ClusterReader::check_history(const Plan& plan) {
   const std::vector<Round> ends = may_lag ? common_input_told(*before, plan) : common_input(*before, plan);
   if (ends.empty() || rounds_.first <= std::ranges::min(ends)) return;
   const Graph graph = stored_ ? stored_observation(cluster_.dir, cluster_.run)->graph() : session_->graph();
-  const Round common = rounds_from_input(graph, ends)[graph.log(log).node];
+  const Round common = is_feed_ ? ends.at(log) : rounds_from_input(graph, ends)[graph.log(log).node];
   if (rounds_.first <= common) return;
   unchecked_ = std::move(before);  // Whoever asks again is refused again.
   throw Failure(fmt::format("{} now has another version of run {}, which lacks the input of rounds {} up to {}",

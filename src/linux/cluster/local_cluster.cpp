@@ -97,6 +97,8 @@ LocalCluster::LocalCluster(EventLoop& loop, Options options)
       etcd_url_(unix_url(etcd_socket_in(options_.dir))) {
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // A dead agent's nodes become ours, so that we can wait for them to be gone.
   options_.http = settle_port(options_.http, page_port_);
+  // One that was killed as it first made its files never starts again.
+  if (is_unused(options_.dir)) remove_all(options_.dir / "etcd");
   save(folder_, "etcd.url", etcd_url_ + "\n", 0666);
   start_etcd();
   probe_.emplace(loop_, EtcdAccess{unix_url(sockets_ / kClientSocket)}, key_);

@@ -1,0 +1,11 @@
+# 622: a new folder whose etcd was killed as it made its files never started again
+
+**How it showed.** After Ctrl-C in those few milliseconds, the same `import` exited 1 with `no answer`, every time.
+
+**Cause.** etcd had made its log, but not yet written its own membership there.
+
+**Fix.** In a folder in which no agent has ever started, etcd is begun anew.
+
+**Test.** `tests/bugs/622_interrupted_first_start_wedges_the_folder.py`.
+
+**Found by** an independent tester, attacking the fix of [529](bug-529-interrupted-import-waits.md).

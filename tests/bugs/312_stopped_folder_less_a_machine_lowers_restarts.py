@@ -1,0 +1,21 @@
+#!/usr/bin/env python3
+"""`restarts` counts all of a node's processes, and `status` works with `--dir` after the cluster has stopped (R7, T3); "only a power cut in that
+moment, together with the loss of etcd, can lower them" (docs/promises.md).
+
+Steps: `run` is interrupted and started again. Status shows a restart of each node. `run` is killed, and one machine's folder is lost.
+The stopped folder's status has no restart for that machine's nodes. With the argument `whole`, no folder is lost, and it holds."""
+# Open: by timing
+import sys
+sys.dont_write_bytecode = True
+from limits_lab import *
+
+def restarts(x): return [node["restarts"] for node in x["nodes"]]
+with Lab() as c:
+    run = c.run("--machines", 5, "--rounds", 10**9); time.sleep(2); run.send_signal(signal.SIGINT); run.wait(60)
+    run = c.run("--machines", 5, "--rounds", 10**9)
+    need(before := until(lambda: (x := c.healthy()) and min(restarts(x), default=0) > 0 and x, 60), "no restart"); time.sleep(2)
+    run.kill(); run.wait(60)
+    need(until(lambda: not any(Path(f"/proc/{m['pid']}/cwd").exists() for m in before["machines"])), "agents are left"); time.sleep(1)
+    if sys.argv[1:] != ["whole"]: shutil.rmtree(c.dir / before["nodes"][-1]["machine"])
+    need(after := c.status(), "no status"); print("restarts:", restarts(before), "and then", restarts(after))
+    sys.exit(int(any(late < early for early, late in zip(restarts(before), restarts(after)))))
