@@ -222,6 +222,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [366: with 4 or 8 channels a baseline lost up to 9% of its flux](bug-366-few-channels-lose-flux.md)
 - [367: changing a receiver's command lost samples, in spite of a standby](bug-367-new-command-loses-samples.md)
 - [368: a drain, or a head's going home, lost samples if the feed had no standby](bug-368-planned-move-loses-samples.md)
+- [369: a few packets that only the standby got are logged as flags](bug-369-lone-packet-at-the-head.md) **(open)**
 - [381: a stranger at a dead agent's port could end `tidelock run`](bug-381-stranger-ends-the-run.md)
 - [382, 540: a file that anybody could leave in /tmp kept sources from starting](bug-382-540-file-in-tmp-drops-sources.md)
 - [383: an ended run that full disks had kept unsound was not mended once there was room](bug-383-unsound-run-not-tried-again.md)
@@ -269,3 +270,18 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [587: An output with no feed stayed closed if its run was stopped as its disks were lost](bug-587-stopped-output-stays-closed.md)
 - [588: A fed run's output stayed short when the original disks returned one by one](bug-588-output-short-after-originals-return.md)
 - [589: Three runs filled the disks while nobody coordinated](bug-589-runs-share-the-last-room.md)
+- [600: a head kept its place, whatever it lost, if its standby had lost anything](bug-600-lossy-standby-is-not-used.md)
+- [601: a receiver flagged what its standby had, while etcd stood still](bug-601-flags-while-nobody-coordinates.md)
+- [602: a true stream was refused for good over a path of 0.3 s](bug-602-true-stream-over-a-long-path.md)
+- [603: `feed --vdif` passed over a whole file, and exited 0](bug-603-feed-vdif-drops-a-file.md)
+- [604: a packet whose stamp was a little ahead took a true one's place](bug-604-stray-takes-a-true-packets-place.md)
+- [605: a station that sent for 3 s barred a new receiver for good](bug-605-passing-station-bars-a-receiver.md)
+- [606: `feed` as a source stayed behind the attendant's flags for good](bug-606-live-feed-source-never-returns.md)
+- [607: a lost machine had an antenna flagged whose recording `feed` was sending again](bug-607-recording-sent-by-feed-is-flagged.md)
+- [608: a standby that lost packets held up a drain for good](bug-608-lossy-standby-holds-up-a-drain.md)
+- [609: a source outlived a kill of every `tidelock`](bug-609-source-outlives-its-keeper.md)
+- [610: two kinds of stray VDIF frame were still logged](bug-610-vdif-stray-65-ahead.md)
+- [620: a replay through the same graph started its stages new, because a plugin had one more parameter](bug-620-new-parameter-makes-another-graph.md)
+- [621: a colleague could swap a graph's plugin, by copying an archive into a group's folder above it](bug-621-archive-in-a-groups-folder.md)
+- [623: a feed to a half-started copy of a cluster went into the original](bug-623-feed-to-a-half-started-copy.md)
+- [624: a follower still hung on a restored cluster that had once retired a machine](bug-624-forgotten-machine-strands-a-follower.md)

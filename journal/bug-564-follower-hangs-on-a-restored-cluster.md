@@ -4,7 +4,7 @@
 
 **Cause.** A client that sees another history waits for a recovery to settle which is the run's. When everything is restored together, none comes.
 
-**Fix.** It exits 1 once the other history has gone on for 15 s with every machine up (`client/cluster_view`). While a machine is down it still waits, since that may bring the first history back.
+**Fix.** It exits 1 once the other history has gone on for 15 s with every machine in service up (`client/cluster_view`). While a machine is down it still waits, since that may bring the first history back.
 
 **Test.** `tests/bugs/564_*.py`.
 

@@ -24,6 +24,13 @@ Plan without_seen_ends(Plan plan) {
   return plan;
 }
 
+bool awaits_a_machine(const ClusterRecord& cluster) {
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    if (!cluster.machines[id].up && cluster.standing(id) == Standing::in_service) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 ClusterView::ClusterView(Loop& loop, Network& network, Store& store, RunChoice choice)
@@ -238,8 +245,7 @@ void ClusterView::take(Plan plan) {
   is_overruled_ = false;
   // The cluster has gone on without what this client has seen, and no machine is left that could bring that back.
   const bool has_gone_astray = plan_.run != 0 && !plan.unproven && !plan.seen.includes(plan_.stamp()) &&
-                               !plan_.seen.includes(plan.stamp()) &&
-                               std::ranges::all_of(cluster_.machines, &Machine::up);
+                               !plan_.seen.includes(plan.stamp()) && !awaits_a_machine(cluster_);
   stranded_since_ = has_gone_astray ? std::optional(stranded_since_.value_or(loop_.now())) : std::nullopt;
   if (deleted_ || !is_later(plan)) return finish(true);
   const std::optional<bool> has_all = has_all_told(plan);

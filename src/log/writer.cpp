@@ -89,6 +89,8 @@ void LogWriter::keep_connected() {
   const std::vector<Member>& members = tail.ensemble.members;
   const std::size_t member = on_detour_ ? 1 + detours_++ % (members.size() - 1) : 0;
   const Machine& machine = access_.directory.machines[members[member].machine];
+  // In a copy of a cluster, the address of a machine that is down leads to the original's.
+  if (!machine.up || !access_.directory.machines[tail.head()].up) return;
   dialled_ = machine.incarnation;
   connection_ = access_.network.dial_wide(machine.address, Lane::log);
   connection_->on_message = [this](const Message& message) { receive(message); };
