@@ -192,9 +192,9 @@ void complete_fragments(const Archive& archive, const Graph& graph, const RerunF
   std::vector<Fragment>& all = evidence.fragments;
   std::erase_if(all, [&](const Fragment& each) { return each.rounds.within(span).empty(); });
   const auto last =
-      std::ranges::partition(all, [](const Fragment& each) { return each.block.first < each.rounds.first; });
-  complete(archive, graph, rerun_from, {all.begin(), last.begin()}, evidence);
-  complete(archive, graph, rerun_from, last, evidence);
+      std::partition(all.begin(), all.end(), [](const Fragment& each) { return each.block.first < each.rounds.first; });
+  complete(archive, graph, rerun_from, {all.begin(), last}, evidence);
+  complete(archive, graph, rerun_from, {last, all.end()}, evidence);
 }
 
 std::string describe(const Graph& graph, const Difference& difference) {
