@@ -206,6 +206,8 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [308: the status of a stopped folder lowered `restarts`](bug-308-stopped-folder-lowers-restarts.md)
 - [309: `recover` exited 2 if a run was deleted while it reported](bug-309-recover-exits-2.md)
 - [310: A fork with no input of its own never went](bug-310-needless-fork-never-goes.md)
+- [311: the follower of a feed gave up when `run` was merely restarted](bug-311-follower-of-a-feed-refused.md)
+- [312: the status of a stopped folder has one restart too few for the nodes of a lost machine](bug-312-lost-folder-lowers-restarts.md) **(open)**
 - [320: On five machines with one down, acknowledged input did not survive the loss of two](bug-320-five-machines-with-one-down.md)
 - [321: A run was forked though one version could stand in for both](bug-321-fork-of-a-run-with-the-same-input.md)
 - [322: A machine's own disk was refused as another cluster's](bug-322-own-disk-taken-for-a-strangers.md)
@@ -283,5 +285,6 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [610: two kinds of stray VDIF frame were still logged](bug-610-vdif-stray-65-ahead.md)
 - [620: a replay through the same graph started its stages new, because a plugin had one more parameter](bug-620-new-parameter-makes-another-graph.md)
 - [621: a colleague could swap a graph's plugin, by copying an archive into a group's folder above it](bug-621-archive-in-a-groups-folder.md)
+- [622: a new folder whose etcd was killed as it made its files never started again](bug-622-half-made-etcd.md)
 - [623: a feed to a half-started copy of a cluster went into the original](bug-623-feed-to-a-half-started-copy.md)
 - [624: a follower still hung on a restored cluster that had once retired a machine](bug-624-forgotten-machine-strands-a-follower.md)

@@ -28,7 +28,7 @@ struct Writer : testing::Test {
   Process& head = world.add_computer("m0").spawn("agent");
   Process& client = world.add_computer("m1").spawn("client");
   Directory directory{.run = 1,
-                      .machines = {{.address = head.address()}},
+                      .machines = {{.address = head.address(), .up = true}},
                       .logs = {{.frame_bytes = kFrameBytes, .tail = {.ensemble = {{{.machine = 0}, {.machine = 0}}}}}}};
   LogWriter& writer =
       client.emplace<LogWriter>(LogAccess{client.loop(), client.network(), directory}, 0, 0, kLogWindowBytes);
