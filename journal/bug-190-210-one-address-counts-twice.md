@@ -17,7 +17,7 @@ for each start, so it also tells a cluster from a copy of it, which has the same
 | requests | the coordinator |
 | archive workers | the agent that would start one |
 
-Reports needed no change: a coordinator ignores one whose map is not of its own history.
+A coordinator ignores a report whose map is not of its own history, and an agent reports only to one that [writes to its own etcd](bug-326-agents-of-a-copy-call-the-original.md).
 A second live agent at one address is also refused: it stays down, and status names both machines.
 
 **Tests.** `tests/bugs/190_*.py`, `tests/bugs/210_*.py`, `tests/sim/misrouting_test.cpp`, and `Roll.ASecondAgentAtOneAddressIsRefusedWhileTheFirstLives`.

@@ -55,6 +55,7 @@ SimCluster::~SimCluster() {
 }
 
 void SimCluster::add_machines(std::size_t count, AgentConfig config) {
+  config.store_may_be_a_copy = false;
   for (std::size_t i = 0; i < count; ++i) {
     Computer& computer = world_.add_computer("m" + std::to_string(machines_.size()));
     config.name = computer.name();

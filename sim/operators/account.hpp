@@ -42,7 +42,8 @@ class Account {
   }
   // Whether some history has opened a log, or made a pin, of which the one that deleted the run had not heard.
   bool may_outlive_deletion() const {
-    return std::ranges::any_of(begun_in, [&](const Position& stamp) { return !deleted_knowing.includes(stamp); });
+    return deleted_knowing &&
+           std::ranges::any_of(begun_in, [&](const Position& stamp) { return !deleted_knowing->includes(stamp); });
   }
   std::string title(LogId log) const { return graph_->log(log).name + " of " + name; }
 
@@ -53,8 +54,10 @@ class Account {
 
   std::vector<Log> logs;
   std::vector<Order> orders;
-  std::set<Position> begun_in;  // The stamps of the plans that have opened an epoch or made a pin.
-  Versions deleted_knowing;
+  std::set<Position> begun_in;                  // The stamps of the plans that have opened an epoch or made a pin.
+  Versions last_seen;                           // By its last plan in etcd that was no tombstone.
+  std::map<std::uint64_t, Versions> deletions;  // That, as each order to delete it first showed.
+  std::optional<Versions> deleted_knowing;
   std::vector<std::pair<Position, Round>> trims;    // By which plan, and under which retention.
   std::map<Position, Versions> retentions_knowing;  // What had been seen where each submission was taken.
   std::string name;                                 // As etcd last had it.

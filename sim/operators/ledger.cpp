@@ -58,8 +58,10 @@ void Ledger::judge_map(const Amnesia& amnesia) {
     check(plan.state != RunState::failed, "finishes", "{} failed: {}", plan.name, plan.failure);
     check(plan.state != RunState::deleted || account.doomed, "never-lost", "{} was deleted unasked", plan.name);
     account.has_tombstone |= plan.state == RunState::deleted;
-    if (plan.state == RunState::deleted && !account.deleted) account.deleted_knowing = plan.erased;
+    if (plan.state == RunState::deleted && !account.deleted)
+      account.deleted_knowing = account.deletions.try_emplace(plan.submitted_at, account.last_seen).first->second;
     if (plan.state == RunState::deleted) continue;
+    account.last_seen = plan.seen;
     note_beginnings(plan, account);
     allow_for_longer_retention(plan, account);
     judge_trims(plan, account);

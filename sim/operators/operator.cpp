@@ -116,9 +116,9 @@ void Operator::submit(const std::string& name, std::shared_ptr<const Graph> grap
     if (account.name == name && account.has_rounds() && !account.doomed) holder = &account;
   }
   // On a small cluster, disks that have restarted cannot vouch for one that is unheard.
-  const auto is_disk_awaited = [this] {
-    const ClusterMap& map = cluster_.map();
-    return map.unheard.size() == 1 && map.doubts_heard_disks;
+  const auto is_disk_awaited = [this, holder] {
+    return holder != nullptr && ledger_.submission(holder->run()).has_met_recovery && !holder->graph()->feeds.empty() &&
+           amnesia_.may_await_a_disk() && cluster_.map().doubts_heard_disks;
   };
   ask(request, [=, this, &submission, was_disk_awaited = is_disk_awaited(), asked_at = world_.now()](
                    const Answer& answer, bool sound) {

@@ -9,6 +9,7 @@ namespace tidelock {
 namespace {
 constexpr Duration kPulsePatience = 350ms;
 constexpr Duration kPulsePatienceIfGone = 70ms;  // One that runs nodes has a quicker pulse.
+constexpr Duration kUnaskedPatience = 1500ms;
 constexpr Duration kTurnLength = 150ms;
 constexpr int kFirstTurns = 8;            // The rest follow each other closely.
 constexpr std::size_t kFewMachines = 20;  // That can all ask etcd at every tick.
@@ -18,12 +19,13 @@ constexpr int kLongestRestPeriods = 12;              // Less than a new coordina
 }  // namespace
 
 CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower,
-                                       const Machine& self)
+                                       const Machine& self, bool store_may_be_a_copy)
     : loop_(loop),
       network_(network),
       store_(store),
       follower_(follower),
       self_(self),
+      is_store_live_(!store_may_be_a_copy),
       ticked_at_(loop.now()),
       heard_at_(loop.now()),
       ticker_(loop, 25ms, [this] { tick(); }) {
@@ -32,6 +34,7 @@ CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& stor
 
 void CoordinatorSession::on_new_map() {
   ticker_.set_period(follower_.map().report_period());
+  is_store_live_ |= followed_ != 0 || follower_.map().coordinator.incarnation == self_.incarnation;
   if (std::exchange(followed_, follower_.map().coordinator.incarnation) != followed_) {
     heard_at_ = loop_.now();
     coordinator_has_store_ = true;
@@ -87,7 +90,7 @@ void CoordinatorSession::report_now() {
 }
 
 void CoordinatorSession::report(bool urgent) {
-  std::optional<Report> report = make_report();
+  std::optional<Report> report = is_store_live_ ? make_report() : std::nullopt;
   if (!report) return;
   const MachineId coordinator = follower_.map().find_machine(follower_.map().coordinator.name);
   trunk_.reset();
@@ -160,9 +163,10 @@ void CoordinatorSession::poll_map() {
     if (std::exchange(store_was_silent_, !answered) != !answered)
       spdlog::warn(answered ? "etcd answers again" : "etcd does not answer");
     if (!answered) return pulse_.reset();
-    if (follower_.map().history.now() != known) return;
+    if (follower_.map().history.now() != known) return is_store_live_ || followed_ == 0 ? void() : poll_pulse();
+    is_store_live_ |= followed_ == 0;  // Whoever it names later has written to it.
     if (followed_ == 0) return take_over();
-    if (!coordinator_has_store_ || loop_.now() - heard_at_ >= turn()) poll_pulse();
+    if (!is_store_live_ || !coordinator_has_store_ || loop_.now() - heard_at_ >= turn()) poll_pulse();
   }));
 }
 
@@ -178,8 +182,23 @@ void CoordinatorSession::poll_pulse() {
   store_.get(kPulseKey, kAbsent, life_.guard([this, asked_at = loop_.now()](const std::optional<Stored>& stored) {
     polling_ = false;
     if (!stored) return pulse_.reset();
+    if (!is_store_live_ && pulse_ && pulse_->first != stored->revision) return connect_afresh();
     if (!pulse_ || pulse_->first != stored->revision) pulse_ = {stored->revision, loop_.now()};
-    if (asked_at - pulse_->second >= patience()) take_over();
+    // One that has not been asked cannot answer, and unless it has hung up, it may only be that etcd is slow.
+    const Duration more = is_store_live_ ? 0ms : turn() + (hung_up_ ? 0ms : kUnaskedPatience);
+    if (asked_at - pulse_->second >= patience() + more) take_over();
+  }));
+}
+
+// The pulse may be of a coordinator that has only just taken over.
+void CoordinatorSession::connect_afresh() {
+  polling_ = true;
+  follower_.refresh(life_.guard([this](bool answered) {
+    polling_ = false;
+    if (!answered || std::exchange(is_store_live_, true)) return;
+    pulse_.reset();
+    connect();
+    report_now();
   }));
 }
 

@@ -12,7 +12,8 @@ namespace tidelock {
 
 class CoordinatorSession {
  public:
-  CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower, const Machine& self);
+  CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower, const Machine& self,
+                     bool store_may_be_a_copy);
 
   void report_now();
   void send_offer(const PlanOffer& offer);
@@ -34,6 +35,7 @@ class CoordinatorSession {
   void poll_map();
   Duration patience() const;
   void poll_pulse();
+  void connect_afresh();
   void take_over();
 
   Loop& loop_;
@@ -46,6 +48,8 @@ class CoordinatorSession {
   Incarnation followed_ = 0;
   std::uint64_t term_ = 0;
   Incarnation deposed_ = 0;
+  // It has seen its etcd written to. Until then that may be a copy, which names the original's coordinator.
+  bool is_store_live_;
   bool report_due_ = false;
   bool polling_ = false;
   bool coordinator_has_store_ = true;

@@ -10,7 +10,10 @@ from lab import *
 
 N = 50000; data = os.urandom((N + 1000) * F)
 def attempt(c, is_last):
-    want = (lambda *_: None) if is_last else need  # The promise must hold however the last try has gone.
+    missed = []
+    def want(ok, what):  # The last try goes on in any case, but cannot pass without its set-up.
+        if not is_last: need(ok, what)
+        if not ok: missed.append(what)
     status_now = lambda: until(c.status, 60)
     ctl = lambda *a: need(sp.run(["etcdctl", *map(str, a)], capture_output=True, env=os.environ | {"ETCDCTL_API": "3"}).returncode == 0, a)
     def choose_rack():
@@ -49,11 +52,13 @@ def attempt(c, is_last):
     for m in rest: c.start(m)
     need(until(lambda: (x := c.status()) and x["needs_recovery"], 60), "not suspended")
     need(c("recover", "--machines", 7).returncode == 0, "recover")
-    ok = until(lambda: c.saved() >= N, 60)
+    ok = until(lambda: c.saved() >= N, 30)
     status = status_now(); out = status["outputs"][0]; read = c("read", "out", "--from", max(out["first"], out["saved"] - 500), timeout=15)
     print(f"{sum(m['up'] for m in status['machines'])} machines up, {status['inputs'][0]['acked']} acked, {out['saved']} saved; problems: {status['problems']}")
     print(f"read of the last saved rounds: {read.returncode}, with {len(read.stdout) // F} rounds")
-    return int(not ok or read.returncode != 0)
+    if not ok or read.returncode != 0: return 1
+    if missed: print("SKIPPED, since chance did not set the case up:", missed)
+    return 77 if missed else 0
 
 for left in reversed(range(5)):  # Where the checkpoints lie, and whether the trim is missed, is partly chance.
     with Lab() as c:

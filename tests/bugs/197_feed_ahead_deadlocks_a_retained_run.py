@@ -14,7 +14,7 @@ B, N = 4096, 150000
 with Lab() as c:
     c.graph.write_text(GRAPH.replace(f"frame = {F}", f"frame = {B}").replace("rate = 2000", "rate = 4000") + "frame = 256\n")
     disks = [c.root / f"m{i}" for i in range(3)]
-    for disk in disks: disk.mkdir(); need(sp.run(["mount", "-t", "tmpfs", "-o", "size=400m,mode=700", "disk", disk]).returncode == 0, "mount")
+    for disk in disks: disk.mkdir(); need(sp.run(["mount", "-t", "tmpfs", "-o", "size=400m", "disk", disk]).returncode == 0, "mount")
     try:
         with open(c.root / "recording", "wb") as f: f.truncate(N * B)
         c.cluster(3); need(c("submit", c.graph, "--machines", 3, "--retain", 1000, "--rounds", N).returncode == 0, "submit")

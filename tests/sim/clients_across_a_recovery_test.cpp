@@ -174,9 +174,12 @@ TEST_F(ClientsAcrossARecovery, GiveUpIfOldDisksEndAnEpochShortOfWhatTheyWereTold
     EXPECT_THAT(each->failure, HasSubstr("the disks disagree"));
 }
 
-// Only m3's disk hears of a resumption, in which nothing is saved. There is input for more output than there is.
-TEST_F(ClientsAcrossARecovery, ALateDiskWithNoLaterRoundsLeavesAnOutputWhereItEnded) {
-  begin(4);
+// Only one disk hears of a resumption, in which nothing is saved. There is input for more output than there is.
+// The parameter is the number of machines. Among fewer than five, the output has no end until that one is forgotten.
+struct ALateDisk : ClientsAcrossARecovery, testing::WithParamInterface<std::uint32_t> {};
+
+TEST_P(ALateDisk, WithNoLaterRoundsLeavesAnOutputWhereItEnded) {
+  begin(GetParam());
   ASSERT_TRUE(feed({kCommon, 600}, frames({kCommon, 600}, 'c')));
   world.run_for(10s);
   hang_disks(Drive::Hang::writes);
@@ -195,9 +198,9 @@ TEST_F(ClientsAcrossARecovery, ALateDiskWithNoLaterRoundsLeavesAnOutputWhereItEn
   Group group = all();
   std::erase(group, late);
   restart_with({}, group);
-  recover(3);
+  recover(GetParam() - 1);
   order(Verb::stop, "pair");
-  set_standing({late}, Standing::forgotten);
+  if (GetParam() < 5) set_standing({late}, Standing::forgotten);
   const std::string whole = read(kOutput);
   ASSERT_EQ(whole.size(), (kCommon + kDelay) * kFrameBytes);
 
@@ -209,6 +212,8 @@ TEST_F(ClientsAcrossARecovery, ALateDiskWithNoLaterRoundsLeavesAnOutputWhereItEn
   world.run_for(10s);
   EXPECT_EQ(read(kOutput).size(), whole.size());
 }
+
+INSTANTIATE_TEST_SUITE_P(Machines, ALateDisk, testing::Values(4, 5));
 
 }  // namespace
 }  // namespace tidelock::sim

@@ -29,9 +29,9 @@ struct EtcdDuringASeal : SmallRun {
   }
 
   // Those machines' disks miss the plan that makes the successor the tail. All is then recovered without the head's.
-  // The feed is coded, since a mirror would wait for that.
-  void recover_from_between_the_plans(std::initializer_list<const char*> behind) {
-    ASSERT_NO_FATAL_FAILURE(lose_etcd_while_a_machine_is_taken_back_in(6));
+  // A mirror waits for that, and a coded feed does not.
+  void recover_from_between_the_plans(std::initializer_list<const char*> behind, std::uint32_t machines = 6) {
+    ASSERT_NO_FATAL_FAILURE(lose_etcd_while_a_machine_is_taken_back_in(machines));
     ASSERT_TRUE(is_acknowledged());
     first_plan = cluster.plan();
     for (const char* name : behind) cluster.machine(name).computer().drive().hang(Drive::Hang::writes);
@@ -42,10 +42,19 @@ struct EtcdDuringASeal : SmallRun {
     cut_all_power();
     for (const char* name : behind) cluster.machine(name).computer().drive().hang(Drive::Hang::nothing);
     lose_etcd();
-    for (const char* name : {"m0", "m2", "m3", "m4", "m5"}) cluster.machine(name).start();
+    for (SimMachine& each : cluster.machines()) {
+      if (each.computer().name() != "m1") each.start();
+    }
     world.run_for(2s);
-    recover(5);
-    ASSERT_EQ(log(kFeed).tail.first, 200U);
+    recover(machines - 1);
+    ASSERT_EQ(cluster.plan().unproven, machines == 3);
+    ASSERT_TRUE(machines == 3 || log(kFeed).tail.first == 200);
+  }
+  void expect_the_late_disk_to_end_the_wait() {
+    start_all();
+    world.run_for(10s);
+    EXPECT_EQ(log(kFeed).tail.first, 200U);
+    expect_the_late_disk_to_change_nothing();
   }
   void expect_the_late_disk_to_change_nothing() {
     const Sequence fenced_at = cluster.plan().fenced_at;
@@ -111,6 +120,16 @@ TEST_F(EtcdDuringASeal, ALateDiskThatOnlyNamesTheSuccessorIsHeardIfItHasMore) {
   seen_end = 201;
   EXPECT_TRUE(has_input_beyond(first_plan, cluster.plan()));
   expect_the_late_disk_to_change_nothing();
+}
+
+TEST_F(EtcdDuringASeal, AMirrorWaitsForALateDiskThatAloneHasTheSuccessorAsItsTail) {
+  ASSERT_NO_FATAL_FAILURE(recover_from_between_the_plans({"m0", "m2"}, 3));
+  expect_the_late_disk_to_end_the_wait();
+}
+
+TEST_F(EtcdDuringASeal, AMirrorWaitsForALateDiskThatOnlyNamesTheSuccessor) {
+  ASSERT_NO_FATAL_FAILURE(recover_from_between_the_plans({"m1"}, 3));
+  expect_the_late_disk_to_end_the_wait();
 }
 
 // The machines: the third makes a pair a mirror of three, the fifth makes a mirror coded, and the sixth widens a code.

@@ -17,6 +17,15 @@ constexpr mode_t kOthers = S_IRWXG | S_IRWXO;
 bool is_strangers(const FileStatus& status) { return status.st_uid != geteuid() && status.st_uid != 0; }
 bool is_shared(const FileStatus& status) { return (status.st_mode & S_ISVTX) != 0 && (status.st_mode & S_IWOTH) != 0; }
 
+// The root of a new tmpfs has the mode of /tmp, though nobody has been invited to it.
+bool is_new_file_system(const fs::path& folder, const FileStatus& status) {
+  std::error_code error;
+  const auto is_this = [&](const char* common) { return fs::equivalent(folder, common, error); };
+  FileStatus above{};
+  return stat((folder / "..").c_str(), &above) == 0 && above.st_dev != status.st_dev && fs::is_empty(folder, error) &&
+         std::ranges::none_of(std::array{"/tmp", "/var/tmp", "/dev/shm", "/dev/mqueue", "/run/lock"}, is_this);
+}
+
 [[noreturn]] void refuse_strangers(const fs::path& path) {
   throw BadInput(fmt::format("{} belongs to another user; be that user, or choose another folder", path.string()));
 }
@@ -61,7 +70,8 @@ void make_private(const fs::path& folder) {
   FileStatus status{};
   or_fail(stat(folder.c_str(), &status), "open the folder " + folder.string());
   if (status.st_uid != geteuid()) refuse_strangers(folder);
-  if (is_shared(status)) throw BadInput(folder.string() + " is for all users; choose a new folder inside it");
+  if (is_shared(status) && !is_new_file_system(folder, status))
+    throw BadInput(folder.string() + " is for all users; choose a new folder inside it");
   // It is closed first, so that nothing is added after it has been looked through.
   const mode_t mode = status.st_mode & ALLPERMS;
   if ((mode & kOthers) != 0) or_fail(chmod(folder.c_str(), mode & ~kOthers), "close the folder " + folder.string());
