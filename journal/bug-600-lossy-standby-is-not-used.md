@@ -6,6 +6,6 @@
 
 **Test.** `tests/bugs/600_*.py`.
 
-**Cost.** No standby is warm while that much is lost before it reaches either.
+**Cost.** If that much is lost before it reaches either, no standby is warm for [10 s](bug-662-heavy-loss-holds-up-a-drain.md). At just 1 in 10 the head may move to and fro, which loses nothing.
 
 **Found by** an independent tester, who attacked the fix of 363.

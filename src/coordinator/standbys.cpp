@@ -23,6 +23,9 @@ class Receivers {
     return may_lead(id) && on(id).is_steady && (on(id).warmth == Warmth::warm || is_mute || both_are_lossy(id));
   }
   bool both_are_lossy(MachineId id) const {
+    // One that loses very many says that it is cold, and goes on saying so.
+    const bool head_loses_many = on(head_).warmth == Warmth::cold && on(head_).stays_deaf && on(head_).is_supplied;
+    if (head_loses_many && on(id).warmth >= Warmth::cold && on(id).stays_deaf) return true;
     return on(id).warmth == Warmth::lossy && on(head_).warmth == Warmth::lossy;
   }
   bool is_ready(MachineId id) const { return is_sound(id) && is_warm(id); }
@@ -174,8 +177,7 @@ MachineId place_for_head(const Plan& plan, const Graph& graph, const RunReports&
   const MachineId best = receivers.best_standby();
   if (const MachineId rescuer = receivers.rescuer(); rescuer != kNoMachine) return rescuer;
   if (plan.is_present(member) && receivers.is_sound(head))
-    return plan.stands_by(node, log) && receivers.is_ready(node) && receivers.on(node).warmth != Warmth::lossy ? node
-                                                                                                               : head;
+    return plan.stands_by(node, log) && receivers.is_ready(node) && !receivers.both_are_lossy(node) ? node : head;
   if (receivers.is_ready(best)) return best;
   // A head that is only leaving waits for its standby.
   if (plan.is_present(member) && receivers.has_samples(head)) return head;
