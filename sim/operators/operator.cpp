@@ -17,6 +17,20 @@ constexpr const char* kNames[] = {"dusk", "night", "dawn", "noon"};
 bool is_clean(const Status& status, const MachineStatus& /*machine*/) {
   return std::ranges::all_of(status.problems, is_disagreement);
 }
+
+// Whether it has only what a blank machine was given while alone on an emptied etcd, which has since been replaced:
+// graphs, and plans that name no cluster. So it has no round and no checkpoint.
+bool has_only_run_alone(const SimMachine& machine, const ClusterMap& map) {
+  const Drive& drive = machine.computer().drive();
+  bool is_any_unknown = false;
+  for (const std::string& path : drive.paths(PlanFileName::kFolder)) {
+    const auto file = PlanFileName::parse(path.substr(path.find('/') + 1));
+    if (file && file->cluster != 0) return false;
+    is_any_unknown |= file && !map.history.includes(file->version);
+  }
+  const auto is_graph = [](const std::string& path) { return path.find("/graph") != std::string::npos; };
+  return is_any_unknown && std::ranges::all_of(drive.paths("runs/"), is_graph);
+}
 }  // namespace
 
 Operator::Operator(SimCluster& cluster, Ledger& ledger, Outages& outages, Amnesia& amnesia,
@@ -34,6 +48,17 @@ Operator::Operator(SimCluster& cluster, Ledger& ledger, Outages& outages, Amnesi
     const std::string text = draw_small_graph(random_, cluster.machines().size(), 32);
     spdlog::debug("{}", text);
     graphs_.push_back(std::make_shared<Graph>(parse_graph(text, "hunt.toml", cluster.workload().catalog)));
+  }
+  // Such a folder must be refused (journal, bug 170). The operator then does as the agent says, and empties it.
+  for (SimMachine& machine : cluster.machines()) {
+    machine.on_failure = [this, &machine, otherwise = machine.on_failure](const std::string& message) {
+      const auto is_stranger = [this, &machine] { return has_only_run_alone(machine, cluster_.map()); };
+      if (!message.starts_with("this folder has the runs of another cluster") || amnesia_.strikes() < 2 ||
+          !is_stranger())
+        return otherwise(message);
+      ++tally_["folders refused that had only run alone"];
+      world_.after(0s, [=, this, &machine] { is_stranger() ? wipe(machine) : outages_.restart_later(machine); });
+    };
   }
   recover_when_suspended();
 }

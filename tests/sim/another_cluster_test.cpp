@@ -64,6 +64,29 @@ TEST_F(AnotherCluster, TheDiskOfAMachineThatRanAloneIsRefused) {
   EXPECT_TRUE(feed({0, 100}));
 }
 
+TEST_F(AnotherCluster, ANewDiskThatWasAloneOnAnEmptiedEtcdIsRefusedByTheBackupAndNothingIsLost) {
+  const Etcd::Image backup = begin(3);
+  const std::string input = go_on(500, 'a');
+  cut_all_power();
+  SimMachine& lone = cluster.machine("m0");
+  lone.computer().drive().wipe();
+  restart_with({}, {"m0"});
+  resume("trial");
+
+  std::string refusal;
+  lone.on_failure = [&](const std::string& message) { refusal = message; };
+  restart_with(backup, all());
+  lone.on_failure = {};
+  EXPECT_THAT(refusal, testing::HasSubstr("another cluster"));
+  lone.computer().cut_power();
+  lone.computer().drive().wipe();
+  leave_on(all());
+  recover(3);
+  EXPECT_THAT(names(), testing::ElementsAre("pair"));
+  chosen = {"pair"};
+  expect_whole(input);
+}
+
 TEST_F(AnotherCluster, APlanFromWhenThisClusterHadOneMachineMakesNoStranger) {
   cluster.add_machines(1);
   resume();
