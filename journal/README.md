@@ -214,6 +214,8 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [323: Two more ways for a guessed end to bar a run though every disk was back](bug-323-guessed-end-outlasts-the-disks-return.md)
 - [324: A guessed end made a fork of the run's own past, which could not be read](bug-324-a-guess-forks-the-past.md)
 - [325: A trim hid that another version had other input](bug-325-trim-hides-other-input.md)
+- [326: An agent that was given a copy of etcd joined the original cluster](bug-326-agents-of-a-copy-call-the-original.md)
+- [327: An agent refused a newly mounted tmpfs as its folder](bug-327-new-tmpfs-is-refused.md)
 - [340: of three resumptions, the shorter retention could win](bug-340-shorter-retention-won.md)
 - [360: `vdif` believed the stamps of frames that are marked invalid](bug-360-stamps-of-invalid-frames.md)
 - [361: the discovery tutorial's pulse was 50 ms late](bug-361-tutorials-pulse-is-late.md)
@@ -232,6 +234,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [385: a replay that had ended said that somebody had stopped it](bug-385-ended-replay-says-stopped.md)
 - [400: the readers' certificate was accepted on etcd's peer port](bug-400-client-passes-for-etcd-member.md)
 - [401: a cluster could have `export` write outside the archive](bug-401-export-writes-outside-the-archive.md)
+- [420: the simulator called the refusal of a disk that had run alone a failure](bug-420-simulator-forbids-a-strangers-refusal.md)
 - [500: a lost machine had a recording's antenna flagged](bug-500-lost-machine-flags-a-recording.md)
 - [501: a source that prints frames never came back once it was flagged](bug-501-printing-source-never-returns.md)
 - [502: real VDIF was reckoned to run at twice its rate](bug-502-real-vdif-at-twice-its-rate.md)
@@ -288,3 +291,5 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [622: a new folder whose etcd was killed as it made its files never started again](bug-622-half-made-etcd.md)
 - [623: a feed to a half-started copy of a cluster went into the original](bug-623-feed-to-a-half-started-copy.md)
 - [624: a follower still hung on a restored cluster that had once retired a machine](bug-624-forgotten-machine-strands-a-follower.md)
+- [661: changing a receiver's command twice within 5 s lost samples](bug-661-command-changed-twice.md)
+- [662: a drain never ended while every receiver lost over 1 packet in 10](bug-662-heavy-loss-holds-up-a-drain.md)

@@ -73,6 +73,7 @@ bool Sources::awaits_predecessor(const Job& job) const {
 void Sources::drop_outdated() {
   std::erase_if(jobs_, [&](const auto& entry) {
     if (!entry.second.outdated_at || may_linger(entry.first, entry.second)) return false;
+    if (entry.second.token == 0) return true;  // It never ran, and its predecessor may still.
     for (const LogId feed : entry.first.feeds) logs_.admit_source(feed, 0);
     return true;
   });

@@ -4,7 +4,6 @@ The time in which the standby starts is logged as flags, though the head's recei
 
 agent/sources.cpp, drop_outdated: the job in between, which never had a process at the head, calls admit_source(feed, 0) as it is dropped. That fences the
 receiver which the fix of 367 keeps running, just as the standby is started again."""
-# Open: by timing
 # Cases: back
 import sys
 sys.dont_write_bytecode = True
