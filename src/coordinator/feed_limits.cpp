@@ -62,6 +62,17 @@ std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run) {
   return rooms;
 }
 
+// The free bytes of the machines that take work, the most first.
+std::vector<std::uint64_t> roomiest_first(const Plan& plan, const RunReports& reports) {
+  std::vector<std::uint64_t> all;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (reports.takes_work(id)) all.push_back(reports.free_bytes(id).value_or(0));
+  }
+  std::ranges::sort(all, std::greater());
+  all.resize(std::max(all.size(), Code::kMirrors));
+  return all;
+}
+
 }  // namespace
 
 std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, const RunReports& reports) {
@@ -69,6 +80,7 @@ std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, con
   const std::vector<Room> rooms = rooms_of(plan, run);
   // Every open run may be given the same room, and the figure is a moment old.
   const auto shares = static_cast<double>(reports.cluster().open.size() + 1);
+  const std::vector<std::uint64_t> roomiest = roomiest_first(plan, reports);
   const CutShape& shape = run.cuts().shape();
   // One sender may supply several feeds in step, so all that are connected go by the same front.
   std::vector<Round> fronts(shape.parts);
@@ -78,11 +90,14 @@ std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, con
   for (LogId feed = 0; run.graph().is_feed(feed); ++feed) {
     const LogLayout& layout = plan.logs[feed];
     if (layout.tail.state != TailState::open) continue;
+    // A member whose disk fills is replaced, so it holds the feed back only if too few others have more room.
+    const std::uint64_t elsewhere = roomiest[std::min<std::size_t>(layout.tail.ensemble.code.w, Code::kMirrors) - 1];
     auto fits = static_cast<double>(kForever);
     for (const Member& member : layout.tail.ensemble.members) {
       const std::optional<std::uint64_t> free_bytes = reports.free_bytes(member.machine);
       if (free_bytes)
-        fits = std::min(fits, rooms[member.machine].rounds_within(static_cast<double>(*free_bytes)) / shares);
+        fits = std::min(
+            fits, rooms[member.machine].rounds_within(static_cast<double>(std::max(*free_bytes, elsewhere))) / shares);
     }
     const double lead = std::max({2.0, kLeastLeadBytes / layout.frame_bytes, kLeastLeadS * plan.options.clock.rate});
     const Round front = std::max(fronts[shape.part[run.graph().log(feed).node]], layout.trimmed);
