@@ -16,6 +16,7 @@ void SegmentSteering::steer(LogId log, Segment& segment) {
     // A former holder is listed again if it has kept some of what cannot be read without it.
     const RoundSet missing = survey.coverage.readable().missing(kept);
     for (const Holder& stray : missing.empty() ? std::vector<Holder>{} : strays(log, segment)) {
+      if (is_needless(stray, survey)) continue;  // It would be struck off again at once, and so on for ever.
       const auto helps = [&](Rounds run) { return reports_.copy_on(stray, log, segment.epoch)->overlaps(run); };
       if (std::ranges::any_of(missing.runs(), helps)) return segment.holders.push_back(stray);
     }

@@ -54,6 +54,29 @@ TEST_F(Redundancy, AStatusAskedForJustAfterASilentPowerCutIsNotClean) {
   EXPECT_THAT(status().problems, testing::Contains(HasSubstr(victim)));
 }
 
+TEST_F(Redundancy, AFormerHolderOfAShardThatAnotherHasInFullDoesNotKeepThePlanChanging) {
+  start(6);
+  ASSERT_TRUE(feed({0, 100}));
+  ASSERT_FALSE(log(kFeed).tail.ensemble.code.is_mirror());
+  SimMachine& former = cluster.machine("m5");
+  former.computer().cut_power();
+  cluster.add_machines(1);
+  const auto is_held_by = [&](const std::string& name) {
+    return !log(kFeed).sealed.empty() && log(kFeed).sealed[0].is_held_by(cluster.map().find_machine(name));
+  };
+  ASSERT_TRUE(world.run_until([&] { return is_held_by("m6") && !is_held_by("m5"); }, world.now() + 60s));
+
+  cut_all_power();
+  for (const char* name : {"m0", "m1", "m2", "m3", "m4"})
+    delete_files(cluster.machine(name), LogFileName::folder(cluster.plan().run));
+  start_all();
+  world.run_for(5s);
+  const Sequence before = cluster.map().sequence();
+  world.run_for(2s);
+  EXPECT_LT(cluster.map().sequence() - before, 5);
+  EXPECT_EQ(log(kFeed).lost.reach(0), 100);
+}
+
 TEST_F(Redundancy, AClosedRunIsSpreadAgainWhenDrainedMachinesReturn) {
   start(5, {.retain = 500});
   trickle({0, 3000});
