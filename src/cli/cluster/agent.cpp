@@ -143,7 +143,9 @@ Action define(CLI::App& app) {
                  "Share the links' sockets among this many threads; for links of more than about 8 Gbit/s each way")
       ->check(CLI::Range(0, 64))
       ->type_name("N");
-  app.add_option("--spare-bytes", options->spare_bytes)->group("");  // For the etcd of `run`, on the same disk.
+  // Leaves room for an etcd on the same disk; there is no speed to measure. Off, since it is room that logs cannot use.
+  // `run` turns it on for its agents. See journal/bug-533-full-disk-kills-the-folders-etcd.md.
+  app.add_option("--spare-bytes", options->spare_bytes)->group("");
   // Wrote a third faster with one log, and a little slower with many. Off, since buffered writes are simpler and hold
   // no memory of their own. Turn it on for a few fast logs, if it measures faster on your disks; it was not measured on
   // cloud machines. See journal/buffered-or-direct-writes.md.
