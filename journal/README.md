@@ -208,6 +208,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [310: A fork with no input of its own never went](bug-310-needless-fork-never-goes.md)
 - [311: the follower of a feed gave up when `run` was merely restarted](bug-311-follower-of-a-feed-refused.md)
 - [312: the status of a stopped folder has one restart too few for the nodes of a lost machine](bug-312-lost-folder-lowers-restarts.md) **(open)**
+- [313: the graph stands still if three machines take every copy of its checkpoint along](bug-313-three-machines-take-the-checkpoint-along.md) **(open)**
 - [320: On five machines with one down, acknowledged input did not survive the loss of two](bug-320-five-machines-with-one-down.md)
 - [321: A run was forked though one version could stand in for both](bug-321-fork-of-a-run-with-the-same-input.md)
 - [322: A machine's own disk was refused as another cluster's](bug-322-own-disk-taken-for-a-strangers.md)
@@ -235,6 +236,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [400: the readers' certificate was accepted on etcd's peer port](bug-400-client-passes-for-etcd-member.md)
 - [401: a cluster could have `export` write outside the archive](bug-401-export-writes-outside-the-archive.md)
 - [420: the simulator called the refusal of a disk that had run alone a failure](bug-420-simulator-forbids-a-strangers-refusal.md)
+- [421: a former holder was listed and struck off again for ever](bug-421-former-holder-listed-for-ever.md)
 - [500: a lost machine had a recording's antenna flagged](bug-500-lost-machine-flags-a-recording.md)
 - [501: a source that prints frames never came back once it was flagged](bug-501-printing-source-never-returns.md)
 - [502: real VDIF was reckoned to run at twice its rate](bug-502-real-vdif-at-twice-its-rate.md)
@@ -291,5 +293,6 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [622: a new folder whose etcd was killed as it made its files never started again](bug-622-half-made-etcd.md)
 - [623: a feed to a half-started copy of a cluster went into the original](bug-623-feed-to-a-half-started-copy.md)
 - [624: a follower still hung on a restored cluster that had once retired a machine](bug-624-forgotten-machine-strands-a-follower.md)
+- [660, 663: One small disk stopped a feed that was ahead of its graph](bug-660-663-one-small-disk-stops-a-feed.md)
 - [661: changing a receiver's command twice within 5 s lost samples](bug-661-command-changed-twice.md)
 - [662: a drain never ended while every receiver lost over 1 packet in 10](bug-662-heavy-loss-holds-up-a-drain.md)

@@ -4,7 +4,7 @@
 
 **Cause.** etcd had made its log, but not yet written its own membership there.
 
-**Fix.** In a folder in which no agent has ever started, etcd is begun anew.
+**Fix.** An etcd that has never answered, in a folder in which no agent has ever started, is begun anew. The first try lacked the first condition, and `EtcdClient.DataSurvivesARestart` caught that.
 
 **Test.** `tests/bugs/622_interrupted_first_start_wedges_the_folder.py`.
 

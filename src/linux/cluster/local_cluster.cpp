@@ -16,6 +16,7 @@
 namespace tidelock {
 namespace {
 
+constexpr const char* kUnansweredMark = "etcd.new";  // Until the folder's etcd has first answered.
 constexpr Duration kEtcdStartTimeout = 60s;
 constexpr Duration kEtcdPollPeriod = 10ms;
 // It dies on a full disk, and nothing can be deleted without it. Its log grows by 64 MB at a time.
@@ -98,7 +99,8 @@ LocalCluster::LocalCluster(EventLoop& loop, Options options)
   prctl(PR_SET_CHILD_SUBREAPER, 1);  // A dead agent's nodes become ours, so that we can wait for them to be gone.
   options_.http = settle_port(options_.http, page_port_);
   // One that was killed as it first made its files never starts again.
-  if (is_unused(options_.dir)) remove_all(options_.dir / "etcd");
+  if (exists(options_.dir / kUnansweredMark) && is_unused(options_.dir)) remove_all(options_.dir / "etcd");
+  if (!exists(options_.dir / "etcd")) save(folder_, kUnansweredMark, "", 0666);
   save(folder_, "etcd.url", etcd_url_ + "\n", 0666);
   start_etcd();
   probe_.emplace(loop_, EtcdAccess{unix_url(sockets_ / kClientSocket)}, key_);
@@ -157,6 +159,7 @@ void LocalCluster::try_etcd_again(Time deadline) {
 
 void LocalCluster::open_etcd() {
   probe_.reset();
+  remove(options_.dir / kUnansweredMark);
   const std::filesystem::path link = etcd_socket_in(options_.dir);
   or_fail(symlink(kClientSocket, link.c_str()), "make " + link.string());
   if (!options_.hold_agents) start_agents();
