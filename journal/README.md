@@ -237,6 +237,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [401: a cluster could have `export` write outside the archive](bug-401-export-writes-outside-the-archive.md)
 - [420: the simulator called the refusal of a disk that had run alone a failure](bug-420-simulator-forbids-a-strangers-refusal.md)
 - [421: a former holder was listed and struck off again for ever](bug-421-former-holder-listed-for-ever.md)
+- [440: on a busy host, trimming outran an export's pin](bug-440-trimming-outruns-an-exports-pin.md)
 - [500: a lost machine had a recording's antenna flagged](bug-500-lost-machine-flags-a-recording.md)
 - [501: a source that prints frames never came back once it was flagged](bug-501-printing-source-never-returns.md)
 - [502: real VDIF was reckoned to run at twice its rate](bug-502-real-vdif-at-twice-its-rate.md)

@@ -2,7 +2,7 @@
 
 **Cause.** An export's pin was asked for without waiting for the coordinator's pulse, as [other orders](bug-522-order-to-a-copy-of-etcd.md) do.
 
-**Fix.** It waits too, for five seconds, and otherwise goes on with no pin (`cli/archive/leased_pin.hpp`).
+**Fix.** It waits too, for ten seconds, and otherwise goes on with no pin (`cli/archive/leased_pin.hpp`).
 
 **Test.** `tests/bugs/563_*.py`.
 

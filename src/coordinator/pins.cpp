@@ -21,7 +21,10 @@ std::optional<Round> start_for(Rounds span, const KeptCheckpoints& kept, const P
 }  // namespace
 
 std::string pin(const Request& request, const KeptCheckpoints& kept, Position position, Plan& plan) {
-  const Rounds span = request.span.within({0, kForever});
+  Rounds span = request.span.within({0, kForever});
+  // An export that wants all there is cannot know how far trimming will have got when its request arrives.
+  if (request.leased && span.first == 0 && first_to_lack(plan, span, false) != nullptr)
+    span = span.within({std::ranges::max(plan.logs, {}, &LogLayout::trimmed).trimmed, kForever});
   if (request.name.empty() || span.empty()) return "a pin needs a name, and at least one round";
   if (plan.pins.contains(request.name)) {
     if (plan.pins.at(request.name).span == span) return {};

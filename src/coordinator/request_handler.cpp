@@ -171,8 +171,9 @@ Outcome RequestHandler::apply_pin(const Plan& plan, OpenRun& run, const ClusterM
                                   plan.name, lender != nullptr ? lender->name : rerun->source_name));
   }
   run.renew_lease(request_.name);
-  if ((present != plan.pins.end() && present->second.span == request_.span.within({0, kForever})) || carried_out_)
-    return await_disks(plan, map);
+  const bool is_there = present != plan.pins.end() && (present->second.span == request_.span.within({0, kForever}) ||
+                                                       (present->second.leased && request_.leased));
+  if (is_there || carried_out_) return await_disks(plan, map);
   if (!plan.has_started()) {
     if (plan.ended()) return refused_if("that run ended before it had started");
     return refused_if(awaits_disks(plan, run.steering()->graph(), map) ? kCannotStart : "");

@@ -21,7 +21,7 @@ class LeasedPin {
                  .leased = true},
         renewals_(std::in_place, session.loop(), kRenewal, [this] { renew(); }) {
     try {
-      session.await_pulse(kPatience);
+      session.await_pulse(2 * kPatience);
     } catch (const Failure&) {  // This etcd may be a copy, so nothing is asked of the machines that it names.
       renewals_.reset();
       return;
@@ -33,21 +33,20 @@ class LeasedPin {
         session.run_until([&] { return answer && (!answer->refusal.empty() || is_in_view()); }, kPatience);
     in_time ? call_.reset() : renew();
     if (answer && !answer->refusal.empty()) throw BadInput(answer->refusal);
-    if (in_time) held_ = session.view().plan().pins.at(request_.name).held;
+    if (!in_time) return;
+    held_ = session.view().plan().pins.at(request_.name).held;
+    request_.span = session.view().plan().pins.at(request_.name).span;
   }
 
   // Without `first`, from wherever trimming has got to.
   static std::unique_ptr<LeasedPin> from(ClientSession& session, std::optional<Round> first, Round end) {
-    for (int tries = first ? 1 : kTries;; --tries) {
-      Round trimmed = 0;
-      for (const LogStatus& log : session.run_status().logs) trimmed = std::max(trimmed, log.trimmed);
-      if (first.value_or(trimmed) >= end) return nullptr;
-      try {
-        return std::make_unique<LeasedPin>(session, Rounds{first.value_or(trimmed), end});
-      } catch (const BadInput&) {
-        if (tries == 1) throw;
-      }
-    }
+    Round trimmed = 0;
+    for (const LogStatus& log : session.run_status().logs) trimmed = std::max(trimmed, log.trimmed);
+    if (first.value_or(trimmed) >= end) return nullptr;
+    auto pin = std::make_unique<LeasedPin>(session, Rounds{first.value_or(0), end});
+    if (first && pin->span().first > *first)
+      throw BadInput(fmt::format("the run starts at round {}: earlier rounds were trimmed", pin->span().first));
+    return pin;
   }
 
   ~LeasedPin() {
@@ -66,7 +65,6 @@ class LeasedPin {
  private:
   static constexpr Duration kRenewal = 10s;
   static constexpr Duration kPatience = 5s;
-  static constexpr int kTries = 5;
 
   void renew() {
     call_.emplace(session_.view(), request_, [](const Answer&) {});
