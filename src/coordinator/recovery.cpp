@@ -352,7 +352,7 @@ void Recovery::take_in(const ClusterMap& map, Proposal& next, const OpenRuns& ru
 
   // A bystander's version does not show that its tails were written to, and belongs with whoever has those.
   std::vector<RunId> kin = *family;
-  std::ranges::stable_partition(kin, [&](RunId id) { return !has_unknown_tail(version, map.runs.at(id)); });
+  std::stable_partition(kin.begin(), kin.end(), [&](RunId id) { return !has_unknown_tail(version, map.runs.at(id)); });
   const auto heir = std::ranges::find_if(kin, [&](RunId id) { return reconcile(version, id, next, runs); });
   if (heir != kin.end() && *heir == run) return;
   if (heir == kin.end() && takes_the_name(version, with_progress(plan, runs))) {
