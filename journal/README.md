@@ -238,6 +238,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [420: the simulator called the refusal of a disk that had run alone a failure](bug-420-simulator-forbids-a-strangers-refusal.md)
 - [421: a former holder was listed and struck off again for ever](bug-421-former-holder-listed-for-ever.md)
 - [440: on a busy host, trimming outran an export's pin](bug-440-trimming-outruns-an-exports-pin.md)
+- [441: with one machine left, no order was carried out](bug-441-orders-to-a-lone-machine.md)
 - [500: a lost machine had a recording's antenna flagged](bug-500-lost-machine-flags-a-recording.md)
 - [501: a source that prints frames never came back once it was flagged](bug-501-printing-source-never-returns.md)
 - [502: real VDIF was reckoned to run at twice its rate](bug-502-real-vdif-at-twice-its-rate.md)
@@ -278,6 +279,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [587: An output with no feed stayed closed if its run was stopped as its disks were lost](bug-587-stopped-output-stays-closed.md)
 - [588: A fed run's output stayed short when the original disks returned one by one](bug-588-output-short-after-originals-return.md)
 - [589: Three runs filled the disks while nobody coordinated](bug-589-runs-share-the-last-room.md)
+- [590: `recover` on an empty etcd takes in the run of a machine that was tried out alone](bug-590-lone-machines-run-is-recovered.md) **(open)**
 - [600: a head kept its place, whatever it lost, if its standby had lost anything](bug-600-lossy-standby-is-not-used.md)
 - [601: a receiver flagged what its standby had, while etcd stood still](bug-601-flags-while-nobody-coordinates.md)
 - [602: a true stream was refused for good over a path of 0.3 s](bug-602-true-stream-over-a-long-path.md)

@@ -35,7 +35,7 @@ class ClusterFeed : public radio::FeedWriter {
 ClusterFeeds::ClusterFeeds(ClientSession& session, const radio::Correlator& correlator,
                            std::function<void(radio::Progress)> on_progress, Task on_news)
     : session_(session), correlator_(correlator), on_progress_(std::move(on_progress)), on_news_(std::move(on_news)) {
-  session.await_pulse();
+  session.await_pulse(kNever, [] { return false; });
   ask();
 }
 

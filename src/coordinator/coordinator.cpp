@@ -55,6 +55,9 @@ void Coordinator::receive(Session& session, const Message& message) {
   const auto request = expect<Request>(message);
   if (request.to != self_) return sessions_.close(session);
   if (!request.only_reads() && !session.connection->may_write()) return send(*session.connection, Answer{kReadOnlyKey});
+  // With no run, it asks for a pulse, which a coordinator that is alone does not give by itself.
+  if (request.verb == Verb::plan && request.run == 0 && has_recorded_roll_ && session.connection->may_write())
+    store_.put(kPulseKey, Buffer(std::string("+")), kAnyRevision, [](PutResult, Revision) {});
   if (request.verb == Verb::plan) return send(*session.connection, plan_for(request));
   session.request.emplace(loop_, state_, request).on_news = [this] { step_soon(); };
   if (request.verb != Verb::status) step_soon();  // For that, the next step is soon enough, and serves all who ask.

@@ -18,14 +18,13 @@ class LeasedPin {
                  .run = session.view().plan().run,
                  .name = fmt::format("export-{:08x}", session.loop().random() >> 32),
                  .span = span,
-                 .leased = true},
-        renewals_(std::in_place, session.loop(), kRenewal, [this] { renew(); }) {
+                 .leased = true} {
     try {
       session.await_pulse(2 * kPatience);
     } catch (const Failure&) {  // This etcd may be a copy, so nothing is asked of the machines that it names.
-      renewals_.reset();
       return;
     }
+    renewals_.emplace(session.loop(), kRenewal, [this] { renew(); });
     std::optional<Answer> answer;
     call_.emplace(session.view(), request_, [&](Answer given) { answer = std::move(given); });
     const auto is_in_view = [&] { return session.view().hurry(), session.view().plan().pins.contains(request_.name); };

@@ -16,6 +16,8 @@ constexpr const char* kNoLatestRun =
     "this cluster has no observation; submit a graph first, or name an import or a replay with --run";
 constexpr Duration kFolderCheckPeriod = 1s;
 constexpr Duration kPulsePollPeriod = 20ms;
+constexpr Duration kFirstPulseRequest = 200ms;
+constexpr Duration kPulseRequestPeriod = 1s;  // Too seldom to keep others from taking over.
 constexpr Duration kPulsePatience = 10s;
 // Anybody may listen where a dead agent did, and pass for one with another key or version. A failover takes less.
 constexpr Duration kRefusalPatience = 3s;
@@ -65,12 +67,14 @@ void ClientSession::refresh_view(Duration timeout) {
     throw Failure("cannot reach " + store_.last_error());
 }
 
-void ClientSession::await_pulse(Duration timeout) {
+void ClientSession::await_pulse(Duration timeout, const std::function<bool()>& may_ask) {
   // A folder's etcd is its own, and a source has been given its agent's.
   if (!may_write_ || !dir_.empty() || SourceEnvironment::of_this_process() != nullptr) return;
   const Time began = loop_.now();
   const Lifetime life;
   std::optional<Revision> first;
+  std::optional<ControlCall> asking;
+  Time ask_at = began + kFirstPulseRequest;
   for (bool has_warned = false; !has_seen_pulse_;) {
     bool answered = false;
     store_.get(kPulseKey, kAbsent, life.guard([&](const std::optional<Stored>& pulse) {
@@ -85,6 +89,10 @@ void ClientSession::await_pulse(Duration timeout) {
       throw Failure(first ? "no agent of this cluster answers" : "cannot reach " + store_.last_error());
     if (waited >= kPulsePatience && !std::exchange(has_warned, true))
       spdlog::warn("no agent writes to this etcd; waiting for one");
+    if (first && loop_.now() >= ask_at && may_ask()) {
+      ask_at = loop_.now() + kPulseRequestPeriod;
+      asking.emplace(view_, Request{.verb = Verb::plan}, [](const Answer&) {});
+    }
     run_for(std::clamp<Duration>(waited / 4, kPulsePollPeriod, 500ms));
   }
 }
@@ -114,7 +122,12 @@ LogId ClientSession::await_feed(const std::string& node) {
   if (node.empty() && source == nullptr) throw BadInput("name the input node");
   await_observation();
   const LogId feed = view_.plan().find_log(node.empty() ? source->job.feeds.at(0) : node, true);
-  await_pulse();
+  // A coordinator that is alone marks nobody as down, so any other head may be the original's.
+  await_pulse(kNever, [&] {
+    const Tail& tail = view_.plan().logs[feed].tail;
+    return tail.state == TailState::idle ||
+           view_.plan().machines[tail.head()].incarnation == view_.cluster().coordinator.incarnation;
+  });
   if (source == nullptr) view_.send_as(feed, {.host = this_host()});
   return feed;
 }

@@ -29,7 +29,9 @@ class ClientSession {
   // The cluster in a folder ends with the command that started it, and nobody will start it again.
   void check_folder_is_served() const;
   // Before anything is changed. A copy of etcd names the original's machines, but no coordinator writes to it.
-  void await_pulse(Duration timeout = kNever);
+  // One that is alone writes only when asked. It is, while `may_ask`.
+  void await_pulse(
+      Duration timeout = kNever, const std::function<bool()>& may_ask = [] { return true; });
   // Until the chosen run has its logs.
   void await_observation();
   // The same, for a client that supplies a feed: as its source, if an agent started it as that, or else as a sender
