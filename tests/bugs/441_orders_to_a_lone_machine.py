@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""docs/runs.md: `stop` ends a run. It needs a coordinator, etcd and a disk, but not two machines.
+"""docs/runs.md: `stop` ends a run. It takes effect with one machine, though it returns only once a second disk has it.
 
-One of two machines is killed. Some seconds later `stop` is given, and never returns: a coordinator that is alone lets its pulse stop, and since 522 a client waits for one."""
+One of two machines is killed. Some seconds later `stop` is given, and has no effect: a coordinator that is alone lets its pulse stop, and since 522 a client waits for one."""
 import sys
 sys.dont_write_bytecode = True
 from lab import *
