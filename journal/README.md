@@ -239,6 +239,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [421: a former holder was listed and struck off again for ever](bug-421-former-holder-listed-for-ever.md)
 - [440: on a busy host, trimming outran an export's pin](bug-440-trimming-outruns-an-exports-pin.md)
 - [441: with one machine left, no order was carried out](bug-441-orders-to-a-lone-machine.md)
+- [442: a sick machine may be set aside late, or taken back too soon](bug-442-sick-machines-found-late.md) **(open)**
 - [500: a lost machine had a recording's antenna flagged](bug-500-lost-machine-flags-a-recording.md)
 - [501: a source that prints frames never came back once it was flagged](bug-501-printing-source-never-returns.md)
 - [502: real VDIF was reckoned to run at twice its rate](bug-502-real-vdif-at-twice-its-rate.md)
