@@ -6,6 +6,7 @@
 
 **Cause.** Not traced. Meanwhile the simulator's agents leave that wait out, so no simulated test has it. That exception has to go when this is fixed.
 
-**Test.** `tests/bugs/442_sick_machines_found_late.py`, which runs those cases with the wait and their limits unchanged, and is expected to fail.
+**Test.** `tests/bugs/442_sick_machines_found_late.py`, which runs those cases with the wait and their limits unchanged, and may fail. On the present draws they pass, so it does not show the bug just now.
+Of the other simulated tests, only those of `Housekeeping` fail with the wait: they crash, which has not been traced either. No seeds have been run with it.
 
 **Found by** the simulator, and the review of changed tests.
