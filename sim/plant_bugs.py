@@ -40,9 +40,10 @@ BUGS = {
     "never restore the last shard": (
         "coordinator/survey.cpp", "Code::kMirrors : code.n;", "Code::kMirrors : code.n - 1;"),
     "mirror a feed that could be coded": (
-        "coordinator/ensembles.cpp", "Code::choose(log.is_feed, roomy_ >= 2", "Code::choose(false, roomy_ >= 2"),
+        "coordinator/ensembles.cpp", "ensemble{.code = code_for(log, roomy_ >= 2",
+        "ensemble{.code = Code::choose(false, roomy_ >= 2"),
     "code a feed no wider than seven": (
-        "core/code.hpp", "machines >= 5 ? kWidest :", "machines >= 5 ? 7 :"),
+        "core/code.hpp", "machines >= kLeastCoded ? kWidest :", "machines >= kLeastCoded ? 7 :"),
     "decode with the wrong row": (
         "log/erasure_coder.cpp", "inverse.begin() + (shard - 1) * k, inverse.begin() + shard * k",
         "inverse.begin(), inverse.begin() + k"),
@@ -135,15 +136,16 @@ OPERATORS_BUGS = {
     "a machine that was away keeps a deleted run": (
         "coordinator/recovery.cpp", "!map.runs.contains(held)) working_set_.need(held);", "false) {}"),
     "a recovery ignores tombstones": (
-        "coordinator/recovery.cpp", "    plan = plan.tombstone(0);\n", "    return;\n"),
+        "coordinator/recovery.cpp", "    plan = plan.tombstone(version.submitted_at);\n", "    return;\n"),
     "a recovery keeps etcd's state": (
         "coordinator/reconcile.cpp", "if (other.orders > plan.orders) {", "if (false) {"),
     "a recovery keeps etcd's epochs": (
-        "coordinator/recovery.cpp", "if (relation == Relation::behind)", "if (true)"),
+        "coordinator/recovery.cpp", "= relation_of(version, present);",
+        "= relation_of(version, present) == Relation::forked ? Relation::forked : Relation::behind;"),
     "a recovery forgets a trim": (
-        "coordinator/recovery.cpp", "  fence(older, plan.fenced_at);\n",
-        "  fence(older, plan.fenced_at);\n"
-        "  for (LogLayout& log : plan.logs) log.trimmed = 0, log.pinned = {};\n"),
+        "coordinator/reconcile.cpp", "    fence(older, at);\n",
+        "    fence(older, at);\n"
+        "    for (LogLayout& log : merged.logs) log.trimmed = 0, log.pinned = {};\n"),
     "recover a current etcd": (
         "coordinator/recovery.cpp", "map.phase == Phase::normal && working_set_.damaged().empty() && unlisted_.empty()",
         "false"),
@@ -161,7 +163,7 @@ OPERATORS_BUGS = {
 # These need a recovery that hears only disks that are behind.
 SHIFTS_BUGS = {
     "reopen a feed whose end absent machines may hide": (
-        "coordinator/proof.cpp", "cluster.disks_missing_since(plan.served.sequence) >= 2", "false"),
+        "coordinator/proof.cpp", "cluster.may_hide_epochs_since(plan.served.sequence)", "false"),
 }
 
 ANALYSTS_BUGS = {

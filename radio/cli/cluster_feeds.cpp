@@ -35,6 +35,7 @@ class ClusterFeed : public radio::FeedWriter {
 ClusterFeeds::ClusterFeeds(ClientSession& session, const radio::Correlator& correlator,
                            std::function<void(radio::Progress)> on_progress, Task on_news)
     : session_(session), correlator_(correlator), on_progress_(std::move(on_progress)), on_news_(std::move(on_news)) {
+  session.await_pulse(kNever, [] { return false; });
   ask();
 }
 
@@ -59,10 +60,17 @@ void ClusterFeeds::report(const Status& status) {
   radio::Progress progress = {.now = session_.loop().now(), .filtered = kForever, .rounds = status.options.rounds};
   for (const LogStatus& log : status.logs) {
     if (log.is_feed) progress.acked[log.name] = log.committed;
+    if (log.source_catches_up) progress.catching_up.insert(log.name);
   }
   if (status.nodes.empty() || progress.acked.empty()) return;  // A coordinator that has only just taken over.
   for (const radio::Input& input : correlator_.inputs) {
     progress.filtered = std::min(progress.filtered, status.nodes.at(input.filter_bank).report.round);
+  }
+  const Plan& plan = session_.view().plan();
+  for (const auto& [feed, source] : plan.options.sources) {
+    const LogStatus& log = status.logs.at(feed);
+    if (log.committed >= plan.rounds_due(feed, status.nodes.at(log.node).report.round, kNever))
+      progress.held_back.insert(log.name);
   }
   on_progress_(std::move(progress));
   on_news_();

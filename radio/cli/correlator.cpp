@@ -113,12 +113,12 @@ int print_graph(const Options& options) {
   plan_array(options, design);
   plan_sky(options, design);
   const Catalog catalog = plan_stages(options, design);
-  const std::string text = radio::write_graph(design);
-  const Graph graph = parse_graph(text, "the graph", catalog);
+  std::string text = radio::write_graph(design);
+  Graph graph = parse_graph(text, "the graph", catalog);
+  design.moving_window = radio::needs_moving_window(radio::Correlator::in(graph));
+  if (design.moving_window) graph = parse_graph(text = radio::write_graph(design), "the graph", catalog);
   const auto correlator = radio::Correlator::in(graph);
   radio::check_fringes(correlator);
-  if (const std::string doubt = doubt_about_channels(correlator); !doubt.empty())
-    fmt::print(stderr, "warning: {}\n", doubt);
   write_fully(STDOUT_FILENO, std::as_bytes(std::span(text)));
   fmt::print(stderr, "{} nodes, {} links, {:g} rounds/s; K integrations take {} + {} K rounds\n", graph.nodes.size(),
              graph.links.size(), graph.rate, correlator.first_slice(0), correlator.integration_rounds);
@@ -169,8 +169,12 @@ void define_night(CLI::App& app, Options& options) {
   app.add_option("--days", options.days, "How long the delay model lasts. Anything later is flagged")
       ->capture_default_str()
       ->check(CLI::Range(1, 400));
+  // Lets an operator change scans and gains during a run; there is no speed to measure. Off, since it adds a feed that
+  // every round waits for. Turn it on for a night that will need orders. See journal/operators-orders.md.
   app.add_flag("--control", design.control, "Add a control feed, so that `operate` can change scans and gains");
   app.add_option("--lead", design.lead_s, "Seconds by which that is ahead of the antennas")->capture_default_str();
+  // Keeps a dead antenna from stalling the graph; the time that this saves was not measured. Off, since samples that
+  // come after their flags are lost. Turn it on for a night with nobody awake. See journal/a-silent-antenna.md.
   app.add_option("--flag-silent", design.flag_silent_s, "Flag an antenna that is silent for so long, until it returns")
       ->type_name("SECONDS")
       ->check(CLI::Range(1.0, 1e6));
@@ -182,6 +186,8 @@ void define_night(CLI::App& app, Options& options) {
                                 "{239.10.0.1+input}:7148'; also with {antenna} and {polarisation}")
                      ->type_name("COMMAND")
                      ->excludes(simulate);
+  // With it, the loss of a head's machine flagged no samples, against up to 0.55 s of them. Off, since each source runs
+  // twice, and both must get the same stream. Turn it on for multicast packets. See journal/sources.md.
   app.add_flag("--standby", design.standby, "Keep a second one running where each feed would go next")->needs(source);
 }
 

@@ -34,6 +34,7 @@ void PacketFlags::add_to(CLI::App& app) {
   auto* file = app.add_option("--pcap", pcap, "Or a capture of them")->type_name("FILE")->excludes(live);
   app.add_option("--port", port, "Take only those in it that went to this port")->needs(file);
   app.add_option("--sender", sender, "Take only those from this host")->type_name("HOST");
+  app.add_option("--station", station, "Take only those with this station's or digitiser's number");
   app.add_option("--patience", patience_s, "Seconds to wait for a late packet")
       ->check(CLI::Range(0.0, 60.0))
       ->capture_default_str();
@@ -46,6 +47,9 @@ void PacketFlags::add_to(CLI::App& app) {
     app.get_option(name)->group("For VDIF");
 
   auto* first = app.add_option("--first-sample", meerkat.first_sample, "The time stamp of round 0");
+  // Keeps the two bits that are otherwise rounded off; what they add to a result was not measured. Off, since it
+  // doubles the frames, and the correlator takes bytes. Turn it on for a graph of your own. See
+  // journal/receiving-packets.md.
   auto* wide = app.add_flag("--wide", meerkat.wide, "Keep all 10 bits, in 16; not for the correlator");
   for (CLI::Option* option :
        {first, wide, app.add_option("--sync-time", sync_time, "Or when the stamps were 0, in UTC")->excludes(first),
@@ -68,11 +72,13 @@ std::unique_ptr<radio::Receiver> PacketFlags::make_receiver(const Graph& graph, 
     throw BadInput("the packets do not say how many samples make a second; give --sample-rate");
   }
   const bool needs_origin = logged && pcap.empty();
+  stream.needs_start = logged && from > 0;
   std::unique_ptr<radio::Depacketiser> depacketiser;
-  // With no correlator to say, VDIF is taken for complex: that errs towards holding more.
+  // With no correlator to say, VDIF is taken for complex until its packets do: that errs towards holding more.
   double sample_bytes = stream.choice.real == true ? 1 : 2;
   if (format == "spead") {
-    const radio::MeerkatOptions options = resolve_meerkat(*this, stream);
+    radio::MeerkatOptions options = resolve_meerkat(*this, stream);
+    options.needs_first_sample = stream.needs_start;
     if (needs_origin && !options.first_sample)
       throw BadInput("say where round 0 is, with --sync-time or --first-sample");
     depacketiser = std::make_unique<radio::MeerkatDepacketiser>(options);
@@ -89,7 +95,7 @@ std::unique_ptr<radio::Receiver> PacketFlags::make_receiver(const Graph& graph, 
       .max_gap = std::chrono::seconds(stream.max_gap_s)};
   const auto only = sender.empty() ? std::nullopt : std::optional(ip_address_of(sender));
   return std::make_unique<radio::Receiver>(
-      radio::ReceiverOptions{round_bytes, from, sequence, pcap.empty(), only, port}, std::move(depacketiser));
+      radio::ReceiverOptions{round_bytes, from, sequence, pcap.empty(), only, port, station}, std::move(depacketiser));
 }
 
 }  // namespace tidelock::cli

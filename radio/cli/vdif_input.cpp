@@ -19,10 +19,21 @@ void convert_standard_input(const radio::VdifOptions& options, int output) {
   fmt::print(stderr, "VDIF thread {}: {} valid frames, {} invalid, {} repeated or too late; {:.1f} rounds flagged\n",
              options.choice.thread, counts.frames, counts.invalid, counts.dropped,
              static_cast<double>(counts.flagged_bytes) / static_cast<double>(options.round_bytes));
+  if (counts.clipped > 0)
+    fmt::print(stderr, "{} frames were flagged since the digitiser clipped too many of their values\n", counts.clipped);
   if (!converter.advice().empty()) fmt::print(stderr, "{}\n", converter.advice());
 }
 
-VdifPipe::VdifPipe(const radio::VdifOptions& options) {
+VdifPipe::VdifPipe(radio::VdifOptions options) {
+  options.needs_start = options.from > 0;
+  // The log's end is asked for while the input is idle, so this waits for the second answer, which is a fresh one.
+  options.is_logged = [logged = logged_, bytes = options.round_bytes](radio::Position position) {
+    const auto is_far_enough = [&] { return position <= radio::position_of_round(logged->end, bytes); };
+    const std::uint64_t fresh = logged->answers + 2;
+    for (int tries = 0; tries < 1000 && !is_far_enough() && logged->answers < fresh; ++tries)
+      std::this_thread::sleep_for(10ms);
+    return is_far_enough();
+  };
   Pipe pipe = make_pipe();
   frames_ = std::move(pipe.reading);
   const auto convert = std::make_shared<std::packaged_task<void()>>([options, end = pipe.writing.release()] {

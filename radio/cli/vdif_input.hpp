@@ -1,6 +1,7 @@
 // VDIF on standard input, as an antenna's frames.
 #pragma once
 
+#include <atomic>
 #include <future>
 
 #include "cli/common/feed_format.hpp"
@@ -14,11 +15,18 @@ void convert_standard_input(const radio::VdifOptions& options, int output);
 
 class VdifPipe final : public Decoder {
  public:
-  explicit VdifPipe(const radio::VdifOptions& options);
+  explicit VdifPipe(radio::VdifOptions options);
   int fd() const override { return frames_.get(); }
   void finish() override { outcome_.get(); }
+  void note_logged(Round end) override { logged_->end = end, ++logged_->answers; }
 
  private:
+  struct Logged {
+    std::atomic<Round> end;
+    std::atomic<std::uint64_t> answers;
+  };
+
+  std::shared_ptr<Logged> logged_ = std::make_shared<Logged>();
   Fd frames_;
   std::future<void> outcome_;
 };

@@ -20,6 +20,7 @@ void Attendant::observe(Progress progress) {
     const auto acked = progress_.acked.find(input.name);
     if (acked == progress_.acked.end()) continue;
     Antenna& antenna = antennas_.try_emplace(input.name, Antenna{.acked = acked->second}).first->second;
+    if (progress_.catching_up.contains(input.name)) antenna.heard_at = progress_.now;
     if (acked->second <= antenna.acked) continue;
     antenna.acked = acked->second;
     antenna.silent_since.reset();
@@ -30,7 +31,8 @@ void Attendant::observe(Progress progress) {
   const bool heard = array_is_heard();
   for (auto& [name, antenna] : antennas_) {
     if (!antenna.stand_in) {
-      watch(name, antenna, heard && antenna.acked < round && progress_.now > antenna.heard_at + kPeriod);
+      const bool is_behind = antenna.acked < round && !progress_.held_back.contains(name);
+      watch(name, antenna, heard && is_behind && progress_.now > antenna.heard_at + kPeriod);
     }
     if (antenna.stand_in) stand_in_for(name, antenna, round);
   }
@@ -54,7 +56,8 @@ bool Attendant::array_is_heard() const {
   for (const auto& [name, antenna] : antennas_) {
     if (antenna.stand_in) continue;
     ++watched;
-    if (progress_.now < antenna.heard_at + limit_ / 2 || antenna.acked >= progress_.rounds) ++heard;
+    const bool has_sent_all = antenna.acked >= progress_.rounds || progress_.held_back.contains(name);
+    if (has_sent_all || progress_.now < antenna.heard_at + limit_ / 2) ++heard;
   }
   return 2 * heard >= watched;
 }
@@ -100,7 +103,7 @@ void Attendant::watch(const std::string& name, Antenna& antenna, bool suspect) {
 void Attendant::stand_in_for(const std::string& name, Antenna& antenna, Round array_round) {
   const Time now = progress_.now;
   const FeedWriter& writer = *antenna.stand_in;
-  const bool back = writer.refused_at() || antenna.acked > writer.end();
+  const bool back = writer.refused_at() || antenna.acked > writer.end() || progress_.catching_up.contains(name);
   if (back || now > antenna.answered_at + kPatience) {
     say_(back ? name + " is back" : name + " may be back, since its log is slow to answer");
     antenna.stand_in.reset();

@@ -139,8 +139,9 @@ class Writer {
     const Node voltages = add_user_stages({name}, design_.voltage_stages, "voltages", input);
     Node filter = {"filter_" + name, voltages.path + hop_};
     node(filter.name, "filter_bank",
-         fmt::format("{}, real = {}, taps = {}, max_delay = {}, lag = {}{}{}", place, design_.real, design_.taps,
-                     max_delay(), filter.path.delay, time_slices(), bandpass_of(input)));
+         fmt::format("{}, real = {}, taps = {}, max_delay = {}, lag = {}{}{}{}", place, design_.real, design_.taps,
+                     max_delay(), filter.path.delay, time_slices(), bandpass_of(input),
+                     design_.moving_window ? ", moving_window = true" : ""));
     link(voltages.name, filter.name, frame_bytes());
     link_control(filter);
     if (design_.spectrum_stages.empty()) return filter;
@@ -237,9 +238,11 @@ class Writer {
                                                               design_.lead_s, design_.flag_silent_s)
                                                 : "";
     node(name, "label",
-         fmt::format("lag = {}, design = {}, polarisations = {}, mount = '{}', telescope = '{}', dish = {}{}",
-                     path.delay, checksum(std::as_bytes(std::span(so_far))), design_.polarisations, design_.mount,
-                     design_.telescope, design_.dish_m, control));
+         fmt::format(
+             "lag = {}, design = {}, polarisations = {}, mount = '{}', telescope = '{}', dish = {}, settling = {}{}",
+             path.delay, checksum(std::as_bytes(std::span(so_far))), design_.polarisations, design_.mount,
+             design_.telescope, design_.dish_m, 1 + divide_up(2 * max_delay(), design_.channels * kSpectraPerRound),
+             control));
     std::size_t frame = sizeof(Label);
     for (std::size_t band = division_.first_band(number); band < division_.first_band(number + 1); ++band) {
       frame += result_bytes(band);

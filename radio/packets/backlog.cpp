@@ -17,17 +17,24 @@ std::optional<Rounds> Backlog::outage_after(Round round) const {
 
 void Backlog::flag_up_to(Position position) {
   if (position <= end_) return;
-  if (end_ == first_ || position - end_ >= outage_bytes_)
+  if (end_ == first_ || position - end_ >= outage_bytes_) {
     outages_.push_back({ready(), divide_up(position, round_bytes_)});
+  } else {  // The worst is forgotten in ten seconds.
+    recent_loss_ =
+        std::min(recent_loss_ + static_cast<double>(position - end_), static_cast<double>(outage_bytes_) / 5);
+    heavy_loss_ = std::min(heavy_loss_ + static_cast<double>(position - end_), static_cast<double>(outage_bytes_));
+  }
   end_ = position;
 }
 
 bool Backlog::append(Buffer values) {
   Stretch stretch{end_, std::move(values)};
   end_ = stretch.end();
+  recent_loss_ = std::max(0.0, recent_loss_ - static_cast<double>(stretch.values.size()) / 100);
+  heavy_loss_ = std::max(0.0, heavy_loss_ - static_cast<double>(stretch.values.size()) / 10);
   if (end_ <= begin_) return true;
   if (bytes_ >= most_bytes_) return false;
-  bytes_ += footprint(stretch.values);
+  bytes_ += stretch.values.size();
   stretches_.push_back(std::move(stretch));
   return true;
 }
@@ -66,7 +73,7 @@ void Backlog::forget_before(Round round) {
   begin_ = std::max(begin_, position_of_round(round, round_bytes_));
   while (!outages_.empty() && outages_.front().end <= round) outages_.pop_front();
   for (; !stretches_.empty() && stretches_.front().end() <= begin_; stretches_.pop_front()) {
-    bytes_ -= footprint(stretches_.front().values);
+    bytes_ -= stretches_.front().values.size();
   }
 }
 

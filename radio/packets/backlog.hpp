@@ -24,6 +24,14 @@ class Backlog {
   // It has had packets, and has no outage among the rounds that it still keeps.
   bool is_unbroken() const { return end_ > first_ && outages_.empty(); }
 
+  // Shorter gaps have lately made up more than 1% of the stream, or 10 ms at once.
+  bool is_lossy() const { return recent_loss_ >= static_cast<double>(outage_bytes_) / 50; }
+
+  // More than 10%, or 50 ms at once.
+  bool is_very_lossy() const { return heavy_loss_ >= static_cast<double>(outage_bytes_) / 10; }
+  bool is_half_full() const { return bytes_ >= most_bytes_ / 2; }
+
+  void set_outage_bytes(Position bytes) { outage_bytes_ = bytes; }
   void flag_up_to(Position position);
   // False if it is full, and has flagged them instead.
   [[nodiscard]] bool append(Buffer values);
@@ -47,9 +55,8 @@ class Backlog {
   Position first_;
   Position begin_;
   Position end_;
+  double recent_loss_ = 0;
+  double heavy_loss_ = 0;
 };
-
-// What it takes to keep a packet's values. The bookkeeping counts, or tiny packets could use up the memory.
-inline std::size_t footprint(const Buffer& values) { return std::max<std::size_t>(values.size(), 256); }
 
 }  // namespace tidelock::radio

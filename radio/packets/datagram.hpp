@@ -35,6 +35,7 @@ struct Signature {
   IpAddress sender;
   std::uint64_t station = 0;
   Position size = 0;
+  std::uint64_t bytes_per_s = 0;  // If the packets have a say in that.
   bool operator==(const Signature&) const = default;
 };
 
@@ -42,7 +43,8 @@ struct Signature {
 struct Samples {
   Position position = 0;
   Signature signature;
-  Buffer values;  // Empty if the digitiser says that they are invalid.
+  Buffer values;      // Empty if the digitiser says that they are invalid.
+  Position wrap = 0;  // If the stamps wrap, it may lie any number of these further on.
 
   Position size() const { return signature.size; }
   Position end() const { return position + size(); }
@@ -60,7 +62,7 @@ struct Tally {
   std::uint64_t foreign = 0;     // Sound, but of another stream.
   std::uint64_t malformed = 0;
   std::uint64_t saturated = 0;  // Samples, which are flagged too.
-  std::string complaint;        // Why the latest of the last four kinds of packet was left out.
+  std::string complaint;        // Why the latest packet was left out, unless it was merely late or repeated.
 
   std::nullopt_t leave_out(std::uint64_t Tally::*kind, std::string why) {
     ++(this->*kind);
@@ -75,6 +77,7 @@ class Depacketiser {
  public:
   virtual ~Depacketiser() = default;
   virtual std::optional<Samples> take(const Datagram& datagram, Tally& tally) = 0;
+  virtual void note_position(Position /*of_the_stream*/) {}  // For stamps that wrap.
   virtual std::string advice() const { return {}; }
 };
 

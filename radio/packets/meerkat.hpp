@@ -10,17 +10,20 @@ struct MeerkatOptions {
   std::optional<std::uint64_t> first_sample;  // The time stamp of round 0. By default, that of the first heap.
   std::uint32_t shift = 2;                    // The low bits that are rounded off, to fit a byte.
   bool wide = false;                          // Keep all the bits instead, in a little-endian 16.
+  bool needs_first_sample = false;            // The feed has rounds, so the first heap may not be its first.
 };
 
 class MeerkatDepacketiser final : public Depacketiser {
  public:
   explicit MeerkatDepacketiser(const MeerkatOptions& options);
   std::optional<Samples> take(const Datagram& datagram, Tally& tally) override;
+  void note_position(Position position) override { near_ = position / (options_.wide ? 2 : 1); }
 
  private:
   Buffer narrow(ByteView packed, Tally& tally) const;
 
   MeerkatOptions options_;
+  Position near_ = 0;  // In samples.
   HeapAssembler assembler_;
   std::array<std::byte, 1024> levels_ = {};  // By code. A flag where it is too large for a byte.
 };

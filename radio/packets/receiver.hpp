@@ -6,8 +6,6 @@
 
 namespace tidelock::radio {
 
-inline constexpr Duration kOutage = 500ms;  // No shorter than the wait that it costs, so that such waits cannot add up.
-
 struct ReceiverOptions {
   std::size_t round_bytes = 4096;
   Round from = 0;
@@ -16,6 +14,7 @@ struct ReceiverOptions {
   // The packets to heed, if not all.
   std::optional<IpAddress> sender;
   std::optional<std::uint16_t> port;
+  std::optional<std::uint64_t> station;
 };
 
 class Receiver {
@@ -29,10 +28,13 @@ class Receiver {
   Receiver(const Receiver&) = delete;
 
   void take(const Datagram& datagram) {
+    format_->note_position(backlog_.end());
     if (datagram.sender != options_.sender.value_or(datagram.sender) ||
         datagram.port != options_.port.value_or(datagram.port)) {
       tally_.leave_out(&Tally::foreign, "it is from another --sender, or to another --port");
     } else if (auto samples = format_->take(datagram, tally_)) {
+      if (const auto station = samples->signature.station; station != options_.station.value_or(station))
+        return void(tally_.leave_out(&Tally::foreign, "it is of --station " + std::to_string(station)));
       sequencer_.add(std::move(*samples), datagram.arrival);
     }
   }

@@ -2,13 +2,23 @@
 
 #include <fmt/format.h>
 
+#include <cmath>
+#include <utility>
+
 namespace tidelock::radio {
 namespace {
 
 constexpr double kReachPackets = 64;
 constexpr std::ptrdiff_t kWitnesses = 4;
-constexpr double kClockTolerance = 1.01;
-constexpr Duration kSignatureLifetime = 1s;  // So that an impostor who came first, or a replaced digitiser, gives way.
+constexpr double kClockTolerance = 1.001;
+constexpr double kJitterSeconds = 0.25;  // Of arrivals, beyond the least delay that has been seen lately.
+constexpr double kLongPathSeconds = 1;
+constexpr Duration kFixLifetime = 10s;
+constexpr std::ptrdiff_t kStreamPackets = kWitnesses - 1;  // So that the second is known before the first is believed.
+constexpr Duration kCandidateLifetime = 1s;                // Of a mere burst.
+constexpr std::size_t kMostCandidates = 64;
+constexpr const char* kAmbiguous = "several streams come here; say which is this feed's, with --sender or --station";
+constexpr const char* kOfAnotherStream = "it is of another sender, station or size than the stream so far";
 
 }  // namespace
 
@@ -25,10 +35,55 @@ bool Sequencer::is_far(const Samples& samples) const {
   return static_cast<double>(samples.position - backlog_.end()) > reach(samples);
 }
 
+// Of a stream that runs on time from that fix.
+double Sequencer::lead(const Samples& samples, Time now, const Fix& fix) const {
+  return static_cast<double>(samples.position - fix.position) / options_.bytes_per_s - to_seconds(now - fix.time);
+}
+
 // Of where the digitiser can have got to.
 double Sequencer::seconds_ahead(const Samples& samples, Time now) const {
-  const double distance = static_cast<double>(samples.position - fix_->position) - reach(samples);
-  return distance / options_.bytes_per_s - kClockTolerance * to_seconds(now - fix_->time);
+  const auto vouches = [&](const Fix& fix) { return std::abs(lead(samples, now, fix)) < to_seconds(options_.max_gap); };
+  if (!has_flowed_ && std::ranges::any_of(expected_, vouches)) return 0;
+  if (is_on_time(samples, now)) return 0;
+  const double drift_s = (kClockTolerance - 1) * to_seconds(now - fix_->time);
+  return lead(samples, now, *fix_) - drift_s - reach(samples) / options_.bytes_per_s;
+}
+
+bool Sequencer::is_on_time(const Samples& samples, Time arrival) const {
+  if (!utc_ || !has_flowed_) return false;  // Before that, the origin itself may be wrong.
+  // One that is far behind may have jumped all the same, so it has to last.
+  const bool has_lasted = refused_ && refused_->time - refused_since_ > kFixLifetime;
+  const double lead_s = lead(samples, arrival, *utc_);
+  return lead_s < kJitterSeconds && -lead_s < (has_lasted ? to_seconds(options_.max_gap) : kLongPathSeconds);
+}
+
+// Clocks drift, so the allowance grows with time. Stamps that have been refused must not grow into it.
+bool Sequencer::has_jumped(const Samples& samples, Time arrival) {
+  if (is_on_time(samples, arrival)) return false;
+  const bool goes_on = refused_ && arrival - refused_->time < kFixLifetime && is_far(samples) &&
+                       std::abs(lead(samples, arrival, *refused_)) < kJitterSeconds / 2;
+  // Arrivals say little of a stream that is outrunning the clock.
+  const double allowed_s = gained_s_ > kJitterSeconds ? to_seconds(options_.hold) : kJitterSeconds;
+  if (!goes_on && seconds_ahead(samples, arrival) <= allowed_s) return false;
+  if (!goes_on) refused_since_ = arrival;
+  if (has_flowed_) refused_ = {samples.position, arrival};
+  return true;
+}
+
+std::string Sequencer::why_early(const Samples& samples) const {
+  const double seconds = static_cast<double>(samples.position - backlog_.end()) / options_.bytes_per_s;
+  return fmt::format("it is {:.0f} s after round {}{}", seconds, backlog_.ready(),
+                     has_flowed_ ? ", and ahead of this host's clock" : "; if that is right, raise --max-gap");
+}
+
+// A packet that was held up says too little, so the one that came soonest is kept, but for what clocks can drift.
+void Sequencer::note_fix(const Samples& samples, Time arrival) {
+  const double lead_s = lead(samples, arrival, *fix_);
+  const double age_s = to_seconds(arrival - fix_->time);
+  if (has_flowed_ && lead_s < -(kClockTolerance - 1) * age_s) return;
+  if (std::exchange(has_flowed_, true)) gained_s_ = std::clamp(gained_s_ + lead_s - age_s / 10, 0.0, 1.0);
+  fix_ = {samples.position, arrival};
+  refused_since_ = arrival;
 }
 
 bool Sequencer::is_witnessed() const {
@@ -37,22 +92,80 @@ bool Sequencer::is_witnessed() const {
   return static_cast<double>(std::next(waiting_.begin(), kWitnesses - 1)->first - first.position) <= reach(first);
 }
 
+void Sequencer::take_rate(const Signature& signature) {
+  if (signature_ || signature.bytes_per_s == 0) return;
+  options_.bytes_per_s = static_cast<double>(signature.bytes_per_s);
+  backlog_.set_outage_bytes(static_cast<Position>(options_.bytes_per_s * to_seconds(kOutage)));
+}
+
+void Sequencer::unwrap(Samples& samples, Time arrival) const {
+  for (const Fix& fix : expected_) {
+    const double wrap_s = static_cast<double>(samples.wrap) / options_.bytes_per_s;
+    const double behind_s = -lead(samples, arrival, fix);
+    const double wraps = std::round(behind_s / wrap_s);
+    if (wraps > 0 && std::abs(behind_s - wraps * wrap_s) < to_seconds(options_.max_gap))
+      samples.position += static_cast<Position>(wraps) * samples.wrap;
+  }
+}
+
+// A receiver that starts while two streams are under way cannot tell which the feed has had, or was meant to.
+void Sequencer::note_candidate(const Samples& samples, Time arrival) {
+  auto candidate = std::ranges::find(candidates_, samples.signature, &Candidate::signature);
+  if (candidate == candidates_.end()) {
+    if (candidates_.size() == kMostCandidates)
+      candidates_.erase(std::ranges::min_element(candidates_, {}, &Candidate::packets));
+    candidate = candidates_.insert(candidates_.end(), {samples.signature, arrival});
+  }
+  ++candidate->packets;
+  candidate->heard_at = arrival;
+  std::erase_if(candidates_, [&](const Candidate& each) {
+    return arrival - each.heard_at > std::max(kCandidateLifetime, 3 * (each.heard_at - each.began_at));
+  });
+}
+
+bool Sequencer::is_ambiguous() const {
+  return !signature_ &&
+         std::ranges::count_if(candidates_, [](const Candidate& each) { return each.packets >= kStreamPackets; }) > 1;
+}
+
+// It is not of the one stream that keeps coming.
+bool Sequencer::is_stray(const Samples& samples) const {
+  return !signature_ && std::ranges::any_of(candidates_, [&](const Candidate& each) {
+    return each.packets >= kStreamPackets && each.signature != samples.signature;
+  });
+}
+
 void Sequencer::add(Samples samples, Time arrival) {
   advance(arrival);
   if (done()) return;
+  take_rate(samples.signature);
+  if (!has_flowed_ && samples.wrap > 0) unwrap(samples, arrival);
   const double from_next_s = static_cast<double>(samples.position - backlog_.end()) / options_.bytes_per_s;
   if (samples.end() <= first_ && !signature_) {
     tally_.leave_out(&Tally::before, fmt::format("it is {:.3f} s before round {}", -from_next_s, backlog_.ready()));
-  } else if (signature_ && samples.signature != *signature_ && arrival - latest_ < kSignatureLifetime) {
-    tally_.leave_out(&Tally::foreign, "it is of another sender, station or size than the stream so far");
-  } else if (seconds_ahead(samples, arrival) > to_seconds(options_.hold)) {
-    const char* remedy = signature_ ? "" : "; if that is right, raise --max-gap";
-    tally_.leave_out(&Tally::early,
-                     fmt::format("it is {:.0f} s after round {}{}", from_next_s, backlog_.ready(), remedy));
-  } else if (samples.end() <= backlog_.end() || waiting_.contains(samples.position)) {
+  } else if (is_foreign(samples)) {
+    tally_.leave_out(&Tally::foreign, kOfAnotherStream);
+  } else if (seconds_ahead(samples, arrival) > to_seconds(options_.hold) && has_jumped(samples, arrival)) {
+    tally_.leave_out(&Tally::early, why_early(samples));
+  } else if (static_cast<double>(backlog_.end() - samples.end()) > std::max(reach(samples), options_.bytes_per_s / 2)) {
+    tally_.leave_out(&Tally::stale, fmt::format("it is {:.3f} s before round {}", -from_next_s, backlog_.ready()));
+  } else if (samples.end() <= backlog_.end()) {
     ++tally_.stale;
   } else {
-    waiting_bytes_ += footprint(samples.values);
+    if (!signature_ && !samples.values.empty()) note_candidate(samples, arrival);
+    if (const auto twin = waiting_.find(samples.position); twin != waiting_.end()) {
+      ++tally_.stale;
+      Samples& first = twin->second.samples;
+      const bool differ = !samples.values.empty() && !std::ranges::equal(first.values.view(), samples.values.view());
+      if (!first.values.empty()) {
+        // One of the two has a wrong stamp.
+        if (differ && first.signature == samples.signature) first.values = {};
+        return;
+      }
+      waiting_bytes_ -= twin->second.samples.size();
+      waiting_.erase(twin);
+    }
+    waiting_bytes_ += samples.size();
     const Position position = samples.position;
     waiting_.emplace(position, Waiting{std::move(samples), arrival});
     advance(arrival);
@@ -76,10 +189,18 @@ void Sequencer::finish() {
 // False if it has to go on waiting.
 bool Sequencer::release_or_drop_first(Time now) {
   const auto& [samples, arrival] = waiting_.begin()->second;
+  if (is_foreign(samples)) return drop(waiting_.begin(), &Tally::foreign, kOfAnotherStream), true;
+  if (is_stray(samples))
+    return drop(waiting_.begin(), &Tally::foreign, is_ambiguous() ? kAmbiguous : kOfAnotherStream), true;
+  // The stream has come up to it only now, and nothing has followed on from it.
+  if (latest_ - arrival > options_.patience && !waiting_.contains(samples.end()) && samples.position == backlog_.end())
+    return drop(waiting_.begin()), true;
   if (samples.position > backlog_.end()) {
     const bool overdue =
         now - std::max(latest_, arrival) >= options_.patience || waiting_bytes_ > options_.hold_bytes();
-    if (!overdue || seconds_ahead(samples, now) > 0) return false;
+    if (!overdue) return false;
+    if (has_jumped(samples, arrival)) return drop(waiting_.begin(), &Tally::early, why_early(samples)), true;
+    if (!is_on_time(samples, arrival) && seconds_ahead(samples, now) > 0) return false;
     if (is_far(samples) && !is_witnessed()) {
       if (std::ssize(waiting_) < kWitnesses) return false;
       return drop(waiting_.begin()), true;  // It stands in the way of those that may agree.
@@ -91,13 +212,14 @@ bool Sequencer::release_or_drop_first(Time now) {
 
 void Sequencer::release_first() {
   const auto [samples, arrival] = std::move(waiting_.extract(waiting_.begin()).mapped());
-  waiting_bytes_ -= footprint(samples.values);
+  waiting_bytes_ -= samples.size();
   const Position gap = std::min(samples.position, options_.end) - backlog_.end();
   if (samples.end() <= backlog_.end()) return void(++tally_.stale);
   if (gap > 0) tally_.missing += divide_up(gap, samples.size());
-  if (gap <= 0) fix_ = {samples.position, arrival};  // A lone packet after a gap may be an old one, sent again.
+  if (gap <= 0) note_fix(samples, arrival);  // A lone packet after a gap may be an old one, sent again.
   latest_ = std::max(latest_, arrival);
-  signature_ = samples.signature;
+  take_rate(samples.signature);
+  if (!samples.values.empty()) signature_ = samples.signature;
 
   backlog_.flag_up_to(backlog_.end() + gap);
   if (done()) return;
@@ -110,9 +232,9 @@ void Sequencer::release_first() {
   ++(kept ? tally_.taken : tally_.overflowed);
 }
 
-Sequencer::Queue::iterator Sequencer::drop(Queue::iterator stray) {
-  tally_.leave_out(&Tally::early, "it is far ahead of the stream");
-  waiting_bytes_ -= footprint(stray->second.samples.values);
+Sequencer::Queue::iterator Sequencer::drop(Queue::iterator stray, std::uint64_t Tally::*kind, std::string why) {
+  tally_.leave_out(kind, std::move(why));
+  waiting_bytes_ -= stray->second.samples.size();
   return waiting_.erase(stray);
 }
 

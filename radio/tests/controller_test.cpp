@@ -6,6 +6,7 @@
 
 #include "fake_feeds.hpp"
 #include "radio/correlator/astrometry.hpp"
+#include "radio/correlator/fringes.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -49,6 +50,7 @@ class ControllerTest : public testing::Test {
                                             .ephemeris = make_ephemeris(0, 1)},
                             .channels = 4,
                             .taps = 4,
+                            .held_back = 1030,
                             .inputs = {{"a"}, {"b"}, {"c"}},
                             .control = "control",
                             .integration_rounds = 400};
@@ -173,6 +175,7 @@ TEST_F(ControllerTest, MistakesAreRefused) {
                            "correct a channels=4 gain=1",
                            "correct a channels=2-1 gain=1",
                            "correct a channels=1 delay=0",
+                           "correct all delay=-0.1",
                            "scan now",
                            "scan now x 10 61",
                            "scan now x 10 -91",
@@ -185,6 +188,13 @@ TEST_F(ControllerTest, MistakesAreRefused) {
                            "cancel now x"}) {
     EXPECT_THROW(type(line), BadInput) << line;
   }
+}
+
+TEST_F(ControllerTest, RefusesARateThatIsTooHighBesideItsOpposite) {
+  double rate = 1e-3;
+  while (testing::Value([&] { check_fringes(correlator_, rate); }, testing::Throws<BadInput>())) rate *= 0.9;
+  EXPECT_THROW(type(fmt::format("correct a from=1 delay=0 rate={}", rate)), BadInput);
+  EXPECT_NO_THROW(type(fmt::format("correct a from=1 delay=0 rate={}", rate / 2)));
 }
 
 }  // namespace

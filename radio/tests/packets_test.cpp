@@ -137,10 +137,102 @@ TEST_F(Packets, RoundsThatAreLoggedAlreadyArePassedOver) {
   EXPECT_EQ(tally().before, 5);
 }
 
-TEST_F(Packets, AnotherStationIsNotMixedInUnlessTheFirstHasGone) {
-  send(0), send(1, 111, 7), send(1), wait(1s), send(2, {}, 7);
+TEST_F(Packets, AnotherStationIsNotMixedInEvenIfTheFirstIsSilent) {
+  send(0), send(1, 111, 7), send(1), wait(1h), send(2, 111, 7), send(2);
   EXPECT_THAT(rounds(), ElementsAre(0, 1, 2));
-  EXPECT_EQ(tally().foreign, 1);
+  EXPECT_EQ(tally().foreign, 2);
+}
+
+TEST_F(Packets, NorIfItCameWhileTheFirstPacketsWereWaiting) {
+  send(1), send(2, 111, 7), send(3), wait(1s);
+  EXPECT_THAT(rounds(), ElementsAre(kFlag, 1, kFlag, 3));
+}
+
+TEST_F(Packets, StampsThatHaveJumpedAheadAreNotBelievedHoweverLongTheyLast) {
+  stream(0, 100);
+  for (Position number = 100; number < 1'000'000; ++number) wait(1ms), send(number + 500, 111);
+  stream(1'000'000, 1'000'600);
+  first = 1'000'000;
+  EXPECT_THAT(flagged(), ElementsAre());
+  EXPECT_EQ(tally().taken, 700);
+  EXPECT_EQ(tally().early, 999'900);
+}
+
+TEST_F(Packets, ALossInABurstThatWasHeldUpIsNoJump) {
+  stream(0, 100), wait(2s), send(100), send(101), send(2099), stream(2100, 2200);
+  EXPECT_EQ(ready(), 2200);
+  EXPECT_EQ(tally().early, 0);
+}
+
+TEST_F(Packets, NorIsTheEndOfAQueueThatHasStoodForMinutes) {
+  stream(0, 100), wait(600ms), stream(100, 100'000);
+  receiver->backlog().forget_before(first = 100'000), stream(100'600, 100'700);
+  EXPECT_EQ(ready(), 100'700);
+}
+
+TEST_F(Packets, NorAreStampsThatHaveComeToAgreeWithUtc) {
+  receiver->sequencer().set_origin(now - 30s);
+  stream(0, 100), stream(30'100, 30'200);
+  EXPECT_EQ(ready(), 30'200);
+}
+
+TEST_F(Packets, NorIsAGapInACaptureWhoseTimesAreAllTheSame) {
+  for (Position number = 0; number < 3000; ++number) number < 1000 || number >= 2000 ? send(number) : void();
+  receiver->sequencer().finish();
+  EXPECT_EQ(ready(), 3000);
+  EXPECT_EQ(tally().taken, 2000);
+}
+
+TEST_F(Packets, TwoWithOneStampAndOtherSamplesAreBothLeftOut) {
+  send(0), send(2, 111), send(2), send(1), send(3);
+  EXPECT_THAT(rounds(), ElementsAre(0, 1, kFlag, 3));
+}
+
+TEST_F(Packets, TheWallClockVouchesForALateStartAndForNoLaterJump) {
+  receiver->sequencer().expect(0, now - 1000s);
+  stream(100'000, 100'100);
+  EXPECT_EQ(ready(), 0);
+  stream(1'000'000, 1'000'100), stream(1'005'000, 1'005'100);
+  EXPECT_EQ(ready(), 1'000'100);
+}
+
+TEST_F(Packets, AStreamIsLossyForAWhileAfterMoreThanOneInAHundredWereLost) {
+  for (Position number = 0; number < 20'000; number += 200) stream(number, number + 199), wait(1ms);
+  EXPECT_FALSE(receiver->backlog().is_lossy());
+  for (Position number = 20'000; number < 30'000; number += 50) stream(number, number + 49), wait(1ms);
+  EXPECT_TRUE(receiver->backlog().is_lossy());
+  stream(30'000, 40'000);
+  EXPECT_FALSE(receiver->backlog().is_lossy());
+}
+
+TEST_F(Packets, OfTwoStationsThatAreBothSendingAlreadyNeitherIsChosenByChance) {
+  start(10);
+  for (Position number = 100; number < 2000; ++number) wait(1ms), send(number, 111, 7), send(number);
+  for (Position number = 2000; number < 5000; ++number) wait(1ms), send(number, 111, 7);
+  EXPECT_EQ(tally().taken, 0);
+  EXPECT_THAT(tally().complaint, testing::HasSubstr("--station"));
+}
+
+TEST_F(Packets, AStrayOfAnotherStationDoesNotBecomeTheStream) {
+  start(10), send(99, 111, 7), stream(100, 300);
+  EXPECT_EQ(tally().taken, 200);
+  EXPECT_EQ(flagged().size(), 90);
+}
+
+TEST_F(Packets, OneMarkedInvalidGivesWayToATrueOne) {
+  send(0), send(2, kFlag), send(2), send(1);
+  EXPECT_THAT(rounds(), ElementsAre(0, 1, 2));
+}
+
+TEST_F(Packets, TheWallClockSaysHowOftenStampsHaveWrappedInAnOutage) {
+  constexpr Position kWrap = 1'000'000;
+  receiver->sequencer().expect(0, now - 2700s);
+  for (Position number = 2'700'000; number < 2'700'010; ++number) {
+    const Buffer values = Buffer::copy_of(std::array<std::byte, kBytes>{});
+    receiver->sequencer().add({(number - 3 * kWrap) * kBytes, {.size = kBytes}, values, kWrap * kBytes}, now += 1ms);
+  }
+  wait(1s);
+  EXPECT_EQ(ready(), 2'700'010);
 }
 
 TEST_F(Packets, OnesMarkedInvalidAreFlaggedAtOnce) {
@@ -228,6 +320,16 @@ TEST_F(Spead, AnOldPartIsNotJoinedToANewHeapOfTheSameNumber) {
 TEST_F(Spead, TimeStampsMayWrap) {
   format = MeerkatDepacketiser({.first_sample = kSpeadValueMask - 7});
   EXPECT_EQ(take(packet()).value().position, 24);
+}
+
+TEST_F(Spead, AndAreFollowedThroughEveryWrap) {
+  format.note_position(Position{3} << 48);
+  EXPECT_EQ(take(packet()).value().position, (Position{3} << 48) + 16);
+}
+
+TEST_F(Spead, WhatTheDigitiserClippedIsFlaggedUnderEveryShift) {
+  format = MeerkatDepacketiser({.first_sample = 0, .shift = 4});
+  EXPECT_THAT(values_in(take(packet()).value().values), ElementsAre(kFlag, kFlag, 0, 0, 0, 0, 32, 0));
 }
 
 TEST_F(Spead, OneCutShortOrOfTheOtherPolarisationIsCounted) {

@@ -17,6 +17,20 @@ constexpr const char* kNames[] = {"dusk", "night", "dawn", "noon"};
 bool is_clean(const Status& status, const MachineStatus& /*machine*/) {
   return std::ranges::all_of(status.problems, is_disagreement);
 }
+
+// Whether it has only what a blank machine was given while alone on an emptied etcd, which has since been replaced:
+// graphs, and plans that name no cluster. So it has no round and no checkpoint.
+bool has_only_run_alone(const SimMachine& machine, const ClusterMap& map) {
+  const Drive& drive = machine.computer().drive();
+  bool is_any_unknown = false;
+  for (const std::string& path : drive.paths(PlanFileName::kFolder)) {
+    const auto file = PlanFileName::parse(path.substr(path.find('/') + 1));
+    if (file && file->cluster != 0) return false;
+    is_any_unknown |= file && !map.history.includes(file->version);
+  }
+  const auto is_graph = [](const std::string& path) { return path.find("/graph") != std::string::npos; };
+  return is_any_unknown && std::ranges::all_of(drive.paths("runs/"), is_graph);
+}
 }  // namespace
 
 Operator::Operator(SimCluster& cluster, Ledger& ledger, Outages& outages, Amnesia& amnesia,
@@ -34,6 +48,17 @@ Operator::Operator(SimCluster& cluster, Ledger& ledger, Outages& outages, Amnesi
     const std::string text = draw_small_graph(random_, cluster.machines().size(), 32);
     spdlog::debug("{}", text);
     graphs_.push_back(std::make_shared<Graph>(parse_graph(text, "hunt.toml", cluster.workload().catalog)));
+  }
+  // Such a folder must be refused (journal, bug 170). The operator then does as the agent says, and empties it.
+  for (SimMachine& machine : cluster.machines()) {
+    machine.on_failure = [this, &machine, otherwise = machine.on_failure](const std::string& message) {
+      const auto is_stranger = [this, &machine] { return has_only_run_alone(machine, cluster_.map()); };
+      if (!message.starts_with("this folder has the runs of another cluster") || amnesia_.strikes() < 2 ||
+          !is_stranger())
+        return otherwise(message);
+      ++tally_["folders refused that had only run alone"];
+      world_.after(0s, [=, this, &machine] { is_stranger() ? wipe(machine) : outages_.restart_later(machine); });
+    };
   }
   recover_when_suspended();
 }
@@ -115,19 +140,27 @@ void Operator::submit(const std::string& name, std::shared_ptr<const Graph> grap
   for (const auto& [run, account] : ledger_.accounts()) {
     if (account.name == name && account.has_rounds() && !account.doomed) holder = &account;
   }
-  ask(request, [=, this, &submission, asked_at = world_.now()](const Answer& answer, bool sound) {
+  // On a small cluster, disks that have restarted cannot vouch for one that is unheard.
+  const auto is_disk_awaited = [this, holder] {
+    return holder != nullptr && ledger_.submission(holder->run()).has_met_recovery && !holder->graph()->feeds.empty() &&
+           amnesia_.may_await_a_disk() && cluster_.map().doubts_heard_disks;
+  };
+  ask(request, [=, this, &submission, was_disk_awaited = is_disk_awaited(), asked_at = world_.now()](
+                   const Answer& answer, bool sound) {
     spdlog::warn("SUBMITTED {} as {:x}: {}", name, answer.status.run, answer.refusal);
     submission.answered_at = world_.now();
     submission.run = answer.status.run;
     if (sound && holder != nullptr && !holder->doomed && holder->name == name) {
       const bool resumes = meaning_of(*holder->graph()) == request.meaning;
-      const bool is_barred = answer.refusal.find("takes no more input") != std::string::npos && may_be_barred(*holder);
+      const bool is_barred = answer.refusal.find("takes no more input") != std::string::npos &&
+                             (may_be_barred(*holder) || was_disk_awaited || is_disk_awaited());
       check(is_barred || answer.status.run == (resumes ? holder->run() : 0), "names",
             "{} was neither resumed nor refused", name);
     }
     ++tally_[answer.refusal.empty() ? "submissions confirmed" : "submissions refused"];
     if (answer.status.run == 0 || answer.status.run == request.submission)
-      return;  // Only a resumption undoes anything.
+      return;                                       // Only a resumption undoes anything.
+    if (!ledger_.knows(answer.status.run)) return;  // What a deletion has spared has the name.
     note_order(ledger_.accounts().at(answer.status.run), Verb::submit, asked_at, sound);
   });
 }

@@ -9,6 +9,7 @@ namespace tidelock {
 namespace {
 constexpr Duration kPulsePatience = 350ms;
 constexpr Duration kPulsePatienceIfGone = 70ms;  // One that runs nodes has a quicker pulse.
+constexpr Duration kUnaskedPatience = 1500ms;
 constexpr Duration kTurnLength = 150ms;
 constexpr int kFirstTurns = 8;            // The rest follow each other closely.
 constexpr std::size_t kFewMachines = 20;  // That can all ask etcd at every tick.
@@ -18,12 +19,13 @@ constexpr int kLongestRestPeriods = 12;              // Less than a new coordina
 }  // namespace
 
 CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower,
-                                       const Machine& self)
+                                       const Machine& self, bool store_may_be_a_copy)
     : loop_(loop),
       network_(network),
       store_(store),
       follower_(follower),
       self_(self),
+      is_store_live_(!store_may_be_a_copy),
       ticked_at_(loop.now()),
       heard_at_(loop.now()),
       ticker_(loop, 25ms, [this] { tick(); }) {
@@ -32,11 +34,13 @@ CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& stor
 
 void CoordinatorSession::on_new_map() {
   ticker_.set_period(follower_.map().report_period());
+  is_store_live_ |= followed_ != 0 || follower_.map().coordinator.incarnation == self_.incarnation;
   if (std::exchange(followed_, follower_.map().coordinator.incarnation) != followed_) {
     heard_at_ = loop_.now();
     coordinator_has_store_ = true;
     hung_up_ = false;
     trunk_.reset();
+    clock_lead_.reset();
     if (followed_ != self_.incarnation) deposed_ = 0;  // The role may yet be handed to this agent, with nobody dead.
     pulse_.reset();
     connect();
@@ -86,7 +90,7 @@ void CoordinatorSession::report_now() {
 }
 
 void CoordinatorSession::report(bool urgent) {
-  std::optional<Report> report = make_report();
+  std::optional<Report> report = is_store_live_ ? make_report() : std::nullopt;
   if (!report) return;
   const MachineId coordinator = follower_.map().find_machine(follower_.map().coordinator.name);
   trunk_.reset();
@@ -97,6 +101,7 @@ void CoordinatorSession::report(bool urgent) {
   // Each report is whole, so on a slow path a queue of them would only make all that arrive out of date.
   if (!connection_ || connection_->queued_bytes() > kMostQueuedBytes) return;
   report->urgent = urgent;
+  if (clock_lead_) report->echo_ms = static_cast<std::uint32_t>((loop_.now() + *clock_lead_) / 1ms);
   report->hears_coordinator = loop_.now() - heard_at_ < 4 * follower_.map().report_period();
   report->stall_ms = static_cast<std::uint32_t>(1000 * stall_s_.at(loop_.now()));
   if (loop_.now() - heard_at_ > kRedial) report->unreachable.push_back(followed_);  // Reports may get through one way.
@@ -109,6 +114,7 @@ void CoordinatorSession::receive(const Message& message) {
   heard_at_ = loop_.now();
   hung_up_ = false;
   coordinator_has_store_ = directive.has_store;
+  clock_lead_ = directive.sent_ms * 1ms - loop_.now();
   tolerance_ = directive.tolerance_ms * 1ms;
   if (directive.position == follower_.map().history.now()) on_directive(directive);
 }
@@ -157,9 +163,10 @@ void CoordinatorSession::poll_map() {
     if (std::exchange(store_was_silent_, !answered) != !answered)
       spdlog::warn(answered ? "etcd answers again" : "etcd does not answer");
     if (!answered) return pulse_.reset();
-    if (follower_.map().history.now() != known) return;
+    if (follower_.map().history.now() != known) return is_store_live_ || followed_ == 0 ? void() : poll_pulse();
+    is_store_live_ |= followed_ == 0;  // Whoever it names later has written to it.
     if (followed_ == 0) return take_over();
-    if (!coordinator_has_store_ || loop_.now() - heard_at_ >= turn()) poll_pulse();
+    if (!is_store_live_ || !coordinator_has_store_ || loop_.now() - heard_at_ >= turn()) poll_pulse();
   }));
 }
 
@@ -175,8 +182,23 @@ void CoordinatorSession::poll_pulse() {
   store_.get(kPulseKey, kAbsent, life_.guard([this, asked_at = loop_.now()](const std::optional<Stored>& stored) {
     polling_ = false;
     if (!stored) return pulse_.reset();
+    if (!is_store_live_ && pulse_ && pulse_->first != stored->revision) return connect_afresh();
     if (!pulse_ || pulse_->first != stored->revision) pulse_ = {stored->revision, loop_.now()};
-    if (asked_at - pulse_->second >= patience()) take_over();
+    // One that has not been asked cannot answer, and unless it has hung up, it may only be that etcd is slow.
+    const Duration more = is_store_live_ ? 0ms : turn() + (hung_up_ ? 0ms : kUnaskedPatience);
+    if (asked_at - pulse_->second >= patience() + more) take_over();
+  }));
+}
+
+// The pulse may be of a coordinator that has only just taken over.
+void CoordinatorSession::connect_afresh() {
+  polling_ = true;
+  follower_.refresh(life_.guard([this](bool answered) {
+    polling_ = false;
+    if (!answered || std::exchange(is_store_live_, true)) return;
+    pulse_.reset();
+    connect();
+    report_now();
   }));
 }
 

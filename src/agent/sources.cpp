@@ -11,6 +11,9 @@ constexpr Duration kLeastPause = 100ms;
 constexpr Duration kLongestPause = 10s;  // One that has run for so long has worked.
 constexpr Duration kLongestFreeze = 6s;  // As for a node.
 constexpr Duration kWarmUp = 2s;         // Also how long the coordinator is given to turn to a standby.
+constexpr Duration kStarvation = 500ms;  // Of a head, after which a standby that has the next rounds takes over.
+constexpr Duration kLately = 3s;
+constexpr Duration kLongestLinger = 5s;  // For a standby to start with the new command.
 
 // Says whether the command has that placeholder.
 bool fill_in(std::string& command, std::string_view placeholder, const std::string& value) {
@@ -20,23 +23,29 @@ bool fill_in(std::string& command, std::string_view placeholder, const std::stri
   return found;
 }
 
+// How far `feed` has got, if it has just moved on. It holds nothing, and uses those words for this.
+Round fed_up_to(const SourceProcess& process) { return process.warmth() == Warmth::unable ? process.held().end : 0; }
+
 }  // namespace
 
 void Sources::follow(const Graph& graph) {
   std::vector<Job> wanted;
   for (LogId feed = 0; plan_.state == RunState::running && graph.is_feed(feed) && feed < plan_.logs.size(); ++feed) {
     const Source* source =
-        is_head(feed) || plan_.standby_of(feed) == access_.self ? plan_.source_of(graph, feed) : nullptr;
+        is_head(feed) || plan_.stands_by(access_.self, feed) ? plan_.source_of(graph, feed) : nullptr;
     if (source == nullptr) continue;
-    if (wanted.empty() || !plan_.options.synthetic)
-      wanted.push_back({source->command, {}, plan_.options.synthetic ? plan_.submission : 0});
+    if (!plan_.options.synthetic) {
+      wanted.push_back({source->command, {}, 0, !plan_.options.sources.contains(feed)});
+    } else if (wanted.empty()) {
+      wanted.push_back({source->command, {}, plan_.submission});
+    }
     wanted.back().feeds.push_back(feed);
   }
-  std::erase_if(jobs_, [&](const auto& entry) {
-    if (std::ranges::count(wanted, entry.first) > 0) return false;
-    for (const LogId feed : entry.first.feeds) logs_.admit_source(feed, 0);
-    return true;
-  });
+  for (auto& [job, state] : jobs_) {
+    const Time since = state.outdated_at.value_or(access_.loop.now());
+    state.outdated_at = std::ranges::count(wanted, job) > 0 ? std::nullopt : std::optional(since);
+  }
+  drop_outdated();
   const bool is_resubmitted = std::exchange(submission_, plan_.submission) != plan_.submission;
   for (const Job& job : wanted) {
     State& state = jobs_[job];
@@ -47,13 +56,64 @@ void Sources::follow(const Graph& graph) {
   look();
 }
 
-void Sources::look() {
+// If the head's receiver and its standby were started again together, nobody would have the samples between.
+bool Sources::may_linger(const Job& job, const State& state) const {
+  const LogId feed = job.feeds.front();
+  return plan_.state == RunState::running && !plan_.options.synthetic && plan_.options.sources.contains(feed) &&
+         is_head(feed) && plan_.standbys.contains(feed) && state.process && state.process->warmth() >= Warmth::cold &&
+         access_.loop.now() - *state.outdated_at < kLongestLinger;
+}
+
+bool Sources::awaits_predecessor(const Job& job) const {
+  return std::ranges::any_of(jobs_, [&](const auto& other) {
+    return other.second.outdated_at && other.first != job && other.first.feeds == job.feeds;
+  });
+}
+
+void Sources::drop_outdated() {
+  std::erase_if(jobs_, [&](const auto& entry) {
+    if (!entry.second.outdated_at || may_linger(entry.first, entry.second)) return false;
+    if (entry.second.token == 0) return true;  // It never ran, and its predecessor may still.
+    for (const LogId feed : entry.first.feeds) logs_.admit_source(feed, 0);
+    return true;
+  });
+}
+
+Sources::Jobs Sources::release_receivers() {
+  Jobs receivers = std::exchange(jobs_, {});
+  for (auto& [job, state] : receivers) {
+    const bool prints = state.pump && state.pump->has_taken_any();
+    state.pump.reset();
+    if (prints || job.attends || plan_.options.synthetic) state.process.reset();
+  }
+  std::erase_if(receivers, [](const auto& entry) { return !entry.second.process; });
+  return receivers;
+}
+
+void Sources::adopt(Jobs receivers) {
+  TL_ASSERT(jobs_.empty());
+  jobs_ = std::move(receivers);
+  std::erase_if(jobs_, [&](const auto& entry) { return entry.first.feeds.front() >= plan_.logs.size(); });
   for (auto& [job, state] : jobs_) {
+    logs_.admit_source(job.feeds.front(), state.token);
+    state.supply = {.began_at = access_.loop.now()};
+  }
+}
+
+void Sources::look() {
+  drop_outdated();
+  for (auto& [job, state] : jobs_) {
+    watch_supply(job.feeds.front(), state.supply);
     if (state.process) watch(job, state);
-    const auto takes_more = [&](LogId feed) {
-      return !is_head(feed) || (logs_.head(feed) != nullptr && logs_.head(feed)->end() < plan_.options.rounds);
+    const auto takes_more = [&, attends = job.attends](LogId feed) {
+      const Head* head = logs_.head(feed);
+      return !is_head(feed) || (head != nullptr && (attends || head->end() < plan_.options.rounds));
     };
+    // What failed beside the last head's source may work in its place.
+    if (!state.process && is_head(job.feeds.front()) && std::exchange(state.has_stood_by, false))
+      std::tie(state.restart_at, state.pause) = std::pair(-kNever, 0s);
     if (state.process || plan_.unproven || access_.loop.now() < state.restart_at) continue;
+    if (state.outdated_at || awaits_predecessor(job)) continue;
     if (std::ranges::any_of(job.feeds, takes_more)) start(job, state);
   }
 }
@@ -66,7 +126,9 @@ void Sources::start(const Job& job, State& state) {
   }
   const LogId feed = job.feeds.front();
   state.first = logs_.head(feed) != nullptr ? logs_.head(feed)->end() : plan_.logs[feed].tail.first;
-  state.started_at = access_.loop.now();
+  state.token = order.token;
+  state.started_at = state.heard_at = access_.loop.now();
+  state.has_stood_by = !is_head(feed);
   state.frozen_looks = 0;
   fill_in(order.command, "{node}", order.feeds.front());
   fill_in(order.command, "{run}", plan_.name);
@@ -77,9 +139,10 @@ void Sources::start(const Job& job, State& state) {
   } catch (const Failure& failure) {
     return note_failure(job, state, fmt::format("could not be started: {}", failure.what()));
   }
-  if (is_head(feed))
-    state.pump.emplace(access_, plan_, schedule_age_, feed, *state.process, order.token,
-                       Rounds{printed_from, state.first});
+  if (!is_head(feed)) return;
+  state.pump.emplace(access_, plan_, schedule_age_, feed, *state.process, order.token,
+                     Rounds{printed_from, state.first},
+                     [this, feed] { return logs_.head(feed) != nullptr ? logs_.head(feed)->committed() : 0; });
 }
 
 void Sources::watch(const Job& job, State& state) {
@@ -91,47 +154,99 @@ void Sources::watch(const Job& job, State& state) {
   if (age > kLongestPause || (works && !state.process->ending())) state.failure.clear();
 
   // What a standby prints, or a source that has been one, does not follow on from the log. So it starts again.
+  state.prints |= state.has_printed || (state.pump && state.pump->has_taken_any());
   if (!is_head(feed)) state.pump.reset();
+  state.has_stood_by |= !is_head(feed);
+  const Warmth warmth = state.process->warmth();
+  if (warmth < Warmth::deaf || warmth == Warmth::warm) state.heard_at = access_.loop.now();
   if (!state.pump) {
     state.process->want(is_head(feed) ? 1 : 0);
     state.process->on_printed = [&state](const Buffer&) { state.has_printed = true, state.process->want(0); };
   }
-  if (std::exchange(state.has_printed, false)) return state.process.reset();
+  if (std::exchange(state.has_printed, false) || (is_head(feed) && state.has_stood_by && warmth == Warmth::unable)) {
+    state.pump.reset();
+    return state.process.reset();
+  }
 
   // Counted in looks, since the whole machine may have been frozen.
   state.frozen_looks = state.process->frozen() ? state.frozen_looks + 1 : 0;
   if (state.frozen_looks * kLookPeriod > kLongestFreeze) return note_failure(job, state, "was frozen for too long");
-  if (state.pump && state.pump->is_refused()) return note_failure(job, state, "did not follow on from the log's end");
+  if (state.pump && !state.pump->failure().empty()) return note_failure(job, state, state.pump->failure());
   if (state.pump && !state.pump->is_settled()) return;
   std::optional<std::string> ending = state.process->ending();
   if (!ending) return;
   if (const std::string said = state.process->last_message(); !said.empty()) *ending += ", and last said: " + said;
   const auto is_complete = [&](LogId each) {
-    return logs_.head(each) != nullptr && logs_.head(each)->end() >= plan_.options.rounds;
+    return !job.attends && logs_.head(each) != nullptr && logs_.head(each)->end() >= plan_.options.rounds;
   };
   note_failure(job, state, std::ranges::all_of(job.feeds, is_complete) ? "" : std::move(*ending));
 }
 
+// Flags are no supply, whoever logs them. During a seal all stays as it was, since that may be the reason for it.
+void Sources::watch_supply(LogId feed, Supply& supply) {
+  const Time now = access_.loop.now();
+  const Head* head = logs_.head(feed);
+  if (!is_head(feed)) supply = {.began_at = now};
+  if (head == nullptr) return void(supply.awaited_since = now);
+  const Round samples = head->committed() - plan_.logs[feed].tail.first - head->flagged();
+  if (std::exchange(supply.epoch, head->epoch()) != head->epoch()) supply.samples = 0, supply.awaited_since = now;
+  if (std::exchange(supply.samples, samples) < samples) supply.last_at = supply.awaited_since = now;
+  if (head->commit_wait() > kStarvation / 2) supply.awaited_since = now;
+  supply.committed = head->committed();
+  supply.is_starved = now - supply.awaited_since > kStarvation;
+}
+
 void Sources::note_failure(const Job& job, State& state, std::string failure) {
   if (!failure.empty()) spdlog::warn("the source of {} {}", plan_.logs[job.feeds.front()].title(), failure);
+  if (const Round fed = state.process ? fed_up_to(*state.process) : 0; fed > 0)
+    state.fell_short_at = fed > state.first ? 0 : fed + 1;
+  if (state.pump && state.pump->has_taken_any())
+    state.fell_short_at = state.pump->has_added_any() ? 0 : state.pump->next() + 1;
   state.pump.reset();
   state.process.reset();
   state.failure = std::move(failure);
   // A new receiver would flag the time between, for which a standby has the samples.
-  const bool has_standby = is_head(job.feeds.front()) && plan_.standbys.contains(job.feeds.front());
+  const bool is_head_standby = plan_.standby_of(job.feeds.front()) == access_.self;  // The head has only just come.
+  const bool has_standby = is_head(job.feeds.front()) && plan_.standbys.contains(job.feeds.front()) && !is_head_standby;
   state.pause = std::clamp(2 * state.pause, has_standby ? kWarmUp : kLeastPause, kLongestPause);
   state.restart_at = access_.loop.now() + state.pause;
 }
 
+// Its antenna may be silent. But one that has never supplied anything, or goes on speaking, may know better.
+std::string Sources::complaint(const Job& job, const State& state, LogId feed) const {
+  const Time now = access_.loop.now();
+  const Head* head = logs_.head(feed);
+  if (head == nullptr || head->end() >= plan_.options.rounds) return {};
+  const Time began_at = std::max(state.started_at, state.supply.began_at);
+  const bool is_idle = now - began_at > kLongestPause && state.supply.last_at < began_at;
+  const bool may_be_held_back = job.attends || (state.pump && state.pump->has_taken_any());
+  const bool speaks = now - state.supply.awaited_since > kLately && now - state.process->last_spoke_at() < kLately;
+  return is_idle || (speaks && !may_be_held_back) ? state.process->last_message() : "";
+}
+
 std::vector<SourceReport> Sources::report() const {
+  const Time now = access_.loop.now();
   std::vector<SourceReport> reports;
   for (const auto& [job, state] : jobs_) {
-    const Duration age = state.process ? access_.loop.now() - state.started_at : 0s;
-    const bool is_warm = age > kWarmUp && state.failure.empty() && !state.process->is_cold();
+    if (!state.process && awaits_predecessor(job)) continue;
     for (const LogId feed : job.feeds) {
-      const bool is_idle = age > kLongestPause && logs_.head(feed) != nullptr && logs_.head(feed)->end() == state.first;
-      reports.push_back({feed, state.process ? state.process->pid() : 0, is_warm, state.failure,
-                         is_idle ? state.process->last_message() : ""});
+      SourceReport& report = reports.emplace_back(SourceReport{.feed = feed, .failure = state.failure});
+      report.committed = state.supply.committed;
+      report.is_supplied = now - state.supply.last_at < kLately;
+      report.is_starved = state.supply.is_starved;
+      if (state.prints) report.warmth = Warmth::unable;
+      if (!state.process) continue;
+      report.pid = state.process->pid();
+      if (!state.prints) report.warmth = state.process->warmth();
+      const bool has_begun = report.warmth != Warmth::unsaid || now - state.started_at > kWarmUp;
+      report.is_steady = has_begun && state.failure.empty() && state.frozen_looks == 0;
+      report.stays_deaf = now - state.heard_at > kLongestPause;
+      // A recording that is too short is played again and again, and must not pass for a live antenna.
+      const bool moves_on = fed_up_to(*state.process) > 0 || (state.pump && state.pump->is_catching_up());
+      const Round reached = state.prints && state.pump ? state.pump->next() : fed_up_to(*state.process);
+      report.is_catching_up = moves_on && reached >= state.fell_short_at;
+      if (report.warmth != Warmth::unable) report.held = state.process->held();
+      report.complaint = complaint(job, state, feed);
     }
   }
   return reports;

@@ -12,8 +12,8 @@ class Supervisor {
  public:
   Supervisor(Loop& loop, Host& host, std::shared_ptr<const Graph> graph, const CutShape& shape, const Plan& plan);
 
-  // Exactly these nodes run here from now on. `processes` is the plan's count of those that each has had.
-  void employ(const std::vector<NodeId>& nodes, const std::vector<std::uint32_t>& processes);
+  // Exactly these nodes run here from now on. The plan says what each has been through elsewhere.
+  void employ(const std::vector<NodeId>& nodes, const Plan& plan);
   // Ends the processes, and keeps their last figures.
   void dismiss();
   void assign(NodeId node, const Assignment& assignment, RegionPtr region, Buffer snapshot);
@@ -64,7 +64,10 @@ class Supervisor {
     Time start_at{};
     int frozen_checks = 0;
     Round checked_round = 0;
-    int busy_checks = 0;  // One after another at which it was at work on that same round.
+    Busy checked_busy = Busy::no;
+    int busy_checks = 0;               // One after another at which it was at that same work, in that same round.
+    int most_checks_outside_step = 0;  // After which it went on.
+    Hangs hangs;
     Speedometer speed;
 
     ControlBlock& control() const { return memory->at<ControlBlock>(0); }
@@ -77,7 +80,9 @@ class Supervisor {
   void bury(NodeId node, const NodeExit& exit);
   void back_off(Member& member);
   void replace_frozen();
-  static bool is_spinning(Member& member);
+  static void watch_work(Member& member);
+  double patience_s(NodeId node, const Member& member) const;
+  void replace_stuck(NodeId node, Member& member);
 
   Loop& loop_;
   Host& host_;

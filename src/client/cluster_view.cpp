@@ -12,6 +12,7 @@ constexpr Duration kOpeningPause = 500ms;
 constexpr Duration kAskingPause = 500ms;
 constexpr Duration kRestingPeriodPerLog = 20ms;
 constexpr Duration kHurriedPeriodPerLog = 500us;
+constexpr Duration kStrandedPatience = 15s;
 constexpr std::uint64_t kPollsPerFullRead = 64;
 
 // A recovery notes records that it has seen on some disk, acknowledged or not. No client was told of those.
@@ -21,6 +22,13 @@ Plan without_seen_ends(Plan plan) {
     if (log.tail.successor) log.tail.successor->seen_end = 0;
   }
   return plan;
+}
+
+bool awaits_a_machine(const ClusterRecord& cluster) {
+  for (MachineId id = 0; id < cluster.machines.size(); ++id) {
+    if (!cluster.machines[id].up && cluster.standing(id) == Standing::in_service) return true;
+  }
+  return false;
 }
 
 }  // namespace
@@ -56,18 +64,20 @@ void ClusterView::choose(RunChoice choice) {
   loader_.reset();
   asking_.reset();
   digest_.clear();
+  stranded_since_.reset();
   plan_ = {};
   told_.clear();
-  current_ = deleted_ = is_overruled_ = false;
+  told_under_plan_.clear();
+  current_ = is_plan_current_ = deleted_ = is_overruled_ = is_misnumbered_ = false;
   poll();
 }
 
 void ClusterView::check_run_exists() const {
   if (deleted_) throw Failure("run " + choice_.name + " has been deleted");
-  if (is_overruled_)
+  if (is_overruled_ || (stranded_since_ && loop_.now() - *stranded_since_ > kStrandedPatience))
     throw Failure("the disks disagree on the input of run " + choice_.name +
                   ", and another version has that name now; see `tidelock status`");
-  if (loader_ && loader_->damaged() && plan_.run == 0) {
+  if (loader_ && (loader_->damaged() || is_misnumbered_) && plan_.run == 0) {
     throw Failure("etcd has lost that run's records; `tidelock recover` rebuilds them");
   }
 }
@@ -77,6 +87,11 @@ void ClusterView::hurry() {
   if (!polling_ && loop_.now() >= next_poll_) poll();
   if (current_ && choice_.run != 0 && !deleted_ && !cluster_.open.contains(choice_.run)) ask_to_open(std::nullopt);
   if (store_is_silent_ && plan_.run != 0) ask_for_plan();
+}
+
+bool ClusterView::read_since(Time time) {
+  if (read_at_ < time && !polling_ && (polled_at_ < time || loop_.now() >= polled_at_ + hurried_period())) poll();
+  return read_at_ >= time;
 }
 
 void ClusterView::ask_for_plan() {
@@ -113,6 +128,7 @@ void ClusterView::ask_to_open(std::optional<LogId> feed) {
 void ClusterView::poll() {
   polling_ = true;
   polled_at_ = loop_.now();
+  told_at_poll_ = told_;
   next_poll_ = polled_at_ + resting_period();
   // After a restore, the same revision may have another record.
   if (++polls_ % kPollsPerFullRead == 0 || (loader_ && loader_->has_missed())) revision_ = kAbsent;
@@ -125,6 +141,8 @@ void ClusterView::poll() {
       cluster_ = revision_ == kAbsent ? ClusterRecord{} : decode_record(stored->value);
       current_ = false;
     }
+    if (current_ && is_plan_current_) told_under_plan_ = told_at_poll_;
+    is_plan_current_ &= current_;
     current_ ? finish(true) : locate();
   }));
 }
@@ -132,11 +150,12 @@ void ClusterView::poll() {
 void ClusterView::finish(bool current) {
   polling_ = false;
   current_ = current;
+  if (!store_is_silent_ && (current || plan_.run == 0)) read_at_ = polled_at_;
   if (!current || !plan_.has_started()) next_poll_ = polled_at_ + hurried_period();
 }
 
 void ClusterView::locate() {
-  if (cluster_.phase != Phase::normal) return finish(true);
+  if (cluster_.phase != Phase::normal) return stranded_since_.reset(), finish(true);
   if (choice_.run == 0 && choice_.name.empty()) choice_.run = cluster_.latest;
   if (cluster_.open.contains(choice_.run)) return load(cluster_.open.at(choice_.run));
   if (choice_.run == 0 && choice_.name.empty()) return finish(true);
@@ -184,10 +203,33 @@ bool ClusterView::is_later(const Plan& plan) const {
 // keep their checkpoints. Nothing while the graph is being fetched, which says how far an output runs ahead of a feed.
 std::optional<bool> ClusterView::has_all_told(const Plan& plan) {
   const bool is_descendant = plan.fenced_at == plan_.fenced_at && plan.seen.includes(plan_.stamp());
-  if (plan_.logs.empty() || (is_descendant && !plan_.unproven)) return true;
+  if (plan_.logs.empty() || (is_descendant && !plan_.unproven)) return ends_reach_told(plan);
   if (!is_descendant && has_input_beyond(without_seen_ends(plan_), plan)) return false;
-  const std::vector<Round> ends = common_input_told(plan_, plan);
+  return is_within(told_, common_input_told(plan_, plan), plan);
+}
+
+// A seal that takes the word of old disks, or of an operator, may end an epoch short of what this client has had of it.
+std::optional<bool> ClusterView::ends_reach_told(const Plan& plan) {
+  std::vector<Round> ends;
+  for (LogId feed = 0; feed < std::min(plan_.logs.size(), plan.logs.size()) && plan.logs[feed].is_feed; ++feed) {
+    const Tail& tail = plan_.logs[feed].tail;
+    const auto end = plan.logs[feed].epoch_ends.find(tail.epoch);
+    const bool has_ended = tail.state != TailState::idle && end != plan.logs[feed].epoch_ends.end();
+    ends.push_back(has_ended && plan.fenced_at == plan_.fenced_at ? end->second.round : kForever);
+  }
+  std::map<LogId, Round> read = told_under_plan_;
+  // What it has read since may come from a later epoch of a feed. But then its own log would still have it.
   for (const auto& [log, told] : told_) {
+    if (log < std::min(plan_.logs.size(), plan.logs.size()) && has_cut_off(plan.logs[log], plan_.logs[log], told))
+      read[log] = told;
+  }
+  for (const LogId feed : written_) read.erase(feed);  // Its head will say which rounds are to be sent again.
+  return is_within(read, ends, plan);
+}
+
+std::optional<bool> ClusterView::is_within(const std::map<LogId, Round>& told_of, const std::vector<Round>& ends,
+                                           const Plan& plan) {
+  for (const auto& [log, told] : told_of) {
     if (ends.empty() || told <= (log < ends.size() ? ends[log] : std::ranges::min(ends))) continue;
     if (log < ends.size()) return false;
     const std::shared_ptr<const Graph> graph = graphs_.get(plan.graph);
@@ -201,14 +243,23 @@ void ClusterView::take(Plan plan) {
   choice_.name = plan.name;
   deleted_ |= plan.state == RunState::deleted;
   is_overruled_ = false;
+  // The cluster has gone on without what this client has seen, and no machine is left that could bring that back.
+  const bool has_gone_astray = plan_.run != 0 && !plan.unproven && !plan.seen.includes(plan_.stamp()) &&
+                               !plan_.seen.includes(plan.stamp()) && !awaits_a_machine(cluster_);
+  stranded_since_ = has_gone_astray ? std::optional(stranded_since_.value_or(loop_.now())) : std::nullopt;
   if (deleted_ || !is_later(plan)) return finish(true);
   const std::optional<bool> has_all = has_all_told(plan);
   // Machines that serve an old snapshot may yet be overruled themselves, so only a recovery settles it.
-  is_overruled_ = has_all == false && !plan.unproven && (plan.fenced_at != plan_.fenced_at || plan_.unproven);
+  is_overruled_ = has_all == false && !plan.unproven &&
+                  (plan.fenced_at != plan_.fenced_at || plan_.unproven || plan.seen.includes(plan_.stamp()));
   if (has_all != true) return finish(has_all.has_value());
   if (plan.version.sequence > cluster_.sequence())
     return finish(false);  // It may name machines that have joined since.
+  is_misnumbered_ = !plan.numbering.fits(cluster_.machines);
+  if (is_misnumbered_) return finish(false);
   adopt(std::move(plan));
+  told_under_plan_ = told_at_poll_;
+  is_plan_current_ = true;
   finish(true);
 }
 
@@ -217,6 +268,7 @@ void ClusterView::adopt(Plan plan) {
   plan.machines.resize(std::max(plan.machines.size(), plan_.machines.size()));
   check_plan(plan);
   plan_ = std::move(plan);
+  stranded_since_.reset();
 }
 
 }  // namespace tidelock

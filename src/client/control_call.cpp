@@ -22,10 +22,13 @@ void ControlCall::keep_trying() {
   if (asked_ != 0 && (!connection_ || waited > 200ms)) view_.hurry();
   if (coordinator.incarnation == 0 || (connection_ && asked_ == coordinator.incarnation && waited < kPatience)) return;
 
-  asked_ = coordinator.incarnation;
+  request_.to = asked_ = coordinator.incarnation;
   if (request_.term == 0) request_.term = view_.cluster().history.now().term;
+  if (request_.verb == Verb::set_standing && request_.standing == Standing::forgotten)
+    request_.forgets_disk |= view_.cluster().has_new_disk(view_.cluster().find_machine(request_.machine));
   asked_at_ = view_.loop().now();
   connection_ = view_.network().dial(coordinator.address, Lane::control);
+  connection_->on_progress = [this] { asked_at_ = view_.loop().now(); };
   connection_->on_close = [this](const std::string& reason) {
     last_error_ = reason;
     connection_.reset();

@@ -22,7 +22,8 @@ struct NodeStatus {
   std::string name;
   MachineId machine = 0;
   NodeReport report;  // Its round is the furthest that it has been, which a rewind does not take back.
-  TL_FIELDS(name, machine, report)
+  Round redone = 0;   // At least so many rounds it has run more than once.
+  TL_FIELDS(name, machine, report, redone)
 };
 
 struct LinkStatus {
@@ -49,8 +50,9 @@ struct LogStatus {
   Round flagged = 0;               // At least so many of a feed's rounds have flags for samples that nobody could send.
   int source_pid = 0;              // On the head's machine.
   MachineId standby = kNoMachine;  // Once it is warm.
+  bool source_catches_up = false;  // So its antenna is not silent, though nothing reaches the log.
   TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments, epoch,
-            pinned, flagged, source_pid, standby)
+            pinned, flagged, source_pid, standby, source_catches_up)
 
   bool keeps(Rounds rounds) const { return pinned.covers(rounds.within({0, trimmed})); }
 };

@@ -53,7 +53,11 @@ void Coordinator::receive(Session& session, const Message& message) {
   }
   well_formed(session.connection->queued_bytes() == 0, "a client that does not read");
   const auto request = expect<Request>(message);
+  if (request.to != self_) return sessions_.close(session);
   if (!request.only_reads() && !session.connection->may_write()) return send(*session.connection, Answer{kReadOnlyKey});
+  // With no run, it asks for a pulse, which a coordinator that is alone does not give by itself.
+  if (request.verb == Verb::plan && request.run == 0 && has_recorded_roll_ && session.connection->may_write())
+    store_.put(kPulseKey, Buffer(std::string("+")), kAnyRevision, [](PutResult, Revision) {});
   if (request.verb == Verb::plan) return send(*session.connection, plan_for(request));
   session.request.emplace(loop_, state_, request).on_news = [this] { step_soon(); };
   if (request.verb != Verb::status) step_soon();  // For that, the next step is soon enough, and serves all who ask.
@@ -70,6 +74,7 @@ void Coordinator::hear(Session& session, Report report) {
   if (!map().history.includes(report.position)) return;
   std::erase_if(report.runs, [&](const auto& run) { return !state_.runs.contains(run.first); });
   for (auto& [id, run] : state_.runs) run.hear(report, graphs_.find(id).get());
+  for (const RunId run : report.lacking_files) state_.working_set.need(run);
   const Machine machine = report.machine;
   if (report.urgent) step_soon();
   session.map_sent = std::max(session.map_sent, report.position.sequence);
@@ -142,7 +147,9 @@ void Coordinator::step() {
   }
   if (state_.recovery.is_taking_in()) next.unused_graphs.clear();  // The run that is on its way may have the same.
   if (map().phase == Phase::normal) hand_over_if_better(next, state_.detector);
-  if (static_cast<const ClusterMap&>(next) != map() && !proposing_) propose(std::move(next));
+  const bool has_news = static_cast<const ClusterMap&>(next) != map();
+  has_recorded_roll_ |= !has_news && !state_.detector.calling_roll();
+  if (has_news && !proposing_) propose(std::move(next));
 }
 
 void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost) {
@@ -173,10 +180,13 @@ void Coordinator::pace_reruns() {
   }
   for (auto& [id, run] : state_.runs) {
     const Plan& plan = map().runs.at(id);
-    if (!plan.options.rerun || plan.ended()) continue;
+    if (!plan.borrows() && !plan.is_replay_to_be_mended()) continue;
     run.set_pace(plan, excess);
-    for (const RunId lender : {plan.options.rerun->source, plan.options.rerun->feeds})
-      state_.working_set.want(lender, kLenderLinger);
+    for (const RunId lender : {plan.options.rerun->source, plan.options.rerun->feeds}) {
+      const IndexEntry* entry = state_.index.find(lender);
+      if (plan.borrows() || (entry != nullptr && entry->state != RunState::deleted))
+        state_.working_set.want(lender, kLenderLinger);
+    }
   }
 }
 
@@ -189,7 +199,8 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
                         has_store(),
                         {},
                         state_.recovery.wanted_from(machine),
-                        static_cast<std::uint32_t>(state_.detector.tolerance() / 1ms)};
+                        static_cast<std::uint32_t>(state_.detector.tolerance() / 1ms),
+                        static_cast<std::uint32_t>(loop_.now() / 1ms)};
     for (const auto& [run, open] : state_.runs) {
       const Plan& plan = map().runs.at(run);
       directive.runs[run] =
@@ -290,22 +301,27 @@ void Coordinator::answer(const Question& question, const std::vector<Session*>& 
 void Coordinator::propose(Proposal next) {
   proposing_ = true;
   proposed_on_ = map().history.now();
-  holder_.commit(std::move(next), life_.guard([this](const StoredMap* written, const std::vector<IndexEntry>& entries) {
-    // Otherwise the next pulse finds out what etcd has.
-    if (written == nullptr) return loop_.after(kProposalRetry, life_.guard([this] { proposing_ = false; }));
-    proposing_ = false;
-    if (written->sequence() <= map().sequence()) return;
-    state_.history.note_decision(map(), *written);
-    state_.index.note_written(entries);
-    expected_ = written->history.now();
-  }));
+  const bool has_roll = !state_.detector.calling_roll();
+  holder_.commit(std::move(next),
+                 life_.guard([this, has_roll](const StoredMap* written, const std::vector<IndexEntry>& entries) {
+                   // Otherwise the next pulse finds out what etcd has.
+                   if (written == nullptr)
+                     return loop_.after(kProposalRetry, life_.guard([this] { proposing_ = false; }));
+                   proposing_ = false;
+                   has_recorded_roll_ |= has_roll;
+                   if (written->sequence() <= map().sequence()) return;
+                   state_.history.note_decision(map(), *written);
+                   state_.index.note_written(entries);
+                   expected_ = written->history.now();
+                 }));
 }
 
 void Coordinator::pulse() {
   if (store_calls_ > 0) return;
   if (!state_.detector.gives_way() || map().machines.size() < 2 || loop_.now() - began_at_ < 1s) {
     ++store_calls_;
-    store_.put(kPulseKey, {}, kAnyRevision, life_.guard([this](PutResult, Revision) { --store_calls_; }));
+    store_.put(kPulseKey, Buffer(std::string(has_recorded_roll_ ? "+" : "")), kAnyRevision,
+               life_.guard([this](PutResult, Revision) { --store_calls_; }));
   }
   const Report* own = state_.detector.last_words(map().coordinator.name);
   const auto has_trunks = [](const auto& run) { return !run.second.trunks.empty(); };

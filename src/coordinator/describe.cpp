@@ -1,4 +1,5 @@
 #include "coordinator/describe.hpp"
+#include "coordinator/standbys.hpp"
 
 #include <fmt/format.h>
 #include <fmt/ranges.h>
@@ -20,7 +21,9 @@ std::string names_of(const Plan& plan, const std::vector<MachineId>& ids) {
 
 std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, const LogCount& count) {
   const Tail& tail = plan.logs[log].tail;
-  if (const std::vector<MachineId> absent = reports.may_hide_end_of(tail); !absent.empty()) {
+  const std::vector<MachineId> absent = reports.may_hide_end_of(tail);
+  const bool is_member = absent.size() == 1 && tail.is_being_sealed() && tail.ensemble.includes(absent[0]);
+  if (!absent.empty() && !is_member) {
     return fmt::format(
         "is closed, since the disks of {} may have later rounds, and the recovery has not heard them; bring "
         "them back, or see `tidelock recover --help`",
@@ -29,9 +32,12 @@ std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, c
   const auto is_up = [&](const Holder& holder) { return reports.copy_on(holder, log, tail.epoch) != nullptr; };
   const bool old = std::ranges::all_of(tail.ensemble.holders(), is_up) && !plan.can_vouch(tail.ensemble) &&
                    count.no_copy.end() == count.end && count.end > 0;
+  std::vector<MachineId> away = tail.ensemble.machines();
+  std::erase_if(away, [&](MachineId id) { return plan.machines[id].up; });
+  std::string reason = old ? ", as they have come back with old or empty disks" : "";
+  if (!away.empty()) reason = ", and waits for " + names_of(plan, away);
   return fmt::format("is closed until {} can show where it ends{}; if they never will, see `tidelock seal --help`",
-                     names_of(plan, tail.ensemble.machines()),
-                     old ? ", as they have come back with old or empty disks" : "");
+                     names_of(plan, tail.ensemble.machines()), reason);
 }
 
 LogStatus describe_log(const Plan& plan, const RunSteering& run, LogId log, const LogCount& count) {
@@ -69,6 +75,9 @@ void list_log_problems(const Plan& plan, const RunReports& reports, LogId log, c
     problem("has no copy of rounds " + count.no_copy.to_string() + " on any machine that is up");
   } else if (!count.one_copy.empty()) {
     problem("has only one copy of rounds " + count.one_copy.to_string());
+  } else if (!count.is_full && !count.behind.empty()) {
+    problem("lacks its full redundancy, since what is sent to " + names_of(plan, count.behind) +
+            " is slow to be stored");
   } else if (!count.is_full) {
     problem("is being brought up to its full redundancy");
   }
@@ -89,12 +98,23 @@ void describe_sources(const Plan& plan, const RunReports& reports, Status& statu
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     if (reports.latest(id) == nullptr) continue;
     for (const SourceReport& source : reports.latest(id)->sources) {
-      const bool is_standby = plan.standby_of(source.feed) == id;
-      if (is_standby && source.is_warm) status.logs[source.feed].standby = id;
-      if (plan.logs[source.feed].tail.head() == id) status.logs[source.feed].source_pid = source.pid;
-      if (source.failure.empty() && source.complaint.empty()) continue;
-      const std::string trouble = source.failure.empty() ? "has supplied nothing, and last said: " + source.complaint
-                                                         : "is being started again; it " + source.failure;
+      const MachineId head = plan.logs[source.feed].tail.head();
+      const bool is_standby = head != id && plan.stands_by(id, source.feed);
+      if (is_standby) status.logs[source.feed].standby = warm_standby(plan, reports, source.feed);
+      if (head == id) status.logs[source.feed].source_pid = source.pid;
+      if (head == id) status.logs[source.feed].source_catches_up = source.is_catching_up;
+      const SourceReport* at_head = reports.source(head, source.feed);
+      std::string trouble;
+      if (!source.failure.empty()) {
+        trouble = "is being started again; it " + source.failure;
+      } else if (!source.complaint.empty()) {
+        trouble = "has supplied nothing, and last said: " + source.complaint;
+      } else if (is_standby && source.stays_deaf && at_head != nullptr && at_head->is_supplied &&
+                 (source.warmth == Warmth::deaf || status.logs[source.feed].standby == kNoMachine)) {
+        trouble = source.warmth == Warmth::deaf ? "is getting no packets" : "is missing packets";
+      } else {
+        continue;
+      }
       failures.push_back(fmt::format("the {} of {} on {} {}", is_standby ? "standby source" : "source",
                                      plan.logs[source.feed].title(), plan.machines[id].name, trouble));
     }
@@ -148,7 +168,7 @@ void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteeri
     const std::string& name = graph.nodes[node].name;
     NodeReport report = progress.nodes[node];
     status.started &= report.generation == plan.generation;
-    report.round = progress.furthest[node];
+    report.round = std::max(progress.furthest[node], node < plan.furthest.size() ? plan.furthest[node] : 0);
     report.processes = progress.processes[node];
     if (reports.latest(plan.placement[node]) == nullptr) report.pid = 0;
     if (report.frozen && !plan.ended()) status.problems.push_back(fmt::format("node {} is frozen", name));
@@ -158,7 +178,7 @@ void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteeri
                       "off; its machine may be short of memory",
                       name, report.deaths));
     }
-    status.nodes.push_back({name, plan.placement[node], report});
+    status.nodes.push_back({name, plan.placement[node], report, progress.redone[node].count});
   }
 }
 
@@ -169,7 +189,8 @@ std::string why_it_cannot_go_on(const Plan& plan, const Graph& graph, const Clus
   std::vector<MachineId> unheard;
   for (const auto& [id, disk] : cluster.unheard) unheard.push_back(id);
   std::string cause = "disks that were given up may have later rounds";
-  if (unheard.size() >= 2) cause = "the disks of " + names_of(plan, unheard) + " may have later rounds";
+  if (unheard.size() >= 2 || cluster.awaits_lone_disk())
+    cause = "the disks of " + names_of(plan, unheard) + " may have later rounds";
   const bool is_dated = start_time_of(graph).has_value();
   return fmt::format(
       "run {} can be read, but takes no more input, since {}; bring them back, or go on as a new run with "
@@ -203,7 +224,7 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
   status.feed_lag_s = to_seconds(run.feed_lag());
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
-    if (report == nullptr || report->shortage.empty()) continue;
+    if (report == nullptr || report->shortage.empty() || std::ranges::count(plan.placement, id) == 0) continue;
     status.problems.push_back(
         fmt::format("machine {} keeps trying to run its nodes: {}", plan.machines[id].name, report->shortage));
   }
@@ -235,6 +256,9 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
       status.problems.push_back(plan.logs[log].title() +
                                 " has two copies of its three, since only two machines are up");
     }
+    if (run.limits().contains(log) && needs.logs[log].end >= run.limits().at(log))
+      status.problems.push_back(plan.logs[log].title() +
+                                " waits for the graph to read it, since its disks are nearly full");
     status.logs.back().trimmed = run.trimmed(plan, log);
   }
   describe_sources(plan, reports, status);

@@ -10,7 +10,7 @@ constexpr std::uint64_t kBytesAhead = 64 * kMiB;  // Of one node's records.
 
 bool borrows_from(const Plan& plan, RunId run) {
   const std::optional<Rerun>& rerun = plan.options.rerun;
-  return rerun && !plan.ended() && (rerun->source == run || rerun->feeds == run);
+  return plan.borrows() && (rerun->source == run || rerun->feeds == run);
 }
 
 // Why the lender's feeds, or else its outputs, cannot give those rounds.
@@ -82,6 +82,12 @@ std::string why_rerun_fails(const Plan& plan, const Graph& graph, const CutShape
   return {};
 }
 
+bool can_borrow(const Plan& plan, const Graph& graph, const CutShape& shape, const Ties& ties) {
+  if (!plan.ended()) return true;
+  return plan.is_replay_to_be_mended() && ties.source != nullptr && ties.feeds != nullptr && !ties.feeds->unproven &&
+         why_rerun_fails(plan, graph, shape, ties).empty();
+}
+
 void borrow_logs(Plan& plan, const Graph& graph, const CutShape& shape) {
   const Rerun& rerun = *plan.options.rerun;
   for (LogId id = 0; id < plan.logs.size(); ++id) {
@@ -90,6 +96,15 @@ void borrow_logs(Plan& plan, const Graph& graph, const CutShape& shape) {
     const NodeId node = graph.log(id).node;
     const Round first = shape.round_at(node, rerun.cuts[shape.part[node]]);
     log.trimmed = log.tail.first = log.borrowed ? first : std::max(first, rerun.span.first);
+  }
+}
+
+void borrow_earlier_input(Plan& plan, const Graph& graph, const CutShape& shape) {
+  for (LogId id = 0; graph.is_feed(id); ++id) {
+    const NodeId node = graph.log(id).node;
+    LogLayout& log = plan.logs[id];
+    log.trimmed = log.tail.first =
+        std::min(log.trimmed, shape.round_at(node, plan.options.rerun->cuts[shape.part[node]]));
   }
 }
 

@@ -57,9 +57,11 @@ std::vector<MachineId> RunReports::unheard() const {
 }
 
 // Nothing is acknowledged in an epoch until at least two of its members have it on disk, so it takes two to hide one.
+// One of those may be here, and old.
+bool RunReports::may_hide_epochs() const { return unheard().size() >= 2 || cluster_.awaits_lone_disk(); }
+
 std::vector<MachineId> RunReports::may_hide_end_of(const Tail& tail) const {
-  const std::vector<MachineId> unheard = this->unheard();
-  return tail.recovered && unheard.size() >= 2 ? unheard : std::vector<MachineId>{};
+  return tail.recovered && may_hide_epochs() ? unheard() : std::vector<MachineId>{};
 }
 
 }  // namespace tidelock

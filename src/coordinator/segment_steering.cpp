@@ -16,8 +16,17 @@ void SegmentSteering::steer(LogId log, Segment& segment) {
     // A former holder is listed again if it has kept some of what cannot be read without it.
     const RoundSet missing = survey.coverage.readable().missing(kept);
     for (const Holder& stray : missing.empty() ? std::vector<Holder>{} : strays(log, segment)) {
+      if (is_needless(stray, survey)) continue;  // It would be struck off again at once, and so on for ever.
       const auto helps = [&](Rounds run) { return reports_.copy_on(stray, log, segment.epoch)->overlaps(run); };
       if (std::ranges::any_of(missing.runs(), helps)) return segment.holders.push_back(stray);
+    }
+    const auto is_loading = [&](const Holder& holder) {
+      return plan_.machines[holder.machine].up && reports_.copy_on(holder, log, segment.epoch) == nullptr;
+    };
+    if (std::ranges::none_of(segment.holders, is_loading) &&
+        !survey.coverage.with_copies(2).covers(survey.coverage.readable().within(kept))) {
+      for (const Holder& holder : std::span(survey.able).subspan(survey.complete.size()))
+        pressing_repairs[holder.machine].push_back({log, segment.epoch, holder.shard});
     }
   }
   note_losses(log, segment.rounds, survey);

@@ -4,13 +4,14 @@
 
 namespace tidelock {
 namespace {
-constexpr std::size_t kMostOpen = 32;  // Beyond this, a run that has ended waits for its turn.
+constexpr std::ptrdiff_t kMostOpen = 32;  // Of those that have ended. Any more wait for their turn.
 constexpr Duration kWhileNeeded = 200ms;
 constexpr std::size_t kMostChecks = 4;
 constexpr Duration kCheckPause = 250ms;   // Between one and the next, which bounds their load on etcd.
 constexpr Duration kFailoverGrace = 1s;   // Live runs come first.
-constexpr Duration kCheckPatience = 10s;  // With no progress. It is tried again when any machine comes or goes.
+constexpr Duration kCheckPatience = 10s;  // With no progress. It is tried again later.
 constexpr Duration kScrubTurn = 20s;      // At least.
+constexpr Duration kRetryPause = 30s;     // Before the next of those that could not be mended.
 
 // That could each take a copy or a shard. No log is spread over more than the widest code has.
 std::size_t machines_to_spread_over(const ClusterRecord& cluster) {
@@ -69,11 +70,13 @@ void WorkingSet::update(const ClusterMap& map, Proposal& next, const std::functi
   std::set<RunId> wanted{next.latest, scrubbing_};
   for (const auto& [run, until] : wanted_until_) wanted.insert(run);
   for (const auto& [run, opening] : opening_) wanted.insert(run);
+  const auto has_ended = [](const auto& run) { return run.second.ended(); };
   for (const RunId run : wanted) {
     const IndexEntry* entry = index_.find(run);
-    const bool has_room = next.runs.size() < kMostOpen || run == next.latest || borrower_of(run, next) != nullptr ||
-                          needed_.contains(run);
-    if (entry != nullptr && !next.runs.contains(run) && !damaged_.contains(run) && has_room) open(*entry, next);
+    if (entry == nullptr || next.runs.contains(run) || damaged_.contains(run)) continue;
+    const bool has_room = std::ranges::count_if(next.runs, has_ended) < kMostOpen || run == next.latest ||
+                          borrower_of(run, next) != nullptr || needed_.contains(run);
+    if (has_room) open(*entry, next);
   }
 
   needed_.clear();
@@ -91,10 +94,21 @@ void WorkingSet::begin_check(const ClusterMap& map) {
   if (std::exchange(disturbed_at_, disturbed_at) != disturbed_at) next_check_at_ = loop_.now() + kFailoverGrace;
   if (loop_.now() < next_check_at_ || closing_.size() + opening_.size() >= kMostChecks) return;
   next_check_at_ = loop_.now() + kCheckPause;
+  const IndexEntry* unsound = nullptr;
   for (const auto& [run, entry] : index_.entries()) {
     if (map.runs.contains(run) || opening_.contains(run) || damaged_.contains(run)) continue;
     if (is_due(entry, map, disturbed_at)) return void(opening_.try_emplace(run, store_, run));
+    if (entry.sound || entry.state == RunState::deleted) continue;
+    if (unsound == nullptr || entry.checked_at < unsound->checked_at) unsound = &entry;
   }
+  // What stood in the way, such as full disks, can go without any machine coming or going.
+  if (const IndexEntry* last = index_.find(retried_); last != nullptr && last->sound)
+    std::tie(retried_, next_retry_at_) = std::pair(0, loop_.now());  // So the next may well be mended too.
+  if (unsound == nullptr) next_retry_at_ = loop_.now() + kRetryPause;
+  if (loop_.now() < next_retry_at_) return;
+  next_retry_at_ = loop_.now() + kRetryPause;
+  retried_ = unsound->run;
+  opening_.try_emplace(retried_, store_, retried_);
 }
 
 void WorkingSet::pass_scrub_on(const ClusterMap& map, const std::function<Checkup(const Plan&)>& examine) {
@@ -121,10 +135,11 @@ void WorkingSet::open(const IndexEntry& entry, Proposal& next) {
     next.runs[entry.run] = {{entry.run, RunState::deleted, next.machines}, entry.name};
     next.runs[entry.run].submitted_at = entry.submitted_at;
     next.runs[entry.run].leaves_a_fork = entry.leaves_a_fork;
+    next.runs[entry.run].erased = entry.erased;
     return;
   }
   Opening& opening = opening_.try_emplace(entry.run, store_, entry.run).first->second;
-  if (opening.loader.damaged()) {
+  if (opening.loader.damaged() || (opening.plan && !opening.plan->numbering.fits(next.machines))) {
     damaged_.insert(entry.run);
     opening_.erase(entry.run);
   } else if (opening.plan) {

@@ -182,6 +182,8 @@ class GraphReader {
       section.fail("source", fmt::format("'{}' is no input node, so it has no source", node.name), "remove it");
     if (node.is_attended())
       section.fail("source", fmt::format("'{}' is attended, and that is its source", node.name), "remove one of them");
+    // With `standby`, the loss of a head's machine flagged no samples, against up to 0.55 s of them. Off, since the
+    // source runs twice, and both must get the same stream. Turn it on for multicast packets. See journal/sources.md.
     const Source source{section.text("source"), std::get<bool>(section.value({"standby", Kind::boolean, false}))};
     if (source.command.find_first_not_of(" \t\n") == std::string::npos)
       section.fail("source", "the source is empty", "give a command, or remove it");
@@ -265,6 +267,23 @@ Graph parse_graph(std::string_view text, const std::string& path, const Catalog&
   graph.plugins = std::move(plugins);
   graph.text = text;
   return graph;
+}
+
+void read_params_again(Graph& graph, const std::vector<StageType>& types, bool from_plugin) {
+  const Section file = Section::parse(graph.text, "the run's graph");
+  const Section shared = file.table("defaults").table("params");
+  const std::vector<Section> sections = file.tables("node");
+  for (NodeId id = 0; id < graph.nodes.size(); ++id) {
+    NodeSpec& node = graph.nodes[id];
+    const auto type = std::ranges::find(types, node.stage, &StageType::name);
+    if (type == types.end() || node.from_plugin != from_plugin) continue;
+    node.params = read_params(sections.at(id).table("params"), shared, *type);
+    try {
+      if (type->check) type->check(setup_of(graph, id));
+    } catch (const std::exception& refusal) {
+      sections[id].fail("name", fmt::format("stage '{}' cannot run as '{}'", node.stage, node.name), refusal.what());
+    }
+  }
 }
 
 }  // namespace tidelock

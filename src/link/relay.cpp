@@ -8,6 +8,7 @@ namespace {
 
 constexpr Duration kDialPeriod = 5ms;
 constexpr Duration kPatience = 3s;
+constexpr int kMostDoublings = 3;  // The silence may be one long message, which a new connection would begin again.
 constexpr Duration kBeatPerTrunk = 1ms;  // So that the messages which no link insists on take little of a core.
 constexpr Duration kLongestBeat = 20ms;
 
@@ -28,7 +29,7 @@ void Relay::start(RelayJob job) {
   if (!job.region) return;
   Work& work = runs_[job.run];
   work.job = std::move(job);
-  for (const auto& [peer, address] : work.job.peers) {
+  for (const auto& [peer, machine] : work.job.peers) {
     TrunkGauge* gauge = work.job.gauges ? &work.job.gauges->at(peer) : nullptr;
     Trunk& trunk = work.trunks.try_emplace(peer, loop_, work.job.region, gauge).first->second;
     trunk.on_announcement = [&work] { flush(work); };
@@ -48,9 +49,11 @@ void Relay::keep_connected() {
   for (auto& [run, work] : runs_) {
     const RelayJob& job = work.job;
     for (auto& [peer, trunk] : work.trunks) {
-      if (job.self < peer && (!trunk.connected() || now - trunk.heard_at() > kPatience)) {
-        ConnectionPtr connection = network_.dial(job.peers.at(peer), Lane::frames);
-        send(*connection, TrunkHello{run, job.generation, job.self, peer, job.era});
+      const bool is_silent = trunk.connected() && now - trunk.heard_at() > kPatience * (1 << trunk.silences);
+      if (job.self < peer && (!trunk.connected() || is_silent)) {
+        if (is_silent) trunk.silences = std::min(trunk.silences + 1, kMostDoublings);
+        ConnectionPtr connection = network_.dial(job.peers.at(peer).address, Lane::frames);
+        send(*connection, TrunkHello{run, job.generation, job.self, job.peers.at(peer).incarnation, job.era});
         trunk.attach(std::move(connection));
       }
       settled &= trunk.answered();
@@ -66,7 +69,7 @@ void Relay::greet(Caller& caller, const Message& message) {
   callers_.close(caller);
   if (!runs_.contains(hello.run)) return;
   auto& [job, trunks] = runs_.at(hello.run);
-  const bool current = hello.era == job.era && hello.generation == job.generation && hello.to == job.self;
+  const bool current = hello.era == job.era && hello.generation == job.generation && hello.to == job.incarnation;
   if (current && connection->may_write() && trunks.contains(hello.from)) {
     trunks.at(hello.from).attach(std::move(connection));
   }

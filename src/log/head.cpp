@@ -17,12 +17,14 @@ std::unique_ptr<Fanout> Head::open(const Tail& tail, Replica& replica) const {
 }
 
 bool Head::has_room() const {
-  return (end() - committed_) * layout().frame_bytes < kLogWindowBytes && !tail_->backlog_is_full() &&
+  return !is_at_limit() && (end() - committed_) * layout().frame_bytes < kLogWindowBytes && !tail_->backlog_is_full() &&
          !(successor_ && successor_->backlog_is_full());
 }
 
 std::string Head::notice() const {
   const std::string notice = tail_->notice();
+  if (notice.empty() && is_at_limit())
+    return "the disks are nearly full; the feed may go only a little ahead of the graph";
   return notice.empty() && successor_ ? successor_->notice() : notice;
 }
 

@@ -101,17 +101,19 @@ void HeldLog::release(CopyId id) {
   Replica* copy = replica(id);
   if (segment == nullptr || copy == nullptr || !copy->idle()) return;
   TL_ASSERT(segment->holders.size() >= 2 && id.first < layout().tail.epoch);
-  if (std::ranges::count(duties(), id, &Duty::id) > 0) return;
+  if (std::ranges::count(duties(id.first), id, &Duty::id) > 0) return;
   copy->trim(kForever);
   replicas_.erase(id);
 }
 
 // Files that no segment accounts for stay. They hold what was never acknowledged, or what a recovery has not heard of.
 void HeldLog::trim() {
-  const std::vector<Duty> mine = duties();
+  std::vector<CopyId> mine;
+  for (const Duty& duty : duties()) mine.push_back(duty.id());
+  std::ranges::sort(mine);
   for (auto entry = replicas_.begin(); entry != replicas_.end();) {
     auto& [id, replica] = *entry;
-    const bool needed = std::ranges::count(mine, id, &Duty::id) > 0;
+    const bool needed = std::ranges::binary_search(mine, id);
     if (!needed) replica.drop_unwritten();
     TL_ASSERT(saved().trimmed <= layout().trimmed);
     replica.trim(saved().trimmed, saved().pinned);
@@ -119,21 +121,21 @@ void HeldLog::trim() {
   }
 }
 
-std::vector<Duty> HeldLog::duties() const {
+std::vector<Duty> HeldLog::duties(std::optional<Epoch> only) const {
   std::vector<Duty> duties;
-  const auto add = [&](Segment segment, Rounds rounds, const Holder& holder, bool urgent) {
-    if (holder.machine != host_.access.self ||
-        std::ranges::count(duties, CopyId{segment.epoch, holder.shard}, &Duty::id) > 0)
+  std::size_t rivals_from = 0;  // No earlier duty is of the epoch at hand.
+  const auto add = [&](const Segment& segment, Rounds rounds, const Holder& holder, bool urgent) {
+    if (holder.machine != host_.access.self || only.value_or(segment.epoch) != segment.epoch ||
+        std::ranges::count(std::span(duties).subspan(rivals_from), CopyId{segment.epoch, holder.shard}, &Duty::id) > 0)
       return;
-    const RoundSet kept = layout().kept(rounds);
-    segment.rounds = {kept.next(0), rounds.end};
-    duties.push_back({std::move(segment), holder.shard, urgent, kept});
+    Duty& duty = duties.emplace_back(Duty{segment, holder.shard, urgent, layout().kept(rounds)});
+    duty.segment.rounds = {duty.kept.next(0), rounds.end};
   };
   for (const Segment& segment : layout().sealed) {
-    for (const Holder& holder : segment.holders) {
-      if (holder.machine == host_.access.self) add(segment, segment.rounds, holder, false);
-    }
+    rivals_from = duties.size();
+    for (const Holder& holder : segment.holders) add(segment, segment.rounds, holder, false);
   }
+  rivals_from = 0;
   // Of an abandoned tail it need fetch nothing, but must be able to say how far its copy goes.
   for (const Abandoned& old : layout().abandoned) {
     for (const Holder& holder : old.ensemble.holders()) add({old.epoch, {}, {}, old.ensemble.code}, {}, holder, false);
@@ -194,7 +196,13 @@ void HeldLog::wake_readers() {
   for (const Task& task : std::exchange(readers_, {})) task();
 }
 
+void HeldLog::limit(Round end) {
+  if (!head_ || !head_->limit(end)) return;
+  for (AppendSession& writer : writers_) writer.advance();
+}
+
 void HeldLog::tick() {
+  if (head_) head_->tick();
   std::erase_if(writers_, [](const AppendSession& writer) { return writer.closed(); });
   for (AppendSession& writer : writers_) writer.keep_alive();
   if (follower_) follower_->answer();
@@ -231,16 +239,16 @@ Holding HeldLog::holding() const {
   holding.fence_saved = saved().tail.epoch == tail.epoch && saved().tail.is_being_sealed() &&
                         saved().tail.as_segment().is_held_by(host_.access.self);
   holding.has_gone_on = role_.synced_end.first > tail.epoch;
-  holding.has_writers = !std::ranges::all_of(writers_, &AppendSession::closed);
+  holding.has_writers = std::ranges::any_of(writers_, &AppendSession::is_writing);
   holding.flagged = in_tail(role_.flagged);
   for (const AppendSession& writer : writers_) {
     const HostId host = writer.sender().host;
-    if (host != 0 && !writer.closed() && std::ranges::count(holding.senders, host) == 0)
+    if (host != 0 && writer.is_writing() && std::ranges::count(holding.senders, host) == 0)
       holding.senders.push_back(host);
   }
   if (head_)
-    std::tie(holding.heard, holding.in_memory_from, holding.laggard) =
-        std::tuple(head_->heard(), head_->in_memory_from(), head_->laggard());
+    std::tie(holding.heard, holding.in_memory_from, holding.laggard, holding.overdue_end) =
+        std::tuple(head_->heard(), head_->in_memory_from(), head_->laggard(), head_->overdue_end());
   if (const Fanout* next = head_ ? head_->successor() : nullptr; next != nullptr && head_->committed() >= next->first())
     holding.successor_first = next->first();
   const std::optional<std::size_t> member = membership();
@@ -251,6 +259,7 @@ Holding HeldLog::holding() const {
     if (!member || id != CopyId{tail.epoch, tail.ensemble.code.shard_of(*member)}) continue;
     // A write that is still on its way can no longer be acknowledged by this machine, so there is no need to wait.
     holding.fenced = tail.state != TailState::open;
+    if (holding.fenced) holding.files_end = replica.files_end();
     holding.decayed = replica.decayed();
     holding.synced_end = std::max({tail.first, in_tail(role_.synced_end), in_tail(role_.successor_synced_end)});
   }

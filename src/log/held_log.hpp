@@ -72,6 +72,7 @@ class HeldLog {
 
   void follow_layout();
   void tick();
+  void limit(Round end);  // See Head.
   // Deletes its copy of a segment that other machines hold now.
   void release(CopyId id);
 
@@ -82,6 +83,7 @@ class HeldLog {
 
   bool empty() const { return replicas_.empty(); }
   Replica* replica(CopyId id);
+  std::map<CopyId, Replica>& replicas() { return replicas_; }
   Head* head(Epoch epoch) const { return head_ && head_->epoch() == epoch ? head_.get() : nullptr; }
   // Whole committed records from `wanted.first` on, if it is or was the head and still has them in memory.
   Buffers recent(Rounds wanted) const {
@@ -91,7 +93,7 @@ class HeldLog {
   // Runs `task` once, when the head commits more or stops, or within a second or so.
   void await_commit(Task task) { readers_.push_back(std::move(task)); }
 
-  std::vector<Duty> duties() const;
+  std::vector<Duty> duties(std::optional<Epoch> only = std::nullopt) const;
   Holding holding() const;
   const Head* head() const { return head_.get(); }
   bool loading() const;

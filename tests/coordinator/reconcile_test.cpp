@@ -49,6 +49,48 @@ TEST(Reconcile, NoOutputIsTakenFromAVersionThatMayHaveHadOtherInput) {
   }
 }
 
+// The plan's output has a sealed segment and an open tail, and it has trimmed input that the other has not.
+TEST(Reconcile, TheLongerOutputIsTakenThoughTheOtherHistoryHasTrimmedMoreInput) {
+  const auto history = [](std::uint32_t term, Round input_trimmed, Round saved) {
+    Plan plan = version_with({.is_feed = true,
+                              .trimmed = input_trimmed,
+                              .sealed = {{0, {0, 900}}},
+                              .tail = {.first = 900, .state = TailState::idle}},
+                             term);
+    const Tail output{
+        .epoch = make_epoch(2, term), .first = 50, .ensemble = {.members = {{0}, {1}}}, .seen_end = saved};
+    plan.logs.push_back(version_with({.sealed = {{0, {0, 50}}}, .tail = output}, term).logs[0]);
+    plan.machines = {{.up = true}, {.up = true}};
+    return plan;
+  };
+  for (const Round saved : {150, 800}) {
+    Plan plan = history(1, 100, 200);
+    fence(plan, 20);
+    absorb(plan, history(2, 60, saved), 21);
+    EXPECT_EQ(plan.logs[1].tail.epoch, make_epoch(2, saved > 200 ? 2 : 1));
+  }
+}
+
+// The third knew of the second, and neither of them knew of the first.
+TEST(Reconcile, TheLongestOfRivalRetentionsStandsInWhateverOrderTheyMeet) {
+  const auto resumed = [](Plan plan, Position at, Round retain) {
+    plan.version = at;
+    plan.seen.go_on_to(plan.stamp());
+    plan.submitted_at = plan.orders = at.sequence;
+    plan.options.retain = retain;
+    plan.retentions = {{plan.stamp(), retain}};
+    return plan;
+  };
+  const Plan second = resumed({}, {20, 2}, 100);
+  const std::array versions{resumed({}, {10, 1}, 5000), second, resumed(second, {30, 2}, 50)};
+  std::array order{0, 1, 2};
+  do {
+    Plan plan = versions.at(order[0]);
+    for (const int next : {order[1], order[2]}) absorb(plan, versions.at(next), 40);
+    EXPECT_EQ(plan.options.retain, 5000U);
+  } while (std::ranges::next_permutation(order).found);
+}
+
 TEST(Reconcile, DeletingAForkCostsNoCheckpointsOfEpochsThatTheRunHasTrimmedAway) {
   const Plan fork =
       version_with({.is_feed = true, .sealed = {{0, {0, 5}}}, .tail = {.epoch = make_epoch(1, 2), .first = 5}}, 2);
@@ -72,6 +114,68 @@ TEST(Reconcile, AForkIsNotKeptForOutputThatTheRunHasTrimmed) {
   ForkCheck check(process.loop(), process.network());
   check.is_redundant(fork, run, progress);
   EXPECT_TRUE(check.is_redundant(fork, run, progress));
+}
+
+TEST(Reconcile, AVersionThatHasTrimmedMoreGivesWayToOneThatMustKeepThoseRounds) {
+  const auto history = [](std::uint32_t term, Round saved, Round retain) {
+    const Tail tail{.epoch = make_epoch(2, term), .first = saved, .state = TailState::idle};
+    Plan plan =
+        version_with({.trimmed = saved - retain, .sealed = {{make_epoch(1, term), {0, saved}}}, .tail = tail}, term);
+    plan.retentions = {{plan.stamp(), retain}};
+    plan.trimmed_under = retain;
+    return plan;
+  };
+  Plan plan = history(1, 110, 50);
+  const Plan version = history(2, 120, 10);
+  fence(plan, 20);
+  ASSERT_TRUE(have_same_input(version, plan));
+  const std::optional<Plan> merged = joined(plan, version, Relation::behind, 21);
+  ASSERT_TRUE(merged);
+  EXPECT_LE(merged->logs[0].trimmed, 70);
+  EXPECT_EQ(merged->logs[0].least_sure_end(), 120);
+}
+
+// The fork has the first 100 rounds of the run's first epoch, and the run has trimmed all of that.
+struct ATrimmedRun : testing::Test {
+  static constexpr Epoch kShared = make_epoch(1);
+  Plan run = version_with({.is_feed = true, .trimmed = 400, .tail = {.epoch = make_epoch(2, 1), .first = 100}}, 1);
+  Plan fork = version_with({.is_feed = true,
+                            .sealed = {{kShared, {0, 100}}},
+                            .tail = {.epoch = make_epoch(2), .first = 100, .state = TailState::idle},
+                            .last_written = EpochStart{run.stamp()}},
+                           2);
+
+  bool is_fork_redundant() {
+    sim::World world{1, sim::Weather{}};
+    sim::Process& process = world.add_computer("m0").spawn("agent");
+    ForkCheck check(process.loop(), process.network());
+    Progress progress;
+    progress.logs = {{.committed = 500}};
+    check.is_redundant(fork, run, progress);
+    return check.is_redundant(fork, run, progress);
+  }
+};
+
+TEST_F(ATrimmedRun, NeedsNoForkThatHasOnlyItsOwnOldInput) { EXPECT_TRUE(is_fork_redundant()); }
+
+TEST_F(ATrimmedRun, DoesNotStandInForRoundsBeyondWhereItEndedTheirEpoch) {
+  run.logs[0].epoch_ends[kShared] = {.round = 60};
+  EXPECT_TRUE(has_input_beyond(fork, run));
+  EXPECT_FALSE(is_fork_redundant());
+}
+
+TEST(Reconcile, AGuessCastsNoDoubtOnAnEpochThatEndedBeforeIt) {
+  const Plan past = version_with({.is_feed = true, .tail = {.epoch = make_epoch(1)}}, 1);
+  Plan plan = version_with({.is_feed = true,
+                            .trimmed = 400,
+                            .sealed = {{make_epoch(2), {100, 500}}},
+                            .tail = {.epoch = make_epoch(3), .first = 500, .state = TailState::idle},
+                            .epoch_ends = {{make_epoch(1), {100, true}}, {make_epoch(2), {500, true}}},
+                            .end_is_guessed = true},
+                           2);
+  plan.seen.add(past.seen);
+  fence(plan, 20);
+  EXPECT_EQ(relation_of(past, plan), Relation::behind);
 }
 
 }  // namespace

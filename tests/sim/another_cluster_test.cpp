@@ -41,6 +41,72 @@ TEST_F(AnotherCluster, RefusesTheRealDisksAndLeavesThemFitToRecover) {
   expect_to_go_on(input);
 }
 
+TEST_F(AnotherCluster, TheDiskOfAMachineThatRanAloneIsRefused) {
+  cluster.add_machines(1);
+  resume("trial");
+  cut_all_power();
+  SimMachine& lone = cluster.machine("m0");
+  const Drive::Image disk = lone.computer().drive().snapshot();
+  ASSERT_THAT(lone.computer().drive().paths(PlanFileName::kFolder), testing::Not(testing::IsEmpty()));
+  cluster.restore_etcd({});
+  cluster.add_machines(3);
+  world.run_for(1s);
+  resume();
+
+  std::string refusal;
+  lone.on_failure = [&](const std::string& message) { refusal = message; };
+  lone.start();
+  world.run_for(10s);
+  lone.computer().cut_power();
+  EXPECT_THAT(refusal, testing::HasSubstr("another cluster"));
+  EXPECT_TRUE(lone.computer().drive().snapshot() == disk);
+  ASSERT_EQ(cluster.map().phase, Phase::normal);
+  EXPECT_TRUE(feed({0, 100}));
+}
+
+TEST_F(AnotherCluster, ANewDiskThatWasAloneOnAnEmptiedEtcdIsRefusedByTheBackupAndNothingIsLost) {
+  const Etcd::Image backup = begin(3);
+  const std::string input = go_on(500, 'a');
+  cut_all_power();
+  SimMachine& lone = cluster.machine("m0");
+  lone.computer().drive().wipe();
+  restart_with({}, {"m0"});
+  resume("trial");
+
+  std::string refusal;
+  lone.on_failure = [&](const std::string& message) { refusal = message; };
+  restart_with(backup, all());
+  lone.on_failure = {};
+  EXPECT_THAT(refusal, testing::HasSubstr("another cluster"));
+  lone.computer().cut_power();
+  lone.computer().drive().wipe();
+  leave_on(all());
+  recover(3);
+  EXPECT_THAT(names(), testing::ElementsAre("pair"));
+  chosen = {"pair"};
+  expect_whole(input);
+}
+
+TEST_F(AnotherCluster, APlanFromWhenThisClusterHadOneMachineMakesNoStranger) {
+  cluster.add_machines(1);
+  resume();
+  const Drive::Image alone = cluster.machine("m0").computer().drive().snapshot();
+  cluster.add_machines(2);
+  world.run_for(3s);
+  ASSERT_TRUE(cluster.map().is_established);
+
+  cluster.add_machines(1);
+  SimMachine& late = cluster.machine("m3");
+  late.computer().cut_power();
+  for (const auto& [path, bytes] : alone) {
+    if (path.starts_with(PlanFileName::kFolder)) late.computer().drive().plant(path, bytes);
+  }
+  late.on_failure = [](const std::string& message) { ADD_FAILURE() << message; };
+  late.start();
+  world.run_for(3s);
+  EXPECT_EQ(std::ranges::count(cluster.map().machines, true, &Machine::up), 4);
+}
+
 TEST_F(AnotherCluster, ADiskThatJoinedAnEmptyEtcdAndMissedTheRecoveryIsRefused) {
   begin(4);
   cut_all_power();

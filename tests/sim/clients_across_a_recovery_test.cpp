@@ -128,10 +128,9 @@ TEST_F(ClientsAcrossARecovery, GoOnWithoutRecordsThatOnlyAnEarlierRecoveryHadSee
 
   cut_all_power();
   hang_disks(Drive::Hang::nothing);
-  Group others = all();
-  std::erase(others, head.computer().name());
-  restart_with({}, others);
-  recover(2);
+  head.computer().drive().wipe();
+  restart_with({}, all());
+  recover(3);
   ASSERT_TRUE(feed({kCommon, 400}, frames({kCommon, 400}, 'b')));
   world.run_for(1s);
   EXPECT_EQ(of_feed.failure, "");
@@ -154,7 +153,7 @@ TEST_F(ClientsAcrossARecovery, GiveUpIfOldDisksEndAnEpochShortOfWhatTheyWereTold
   ASSERT_TRUE(feed({0, kCommon}, frames({0, kCommon}, 'c')));
   world.run_for(1s);
   std::map<std::string, Drive::Image> old;
-  for (const char* name : {"m0", "m2"}) old[name] = cluster.machine(name).computer().drive().snapshot();
+  for (const std::string& name : all()) old[name] = cluster.machine(name).computer().drive().snapshot();
   follow(of_feed, kFeed);
   follow(of_output, kOutput);
   write({kCommon, 700});
@@ -165,6 +164,8 @@ TEST_F(ClientsAcrossARecovery, GiveUpIfOldDisksEndAnEpochShortOfWhatTheyWereTold
   for (const auto& [name, image] : old) cluster.machine(name).computer().drive().restore(image);
   restart_with({}, {"m0", "m2"});
   recover(2);
+  ASSERT_FALSE(feed({kCommon, 800}, frames({kCommon, 800}, 'b')));
+  leave_on(all());
   ASSERT_TRUE(feed({kCommon, 800}, frames({kCommon, 800}, 'b')));
   world.run_for(5s);
   EXPECT_EQ(of_feed.got.size(), 700 * kFrameBytes);
@@ -173,9 +174,12 @@ TEST_F(ClientsAcrossARecovery, GiveUpIfOldDisksEndAnEpochShortOfWhatTheyWereTold
     EXPECT_THAT(each->failure, HasSubstr("the disks disagree"));
 }
 
-// Only m3's disk hears of a resumption, in which nothing is saved. There is input for more output than there is.
-TEST_F(ClientsAcrossARecovery, ALateDiskWithNoLaterRoundsLeavesAnOutputWhereItEnded) {
-  begin(4);
+// Only one disk hears of a resumption, in which nothing is saved. There is input for more output than there is.
+// The parameter is the number of machines. Among fewer than five, the output has no end until that one is forgotten.
+struct ALateDisk : ClientsAcrossARecovery, testing::WithParamInterface<std::uint32_t> {};
+
+TEST_P(ALateDisk, WithNoLaterRoundsLeavesAnOutputWhereItEnded) {
+  begin(GetParam());
   ASSERT_TRUE(feed({kCommon, 600}, frames({kCommon, 600}, 'c')));
   world.run_for(10s);
   hang_disks(Drive::Hang::writes);
@@ -194,8 +198,9 @@ TEST_F(ClientsAcrossARecovery, ALateDiskWithNoLaterRoundsLeavesAnOutputWhereItEn
   Group group = all();
   std::erase(group, late);
   restart_with({}, group);
-  recover(3);
+  recover(GetParam() - 1);
   order(Verb::stop, "pair");
+  if (GetParam() < 5) set_standing({late}, Standing::forgotten);
   const std::string whole = read(kOutput);
   ASSERT_EQ(whole.size(), (kCommon + kDelay) * kFrameBytes);
 
@@ -207,6 +212,8 @@ TEST_F(ClientsAcrossARecovery, ALateDiskWithNoLaterRoundsLeavesAnOutputWhereItEn
   world.run_for(10s);
   EXPECT_EQ(read(kOutput).size(), whole.size());
 }
+
+INSTANTIATE_TEST_SUITE_P(Machines, ALateDisk, testing::Values(4, 5));
 
 }  // namespace
 }  // namespace tidelock::sim

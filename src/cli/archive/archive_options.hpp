@@ -1,9 +1,8 @@
 // What `audit`, `replay` and `import` share: an archive whose signature has been checked, with the code to run it.
 #pragma once
 
-#include <CLI/CLI.hpp>
-
 #include "archive/audit.hpp"
+#include "cli/command_line.hpp"
 #include "cli/common/span_options.hpp"
 #include "linux/disk/archive_folder.hpp"
 #include "linux/graph/load_graph.hpp"
@@ -28,6 +27,8 @@ struct OpenArchive {
   // are checked as they are read.
   explicit OpenArchive(const ArchiveOptions& options);
 
+  archive::RerunFrom rerun_from() const;  // In this process.
+
   // Prints the verdict, and returns the exit code.
   int report(const Verdict& verdict) const;
 
@@ -42,5 +43,9 @@ struct OpenArchive {
 
 // Shares so many tasks at a time among this machine's cores.
 archive::ForEach all_cores(std::size_t tasks);
+
+// Those in the folder that are no part of that archive. Throws BadInput if it cannot see them all.
+std::vector<std::filesystem::path> unlisted_files(const std::filesystem::path& folder,
+                                                  const archive::Manifest& manifest);
 
 }  // namespace tidelock::cli

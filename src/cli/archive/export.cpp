@@ -8,9 +8,11 @@
 #include "cli/archive/leased_pin.hpp"
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
+#include "cluster/versions.hpp"
 #include "linux/archive/export_notes.hpp"
 #include "linux/archive/worker_process.hpp"
 #include "linux/cluster/saved_observation.hpp"
+#include "linux/disk/stored_plans.hpp"
 #include "linux/graph/stage_code.hpp"
 #include "linux/os/cores.hpp"
 
@@ -29,6 +31,7 @@ struct Options {
   std::string signing_key;
   unsigned checkpoints = 3;
   bool quick = false;
+  bool trust_code = false;
   bool scatter = false;
   unsigned workers = 2;
   std::size_t piece_mib = kPieceBytes / kMiB;
@@ -80,6 +83,8 @@ class Export {
                      " holds an unfinished export of another run or span; ask for that again to "
                      "finish it, or choose a new folder");
     }
+    check_history(observation_->plan());
+    if (span == Span{}) left_out_ = what_is_left_out();
     pieces_ = plan().pieces();
     write_pieces([&](std::size_t piece) { return !notes_.written().contains(piece); });
     if (!options_.scatter) return finish();
@@ -93,14 +98,47 @@ class Export {
 
   bool may_order() const { return is_served_ && access_.key.may_write(); }
 
+  // This process holds the signing key, and whoever has broken into a cluster chooses the code of its runs.
+  bool may_run_again() const { return !options_.quick && (options_.trust_code || !has_foreign_code()); }
+  bool has_foreign_code() const {
+    return !observation_->graph().plugins.empty() || !is_own_code(observation_->graph().built_in);
+  }
+
   // Trimming is held off before the rounds are chosen, or it could overtake the choice.
   void make_plan(const Span& span) {
     if (may_order()) pin_ = LeasedPin::from(session_, span.from, span.end);
     const bool trims = observation_->plan().options.retain != kForever;
     ExportPlan plan =
         plan_export(*observation_, folder_, span, pin_ && trims ? pin_->held().first : 0, options_.piece_mib * kMiB);
-    if (options_.quick || is_large(plan.logs)) plan.stride = observation_->plan().stride;
+    if (!may_run_again() || is_large(plan.logs)) plan.stride = observation_->plan().stride;
+    plan.history = observation_->plan();
+    plan.history.peaks = {};
     notes_.note(plan);
+  }
+
+  // This command's own view keeps to the history that it first saw, but a worker reads whichever it finds.
+  Plan present_plan() const {
+    ClusterAccess access = access_.read_only();
+    access.run = {observation_->plan().name, plan().run};
+    for (;;) {
+      if (options_.cluster.is_stopped()) return stored_plan(access.dir, access.run);
+      try {
+        ClientSession fresh(access);
+        fresh.await_observation();
+        return fresh.view().plan();
+      } catch (const Failure&) {
+        if (!options_.cluster.is_stopped()) throw;
+      }
+    }
+  }
+
+  void check_history(const Plan& now) const {
+    const std::vector<Round> ends = common_input(plan().history, now);
+    for (LogId feed = 0; feed < ends.size(); ++feed) {
+      if (ends[feed] >= plan().logs.at(feed).rounds().end) continue;
+      throw BadInput(options_.folder +
+                     " holds an unfinished export of another version of this run; choose a new folder");
+    }
   }
 
   // The first pin also holds what the run has yet to make.
@@ -172,10 +210,12 @@ class Export {
     const std::size_t kept = read_back();
     write_pieces([&](std::size_t piece) { return !sound_.contains(piece); });
     if (!has_records(folder_, plan().first)) rewrite_start(*observation_, folder_, plan());
+    check_history(present_plan());
     Archive archive = assemble(*observation_, folder_, plan(), sound_);
+    check_for_strays(archive.manifest());
     archive.commit(key_.signer());
     const std::optional<Verdict> verdict =
-        plan().stride != 0 || options_.quick ? std::nullopt : std::optional(run_again(archive));
+        plan().stride != 0 || !may_run_again() ? std::nullopt : std::optional(run_again(archive));
     notes_.discard();
     if (verdict && verdict->is_different()) {
       throw Failure(
@@ -190,8 +230,40 @@ class Export {
     fmt::print(stderr, "signed: {} pieces that were hashed as they were written, and {} that were read back\n{}",
                sound_.size() - kept, kept,
                verdict ? verdict->grounds() : "it has not been run again; `tidelock audit` does that\n");
+    if (has_foreign_code() && !options_.trust_code)
+      fmt::print(stderr, "it has code from the cluster, which an audit runs; if in doubt, audit it as another user\n");
+    fmt::print(stderr, "{}", left_out_);
     fmt::print("{}\n", archive.sha256());
     return 0;
+  }
+
+  // Pieces of an earlier export may have been gathered with this one's. An audit would refuse them.
+  void check_for_strays(const Manifest& manifest) const {
+    const std::vector<std::filesystem::path> strays = unlisted_files(folder_.path(), manifest);
+    for (const std::filesystem::path& path : strays) fmt::print(stderr, "{}\n", path.string());
+    if (!strays.empty()) throw BadInput("those files are no part of this export; take them out, and run it again");
+  }
+
+  // Whoever asks for a whole run may be about to delete it.
+  std::string what_is_left_out() const {
+    const Plan& run = observation_->plan();
+    const Round first = first_round(observation_->graph(), plan().start());
+    std::string text;
+    for (const auto& [name, pin] : run.pins) {
+      if (pin.leased || pin.span.first >= first) continue;
+      text += fmt::format("not in it: pin {}; export that too, with --from {} --to {}\n", name, pin.span.first,
+                          std::min(pin.span.end, plan().end));
+    }
+    for (LogId log = 0; run.ended() && observation_->graph().is_feed(log); ++log) {
+      const Round end = plan().logs[log].end;
+      try {
+        if (observation_->end(log, end + 1) <= end) continue;
+      } catch (const Failure&) {  // It may have more.
+      }
+      return text + fmt::format("not in it: any input beyond the outputs, such as that of {} from round {} on; {}\n",
+                                run.logs[log].title(), end, "`tidelock read --feed` gives it");
+    }
+    return text;
   }
 
   // If it differs, the manifest on disk knows nothing of what this added.
@@ -214,6 +286,7 @@ class Export {
   ExportNotes notes_;
   std::unique_ptr<LeasedPin> pin_;
   std::vector<Piece> pieces_;
+  std::string left_out_;
   std::map<std::size_t, Written> sound_;  // Written or read back by this command. Nothing else is signed.
 };
 
@@ -231,7 +304,16 @@ Action define(CLI::App& app) {
   app.add_option("--until,--rounds", options->span.to, "The same as --to with a round or time")->type_name("R|UTC");
   app.add_option("--sign", options->signing_key, "The key to sign it with (default: this user's own)")
       ->type_name("FILE");
+  // Took 0.15 s and 180 KB for 6,000 rounds of the 900 nodes, against 1.10 s and 39 MB. Off, since the archive is then
+  // not shown to run, and an audit may name only an output. Turn it on when time or room is short. See
+  // journal/what-an-archive-holds.md.
   auto* quick = app.add_flag("--quick", options->quick, "Do not run a small one again, to check it and record more");
+  // Gives a run with plugins, or another release's stages, the check that --quick leaves out; its cost for those was
+  // not measured. Off, since that code could read the signing key. Turn it on if you trust all who could submit to the
+  // cluster. See journal/bug-213-export-runs-the-clusters-code.md.
+  app.add_flag("--trust-code", options->trust_code,
+               "Run a small one again even if that takes code from the cluster, which can then read your signing key")
+      ->excludes(quick);
   app.add_option("--checkpoints", options->checkpoints, "How many places to start at that run adds")
       ->capture_default_str()
       ->check(CLI::Range(0, 10'000))
@@ -245,6 +327,9 @@ Action define(CLI::App& app) {
       ->capture_default_str()
       ->check(CLI::Range(1, 1 << 20))
       ->group(large);
+  // Lets the machines write in parallel with no shared file system; that gain was not measured. Off, since the pieces
+  // must be gathered and the command run again. Turn it on for a large export from such machines. See
+  // journal/exporting-in-pieces.md.
   app.add_flag("--scatter", options->scatter,
                "They share no file system, so each writes to its own folder of that name")
       ->group(large);

@@ -10,6 +10,8 @@
 #include "linux/archive/worker_process.hpp"
 #include "linux/cluster/monitor.hpp"
 #include "linux/disk/file_disk.hpp"
+#include "linux/disk/private_folder.hpp"
+#include "linux/disk/stored_plans.hpp"
 #include "linux/etcd/signed_store.hpp"
 #include "linux/host/linux_host.hpp"
 #include "linux/network/listener.hpp"
@@ -29,11 +31,12 @@ struct Options {
   std::string advertise;
   std::string http = "127.0.0.1:0";
   Bandwidth bandwidth;
+  std::uint64_t spare_bytes = 0;
   unsigned socket_threads = 0;
   bool direct_io = false;
   bool coordinate_only = false;
   bool no_pinning = false;
-  bool encrypt = false;
+  bool no_encrypt = false;
 };
 
 Address advertised(const Options& options, std::uint16_t port) {
@@ -56,25 +59,31 @@ std::string page_url(HostPort http, const Fd& socket, const Address& advertised)
 
 int serve(const Options& options) {
   constexpr std::size_t kLeastDescriptors = 256;
+  constexpr std::size_t kLongestName = 255;
   if (options.name.empty()) throw BadInput("--name is empty; give each machine a name of its own");
+  // Every machine's are in the cluster's record, which is one value in etcd.
+  if (std::max({options.name.size(), options.advertise.size()}) > kLongestName)
+    throw BadInput(fmt::format("--name and --advertise may have at most {} characters", kLongestName));
   const ClusterKey key = ClusterKey::load(options.key_file);
   if (!key.may_write()) throw BadInput("an agent needs the cluster's full key, and this one is read-only");
   require_descriptors(kLeastDescriptors);
+  check_format_of_machine(options.dir);
+  make_private(options.dir);
+  allow_plain_peers(options.no_encrypt);
   keep_freed_memory();
   std::signal(SIGPIPE, SIG_IGN);
 
   EventLoop loop;
   for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [&] { loop.stop(); });
-  FileDisk disk(loop, options.dir, options.direct_io ? WriteMode::direct : WriteMode::buffered);
+  FileDisk disk(loop, options.dir, options.direct_io ? WriteMode::direct : WriteMode::buffered, options.spare_bytes);
   SignedStore store(loop, options.etcd, key);
   TcpNetwork network(loop, key);
   const std::vector<std::string> arguments = cluster_arguments({.etcd = options.etcd, .key_file = options.key_file});
   LinuxHost host(loop, key, options.etcd, options.key_file, options.socket_threads);
   WorkerProcesses workers(loop, arguments);
-  network.serve(Lane::archive, std::bind_front(&WorkerProcesses::adopt, &workers));
   EventLoop door_loop;  // So that strangers cost the agent's loop nothing.
   Listener listener(door_loop, key, options.listen);
-  if (options.encrypt) listener.demand_encryption();
+  if (options.no_encrypt) listener.waive_encryption();
   for (const Lane lane : {Lane::control, Lane::log, Lane::checkpoint, Lane::echo, Lane::archive, Lane::stripe}) {
     listener.route(lane, network);
   }
@@ -96,6 +105,7 @@ int serve(const Options& options) {
                      .core_set = core_set,
                      .bandwidth = options.bandwidth,
                      .host = this_host()});
+  network.serve(Lane::archive, std::bind_front(&WorkerProcesses::adopt, &workers, agent.incarnation()));
   const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host), [&] {
     return Monitor::glance_at(agent.map(), {options.name, disk.free_bytes(), agent.latencies()});
   });
@@ -115,20 +125,38 @@ Action define(CLI::App& app) {
   app.add_option("--dir", options->dir, "Where to keep logs and checkpoints")->required()->type_name("DIR");
   app.add_option("--listen", options->listen, "The one port that it serves on")->required()->type_name("HOST:PORT");
   app.add_option("--advertise", options->advertise, "How other machines reach it")->type_name("HOST");
-  app.add_flag("--encrypt", options->encrypt, "Encrypt every connection made to it; give this to all agents");
+  // Spares the cipher, which took 2 to 16% more CPU for the 900 nodes, and 14 to 40% for 8 logged feeds. Off, since
+  // whoever can reach the port could take the cluster over. Turn it on only where no stranger has a login or a way onto
+  // the network. See journal/encrypting-between-machines.md and journal/bug-214-local-user-takes-over.md.
+  app.add_flag("--no-encrypt", options->no_encrypt,
+               "Let all who can reach its port take the cluster over, to save CPU; give this to all agents or none");
+  app.add_flag("--encrypt")->description("Encrypt every connection, as it does anyway")->excludes("--no-encrypt");
   app.add_option("--http", options->http, "Where to serve the web page and /metrics (default: a free loopback port)")
       ->type_name("HOST:PORT");
   app.add_option("--network-mbit", options->bandwidth.network_mbit_s,
                  "Mbit/s that its network sustains each way; slower machines are given less")
       ->type_name("N");
   app.add_option("--disk-mb", options->bandwidth.disk_mb_s, "MB/s that its disk syncs, likewise")->type_name("N");
+  // With 3, the busiest thread had a third of the work. Off, since it takes 17% more CPU in all, and a wake-up each
+  // way. Turn it on for links of more than about 8 Gbit/s each way. See journal/thin-links.md.
   app.add_option("--socket-threads", options->socket_threads,
                  "Share the links' sockets among this many threads; for links of more than about 8 Gbit/s each way")
       ->check(CLI::Range(0, 64))
       ->type_name("N");
+  // Leaves room for an etcd on the same disk; there is no speed to measure. Off, since it is room that logs cannot use.
+  // `run` turns it on for its agents. See journal/bug-533-full-disk-kills-the-folders-etcd.md.
+  app.add_option("--spare-bytes", options->spare_bytes)->group("");
+  // Wrote a third faster with one log, and a little slower with many. Off, since buffered writes are simpler and hold
+  // no memory of their own. Turn it on for a few fast logs, if it measures faster on your disks; it was not measured on
+  // cloud machines. See journal/buffered-or-direct-writes.md.
   app.add_flag("--direct-io", options->direct_io, "Write past the page cache, which is faster on some disks");
+  // Keeps the coordinator's work, 0.22 cores among 600 agents, apart from the frames; what that gains was not measured.
+  // Off, since it takes a whole machine. Turn it on for one or two among hundreds. See journal/six-hundred-machines.md.
   app.add_flag("--coordinate-only", options->coordinate_only,
                "Take no nodes or logs, and be the coordinator while up; for hundreds of machines");
+  // Lets a stage's own threads use other cores; that gain was not measured. Off, since a crowded machine's nodes made
+  // 10,331 rounds/s when they took turns on cores, and 4,035 when the kernel scheduled them. Turn it on if a stage
+  // starts threads. See journal/cache-and-cores.md.
   app.add_flag("--no-pinning", options->no_pinning,
                "Never pin nodes to cores, however many there are; for stages with threads");
   return [options] { return serve(*options); };

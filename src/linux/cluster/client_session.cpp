@@ -1,6 +1,7 @@
 #include "linux/cluster/client_session.hpp"
 
 #include <fmt/format.h>
+#include <spdlog/spdlog.h>
 
 #include "coordinator/run_requests.hpp"
 #include "core/codec.hpp"
@@ -13,6 +14,13 @@ namespace tidelock {
 namespace {
 constexpr const char* kNoLatestRun =
     "this cluster has no observation; submit a graph first, or name an import or a replay with --run";
+constexpr Duration kFolderCheckPeriod = 1s;
+constexpr Duration kPulsePollPeriod = 20ms;
+constexpr Duration kFirstPulseRequest = 200ms;
+constexpr Duration kPulseRequestPeriod = 1s;  // Too seldom to keep others from taking over.
+constexpr Duration kPulsePatience = 10s;
+// Anybody may listen where a dead agent did, and pass for one with another key or version. A failover takes less.
+constexpr Duration kRefusalPatience = 3s;
 }  // namespace
 
 ClientSession::ClientSession(const ClusterAccess& access, EventLoop* shared_loop)
@@ -41,11 +49,52 @@ void ClientSession::run_for(Duration duration) {
   run_until([] { return false; }, duration);
 }
 
-void ClientSession::await_store(Duration timeout) {
-  if (run_until([&] { return view_.store_answered(); }, timeout)) return;
+void ClientSession::check_folder_is_served() const {
   if (ClusterLocation{dir_}.is_stopped())
     throw Failure("the cluster in " + dir_ + " is not running; `tidelock run` starts it");
+}
+
+void ClientSession::await_store(Duration timeout) {
+  if (run_until([&] { return view_.store_answered(); }, timeout)) return;
+  check_folder_is_served();
   throw Failure("cannot reach " + store_.last_error());
+}
+
+// The copy may have been given agents of its own since the view was read.
+void ClientSession::refresh_view(Duration timeout) {
+  const Time asked_at = loop_.now();
+  if (!run_until([&] { return view_.read_since(asked_at); }, timeout))
+    throw Failure("cannot reach " + store_.last_error());
+}
+
+void ClientSession::await_pulse(Duration timeout, const std::function<bool()>& may_ask) {
+  // A folder's etcd is its own, and a source has been given its agent's.
+  if (!may_write_ || !dir_.empty() || SourceEnvironment::of_this_process() != nullptr) return;
+  const Time began = loop_.now();
+  const Lifetime life;
+  std::optional<Revision> first;
+  std::optional<ControlCall> asking;
+  Time ask_at = began + kFirstPulseRequest;
+  for (bool has_warned = false; !has_seen_pulse_;) {
+    bool answered = false;
+    store_.get(kPulseKey, kAbsent, life.guard([&](const std::optional<Stored>& pulse) {
+      if (pulse && !first) first = pulse->revision;
+      has_seen_pulse_ = pulse && pulse->revision != first && !pulse->value.empty();
+      answered = true;
+    }));
+    run_until([&] { return answered; });
+    if (has_seen_pulse_) return refresh_view(timeout);
+    const Duration waited = loop_.now() - began;
+    if (waited >= timeout)
+      throw Failure(first ? "no agent of this cluster answers" : "cannot reach " + store_.last_error());
+    if (waited >= kPulsePatience && !std::exchange(has_warned, true))
+      spdlog::warn("no agent writes to this etcd; waiting for one");
+    if (first && loop_.now() >= ask_at && may_ask()) {
+      ask_at = loop_.now() + kPulseRequestPeriod;
+      asking.emplace(view_, Request{.verb = Verb::plan}, [](const Answer&) {});
+    }
+    run_for(std::clamp<Duration>(waited / 4, kPulsePollPeriod, 500ms));
+  }
 }
 
 void ClientSession::await_observation() {
@@ -53,10 +102,12 @@ void ClientSession::await_observation() {
   const auto has_logs = [&] { return view_.check_run_exists(), view_.is_current() && view_.plan().has_started(); };
   // A client may be started together with the `run` or `submit` that makes its run, or that recovers its folder.
   while (!run_until(has_logs, 5s)) {
+    check_folder_is_served();
     if (view_.cluster().phase == Phase::suspended) throw Failure(kNeedsRecovery);
     if (view_.plan().state == RunState::starting || !view_.is_current() || view_.cluster().phase != Phase::normal)
       continue;
     await_choice(kPatience);
+    if (view_.plan().run == 0 && view_.cluster().is_established) throw BadInput(kNoLatestRun);
     throw Failure(view_.plan().run == 0 ? kNoLatestRun : "run " + view_.plan().name + " ended before it had started");
   }
   check_version();
@@ -71,6 +122,12 @@ LogId ClientSession::await_feed(const std::string& node) {
   if (node.empty() && source == nullptr) throw BadInput("name the input node");
   await_observation();
   const LogId feed = view_.plan().find_log(node.empty() ? source->job.feeds.at(0) : node, true);
+  // A coordinator that is alone marks nobody as down, so any other head may be the original's.
+  await_pulse(kNever, [&] {
+    const Tail& tail = view_.plan().logs[feed].tail;
+    return tail.state == TailState::idle ||
+           view_.plan().machines[tail.head()].incarnation == view_.cluster().coordinator.incarnation;
+  });
   if (source == nullptr) view_.send_as(feed, {.host = this_host()});
   return feed;
 }
@@ -94,10 +151,20 @@ Graph ClientSession::graph(Duration timeout) {
 // The protocols take every closed connection for a passing failure, and would try agents of another version for ever.
 void ClientSession::check_version() {
   const Plan& plan = view_.plan();
-  for (const Member& holder : std::span(plan.logs[loop_.random() % plan.logs.size()].tail.ensemble.members).first(2)) {
+  struct Probes {
+    std::size_t open = 0;
+    Time until;
+    std::string refusal;
+  };
+  const std::vector<Member>& members = plan.logs[loop_.random() % plan.logs.size()].tail.ensemble.members;
+  const auto probes = std::make_shared<Probes>();
+  *probes = {std::min<std::size_t>(members.size(), Code::kMirrors), loop_.now() + kPatience};
+  for (const Member& holder : std::span(members).first(probes->open)) {
     probes_.push_back(network_.dial(plan.machines[holder.machine].address, Lane::log));
-    probes_.back()->on_close = [](const std::string& reason) {
-      if (is_refusal(reason)) throw Failure(reason);
+    probes_.back()->on_close = [this, probes](const std::string& reason) {
+      if (is_refusal(reason)) probes->refusal = reason;
+      if (--probes->open == 0 && !probes->refusal.empty() && loop_.now() < probes->until)
+        throw Failure(probes->refusal);
     };
   }
 }
@@ -105,6 +172,7 @@ void ClientSession::check_version() {
 Status ClientSession::ask(Request request, Duration timeout) {
   await_store(std::min<Duration>(timeout, 10s));
   const bool is_order = request.is_an_order_for_a_run();
+  const Ticker folder_watch(loop_, kFolderCheckPeriod, [this] { check_folder_is_served(); });
   if (request.run != 0 || (!is_order && request.verb != Verb::status)) return call(request, timeout);
   request.run = await_choice(timeout);
   if (request.run != 0 || (!is_order && view_.choice().name.empty())) return call(request, timeout);
@@ -125,13 +193,30 @@ Status ClientSession::ask(Request request, Duration timeout) {
   return status;
 }
 
+Status ClientSession::run_status() {
+  for (const Time deadline = loop_.now() + kPatience; loop_.now() < deadline; run_for(100ms)) {
+    Status status = ask({});
+    if (status.phase == Phase::normal) return status;
+    if (status.phase == Phase::suspended) throw Failure(kNeedsRecovery);
+  }
+  throw Failure("the cluster is still being recovered from its disks");
+}
+
 Status ClientSession::call(const Request& request, Duration timeout) {
+  if (!request.only_reads() || !request.machine.empty()) await_pulse(timeout);
   std::optional<Answer> answer;
   const ControlCall pending(view_, request, [&](Answer given) {
     answer = std::move(given);
     loop_.stop();
   });
-  run_until([&] { return answer || is_refusal(pending.last_error()); }, timeout);
+  std::optional<Time> refused_at;
+  const auto is_refused = [&] {
+    if (was_answered_ || !is_refusal(pending.last_error())) return false;
+    refused_at = refused_at.value_or(loop_.now());
+    return loop_.now() - *refused_at > kRefusalPatience;
+  };
+  run_until([&] { return answer || is_refused(); }, timeout);
+  was_answered_ |= answer.has_value();
   if (!answer && request.verb == Verb::recover && pending.last_error().empty()) {
     const auto up = std::ranges::count(load_map().machines, true, &Machine::up);
     throw Failure(fmt::format("the recovery has not finished; it waits for {} machines, and {} are up",
@@ -185,19 +270,20 @@ StoredMap ClientSession::load_map(Duration timeout) {
   }
 }
 
-void ClientSession::apply_before_agents(const Request& request) {
+void ClientSession::apply_before_agents(const Request& request, const Task& on_accepted) {
   MapStore etcd(store_);
   for (const Time deadline = loop_.now() + kPatience; loop_.now() < deadline;) {
     const StoredMap map = load_map();
     if (map.revision == kAbsent || map.damaged) return;
     Proposal next{map};
-    next.coordinator = {};  // It is gone, and its port may be another cluster's by now.
     next.history.begin_term(loop_.random());
     for (const auto& [run, plan] : map.runs) {
-      if (plan.name != request.name || plan.state == RunState::deleted || !map.is_in_force(plan) || plan.unproven)
-        continue;
+      if (plan.state == RunState::deleted || !map.is_in_force(plan) || plan.unproven) continue;
+      if (request.verb == Verb::stop && run == request.run) stop(next.runs.at(run), next, loop_.unix_time());
+      if (request.verb == Verb::stop || plan.name != request.name) continue;
       if (const std::string refusal = tidelock::submit(request, run, next, loop_.unix_time()); !refusal.empty())
         throw BadInput(refusal);
+      on_accepted();
     }
     std::optional<bool> written;
     etcd.commit(map, next, [&](const std::optional<StoredMap>& result, const auto&) { written = result.has_value(); });

@@ -26,6 +26,12 @@ class ClientSession {
 
   // All of these throw Failure, with one line that says what they waited for.
   void await_store(Duration timeout);
+  // The cluster in a folder ends with the command that started it, and nobody will start it again.
+  void check_folder_is_served() const;
+  // Before anything is changed. A copy of etcd names the original's machines, but no coordinator writes to it.
+  // One that is alone writes only when asked. It is, while `may_ask`.
+  void await_pulse(
+      Duration timeout = kNever, const std::function<bool()>& may_ask = [] { return true; });
   // Until the chosen run has its logs.
   void await_observation();
   // The same, for a client that supplies a feed: as its source, if an agent started it as that, or else as a sender
@@ -35,15 +41,18 @@ class ClientSession {
 
   // About the chosen run, unless the request names one. A refusal is BadInput.
   Status ask(Request request, Duration timeout = kPatience);
+  // The chosen run's status, and never the blank one of a cluster that is out of service.
+  Status run_status();
   // Delivers the graph to the cluster, and returns once the plan has it. The run is then the chosen one. Without a
   // name, it has the graph's.
   Status submit(const Graph& graph, const std::string& name, const RunOptions& options, Duration timeout);
   // The two halves of that.
   Request prepare(const Graph& graph, const std::string& name, const RunOptions& options, Duration timeout);
   Status submit(const Graph& graph, const Request& request, Duration timeout);
-  // For a cluster none of whose agents is running. If the request resumes a run, it goes straight into the plan, or the
-  // agents would go on under the old options until they heard it. A refusal is BadInput.
-  void apply_before_agents(const Request& request);
+  // For a cluster none of whose agents is running. If the request resumes or stops a run, it goes straight into the
+  // plan, or the agents would go on under the old options until they heard it. A refusal is BadInput.
+  void apply_before_agents(
+      const Request& request, const Task& on_accepted = [] {});
   // Waits for so many agents, and rebuilds etcd from their disks if it needs that. Says whether it did.
   bool recover(std::uint32_t machines, Duration timeout);
   // The cluster's map, as etcd has it now.
@@ -51,6 +60,7 @@ class ClientSession {
 
  private:
   Status call(const Request& request, Duration timeout);
+  void refresh_view(Duration timeout);
   void check_version();
   BlobName upload(const Graph& graph, Duration timeout);
   RunId await_choice(Duration timeout);
@@ -59,10 +69,12 @@ class ClientSession {
   EventLoop& loop_;
   bool may_write_;
   std::string dir_;
+  bool has_seen_pulse_ = false;
   TcpNetwork network_;
   SignedStore store_;
   ClusterView view_;
   std::vector<ConnectionPtr> probes_;
+  bool was_answered_ = false;  // So its key and its version are the cluster's.
 };
 
 }  // namespace tidelock

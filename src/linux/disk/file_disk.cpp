@@ -15,15 +15,17 @@ constexpr std::size_t kRecentBytes = 256 * kMiB;
 constexpr std::size_t kMaxInlineReadBytes = kMiB;
 // Syncing the whole file system takes one call, but waits for other programs' data too. A few files go one by one.
 constexpr std::size_t kMaxSingleSyncs = 64;
+constexpr std::size_t kSmallFileBytes = 256 * kKiB;
 constexpr Duration kFreeBytesLifetime = 100ms;
 constexpr Duration kFolderRetry = 20ms;
 
 }  // namespace
 
-FileDisk::FileDisk(Loop& loop, const fs::path& folder, WriteMode mode)
+FileDisk::FileDisk(Loop& loop, const fs::path& folder, WriteMode mode, std::uint64_t spare_bytes)
     : loop_(loop),
       folder_(folder),
       mode_(mode),
+      spare_bytes_(spare_bytes),
       recent_(kRecentBytes),
       readers_(loop, "disk-read", kReaders),
       writers_(loop, "disk-write", kWriters),
@@ -77,6 +79,19 @@ void FileDisk::make_durable(const std::vector<std::string>& paths) {
   if (!synced) or_fail(-1, "sync the files in " + folder_.path().string());
 }
 
+void FileDisk::measure(std::vector<std::string> paths, std::function<void(std::vector<std::uint64_t>)> done) {
+  const auto sizes = [this, paths = std::move(paths)] {
+    std::vector<std::uint64_t> found;
+    for (const std::string& path : paths) {
+      std::error_code missing;
+      const std::uint64_t size = fs::file_size(folder_.path() / path, missing);
+      found.push_back(missing ? 0 : size);
+    }
+    return found;
+  };
+  readers_.submit(sizes, std::move(done));
+}
+
 void FileDisk::read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) {
   // Most reads are of bytes just written, and copying those takes less than waking a thread.
   std::optional<Buffer> bytes = being_removed(path) ? Buffer() : recent_.read(path, offset, size);
@@ -103,8 +118,10 @@ void FileDisk::replace(const std::string& path, Buffers bytes, Done done) {
 }
 
 void FileDisk::link(const std::string& existing, const std::string& path, Done done) {
+  if (waits_for_folder(path, [=, this] { link(existing, path, done); })) return;
   writers_.submit([this, existing, path] { return folder_.link(existing, path); },
-                  [path, done = std::move(done)](DiskResult result) {
+                  [this, path, entry = linking_.insert(path), done = std::move(done)](DiskResult result) {
+                    linking_.erase(entry);
                     stop_if_failed(result, path);
                     done(result);
                   });
@@ -113,7 +130,9 @@ void FileDisk::link(const std::string& existing, const std::string& path, Done d
 void FileDisk::remove(const std::string& path) { enqueue(path, Kind::remove, {}, nullptr); }
 
 void FileDisk::remove_folder(const std::string& folder) {
-  if (std::ranges::any_of(changes_, [&](const auto& change) { return change.first.starts_with(folder + '/'); })) {
+  const auto is_below = [&](const std::string& path) { return path.starts_with(folder + '/'); };
+  if (going_.contains(folder) || std::ranges::any_of(linking_, is_below) ||
+      std::ranges::any_of(changes_, [&](const auto& change) { return is_below(change.first); })) {
     return loop_.after(kFolderRetry, life_.guard([this, folder] { remove_folder(folder); }));
   }
   const auto remove_all = [this, folder, ticket = removal_pace_.ask()] {
@@ -126,12 +145,25 @@ void FileDisk::remove_folder(const std::string& folder) {
     }
     return fs::remove_all(folder_.path() / folder, error);
   };
-  remover_.submit(remove_all, [](std::uintmax_t) {});
+  going_.try_emplace(folder);
+  remover_.submit(remove_all, [this, folder](std::uintmax_t) {
+    for (const Task& task : std::vector(std::move(going_.extract(folder).mapped()))) task();
+  });
+}
+
+// A write whose folder vanished under it would pass for a failure of the disk.
+bool FileDisk::waits_for_folder(const std::string& path, Task again) {
+  const auto folder =
+      std::ranges::find_if(going_, [&](const auto& each) { return path.starts_with(each.first + '/'); });
+  if (folder == going_.end()) return false;
+  folder->second.push_back(std::move(again));
+  removal_pace_.hurry();
+  return true;
 }
 
 std::uint64_t FileDisk::free_bytes() {
   if (loop_.now() >= free_bytes_expiry_) {
-    free_bytes_ = folder_.free_bytes();
+    free_bytes_ = std::max(folder_.free_bytes(), spare_bytes_) - spare_bytes_;
     free_bytes_expiry_ = loop_.now() + kFreeBytesLifetime;
   }
   return free_bytes_;
@@ -149,14 +181,25 @@ void FileDisk::enqueue(const std::string& path, Kind kind, Folder::Extent extent
 }
 
 void FileDisk::start_next(const std::string& path) {
+  if (waits_for_folder(path, [this, path] { start_next(path); })) return;
   Change& change = changes_.at(path).front();
   if (change.kind == Kind::remove) return start_removal(path);
   writers_.submit(
       [this, path, kind = change.kind, extents = std::span(change.extents)] {
+        if (!has_room(kind, extents)) return DiskResult::full;
         if (kind == Kind::write) return folder_.write(path, extents, mode_);
         return folder_.replace(path, extents.front().bytes);
       },
       [this, path](DiskResult result) { finish(path, result); });
+}
+
+// A small file, such as the plan that ends or deletes a run, may take some of the spare room.
+bool FileDisk::has_room(Kind kind, std::span<const Folder::Extent> extents) {
+  if (spare_bytes_ == 0) return true;
+  std::uint64_t size = 0;
+  for (const Folder::Extent& extent : extents) size += Buffer::total_size(extent.bytes);
+  const std::uint64_t free = folder_.free_bytes();
+  return free >= size + spare_bytes_ || (kind == Kind::replace && size <= kSmallFileBytes);
 }
 
 void FileDisk::start_removal(const std::string& path) {

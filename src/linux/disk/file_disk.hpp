@@ -2,6 +2,8 @@
 // sync. Different paths go side by side, so that the file system can commit them together.
 #pragma once
 
+#include <map>
+#include <set>
 #include <unordered_map>
 
 #include "linux/disk/folder.hpp"
@@ -13,12 +15,14 @@ namespace tidelock {
 
 class FileDisk final : public Disk {
  public:
-  // Creates the folder if need be, and locks it. Throws Failure.
-  FileDisk(Loop& loop, const std::filesystem::path& folder, WriteMode mode = WriteMode::buffered);
+  // Creates the folder if need be, and locks it. It counts as full while only `spare_bytes` are free. Throws Failure.
+  FileDisk(Loop& loop, const std::filesystem::path& folder, WriteMode mode = WriteMode::buffered,
+           std::uint64_t spare_bytes = 0);
 
   std::vector<FileInfo> list(const std::string& folder) override;
   std::vector<std::string> list_folders(const std::string& folder) override;
   bool is_writing_in(const std::string& folder) override;
+  void measure(std::vector<std::string> paths, std::function<void(std::vector<std::uint64_t>)> done) override;
   void read(const std::string& path, std::uint64_t offset, std::size_t size, std::function<void(Buffer)> done) override;
   void read_afresh(const std::string& path, std::uint64_t offset, std::size_t size,
                    std::function<void(Buffer)> done) override;
@@ -43,16 +47,21 @@ class FileDisk final : public Disk {
 
   void enqueue(const std::string& path, Kind kind, Folder::Extent extent, Done done);
   void start_next(const std::string& path);
+  bool has_room(Kind kind, std::span<const Folder::Extent> extents);
   void start_removal(const std::string& path);
   void finish(const std::string& path, DiskResult result);
+  bool waits_for_folder(const std::string& path, Task again);
   bool being_removed(const std::string& path) const;
   void make_durable(const std::vector<std::string>& paths);
 
   Loop& loop_;
   Folder folder_;
   WriteMode mode_;
+  std::uint64_t spare_bytes_;
   RecentWrites recent_;  // Empty unless writes are direct.
   std::unordered_map<std::string, Changes> changes_;
+  std::multiset<std::string> linking_;              // The new names.
+  std::map<std::string, std::vector<Task>> going_;  // The folders that are being removed, with what waits for that.
   std::size_t files_listed_ = 0;
   bool all_synced_ = false;
   std::uint64_t free_bytes_ = 0;

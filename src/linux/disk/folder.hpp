@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <unordered_set>
@@ -26,7 +27,7 @@ class Folder {
   static constexpr std::string_view kDraftSuffix = ".replacing";
 
   // Creates it if need be. Throws Failure.
-  explicit Folder(std::filesystem::path path);
+  explicit Folder(std::filesystem::path path, mode_t mode = 0777);
   const std::filesystem::path& path() const { return path_; }
 
   // Waits a moment for a holder that is dying. The lock lasts as long as this object, and no child inherits it.
@@ -61,6 +62,7 @@ class Folder {
 
   std::filesystem::path path_;
   Fd fd_;
+  std::shared_ptr<void> lock_;
   std::mutex mutex_;
   std::unordered_set<std::string> durable_names_;  // Only a cache: forgetting one costs a sync.
 };

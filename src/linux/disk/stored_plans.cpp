@@ -4,19 +4,42 @@
 
 #include <set>
 
+#include "agent/folder_label.hpp"
 #include "cluster/plan_file.hpp"
+#include "core/checked_file.hpp"
 #include "linux/disk/file_io.hpp"
+#include "linux/disk/folder.hpp"
 
 namespace tidelock {
 
 namespace fs = std::filesystem;
+
+namespace {
+std::string resumption_path(RunId run) { return fmt::format("status/{:016x}.resumed", run); }
+}  // namespace
 
 std::vector<fs::path> entries_of(const fs::path& folder) {
   std::error_code ignored;
   return {fs::directory_iterator(folder, ignored), fs::directory_iterator()};
 }
 
+void check_format_of_machine(const fs::path& folder) {
+  const std::optional<FolderLabel> label = decode_label(read_if_possible(folder / FolderLabel::kPath, 0, kMiB));
+  if (label && label->format != FolderLabel::kFormat) {
+    throw Failure(fmt::format("the folder {} has format {}, and this tidelock reads {}; use the one that wrote it",
+                              folder.string(), label->format, FolderLabel::kFormat));
+  }
+  if (label) return;
+  // It is about to get a new label, which must not be put on old plans. Those have a version of their own.
+  for (const fs::path& path : entries_of(folder / PlanFileName::kFolder)) decode_plan_file(read_if_possible(path));
+}
+
+void check_format_of_cluster(const fs::path& dir) {
+  for (const fs::path& machine : entries_of(dir)) check_format_of_machine(machine);
+}
+
 std::vector<Plan> stored_plans(const fs::path& dir) {
+  check_format_of_cluster(dir);
   std::multimap<PlanFileName, fs::path, std::greater<>> files;
   for (const fs::path& machine : entries_of(dir)) {
     for (const fs::path& path : entries_of(machine / PlanFileName::kFolder)) {
@@ -41,7 +64,19 @@ std::vector<Plan> stored_plans(const fs::path& dir) {
   }
   std::erase_if(plans, [](const Plan& plan) { return plan.state == RunState::deleted; });
   std::ranges::sort(plans, {}, &Plan::submitted_at);
+  for (Plan& plan : plans) {
+    if (plan.ended() && decode_file<Position>(read_if_possible(dir / resumption_path(plan.run))) == plan.version)
+      plan.state = plan.has_started() ? RunState::running : RunState::starting;
+  }
   return plans;
+}
+
+void note_resumption(const fs::path& dir, const std::string& name) {
+  for (const Plan& plan : stored_plans(dir)) {
+    if (plan.name != name || !plan.ended()) continue;
+    if (Folder(dir).replace(resumption_path(plan.run), encode_file(plan.version)) != DiskResult::ok)
+      throw Failure(fmt::format("cannot write in {}: {}", dir.string(), error_text()));
+  }
 }
 
 Plan stored_plan(const fs::path& dir, const RunChoice& choice) {
