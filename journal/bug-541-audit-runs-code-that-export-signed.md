@@ -1,13 +1,16 @@
-# 541: an audit of one's own export runs the cluster's code beside the signing key
+# 541: an audit of one's own export ran the cluster's code beside the signing key
 
-**Open.** A cluster that has been broken into gives a run a plugin, and the user who exports that run then audits the archive, or loads its graph. Audit such an archive as another user, with `--trust` and the public key.
+**How it showed.** A cluster that had been broken into gave a run a plugin. The user who exported that run then audited the archive, or loaded its graph, and the plugin copied `signing.pem`.
 
-**Cause.** Since [213](bug-213-export-runs-the-clusters-code.md) `export` does not load that code. But it signs it, and a user trusts their own key.
+**Cause.** Since [213](bug-213-export-runs-the-clusters-code.md) `export` does not load that code. But it signed it, and a user trusts their own key.
 
-**What was weighed.** No fix was built. An audit has to run the archive's plugins, and is promised to with no option, so it cannot refuse all that came from a cluster.
-A list of the plugins that this user has submitted would refuse every honest run that somebody else submitted. To hide the key's folder from the process would not stop code that can write the user's other files.
-It takes a sandbox for stages, or a signing key that another user holds. Meanwhile `export` says when an archive has such code.
+**Fix.** `submit`, `run` and `import` note the hashes of the code that they give a cluster (`linux/graph/known_code`), and the manifest vouches only for those, or for all with `--trust-code`.
+`audit` is promised to need no option, so it runs any other code confined by Landlock and seccomp (`linux/os/confinement`), and a child process reads the signing key for it.
+`replay`, `import` and whatever loads the archive's graph refuse that code until the user says `--trust-code`.
 
-**Test.** `tests/bugs/541_audit_after_export_hands_over_signing_key.py`, which is expected to fail.
+**Test.** `tests/bugs/541_audit_after_export_hands_over_signing_key.py`, and `tests/bugs/541_unvouched_code_is_confined_or_refused.py`, whose plugin tries 13 ways out. Both were seen to fail without the fix.
+
+**Cost.** To replay or import one's export of a run that has somebody else's plugin, or that was submitted with an earlier release, takes `--trust-code` once; so does its audit on a kernel without Landlock.
+The manifest has a list more, which earlier programs ignore. Earlier archives lack it, and are run as before.
 
 **Found by** an independent tester of security.

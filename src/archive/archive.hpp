@@ -40,6 +40,7 @@ class Archive {
   // Its pieces have been written, and these are their hashes.
   void add(const std::string& path, const Series& series, const std::vector<std::string>& pieces);
   void add(const Records& records);
+  void vouch_for(std::vector<std::string> code) { manifest_.vouched = std::move(code); }
   // What was added becomes part of the archive.
   void commit(const Signer& signer);
 

@@ -83,6 +83,7 @@ std::string piece_path(const std::string& series_path, Round first) {
 std::string to_json(const Manifest& manifest) {
   Json json = manifest;
   json["format"] = kFormat;
+  if (manifest.vouched) json["vouched"] = *manifest.vouched;
   return json.dump(1, ' ', false, Json::error_handler_t::replace) + "\n";
 }
 
@@ -95,6 +96,7 @@ Manifest parse_manifest(std::string_view text) {
                                  json.at("format").dump(), kFormat));
     }
     auto manifest = json.get<Manifest>();
+    if (json.contains("vouched")) manifest.vouched = json.at("vouched").get<std::vector<std::string>>();
     check(manifest);
     return manifest;
   } catch (const Json::exception& error) {

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -72,6 +73,8 @@ struct Manifest {
   std::vector<Fingerprints> fingerprints;
   std::map<std::string, FileEntry> files;
   std::map<std::string, Series> series;
+  // The hashes of the code that the signer stands for. Any other is only the cluster's. Early archives do not say.
+  std::optional<std::vector<std::string>> vouched;
 };
 
 // Whether they come to more than a whole piece, and so are worth a worker on every machine.

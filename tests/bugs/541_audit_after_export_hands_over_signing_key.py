@@ -1,10 +1,9 @@
 #!/usr/bin/env python3
 """SECURITY.md: "`export` loads none of the cluster's code unless you say `--trust-code`, so a cluster that is broken into cannot sign."
 
-It still can. `export` now leaves the cluster's plugin alone, but signs it with the user's key, which that user trusts, and ends with "it has not been run
+It still could. `export` left the cluster's plugin alone, but signed it with the user's key, which that user trusts, and ended with "it has not been run
 again; `tidelock audit` does that". The first two lines of docs/archive.md are `export` and `audit`. That audit, or a mere `check` of the archive's graph,
-loads the plugin as the user who has the signing key, with no option and no warning. This is bug 213, one command later."""
-# Open: always
+loaded the plugin as the user who has the signing key, with no option and no warning. This is bug 213, one command later."""
 import sys
 sys.dont_write_bytecode = True
 from wire_lab import *

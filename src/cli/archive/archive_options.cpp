@@ -11,9 +11,11 @@
 #include "graph/graph_file.hpp"
 #include "graph/stage_state.hpp"
 #include "linux/disk/private_folder.hpp"
+#include "linux/graph/known_code.hpp"
 #include "linux/graph/plugin.hpp"
 #include "linux/graph/stage_code.hpp"
 #include "linux/keys/signing_key.hpp"
+#include "linux/os/confinement.hpp"
 #include "linux/os/cores.hpp"
 #include "linux/os/fd.hpp"
 #include "linux/os/limits.hpp"
@@ -85,12 +87,34 @@ std::vector<NodeId> nodes_that_begin_otherwise(const Graph& observed, const Load
   return nodes;
 }
 
-LoadedGraph load(OpenArchive& open, const ArchiveOptions& options) {
+// A signature says that the cluster gave this code, and whoever has broken into a cluster chooses the code of its runs.
+void guard_against(const std::vector<Plugin>& code, const OpenArchive& open, Unvouched unvouched) {
+  const auto stranger = std::ranges::find_if_not(
+      code, [&](const Plugin& plugin) { return may_run_freely(open.archive.manifest(), plugin.sha256); });
+  if (stranger == code.end()) return;
+  const std::string doubt = fmt::format("whoever signed the archive did not vouch for the code of {}", stranger->name);
+  if (unvouched == Unvouched::confine && confine_to(open.folder.path())) {
+    fmt::print(stderr, "{}, so it runs confined: it can write nothing, and read only the archive's folder\n", doubt);
+    return;
+  }
+  throw BadInput(fmt::format(
+      "{}, which could read your keys{}; nothing was run. Say --trust-code if you trust all who could submit to the "
+      "cluster that it came from",
+      doubt, unvouched == Unvouched::confine ? ", since this kernel cannot confine it" : ""));
+}
+
+LoadedGraph load(OpenArchive& open, const ArchiveOptions& options, Unvouched unvouched) {
   check_nothing_is_added(open, options);
   const Buffer text = signed_graph(open, options);
   const std::vector<Plugin> built_in = read_code(open.archive, open.archive.manifest().built_in);
   std::vector<Plugin> plugins = read_code(open.archive, open.archive.manifest().plugins);
+  std::vector<Plugin> to_run = plugins;
   for (const std::string& file : options.plugins) replace_plugin(plugins, file, open.changes);
+  std::erase_if(to_run,
+                [&](const Plugin& was) { return std::ranges::count(plugins, was.sha256, &Plugin::sha256) == 0; });
+  if (!options.other_code) std::ranges::copy(built_in, std::back_inserter(to_run));
+  const std::string other_text = options.graph.empty() ? "" : read_file(options.graph);
+  if (!options.trust_code) guard_against(to_run, open, unvouched);
 
   LoadedGraph loaded{.catalog = options.other_code ? built_in_stages() : stages_of(built_in)};
   for (const Plugin& plugin : plugins) load_plugin(plugin, loaded.catalog);
@@ -107,7 +131,7 @@ LoadedGraph load(OpenArchive& open, const ArchiveOptions& options) {
   if (options.other_code && !is_own_code(built_in)) open.changes.emplace_back("this tidelock's built-in stages");
   if (options.graph.empty()) return loaded;
 
-  const Graph observed = std::exchange(loaded.graph, parse(read_file(options.graph), options.graph));
+  const Graph observed = std::exchange(loaded.graph, parse(other_text, options.graph));
   if (!have_same_shape(observed, loaded.graph)) {
     throw BadInput(options.graph +
                    " has other nodes, links or outputs than the archive, so there is nothing to compare "
@@ -132,6 +156,12 @@ void ArchiveOptions::add_folder_to(CLI::App& app) {
   app.add_option("--trust", trust, "The public key that it must be signed with (default: those that this user keeps)")
       ->type_name("FILE")
       ->allow_extra_args(false);
+  // Lets code run that the signer only had from the cluster; there is no speed to measure. Off, since that code could
+  // read this user's keys. Turn it on if you trust all who could submit to that cluster. See
+  // journal/bug-541-audit-runs-code-that-export-signed.md.
+  app.add_flag("--trust-code", trust_code,
+               "From now on, trust the code that its signer did not vouch for; it can then read your keys")
+      ->needs("folder");
 }
 
 void ArchiveOptions::add_to(CLI::App& app) {
@@ -151,8 +181,11 @@ void ArchiveOptions::add_to(CLI::App& app) {
       ->allow_extra_args(false);
 }
 
-OpenArchive::OpenArchive(const ArchiveOptions& options)
-    : folder(options.folder), archive(folder, trust_in(options.trust)), loaded(load(*this, options)) {
+OpenArchive::OpenArchive(const ArchiveOptions& options, Unvouched unvouched)
+    : folder(options.folder),
+      archive(folder, trust_without_secret(options.trust)),
+      loaded(load(*this, options, unvouched)) {
+  if (options.trust_code) remember_code(loaded.graph);
   const archive::Manifest& manifest = archive.manifest();
   const auto [from, to] = options.span.resolve(schedule_of(manifest), loaded.graph);
   start = from ? checkpoint_before(manifest, loaded.graph, *from) : manifest.checkpoints[0];

@@ -13,6 +13,7 @@ namespace tidelock::cli {
 struct ArchiveOptions {
   std::string folder;
   std::vector<std::string> trust;
+  bool trust_code = false;
   SpanOptions span;
   std::string graph;
   bool other_code = false;
@@ -22,10 +23,13 @@ struct ArchiveOptions {
   void add_to(CLI::App& app);  // That, and the ways to run it otherwise.
 };
 
+// What becomes of code for which neither the archive's signer nor this user has vouched.
+enum class Unvouched { refuse, confine };
+
 struct OpenArchive {
   // Throws BadInput unless it has a trusted signature, and loads none of its code before that. Frames and checkpoints
-  // are checked as they are read.
-  explicit OpenArchive(const ArchiveOptions& options);
+  // are checked as they are read. A process that is confined can do no more than audit.
+  explicit OpenArchive(const ArchiveOptions& options, Unvouched unvouched = Unvouched::refuse);
 
   archive::RerunFrom rerun_from() const;  // In this process.
 

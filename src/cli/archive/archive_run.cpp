@@ -6,6 +6,7 @@
 #include "cli/common/watch_run.hpp"
 #include "linux/archive/worker_process.hpp"
 #include "linux/cluster/saved_observation.hpp"
+#include "linux/graph/known_code.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -27,6 +28,7 @@ ArchiveOutcome run_archive(const OpenArchive& open, const ClusterLocation& clust
                            const ArchiveRun& run) {
   constexpr std::size_t kMostWorkersHere = 4;
   const Graph& graph = open.loaded.graph;
+  remember_code(graph);
   const std::vector<Snapshot> snapshots = snapshots_of(open.archive, graph, open.start);
   std::vector<archive::Series> inputs;
   for (const LogSpec& feed : graph.feeds)

@@ -13,6 +13,7 @@
 #include "linux/archive/worker_process.hpp"
 #include "linux/cluster/saved_observation.hpp"
 #include "linux/disk/stored_plans.hpp"
+#include "linux/graph/known_code.hpp"
 #include "linux/graph/stage_code.hpp"
 #include "linux/os/cores.hpp"
 
@@ -212,6 +213,8 @@ class Export {
     if (!has_records(folder_, plan().first)) rewrite_start(*observation_, folder_, plan());
     check_history(present_plan());
     Archive archive = assemble(*observation_, folder_, plan(), sound_);
+    const Graph& graph = observation_->graph();
+    archive.vouch_for(code_to_vouch_for(graph, options_.trust_code));
     check_for_strays(archive.manifest());
     archive.commit(key_.signer());
     const std::optional<Verdict> verdict =
@@ -226,12 +229,15 @@ class Export {
     if (verdict && !verdict->is_identical())
       throw Failure("the archive is written, but running it again " + verdict->headline());
     fmt::print(stderr, "{}: rounds {} up to {} are in {}\n", archive.manifest().name,
-               first_round(observation_->graph(), plan().start()), plan().end, options_.folder);
+               first_round(graph, plan().start()), plan().end, options_.folder);
     fmt::print(stderr, "signed: {} pieces that were hashed as they were written, and {} that were read back\n{}",
                sound_.size() - kept, kept,
                verdict ? verdict->grounds() : "it has not been run again; `tidelock audit` does that\n");
-    if (has_foreign_code() && !options_.trust_code)
-      fmt::print(stderr, "it has code from the cluster, which an audit runs; if in doubt, audit it as another user\n");
+    if (archive.manifest().vouched->size() < graph.built_in.size() + graph.plugins.size()) {
+      fmt::print(stderr,
+                 "it has code that you did not submit, and says that you do not vouch for that: `audit` confines it, "
+                 "and all else needs --trust-code\n");
+    }
     fmt::print(stderr, "{}", left_out_);
     fmt::print("{}\n", archive.sha256());
     return 0;
@@ -312,8 +318,7 @@ Action define(CLI::App& app) {
   // not measured. Off, since that code could read the signing key. Turn it on if you trust all who could submit to the
   // cluster. See journal/bug-213-export-runs-the-clusters-code.md.
   app.add_flag("--trust-code", options->trust_code,
-               "Run a small one again even if that takes code from the cluster, which can then read your signing key")
-      ->excludes(quick);
+               "Vouch for the cluster's code, and run a small one again with it; it can then read your signing key");
   app.add_option("--checkpoints", options->checkpoints, "How many places to start at that run adds")
       ->capture_default_str()
       ->check(CLI::Range(0, 10'000))

@@ -8,6 +8,7 @@
 #include "linux/cluster/last_status.hpp"
 #include "linux/cluster/local_cluster.hpp"
 #include "linux/disk/stored_plans.hpp"
+#include "linux/graph/known_code.hpp"
 #include "linux/graph/load_graph.hpp"
 
 namespace tidelock::cli {
@@ -39,6 +40,7 @@ int run(const Options& options) {
   const Graph graph = load_graph(options.graph).graph;
   const RunOptions run = options.run.resolve(graph);
   require_room(graph, run.machines);
+  remember_code(graph);
 
   EventLoop loop;
   for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [signal] { throw Interrupted{signal}; });

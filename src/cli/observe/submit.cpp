@@ -4,6 +4,7 @@
 #include "cli/common/cluster_options.hpp"
 #include "cli/common/run_flags.hpp"
 #include "linux/cluster/client_session.hpp"
+#include "linux/graph/known_code.hpp"
 #include "linux/graph/load_graph.hpp"
 
 namespace tidelock::cli {
@@ -44,6 +45,7 @@ std::pair<Graph, RunOptions> copy_of_run(const Options& options) {
 
 std::pair<Graph, RunOptions> graph_from_file(const Options& options) {
   Graph graph = load_graph(options.graph).graph;
+  remember_code(graph);  // Unlike that of --like, it has not come from the cluster.
   return {graph, options.run.resolve(graph)};
 }
 

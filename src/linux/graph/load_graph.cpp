@@ -12,6 +12,7 @@
 #include "graph/graph_file.hpp"
 #include "linux/disk/archive_folder.hpp"
 #include "linux/disk/private_folder.hpp"
+#include "linux/graph/known_code.hpp"
 #include "linux/graph/plugin.hpp"
 #include "linux/graph/stage_code.hpp"
 #include "linux/keys/signing_key.hpp"
@@ -44,8 +45,14 @@ Buffer read_archived_plugin(const fs::path& path, const std::string& name) {
   ArchiveFolder folder(path);
   const archive::Archive archive(folder, trust_in({}));
   const auto archived = archive.manifest().plugins.find(name);
-  if (archived != archive.manifest().plugins.end()) return archive.read(archived->second);
-  throw BadInput("the archive that the graph is in lacks it; copy the graph elsewhere to use a plugin of your own");
+  if (archived == archive.manifest().plugins.end())
+    throw BadInput("the archive that the graph is in lacks it; copy the graph elsewhere to use a plugin of your own");
+  Buffer code = archive.read(archived->second);
+  if (may_run_freely(archive.manifest(), sha256(code.view()))) return code;
+  throw BadInput(fmt::format(
+      "whoever signed the archive had it from the cluster, and did not vouch for it; if you trust all who could submit "
+      "there, say so once with `tidelock audit {} --trust-code`",
+      path.string()));
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <openssl/pem.h>
 #include <pwd.h>
+#include <sys/wait.h>
 
 #include <fstream>
 
@@ -58,14 +59,6 @@ Digest load_half(Half half, const fs::path& path) {
                                       : " is no public key; its owner gets it by `tidelock key public`"));
 }
 
-fs::path user_folder() {
-  if (const char* config = std::getenv("XDG_CONFIG_HOME"); config != nullptr && *config != 0)
-    return fs::path(config) / "tidelock";
-  const char* home = std::getenv("HOME");
-  if (const passwd* user = home == nullptr ? getpwuid(getuid()) : nullptr) home = user->pw_dir;
-  return fs::path(home == nullptr ? "/" : home) / ".config/tidelock";
-}
-
 fs::path own_key_path() { return user_folder() / "signing.pem"; }
 
 // Of two processes that do this at once, one wins and both use its key.
@@ -81,10 +74,33 @@ void make_own_key(const fs::path& path) {
   or_fail(made ? fsync(Fd(open(path.parent_path().c_str(), O_RDONLY | O_CLOEXEC)).get()) : -1, action);
 }
 
-std::vector<Digest> users_keys() {
+Digest own_public_key() { return ed25519::public_key(load_half(Half::secret, own_key_path())); }
+
+// The child answers with the key as PEM, or with why it cannot.
+Digest own_public_key_from_child() {
+  Pipe pipe = make_pipe();
+  const pid_t child = or_fail(fork(), "start a process");
+  if (child == 0) {
+    std::string answer;
+    try {
+      answer = to_pem(Half::open, own_public_key());
+    } catch (const std::exception& error) {
+      answer = error.what();
+    }
+    _exit(write(pipe.writing.get(), answer.data(), std::min(answer.size(), kMaxPemBytes)) < 0 ? 1 : 0);
+  }
+  pipe.writing = {};
+  std::string answer(kMaxPemBytes, '\0');
+  answer.resize(std::max<ssize_t>(0, TEMP_FAILURE_RETRY(read(pipe.reading.get(), answer.data(), answer.size()))));
+  TEMP_FAILURE_RETRY(waitpid(child, nullptr, 0));
+  if (const auto key = from_pem(Half::open, answer)) return *key;
+  throw BadInput(answer.empty() ? "cannot read " + own_key_path().string() : answer);
+}
+
+std::vector<Digest> users_keys(Digest (*own_key)()) {
   std::vector<Digest> keys;
   std::error_code ignored;
-  if (exists(own_key_path(), ignored)) keys.push_back(ed25519::public_key(load_half(Half::secret, own_key_path())));
+  if (exists(own_key_path(), ignored)) keys.push_back(own_key());
   for (const auto& file : fs::directory_iterator(user_folder() / "trusted", ignored)) {
     keys.push_back(load_half(Half::open, file.path()));
   }
@@ -112,6 +128,14 @@ void check_signature(const std::vector<Digest>& trusted, const archive::Files& f
 
 }  // namespace
 
+fs::path user_folder() {
+  if (const char* config = std::getenv("XDG_CONFIG_HOME"); config != nullptr && *config != 0)
+    return fs::path(config) / "tidelock";
+  const char* home = std::getenv("HOME");
+  if (const passwd* user = home == nullptr ? getpwuid(getuid()) : nullptr) home = user->pw_dir;
+  return fs::path(home == nullptr ? "/" : home) / ".config/tidelock";
+}
+
 SigningKey SigningKey::fresh() { return SigningKey(random_digest()); }
 
 SigningKey SigningKey::load(const fs::path& file) {
@@ -134,9 +158,14 @@ std::string SigningKey::tag(std::string_view text) const {
 }
 
 archive::Trust trust_in(const std::vector<std::string>& files) {
-  std::vector<Digest> keys = files.empty() ? users_keys() : std::vector<Digest>();
+  std::vector<Digest> keys = files.empty() ? users_keys(own_public_key) : std::vector<Digest>();
   for (const std::string& file : files) keys.push_back(load_half(Half::open, file));
   return std::bind_front(check_signature, std::move(keys));
+}
+
+archive::Trust trust_without_secret(const std::vector<std::string>& files) {
+  if (!files.empty()) return trust_in(files);
+  return std::bind_front(check_signature, users_keys(own_public_key_from_child));
 }
 
 }  // namespace tidelock

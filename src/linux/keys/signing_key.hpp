@@ -27,8 +27,14 @@ class SigningKey {
   Digest secret_;
 };
 
+// Where this user's keys are.
+std::filesystem::path user_folder();
+
 // In the public keys of these files. With none, in this user's own key and those in the folder `trusted` beside it.
 // Throws BadInput.
 archive::Trust trust_in(const std::vector<std::string>& files);
+// The same, but a child process reads the user's own key, so that no trace of the secret stays in this one's memory.
+// Only for a process with one thread.
+archive::Trust trust_without_secret(const std::vector<std::string>& files);
 
 }  // namespace tidelock
