@@ -193,6 +193,7 @@ class Archives(Case):
         trap = build_plugin(self.scratch / "trap.so", "-include", self.scratch / "trap.h").read_bytes()
         path = json.loads((archive / "manifest.json").read_text())["plugins"]["lib/sum.so"]
         forger.write_bytes(tidelock("key", "signing"))
+        rewrite_manifest(archive, lambda manifest: manifest["vouched"].append(hashlib.sha256(trap).hexdigest()))
         commands = (["audit", archive], ["replay", archive], ["import", archive, "--dir", self.scratch / "new"],
                     ["check", archive / "graph.toml"])
         for key, refusal in ((None, "forged or damaged"), (forger, "a key that you do not trust")):
