@@ -227,7 +227,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [366: with 4 or 8 channels a baseline lost up to 9% of its flux](bug-366-few-channels-lose-flux.md)
 - [367: changing a receiver's command lost samples, in spite of a standby](bug-367-new-command-loses-samples.md)
 - [368: a drain, or a head's going home, lost samples if the feed had no standby](bug-368-planned-move-loses-samples.md)
-- [369: a few packets that only the standby got are logged as flags](bug-369-lone-packet-at-the-head.md) **(open)**
+- [369: a few packets that only the standby got were logged as flags](bug-369-lone-packet-at-the-head.md)
 - [381: a stranger at a dead agent's port could end `tidelock run`](bug-381-stranger-ends-the-run.md)
 - [382, 540: a file that anybody could leave in /tmp kept sources from starting](bug-382-540-file-in-tmp-drops-sources.md)
 - [383: an ended run that full disks had kept unsound was not mended once there was room](bug-383-unsound-run-not-tried-again.md)

@@ -1,12 +1,15 @@
-# 369: a few packets that only the standby got are logged as flags
+# 369: a few packets that only the standby got were logged as flags
 
-**Open.** The head's machine loses under 1 packet in 100, and under 10 ms on end, which the standby gets. Run `receive` yourself on a host that loses none; the flags are counted in `status`, and never pass for samples.
+The head's machine lost under 1 packet in 100, which the standby got. And if both lost many, but not the same ones, much was flagged that one of them had.
 
-**Cause.** A standby writes nothing, so its samples reach the log only if the head moves to it.
+**Cause.** A standby writes nothing, so its samples reached the log only if the head [moved to it](bug-363-head-that-loses-packets.md).
 
-**Tried.** [363](bug-363-head-that-loses-packets.md) and [600](bug-600-lossy-standby-is-not-used.md) move the head for any greater loss. To do so for each packet would cost two epochs a packet, which hundreds of feeds could not bear; that was reckoned, and not measured.
-The fix that is left to try is to let a standby write the rounds at which the head's receiver waits.
+**Fix.** The receiver at the head asks those that stand by for each gap shorter than an outage, by way of its agent, and fills in the bytes that they have (`radio/packets/mender`).
+It takes nothing from one whose samples differ from its own around the gap. It is still the only writer, so fencing is as it was.
 
-**Test.** `tests/bugs/369_*.py`.
+**Test.** `tests/bugs/369_*.py`, whose three cases were seen to fail without the fix, and `Packets.GapsAreMended*`.
+
+**Cost.** Each receiver with a standby has one more connection, and the log lane has a new message, at which an older agent hangs up.
+A lone gap holds the feed up until the standby answers, which is soon, but for 1.5 s and not 0.25 s if it cannot.
 
 **Found by** its author, while fixing 363.

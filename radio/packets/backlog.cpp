@@ -1,5 +1,7 @@
 #include "radio/packets/backlog.hpp"
 
+#include <cstring>
+
 namespace tidelock::radio {
 
 Backlog::Backlog(std::size_t round_bytes, Round first, std::size_t most_bytes, Position outage_bytes)
@@ -58,15 +60,47 @@ Buffer Backlog::frames(Round first, Round count) const {
 
 RoundSet Backlog::flagged(Rounds rounds) const {
   RoundSet flagged;
-  Position next = position_of_round(rounds.first, round_bytes_);
+  const RoundSet bytes = lacking(rounds);
+  for (const Rounds gap : bytes.runs())
+    flagged.add({rounds.first + gap.first / round_bytes_, rounds.first + divide_up(gap.end, round_bytes_)});
+  return flagged;
+}
+
+RoundSet Backlog::lacking(Rounds rounds) const {
+  RoundSet lacking;
+  const Position from = position_of_round(rounds.first, round_bytes_);
   const Position to = position_of_round(rounds.end, round_bytes_);
+  Position next = from;
   const auto flag_before = [&](Position end) {
-    if (next < end) flagged.add({static_cast<Round>(next) / round_bytes_, divide_up(end, round_bytes_)});
+    if (next < end) lacking.add({static_cast<Round>(next - from), static_cast<Round>(end - from)});
   };
   auto stretch = std::ranges::upper_bound(stretches_, next, {}, &Stretch::end);
   for (; stretch != stretches_.end() && stretch->position < to; next = stretch++->end()) flag_before(stretch->position);
   flag_before(to);
-  return flagged;
+  return lacking;
+}
+
+void Backlog::mend(Round first, const Buffer& frames, const RoundSet& lacking) {
+  const Rounds rounds = Rounds{first, first + frames.size() / round_bytes_}.within({first_kept(), ready()});
+  if (rounds.empty() || bytes_ >= most_bytes_) return;
+  const std::size_t skipped = (rounds.first - first) * round_bytes_;
+  const Buffer own = this->frames(rounds.first, rounds.count());
+  const RoundSet gaps = this->lacking(rounds);
+  const RoundSet offered_in_frames = lacking.missing(Rounds{skipped, skipped + own.size()});
+  RoundSet offered;
+  for (const Rounds run : offered_in_frames.runs()) offered.add({run.first - skipped, run.end - skipped});
+  const auto part = [&](Rounds bytes) { return frames.slice(skipped + bytes.first, bytes.count()); };
+
+  const RoundSet shared = gaps.missing(offered);
+  for (const Rounds bytes : shared.runs()) {
+    if (std::memcmp(part(bytes).data(), own.data() + bytes.first, bytes.count()) != 0) return;
+  }
+  const RoundSet mended = gaps.within(offered);
+  for (const Rounds bytes : mended.runs()) {
+    const Position position = position_of_round(rounds.first, round_bytes_) + static_cast<Position>(bytes.first);
+    stretches_.insert(std::ranges::upper_bound(stretches_, position, {}, &Stretch::position), {position, part(bytes)});
+    bytes_ += bytes.count();
+  }
 }
 
 void Backlog::forget_before(Round round) {

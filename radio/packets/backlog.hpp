@@ -37,6 +37,11 @@ class Backlog {
   [[nodiscard]] bool append(Buffer values);
   Buffer frames(Round first, Round count) const;
   RoundSet flagged(Rounds rounds) const;  // Those of them that lack any samples.
+  RoundSet lacking(Rounds rounds) const;  // The same by bytes, from the start of those rounds.
+  // Fills its gaps from another receiver's frames, but for the bytes that that one lacks. It takes nothing if the two
+  // differ where both have samples, since they then hear different streams.
+  void mend(Round first, const Buffer& frames, const RoundSet& lacking);
+  Round first_kept() const { return begin_ / round_bytes_; }
   void forget_before(Round round);
 
  private:

@@ -9,7 +9,6 @@ constexpr Duration kStandbyPeriod = 100ms;
 constexpr Duration kRetry = 20ms;
 constexpr Duration kCatchUpPeriod = 250ms;
 constexpr Duration kHandOverTime = 1500ms;  // For the cluster to turn to a standby that has what this one lacks.
-constexpr Duration kLoneGapTime = 250ms;    // To see whether more follow. A lone one is not worth a new head.
 constexpr Duration kStorePatience = 1s;
 constexpr Duration kLeastSilence = 400ms;
 constexpr Duration kMostSilence = 2s;
@@ -33,6 +32,7 @@ Forwarder::Forwarder(ClusterView& view, LogId log, Backlog& backlog)
       heard_end_(backlog.end()),
       finder_(view, log),
       reader_(view.access(), log),
+      mender_(view, log, backlog),
       ticker_(view.loop(), kSendPeriod, [this] { send(); }) {
   open();
 }
@@ -86,7 +86,11 @@ void Forwarder::watch_backlog() {
   const Rounds fresh{std::max(acked_, scanned_), backlog_.ready()};
   if (fresh.empty()) return;
   const RoundSet flagged = backlog_.flagged(fresh);
-  for (const Rounds gap : flagged.runs()) gaps_.push_back({gap, now});
+  for (const Rounds gap : flagged.runs()) {
+    const bool is_short = backlog_.outage_after(gap.first).value_or(Rounds{kForever}).first >= gap.end;
+    gaps_.push_back({gap, now, is_short});
+    if (is_short) mender_.ask(gap);
+  }
   scanned_ = fresh.end;
 }
 
@@ -104,12 +108,16 @@ bool Forwarder::awaits_store() const {
   return view_.loop().now() - store_was_silent_at_ < 2 * kHandOverTime && !backlog_.is_half_full();
 }
 
-// Each is waited for from when it was seen, so the waits do not add up.
+// Each is waited for from when it was seen, so the waits do not add up. A receiver that is losing packets waits even
+// at one that is settled, so that the head goes elsewhere.
 Round Forwarder::first_awaited_gap() const {
   if (!view_.plan().standbys.contains(log_)) return kForever;
-  const Time since = view_.loop().now() - (backlog_.is_lossy() ? kHandOverTime : kLoneGapTime);
-  const auto gap = std::ranges::partition_point(gaps_, [&](const Gap& each) {
-    return (each.seen_at < since && !awaits_store()) || each.rounds.first < client_->end();
+  const Time since = view_.loop().now() - kHandOverTime;
+  const auto gap = std::ranges::find_if(gaps_, [&](const Gap& each) {
+    if (each.rounds.first < client_->end()) return false;
+    const bool is_recent = each.seen_at >= since || awaits_store();
+    if (is_recent && backlog_.is_lossy()) return true;
+    return each.is_asked_for && (is_recent || stood_by_at_ >= since) && !mender_.is_settled(each.rounds);
   });
   return gap != gaps_.end() ? gap->rounds.first : kForever;
 }
@@ -121,6 +129,7 @@ bool Forwarder::awaits_standby(Rounds outage) const {
 }
 
 void Forwarder::send() {
+  mender_.tick();
   watch_backlog();
   watch_store();
   if (client_->stands_by()) return stand_by();
@@ -137,7 +146,7 @@ void Forwarder::send() {
 // A log that stands still while packets come may be about to move here.
 void Forwarder::stand_by() {
   lacks_end_ = true;
-  const Time now = view_.loop().now();
+  const Time now = stood_by_at_ = view_.loop().now();
   if (now - found_at_ > kStandbyPeriod) catch_up();
   if (backlog_.ready() > acked_ && now - grew_at_ > kCatchUpPeriod) view_.hurry();
 }

@@ -9,12 +9,12 @@
 //
 // One that the cluster keeps as a standby writes nothing, and only drops what the log has. When the head comes to its
 // machine, it goes on from the log's end. And the one at the head leaves time for that before it flags an outage,
-// or any gap while it is losing packets.
+// or any gap while it is losing packets. For a lone gap it asks the standby; see mender.hpp.
 #pragma once
 
 #include "client/feed_client.hpp"
 #include "log/reader.hpp"
-#include "radio/packets/backlog.hpp"
+#include "radio/packets/mender.hpp"
 
 namespace tidelock::radio {
 
@@ -45,6 +45,7 @@ class Forwarder {
   struct Gap {
     Rounds rounds;
     Time seen_at{};
+    bool is_asked_for = false;
   };
 
   Round first_awaited_gap() const;
@@ -74,9 +75,11 @@ class Forwarder {
   std::deque<Gap> gaps_;                // All that are not yet logged, however short,
   Round scanned_ = 0;                   // up to this round.
   Time waiting_since_ = kNever;         // For a standby.
+  Time stood_by_at_ = -kNever;
   Time store_was_silent_at_ = -kNever;
   EndFinder finder_;
   LogReader reader_;
+  Mender mender_;
   std::optional<FeedClient> client_;
   bool lacks_end_ = false;  // It has been refused or has stood by, and must find where to go on from.
   bool finding_ = false;

@@ -118,4 +118,17 @@ struct Detour {
   TL_FIELDS(run, to, log)
 };
 
+// Between a feed's source and those that stand by, by way of the head's machine, which passes it on to the other side.
+// The source asks for rounds in which it lacks samples. The body of an answer is their frames.
+struct Mend {
+  static constexpr std::uint8_t kType = 9;
+  RunId run = 0;
+  LogId log = 0;
+  MachineId standby = kNoMachine;  // Who sends it, unless that is the source at the head.
+  RoundSet rounds;
+  RoundSet lacking;  // Bytes of the body that stand for samples which the standby lacks too.
+  Incarnation to = 0;
+  TL_FIELDS(run, to, log, standby, rounds, lacking)
+};
+
 }  // namespace tidelock

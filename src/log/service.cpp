@@ -90,6 +90,7 @@ void LogService::receive(Session& session, const Message& message) {
     return send(*session.head, append, {message.body});
   }
   if (message.type == Detour::kType) return lead_to_head(session, expect<Detour>(message));
+  if (message.type == Mend::kType) return pass_on(session, message);
   if (message.type == Fetch::kType) {
     well_formed(session.connection->queued_bytes() <= kMaxMessageBytes, "a reader that does not read");
     well_formed(!std::exchange(session.busy, true), "a reader that does not wait for its answer");
@@ -116,6 +117,18 @@ void LogService::lead_to_head(Session& session, const Detour& detour) {
     well_formed(writer.queued_bytes() <= kMaxMessageBytes, "a writer that does not read");
     writer.send(answer.type, answer.head, {answer.body});
   };
+}
+
+// What does not fit is dropped, and will be asked for again.
+void LogService::pass_on(Session& session, const Message& message) {
+  const auto mend = expect<Mend>(message);
+  if (!session.connection->may_write() || find(mend.run, mend.log) == nullptr) return sessions_.close(session);
+  const bool stands_by = mend.standby != kNoMachine;
+  session.mends = {mend.log, stands_by};
+  for (auto& [id, other] : sessions_) {
+    if (other.mends == std::pair(mend.log, !stands_by) && other.connection->queued_bytes() < kLogWindowBytes)
+      other.connection->send(message.type, message.head, {message.body});
+  }
 }
 
 void LogService::Session::reply(const Fetched& answer, Buffers records) {

@@ -45,6 +45,7 @@ class LogService {
     ConnectionPtr connection;
     ConnectionPtr head;  // For a writer on a detour.
     Incarnation head_is = 0;
+    std::optional<std::pair<LogId, bool>> mends;  // For a source: its feed, and whether it stands by.
     Lifetime request;
     bool busy = false;  // Each fetch costs a read from the disk, so they must not pile up.
 
@@ -54,11 +55,12 @@ class LogService {
   HeldLog* find(RunId run, LogId log);
   void receive(Session& session, const Message& message);
   void lead_to_head(Session& session, const Detour& detour);
+  void pass_on(Session& session, const Message& message);
   void serve(Session& session, const Fetch& request, bool may_wait, bool has_turn = false);
 
   LogHost host_;
   HeldLogs logs_;
-  Sessions<Session> sessions_;  // Readers, and writers on a detour.
+  Sessions<Session> sessions_;  // Readers, writers on a detour, and sources that mend each other's gaps.
   Repairer repairer_;
   Scrubber scrubber_;
   ReadBacks read_backs_;
