@@ -25,10 +25,12 @@ Plan Plan::tombstone(std::uint64_t order) const {
   rest.submitted_at = order;
   rest.erased.add(seen);
   constexpr std::size_t kMostEnds = 256;  // A tombstone is kept for ever.
-  for (LogId feed = 0; feed < logs.size() && logs[feed].is_feed; ++feed) {
-    for (const auto& [epoch, end] : logs[feed].epoch_ends) {
+  for (LogId log = 0; log < logs.size(); ++log) {
+    for (auto [epoch, end] : logs[log].epoch_ends) {
+      if (!logs[log].is_feed && !end.is_provisional)  // It has no bits if every member was heard.
+        std::tie(end.heard, end.heard_end) = std::pair(end.heard != 0 ? end.heard : ~0U, end.round);
       if (end.heard == 0) continue;
-      std::map<Epoch, EpochEnd>& kept = rest.erased.ends[feed];
+      std::map<Epoch, EpochEnd>& kept = rest.erased.ends[log];
       kept[epoch] = end;
       if (kept.size() > std::max<std::size_t>(2, kMostEnds / logs.size())) kept.erase(kept.begin());
     }

@@ -155,10 +155,15 @@ RoundSet held_against(const Plan& one, const Plan& other, LogId log) {
 }
 
 bool has_anything_beyond(const Plan& version, const Erased& seen) {
-  for (const auto& [feed, ends] : seen.ends) {
-    if (feed >= version.logs.size() || version.logs[feed].tail.state == TailState::idle) continue;
-    const Tail& tail = version.logs[feed].tail;
-    if (ends.contains(tail.epoch) && belies(tail, ends.at(tail.epoch))) return true;
+  for (const auto& [log, ends] : seen.ends) {
+    if (log >= version.logs.size()) continue;
+    const Tail& tail = version.logs[log].tail;
+    if (tail.state != TailState::idle && ends.contains(tail.epoch) && belies(tail, ends.at(tail.epoch))) return true;
+    // Another history has ended such an epoch beyond all that those disks had.
+    for (const auto& [epoch, end] : ends) {
+      const Segment* sealed = version.logs[log].find_segment(epoch);
+      if (sealed != nullptr && sealed->rounds.end > end.heard_end && !seen.includes(version.last_served())) return true;
+    }
   }
   if (seen.includes(version.stamp())) return false;
   const auto has_rounds = [&](const LogLayout& log) {

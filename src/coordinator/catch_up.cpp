@@ -1,5 +1,7 @@
 #include "coordinator/catch_up.hpp"
 
+#include <bit>
+
 namespace tidelock {
 namespace {
 
@@ -73,6 +75,33 @@ void note_given_up(LogLayout& log, Epoch epoch, Round end) {
   log.epoch_ends.try_emplace(epoch, EpochEnd{end, true, false, true});
 }
 
+void note_word_of_disks(LogLayout& log, Epoch epoch, Code code, const EpochEnd& end) {
+  const std::size_t heard = std::popcount(end.heard);
+  if (heard < code.veto()) return;
+  // The bits are kept only if some member was not heard.
+  const EpochEnd partial{.round = end.heard_end, .heard = end.heard, .heard_end = end.heard_end};
+  log.epoch_ends.try_emplace(epoch, heard == code.n ? EpochEnd{end.heard_end} : partial);
+}
+
+EpochEnd word_of_disks(const Plan& plan, const RunReports& reports, LogId log, Epoch epoch, const Ensemble& ensemble) {
+  const Tail& tail = plan.logs[log].tail;
+  const Segment* segment = plan.logs[log].find_segment(epoch);
+  const bool is_tail = tail.epoch == epoch;
+  EpochEnd end{segment != nullptr ? segment->rounds.end : is_tail ? tail.first : 0};
+  end.heard_end = is_tail ? std::max({end.round, tail.copy.end, tail.spared_end, tail.seen_end}) : end.round;
+  for (std::size_t i = 0; i < ensemble.members.size(); ++i) {
+    const Member& then = ensemble.members[i];
+    const RoundSet* copy = reports.copy_on(ensemble.holder(i), log, epoch);
+    if (copy == nullptr) continue;
+    const Holding& holding = *reports.holding(then.machine, log);
+    end.heard_end = std::max({end.heard_end, copy->end(), is_tail ? holding.files_end : 0});
+    const Member now = plan.member(then.machine);
+    const Incarnation writer = is_tail && i < tail.writers.size() ? tail.writers[i] : then.incarnation;
+    if (now.disk == then.disk && now.incarnation != writer && (holding.fenced || !is_tail)) end.heard |= 1U << i;
+  }
+  return end;
+}
+
 void take_back_given_up(Plan& plan, const RunReports& reports, const Progress& progress, LogId log) {
   LogLayout& layout = plan.logs[log];
   Tail& tail = layout.tail;
@@ -86,6 +115,7 @@ void take_back_given_up(Plan& plan, const RunReports& reports, const Progress& p
       found.holders.push_back({id});
       rounds.add(*copy);
     }
+    if (given_up.heard != 0 && found.holders.size() < 2) continue;  // It may be the one that was not heard.
     const Round committed = std::max(progress.committed(log), tail.first);
     const Round end = std::min(rounds.end(), plan.most_rounds);
     if (end <= committed || epoch >= tail.epoch) continue;
@@ -144,8 +174,11 @@ void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, 
       tail.ceiling = std::min({tail.ceiling, from_orders, from_input[graph.log(log).node]});
       if (!tail.was_hidden || no_epoch_is_hidden)
         tail.ceiling = std::min(tail.ceiling, ceiling_from_members(plan, reports, log, tail));
-      if (!is_fed(graph, log))
+      if (!is_fed(graph, log)) {
         tail.ceiling = std::min(tail.ceiling, ceiling_from_schedule(plan, reports.cluster(), tail, schedule_age));
+        const EpochEnd word = word_of_disks(plan, reports, log, tail.epoch, tail.ensemble);
+        if (!tail.is_recovered) note_word_of_disks(plan.logs[log], tail.epoch, tail.ensemble.code, word);
+      }
       tail.ceiling = std::max(tail.ceiling, progress.logs[log].most());  // Status has shown that much.
     }
     std::erase_if(abandoned, [&](const Abandoned& tail) { return tail.ceiling <= progress.committed(log); });

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/catch_up.hpp"
 #include "coordinator/describe.hpp"
 #include "coordinator/pins.hpp"
 #include "coordinator/proof.hpp"
@@ -16,6 +17,22 @@ using Result = Outcome::Kind;
 constexpr Duration kLinger = 5s;  // A run stays open for so long after a question about it, since more tend to follow.
 constexpr Duration kForkPatience = 2s;  // Less than a client waits before it asks anew.
 constexpr Duration kRoomPatience = 10s;
+
+// A tombstone keeps the ends that rest on the word of disks. A tail that could not be sealed has had none chosen.
+// False if some member that is up has yet to give its word.
+bool note_unsealed_ends(Plan& plan, const RunReports& reports) {
+  bool all_heard = true;
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const Tail& tail = plan.logs[log].tail;
+    if (tail.state == TailState::idle) continue;
+    for (const Holder& holder : tail.ensemble.holders())
+      all_heard &= !plan.machines[holder.machine].up || reports.copy_on(holder, log, tail.epoch) != nullptr;
+    const EpochEnd word = word_of_disks(plan, reports, log, tail.epoch, tail.ensemble);
+    const EpochEnd end{.round = word.heard_end, .heard = word.heard, .heard_end = word.heard_end};
+    if (word.heard != 0) plan.logs[log].epoch_ends.try_emplace(tail.epoch, end);
+  }
+  return all_heard;
+}
 
 Outcome done_if(bool done) { return {done ? Result::done : Result::pending}; }
 Outcome refused_if(std::string refusal) {
@@ -73,7 +90,12 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
   if (request_.verb == Verb::remove) {
     if (plan.state == RunState::deleted) return await_disks(plan, map);
     if (const auto held_up = vet_deletion(plan, map)) return *held_up;
-    Outcome outcome = refused_if(remove(next.runs.at(plan.run), next, loop_.unix_time()));
+    Plan& doomed = next.runs.at(plan.run);
+    Plan heard = doomed;
+    const bool all_heard = note_unsealed_ends(heard, RunReports(state_.detector, map, plan.run));
+    if (!all_heard && plan.ended() && age() < kForkPatience) return {};
+    Outcome outcome = refused_if(remove(doomed, next, loop_.unix_time()));
+    if (outcome.kind == Result::pending) doomed.erased.ends = heard.tombstone(0).erased.ends;
     if (outcome.kind == Result::pending && next.latest == plan.run) next.latest = state_.index.submitted_last(next);
     return outcome;
   }

@@ -60,12 +60,16 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
     plan.origin_unix_ns = 0;
     plan.failure.clear();
     plan.hangs.clear();
+    plan.submitted_in = plan.stamp_at(map.history.next());
+    // A schedule bounds only those epochs of an output that began under it; see coordinator/catch_up.hpp.
+    for (LogLayout& log : plan.logs) {
+      if (!log.is_feed && log.tail.state == TailState::open) log.tail.state = TailState::sealing;
+    }
   }
   plan.enter(plan.has_started() ? RunState::running : RunState::starting);
   plan.submission = request.submission;
   plan.submitted_at = plan.orders = map.next_order(plan, unix_time);
-  plan.submitted_in = plan.stamp_at(map.history.next());
-  plan.retentions = {{plan.submitted_in, plan.options.retain}};
+  plan.retentions = {{plan.stamp_at(map.history.next()), plan.options.retain}};
   plan.most_rounds = std::max(plan.most_rounds, request.options.rounds);
   if (plan.options.is_original()) map.latest = plan.run;  // Or the clients of a live run would turn to it.
   return {};

@@ -1,0 +1,13 @@
+# 741: If a backup's machines booted one by one, the originals' later output was ignored
+
+With the original disks back, status was clean, and `read` exited 0 with a quarter of what had been saved.
+
+**Cause.** [583](bug-583-originals-output-ignored.md) noted an output's end only if the seal heard every member. A tail that was abandoned for a late one left no note.
+
+**Fix.** It is noted as soon as two restarted members of three have been heard, also for an abandoned tail. If the third was not, later rounds are taken back once two disks have them.
+
+**Test.** `tests/bugs/741_*.py`.
+
+**Cost.** None beyond 583's.
+
+**Found by** an independent tester, who attacked the fix of 583.
