@@ -4,7 +4,7 @@ Of five machines two were down, so a feed was on three whole copies. After a pow
 
 **Cause.** An absent member used up one of the two losses that the seal allows for. Where every member syncs each round one denial is a veto, so two old disks were enough.
 
-**Fix.** There an absent member uses up nothing. Wider codes are as they were: to end one short still takes two old disks, a third that lagged and a fourth that is away.
+**Fix.** There an absent member uses up nothing. Wider codes followed in [586](bug-586-absent-member-uses-up-a-loss.md).
 
 **Tests.** `tests/bugs/300_*.py`, and `SealHistories.ThreeWholeCopiesOutlastTwoOldDisksThoughTheThirdIsAway`.
 

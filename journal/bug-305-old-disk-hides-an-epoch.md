@@ -4,7 +4,7 @@ Of three machines one was down while a stopped run was resumed and fed. Then one
 
 **Cause.** It takes two disks to hide an epoch, and only absent ones were counted. An idle tail needs no seal, so nothing allowed for an old one.
 
-**Fix.** On fewer than five machines one absent disk is waited for too, if any other machine has restarted (`ClusterRecord::awaits_lone_disk`). Among five or more a feed's epoch is on three disks.
+**Fix.** On fewer than five machines one absent disk is waited for too, if any other machine has restarted (`ClusterRecord::awaits_lone_disk`). Since [581](bug-581-old-disks-hide-an-epoch-among-five.md) that holds among five or more too.
 A disk that has been replaced or forgotten is the one loss that so small a cluster survives, and is not waited for.
 
 **Tests.** `tests/bugs/305_*.py`, and `OneAbsentAndOneOld` in tests/sim/proof_test.cpp.

@@ -1,14 +1,18 @@
-# 581: Among five or more, old disks and one absent one can hide an epoch from `recover`
+# 581: Among five or more, old disks and one absent one hid an epoch from `recover`
 
-**Open.** A run is fed while all but two or three machines are down, etcd is lost, and of those few one stays off and the rest come back from snapshots. Start every machine before `recover` if any disk has been restored.
+A run was fed while all but two or three machines were down, and etcd was lost. Of those few one stayed off, and the rest came back from snapshots.
+`recover` called the end proven, `read` exited 0 short, and other bytes were acknowledged.
 
-`recover` called the end proven, `read` exited 0 short, and other bytes were acknowledged. The real rounds come back with the absent disk, as a fork.
+**Cause.** Among five or more, [one absent disk](bug-305-old-disk-hides-an-epoch.md) was not waited for.
 
-**Cause.** Among five or more, [one absent disk](bug-305-old-disk-hides-an-epoch.md) is not waited for.
+**Fix.** It is waited for on a cluster of any size, if any other machine has restarted. A machine that has kept running cannot have an old disk, so if all have, nothing waits.
 
-**Why it is open.** The disks that are there are bit for bit those of a cluster in which nothing happened. So the only cure is always to wait, and then one dead machine in 600 would stop
-every run after any power cut that takes etcd, until an operator forgets it. Such a cluster is promised to go on. On fewer than five machines it does wait.
+No design avoids that wait. The disks that are there are bit for bit those of a cluster in which nothing happened. More witnesses of an epoch would need a fourth machine,
+and three of five are promised to go on by themselves. Of the two waits this is the cheaper, since it begins with an operator's command and ends with another.
 
-**Test.** `tests/bugs/581_*.py`, which is expected to fail.
+**Tests.** `tests/bugs/581_*.py`, and `AbsentAndOld.HideNoEpochFromARecovery` with the two after it.
+
+**Cost.** Availability. If a power cut takes etcd and one machine, no run takes input until that machine is started or forgotten; `recover` and status name it.
+So E6 in the list of promises holds only if no other machine has restarted, or after `forget`.
 
 **Found by** an independent tester of the log, who attacked the fix of 305.

@@ -1,13 +1,14 @@
-# 590: `recover` on an empty etcd takes in the run of a machine that was tried out alone
+# 590: `recover` on an empty etcd took in the run of a machine that had been tried out alone
 
-**Open.** The disk of a machine that once ran alone, with a `submit`, is present while an empty etcd is recovered. Give such a machine an empty folder, or stop and delete its run afterwards.
+It listed the stranger's run, and started it. With etcd intact the disk was [refused](bug-170-disk-of-a-lone-machine.md).
 
-Nothing is lost. With etcd intact the disk is [refused](bug-170-disk-of-a-lone-machine.md).
+**Cause.** A cluster of one machine writes no id, so such a disk had no vote on which cluster this is, and was nobody's stranger.
 
-**Cause.** A cluster of one machine writes no id, so such a disk has no vote on which cluster this is, and is nobody's stranger.
+**Fix.** Such plans are heard last. If neither etcd nor any other disk knows the run by then, and the disk has no plan of an established cluster, it is a stranger, and its agent stops.
+One of the cluster's own machines that started first on the empty etcd has its run listed there, and so is not.
 
-**Why it is open.** One of the cluster's own machines leaves the same file if it starts first on the empty etcd and is given a run. No way to tell them apart has been built.
+**Test.** `tests/bugs/590_*.py`.
 
-**Test.** `tests/bugs/590_*.py`, which is expected to fail.
+**Cost.** A blank machine that took a run while alone on an emptied etcd is refused if that etcd is lost as well, as it is by a backup. It has no rounds.
 
 **Found by** an independent tester of the log, who attacked the fix of 170.

@@ -18,7 +18,7 @@ One that has restarted may have an old disk.
 
 The last row cannot be bettered. `tests/sim/recovery_test.cpp` builds that history: two disks that end at round 1,000, just as a power cut there would have left them,
 and 2,000 rounds acknowledged. The model's `BUG_LET_ABSENCE_TAKE_THE_LAST_ALLOWANCE` is the same. Counts in etcd and the graph's progress are lower bounds, and
-cannot show that there was no more. So a power cut from which one of three does not return needs that machine, or `seal --accept-loss`. With five machines it needs neither.
+cannot show that there was no more. So a power cut from which one of three does not return needs that machine, or `seal --accept-loss`. With five machines it needs neither, [unless etcd is lost too](bug-581-old-disks-hide-an-epoch-among-five.md).
 
 ## Why a recovery had counted everybody as restarted
 

@@ -23,20 +23,21 @@ switches with a counterexample each.
 
 Call a disk that is old or empty, or a record that has decayed, a fault. A machine that is slow or cut off is absent.
 
-- No acknowledged round is cut off while faults <= max(1, w - k - absent).
+- No acknowledged round is cut off while faults <= w - k, however many are absent.
 - The seal goes on if the head is left, or if faults + absent <= w - k. When all of the w - k are absent, it may also
   wait if another member has restarted.
 
 So a coded log goes on after losing any two machines at once, or after a power cut from which one does not return. It
 may wait after a power cut from which two do not. A mirror of three waits after a power cut from which one does not.
-The limit is tight: two old disks and one absent machine can lose a round of five shards, since they look just like a
-power cut with one machine gone. The allowance for old disks could be set three ways:
+Two old disks and one absent machine would look just like a power cut with one machine gone, but for the
+[witnesses](bug-586-absent-member-uses-up-a-loss.md). The allowance for old disks could be set four ways:
 
 | allowance | result |
 |---|---|
 | always w - k | waits for ever after a power cut from which one machine does not return |
 | w - k - absent | one old disk and one absent machine cut off a mirror's acknowledged round |
-| that, but at least 1 | holds; chosen |
+| that, but at least 1 | two old disks and one absent machine cut off a coded round |
+| always w - k, with witnesses | holds; chosen |
 
 ## What is checked
 
@@ -53,7 +54,9 @@ The seal waits only as stated above. Every search is complete.
 | 2, 4, 5 | 2 | 0 | 2,298,195 | 41 s |
 | 2, 4, 5 | 1 | all | 8,800,075 | 217 s, so run by hand and not in CI |
 
-Fifteen switches each break one rule, and `model/CMakeLists.txt` names the promise that each must break. All of it takes
+Those figures are from before the witnesses. With two rounds of five shards, the witnesses take their mark in one step.
+
+Sixteen switches each break one rule, and `model/CMakeLists.txt` names the promise that each must break. All of it takes
 53 s on two jobs (103 s of CPU). The model of pairs took 144 s (274 s) on the same busy host, just before.
 
 ## Keeping it small

@@ -11,7 +11,7 @@ set(small_coded ${coded} -DROUNDS=1 -DSTALE=0)
 check_model(PromisesHoldForTwoOfTwo holds ${pair} -DROUNDS=3)
 check_model(PromisesHoldForTwoOfThree holds ${mirror})
 check_model(PromisesHoldForFiveShardsAndAStaleReport holds ${coded} -DROUNDS=1 -DSTALE=1)
-check_model(PromisesHoldForFiveShardsAndTwoRounds holds ${coded} -DSTALE=0)
+check_model(PromisesHoldForFiveShardsAndTwoRounds holds ${coded} -DSTALE=0 -DWITNESS_AT_ONCE)
 # It is among the longest tests, so it starts first.
 set_tests_properties(LogModel.PromisesHoldForFiveShardsAndTwoRounds PROPERTIES COST 60)
 
@@ -26,10 +26,11 @@ check_model(ExpectingOnlyOneOldDiskLosesARound kept_by_the_seal ${small_coded} -
 check_model(LettingAbsenceTakeTheLastAllowanceLosesARound kept_by_the_seal ${mirror}
             -DBUG_LET_ABSENCE_TAKE_THE_LAST_ALLOWANCE)
 check_model(TakingDecayForATornWriteLosesARound kept_by_the_seal ${mirror} -DBUG_TAKE_DECAY_FOR_A_TORN_WRITE)
-check_model(KeepingTheWholeAllowanceWaitsForEver seal_goes_on ${small_coded} -DBUG_KEEP_THE_WHOLE_ALLOWANCE)
+check_model(HearingNoWitnessesWaitsForEver seal_goes_on ${small_coded} -DBUG_HEAR_NO_WITNESSES)
 check_model(CountingRebuiltRecordsInventsALoss never_called_lost ${mirror} -DBUG_COUNT_REBUILT_RECORDS)
 check_model(SkippingTheCopyShowsAFragileRound outlasts_faults ${mirror} -DBUG_SKIP_THE_COPY)
 check_model(CopyingOnlyOntoLiveMachinesShowsAFragileRound outlasts_faults ${pair} -DBUG_COPY_ONLY_ONTO_LIVE_MACHINES)
 check_model(CountingMachinesAndNotShardsShowsAFragileRound outlasts_faults ${small_coded}
             -DBUG_COUNT_MACHINES_AND_NOT_SHARDS)
-check_model(TwoOldDisksAndAnAbsentMachineCanLoseARound kept_by_the_seal ${small_coded} -DBUG_ONE_FAULT_TOO_MANY)
+check_model(CountingAbsenceAsALossLosesARound kept_by_the_seal ${small_coded} -DBUG_COUNT_ABSENCE_AS_A_LOSS)
+check_model(SeekingNoWitnessesLosesARound kept_by_the_seal ${small_coded} -DBUG_SEEK_NO_WITNESSES)

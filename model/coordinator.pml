@@ -13,10 +13,19 @@
 #define old (1 - decayed)
 #elif defined(BUG_LET_ABSENCE_TAKE_THE_LAST_ALLOWANCE)
 #define old (W - K - absent - decayed)
-#elif defined(BUG_KEEP_THE_WHOLE_ALLOWANCE)
-#define old (W - K - decayed)
-#else
+#elif defined(BUG_COUNT_ABSENCE_AS_A_LOSS)
 #define old (max(1, W - K - absent) - decayed)
+#else
+#define old (W - K - decayed)
+#endif
+
+#define denials(old_disks) (sure + unsure - min(unsure, max(old_disks, wiped)))
+
+#ifdef BUG_HEAR_NO_WITNESSES
+#define needed_every_member false
+#else
+#define needed_every_member \
+  (K > 1 && witnesses == 0 && N - absent - min(restarted, max(W - K, new_disks)) >= VETO)
 #endif
 
 #ifdef BUG_TAKE_DECAY_FOR_A_TORN_WRITE
@@ -25,7 +34,7 @@
 #define written (report.sound | report.decayed)
 #endif
 
-hidden byte absent, wiped, restarted, reaching, sure, unsure, decayed, readable;
+hidden byte absent, wiped, restarted, reaching, sure, unsure, decayed, readable, witnesses, new_disks;
 
 #define count(total, test) \
   total = 0; \
@@ -33,7 +42,8 @@ hidden byte absent, wiped, restarted, reaching, sure, unsure, decayed, readable;
 
 inline count_members() {
   count(absent, true); absent = N - absent;
-  count(restarted, report.restarted)
+  count(restarted, report.restarted);
+  count(new_disks, report.wiped)
 }
 
 /* Leaves `end` beyond ROUNDS if there is none. */
@@ -43,8 +53,9 @@ inline first_vetoed() {
     count(unsure, report.restarted && !contains(written, end));
     count(decayed, contains(report.decayed, end));
     count(wiped, report.wiped && !contains(report.decayed, end));
+    count(witnesses, report.witnessed > end);
     if
-    :: sure + unsure - min(unsure, max(old, wiped)) >= VETO -> break
+    :: denials(old) >= VETO || (absent > 0 && needed_every_member && denials(old - 1) >= VETO) -> break
     :: else
     fi
   }
@@ -113,13 +124,6 @@ inline spread_and_seal() {
   fi
 }
 
-/* The one assumption: one bad disk is allowed whoever is absent, and W - K counting those that are. */
-#ifdef BUG_ONE_FAULT_TOO_MANY
-#define within_fault_model true
-#else
-#define within_fault_model (faults <= max(1, W - K - absent))
-#endif
-
 inline step_of_coordinator() {
   for (m : 0 .. N - 1) {
     if
@@ -131,10 +135,8 @@ inline step_of_coordinator() {
   skip; /* Spin lets no loop touch the edge of a d_step. */
   d_step {
     count_members();
-    if
-    :: within_fault_model -> choose_end(); check_the_wait(end > ROUNDS)
-    :: else -> end = ROUNDS + 1
-    fi
+    choose_end();
+    check_the_wait(end > ROUNDS)
   }
   if
   :: end <= ROUNDS ->

@@ -21,7 +21,7 @@
 #ifndef STALE
 #define STALE N /* How many members' reports may be out of date at once. */
 #endif
-#define FAULTS (W - K) /* Disks that turn old or empty, and records that decay. Crashes have no limit. */
+#define FAULTS (W - K) /* Disks that turn old or empty, and records that decay. Crashes and absences have no limit. */
 #define HEAD 0
 
 /* A set of rounds is a bit mask. */
@@ -36,6 +36,7 @@ typedef Holding {
   unsigned sound : 3;
   unsigned decayed : 3;
   unsigned synced_end : 2; /* As of the fence. */
+  unsigned witnessed : 2;
   bool fenced;
   bool restarted; /* An incarnation is only ever compared with the one in the plan, so a flag will do. */
   bool wiped      /* The same goes for a disk's id. */
@@ -45,7 +46,8 @@ typedef Member {
   Holding now;
   Holding reported;
   bool stale;           /* `reported` has stopped following `now`. */
-  unsigned answered : 2 /* The greatest end that it has sent to the head. */
+  unsigned answered : 2; /* The greatest end that it has sent to the head, */
+  unsigned attested : 2  /* and the greatest mark. */
 }
 Member member[N];
 

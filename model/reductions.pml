@@ -1,13 +1,16 @@
 /* States from which the same things can happen are made into one. None of this is part of the protocol. */
 
-#define rank_of(h) (h.sound | h.decayed << 3 | h.synced_end << 6 | h.fenced << 8 | h.restarted << 9 | h.wiped << 10)
+#define rank_of(h) \
+  (h.sound | h.decayed << 3 | h.synced_end << 6 | h.fenced << 8 | h.restarted << 9 | h.wiped << 10 | h.witnessed << 11)
 #define rank(m) \
-  (rank_of(member[m].now) | rank_of(member[m].reported) << 11 | member[m].stale << 22 | member[m].answered << 23)
+  (rank_of(member[m].now) | rank_of(member[m].reported) << 13 | member[m].stale << 26 | member[m].answered << 27 | \
+   member[m].attested << 29)
 
 hidden byte held;
 #define swap(field) held = member[i].field; member[i].field = member[i + 1].field; member[i + 1].field = held
 #define swap_holding(h) \
-  swap(h.sound); swap(h.decayed); swap(h.synced_end); swap(h.fenced); swap(h.restarted); swap(h.wiped)
+  swap(h.sound); swap(h.decayed); swap(h.synced_end); swap(h.fenced); swap(h.restarted); swap(h.wiped); \
+  swap(h.witnessed)
 
 /* The members after the head are interchangeable. */
 inline sort_members() {
@@ -15,7 +18,7 @@ inline sort_members() {
   do
   :: i + 1 >= N -> break
   :: i + 1 < N && rank(i) <= rank(i + 1) -> i++
-  :: else -> swap_holding(now); swap_holding(reported); swap(stale); swap(answered); i = max(1, i - 1)
+  :: else -> swap_holding(now); swap_holding(reported); swap(stale); swap(answered); swap(attested); i = max(1, i - 1)
   od
 }
 
@@ -26,6 +29,7 @@ inline forget_the_disks() {
     member[i].now.sound = 0;
     member[i].now.decayed = 0;
     member[i].now.wiped = false;
+    member[i].now.witnessed = max(member[i].attested, committed);
     member[i].stale = false
   }
 }
@@ -35,7 +39,10 @@ inline merge_equal_states() {
   :: sealed -> forget_the_disks()
   :: else
   fi;
-  for (i : 0 .. N - 1) { member[i].answered = (may_acknowledge -> max(member[i].answered, committed) : 0) }
+  for (i : 0 .. N - 1) {
+    member[i].answered = (may_acknowledge -> max(member[i].answered, committed) : 0);
+    member[i].attested = (may_acknowledge && K > 1 -> max(member[i].attested, committed) : 0)
+  }
   send_reports();
   sort_members()
 }

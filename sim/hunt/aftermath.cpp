@@ -26,7 +26,14 @@ void Aftermath::act_as_operator() {
     // Of three whole copies one may be gone and the other two old, and then they look just like these.
     const bool all_may_be_old =
         code.w == code.n && absent > 0 && absent + std::ranges::count_if(members, restarted) == code.n;
-    if (absent + suspects <= code.w - code.k && !too_old && !all_may_be_old) continue;
+    if (absent + suspects <= code.w - code.k && !too_old && !all_may_be_old) {
+      // So do four, if two are old and one lagged. Once the absent one is known to be lost, that would be three losses.
+      if (code != Code{1, 3, 4} || absent == 0 || std::ranges::count_if(members, restarted) < 2) continue;
+      const std::string name = plan().machines[std::ranges::find_if(members, gone)->machine].name;
+      ++tally_["members forgotten by the operator"];
+      cluster_.ask({.verb = Verb::set_standing, .machine = name, .standing = Standing::forgotten}, 10s);
+      continue;
+    }
     spdlog::warn("the operator seals {}", plan().logs[log].title());
     ++tally_["seals by the operator"];
     cluster_.ask({.verb = Verb::seal, .log = log, .epoch = tail.epoch}, 10s);

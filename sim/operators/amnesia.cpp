@@ -108,15 +108,11 @@ void Amnesia::on_new_map() {
   check(phase == Phase::normal || may_suspend_, "current", "a cluster whose etcd is current has left service");
   if (phase == Phase::recovering) watches_.clear();
   if (phase != Phase::normal || before != Phase::recovering) return;
-  const auto has_worked = [&](const SimMachine& each) {
-    const MachineId id = cluster_.map().find_machine(each.computer().name());
-    return id != kNoMachine && cluster_.map().standing(id) == Standing::in_service && has_had_a_run(each);
-  };
   const auto has_restarted = [&](const SimMachine& each) {
     return !each.running() || each.agent().id() >= first_process_;
   };
   const auto restarted = std::ranges::count_if(cluster_.machines(), has_restarted);
-  were_few_ |= std::ranges::count_if(cluster_.machines(), has_worked) < 5 && (restarted > 0 || strikes_ > 1);
+  may_have_old_disks_ |= restarted > 0 || strikes_ > 1;
   lasts_ = !all_known;  // The snapshot may have been of a recovery that was under way.
   // One that has merely yet to hear of the recovery has no cause.
   may_suspend_ = std::ranges::any_of(cluster_.machines(), [&](const SimMachine& each) {

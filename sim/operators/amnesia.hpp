@@ -21,7 +21,7 @@ class Amnesia {
   // The cluster is in service, and has not named so many disks as unheard that they could hide an order.
   bool knows_all_orders() const;
   // One disk is unheard, and at a recovery there were fewer than five machines with runs, of which some had restarted.
-  bool may_await_a_disk() const { return were_few_ && cluster_.map().unheard.size() == 1; }
+  bool may_await_a_disk() const { return may_have_old_disks_ && cluster_.map().unheard.size() == 1; }
   // Changes whenever an answer that is on its way may have come from records that lacked something.
   std::uint64_t strikes() const { return strikes_; }
   Time struck_at() const { return struck_at_; }
@@ -58,7 +58,7 @@ class Amnesia {
   std::vector<SimMachine*> held_back_;
   std::map<const Process*, Watch> watches_;
   Phase phase_ = Phase::normal;
-  bool were_few_ = false;
+  bool may_have_old_disks_ = false;
   std::uint64_t strikes_ = 0;
   std::uint64_t first_process_ = 0;  // Since the last strike.
   bool lasts_ = false;

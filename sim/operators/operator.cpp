@@ -140,7 +140,7 @@ void Operator::submit(const std::string& name, std::shared_ptr<const Graph> grap
   for (const auto& [run, account] : ledger_.accounts()) {
     if (account.name == name && account.has_rounds() && !account.doomed) holder = &account;
   }
-  // On a small cluster, disks that have restarted cannot vouch for one that is unheard.
+  // Disks that have restarted cannot vouch for one that is unheard.
   const auto is_disk_awaited = [this, holder] {
     return holder != nullptr && ledger_.submission(holder->run()).has_met_recovery && !holder->graph()->feeds.empty() &&
            amnesia_.may_await_a_disk() && cluster_.map().doubts_heard_disks;

@@ -155,8 +155,8 @@ std::optional<std::vector<Testimony>> LogSteering::hear_members(LogId log) const
     if (!has_fenced && plan_.machines[then.machine].up && is_needed) return std::nullopt;
     const bool outlived_etcd = has_fenced && !holding->has_gone_on && members.size() < tail.writers.size() &&
                                tail.writers[members.size()] == now.incarnation;
-    members.push_back(
-        {has_fenced ? holding : nullptr, now.incarnation == then.incarnation, now.disk == then.disk, outlived_etcd});
+    members.push_back({has_fenced ? holding : nullptr, now.incarnation == then.incarnation, now.disk == then.disk,
+                       outlived_etcd, reports_.cluster().standing(then.machine) == Standing::forgotten});
   }
   return members;
 }
@@ -207,10 +207,10 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   if (layout.is_feed && !is_guessed && !plan_.can_vouch(tail.ensemble))
     note_disks_heard(layout.epoch_ends.at(tail.epoch), tail, *members);
   if (!layout.is_feed && proven) {
-    // If all spoke only for their disks, and one ever has more, those were copies; see take_back_given_up.
     EpochEnd end{last->end};
     note_disks_heard(end, tail, *members);
-    if (end.heard + 1 == 1U << members->size()) layout.epoch_ends.try_emplace(tail.epoch, EpochEnd{end.heard_end});
+    if (std::ranges::none_of(*members, [](const Testimony& each) { return each.same_process || each.outlived_etcd; }))
+      note_word_of_disks(layout, tail.epoch, tail.ensemble.code, end);
   }
   if (!layout.is_feed && !proven && remedy == Remedy::accept_loss && tail.recovered) {
     note_given_up(layout, tail.epoch, last->end);

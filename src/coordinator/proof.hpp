@@ -2,7 +2,7 @@
 //
 //   1. At most one of the cluster's disks has not been heard. Nothing is acknowledged in an epoch until two of its
 //      members have that epoch's plan on disk, so one disk alone can hide no epoch. Together with an old one it can,
-//      so on fewer than five machines it is waited for, or must be forgotten, if any other has restarted.
+//      so it is waited for, or must be forgotten, if any other has restarted.
 //   2. Every machine that is up has had its plans taken in.
 //   3. The members of each feed's last epoch have shown where it ends; see coordinator/seal.hpp.
 //

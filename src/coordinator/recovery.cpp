@@ -58,21 +58,34 @@ void establish(Proposal& next) {
   std::erase_if(next.owners, [&](const auto& disk) { return !next.is_foreign(disk.first); });
 }
 
-// Among five or more, a feed's epoch is on three disks before it acknowledges anything. What counts is how many there
-// were, so neither new machines nor later orders change the answer.
-bool may_have_one_old_among_few(const ClusterRecord& cluster, const FailureDetector& detector) {
-  std::size_t worked = 0;
+// A cluster of one machine writes no id. Had it grown into this one, the others would have that run too, and they have
+// been heard first. One machine alone has no rounds to lose.
+bool ran_alone(const PlanFileName& unknown, const Report* report, const ClusterRecord& cluster) {
+  return cluster.is_established && unknown.cluster == 0 && !unknown.deleted && report != nullptr &&
+         report->cluster == 0;
+}
+
+// Its agent then stops. The disk that this cluster had under that name, if there was one, is still missing.
+void disown(MachineId id, ClusterRecord& cluster) {
+  const DiskId disk = cluster.machines[id].disk;
+  cluster.owners[disk] = ~cluster.id;
+  if (cluster.unheard.contains(id) && cluster.unheard.at(id) != disk) return;
+  cluster.unheard.erase(id);
+  cluster.standings[id] = Standing::forgotten;
+}
+
+// However large the cluster, a few machines may have gone on by themselves, and left no trace on any other. If all but
+// one of those have since gone back in time, only that one knows. Only a machine that has restarted can have.
+bool may_have_heard_an_old_disk(const ClusterRecord& cluster, const FailureDetector& detector) {
   std::size_t absent = 0;
   bool has_any_restarted = false;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
     if (cluster.machines[id].cores == 0 || cluster.standing(id) == Standing::forgotten) continue;
     const Report* report = cluster.machines[id].up ? detector.latest(id) : nullptr;
-    const bool is_new = report != nullptr && report->cluster == 0 && cluster.is_established;
-    worked += cluster.standing(id) == Standing::in_service && !is_new ? 1 : 0;
     absent += report == nullptr ? 1 : 0;
     has_any_restarted |= report != nullptr && !report->outlived_etcd;
   }
-  return worked < Code::kLeastCoded && (has_any_restarted || absent >= 2);
+  return has_any_restarted || absent >= 2;
 }
 
 }  // namespace
@@ -138,6 +151,11 @@ void Recovery::steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs
   }
   if (inquiry_ && !inquiry_->file && is_withdrawn(*inquiry_)) inquiry_.reset();
   if (!inquiry_) choose(map);
+  if (inquiry_ && !inquiry_->file && index_.find(inquiry_->name.run) == nullptr &&
+      ran_alone(inquiry_->name, detector_.current(inquiry_->machine), next)) {
+    disown(inquiry_->machine, next);
+    inquiry_.reset();
+  }
   note_holdings(map, next);
   check_forks(map, next, runs);
 
@@ -145,7 +163,7 @@ void Recovery::steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs
   if (latest != nullptr && latest->state == RunState::deleted) next.latest = index_.submitted_last(next);
   if (map.phase != Phase::recovering || !all_heard(map) || detector_.calling_roll() || next.runs != map.runs) return;
   next.phase = Phase::normal;
-  next.doubts_heard_disks |= may_have_one_old_among_few(next, detector_);
+  next.doubts_heard_disks |= may_have_heard_an_old_disk(next, detector_);
   next.latest = index_.submitted_last(map);
   std::erase_if(next.unheard, [&](const auto& disk) { return next.standing(disk.first) == Standing::forgotten; });
   working_set_.forget_damage();
@@ -216,16 +234,21 @@ bool Recovery::is_withdrawn(const Inquiry& inquiry) const {
 }
 
 void Recovery::choose(const ClusterMap& map) {
-  // Tombstones first, and of any run the latest version, which mostly covers the rest.
-  std::optional<std::tuple<bool, bool, RunId, Sequence, PlanFileName, MachineId>> best;
+  // Tombstones first, plans of no cluster last, and of any run the latest version, which mostly covers the rest.
+  std::optional<std::tuple<bool, bool, bool, RunId, Sequence, PlanFileName, MachineId>> best;
   for (MachineId id = 0; id < map.machines.size(); ++id) {
     const Report* report = detector_.current(id);
     if (report == nullptr && detector_.is_alive(id) && map.phase == Phase::recovering)
       return;  // It may have tombstones.
     if (report == nullptr) continue;
     for (const PlanFileName& name : report->uncovered) {
-      const std::tuple offer{
-          !name.deleted, passed_over_.contains({name.run, id}), name.run, ~name.version.sequence, name, id};
+      const std::tuple offer{!name.deleted,
+                             name.cluster == 0,
+                             passed_over_.contains({name.run, id}),
+                             name.run,
+                             ~name.version.sequence,
+                             name,
+                             id};
       if (!best || offer < *best) best = offer;
     }
   }

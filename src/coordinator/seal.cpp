@@ -9,11 +9,12 @@ class Hearing {
  public:
   // The rounds that are `kept` are never vetoed.
   Hearing(const Tail& tail, std::span<const Testimony> members, RoundSet kept = {})
-      : code_(tail.ensemble.code), kept_(std::move(kept)) {
+      : code_(tail.ensemble.code), is_recovered_(tail.recovered), kept_(std::move(kept)) {
     TL_ASSERT(members.size() == code_.n);
     for (std::size_t i = 0; i < members.size(); ++i) {
       if (members[i].holding != nullptr)
         answers_.push_back({members[i], *members[i].holding->copy_of(tail.epoch, code_.shard_of(i))});
+      forgotten_ += members[i].holding == nullptr && members[i].is_forgotten ? 1 : 0;
     }
   }
 
@@ -25,7 +26,7 @@ class Hearing {
     std::set<Round> edges{from};
     for (const Rounds run : kept_.runs()) edges.insert(run.end);
     for (const Answer& answer : answers_) {
-      edges.insert(answer.holding->synced_end);
+      edges.insert({answer.holding->synced_end, answer.holding->witnessed});
       for (const RoundSet* set : {&answer.sound, &answer.holding->decayed}) {
         for (const Rounds run : set->runs()) edges.insert({run.first, run.end});
       }
@@ -61,17 +62,37 @@ class Hearing {
     const std::size_t unsure = count([&](const Answer& answer) {
       return !answer.same_process && !answer.sound.overlaps(it) && !has_decayed(answer);
     });
-    // The faults that can be seen use up the allowance, but a machine that is merely absent never takes the last of it.
-    // Nor any of it where one denial is a veto, since old disks could then end the segment with nobody to second them.
-    const std::size_t away = code_.veto() == 1 ? 0 : absent();
-    const std::ptrdiff_t old = std::max<std::ptrdiff_t>(1, code_.w - code_.k - away) - count(has_decayed);
+    // The faults that can be seen use up the allowance.
+    const std::ptrdiff_t old = allowance() - std::ptrdiff_t(count(has_decayed));
     // A disk whose label has decayed along with the record is one fault, and not two.
     const std::size_t wiped = count([&](const Answer& answer) { return !answer.same_disk && !has_decayed(answer); });
-    const std::size_t set_aside = std::max<std::ptrdiff_t>(old, wiped);
-    return sure + unsure - std::min(unsure, set_aside) >= code_.veto();
+    const auto denials = [&](std::ptrdiff_t old_disks) {
+      return sure + unsure - std::min<std::size_t>(unsure, std::max<std::ptrdiff_t>(old_disks, wiped));
+    };
+    if (denials(old) >= code_.veto()) return true;
+    // One denial is enough for a round that needed every member. But the heads of wire version 8 sought no witnesses,
+    // so a full veto is still asked for, with one old disk fewer. That leaves at least one denial that is true.
+    return absent() > 0 && allowance() > 1 && needed_every_member(round) && denials(old - 1) >= code_.veto();
+  }
+
+  // How many of those that answer may have lost what they had. A machine that has been forgotten is one of the losses,
+  // but never the last. Nor any where one denial is a veto, since old disks could then end the segment by themselves.
+  std::ptrdiff_t allowance() const {
+    return std::max<std::ptrdiff_t>(1, code_.w - code_.k - (code_.veto() == 1 ? 0 : forgotten_));
+  }
+
+  // A seal that etcd has lost took rounds in without any witness.
+  bool needed_every_member(Round round) const {
+    if (code_.is_mirror() || is_recovered_) return false;
+    if (count([&](const Answer& answer) { return answer.holding->witnessed > round; }) > 0) return false;
+    const std::size_t restarted = answers_.size() - count(&Answer::same_process);
+    const std::size_t set_aside = std::max<std::size_t>(allowance(), answers_.size() - count(&Answer::same_disk));
+    return answers_.size() - std::min(restarted, set_aside) >= code_.veto();
   }
 
   Code code_;
+  bool is_recovered_;
+  std::ptrdiff_t forgotten_ = 0;
   RoundSet kept_;
   std::vector<Answer> answers_;
 };

@@ -9,6 +9,7 @@ constexpr Duration kQuietPeriod = 250ms;
 constexpr Duration kLagWindow = 1s;
 // In each window. Under overload some member is always the slowest, but not by so much.
 constexpr Duration kMostHeldUp = 200ms;
+constexpr Duration kSlowestPatience = 10ms;  // After that it is worth a second sync on the others to go on without it.
 constexpr Round kLeastBacklog = 4;
 constexpr int kLeastLagPercent = 10;  // That is worth reporting.
 constexpr std::size_t kMirrorMemoryBytes = 16 * kMiB;
@@ -23,12 +24,13 @@ std::size_t memory_for(const Tail& tail, const Directory& directory, const LogTu
 
 }  // namespace
 
-Fanout::Fanout(LogAccess access, const LogTuning& tuning, LogId log, Tail tail, Replica& replica,
+Fanout::Fanout(LogAccess access, const LogTuning& tuning, LogId log, Tail tail, Replica& replica, Witness& witness,
                const Round& committed, const Round& furthest_read, Task on_change)
     : access_(access),
       tail_(std::move(tail)),
       coder_(access.directory.run, log, tail_.epoch, access.directory.logs[log].frame_bytes, tail_.ensemble.code),
       replica_(replica),
+      witness_(witness),
       committed_(committed),
       furthest_read_(furthest_read),
       on_change_(std::move(on_change)),
@@ -99,6 +101,36 @@ Round Fanout::quorum_end(bool is_tail) const {
   return ends[tail_.ensemble.code.w - 1];
 }
 
+Round Fanout::witnessed_end() const {
+  const Code code = tail_.ensemble.code;
+  if (code.is_mirror()) return kForever;
+  std::array<Round, Code::kWidest> marks{witness_.synced(replica_.place().log)};
+  for (std::size_t member = 1; member <= links_.size(); ++member) marks[member] = links_[member - 1].witnessed();
+  std::ranges::sort(marks, std::greater());
+  return std::max(marks[code.w - 1], synced_ends(false)[code.n - 1]);
+}
+
+void Fanout::seek_witnesses(Round end) {
+  if (end <= std::max(to_witness_, witnessed_end())) return;
+  to_witness_ = end;
+  // One that has yet to make up for the last time is not waited for again.
+  if (synced_ends(false)[links_.size()] < asked_to_witness_) return ask_witnesses();
+  if (std::exchange(awaits_slowest_, true)) return;
+  access_.loop.after(kSlowestPatience, life_.guard([this, end] {
+    awaits_slowest_ = false;
+    witnessed_end() < end ? ask_witnesses() : seek_witnesses(std::exchange(to_witness_, 0));
+  }));
+}
+
+void Fanout::ask_witnesses() {
+  if (to_witness_ <= asked_to_witness_) return;
+  asked_to_witness_ = to_witness_;
+  witness_.raise(replica_.place().log, to_witness_);
+  for (std::size_t member = 1; member <= links_.size(); ++member) {
+    if (member != laggard_) links_[member - 1].ask_to_witness(to_witness_);
+  }
+}
+
 void Fanout::send_probe(std::uint64_t probe) {
   for (std::size_t member = 1; member <= links_.size(); ++member) {
     if (member != laggard_) links_[member - 1].send_probe(probe);
@@ -142,7 +174,7 @@ void Fanout::tick() {
 std::string Fanout::notice() const {
   std::vector<MachineId> full;
   for (std::size_t member = 0; member <= links_.size(); ++member) {
-    if (member == 0 ? replica_.disk_full() : links_[member - 1].disk_full())
+    if (member == 0 ? replica_.disk_full() || witness_.disk_full() : links_[member - 1].disk_full())
       full.push_back(tail_.ensemble.members[member].machine);
   }
   if (full.empty() || full.size() + (laggard_ ? 1 : 0) < tail_.ensemble.code.veto()) return {};

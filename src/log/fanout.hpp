@@ -7,14 +7,15 @@
 #include "log/member_link.hpp"
 #include "log/recent_records.hpp"
 #include "log/replica.hpp"
+#include "log/witness.hpp"
 
 namespace tidelock {
 
 class Fanout {
  public:
   // `on_change` runs when a member has answered, or has been cut off. `furthest_read` is by the log's node.
-  Fanout(LogAccess access, const LogTuning& tuning, LogId log, Tail tail, Replica& replica, const Round& committed,
-         const Round& furthest_read, Task on_change);
+  Fanout(LogAccess access, const LogTuning& tuning, LogId log, Tail tail, Replica& replica, Witness& witness,
+         const Round& committed, const Round& furthest_read, Task on_change);
 
   Epoch epoch() const { return tail_.epoch; }
   Round first() const { return tail_.first; }
@@ -29,6 +30,11 @@ class Fanout {
   // How far w members have synced. For a tail, only those count whose disks say that it is the tail, or a recovery
   // might not hear of it.
   Round quorum_end(bool is_tail) const;
+  // How far a coded epoch's rounds are on all n members, or w have witnessed that they need not be. Nothing later may
+  // be acknowledged; see coordinator/seal.hpp.
+  Round witnessed_end() const;
+  // Rounds up to there are on w members. It has that witnessed, unless the others soon have them too.
+  void seek_witnesses(Round end);
   void note_plan(bool has_plan) { has_plan_ = has_plan; }  // Of the head's own disk.
   void send_probe(std::uint64_t probe);
   bool has_quorum_for(std::uint64_t probe) const;
@@ -43,6 +49,7 @@ class Fanout {
   Round synced_end(std::size_t member) const;
   std::array<Round, Code::kWidest> synced_ends(bool needs_plan) const;  // The furthest first.
   std::size_t slowest() const;
+  void ask_witnesses();
   void shed();
   void tick();
 
@@ -50,6 +57,7 @@ class Fanout {
   Tail tail_;
   ErasureCoder coder_;
   Replica& replica_;
+  Witness& witness_;
   const Round& committed_;
   const Round& furthest_read_;
   Task on_change_;
@@ -57,11 +65,15 @@ class Fanout {
   Round most_backlog_;
   Round end_;
   bool has_plan_ = false;
+  Round to_witness_ = 0;
+  Round asked_to_witness_ = 0;
+  bool awaits_slowest_ = false;
   RecentRecords recent_;
   std::optional<std::size_t> laggard_;
   Duration held_up_{};  // By the slowest member alone, since `held_up_since_`.
   Time held_up_since_{};
   Ticker ticker_;
+  Lifetime life_;
 };
 
 }  // namespace tidelock

@@ -4,14 +4,15 @@
 #include "core/wire.hpp"
 #include "log/messages.hpp"
 #include "log/replica.hpp"
+#include "log/witness.hpp"
 
 namespace tidelock {
 
 class Follower {
  public:
   // A successor's first round is not in the plan, and comes with the head's first message.
-  Follower(Replica& replica, std::optional<Round> first)
-      : replica_(replica), first_(first), received_(first.value_or(0)) {}
+  Follower(Replica& replica, Witness& witness, std::optional<Round> first)
+      : replica_(replica), witness_(witness), first_(first), received_(first.value_or(0)) {}
 
   Replica& replica() const { return replica_; }
   Epoch epoch() const { return replica_.place().epoch; }
@@ -30,8 +31,10 @@ class Follower {
   }
 
   void answer() {
-    if (connection_)
-      send(*connection_, Replicated{std::max(*first_, replica_.synced_end()), replica_.disk_full(), has_plan_, probe_});
+    if (!connection_) return;
+    send(*connection_,
+         Replicated{std::max(*first_, replica_.synced_end()), replica_.disk_full() || witness_.disk_full(), has_plan_,
+                    probe_, witness_.synced(replica_.place().log)});
   }
 
  private:
@@ -39,6 +42,7 @@ class Follower {
     const auto batch = expect<Replicate>(message);
     well_formed(batch.epoch == epoch() && batch.first <= received_, "records out of order");
     if (std::exchange(probe_, batch.probe) != probe_) answer();
+    witness_.raise(replica_.place().log, batch.witness);
     const Round end = batch.first + replica_.format().count(message.body);
     if (end <= received_) return;  // The head repeats itself on a new connection.
     replica_.store(received_, replica_.format().slice(message.body, received_ - batch.first));
@@ -46,6 +50,7 @@ class Follower {
   }
 
   Replica& replica_;
+  Witness& witness_;
   std::optional<Round> first_;
   Round received_;
   bool has_plan_ = false;

@@ -2,18 +2,20 @@
 
 namespace tidelock {
 
-Head::Head(LogAccess access, const LogTuning& tuning, LogId log, Replica& replica, const Round& furthest_read,
-           Task on_change)
+Head::Head(LogAccess access, const LogTuning& tuning, LogId log, Replica& replica, Witness& witness,
+           const Round& furthest_read, Task on_change)
     : access_(access),
       tuning_(tuning),
       log_(log),
+      witness_(witness),
       furthest_read_(furthest_read),
       on_change_(std::move(on_change)),
       committed_(layout().tail.first),
       tail_(open(layout().tail, replica)) {}
 
 std::unique_ptr<Fanout> Head::open(const Tail& tail, Replica& replica) const {
-  return std::make_unique<Fanout>(access_, tuning_, log_, tail, replica, committed_, furthest_read_, on_change_);
+  return std::make_unique<Fanout>(access_, tuning_, log_, tail, replica, witness_, committed_, furthest_read_,
+                                  on_change_);
 }
 
 bool Head::has_room() const {
@@ -42,6 +44,9 @@ void Head::append(ByteView frames) {
 void Head::commit(LatencyHistogram& latency) {
   Round synced = tail_->quorum_end(true);
   if (successor_) synced = std::min(synced, successor_->quorum_end(false));
+  tail_->seek_witnesses(synced);
+  if (successor_) successor_->seek_witnesses(synced);
+  synced = std::min({synced, tail_->witnessed_end(), successor_ ? successor_->witnessed_end() : kForever});
   committed_ = std::max(committed_, synced);
   TL_ASSERT(committed_ <= end());
   flagged_ += uncommitted_flags_.within({0, committed_}).count();

@@ -1,5 +1,6 @@
 // The one writer of a log's tail, and of its successor if it has one. A round is committed when w members of each have
-// synced it. It lives while the plan shows one of its epochs open.
+// synced it, and for a coded one either all have or that has been witnessed. It lives while the plan shows one of its
+// epochs open.
 #pragma once
 
 #include "log/fanout.hpp"
@@ -10,8 +11,8 @@ namespace tidelock {
 class Head {
  public:
   // `on_change` runs when a member has answered, or has been cut off. `furthest_read` is by the log's node.
-  Head(LogAccess access, const LogTuning& tuning, LogId log, Replica& replica, const Round& furthest_read,
-       Task on_change);
+  Head(LogAccess access, const LogTuning& tuning, LogId log, Replica& replica, Witness& witness,
+       const Round& furthest_read, Task on_change);
 
   Epoch epoch() const { return tail_->epoch(); }
   Replica& replica() const { return tail_->replica(); }
@@ -70,6 +71,7 @@ class Head {
   LogAccess access_;
   const LogTuning& tuning_;
   LogId log_;
+  Witness& witness_;
   const Round& furthest_read_;
   Task on_change_;
   Round committed_;

@@ -2,8 +2,8 @@
 
 namespace tidelock {
 
-HeldLog::HeldLog(const LogHost& host, LogId log, const FoundFiles& found)
-    : host_(host), log_(log), role_((*host.roles)[{host.access.directory.run, log}]) {
+HeldLog::HeldLog(const LogHost& host, Witness& witness, LogId log, const FoundFiles& found)
+    : host_(host), witness_(witness), log_(log), role_((*host.roles)[{host.access.directory.run, log}]) {
   for (const auto& [id, copy] : found) {
     Replica& replica = open(id, copy.k, copy.files);
     // Damage is forgotten at a restart, and a loss must not be called off on the word of a file's size.
@@ -76,9 +76,10 @@ void HeldLog::take_roles() {
   if (!has_role || head_ || follower_) return;
   Replica& replica = replicas_.at({tail.epoch, tail.ensemble.code.shard_of(*member)});
   if (member == 0)
-    head_ = std::make_unique<Head>(host_.access, host_.tuning, log_, replica, furthest_read_, [this] { on_change(); });
+    head_ = std::make_unique<Head>(host_.access, host_.tuning, log_, replica, witness_, furthest_read_,
+                                   [this] { on_change(); });
   if (head_ && bequest) head_->inherit(std::move(*bequest));
-  if (member != 0) follower_ = std::make_unique<Follower>(replica, tail.first);
+  if (member != 0) follower_ = std::make_unique<Follower>(replica, witness_, tail.first);
 }
 
 void HeldLog::take_successor_role() {
@@ -93,7 +94,8 @@ void HeldLog::take_successor_role() {
   const std::size_t member = self - ensemble.members.begin();
   Replica& replica = replicas_.at({tail.successor->epoch, ensemble.code.shard_of(member)});
   if (member == 0 && head_ && head_->successor() == nullptr) head_->begin_successor(*tail.successor, replica);
-  if (member != 0 && !successor_follower_) successor_follower_ = std::make_unique<Follower>(replica, std::nullopt);
+  if (member != 0 && !successor_follower_)
+    successor_follower_ = std::make_unique<Follower>(replica, witness_, std::nullopt);
 }
 
 void HeldLog::release(CopyId id) {
@@ -258,7 +260,8 @@ Holding HeldLog::holding() const {
     if (id.first == tail.epoch) holding.committed = std::max(holding.committed, replica.commit_mark());
     if (!member || id != CopyId{tail.epoch, tail.ensemble.code.shard_of(*member)}) continue;
     // A write that is still on its way can no longer be acknowledged by this machine, so there is no need to wait.
-    holding.fenced = tail.state != TailState::open;
+    holding.fenced = tail.state != TailState::open && witness_.loaded();
+    holding.witnessed = witness_.synced(log_);
     if (holding.fenced) holding.files_end = replica.files_end();
     holding.decayed = replica.decayed();
     holding.synced_end = std::max({tail.first, in_tail(role_.synced_end), in_tail(role_.successor_synced_end)});

@@ -68,10 +68,11 @@ struct Duty {
 
 class HeldLog {
  public:
-  HeldLog(const LogHost& host, LogId log, const FoundFiles& found);
+  HeldLog(const LogHost& host, Witness& witness, LogId log, const FoundFiles& found);
 
   void follow_layout();
   void tick();
+  void on_change();
   void limit(Round end);  // See Head.
   // Deletes its copy of a segment that other machines hold now.
   void release(CopyId id);
@@ -113,12 +114,12 @@ class HeldLog {
   void take_roles();
   void take_successor_role();
   void trim();
-  void on_change();
   void commit();
   void evict_the_past();
   void wake_readers();
 
   const LogHost& host_;
+  Witness& witness_;
   LogId log_;
   std::map<CopyId, Replica> replicas_;
   std::optional<RecentRecords> bequest_;  // Of its last head, while the tail is being sealed.

@@ -32,8 +32,9 @@ struct Holding {
   Round flagged = 0;            // From the head: how many flagged rounds it has committed in the tail.
   std::vector<HostId> senders;  // From the head: where its writers are, of those that would draw it.
   Round overdue_end = 0;  // From the head: it committed all below this a second ago, so every member should say so.
+  Round witnessed = 0;    // See log/witness.hpp.
   TL_FIELDS(log, copies, committed, fenced, synced_end, files_end, decayed, heard, in_memory_from, fence_saved,
-            has_writers, laggard, has_gone_on, successor_first, flagged, senders, overdue_end)
+            has_writers, laggard, has_gone_on, successor_first, flagged, senders, overdue_end, witnessed)
 
   const EpochCopy* find(Epoch epoch, Shard shard) const {
     const auto key = [](const EpochCopy& copy) { return std::pair(copy.epoch, copy.shard); };

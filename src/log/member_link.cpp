@@ -35,7 +35,18 @@ void MemberLink::send_probe(std::uint64_t probe) {
   connection_ ? replicate(sent_end_, {}) : connect();
 }
 
+void MemberLink::ask_to_witness(Round end) {
+  if (!awaits_answer()) heard_at_ = access_.loop.now();
+  opening_.witness = end;
+  if (connection_) {
+    replicate(sent_end_, {});
+  } else if (unsynced_.empty()) {
+    connect();
+  }
+}
+
 void MemberLink::cut_off() {
+  opening_.witness = 0;
   opening_.probe = answer_.probe;
   connection_.reset();
   unsynced_.clear();

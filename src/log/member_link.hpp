@@ -17,14 +17,18 @@ class MemberLink {
   bool disk_full() const { return answer_.disk_full; }
   bool has_plan() const { return answer_.has_plan; }
   std::uint64_t probe_answered() const { return answer_.probe; }
+  Round witnessed() const { return answer_.witnessed; }
 
   void send_records(const Frames& batch);
   void send_probe(std::uint64_t probe);
+  void ask_to_witness(Round end);
   // For good: its member keeps a prefix, as the seal needs.
   void cut_off();
 
  private:
-  bool awaits_answer() const { return !unsynced_.empty() || answer_.probe < opening_.probe; }
+  bool awaits_answer() const {
+    return !unsynced_.empty() || answer_.probe < opening_.probe || answer_.witnessed < opening_.witness;
+  }
   void tick();
   void connect();
   void replicate(Round first, Buffers records);
@@ -32,7 +36,7 @@ class MemberLink {
 
   LogAccess access_;
   MachineId machine_;
-  Replicate opening_;  // With the latest probe.
+  Replicate opening_;  // With the latest probe, and mark to witness.
   Task on_answer_;
   Replicated answer_;
   Round sent_end_;

@@ -70,7 +70,8 @@ struct Replicate {
   Round first = 0;
   std::uint64_t probe = 0;  // The member repeats it, to show that it still follows this head.
   Incarnation to = 0;
-  TL_FIELDS(run, to, log, epoch, first, probe)
+  Round witness = 0;  // The member notes on its disk that rounds below this may be acknowledged though some lack them.
+  TL_FIELDS(run, to, log, epoch, first, probe, witness)
 };
 
 // That member to the head.
@@ -80,7 +81,8 @@ struct Replicated {
   bool disk_full = false;
   bool has_plan = false;  // The plan on its disk has this epoch as the tail.
   std::uint64_t probe = 0;
-  TL_FIELDS(end, disk_full, has_plan, probe)
+  Round witnessed = 0;
+  TL_FIELDS(end, disk_full, has_plan, probe, witnessed)
 };
 
 // Reader to holder; one at a time.

@@ -16,6 +16,10 @@ bool contradicts(const LogFileName& name, const LogLayout& log) {
 
 LogService::LogService(LogHost host)
     : host_(std::move(host)),
+      witness_(host_.access.loop, host_.disk, host_.access.directory.run,
+               [this](LogId log) {
+                 if (logs_.contains(log)) logs_.at(log).on_change();
+               }),
       repairer_(host_, logs_),
       scrubber_(logs_, *host_.throttle),
       read_backs_(host_, logs_),
@@ -34,7 +38,7 @@ LogService::LogService(LogHost host)
     copy.k = name->k;
     copy.files[name->first] = file.size;
   }
-  for (const auto& [log, epochs] : found) logs_.try_emplace(log, host_, log, epochs);
+  for (const auto& [log, epochs] : found) logs_.try_emplace(log, host_, witness_, log, epochs);
   follow_directory();
 }
 
@@ -70,7 +74,7 @@ void LogService::follow_directory() {
   const auto was_mine = [&](const Abandoned& tail) { return tail.ensemble.includes(host_.access.self); };
   for (LogId log = 0; log < layouts.size(); ++log) {
     if (layouts[log].is_held_by(host_.access.self) || std::ranges::any_of(layouts[log].abandoned, was_mine)) {
-      logs_.try_emplace(log, host_, log, FoundFiles{});
+      logs_.try_emplace(log, host_, witness_, log, FoundFiles{});
     }
   }
   for (auto& [log, held] : logs_) held.follow_layout();
@@ -229,7 +233,7 @@ std::optional<std::uint32_t> LogService::commit_wait_ms() const {
 }
 
 bool LogService::loading() const {
-  return std::ranges::any_of(logs_, [](const auto& entry) { return entry.second.loading(); });
+  return !witness_.loaded() || std::ranges::any_of(logs_, [](const auto& entry) { return entry.second.loading(); });
 }
 
 bool LogService::disk_full() const {

@@ -59,6 +59,7 @@ class LogService {
   void serve(Session& session, const Fetch& request, bool may_wait, bool has_turn = false);
 
   LogHost host_;
+  Witness witness_;
   HeldLogs logs_;
   Sessions<Session> sessions_;  // Readers, writers on a detour, and sources that mend each other's gaps.
   Repairer repairer_;

@@ -46,6 +46,7 @@ def attempt(c, is_last):
     for name in list(c.procs): c.kill(name)
     shutil.rmtree(c.root / "etcd"); ctl("snapshot", "restore", c.root / "snap", "--data-dir", c.root / "etcd")
     for name in ["etcd", *rack]: c.start(name)
+    for m in rest: need(until(lambda: c("forget", m).returncode == 0, 60), "forget")  # or the rack could not show where the feed ends
     time.sleep(8); want(not status_now()["needs_recovery"], "the rack saw the trim")
     print("with the rack alone,", saved := c.saved(), "are saved")
     want(saved > stalled_at + 2000, "the rack did not go on")

@@ -29,6 +29,7 @@ with Lab() as c:
     for name in list(c.procs): c.kill(name)
     shutil.rmtree(c.root / "etcd"); need(etcdctl(c, "snapshot", "restore", c.root / "snap", "--data-dir", c.root / "etcd").returncode == 0, "restore")
     for name in ["etcd", *rack]: c.start(name)
+    for m in rest: need(until(lambda: c("forget", m).returncode == 0, 60), "forget")  # or the rack could not show where the feed ends
     until(c.status); antenna(); until(lambda: first_kept(c) > a + 6000, 30); time.sleep(1)
     print("the rack alone has trimmed the feed up to round", first_kept(c))
     for m in rest: c.start(m)

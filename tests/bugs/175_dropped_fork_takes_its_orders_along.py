@@ -23,6 +23,7 @@ with Lab() as c:
     for name in list(c.procs): c.kill(name)
     shutil.rmtree(c.root / "etcd"); need(etcdctl(c, "snapshot", "restore", c.root / "snap", "--data-dir", c.root / "etcd").returncode == 0, "restore")
     for name in ["etcd", *rack]: c.start(name)
+    for m in rest: need(until(lambda: c("forget", m).returncode == 0, 60), "forget")  # or the rack could not show where the feed ends
     until(lambda: c.saved() > end + 2000, 15)
     for m in rest: c.start(m)
     until(lambda: (x := c.status()) and x["needs_recovery"], 20)

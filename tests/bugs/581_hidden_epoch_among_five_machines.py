@@ -7,7 +7,7 @@ With `pair`, three were down and the run went on with two, so ONE old disk and o
 
 ClusterRecord::awaits_lone_disk (cluster/cluster_map.cpp) never waits among five or more, since an epoch is then "on three disks". That allows for one old disk where two
 are promised, and Code::choose gives a pair when only two machines are at hand."""
-# Open: by timing
+# Cases: pair, no-old-disk
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

@@ -22,6 +22,7 @@ struct Past {
   RoundSet decayed;
 
   std::size_t faults() const { return (fate >= Fate::old ? 1 : 0) + decayed.count(); }
+  bool remembers() const { return fate == Fate::running || faults() == 0; }
 };
 
 std::vector<RoundSet> subsets_of(Rounds rounds) {
@@ -94,16 +95,14 @@ class Histories {
   }
 
   std::ptrdiff_t allowance() const { return code_.w - code_.k - count(Fate::absent); }
-  bool within_fault_model() const {
-    return faults() <= std::max<std::ptrdiff_t>(1, code_.w == code_.n ? code_.w - code_.k : allowance());
-  }
+  bool within_fault_model() const { return faults() <= code_.w - code_.k; }  // However many are absent.
   bool head_knows() const { return history_[0]->fate == Fate::running && !recovered_; }
 
   // With all of the allowance absent, one member that has restarted is too much, since its disk may be old.
   bool may_wait() const {
     if (recovered_)
       return faults() > 0 || (count(Fate::running) < static_cast<int>(code_.veto()) && count(Fate::absent) > 0);
-    const bool has_none_to_spare = allowance() == 0 || (code_.w == code_.n && count(Fate::absent) > 0);
+    const bool has_none_to_spare = allowance() == 0 || (code_.is_mirror() && count(Fate::absent) > 0);
     return !head_knows() && (faults() > allowance() || (has_none_to_spare && count(Fate::restarted) > 0));
   }
 
@@ -131,8 +130,24 @@ class Histories {
     for (Round mark = kFirst; mark <= most_acknowledged; ++mark) {
       // A head that is left says how much it acknowledged. Any other may have gone as far as it could.
       holdings[0].committed = head_knows() ? mark : 0;
-      const auto last = choose_end(log_, members, readable, head_knows() ? 0 : mark, Trust::none);
-      check(last, mark, head_knows() ? mark : most_acknowledged, readable);
+      const auto check_it = [&](Round acknowledged) {
+        const auto last = choose_end(log_, members, readable, head_knows() ? 0 : mark, Trust::none);
+        check(last, mark, head_knows() ? mark : acknowledged, readable);
+      };
+      if (code_.is_mirror() || head_knows()) {
+        check_it(most_acknowledged);
+        continue;
+      }
+      // Any one member may have missed the witnesses' mark, and one that restarts with a fault has lost it.
+      for (Round witnessed = std::max(mark, ends.back()); witnessed <= most_acknowledged; ++witnessed) {
+        const bool is_needed = witnessed > ends.back();
+        for (std::size_t missed = 0; missed < (is_needed ? code_.n : 1); ++missed) {
+          if (missed > 1 && history_[missed] == history_[missed - 1]) continue;
+          for (std::size_t i = 0; i < code_.n; ++i)
+            holdings[i].witnessed = is_needed && i != missed && history_[i]->remembers() ? witnessed : 0;
+          check_it(witnessed);
+        }
+      }
     }
   }
 

@@ -159,6 +159,25 @@ TEST_F(ChooseCodedEnd, OneMachineNeedNotComeBackFromAPowerCut) {
   EXPECT_EQ(choose_among({absent, full, full, full, restarted({{100, 110}})}), "100..150");
 }
 
+TEST_F(ChooseCodedEnd, ALastBatchOnOneOfFourIsDroppedOnlyIfItNeededEveryMember) {
+  const Testimony behind = restarted({{100, 110}});
+  const Testimony ahead = restarted({{100, 150}});
+  EXPECT_EQ(choose_among({absent, ahead, behind, behind, behind}), "100..110");
+  log.tail.recovered = true;
+  EXPECT_EQ(choose_among({absent, ahead, behind, behind, behind}), "wait");
+  log.tail.recovered = false;
+  holdings[1].witnessed = 150;
+  EXPECT_EQ(choose_among({absent, ahead, behind, behind, behind}), "wait");
+  EXPECT_EQ(choose_among({{.is_forgotten = true}, ahead, behind, behind, behind}), "100..110");
+}
+
+TEST_F(ChooseEnd, OfFourWholeCopiesTwoOldOnesAndALaggardShowNothing) {
+  log.tail.ensemble.code = {1, 3, 4};
+  const Testimony behind = restarted({{100, 110}});
+  EXPECT_EQ(choose_among({absent, behind, behind, behind}), "wait");
+  EXPECT_EQ(choose_among({{.is_forgotten = true}, behind, behind, behind}), "100..110");
+}
+
 TEST_F(ChooseCodedEnd, TwoOldDisksAndALaggardDoNotShortenTheLog) {
   const Testimony old = restarted({{100, 105}});
   EXPECT_EQ(choose_among({old, old, running(110), running(150), running(150)}), "100..150");

@@ -154,7 +154,11 @@ class CodedFeed(Nights):
         self.await_redundancy()
 
     def test_it_is_recovered_when_etcd_and_its_head_are_lost(self):
-        self.lose_etcd_and(destroyed=1)
+        [head] = self.lose_etcd_and(destroyed=1)
+        # The others have restarted, so their disks may be old, and the head's may be the only one that knows better.
+        self.assertFalse(self.status()["end_is_proven"])
+        self.assertIn(head, " ".join(self.status()["problems"]))
+        self.call("forget", head)
         self.assert_recovered()
 
     def test_output_that_was_saved_is_read_in_place_after_etcd_and_two_machines_are_lost(self):

@@ -200,7 +200,7 @@ TEST_P(ALateDisk, WithNoLaterRoundsLeavesAnOutputWhereItEnded) {
   restart_with({}, group);
   recover(GetParam() - 1);
   order(Verb::stop, "pair");
-  if (GetParam() < 5) set_standing({late}, Standing::forgotten);
+  set_standing({late}, Standing::forgotten);
   const std::string whole = read(kOutput);
   ASSERT_EQ(whole.size(), (kCommon + kDelay) * kFrameBytes);
 

@@ -29,7 +29,7 @@ struct EtcdDuringASeal : SmallRun {
   }
 
   // Those machines' disks miss the plan that makes the successor the tail. All is then recovered without the head's.
-  // A mirror waits for that, and a coded feed does not.
+  // Both wait for that, but a coded feed only until it is forgotten.
   void recover_from_between_the_plans(std::initializer_list<const char*> behind, std::uint32_t machines = 6) {
     ASSERT_NO_FATAL_FAILURE(lose_etcd_while_a_machine_is_taken_back_in(machines));
     ASSERT_TRUE(is_acknowledged());
@@ -47,6 +47,11 @@ struct EtcdDuringASeal : SmallRun {
     }
     world.run_for(2s);
     recover(machines - 1);
+    ASSERT_TRUE(cluster.plan().unproven);
+    if (machines > 3) {
+      ASSERT_TRUE(cluster.ask({.verb = Verb::set_standing, .machine = "m1", .standing = Standing::forgotten}, 10s));
+      world.run_for(3s);
+    }
     ASSERT_EQ(cluster.plan().unproven, machines == 3);
     ASSERT_TRUE(machines == 3 || log(kFeed).tail.first == 200);
   }

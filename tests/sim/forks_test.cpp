@@ -309,6 +309,7 @@ TEST_F(TwoWings, AVersionThatWasDeletedIsNotBroughtBackByADiskThatWasAway) {
   const std::string second = go_on(800, 'b');
   leave_on({"m0", "m1", "m3", "m4", "m5"});
   recover(5);
+  set_standing({"m2"}, Standing::forgotten);
   ASSERT_EQ(input_of(fork_name()), first);
   order(Verb::remove, fork_name());
   chosen = {};

@@ -33,13 +33,13 @@ TEST_F(TwoStaleDisks, TakeNoInputUntilTheOthersHaveShownWhereTheirMirrorEnds) {
   leave_on({"m0", "m3", "m4"});
   expect_no_input();
   leave_on({"m0", "m1", "m3", "m4"});
-  EXPECT_EQ(status().cannot_go_on, "");
+  EXPECT_THAT(status().cannot_go_on, HasSubstr("the disks of m2 may have later rounds"));
   EXPECT_FALSE(feed({800, 900}, frames({800, 900}, 'b')));
   leave_on(all());
   expect_to_go_on(acknowledged);
 }
 
-TEST_F(Histories, AmongFiveAStoppedRunTakesInputOnceAllButOneOfTheDisksAreBack) {
+TEST_F(Histories, AmongFiveAStoppedRunTakesInputOnceAllButOneOfTheDisksAreBackAndThatIsForgotten) {
   begin(5);
   leave_on({"m0", "m1", "m2"});
   const std::string acknowledged = go_on(800, 'a');
@@ -49,6 +49,8 @@ TEST_F(Histories, AmongFiveAStoppedRunTakesInputOnceAllButOneOfTheDisksAreBack) 
   recover(3);
   EXPECT_THROW(cluster.submit(graph, options), BadInput);
   leave_on({"m0", "m1", "m3", "m4"});
+  EXPECT_THROW(cluster.submit(graph, options), BadInput);
+  set_standing({"m2"}, Standing::forgotten);
   expect_to_go_on(acknowledged);
 }
 

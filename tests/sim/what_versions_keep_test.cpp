@@ -98,6 +98,7 @@ struct OrdersOfAFork : Wings, testing::WithParamInterface<char> {
     feed_slowly({kCommon, 500}, 'a');
     an_order();
     turn_to_the_west();
+    set_standing(east, Standing::forgotten);  // Three restarted members of six cannot show where the feed ends.
     feed_slowly({kCommon, 700}, GetParam());
     meet();
     EXPECT_EQ(names().size(), GetParam() == 'a' ? 1U : 2U);

@@ -69,7 +69,8 @@ Action define_forget(CLI::App& app) {
   app.footer(
       "Nothing is deleted. If an agent of that name joins again, it is in service like any other.\n"
       "After `recover`, this also gives up the former disk of a machine that is up with another. That lets logs be\n"
-      "closed without it, but proves nothing: no run goes on because of it.");
+      "closed without it, but proves nothing: no run goes on because of it, unless that was the only disk missing.\n"
+      "A feed that waits for an absent machine counts it as lost from then on, which may be enough to reopen it.");
   return [options] { return set_standing(*options, Standing::forgotten); };
 }
 

@@ -100,7 +100,9 @@ Action define(CLI::App& app) {
       "Start as many of the machines as you can first. If two or more disks are missing, they may have rounds that no\n"
       "other knows of. The runs can then be read, but take no input until all but one of those disks are back. If you\n"
       "cannot wait, go on as a new run; the command for that is printed. `tidelock forget` closes the logs without\n"
-      "disks that are gone for good, but does not let a run go on.");
+      "disks that are gone for good, but does not let a run go on.\n\n"
+      "One missing disk is waited for too if other machines have restarted, since theirs may be old. Start it, or\n"
+      "`tidelock forget` it, and the runs go on.");
   return [options] { return recover(*options); };
 }
 

@@ -1,0 +1,55 @@
+#include "log/witness.hpp"
+
+#include "core/checked_file.hpp"
+
+namespace tidelock {
+namespace {
+constexpr const char* kFileName = "witnessed";
+}
+
+Witness::Witness(Loop& loop, Disk& disk, RunId run, std::function<void(LogId)> on_change)
+    : loop_(loop), disk_(disk), path_(run_folder(run) + "/" + kFileName), on_change_(std::move(on_change)) {
+  const std::vector<FileInfo> files = disk.list(run_folder(run));
+  const auto file = std::ranges::find(files, kFileName, &FileInfo::name);
+  if (file == files.end()) return;
+  loaded_ = false;
+  disk.read(path_, 0, file->size, life_.guard([this](const Buffer& bytes) { load(bytes); }));
+}
+
+// A file that is damaged is one of the losses that a seal allows for, as an old one is.
+void Witness::load(const Buffer& bytes) {
+  synced_ = decode_file<File>(bytes).value_or(File{}).marks;
+  loaded_ = true;
+  for (const auto& [log, end] : synced_) wanted_[log] = std::max(wanted_[log], end);
+  for (const auto& [log, end] : synced_) on_change_(log);
+  save();
+}
+
+void Witness::raise(LogId log, Round end) {
+  if (end <= (wanted_.contains(log) ? wanted_.at(log) : 0)) return;
+  wanted_[log] = end;
+  save();
+}
+
+void Witness::save() {
+  if (saving_ || !loaded_ || wanted_ == synced_) return;
+  saving_ = true;
+  disk_.replace(path_, encode_file(File{wanted_}),
+                life_.guard([this, marks = wanted_](DiskResult result) { saved(marks, result); }));
+}
+
+void Witness::saved(const Marks& marks, DiskResult result) {
+  std::vector<LogId> changed;
+  for (const auto& [log, end] : marks) {
+    if (end > synced(log)) changed.push_back(log);
+  }
+  disk_full_ = result == DiskResult::full;
+  if (!disk_full_) synced_ = marks;
+  for (const LogId log : changed) on_change_(log);
+  loop_.after(disk_full_ ? kFullDiskRetry : 0ms, life_.guard([this] {
+    saving_ = false;
+    save();
+  }));
+}
+
+}  // namespace tidelock
