@@ -18,6 +18,13 @@ def until(test, seconds):
     return value
 
 
+def listed(paths):
+    """All that `paths()` gives. A running agent removes the folder of a deleted run, also under a search, which then begins again."""
+    for _ in range(20):
+        with contextlib.suppress(FileNotFoundError): return sorted(paths())
+    return sorted(paths())
+
+
 class World:
     def __init__(self, root, out, machines, members, rng, disk_size):
         self.root, self.out, self.rng, self.disk_size = root, out, random.Random(rng.random()), disk_size
@@ -163,7 +170,7 @@ class World:
     def log_files(self, machine, run="*"):
         """(path, log, epoch, first, shard, k). Only this and the next two know how logs lie on a disk."""
         return [(path, *(int(number or 1) for number in LOG_FILE.fullmatch(path.name).groups()))
-                for path in sorted(self.data(machine).glob(f"runs/{run}/logs/*.log"))]
+                for path in listed(lambda: self.data(machine).glob(f"runs/{run}/logs/*.log"))]
 
     def record_bytes(self, size, k): return -(-size // (4 * k)) * 4 + 8
 
