@@ -4,8 +4,8 @@
 
 **Cause.** The count was only in etcd.
 
-**Fix.** The plan takes it when it rises: at once if the run has ended, and otherwise at most every 2 s. So a live run can still lose the
-count of its last 2 s, if etcd and the head go together; that is part of bug 276.
+**Fix.** The plan takes it when it rises: at once if the run has ended, and otherwise at most every 2 s. What status has shown
+in between is kept by the fix of [276](bug-276-counts-go-back-after-a-recovery.md).
 
 **Tests.** tests/bugs/162_recovery_forgets_the_flagged_rounds.py, whose set-up now waits for the count and not for the clock, and
 `ALiveRunStillCountsItsFlaggedRounds` in tests/sim/after_etcd_is_lost_test.cpp.

@@ -1,15 +1,16 @@
-# 276: `peak` and `saved` can go back after `recover`
+# 276: `peak` and `saved` went back after `recover`
 
-**Open.** If etcd and a machine's disk are lost together during a run, `status` may show lower peaks for that machine's links, and after any loss of etcd a lower `saved` until the output is sealed. No round is affected: go by what `read` gives, and stop a run before taking its peaks.
+**How it showed.** etcd and a machine's disk were lost together, and `status` then had lower peaks for that machine's links. After any loss of etcd it could show a lower `saved`, until the output was sealed or computed again.
 
-**Cause.** While a run is live, a link's peak is only in etcd and on its writer's disk. How far an output had got is only in etcd and in the log itself.
+**Cause.** While a run was live, a link's peak was only in etcd and on its writer's disk. How far a log had got was only in etcd and in the log itself.
 
-**Done so far.** Peaks go into the plan, which is on every disk, when a writer moves and when the run ends. Status waits up to a few seconds for a recovery's seals.
-Nodes' rounds ([101](bug-101-finished-run-at-round-0.md)) and flagged counts ([162](bug-162-flagged-rounds-forgotten.md)) are in the plan too.
+**Fix.** Three machines keep on their disks what status has shown: peaks, restarts, and each log's end and flagged rounds (`coordinator/count_keepers`, `agent/counter_file`).
+A status goes out once two of them have its counts. The plan does not change for this, and peaks are sent only when one has risen.
+A kept end is only ever shown, and only while the end of its own epoch is in doubt, so it decides nothing, and another history's is ignored.
 
-**Not yet tried.** To show only peaks that a second disk has, and to hold back the status of an output that has not been recounted. The first needs a way to copy
-half a million peaks that does not change the plan each time.
+**Tests.** `tests/bugs/276_peak_goes_back_after_a_recovery.py`, which was seen to fail before, and `CountsThatWereShown` in `tests/sim/after_etcd_is_lost_test.cpp`.
 
-**Test.** `tests/bugs/276_peak_goes_back_after_a_recovery.py`, which is expected to fail.
+**Cost.** Reports and directives have new fields, so the wire version is 9. A run's folder may have one more small file, `shown`, which earlier programs ignore.
+A status of a run that is moving costs a sync on three machines, and waits for two of them: for at most a second, and not for a disk that is full or hung.
 
 **Found by** the promise check, and the checker's `old_etcd`.

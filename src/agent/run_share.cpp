@@ -10,7 +10,8 @@ RunShare::RunShare(const Context& context, Plan plan, MachineId self)
              context.roles, context.throttle}),
       sources_(access_, context.host, plan_, logs_, [this] { return runner_ ? runner_->schedule_age() : 0s; }),
       computed_(std::make_unique<Computed>(*this)),
-      counters_(context.loop, context.disk, plan_.run, [this] { run_nodes(); }) {}
+      counters_(
+          context.loop, context.disk, plan_.run, [this] { run_nodes(); }, context.on_news) {}
 
 RunShare::Computed::Computed(RunShare& share)
     : checkpoints(share.context_.loop, share.context_.disk, *share.context_.throttle, share.plan_.run,
@@ -77,6 +78,7 @@ void RunShare::obey(const RunDirective& directive, Incarnation coordinator) {
   if (!runner_) return;
   runner_->obey(directive, coordinator);
   computed_->replicator.obey(directive);
+  if (directive.keep) counters_.keep(*directive.keep, *graph_);
   if (stretches_wanted_) computed_->stretches.keep_only(*stretches_wanted_);
   for (const auto& [feed, end] : directive.feed_limits) logs_.limit(feed, end);
   for (const auto [log, epoch, shard] : directive.pressing_repairs) logs_.press_repair(log, {epoch, shard});
@@ -127,7 +129,7 @@ std::optional<RunReport> RunShare::report() {
   report.stretches = computed_->stretches.inventory();
   report.spoiled = computed_->checkpoints.spoiled_nodes();
   runner_->report(report);
-  counters_.reconcile(report);
+  counters_.reconcile(report, plan_);
   return report;
 }
 

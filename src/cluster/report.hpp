@@ -75,6 +75,30 @@ struct SourceReport {
             complaint)
 };
 
+// How far status has shown a log to go.
+struct ShownEnd {
+  Epoch epoch = 0;  // In which it got there.
+  Round round = 0;
+  Round flagged = 0;
+  TL_FIELDS(epoch, round, flagged)
+  bool operator==(const ShownEnd&) const = default;
+
+  void follow(const ShownEnd& next) {
+    if (next.epoch != epoch) *this = next;
+    round = std::max(round, next.round);
+    flagged = std::max(flagged, next.flagged);
+  }
+};
+
+// For a machine to keep on its disk, with all that it has been given before; see coordinator/count_keepers.hpp.
+struct ShownCounts {
+  std::uint64_t serial = 0;
+  Peaks peaks;
+  std::vector<std::uint32_t> processes;  // By node.
+  std::map<LogId, ShownEnd> ends;
+  TL_FIELDS(serial, peaks, processes, ends)
+};
+
 // A machine's share of one run, once it has looked at what its disk holds of it.
 struct RunReport {
   Generation started = 0;        // The last for which it had all the snapshots.
@@ -104,9 +128,11 @@ struct RunReport {
   std::map<NodeId, Round> audited;        // The plan has all that there is to find before these rounds,
   Compared compared;                      // and in this.
   std::vector<SourceReport> sources;
+  std::uint64_t counts_kept = 0;         // The serial of the last ShownCounts that its disk has.
+  std::map<LogId, ShownEnd> shown_ends;  // From those, of epochs whose ends are in doubt.
   TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
             holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,
-            audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources)
+            audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources, counts_kept, shown_ends)
 
   const SourceReport* source(LogId feed) const {
     const auto found = std::ranges::find(sources, feed, &SourceReport::feed);
@@ -239,8 +265,9 @@ struct RunDirective {
   std::vector<CopyName> read_backs;           // Another machine's release waits for these.
   std::vector<CopyName> pressing_repairs;     // Some of their rounds have only one copy within reach.
   std::map<LogId, Round> feed_limits;         // For their heads; see coordinator/feed_limits.hpp.
+  std::optional<ShownCounts> keep;
   TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves, feed_lags_ns, read_backs,
-            pressing_repairs, feed_limits)
+            pressing_repairs, feed_limits, keep)
   void check() const {
     well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule");
     well_formed(std::ranges::all_of(feed_lags_ns, is_sane_time), "an absurd lag");

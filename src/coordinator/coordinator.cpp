@@ -138,8 +138,8 @@ void Coordinator::step() {
   Proposal next{map()};
   steer_runs(next, state_.detector.update(next));
   if (state_.index.ready()) state_.recovery.steer(map(), next, state_.runs);
-  direct_agents(next);
   serve_clients(next);
+  direct_agents(next);
   if (state_.index.ready() && map().phase != Phase::suspended && next.phase == map().phase) {
     state_.working_set.update(map(), next, [&](const Plan& plan) {
       return examine(plan, map(), RunReports(state_.detector, map(), plan.run), state_.find(plan.run));
@@ -192,8 +192,14 @@ void Coordinator::pace_reruns() {
 
 // `seen` is the map with this step's changes, which etcd does not have yet.
 void Coordinator::direct_agents(const ClusterMap& seen) {
+  std::set<Incarnation> keepers;  // A status may be waiting for them.
+  for (auto& [run, open] : state_.runs) {
+    for (const MachineId id : open.keepers().with_orders()) keepers.insert(seen.machines.at(id).incarnation);
+  }
   for (auto& [id, session] : sessions_) {
-    if (!std::exchange(session.owed_directive, false) || !session.machine) continue;
+    if (!session.machine) continue;
+    const bool is_awaited = keepers.contains(session.machine->incarnation) && session.connection->queued_bytes() == 0;
+    if (!std::exchange(session.owed_directive, false) && !is_awaited) continue;
     const MachineId machine = seen.find_machine(session.machine->name);
     Directive directive{map().history.now(),
                         has_store(),
@@ -201,10 +207,11 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
                         state_.recovery.wanted_from(machine),
                         static_cast<std::uint32_t>(state_.detector.tolerance() / 1ms),
                         static_cast<std::uint32_t>(loop_.now() / 1ms)};
-    for (const auto& [run, open] : state_.runs) {
+    for (auto& [run, open] : state_.runs) {
       const Plan& plan = map().runs.at(run);
       directive.runs[run] =
           open.directive_for(machine, plan, RunReports(state_.detector, map(), run), state_.ties_of(plan, map()));
+      directive.runs[run].keep = open.keepers().take_order_for(machine);
     }
     send(*session.connection, directive);
   }
@@ -245,7 +252,7 @@ bool Coordinator::has_next_reports(Duration age) const {
 
 // A status is never behind an acknowledgement that came before the question, since it waits for the next reports. Nor
 // is it ever behind an earlier status, even another coordinator's, since its counts go to etcd before it goes out, and
-// it is made afresh if etcd had more.
+// it is made afresh if etcd had more. They go to two disks as well, in case etcd is lost.
 void Coordinator::serve_clients(Proposal& next) {
   using Kind = RequestHandler::Outcome::Kind;
   std::map<Question, std::vector<Session*>> served;
@@ -294,8 +301,8 @@ void Coordinator::answer(const Question& question, const std::vector<Session*>& 
   const auto send_all = [answers](bool outdated) {
     for (const auto& answer : answers) answer(outdated);
   };
-  if (run == nullptr || !has_store()) return send_all(false);
-  run->save_progress(map().runs.at(question.run), has_links, send_all);
+  if (run == nullptr) return send_all(false);
+  run->save_progress(map().runs.at(question.run), has_links, has_store(), send_all);
 }
 
 void Coordinator::propose(Proposal next) {

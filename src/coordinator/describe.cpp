@@ -46,7 +46,7 @@ LogStatus describe_log(const Plan& plan, const RunSteering& run, LogId log, cons
   LogStatus entry{.name = layout.name,
                   .is_feed = layout.is_feed,
                   .node = run.graph().log(log).node,
-                  .committed = count.end,
+                  .committed = run.progress().shown_end(layout, log),
                   .trimmed = layout.trimmed,
                   .open = tail.state == TailState::open || tail.is_final(),
                   .machines = tail.ensemble.machines()};

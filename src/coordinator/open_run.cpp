@@ -42,6 +42,7 @@ OpenRun::OpenRun(Loop& loop, Store& store, const Plan& plan)
       opened_at_(loop.now()),
       note_(loop, store, progress_key(plan.run)),
       peaks_note_(loop, store, peaks_key(plan.run)),
+      keepers_(loop),
       schedule_(loop, plan) {}
 
 void OpenRun::hear(Report& report, const Graph* graph) {
@@ -61,6 +62,7 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
   }
   if (steering_) steering_->steer(next, reports, std::exchange(links_heard_, {}), ties, schedule_.settled_age());
   if (has_counts() && plan.has_started()) feed_limits_ = feed_limits(plan, *steering_, reports);
+  keepers_.update(plan, reports);
   read_backs_ = copies_to_read_back(plan, reports);
   schedule_.update(plan, calling_roll, steering_ ? steering_->progress().front() : 0);
   if (const auto age = schedule_.age(); age && has_counts() && plan.has_started() && !plan.options.rerun) {
@@ -70,8 +72,12 @@ void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> g
     lateness_.update(loop_.now(), plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(),
                      schedule_age(), feed_lag());
   if (has_counts() && loop_.now() - note_.saved_at() >= kProgressPeriod) note_.save(steering_->progress());
-  if (has_counts() && loop_.now() - peaks_note_.saved_at() >= kProgressPeriod + link_report_period(steering_->graph()))
+  if (has_counts() &&
+      loop_.now() - peaks_note_.saved_at() >= kProgressPeriod + link_report_period(steering_->graph())) {
     peaks_note_.save(steering_->links());
+    keepers_.note_peaks(plan, steering_->links().peaks);
+    keepers_.note_processes(plan, steering_->progress());
+  }
   if (!reports.saves(plan.version.sequence).enough()) return;
   trimmed_.clear();
   for (const LogLayout& log : plan.logs) trimmed_.push_back(log.trimmed);
@@ -99,13 +105,22 @@ std::vector<std::string> OpenRun::lapsed_pins(const Plan& plan) {
   return lapsed;
 }
 
-void OpenRun::save_progress(const Plan& plan, bool with_peaks, const std::function<void(bool outdated)>& done) {
+void OpenRun::save_progress(const Plan& plan, bool with_peaks, bool has_store,
+                            const std::function<void(bool outdated)>& done) {
   if (!has_counts()) return done(false);
-  const auto saved = [done, left = std::make_shared<int>(with_peaks ? 2 : 1),
+  const auto saved = [done,
+                      left = std::make_shared<int>(!has_store   ? 1
+                                                   : with_peaks ? 3
+                                                                : 2),
                       any = std::make_shared<bool>()](bool outdated) {
     *any |= outdated;
     if (--*left == 0) done(*any);
   };
+  keepers_.note_processes(plan, steering_->progress());
+  keepers_.note_ends(plan, steering_->progress());
+  if (with_peaks) keepers_.note_peaks(plan, steering_->links().peaks);
+  keepers_.await([saved] { saved(false); });
+  if (!has_store) return;
   const bool is_recovering = std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.tail.recovered; });
   note_.save(steering_->progress(), [this, is_recovering, given = steering_->progress(), saved]() mutable {
     steering_->learn(note_.stored());

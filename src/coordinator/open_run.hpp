@@ -1,6 +1,7 @@
 // All that the coordinator keeps in mind about one run that is open and in force. None of it has to last.
 #pragma once
 
+#include "coordinator/count_keepers.hpp"
 #include "coordinator/feed_lags.hpp"
 #include "coordinator/rerun_pace.hpp"
 #include "coordinator/run_steering.hpp"
@@ -27,8 +28,10 @@ class OpenRun {
   // Gives the pins whose leases have run out.
   std::vector<std::string> lapsed_pins(const Plan& plan);
   RunDirective directive_for(MachineId machine, const Plan& plan, const RunReports& reports, const Ties& ties) const;
-  // `done` runs once etcd has the counts that status gives now. They are `outdated` if it had more.
-  void save_progress(const Plan& plan, bool with_peaks, const std::function<void(bool outdated)>& done);
+  // `done` runs once the keepers have the counts that status gives now, and etcd if it is there. They are `outdated` if
+  // that had more.
+  void save_progress(const Plan& plan, bool with_peaks, bool has_store, const std::function<void(bool outdated)>& done);
+  CountKeepers& keepers() { return keepers_; }
 
   // Null until the graph and the last coordinator's counts have been loaded.
   RunSteering* steering() const { return steering_.get(); }
@@ -53,6 +56,7 @@ class OpenRun {
   Time opened_at_;
   StoredCounts<Progress> note_;
   StoredCounts<LinkCounts> peaks_note_;
+  CountKeepers keepers_;
   LinkCounts::Heard links_heard_;  // Since the last step. The machine's next report may be without them.
   Schedule schedule_;
   FeedLags feed_lags_;

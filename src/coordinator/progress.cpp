@@ -66,6 +66,11 @@ void Progress::update(const Plan& plan, const Graph& graph, const CutShape& shap
     compared.add(report->compared);
     note(report->difference);
     for (const auto& [node, count] : report->former_processes) processes.at(node) = std::max(processes.at(node), count);
+    for (const auto& [log, end] : report->shown_ends) {
+      if (log >= plan.logs.size() || !plan.logs[log].is_in_doubt(end.epoch)) continue;
+      if (end.round > shown_end(plan.logs[log], log)) recalled[log] = end;
+      logs[log].flagged = std::max(logs[log].flagged, end.flagged);
+    }
     if (reports.current(machine) == nullptr) continue;  // Its marks may be of an earlier epoch.
     for (const Holding& holding : report->holdings) {
       Mark& mark = logs.at(holding.log);
@@ -76,6 +81,14 @@ void Progress::update(const Plan& plan, const Graph& graph, const CutShape& shap
   // To an audit, comparing an output is what saving it is to any other run.
   for (LogId log = graph.feeds.size(); plan.is_audit() && log < plan.logs.size(); ++log)
     logs[log].committed = std::max(logs[log].committed, audited[graph.log(log).node]);
+}
+
+// What an output has lost is made again, and what a feed has lost must be sent again.
+Round Progress::shown_end(const LogLayout& layout, LogId log) const {
+  const Round counted = layout.is_feed ? committed(log) : logs[log].most();
+  const auto end = recalled.find(log);
+  if (end == recalled.end() || !layout.is_in_doubt(end->second.epoch)) return counted;
+  return std::max(counted, end->second.round);
 }
 
 Round Progress::audited_cut(const CutShape& shape, Round stride) const {

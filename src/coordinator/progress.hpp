@@ -45,6 +45,8 @@ struct Progress {
 
   // Not stored: the latest figures, kept for when their machine no longer gives any.
   std::vector<NodeReport> nodes;
+  // Nor these: what the disks say that status showed before etcd was lost. Only status goes by them.
+  std::map<LogId, ShownEnd> recalled;
 
   void update(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports);
   void count_redone(const Plan& plan, const CutShape& shape, const NodeReport& node);
@@ -56,6 +58,7 @@ struct Progress {
   bool is_of_same_history(const Progress& other) const { return other.run == run && other.switched_at == switched_at; }
   Round front() const { return furthest.empty() ? 0 : std::ranges::max(furthest); }
   Round committed(LogId log) const { return logs[log].committed; }
+  Round shown_end(const LogLayout& layout, LogId log) const;  // What status gives.
   // The latest cut that every node has been compared up to, and at which all their states were. 0 if there is none.
   Round audited_cut(const CutShape& shape, Round stride) const;
 };

@@ -27,6 +27,11 @@ bool RunReports::all_plans_taken_in() const {
   return !calling_roll();
 }
 
+bool RunReports::can_write(MachineId id) const {
+  const Report* report = detector_.latest(id);
+  return report != nullptr && !report->disk_full && report->disk_wait() <= kDiskPatience;
+}
+
 bool RunReports::has_saved(MachineId id, Sequence version) const {
   const Report* report = detector_.latest(id);
   return report != nullptr && report->saved.contains(run_) && report->saved.at(run_) >= version;

@@ -21,6 +21,7 @@ class RunReports {
   }
   bool calling_roll() const { return detector_.calling_roll(); }
   bool short_of_disk(MachineId id) const { return detector_.short_of_disk(id); }
+  bool can_write(MachineId id) const;  // It is up, and its disk has room and answers.
   std::optional<std::uint64_t> free_bytes(MachineId id) const {
     return detector_.latest(id) != nullptr ? std::optional(detector_.latest(id)->free_bytes) : std::nullopt;
   }

@@ -177,6 +177,11 @@ struct LogLayout {
   }
   bool is_tail_written() const { return written_end() > tail.first; }
   bool catching_up() const { return !abandoned.empty(); }
+  // Whether it has yet to be found how far that epoch went, since a recovery or because it was abandoned.
+  bool is_in_doubt(Epoch epoch) const {
+    return (tail.recovered && tail.is_being_sealed() && (epoch == tail.epoch || epoch == tail.predecessor)) ||
+           std::ranges::count(abandoned, epoch, &Abandoned::epoch) > 0;
+  }
   // An end below this may be short of rounds that somebody has been given.
   Round least_sure_end() const;
   // The tail is given as a segment that never ends. `round` must not have been trimmed.

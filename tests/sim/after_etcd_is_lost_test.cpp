@@ -136,6 +136,49 @@ TEST_F(AfterEtcdIsLost, ALiveRunStillCountsItsFlaggedRounds) {
   EXPECT_EQ(status().logs[kFeed].flagged, 150U);
 }
 
+// The power goes in the very moment when a status has come.
+struct CountsThatWereShown : AfterEtcdIsLost, testing::WithParamInterface<std::tuple<int, bool>> {};
+
+TEST_P(CountsThatWereShown, OutlastEtcdAndAnyOneDisk) {
+  const auto [lost, comes_back_empty] = GetParam();
+  start(3);
+  const auto [process, view] = client();
+  auto& writer = process.emplace<LogWriter>(view.access(), kFeed, 0, kMiB);
+  writer.on_acked = [](const Acked&) {};
+  RoundSet flagged;
+  flagged.add({0, 10});
+  cluster.node_process(kMixer)->kill();
+  world.run_for(1s);
+  // Some of the last rounds are then on two disks only.
+  for (const LogId id : {kFeed, kOutput}) member(id, 2).computer().sickness.disk_step = 30ms;
+  writer.flag(flagged);
+  for (int batch = 0; batch < 100; ++batch, world.run_for(2ms)) writer.push(Buffer(std::string(50 * kFrameBytes, 'f')));
+  const Status before = status();
+  cut_all_power();
+  process.kill();
+  ASSERT_EQ(before.nodes[kMixer].report.processes, 2U);
+  ASSERT_GT(before.logs[kOutput].committed, 0U);
+
+  lose_etcd();
+  cluster.machines()[lost].computer().drive().wipe();
+  for (int id = 0; id < 3; ++id) {
+    cluster.machines()[id].computer().sickness = {};
+    if (id != lost || comes_back_empty) cluster.machines()[id].start();
+  }
+  ASSERT_TRUE(cluster.ask({.verb = Verb::recover, .options = {.machines = 2}}, 20s));
+  for (int look = 0; look < 20; ++look, world.run_for(200ms)) {
+    const Status after = cluster.status(20s).value();
+    ASSERT_EQ(after.logs.size(), 2U);
+    EXPECT_GE(after.nodes[kMixer].report.processes, 2U);
+    EXPECT_GE(after.links[0].peak, before.links[0].peak);
+    EXPECT_GE(after.logs[kFeed].flagged, before.logs[kFeed].flagged);
+    EXPECT_GE(after.logs[kFeed].committed, before.logs[kFeed].committed);
+    ASSERT_GE(after.logs[kOutput].committed, before.logs[kOutput].committed);
+  }
+}
+
+INSTANTIATE_TEST_SUITE_P(AfterEtcdIsLost, CountsThatWereShown, testing::Combine(testing::Range(0, 3), testing::Bool()));
+
 TEST_F(AfterEtcdIsLost, ATrimThatOnlyALateDiskKnowsOfStands) {
   start(3, {.retain = 100});
   ASSERT_TRUE(feed({0, 50}));

@@ -135,7 +135,7 @@ class FolderSurvey {
     }
   }
 
-  // The plan has them only as of the last rewind.
+  // The plan has them only as of the last rewind. Each machine has its own, and a few have everybody's.
   void add_counters(const fs::path& machine) {
     const auto counters = decode_file<CounterFile::Counters>(read_if_possible(machine / CounterFile::path(plan_.run)));
     if (!counters) return;
