@@ -55,9 +55,6 @@ SimCluster::~SimCluster() {
 }
 
 void SimCluster::add_machines(std::size_t count, AgentConfig config) {
-  // Has agents wait for a pulse before they report, as real ones do; there is no gain to measure. Off, since some tests
-  // then fail. Turn it on to trace journal/bug-442-sick-machines-found-late.md.
-  config.store_may_be_a_copy = std::getenv("TIDELOCK_SIM_AGENTS_WAIT") != nullptr;  // NOLINT(*mt-unsafe)
   for (std::size_t i = 0; i < count; ++i) {
     Computer& computer = world_.add_computer("m" + std::to_string(machines_.size()));
     config.name = computer.name();

@@ -57,8 +57,7 @@ void Agent::join(DiskId disk) {
   };
   follower_.disk_knows_more = [this](const ClusterRecord& cluster) { return plans_->knows_more_than(cluster); };
   follower_.on_change = [this](bool afresh) { on_new_map(afresh); };
-  session_ = std::make_unique<CoordinatorSession>(context_.loop, context_.network, store_, follower_, self_,
-                                                  config_.store_may_be_a_copy);
+  session_ = std::make_unique<CoordinatorSession>(context_.loop, context_.network, store_, follower_, self_);
   // Without the graph it can run nothing, and the others would wait for it. Another cluster's plans are not offered.
   session_->make_report = [this] {
     return graphs_.stuck() || plans_->is_stranger_to(map()) ? std::nullopt : std::optional(make_report());

@@ -21,7 +21,6 @@ struct AgentConfig {
   std::uint64_t core_set = 0;  // See Machine.
   Bandwidth bandwidth;
   HostId host = 0;
-  bool store_may_be_a_copy = true;  // Only the simulator, which has one etcd, knows better.
 };
 
 class Agent {

@@ -19,13 +19,12 @@ constexpr int kLongestRestPeriods = 12;              // Less than a new coordina
 }  // namespace
 
 CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower,
-                                       const Machine& self, bool store_may_be_a_copy)
+                                       const Machine& self)
     : loop_(loop),
       network_(network),
       store_(store),
       follower_(follower),
       self_(self),
-      is_store_live_(!store_may_be_a_copy),
       ticked_at_(loop.now()),
       heard_at_(loop.now()),
       ticker_(loop, 25ms, [this] { tick(); }) {

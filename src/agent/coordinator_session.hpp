@@ -12,8 +12,7 @@ namespace tidelock {
 
 class CoordinatorSession {
  public:
-  CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower, const Machine& self,
-                     bool store_may_be_a_copy);
+  CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower, const Machine& self);
 
   void report_now();
   void send_offer(const PlanOffer& offer);
@@ -49,7 +48,7 @@ class CoordinatorSession {
   std::uint64_t term_ = 0;
   Incarnation deposed_ = 0;
   // It has seen its etcd written to. Until then that may be a copy, which names the original's coordinator.
-  bool is_store_live_;
+  bool is_store_live_ = false;
   bool report_due_ = false;
   bool polling_ = false;
   bool coordinator_has_store_ = true;

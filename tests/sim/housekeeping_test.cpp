@@ -34,6 +34,8 @@ struct Housekeeping : testing::Test {
   ClusterView& view_for(Process& process) {
     auto& view = process.emplace<ClusterView>(process.loop(), process.network(), process.store());
     world.run_for(100ms);
+    // As every command does, since a run that is still waiting for its machines has no logs.
+    EXPECT_TRUE(world.run_until([&] { return view.plan().has_started(); }, world.now() + 1s));
     return view;
   }
   void start(AgentConfig config, Round retain = kForever) {
