@@ -63,7 +63,7 @@ void WorkingSet::update(const ClusterMap& map, Proposal& next, const std::functi
   std::erase_if(opening_, [&](const auto& run) { return map.runs.contains(run.first); });
   std::erase_if(damaged_, [&](RunId run) { return map.runs.contains(run); });
   if (map.phase == Phase::normal) {
-    begin_check(map);
+    begin_check(map, examine);
     pass_scrub_on(map, examine);
   }
 
@@ -89,7 +89,7 @@ void WorkingSet::update(const ClusterMap& map, Proposal& next, const std::functi
   }
 }
 
-void WorkingSet::begin_check(const ClusterMap& map) {
+void WorkingSet::begin_check(const ClusterMap& map, const std::function<Checkup(const Plan&)>& examine) {
   const Sequence disturbed_at = last_disturbance(map);
   if (std::exchange(disturbed_at_, disturbed_at) != disturbed_at) next_check_at_ = loop_.now() + kFailoverGrace;
   if (loop_.now() < next_check_at_ || closing_.size() + opening_.size() >= kMostChecks) return;
@@ -102,7 +102,9 @@ void WorkingSet::begin_check(const ClusterMap& map) {
     if (unsound == nullptr || entry.checked_at < unsound->checked_at) unsound = &entry;
   }
   // What stood in the way, such as full disks, can go without any machine coming or going.
-  if (const IndexEntry* last = index_.find(retried_); last != nullptr && last->sound)
+  const IndexEntry* last = index_.find(retried_);
+  // One that has been mended stays open for some seconds, since it has just been read.
+  if (last != nullptr && (last->sound || (map.runs.contains(retried_) && examine(map.runs.at(retried_)).sound)))
     std::tie(retried_, next_retry_at_) = std::pair(0, loop_.now());  // So the next may well be mended too.
   if (unsound == nullptr) next_retry_at_ = loop_.now() + kRetryPause;
   if (loop_.now() < next_retry_at_) return;

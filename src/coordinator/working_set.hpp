@@ -46,7 +46,7 @@ class WorkingSet {
     Time progress_at{};
   };
 
-  void begin_check(const ClusterMap& map);
+  void begin_check(const ClusterMap& map, const std::function<Checkup(const Plan&)>& examine);
   void pass_scrub_on(const ClusterMap& map, const std::function<Checkup(const Plan&)>& examine);
   void open(const IndexEntry& entry, Proposal& next);
   bool is_wanted(const ClusterMap& map, RunId run) const;
