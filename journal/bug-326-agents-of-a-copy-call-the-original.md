@@ -10,7 +10,6 @@ A snapshot was restored beside a live cluster. An agent that was started on it c
 
 **Cost.** An agent that starts beside a live coordinator joins about a tenth of a second later. If every agent has just started and the last coordinator's address is silent, the next takes over 1.5 s later.
 
-The simulator has one etcd, and leaves this wait out. With it, the draws fall otherwise, and up to two cases of `OneSick` then miss their limits: loss on the coordinator was found after 2.3 s
-and not 2, and a machine that was cut off one way was taken back by a new coordinator. Those weaknesses are not of this fix, and are [open](bug-442-sick-machines-found-late.md).
+The simulator's agents left this wait out at first; see [442](bug-442-sick-machines-found-late.md).
 
 **Found by** its author, while going through each kind of connection for 190.

@@ -1,12 +1,21 @@
-# 442: a sick machine may be set aside late, or taken back too soon
+# 442: a sick machine was set aside late, or taken back too soon
 
-**Open.** A coordinator that loses packets may be found after 2.3 s and not 2, and a new coordinator may take back a machine that is cut off one way; this costs time, and was seen only in the simulator. `drain` a machine that is known to be sick.
+**How it showed.** The fix of [326](bug-326-agents-of-a-copy-call-the-original.md) has an agent wait for a pulse before it reports. With that wait the simulator's draws fell otherwise, and cases of `OneSick` missed their limits,
+so the simulator's agents were made to leave it out. The wait was never the cause: over other draws, `Loss` failed 11 times in 100, and `LongStutterOnTheCoordinator` 4 times in 10.
 
-**How it showed.** The fix of [326](bug-326-agents-of-a-copy-call-the-original.md) has an agent wait for a pulse before it reports. With that wait the simulator's draws fall otherwise, and cases of `OneSick` miss their limits.
+**Causes and fixes.** The exception is gone, and the limits are as they were.
 
-**Cause.** Not traced. Meanwhile the simulator's agents leave that wait out, so no simulated test has it. That exception has to go when this is fixed.
+- A slow path counts only if it fills a link, which was reckoned from the nodes' rate at that instant. While they wait for a lost packet that is nothing, so the guilt of a lossy machine rose and fell for up to 3.5 s.
+  A full link is now remembered for 250 ms (`coordinator/suspects`).
+- A lossy machine may first be found by its silence. It then rested for one second, in which often none of its 40 reports was hit. If its agent has not stood still, it now rests for four (`coordinator/stragglers`).
+- A stuttering coordinator was deposed, and came back at once. With no nodes left nobody could accuse it, and it was given logs. Its successor now has it rest like any machine that fell silent.
+- An agent claimed to hear a new coordinator from the moment when it read that one's name in etcd, so a machine that was cut off one way was taken back. It now takes a directive, and no machine that is down
+  comes back without one. Nor do its complaints make the coordinator hand over (`coordinator/failure_detector`, `coordinator/partitions`).
 
-**Test.** `tests/bugs/442_sick_machines_found_late.py`, which runs those cases with the wait and their limits unchanged, and may fail. On the present draws they pass, so it does not show the bug just now.
-Of the other simulated tests, only those of `Housekeeping` fail with the wait: they crash, which has not been traced either. No seeds have been run with it.
+The crash of the `Housekeeping` tests was their own. They made a feed's client before the run had logs, which no command does.
+
+**Tests.** `OneSickByChance` and `OneThatHearsNothingIsNotTakenBackByANewCoordinator`, in `tests/sim/stragglers_test.cpp`. They take the place of the script that turned the wait on.
+
+**Cost.** After a break in its network of 0.1 to 0.5 s, a machine is out for 4 s and not 1. A coordinator that was deposed for its silence is out for a second longer.
 
 **Found by** the simulator, and the review of changed tests.

@@ -101,7 +101,8 @@ void CoordinatorSession::report(bool urgent) {
   if (!connection_ || connection_->queued_bytes() > kMostQueuedBytes) return;
   report->urgent = urgent;
   if (clock_lead_) report->echo_ms = static_cast<std::uint32_t>((loop_.now() + *clock_lead_) / 1ms);
-  report->hears_coordinator = loop_.now() - heard_at_ < 4 * follower_.map().report_period();
+  // A new coordinator counts as heard at once, so that it is given time. But only a directive shows its clock.
+  report->hears_coordinator = clock_lead_ && loop_.now() - heard_at_ < 4 * follower_.map().report_period();
   report->stall_ms = static_cast<std::uint32_t>(1000 * stall_s_.at(loop_.now()));
   if (loop_.now() - heard_at_ > kRedial) report->unreachable.push_back(followed_);  // Reports may get through one way.
   send(*connection_, *report);

@@ -130,9 +130,14 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
 
   weigh_lateness(cluster);
   hear_witnesses();
+  watch_predecessor(cluster);
   stragglers_.update(cluster, reports());
   for (const auto& [id, straggler] : cluster.stragglers) {
     if (straggler.percent_kept == 0 && is_alive(id)) set_aside(id, cluster);
+  }
+  // One that is heard again may still hear nothing. Its next report will tell.
+  for (MachineId id = 0; id < listed; ++id) {
+    if (is_alive(id) && is_returning(id, cluster) && !latest(id)->hears_coordinator) set_aside(id, cluster);
   }
   refuse_duplicates(cluster, listed);
 
@@ -161,6 +166,22 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   heed_standings(cluster);
   cluster.share_machines();
   return lost;
+}
+
+// It is down, and is heard from the same agent as before.
+bool FailureDetector::is_returning(MachineId id, const ClusterRecord& cluster) const {
+  return !cluster.machines[id].up && cluster.machines[id].incarnation == by_id_[id]->report.machine.incarnation;
+}
+
+// Any other machine that fell silent for a moment would have been set aside, and be watched for stutters now. With no
+// nodes left it would never be accused, and would be given logs.
+void FailureDetector::watch_predecessor(const ClusterRecord& cluster) {
+  if (loop_.now() >= roll_call_ends_ || has_watched_predecessor_) return;
+  for (MachineId id = 0; id < by_id_.size(); ++id) {
+    if (!is_alive(id) || !is_returning(id, cluster) || cluster.machines[id].incarnation != presumed_dead_) continue;
+    stragglers_.accuse({id, Symptom::silence});
+    has_watched_predecessor_ = true;
+  }
 }
 
 void FailureDetector::weigh_lateness(const ClusterRecord& cluster) {

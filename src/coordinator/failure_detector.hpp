@@ -89,6 +89,8 @@ class FailureDetector {
   Duration moment() const;
   bool lives(const Member& member) const;
   void allow_for_own_pause();
+  bool is_returning(MachineId id, const ClusterRecord& cluster) const;
+  void watch_predecessor(const ClusterRecord& cluster);
   void weigh_lateness(const ClusterRecord& cluster);
   void hear_witnesses();
   void count_heads(const ClusterRecord& cluster);
@@ -120,6 +122,7 @@ class FailureDetector {
   std::size_t alive_ = 0;
   bool calling_roll_ = true;
   bool most_are_late_ = false;
+  bool has_watched_predecessor_ = false;
   Sequence sequence_ = 0;
 };
 

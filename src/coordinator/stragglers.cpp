@@ -3,6 +3,8 @@
 namespace tidelock {
 namespace {
 constexpr Duration kRestAfterSilence = 1s;
+// If it had not stood still, it may be losing packets, and few of its reports are hit in a second.
+constexpr Duration kRestAfterSilentNetwork = 4s;
 constexpr Duration kRest = 30s;  // The other symptoms show only under load, so each try may cost a rewind.
 constexpr int kMostDoublings = 6;
 constexpr Duration kOffenceMemory = 1h;
@@ -30,8 +32,9 @@ Stragglers::Stragglers(Loop& loop, const ClusterRecord& cluster) : loop_(loop) {
 }
 
 Duration Stragglers::Record::rest() const {
-  return (sentence->symptom == Symptom::silence ? kRestAfterSilence : kRest) *
-         (1 << std::min(offences - 1, kMostDoublings));
+  const int times = 1 << std::min(offences - 1, kMostDoublings);
+  if (sentence->symptom != Symptom::silence) return kRest * times;
+  return std::max(kRestAfterSilence * times, stood_still ? 0s : kRestAfterSilentNetwork);
 }
 
 bool Stragglers::is_silenced(MachineId id) const {
@@ -96,6 +99,7 @@ void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& repor
     if (!record.sentence) continue;
     const bool is_gone = id >= reports.size() || reports[id] == nullptr;
     const bool restarted = !is_gone && reports[id]->machine.incarnation != record.sentence->incarnation;
+    record.stood_still |= !is_gone && reports[id]->stall_ms >= kLongStallMs;
     const bool has_rested =
         now - record.rests_since >= record.rest() && (is_gone ? !is_silenced(id) : reports[id]->hears_coordinator);
     if (restarted) record.offences = 0;

@@ -39,6 +39,7 @@ class Stragglers {
     std::optional<Straggler> sentence;
     Time rests_since{};
     std::uint8_t offences = 0;
+    bool stood_still = false;  // Its agent has said so, since the sentence.
 
     bool is_set_aside() const { return sentence && sentence->percent_kept == 0; }
     Duration rest() const;

@@ -11,6 +11,8 @@ constexpr Duration kPatienceIfOnSchedule = 1s;
 constexpr Duration kPatienceIfNeverFaster = 3s;
 constexpr Duration kForgiveness = 1s;
 constexpr int kTellingPercent = 25;  // Of a buffer.
+// A link's share is reckoned from its nodes' rate just now, which is nothing while they wait for a lost packet.
+constexpr Duration kFullLinkMemory = 250ms;
 constexpr double kFarSlowerToReach = 5;
 constexpr double kLeastRoundTripUs = 4000;
 constexpr double kLongCommitWaitMs = 50;  // On average, so the longest are several times that.
@@ -147,8 +149,9 @@ std::vector<MachineId> Suspects::slow_to_reach(const Plan& plan, const RunReport
     const auto [mean_us, fills_a_link, others_us] = Comparison(worst, paths);
     if (!others_us) break;
     if (found.empty()) others_round_trip_us_.add(*others_us, now);
-    if (!fills_a_link || mean_us < std::max(kLeastRoundTripUs, kFarSlowerToReach * others_round_trip_us_.at(now)))
-      break;
+    if (mean_us < std::max(kLeastRoundTripUs, kFarSlowerToReach * others_round_trip_us_.at(now))) break;
+    if (fills_a_link) filled_at_[worst] = now;
+    if (!filled_at_.contains(worst) || now - filled_at_.at(worst) > kFullLinkMemory) break;
     found.push_back(worst);
     std::erase_if(paths, [&](const Path& path) { return path.touches(worst); });
   }

@@ -36,6 +36,7 @@ class Suspects {
   bool is_suspect(MachineId id, Symptom symptom) const { return guilt_.contains({id, symptom}); }
 
   std::map<std::pair<MachineId, Symptom>, double> guilt_;  // Grows while the sign lasts, and is enough at 1.
+  std::map<MachineId, Time> filled_at_;                    // When a slow path to it last filled a link.
   std::map<MachineId, MovingAverage> commit_waits_ms_;
   std::map<MachineId, Readiness> readiness_;  // In the present generation, as is the next.
   MovingAverage usual_rate_{kUsualMemory};

@@ -99,6 +99,7 @@ TEST_F(Housekeeping, RoundsThatAreDamagedOnAllDisksAreMendedFromTheHeadsMemory) 
 TEST_F(Housekeeping, AMachineThatWasReplacedComesBackWithTheLastSoundCopy) {
   start({.cores = 4});
   ASSERT_TRUE(feed(100));
+  world.run_for(100ms);  // The head's own disk may be the last of the three.
   SimMachine& away = holder(0);
   const std::string path = LogFileName{kFeed, layout().tail.epoch, 0}.path(cluster.plan().run);
   const std::string sound(away.computer().drive().durable(path).value());

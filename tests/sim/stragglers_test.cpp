@@ -36,7 +36,9 @@ std::string corner_turn() {
 }
 
 struct Stragglers : testing::Test {
-  World world{1, Weather{}};
+  explicit Stragglers(std::uint64_t seed = 1) : world(seed, Weather{}) {}
+
+  World world;
   Narrator narrator{world, false};
   SimCluster cluster{world};
   Duration heavy_cost = 100us;  // Of one of the engines.
@@ -130,6 +132,33 @@ INSTANTIATE_TEST_SUITE_P(Stragglers, OneSick, testing::Combine(testing::ValuesIn
                            return std::get<0>(info.param).name +
                                   std::string(std::get<1>(info.param) == 0 ? "OnTheCoordinator" : "");
                          });
+
+// How these go is much a matter of chance, so one draw shows little.
+struct OneSickByChance : Stragglers, testing::WithParamInterface<std::tuple<Fault, std::size_t, std::uint64_t>> {
+  OneSickByChance() : Stragglers(std::get<2>(GetParam())) {}
+};
+
+TEST_P(OneSickByChance, LosesItsWorkOnOtherDrawsToo) {
+  const auto [fault, sick, seed] = GetParam();
+  start();
+  fault.inflict(*this, computer(sick));
+  expect_full_rate_in_two_seconds_without({sick});
+}
+
+Fault fault_named(std::string_view name) { return *std::ranges::find(kFaults, name, &Fault::name); }
+
+INSTANTIATE_TEST_SUITE_P(Stragglers, OneSickByChance,
+                         testing::Combine(testing::Values(fault_named("Loss"), fault_named("LongStutter"),
+                                                          fault_named("CutOffOneWay")),
+                                          testing::Values(0, 3), testing::Range<std::uint64_t>(7, 12)));
+
+TEST_F(Stragglers, OneThatHearsNothingIsNotTakenBackByANewCoordinator) {
+  start();
+  fault_named("CutOffOneWay").inflict(*this, computer(3));
+  world.run_for(5s);
+  cluster.machine(cluster.map().coordinator.name).computer().kill_all();
+  EXPECT_FALSE(world.run_until([&] { return cluster.map().machines[id_of(3)].up; }, world.now() + 5s));
+}
 
 TEST_F(Stragglers, TwoAtOnceAreBothFound) {
   start();

@@ -23,9 +23,17 @@ struct VanishedFiles : SmallRun {
   void cut_to(std::size_t bytes) {
     drive("m0").plant(path(), std::string(drive("m0").visible(path())->substr(0, bytes)));
   }
+  // Rounds that are fetched out of order go into several files.
+  std::string feed_on(const std::string& machine) {
+    std::map<Round, std::string> files;
+    for (const std::string& file : drive(machine).paths(LogFileName::folder(run) + "/0-"))
+      files[LogFileName::parse(file.substr(file.rfind('/') + 1)).value().first] += drive(machine).visible(file).value();
+    std::string bytes;
+    for (const auto& [first, file] : files) bytes += file;
+    return bytes;
+  }
   bool is_mended_within(Duration patience) {
-    return world.run_until([&] { return drive("m0").visible(path()) == drive("m1").visible(path()); },
-                           world.now() + patience);
+    return world.run_until([&] { return feed_on("m0") == feed_on("m1"); }, world.now() + patience);
   }
 };
 
