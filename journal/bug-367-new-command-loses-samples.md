@@ -6,6 +6,6 @@
 
 **Test.** `tests/bugs/367_*.py`.
 
-**Cost.** The old command logs for 5 s more. A new one that takes longer than that to start still leaves a gap.
+**Cost.** The old command logs for 5 s more. That wait has since been [replaced](bug-725-command-changed-again.md).
 
 **Found by** its author, while fixing 153.

@@ -48,8 +48,9 @@ radio::OpenFeed ClusterFeeds::opener() {
 }
 
 void ClusterFeeds::ask() {
-  call_.emplace(session_.view(), Request{.links_of = kNoLinks}, [this](const Answer& answer) {
-    report(answer.status);
+  const RunId run = session_.view().plan().run;
+  call_.emplace(session_.view(), Request{.run = run, .links_of = kNoLinks}, [this, run](const Answer& answer) {
+    if (answer.status.run == run) report(answer.status);
     session_.loop().after(std::max(kStatusPeriod, session_.view().plan().report_period()),
                           life_.guard([this] { ask(); }));
     call_.reset();

@@ -47,13 +47,30 @@ Fd open_for(const SocketAddress& address) {
   return Fd(or_fail(socket(address.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0), "make a socket"));
 }
 
+template <class T>
+std::optional<T> control_in(msghdr& message, int level, int type) {
+  for (cmsghdr* part = CMSG_FIRSTHDR(&message); part != nullptr; part = CMSG_NXTHDR(&message, part)) {
+    if (part->cmsg_level != level || part->cmsg_type != type || part->cmsg_len < CMSG_LEN(sizeof(T))) continue;
+    T value{};
+    std::memcpy(&value, CMSG_DATA(part), sizeof value);
+    return value;
+  }
+  return std::nullopt;
+}
+
+// A socket that is bound to no one address gets the packets of every group that its host has joined.
+radio::IpAddress destination_of(msghdr& message) {
+  if (const auto info = control_in<in_pktinfo>(message, IPPROTO_IP, IP_PKTINFO))
+    return radio::IpAddress::of(std::as_bytes(std::span(&info->ipi_addr, 1)));
+  const auto info = control_in<in6_pktinfo>(message, IPPROTO_IPV6, IPV6_PKTINFO).value_or(in6_pktinfo{});
+  return radio::IpAddress::of(std::as_bytes(std::span(&info.ipi6_addr, 1)));
+}
+
 // The kernel stamps a packet by the clock that can be set, so only its age is used.
-Duration age_of(const msghdr& message, Duration unix_time) {
-  const cmsghdr* stamp = CMSG_FIRSTHDR(&message);
-  if (stamp == nullptr) return 0s;
-  timespec time{};
-  std::memcpy(&time, CMSG_DATA(stamp), sizeof time);
-  return std::max<Duration>(0s, unix_time - std::chrono::seconds(time.tv_sec) - Duration(time.tv_nsec));
+Duration age_of(msghdr& message, Duration unix_time) {
+  const auto time = control_in<timespec>(message, SOL_SOCKET, SCM_TIMESTAMPNS);
+  if (!time) return 0s;
+  return std::max<Duration>(0s, unix_time - std::chrono::seconds(time->tv_sec) - Duration(time->tv_nsec));
 }
 
 }  // namespace
@@ -68,6 +85,7 @@ UdpListener::UdpListener(const Address& address, const std::string& interface) {
   if (set(socket_, SOL_SOCKET, SO_RCVBUFFORCE, kWantedBufferBytes) < 0)
     set(socket_, SOL_SOCKET, SO_RCVBUF, kWantedBufferBytes);
   set(socket_, SOL_SOCKET, SO_TIMESTAMPNS, 1);
+  is_ipv4(local) ? set(socket_, IPPROTO_IP, IP_PKTINFO, 1) : set(socket_, IPPROTO_IPV6, IPV6_RECVPKTINFO, 1);
   if (is_group(local)) {
     set(socket_, SOL_SOCKET, SO_REUSEADDR, 1);  // For a second receiver on this host.
     const group_req group{index_of(interface), local.storage};
@@ -103,7 +121,7 @@ std::span<const radio::Datagram> UdpListener::read(const Loop& loop) {
     // Never back, even if that clock was just set.
     latest_ = std::max(latest_, now - age_of(messages_[i].msg_hdr, unix_time));
     datagrams_[i] = {ByteView(slots_[i].payload).first(messages_[i].msg_len), latest_,
-                     radio::IpAddress::of(host_in(slots_[i].sender))};
+                     radio::IpAddress::of(host_in(slots_[i].sender)), 0, destination_of(messages_[i].msg_hdr)};
   }
   return std::span(datagrams_).first(count);
 }

@@ -1,6 +1,7 @@
 // UDP sockets, for one host or for a multicast group.
 #pragma once
 
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include "linux/network/socket.hpp"
@@ -30,7 +31,7 @@ class UdpListener {
     std::array<std::byte, 64 * kKiB> payload;
     sockaddr_storage sender;
     iovec vector;
-    alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> control;
+    alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
   };
 
   std::uint32_t memory_figure(std::size_t index) const;

@@ -8,6 +8,7 @@
 
 #include "radio/correlator/layout.hpp"
 #include "radio/stages/cells.hpp"
+#include "radio/stages/radio.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -66,7 +67,7 @@ void read_label(const Graph& graph, const LogSpec& output, Correlator& correlato
   const Setup setup = setup_of(graph, output.node);
   correlator.output = output.name;
   correlator.frame_bytes = output.frame_bytes;
-  correlator.design = static_cast<std::uint32_t>(setup.get("design"));
+  correlator.design = design_of(setup);
   correlator.lag = setup.get("lag");
   correlator.integration_rounds = setup.get("integration");
   correlator.polarisations = setup.get("polarisations");
@@ -111,7 +112,7 @@ Correlator Correlator::in(const Graph& graph, const std::string& output) {
 
 Correlator Correlator::that_made(const Label& label, const Graph& graph) {
   const auto output = std::ranges::find_if(graph.outputs, [&](const LogSpec& log) {
-    return holds_visibilities(graph, log) && setup_of(graph, log.node).get("design") == label.design;
+    return holds_visibilities(graph, log) && design_of(setup_of(graph, log.node)) == label.design;
   });
   return in(graph, output == graph.outputs.end() ? "" : output->name);
 }

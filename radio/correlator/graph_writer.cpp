@@ -238,11 +238,11 @@ class Writer {
                                                               design_.lead_s, design_.flag_silent_s)
                                                 : "";
     node(name, "label",
-         fmt::format(
-             "lag = {}, design = {}, polarisations = {}, mount = '{}', telescope = '{}', dish = {}, settling = {}{}",
-             path.delay, checksum(std::as_bytes(std::span(so_far))), design_.polarisations, design_.mount,
-             design_.telescope, design_.dish_m, 1 + divide_up(2 * max_delay(), design_.channels * kSpectraPerRound),
-             control));
+         fmt::format("lag = {}, design = {}, graph_checksum = 0, polarisations = {}, "
+                     "mount = '{}', telescope = '{}', dish = {}, settling = {}{}",
+                     path.delay, checksum(std::as_bytes(std::span(so_far))), design_.polarisations, design_.mount,
+                     design_.telescope, design_.dish_m,
+                     1 + divide_up(2 * max_delay(), design_.channels * kSpectraPerRound), control));
     std::size_t frame = sizeof(Label);
     for (std::size_t band = division_.first_band(number); band < division_.first_band(number + 1); ++band) {
       frame += result_bytes(band);

@@ -31,8 +31,7 @@ Label Integrations::read_label(ByteView frame) {
                                (rounds_.end - rounds_.first) * frame.size(), correlator_.output));
   }
   if (label.design != correlator_.design) {
-    throw BadInput(
-        fmt::format("these visibilities are from another graph; give the one that has design = {}", label.design));
+    throw BadInput("these visibilities are from another graph; give the very file that was run");
   }
   if (rounds_.empty()) rounds_ = {label.round, label.round};
   if (label.round != rounds_.end) {

@@ -73,14 +73,14 @@ Order parse_correction(Words words, const Correlator& correlator) {
   if (settings.contains("channels")) set_channels(correction, settings.at("channels"), correlator.channels);
   for (const std::size_t input : inputs_named(correlator.input_names(), words[1]))
     check_delay(correlator, input, correction.delay_s);
+  // Any antenna may be given as much the other way, also after an order for all.
+  if (correction.delay_rate != 0) check_fringes(correlator, 2 * correction.delay_rate);
 
   Order order = {.from = correction.from, .effect = words[1] + " is corrected"};
   if (words[1] == "all") {
     order.frames = {std::bit_cast<ControlFrame>(correction)};
     return order;
   }
-  // Another antenna may be given as much the other way.
-  if (correction.delay_rate != 0) check_fringes(correlator, 2 * correction.delay_rate);
   for (const std::size_t input : inputs_named(correlator.input_names(), words[1])) {
     correction.input = static_cast<std::uint16_t>(input);
     order.frames.push_back(std::bit_cast<ControlFrame>(correction));

@@ -27,7 +27,8 @@ struct Datagram {
   ByteView payload;
   Time arrival{};  // At the network card, and not when it was read.
   IpAddress sender;
-  std::uint16_t port = 0;  // That it was sent to.
+  std::uint16_t port = 0;  // That it was sent to,
+  IpAddress destination;   // and the group or host.
 };
 
 // What all the packets of one digitiser have in common.

@@ -34,9 +34,11 @@ std::optional<Datagram> datagram_in(LinkLayer layer, ByteView packet, Tally& tal
                              "it is a fragment of a datagram; capture where the MTU is large enough");
     }
     datagram.sender = IpAddress::of(ip.subspan(12, 4));
+    datagram.destination = IpAddress::of(ip.subspan(16, 4));
     udp = after(ip, 4 * (first & 15));
   } else if (first >> 4 == 6 && ip.size() >= 40 && big_endian(ip, 6, 1) == kUdp) {
     datagram.sender = IpAddress::of(ip.subspan(8, 16));
+    datagram.destination = IpAddress::of(ip.subspan(24, 16));
     udp = after(ip, 40);
   } else {
     return {};

@@ -31,6 +31,7 @@ class HeapAssembler {
  private:
   struct Key {
     IpAddress sender;
+    IpAddress destination;
     std::uint16_t port = 0;
     std::uint64_t counter = 0;
     std::uint64_t size = 0;

@@ -2,7 +2,8 @@
 //
 //   inputs  each engine's slice, in order of frequency; then, with `control`, the control feed: a ControlFrame
 //   ports   a Label and all the slices, the same on each
-//   params  those of a Schedule; `lag`; `design`, for the Label; `control`; `orders`: see orders.hpp; `settling`, the
+//   params  those of a Schedule; `lag`; `design` and `graph_checksum`, for the Label; `control`; `orders`: see
+//   orders.hpp; `settling`, the
 //           rounds that it takes to fill a new filter bank's ring; and, only for those
 //           who read the graph, `polarisations`, `mount`, `telescope`, `dish`, in metres, and the attendant's
 //           `lead` and `flag_silent`, in seconds
@@ -28,7 +29,7 @@ class Labeller : public Stage {
         integration_(setup.get("integration")),
         settling_(setup.params.contains("settling") ? setup.get("settling") : 0),
         engines_(count_engines(setup)),
-        label_{.design = static_cast<std::uint32_t>(setup.get("design"))},
+        label_{.design = design_of(setup)},
         schedule_(setup),
         history_(orders_of(setup)) {
     catch_up(schedule_, history_.orders());
@@ -102,6 +103,7 @@ StageType label_type() {
           .params = Schedule::parameters({lag_parameter(),
                                           orders_parameter(),
                                           {"design", Kind::integer, std::nullopt, 0, UINT32_MAX},
+                                          {"graph_checksum", Kind::integer, 0, 0, UINT32_MAX},
                                           {"settling", Kind::integer, 1, 0, 1 << 30},
                                           {"control", Kind::boolean, false},
                                           {"polarisations", Kind::integer, 1, 1, 2},

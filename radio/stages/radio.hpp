@@ -15,6 +15,12 @@ StageType combine_type();
 StageType label_type();
 StageType gather_type();
 
+// What a label stage puts in its Labels. Whoever reads the graph file fills in `graph_checksum`; older stages lack it.
+inline std::uint32_t design_of(const Setup& label) {
+  const std::int64_t settings = label.params.contains("graph_checksum") ? label.get("graph_checksum") : 0;
+  return static_cast<std::uint32_t>(label.get("design") ^ settings);
+}
+
 inline std::vector<StageType> stages() {
   return {sky_type(),     filter_bank_type(), corner_turn_type(), correlate_type(),
           combine_type(), label_type(),       gather_type()};

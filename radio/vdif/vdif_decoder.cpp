@@ -13,6 +13,13 @@ namespace {
 constexpr int kHalfStep = 3;                     // With 4 bits.
 constexpr std::int64_t kEnoughToJudge = 10'000;  // The mean of so much noise is within 0.5 of its true value.
 constexpr std::int64_t kMostSummed = 1'000'000;
+constexpr std::size_t kLeastJudged = 1024;  // Values, for clipping.
+
+bool are_too_many(std::size_t outermost, std::size_t values) {
+  constexpr double kOneIn = 16;
+  const double allowed = static_cast<double>(values) / kOneIn;
+  return static_cast<double>(outermost) > allowed + 3 * std::sqrt(allowed) + 4;
+}
 
 int level_of(int code, std::uint32_t bits, bool symmetric) {
   const int odd = 2 * code + 1 - (1 << bits);
@@ -53,15 +60,21 @@ void VdifDecoder::expand(ByteView payload, std::byte* values) const {
 }
 
 // The filter bank knows a clipped value by its being 127, which the outermost of 16 codes are not. Noise at the usual
-// level has those once in 50 to 100 values. The margin is for chance.
-bool VdifDecoder::is_overloaded(std::span<const std::byte> values) const {
-  constexpr double kOneIn = 16;
+// level has those once in 50 to 100 values. The margin is for chance. A frame that has few values of this channel
+// cannot be judged alone, so those before it are counted too.
+bool VdifDecoder::is_overloaded(std::span<const std::byte> values) {
   const auto lowest = static_cast<std::byte>(level_of(0, bits_, choice_.symmetric));
   const auto highest = static_cast<std::byte>(level_of(15, bits_, choice_.symmetric));
   std::uint32_t outermost = 0;
   for (const std::byte value : values) outermost += static_cast<std::uint32_t>(value == lowest || value == highest);
-  const double allowed = static_cast<double>(values.size()) / kOneIn;
-  return outermost > allowed + 3 * std::sqrt(allowed) + 4;
+  recent_.emplace_back(values.size(), outermost);
+  recent_values_ += values.size();
+  recent_outermost_ += outermost;
+  for (; recent_values_ - recent_.front().first >= kLeastJudged; recent_.pop_front()) {
+    recent_values_ -= recent_.front().first;
+    recent_outermost_ -= recent_.front().second;
+  }
+  return are_too_many(outermost, values.size()) || are_too_many(recent_outermost_, recent_values_);
 }
 
 bool VdifDecoder::decode(const VdifFormat& format, ByteView payload, std::span<std::byte> values) {

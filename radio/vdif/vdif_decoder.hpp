@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 
 #include "radio/vdif/vdif_header.hpp"
@@ -33,15 +34,18 @@ class VdifDecoder {
 
  private:
   void tabulate(std::uint32_t bits);
-  bool is_overloaded(std::span<const std::byte> values) const;
+  bool is_overloaded(std::span<const std::byte> values);
   template <std::size_t kPerByte>
   void expand(ByteView payload, std::byte* values) const;
 
   VdifChoice choice_;
   std::uint32_t bits_ = 0;
-  std::array<std::array<std::byte, 8>, 256> levels_ = {};  // Of the codes in a byte, for `bits_`.
-  std::int64_t sum_ = 0;                                   // Of the first values of 4 bits,
-  std::int64_t summed_ = 0;                                // this many.
+  std::array<std::array<std::byte, 8>, 256> levels_ = {};   // Of the codes in a byte, for `bits_`.
+  std::int64_t sum_ = 0;                                    // Of the first values of 4 bits,
+  std::int64_t summed_ = 0;                                 // this many.
+  std::deque<std::pair<std::size_t, std::size_t>> recent_;  // For each frame: its values, and the outermost of them.
+  std::size_t recent_values_ = 0;
+  std::size_t recent_outermost_ = 0;
 };
 
 }  // namespace tidelock::radio

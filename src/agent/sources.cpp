@@ -13,7 +13,7 @@ constexpr Duration kLongestFreeze = 6s;  // As for a node.
 constexpr Duration kWarmUp = 2s;         // Also how long the coordinator is given to turn to a standby.
 constexpr Duration kStarvation = 500ms;  // Of a head, after which a standby that has the next rounds takes over.
 constexpr Duration kLately = 3s;
-constexpr Duration kLongestLinger = 5s;  // For a standby to start with the new command.
+constexpr Duration kLongestLinger = 30s;  // For a standby to get warm with the new command.
 
 // Says whether the command has that placeholder.
 bool fill_in(std::string& command, std::string_view placeholder, const std::string& value) {
@@ -56,12 +56,21 @@ void Sources::follow(const Graph& graph) {
   look();
 }
 
-// If the head's receiver and its standby were started again together, nobody would have the samples between.
+// If the head's receiver and its standby were started again together, nobody would have the samples between. The
+// coordinator says when each can go. Without its word, the standby goes in time to be warm before the head does.
 bool Sources::may_linger(const Job& job, const State& state) const {
   const LogId feed = job.feeds.front();
   return plan_.state == RunState::running && !plan_.options.synthetic && plan_.options.sources.contains(feed) &&
-         is_head(feed) && plan_.standbys.contains(feed) && state.process && state.process->warmth() >= Warmth::cold &&
-         access_.loop.now() - *state.outdated_at < kLongestLinger;
+         (is_head(feed) || plan_.stands_by(access_.self, feed)) && plan_.standbys.contains(feed) && state.process &&
+         state.process->warmth() >= Warmth::cold &&
+         access_.loop.now() - *state.outdated_at < (is_head(feed) ? kLongestLinger : kLongestLinger / 2);
+}
+
+void Sources::restart_outdated(LogId feed) {
+  for (auto& [job, state] : jobs_) {
+    if (state.outdated_at && job.feeds.front() == feed) state.outdated_at = access_.loop.now() - kLongestLinger;
+  }
+  drop_outdated();
 }
 
 bool Sources::awaits_predecessor(const Job& job) const {
@@ -231,6 +240,7 @@ std::vector<SourceReport> Sources::report() const {
     if (!state.process && awaits_predecessor(job)) continue;
     for (const LogId feed : job.feeds) {
       SourceReport& report = reports.emplace_back(SourceReport{.feed = feed, .failure = state.failure});
+      report.is_outdated = state.outdated_at.has_value();
       report.committed = state.supply.committed;
       report.is_supplied = now - state.supply.last_at < kLately;
       report.is_starved = state.supply.is_starved;

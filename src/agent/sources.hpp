@@ -56,6 +56,7 @@ class Sources {
       : access_(access), host_(host), plan_(plan), logs_(logs), schedule_age_(std::move(schedule_age)) {}
 
   void follow(const Graph& graph);
+  void restart_outdated(LogId feed);
   std::vector<SourceReport> report() const;
 
   // A recovery ends all else that a machine does for a run, but receivers hold samples that nobody else has. So they

@@ -71,8 +71,9 @@ struct SourceReport {
   bool is_starved = false;   // It has been sent none for a moment.
   std::string failure;       // How the last one ended, until its successor is seen to work.
   std::string complaint;     // What it last said, if that may be why it supplies nothing.
+  bool is_outdated = false;  // Its command has been changed, and it goes on until another can stand in.
   TL_FIELDS(feed, pid, warmth, is_steady, stays_deaf, held, is_catching_up, committed, is_supplied, is_starved, failure,
-            complaint)
+            complaint, is_outdated)
 };
 
 // How far status has shown a log to go.
@@ -266,8 +267,9 @@ struct RunDirective {
   std::vector<CopyName> pressing_repairs;     // Some of their rounds have only one copy within reach.
   std::map<LogId, Round> feed_limits;         // For their heads; see coordinator/feed_limits.hpp.
   std::optional<ShownCounts> keep;
+  std::vector<LogId> restarts;  // Its outdated sources of these feeds can be spared now.
   TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves, feed_lags_ns, read_backs,
-            pressing_repairs, feed_limits, keep)
+            pressing_repairs, feed_limits, keep, restarts)
   void check() const {
     well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule");
     well_formed(std::ranges::all_of(feed_lags_ns, is_sane_time), "an absurd lag");

@@ -3,6 +3,7 @@
 #include "cluster/records.hpp"
 #include "coordinator/feed_limits.hpp"
 #include "coordinator/reruns.hpp"
+#include "coordinator/standbys.hpp"
 #include "coordinator/survey.hpp"
 
 namespace tidelock {
@@ -146,6 +147,7 @@ RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const R
   for (const auto& [feed, end] : feed_limits_) {
     if (plan.logs[feed].tail.head() == machine) directive.feed_limits[feed] = end;
   }
+  directive.restarts = sources_to_restart(plan, reports, machine);
   if (read_backs_.contains(machine)) directive.read_backs = read_backs_.at(machine);
   if (const CopiesByMachine& repairs = steering_->pressing_repairs(); repairs.contains(machine))
     directive.pressing_repairs = repairs.at(machine);

@@ -197,4 +197,24 @@ bool must_hand_over(const Plan& plan, const RunReports& reports, LogId log) {
          Receivers(plan, reports, log).rescuer() != kNoMachine;
 }
 
+// A standby goes first, while the head has all that it does. Only reports of the present plan count, since a source
+// may have been told to go under an earlier one.
+std::vector<LogId> sources_to_restart(const Plan& plan, const RunReports& reports, MachineId id) {
+  std::vector<LogId> feeds;
+  if (reports.current(id) == nullptr) return feeds;
+  for (const SourceReport& own : reports.current(id)->sources) {
+    if (!own.is_outdated || own.feed >= plan.logs.size()) continue;
+    const MachineId head = plan.logs[own.feed].tail.head();
+    const auto stands_in = [&](MachineId other) {
+      const RunReport* report = other == kNoMachine || other == id ? nullptr : reports.current(other);
+      const SourceReport* source = report != nullptr ? report->source(own.feed) : nullptr;
+      if (source == nullptr || (source->is_outdated && other != head)) return false;
+      return source->warmth == Warmth::unable || (source->is_steady && source->warmth >= Warmth::lossy);
+    };
+    if (id != head ? stands_in(head) : stands_in(plan.standby_of(own.feed)) || stands_in(plan.reserve_of(own.feed)))
+      feeds.push_back(own.feed);
+  }
+  return feeds;
+}
+
 }  // namespace tidelock

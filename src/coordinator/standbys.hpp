@@ -22,4 +22,7 @@ bool has_samples(const Plan& plan, const RunReports& reports, MachineId id, LogI
 // The source at the head has died or lacks the next rounds, and a standby has them.
 bool must_hand_over(const Plan& plan, const RunReports& reports, LogId log);
 
+// The feeds whose source on that machine has an old command, and can be started again with no sample lost.
+std::vector<LogId> sources_to_restart(const Plan& plan, const RunReports& reports, MachineId id);
+
 }  // namespace tidelock

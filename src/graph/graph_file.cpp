@@ -6,6 +6,8 @@
 #include <cmath>
 #include <set>
 
+#include "core/checksum.hpp"
+#include "core/codec.hpp"
 #include "core/suggest.hpp"
 #include "graph/section.hpp"
 #include "graph/skew.hpp"
@@ -14,6 +16,7 @@ namespace tidelock {
 namespace {
 
 constexpr std::string_view kFeedStage = "input";
+constexpr const char* kChecksumParameter = "graph_checksum";
 constexpr std::uint64_t kMaxLinkBytes = 4096 * kMiB;
 
 struct Sizes {
@@ -57,6 +60,29 @@ std::map<std::string, Value> read_params(const Section& section, const Section& 
   return params;
 }
 
+// A stage that says what made its output has to know of all the settings, which may have been edited by hand. Only what
+// the file gives is counted, since a later stage may have more parameters.
+void fill_in_checksum(Graph& graph, const std::vector<Section>& sections, const Section& shared) {
+  const auto wants_it = [&](NodeId id) {
+    return graph.nodes[id].params.contains(kChecksumParameter) && sections[id].table("params").has(kChecksumParameter);
+  };
+  std::vector<NodeId> takers;
+  for (NodeId id = 0; id < graph.nodes.size(); ++id) {
+    if (wants_it(id)) takers.push_back(id);
+  }
+  std::uint32_t sum = ~0U;
+  for (NodeId id = 0; id < graph.nodes.size() && !takers.empty(); ++id) {
+    const NodeSpec& node = graph.nodes[id];
+    const Section own = sections[id].table("params");
+    sum = checksum(encode(std::pair(node.name, node.stage)).view(), sum);
+    for (const auto& param : node.params) {
+      if (param.first != kChecksumParameter && (own.has(param.first) || shared.has(param.first)))
+        sum = checksum(encode(param).view(), sum);
+    }
+  }
+  for (const NodeId id : takers) graph.nodes[id].params[kChecksumParameter] = std::int64_t{sum};
+}
+
 std::string describe(Count count) {
   if (count.min == count.max) return fmt::format("exactly {}", count.min);
   if (count.max == SIZE_MAX) return fmt::format("at least {}", count.min);
@@ -78,6 +104,7 @@ class GraphReader {
     const Section shared = file.table("defaults").table("params");
     for (const Section& node : nodes) add_node(node, shared);
     shared.allow_only({parameter_names_.begin(), parameter_names_.end()});
+    fill_in_checksum(graph_, nodes, shared);
     for (const Section& link : file.tables("link")) add_link(link);
     for (const Section& output : file.tables("output")) add_output(output);
     if (graph_.outputs.empty()) file.fail("output", "the graph saves nothing", "add an [[output]]");
@@ -284,6 +311,7 @@ void read_params_again(Graph& graph, const std::vector<StageType>& types, bool f
       sections[id].fail("name", fmt::format("stage '{}' cannot run as '{}'", node.stage, node.name), refusal.what());
     }
   }
+  fill_in_checksum(graph, sections, shared);
 }
 
 }  // namespace tidelock

@@ -1,4 +1,6 @@
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <cstdio>
 
@@ -6,6 +8,7 @@
 #include "core/suggest.hpp"
 #include "graph/reference_run.hpp"
 #include "linux/graph/load_graph.hpp"
+#include "linux/os/fd.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -28,16 +31,21 @@ std::uint32_t find_output(const Graph& graph, const std::string& name) {
 }
 
 int print_output(const Options& options) {
+  // What a stage prints goes to standard error, and not among the frames.
+  std::FILE* const frames = fdopen(or_fail(fcntl(STDOUT_FILENO, F_DUPFD_CLOEXEC, 3), "open the output"), "w");
+  if (frames == nullptr || dup2(STDERR_FILENO, STDOUT_FILENO) < 0) throw Failure("cannot open the output");
   const auto [graph, catalog] = load_graph(options.graph);
   const std::uint32_t output = find_output(graph, options.output);
   if (!graph.feeds.empty() && !options.synthetic) {
     throw BadInput(fmt::format("nothing feeds '{}'; add --synthetic SEED", graph.feeds[0].name));
   }
   ReferenceRun run(graph, catalog, synthetic_feeds(graph, options.synthetic.value_or(0)));
-  while (run.round() < options.rounds && !std::ferror(stdout)) {
+  while (run.round() < options.rounds && !std::ferror(frames)) {
     run.step();
-    std::fwrite(run.output(output).data(), 1, run.output(output).size(), stdout);
+    std::fwrite(run.output(output).data(), 1, run.output(output).size(), frames);
   }
+  const bool has_failed = std::ferror(frames) != 0;
+  if (std::fclose(frames) != 0 || has_failed) throw Failure("cannot write the output: " + error_text());
   return 0;
 }
 
