@@ -62,6 +62,7 @@ void ClusterFeeds::report(const Status& status) {
   for (const LogStatus& log : status.logs) {
     if (log.is_feed) progress.acked[log.name] = log.committed;
     if (log.source_catches_up) progress.catching_up.insert(log.name);
+    if (log.awaits_graph) progress.held_back.insert(log.name);
   }
   if (status.nodes.empty() || progress.acked.empty()) return;  // A coordinator that has only just taken over.
   for (const radio::Input& input : correlator_.inputs) {

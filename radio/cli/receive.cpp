@@ -85,11 +85,12 @@ void expect_stream(radio::Sequencer& sequencer, const ClusterView& view, LogId l
     sequencer.expect(radio::position_of_round(round, layout.frame_bytes), view.loop().now() - from_seconds(age_s));
   };
   const auto seconds = [](std::uint64_t order) { return static_cast<double>(order) / 1e6; };
+  const Plan& plan = view.plan();
+  const double submitted_s = seconds(plan.first_submitted_at != 0 ? plan.first_submitted_at : plan.submitted_at);
   // A start from long before the run was submitted is more likely a mistake.
-  if (stream.start &&
-      (from > 0 || static_cast<double>(*stream.start + stream.max_gap_s) > seconds(view.plan().submitted_at)))
+  if (stream.start && (from > 0 || static_cast<double>(*stream.start + stream.max_gap_s) > submitted_s))
     expect(0, static_cast<double>(*stream.start));
-  if (from > 0) expect(0, seconds(view.plan().submitted_at));
+  if (from > 0) expect(0, submitted_s), expect(0, seconds(plan.submitted_at));
   if (from > layout.tail.first) expect(layout.tail.first, seconds(layout.tail.opened.at));
   if (layout.last_written && !layout.sealed.empty())
     expect(layout.sealed.back().rounds.first, seconds(layout.last_written->at));

@@ -152,6 +152,7 @@ void Sequencer::add(Samples samples, Time arrival) {
   } else if (samples.end() <= backlog_.end()) {
     ++tally_.stale;
   } else {
+    newest_ = samples.position;
     if (!signature_ && !samples.values.empty()) note_candidate(samples, arrival);
     if (const auto twin = waiting_.find(samples.position); twin != waiting_.end()) {
       ++tally_.stale;
@@ -195,6 +196,8 @@ bool Sequencer::release_or_drop_first(Time now) {
   // The stream has come up to it only now, and nothing has followed on from it.
   if (latest_ - arrival > options_.patience && !waiting_.contains(samples.end()) && samples.position == backlog_.end())
     return drop(waiting_.begin()), true;
+  // One that came too soon waits until the stream has passed it, since the true packet may be the very next.
+  if (arrival < latest_ && newest_ <= samples.position && now - latest_ < options_.patience) return false;
   if (samples.position > backlog_.end()) {
     const bool overdue =
         now - std::max(latest_, arrival) >= options_.patience || waiting_bytes_ > options_.hold_bytes();

@@ -100,6 +100,7 @@ class Sequencer {
   Time refused_since_{};
   Time now_{};
   Time latest_ = -kNever;  // Arrival, among the packets that were released.
+  Position newest_ = 0;    // Of the last to have come.
   Time swept_at_ = -kNever;
 };
 

@@ -47,7 +47,14 @@ class Labeller : public Stage {
 
   void state(State& state) override {
     history_.state(state);  // First, where a replay looks for it.
-    state(label_, summing_, settled_at_);
+    if (settling_ > 1) {
+      state(label_, summing_, settled_at_);
+    } else {
+      // A graph from before `settling` has checkpoints with no room for it, but the label's round is spare.
+      label_.round = settled_at_ | kMark;
+      state(label_, summing_);
+      settled_at_ = label_.round == kUnknown ? kUnknown : (label_.round & kMark) != 0 ? label_.round & ~kMark : 0;
+    }
     schedule_.state(state);
   }
 
@@ -66,6 +73,7 @@ class Labeller : public Stage {
   }
 
   static constexpr Round kUnknown = UINT64_MAX;
+  static constexpr Round kMark = Round{1} << 63;
 
   const Round lag_;
   const Round integration_;

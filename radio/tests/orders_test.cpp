@@ -108,6 +108,14 @@ TEST_F(EarlierOrders, AreAllKeptHoweverManyAreStillToCome) {
   EXPECT_GE(orders_of(setup_of(graph_, label_)).size(), 10'000U);
 }
 
+TEST_F(EarlierOrders, TheLabelOfAnOlderGraphGoesOnFromACheckpointThatLacksWhenItSettled) {
+  const auto make = [&] { return built_in_stages().find("label")->make(setup_of(source_, label_)); };
+  const std::size_t older_bytes = save_state(*make()).size() - sizeof(Round);
+  source_.nodes[label_].params["settling"] = std::int64_t{1};
+  EXPECT_EQ(save_state(*make()).size(), older_bytes);
+  EXPECT_TRUE(restore_state(*make(), save_state(*make()).view()));
+}
+
 TEST(WaitingOrders, NoneIsDroppedHoweverManyAreStillToCome) {
   Obedient stage;
   for (Round round = 0; round < 20'000; round += 2) {

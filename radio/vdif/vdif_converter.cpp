@@ -156,7 +156,10 @@ bool VdifConverter::follows_on(const VdifHeader& header) const {
 
 void VdifConverter::hold(Position position, std::vector<std::byte> values) {
   const Position end = position + std::ssize(values);
-  if (end <= first_) return;
+  if (end <= first_) {
+    if (options_.on_skipped && end > 0) options_.on_skipped(end / options_.round_bytes);
+    return;
+  }
   if (end <= next_) return void(++counts_.dropped);
   if (const auto same = held_.find(position); same != held_.end()) {
     ++counts_.dropped;
@@ -174,7 +177,11 @@ void VdifConverter::hold(Position position, std::vector<std::byte> values) {
     counts_.dropped += is_stray ? 1 : 0;
     later = is_stray ? held_.erase(later) : std::next(later);
   }
-  while (!held_.empty() && (held_.begin()->first <= next_ || held_.size() > kReorderFrames)) release_first();
+  // One that came too soon waits until the stream has passed it, since the true frame may be the very next.
+  const auto is_due = [&](const auto& first) {
+    return first.first <= next_ && (first.second.overtaken == 0 || first.first < position);
+  };
+  while (!held_.empty() && (is_due(*held_.begin()) || held_.size() > kReorderFrames)) release_first();
 }
 
 // Too few have followed to count them out, but those that did are far behind.

@@ -127,15 +127,16 @@ struct Plan : Directory {
   Findings findings;                // An audit's.
   bool is_confirmed = false;        // Of one that was made from an archive: its outputs are the archive's.
 
-  Numbering numbering;                 // As of its last change.
-  std::vector<Round> furthest;         // By node: how far it had got when the generation began, or the run ended.
-  std::map<LogId, FlagCount> flagged;  // Of the feeds that have any.
-  std::map<NodeId, Hangs> hangs;       // Of the nodes that have any.
+  Numbering numbering;                   // As of its last change.
+  std::vector<Round> furthest;           // By node: how far it had got when the generation began, or the run ended.
+  std::map<LogId, FlagCount> flagged;    // Of the feeds that have any.
+  std::map<NodeId, Hangs> hangs;         // Of the nodes that have any.
+  std::uint64_t first_submitted_at = 0;  // Once it has been submitted again.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
-            may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs)
+            may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at)
   bool operator==(const Plan&) const = default;
 
   // A position that also tells the run, since a fork has versions of its own in the same terms.

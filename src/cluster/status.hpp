@@ -51,8 +51,9 @@ struct LogStatus {
   int source_pid = 0;              // On the head's machine.
   MachineId standby = kNoMachine;  // Once it is warm.
   bool source_catches_up = false;  // So its antenna is not silent, though nothing reaches the log.
+  bool awaits_graph = false;       // Likewise: its disks take no more until the graph has read it.
   TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments, epoch,
-            pinned, flagged, source_pid, standby, source_catches_up)
+            pinned, flagged, source_pid, standby, source_catches_up, awaits_graph)
 
   bool keeps(Rounds rounds) const { return pinned.covers(rounds.within({0, trimmed})); }
 };

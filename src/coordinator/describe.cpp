@@ -256,7 +256,8 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
       status.problems.push_back(plan.logs[log].title() +
                                 " has two copies of its three, since only two machines are up");
     }
-    if (run.limits().contains(log) && needs.logs[log].end >= run.limits().at(log))
+    status.logs.back().awaits_graph = run.limits().contains(log) && needs.logs[log].end >= run.limits().at(log);
+    if (status.logs.back().awaits_graph)
       status.problems.push_back(plan.logs[log].title() +
                                 " waits for the graph to read it, since its disks are nearly full");
     status.logs.back().trimmed = run.trimmed(plan, log);

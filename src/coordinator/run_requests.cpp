@@ -68,6 +68,7 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
   }
   plan.enter(plan.has_started() ? RunState::running : RunState::starting);
   plan.submission = request.submission;
+  if (plan.first_submitted_at == 0) plan.first_submitted_at = plan.submitted_at;
   plan.submitted_at = plan.orders = map.next_order(plan, unix_time);
   plan.retentions = {{plan.stamp_at(map.history.next()), plan.options.retain}};
   plan.most_rounds = std::max(plan.most_rounds, request.options.rounds);

@@ -19,6 +19,7 @@ class Decoder {
   // Call it once the frames have ended. Throws whatever ended them early.
   virtual void finish() = 0;
   virtual void note_logged(Round end) = 0;  // By anybody.
+  virtual Round skipped_to() const = 0;     // How far it has got among the rounds before the first that is wanted.
 };
 
 struct FeedFormat {

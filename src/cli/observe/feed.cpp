@@ -212,9 +212,10 @@ int feed(const Options& options) {
   const auto finished = [&] { return input.ended() && client.settled(); };
   bool was_unproven = false;
   // While it is behind the log's end, this is all that shows that its antenna is not silent.
-  Round told = options.from;
+  Round told = 0;
   const auto tell_agent = [&] {
-    if (is_source && std::exchange(told, client.reached()) < client.reached())
+    const Round reached = client.reached() > options.from ? client.reached() : decoder ? decoder->skipped_to() : 0;
+    if (is_source && std::exchange(told, reached) < reached)
       fmt::print(stderr, "{}{} {}\n", kStandbyHolds, options.from, told);
   };
   const Ticker teller(session.loop(), 200ms, tell_agent);

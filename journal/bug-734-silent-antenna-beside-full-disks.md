@@ -1,0 +1,11 @@
+# 734: a silent antenna was never flagged while the other feeds waited for the graph
+
+The graph waited for it, and they for the graph, since their disks were nearly full.
+
+**Cause.** The attendant flags nobody unless it hears half of the array. The fix of [251](bug-251-flag-silent-with-printing-sources.md) counted a feed as heard at a source's cap, but not at its disks' limit.
+
+**Fix.** Status says which feeds are at that limit, and they count too.
+
+**Test.** `tests/bugs/734_*.py`.
+
+**Found by** an independent tester of the clients and connectors.
