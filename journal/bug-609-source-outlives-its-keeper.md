@@ -2,7 +2,7 @@
 
 **Cause.** Its [keeper](bug-157-source-outlives-its-agent.md) had that name too.
 
-**Fix.** The keeper is named `source-keeper`. If it is killed itself, only the shell's process group dies with it.
+**Fix.** The keeper is named `source-keeper`. For one that is killed itself, see [739](bug-739-source-outlives-a-killed-keeper.md).
 
 **Test.** `tests/bugs/609_*.py`.
 

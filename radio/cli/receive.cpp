@@ -45,9 +45,10 @@ class Progress {
 
   void tell_agent() {
     const Warmth was = std::exchange(warmth_, forwarder_.warmth());
-    if (was != warmth_) fmt::print(stderr, "{}\n", standby_word(warmth_));
+    if (was != warmth_) tidelock::tell_agent(standby_word(warmth_));
     const Rounds before = std::exchange(held_, forwarder_.held());
-    if (!before.empty() || !held_.empty()) fmt::print(stderr, "{}{} {}\n", kStandbyHolds, held_.first, held_.end);
+    if (!before.empty() || !held_.empty())
+      tidelock::tell_agent(fmt::format("{}{} {}", kStandbyHolds, held_.first, held_.end));
   }
 
  private:
@@ -97,7 +98,7 @@ void expect_stream(radio::Sequencer& sequencer, const ClusterView& view, LogId l
 }
 
 int receive(const Options& options) {
-  if (SourceEnvironment::of_this_process() != nullptr) fmt::print(stderr, "{}\n", standby_word(Warmth::cold));
+  if (SourceEnvironment::of_this_process() != nullptr) tell_agent(standby_word(Warmth::cold));
   ClientSession session(options.cluster.resolve());
   Intake intake(options.packets);
   const LogId log = session.await_feed(options.node);
@@ -133,7 +134,7 @@ int receive(const Options& options) {
     const double age_s = to_seconds(session.loop().unix_time()) - static_cast<double>(*stream.start);
     if (age_s > 0) receiver->sequencer().set_origin(session.loop().now() - from_seconds(age_s));
   });
-  radio::Forwarder forwarder(session.view(), log, receiver->backlog());
+  radio::Forwarder forwarder(session.view(), log, *receiver);
   Progress progress(options.json, intake, receiver->backlog(), forwarder);
   std::optional<Ticker> teller;
   if (SourceEnvironment::of_this_process() != nullptr)

@@ -24,9 +24,11 @@ void Attendant::observe(Progress progress) {
     if (acked->second <= antenna.acked) continue;
     antenna.acked = acked->second;
     antenna.silent_since.reset();
+    antenna.last_flags.reset();
     (antenna.stand_in ? antenna.answered_at : antenna.heard_at) = progress_.now;
   }
   if (limit_ == 0s || antennas_.empty()) return;
+  if (!array_is_heard()) find_the_dead();
   const Round round = array_round();
   const bool heard = array_is_heard();
   for (auto& [name, antenna] : antennas_) {
@@ -54,7 +56,7 @@ bool Attendant::array_is_heard() const {
   std::size_t watched = 0;
   std::size_t heard = 0;
   for (const auto& [name, antenna] : antennas_) {
-    if (antenna.stand_in) continue;
+    if (antenna.is_dead()) continue;
     ++watched;
     const bool has_sent_all = antenna.acked >= progress_.rounds || progress_.held_back.contains(name);
     if (has_sent_all || progress_.now < antenna.heard_at + limit_ / 2) ++heard;
@@ -62,11 +64,21 @@ bool Attendant::array_is_heard() const {
   return 2 * heard >= watched;
 }
 
+// Those that were being flagged before this attendant began, or before it lost touch with their logs.
+void Attendant::find_the_dead() {
+  for (auto& [name, antenna] : antennas_) {
+    if (antenna.stand_in || antenna.last_flags || antenna.acked == 0) continue;
+    if (progress_.now < antenna.heard_at + limit_ / 2) continue;
+    antenna.last_flags = open_(name, antenna.acked - 1);
+    push_flags(*antenna.last_flags, antenna.acked, correlator_);
+  }
+}
+
 // The median, which neither one more dead antenna nor one with a wrong clock can move.
 Round Attendant::array_round() const {
   std::vector<Round> rounds;
   for (const auto& [name, antenna] : antennas_) {
-    if (!antenna.stand_in) rounds.push_back(antenna.acked);
+    if (!antenna.is_dead()) rounds.push_back(antenna.acked);
   }
   std::ranges::sort(rounds);
   return rounds.empty() ? 0 : std::min(rounds[rounds.size() / 2], progress_.rounds);

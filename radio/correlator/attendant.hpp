@@ -37,10 +37,16 @@ class Attendant {
     std::optional<Time> silent_since;
     std::unique_ptr<FeedWriter> probe;
     std::unique_ptr<FeedWriter> stand_in;
+    std::unique_ptr<FeedWriter> last_flags;  // Sends flags for its last round, which are taken if it has them.
     Round flag_up_to = 0;
     std::deque<Round> array_rounds;  // Beyond that, a period apart.
+
+    bool is_dead() const {
+      return stand_in || (last_flags && last_flags->end() == acked && last_flags->acked() == acked);
+    }
   };
 
+  void find_the_dead();
   bool array_is_heard() const;
   Round array_round() const;
   void watch(const std::string& name, Antenna& antenna, bool suspect);

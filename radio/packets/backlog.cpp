@@ -35,7 +35,7 @@ bool Backlog::append(Buffer values) {
   recent_loss_ = std::max(0.0, recent_loss_ - static_cast<double>(stretch.values.size()) / 100);
   heavy_loss_ = std::max(0.0, heavy_loss_ - static_cast<double>(stretch.values.size()) / 10);
   if (end_ <= begin_) return true;
-  if (bytes_ >= most_bytes_) return false;
+  if (bytes_ - std::min(bytes_, extra_bytes_) >= most_bytes_) return false;
   bytes_ += stretch.values.size();
   stretches_.push_back(std::move(stretch));
   return true;
@@ -109,6 +109,7 @@ void Backlog::forget_before(Round round) {
   for (; !stretches_.empty() && stretches_.front().end() <= begin_; stretches_.pop_front()) {
     bytes_ -= stretches_.front().values.size();
   }
+  extra_bytes_ = std::min(extra_bytes_, bytes_);
 }
 
 }  // namespace tidelock::radio

@@ -31,6 +31,8 @@ class Backlog {
   bool is_very_lossy() const { return heavy_loss_ >= static_cast<double>(outage_bytes_) / 10; }
   bool is_half_full() const { return bytes_ >= most_bytes_ / 2; }
 
+  // For a burst. The room is taken back as that is logged.
+  void make_room(std::size_t bytes) { extra_bytes_ = bytes; }
   void set_outage_bytes(Position bytes) { outage_bytes_ = bytes; }
   void flag_up_to(Position position);
   // False if it is full, and has flagged them instead.
@@ -57,6 +59,7 @@ class Backlog {
   std::deque<Stretch> stretches_;
   std::deque<Rounds> outages_;
   std::size_t bytes_ = 0;
+  std::size_t extra_bytes_ = 0;
   Position first_;
   Position begin_;
   Position end_;

@@ -13,6 +13,11 @@ constexpr Duration kStorePatience = 1s;
 constexpr Duration kLeastSilence = 400ms;
 constexpr Duration kMostSilence = 2s;
 constexpr Duration kHoldingPeriod = 300ms;
+constexpr Round kRoundsForASign = 4;  // So that the stream gains on the log, however long a round is.
+
+bool is_all_flags(ByteView frame) {
+  return std::ranges::all_of(frame, [](std::byte value) { return value == kFlagByte; });
+}
 
 }  // namespace
 
@@ -24,15 +29,15 @@ void EndFinder::find(std::function<void(Round)> done) {
   });
 }
 
-Forwarder::Forwarder(ClusterView& view, LogId log, Backlog& backlog)
+Forwarder::Forwarder(ClusterView& view, LogId log, Receiver& receiver)
     : view_(view),
       log_(log),
-      backlog_(backlog),
-      acked_(backlog.ready()),
-      heard_end_(backlog.end()),
+      backlog_(receiver.backlog()),
+      acked_(backlog_.ready()),
+      heard_end_(backlog_.end()),
       finder_(view, log),
       reader_(view.access(), log),
-      mender_(view, log, backlog),
+      mender_(view, log, receiver),
       ticker_(view.loop(), kSendPeriod, [this] { send(); }) {
   open();
 }
@@ -59,12 +64,14 @@ void Forwarder::note_acked(Round end) {
 
 Warmth Forwarder::warmth() const {
   if (view_.loop().now() - heard_at_ > std::clamp(2 * heard_after_, kLeastSilence, kMostSilence)) return Warmth::deaf;
+  if (client_->stands_by() && !mender_.has_compared_streams()) return Warmth::cold;
   if (!backlog_.is_unbroken() || backlog_.is_very_lossy()) return Warmth::cold;
   return backlog_.is_lossy() ? Warmth::lossy : Warmth::warm;
 }
 
 // A standby tells of them late, so that it does not seem to be ahead of a head that has them too.
 Rounds Forwarder::held() const {
+  if (client_->stands_by() && !mender_.has_compared_streams()) return {};
   Round first = acked_;
   auto gap = gaps_.begin();
   for (; gap != gaps_.end() && gap->rounds.first <= first; ++gap) first = std::max(first, gap->rounds.end);
@@ -140,7 +147,8 @@ void Forwarder::send() {
     client_->flag(backlog_.flagged({client_->end(), client_->end() + count}));
     client_->push(backlog_.frames(client_->end(), count));
   }
-  if (client_->end() < backlog_.ready() && view_.loop().now() - found_at_ > kCatchUpPeriod) catch_up();
+  if ((client_->end() < backlog_.ready() || is_behind_log()) && view_.loop().now() - found_at_ > kCatchUpPeriod)
+    catch_up();
 }
 
 // A log that stands still while packets come may be about to move here.
@@ -169,6 +177,26 @@ void Forwarder::catch_up() {
       open();
     }
     if (const auto outage = next_outage(); outage && outage->first <= end) consider_flagging(*outage, end, still);
+    if (is_behind_log()) show_life(end);
+  });
+}
+
+bool Forwarder::is_behind_log() const {
+  return acked_ > backlog_.ready() && view_.loop().now() - heard_at_ < kLeastSilence &&
+         backlog_.ready() >= showed_life_at_ + kRoundsForASign;
+}
+
+// If its packets come later than the others', the attendant's flags would stay ahead of them for good. The attendant
+// stops when anybody else adds to the log, so this adds one more round of flags.
+void Forwarder::show_life(Round log_end) {
+  if (reader_.busy()) return;
+  showed_life_at_ = backlog_.ready();
+  reader_.note_committed(log_end);
+  reader_.read({log_end - 1, log_end}, [this, log_end](const Frames& last) {
+    if (last.end() != log_end || !is_all_flags(last.at(log_end - 1)) || lacks_end_ || client_->stands_by()) return;
+    if (client_->end() != log_end || client_->room() == 0 || backlog_.ready() >= log_end) return;
+    client_->flag(RoundSet().missing({log_end, log_end + 1}));
+    client_->push(Buffer(std::string(backlog_.round_bytes(), static_cast<char>(kFlagByte))));
   });
 }
 
@@ -178,9 +206,7 @@ void Forwarder::consider_flagging(Rounds outage, Round log_end, bool log_is_stil
   if (log_is_still || log_end == outage.first || reader_.busy()) return;
   reader_.note_committed(log_end);
   reader_.read({log_end - 1, log_end}, [this, outage, log_end](const Frames& last) {
-    const auto flagged = [](std::byte value) { return value == kFlagByte; };
-    if (last.end() == log_end && std::ranges::all_of(last.at(log_end - 1), flagged))
-      conceded_ = std::max(conceded_, outage.end);
+    if (last.end() == log_end && is_all_flags(last.at(log_end - 1))) conceded_ = std::max(conceded_, outage.end);
   });
 }
 

@@ -33,7 +33,7 @@ class EndFinder {
 class Forwarder {
  public:
   // Throws BadInput, from the loop, if the log can never take what it has.
-  Forwarder(ClusterView& view, LogId log, Backlog& backlog);
+  Forwarder(ClusterView& view, LogId log, Receiver& receiver);
 
   Round acked() const { return acked_; }
   std::uint64_t conflicts() const { return conflicts_; }
@@ -57,6 +57,8 @@ class Forwarder {
   void send();
   void stand_by();
   void catch_up();
+  bool is_behind_log() const;
+  void show_life(Round log_end);
   void consider_flagging(Rounds outage, Round log_end, bool log_is_still);
   void note_acked(Round end);
   std::optional<Rounds> next_outage() const { return backlog_.outage_after(std::max(client_->end(), conceded_)); }
@@ -87,6 +89,7 @@ class Forwarder {
   Duration answered_after_{};
   Time grew_at_{};
   Round found_ = 0;
+  Round showed_life_at_ = 0;
   Round conceded_ = 0;  // No other writer has samples for the outages below this.
   std::uint64_t conflicts_ = 0;
   std::string notice_;

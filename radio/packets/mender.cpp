@@ -9,11 +9,57 @@ constexpr Duration kRedial = 100ms;
 constexpr Duration kRepeat = 250ms;  // Also with nothing to say, so that a silent connection is noticed.
 constexpr Duration kPatience = 5s;   // Before it is made again.
 constexpr int kMostAnswers = 64;     // At a time, since packets wait in the kernel meanwhile.
+constexpr Duration kIntroduction = 1500ms;
+
+struct Stream {
+  std::string command;
+  std::vector<std::uint8_t> sender;
+  std::uint64_t station = 0;
+  Position size = 0;
+  std::uint64_t bytes_per_s = 0;
+  std::int64_t age_ms = 0;
+  TL_FIELDS(command, sender, station, size, bytes_per_s, age_ms)
+  void check() const { well_formed(sender.size() == sizeof(IpAddress) && size > 0, "no stream"); }
+};
 
 }  // namespace
 
+Mender::Mender(ClusterView& view, LogId log, Receiver& receiver)
+    : view_(view),
+      log_(log),
+      sequencer_(receiver.sequencer()),
+      backlog_(receiver.backlog()),
+      began_at_(view.loop().now()) {
+  if (const SourcesByFeed& sources = view.plan().options.sources; sources.contains(log))
+    command_ = sources.at(log).command;
+}
+
+bool Mender::has_compared_streams() const {
+  return !is_astray_ && (has_heard_ || view_.loop().now() - began_at_ > kIntroduction);
+}
+
+void Mender::compare_streams(const Buffer& stream) {
+  has_heard_ = true;
+  if (stream.empty()) return;
+  const auto other = decode<Stream>(stream);
+  if (other.command != command_) return;
+  const Signature signature{IpAddress::of(std::as_bytes(std::span(other.sender))), other.station, other.size,
+                            other.bytes_per_s};
+  sequencer_.follow(signature);
+  const auto own = sequencer_.followed();
+  is_astray_ |= own && own->first != signature && (view_.loop().now() - own->second + kRepeat) / 1ms < other.age_ms;
+}
+
 Mend Mender::message_of(RoundSet rounds) const {
-  return {.run = view_.plan().run, .log = log_, .standby = standby_, .rounds = std::move(rounds), .to = dialled_};
+  Mend mend{.run = view_.plan().run, .log = log_, .standby = standby_, .rounds = std::move(rounds), .to = dialled_};
+  if (const auto followed = sequencer_.followed()) {
+    const auto& [signature, since] = *followed;
+    Stream stream{
+        command_, {}, signature.station, signature.size, signature.bytes_per_s, (view_.loop().now() - since) / 1ms};
+    for (const std::byte byte : signature.sender.bytes) stream.sender.push_back(std::to_integer<std::uint8_t>(byte));
+    mend.stream = encode(stream);
+  }
+  return mend;
 }
 
 void Mender::keep_connected() {
@@ -38,6 +84,8 @@ void Mender::keep_connected() {
 }
 
 void Mender::tick() {
+  if (is_astray_)
+    throw Failure("it hears another sender or station than the feed's other receiver; give --sender or --station");
   keep_connected();
   const Rounds logged{0, backlog_.first_kept()};
   for (RoundSet* rounds : {&gaps_, &fresh_, &asked_}) rounds->remove(logged);
@@ -84,6 +132,7 @@ void Mender::answer() {
 void Mender::receive(const Message& message) {
   heard_at_ = view_.loop().now();
   const auto mend = expect<Mend>(message);
+  compare_streams(mend.stream);
   if (standby_ != kNoMachine) return asked_.add(mend.rounds);
   if (mend.rounds.empty()) return;
   const Rounds rounds = mend.rounds.runs().front();

@@ -1,17 +1,20 @@
 // Gets from a feed's standby the few packets that the receiver at the head has missed. Each receiver that the cluster
-// has started has one, which asks or answers according to where the head is.
+// has started has one, which asks or answers according to where the head is. They also tell each other which
+// stream they follow, so that one that starts while the antenna is silent does not take another station for it.
 #pragma once
 
 #include "client/cluster_view.hpp"
-#include "radio/packets/backlog.hpp"
+#include "radio/packets/receiver.hpp"
 
 namespace tidelock::radio {
 
 class Mender {
  public:
-  Mender(ClusterView& view, LogId log, Backlog& backlog) : view_(view), log_(log), backlog_(backlog) {}
+  Mender(ClusterView& view, LogId log, Receiver& receiver);
 
+  // Throws Failure if it has taken another stream than one that was there before it.
   void tick();
+  bool has_compared_streams() const;  // Or has found nobody to do so with.
   void ask(Rounds gap);
   // It is filled, or all who stand by have given what they have of it.
   bool is_settled(Rounds gap) const;
@@ -19,12 +22,18 @@ class Mender {
  private:
   void keep_connected();
   void answer();
+  void compare_streams(const Buffer& stream);
   void receive(const Message& message);
   Mend message_of(RoundSet rounds) const;
 
   ClusterView& view_;
   LogId log_;
+  Sequencer& sequencer_;
   Backlog& backlog_;
+  std::string command_;  // That started it. Another may well be meant for another stream.
+  Time began_at_;
+  bool has_heard_ = false;
+  bool is_astray_ = false;
   ConnectionPtr connection_;
   Incarnation dialled_ = 0;
   Time dialled_at_ = -kNever;

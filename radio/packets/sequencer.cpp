@@ -65,8 +65,9 @@ bool Sequencer::has_jumped(const Samples& samples, Time arrival) {
   // Arrivals say little of a stream that is outrunning the clock.
   const double allowed_s = gained_s_ > kJitterSeconds ? to_seconds(options_.hold) : kJitterSeconds;
   if (!goes_on && seconds_ahead(samples, arrival) <= allowed_s) return false;
-  if (!goes_on) refused_since_ = arrival;
+  if (!goes_on) refused_since_ = arrival, doubted_.clear(), doubted_bytes_ = 0;
   if (has_flowed_) refused_ = {samples.position, arrival};
+  doubt(samples, arrival);
   return true;
 }
 
@@ -135,13 +136,22 @@ bool Sequencer::is_stray(const Samples& samples) const {
   });
 }
 
+std::optional<std::pair<Signature, Time>> Sequencer::followed() const {
+  return followed_since_ ? std::optional(std::pair(*signature_, *followed_since_)) : std::nullopt;
+}
+
+void Sequencer::follow(const Signature& signature) {
+  take_rate(signature);
+  if (!signature_) signature_ = signature;
+}
+
 void Sequencer::add(Samples samples, Time arrival) {
   advance(arrival);
   if (done()) return;
   take_rate(samples.signature);
   if (!has_flowed_ && samples.wrap > 0) unwrap(samples, arrival);
   const double from_next_s = static_cast<double>(samples.position - backlog_.end()) / options_.bytes_per_s;
-  if (samples.end() <= first_ && !signature_) {
+  if (samples.end() <= first_ && !followed_since_) {
     tally_.leave_out(&Tally::before, fmt::format("it is {:.3f} s before round {}", -from_next_s, backlog_.ready()));
   } else if (is_foreign(samples)) {
     tally_.leave_out(&Tally::foreign, kOfAnotherStream);
@@ -216,13 +226,44 @@ bool Sequencer::release_or_drop_first(Time now) {
 void Sequencer::release_first() {
   const auto [samples, arrival] = std::move(waiting_.extract(waiting_.begin()).mapped());
   waiting_bytes_ -= samples.size();
+  if (!doubted_.empty()) settle_doubts(samples, arrival);
+  release(samples, arrival);
+}
+
+// A jump that UTC allows is believed if it lasts, and these are then the first samples after it.
+void Sequencer::doubt(const Samples& samples, Time arrival) {
+  if (!utc_ || !has_flowed_ || lead(samples, arrival, *utc_) >= kJitterSeconds ||
+      -lead(samples, arrival, *utc_) >= to_seconds(options_.max_gap))
+    return;
+  const auto [entry, is_new] = doubted_.emplace(samples.position, samples);
+  if (is_new) doubted_bytes_ += samples.size();
+  if (!is_new && !std::ranges::equal(entry->second.values.view(), samples.values.view())) entry->second.values = {};
+  for (; doubted_bytes_ > options_.hold_bytes() + options_.hold_bytes() / 8; doubted_.erase(doubted_.begin()))
+    doubted_bytes_ -= doubted_.begin()->second.size();
+}
+
+void Sequencer::settle_doubts(const Samples& believed, Time arrival) {
+  const std::map<Position, Samples> doubted = std::exchange(doubted_, {});
+  const std::size_t bytes = std::exchange(doubted_bytes_, 0);
+  if (!is_on_time(believed, arrival) || std::abs(lead(believed, arrival, *refused_)) >= kJitterSeconds / 2) return;
+  backlog_.make_room(bytes);
+  const std::optional<Fix> fix = fix_;
+  for (const auto& [position, samples] : doubted) {
+    if (samples.end() > believed.position || done()) break;
+    --tally_.early;
+    release(samples, arrival);
+  }
+  fix_ = fix;
+}
+
+void Sequencer::release(const Samples& samples, Time arrival) {
   const Position gap = std::min(samples.position, options_.end) - backlog_.end();
   if (samples.end() <= backlog_.end()) return void(++tally_.stale);
   if (gap > 0) tally_.missing += divide_up(gap, samples.size());
   if (gap <= 0) note_fix(samples, arrival);  // A lone packet after a gap may be an old one, sent again.
   latest_ = std::max(latest_, arrival);
   take_rate(samples.signature);
-  if (!samples.values.empty()) signature_ = samples.signature;
+  if (!samples.values.empty()) signature_ = samples.signature, followed_since_ = followed_since_.value_or(arrival);
 
   backlog_.flag_up_to(backlog_.end() + gap);
   if (done()) return;

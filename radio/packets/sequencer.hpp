@@ -35,6 +35,10 @@ class Sequencer {
   void expect(Position position, Time time) { expected_.push_back({position, time}); }
   // Position 0 was sampled then, by UTC. Packets that agree with that have not jumped, however late the others were.
   void set_origin(Time time) { utc_ = {0, time}; }
+  // The stream that it has taken samples of, and since when.
+  std::optional<std::pair<Signature, Time>> followed() const;
+  // Another receiver follows that stream. Unless it has chosen already, it takes no other.
+  void follow(const Signature& signature);
   void add(Samples samples, Time arrival);
   // No packet that arrived before `now` is still to be added.
   void advance(Time now);
@@ -79,6 +83,9 @@ class Sequencer {
   bool is_witnessed() const;
   bool release_or_drop_first(Time now);
   void release_first();
+  void release(const Samples& samples, Time arrival);
+  void doubt(const Samples& samples, Time arrival);
+  void settle_doubts(const Samples& believed, Time arrival);
   Queue::iterator drop(Queue::iterator stray, std::uint64_t Tally::*kind = &Tally::early,
                        std::string why = "it is far ahead of the stream");
   void drop_strays();
@@ -96,6 +103,9 @@ class Sequencer {
   std::vector<Fix> expected_;
   std::optional<Fix> refused_;          // The latest packet whose stamp had jumped.
   std::optional<Signature> signature_;  // Of the first samples that were taken.
+  std::optional<Time> followed_since_;
+  std::map<Position, Samples> doubted_;  // Refused for a jump, which may yet prove true.
+  std::size_t doubted_bytes_ = 0;
   std::vector<Candidate> candidates_;
   Time refused_since_{};
   Time now_{};

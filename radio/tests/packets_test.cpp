@@ -66,6 +66,8 @@ struct Packets : testing::Test {
 
 TEST_F(Packets, LateOnesFindTheirPlaceAndRepeatsAreDropped) {
   for (const int number : {1, 3, 3, 0, 1, 2}) wait(10ms), send(number);
+  EXPECT_THAT(rounds(), ElementsAre(0, 1, 2));  // The true one may be yet to come.
+  wait(50ms);
   EXPECT_THAT(rounds(), ElementsAre(0, 1, 2, 3));
   EXPECT_EQ(tally(), (Tally{.taken = 4, .stale = 2}));
 }

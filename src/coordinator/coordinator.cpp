@@ -159,10 +159,12 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
     };
     plan.halted |= plan.computes() && std::ranges::any_of(lost, runs_nodes);
   }
+  RoomClaims claims;
+  for (const auto& [id, run] : state_.runs) add_claims(claims, run.claims());
   for (auto& [id, run] : state_.runs) {
     const Plan& plan = map().runs.at(id);
     run.steer(plan, next.runs.at(id), graphs_.find(id), RunReports(state_.detector, next, id),
-              state_.detector.calling_roll(), state_.ties_of(plan, next));
+              state_.detector.calling_roll(), state_.ties_of(plan, next), claims);
     for (const std::string& name : run.lapsed_pins(plan)) next.runs.at(id).pins.erase(name);
     const RunSteering* steering = run.steering();
     if (steering == nullptr) continue;

@@ -17,11 +17,18 @@ struct Room {
   double output_bytes = 0;          // Likewise.
   double owed_bytes = 0;            // For the output of the input that is there.
   double most_owed_bytes = 0;       // For all the output that will ever be kept.
+  double input_to_come_bytes = 0;   // Before its feeds are trimmed as fast as they grow.
+  double lagging_bytes = 0;         // The part of that which some feeds lack, and others have got past.
+  double of_others_bytes = 0;       // What other runs need.
+
+  double left_of(double free_bytes) const {
+    // On a small disk the estimate may be more than there is, and must not leave the feeds nothing.
+    return free_bytes - std::min(fixed_bytes + lagging_bytes + of_others_bytes, (free_bytes + unread_bytes) / 2);
+  }
 
   // How many more rounds of input fit. An output grows only with the input, and only until it is trimmed.
   double rounds_within(double free_bytes) const {
-    // On a small disk the estimate may be more than there is, and must not leave the feeds nothing.
-    const double left = free_bytes - std::min(fixed_bytes, (free_bytes + unread_bytes) / 2);
+    const double left = left_of(free_bytes);
     return std::max((left - most_owed_bytes) / feed_bytes, (left - owed_bytes) / (feed_bytes + output_bytes));
   }
 };
@@ -31,11 +38,11 @@ double rounds_between(Round first, Round end) { return static_cast<double>(end -
 std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run) {
   std::vector<Room> rooms(plan.machines.size());
   Round fed_end = 0;
+  for (LogId feed = 0; run.graph().is_feed(feed); ++feed) fed_end = std::max(fed_end, run.progress().committed(feed));
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const LogLayout& layout = plan.logs[log];
     const Ensemble& ensemble = layout.tail.ensemble;
     const Round end = run.progress().committed(log);
-    if (layout.is_feed) fed_end = std::max(fed_end, end);  // The feeds come first.
     const double until_trimmed =
         std::max(0.0, rounds_between(0, plan.options.retain) - rounds_between(layout.trimmed, end));
     const double to_come =
@@ -46,6 +53,9 @@ std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run) {
       if (layout.is_feed) {
         room.feed_bytes += bytes;
         room.unread_bytes += bytes * rounds_between(run.progress().furthest[run.graph().log(log).node], end);
+        if (plan.options.retain == kForever) continue;
+        room.input_to_come_bytes += bytes * to_come;
+        room.lagging_bytes += bytes * std::min(to_come, rounds_between(end, fed_end));
       } else if (plan.options.retain != kForever) {  // Otherwise input comes first, but for room to begin trimming.
         room.output_bytes += bytes;
         room.owed_bytes += bytes * std::min(to_come, rounds_between(end, fed_end));
@@ -75,9 +85,28 @@ std::vector<std::uint64_t> roomiest_first(const Plan& plan, const RunReports& re
 
 }  // namespace
 
-std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, const RunReports& reports) {
+RoomClaims claims_of(const Plan& plan, const RunSteering& run) {
+  RoomClaims claims;
+  if (plan.state != RunState::running || plan.options.retain == kForever) return claims;
+  for (const Room& room : rooms_of(plan, run))
+    claims.push_back({room.most_owed_bytes + room.input_to_come_bytes, room.unread_bytes});
+  return claims;
+}
+
+void add_claims(RoomClaims& total, const RoomClaims& more, double times) {
+  total.resize(std::max(total.size(), more.size()));
+  for (std::size_t id = 0; id < more.size(); ++id) {
+    total[id].needed_bytes += times * more[id].needed_bytes;
+    total[id].spare_bytes += times * more[id].spare_bytes;
+  }
+}
+
+std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, const RunReports& reports,
+                                   RoomClaims of_others) {
   std::map<LogId, Round> limits;
-  const std::vector<Room> rooms = rooms_of(plan, run);
+  std::vector<Room> rooms = rooms_of(plan, run);
+  of_others.resize(rooms.size());
+  for (MachineId id = 0; id < rooms.size(); ++id) rooms[id].of_others_bytes = of_others[id].needed_bytes;
   // Every open run may be given the same room, and the figure is a moment old.
   const auto shares = static_cast<double>(reports.cluster().open.size() + 1);
   const std::vector<std::uint64_t> roomiest = roomiest_first(plan, reports);
@@ -93,11 +122,20 @@ std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, con
     // A member whose disk fills is replaced, so it holds the feed back only if too few others have more room.
     const std::uint64_t elsewhere = roomiest[std::min<std::size_t>(layout.tail.ensemble.code.w, Code::kMirrors) - 1];
     auto fits = static_cast<double>(kForever);
+    bool gives_way = false;
     for (const Member& member : layout.tail.ensemble.members) {
       const std::optional<std::uint64_t> free_bytes = reports.free_bytes(member.machine);
-      if (free_bytes)
-        fits = std::min(
-            fits, rooms[member.machine].rounds_within(static_cast<double>(std::max(*free_bytes, elsewhere))) / shares);
+      if (!free_bytes) continue;
+      const auto most_free = static_cast<double>(std::max(*free_bytes, elsewhere));
+      const Room& room = rooms[member.machine];
+      fits = std::min(fits, room.rounds_within(most_free) / shares);
+      // The last room is for a run that will free more.
+      const double spare_bytes = of_others[member.machine].spare_bytes;
+      gives_way |= most_free < kFileBytes && spare_bytes > std::max(kFileBytes, room.unread_bytes);
+    }
+    if (gives_way) {
+      limits[feed] = run.progress().committed(feed);
+      continue;
     }
     const double lead = std::max({2.0, kLeastLeadBytes / layout.frame_bytes, kLeastLeadS * plan.options.clock.rate});
     const Round front = std::max(fronts[shape.part[run.graph().log(feed).node]], layout.trimmed);

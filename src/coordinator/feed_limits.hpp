@@ -7,7 +7,18 @@
 
 namespace tidelock {
 
+// What runs with a retention have to do with one machine's disk.
+struct RoomClaim {
+  double needed_bytes = 0;  // Before trimming frees as much as they write.
+  double spare_bytes = 0;   // Of input that is ahead of the graph, which will be freed with no more being sent.
+};
+using RoomClaims = std::vector<RoomClaim>;  // By machine.
+
+RoomClaims claims_of(const Plan& plan, const RunSteering& run);
+void add_claims(RoomClaims& total, const RoomClaims& more, double times = 1);
+
 // By open feed: the round before which its head must stop for now. Also without a retention, which may yet be given.
-std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, const RunReports& reports);
+std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, const RunReports& reports,
+                                   RoomClaims of_others);
 
 }  // namespace tidelock

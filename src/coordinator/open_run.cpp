@@ -1,7 +1,6 @@
 #include "coordinator/open_run.hpp"
 
 #include "cluster/records.hpp"
-#include "coordinator/feed_limits.hpp"
 #include "coordinator/reruns.hpp"
 #include "coordinator/standbys.hpp"
 #include "coordinator/survey.hpp"
@@ -57,12 +56,16 @@ void OpenRun::hear(Report& report, const Graph* graph) {
 }
 
 void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> graph, const RunReports& reports,
-                    bool calling_roll, const Ties& ties) {
+                    bool calling_roll, const Ties& ties, RoomClaims claims) {
   if (!steering_ && graph && note_.inherited() && peaks_note_.inherited()) {
     steering_ = std::make_unique<RunSteering>(loop_, std::move(graph), *note_.inherited(), *peaks_note_.inherited());
   }
   if (steering_) steering_->steer(next, reports, std::exchange(links_heard_, {}), ties, schedule_.settled_age());
-  if (has_counts() && plan.has_started()) feed_limits_ = feed_limits(plan, *steering_, reports);
+  if (has_counts() && plan.has_started()) {
+    add_claims(claims, claims_, -1);
+    feed_limits_ = feed_limits(plan, *steering_, reports, std::move(claims));
+    claims_ = claims_of(plan, *steering_);
+  }
   keepers_.update(plan, reports);
   read_backs_ = copies_to_read_back(plan, reports);
   schedule_.update(plan, calling_roll, steering_ ? steering_->progress().front() : 0);

@@ -3,6 +3,7 @@
 
 #include "coordinator/count_keepers.hpp"
 #include "coordinator/feed_lags.hpp"
+#include "coordinator/feed_limits.hpp"
 #include "coordinator/rerun_pace.hpp"
 #include "coordinator/run_steering.hpp"
 #include "coordinator/schedule.hpp"
@@ -19,8 +20,9 @@ class OpenRun {
   // Throws Malformed. Steering indexes by the numbers in a report, so one that cannot be checked yet is dropped.
   void hear(Report& report, const Graph* graph);
   // Changes `next`, in which the failure detector has just updated `plan`. `graph` is null until it has been loaded.
+  // `claims` are those of all open runs.
   void steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> graph, const RunReports& reports,
-             bool calling_roll, const Ties& ties);
+             bool calling_roll, const Ties& ties, RoomClaims claims);
   // For a re-run. `excess` is the worst lateness among the live runs, if there are any.
   void set_pace(const Plan& plan, std::optional<Duration> excess);
   Duration excess_lateness() const { return lateness_.excess(); }
@@ -46,6 +48,7 @@ class OpenRun {
   }
 
   const std::map<LogId, Round>& limits() const { return feed_limits_; }
+  const RoomClaims& claims() const { return claims_; }
 
  private:
   bool has_counts() const { return steering_ && steering_->progress().run != 0; }
@@ -67,6 +70,7 @@ class OpenRun {
   std::vector<Round> trimmed_;  // By log.
   CopiesByMachine read_backs_;
   std::map<LogId, Round> feed_limits_;
+  RoomClaims claims_;
 };
 
 using OpenRuns = std::map<RunId, OpenRun>;

@@ -188,7 +188,7 @@ class InputPump {
 int feed(const Options& options) {
   const bool is_source = SourceEnvironment::of_this_process() != nullptr;  // What one prints is taken for frames.
   // It numbers its frames from --from, and would not know which of them the log has by the time that it took over.
-  if (is_source) fmt::print(stderr, "{}\n", standby_word(Warmth::unable));
+  if (is_source) tidelock::tell_agent(standby_word(Warmth::unable));
   ClientSession session(options.cluster.resolve());
   const LogId log = session.await_feed(options.node);
   const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;
@@ -216,7 +216,7 @@ int feed(const Options& options) {
   const auto tell_agent = [&] {
     const Round reached = client.reached() > options.from ? client.reached() : decoder ? decoder->skipped_to() : 0;
     if (is_source && std::exchange(told, reached) < reached)
-      fmt::print(stderr, "{}{} {}\n", kStandbyHolds, options.from, told);
+      tidelock::tell_agent(fmt::format("{}{} {}", kStandbyHolds, options.from, told));
   };
   const Ticker teller(session.loop(), 200ms, tell_agent);
   while (!session.run_until(finished, 500ms)) {

@@ -5,7 +5,9 @@
 #include <sys/ioctl.h>
 
 #include <csignal>
+#include <fstream>
 #include <iterator>
+#include <set>
 #include <sstream>
 
 namespace tidelock {
@@ -27,6 +29,21 @@ std::string own_program() {
   std::error_code ignored;
   const bool is_in_place = std::filesystem::equivalent(self_exe(), kRunningProgram, ignored);
   return is_in_place ? self_exe() : fmt::format("/proc/{}/exe", getpid());
+}
+
+// If a keeper is killed, its command's processes are known only by their environment, which has that start's token.
+void kill_all_with(const std::string& setting) {
+  std::set<int> killed;
+  for (bool found = true; std::exchange(found, false);) {
+    std::error_code ignored;
+    for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
+      const int pid = std::atoi(entry.path().filename().c_str());  // NOLINT(cert-err34-c)
+      std::ifstream environment(entry.path() / "environ");
+      for (std::string line; pid > 0 && std::getline(environment, line, '\0');) {
+        if (line == setting && killed.insert(pid).second) kill(pid, SIGKILL), found = true;
+      }
+    }
+  }
 }
 
 // Tidelock with plain words needs no shell, and stays in the agent's process group as nodes do.
@@ -57,14 +74,17 @@ ChildSource::ChildSource(EventLoop& loop, const SourceEnvironment& environment, 
   Pipe news = make_pipe();
   ProcessOptions options = options_for(environment.job.command);
   options.environment.push_back(environment.setting());
+  options.environment.push_back(setting_to_tell(errors.reading));
   options.output = output.writing.get();
   options.errors = errors.writing.get();
   has_keeper_ = options.cleans_up;
   if (has_keeper_) options.fds = {news.writing.get()};
-  process_ = std::make_unique<Process>(loop, options, life_.guard([this](ExitStatus status) {
-    status_ = status;
-    read_errors();
-  }));
+  process_ =
+      std::make_unique<Process>(loop, options, life_.guard([this, mark = environment.setting()](ExitStatus status) {
+        status_ = status;
+        if (has_keeper_ && status.signal != 0) kill_all_with(mark);
+        read_errors();
+      }));
   output_ = std::move(output.reading);
   errors_ = std::move(errors.reading);
   news_ = std::move(news.reading);

@@ -5,6 +5,7 @@
 #include <array>
 
 #include "linux/etcd/etcd_access.hpp"
+#include "linux/os/fd.hpp"
 #include "node/host.hpp"
 
 namespace tidelock {
@@ -15,6 +16,10 @@ inline constexpr std::array<std::string_view, 6> kStandbyWords = {
 inline std::string_view standby_word(Warmth warmth) { return kStandbyWords.at(static_cast<std::size_t>(warmth)); }
 // Then a first round and an end: what it has for the log, without a break. That is believed for a second.
 inline constexpr std::string_view kStandbyHolds = "standby: holds ";
+
+// Says such a line to the agent that started this process, even if the command has led standard error elsewhere.
+void tell_agent(std::string_view line);
+std::string setting_to_tell(const Fd& pipe);  // As NAME=value. The agent reads that pipe.
 
 struct SourceEnvironment {
   EtcdAccess etcd;

@@ -1,0 +1,29 @@
+#!/usr/bin/env python3
+"""The fix of 156 misses this. docs/sources.md: "`feed`, or a command that prints frames, is never warm".
+
+As in 156, but the source keeps its messages in a file: `my-digitiser | tidelock feed --from {from} 2>>feed.log`. Status names a warm standby, the head's machine is
+killed, and a second of samples is missing, with every later one under an earlier round. With `plain` status names no standby.
+
+Cause: `feed` says `standby: unable` on standard error (src/cli/observe/feed.cpp), and a source from which the agent hears nothing is trusted."""
+import sys
+sys.dont_write_bytecode = True
+from sources_lab import *
+
+DIGITISER = f"""
+import os, struct, time
+time.sleep(os.getpid() % 97 / 200); n = int(time.time() * {PER_SECOND})  # No two start in the same instant.
+while True:
+    time.sleep(max(0, n / {PER_SECOND} - time.time())); os.write(1, struct.pack("<Q", n).ljust({FRAME})); n += 1
+"""
+with Lab() as c:
+    c.cluster(5); (c.root / "digitiser.py").write_text(DIGITISER)
+    redirect = "" if "plain" in sys.argv else f"2>>{c.root}/feed.log"
+    write_graph(c, f"{sys.executable} {c.root}/digitiser.py | tidelock feed --from {{from}} {redirect}", standby=True)
+    if c("submit", c.graph, "--machines", 5).returncode == 2: print("the graph is refused"); sys.exit(0)
+    need(until(lambda: dish(c).get("acked", 0) > 3000), "no frames")
+    if not (before := steady(c, 15)): print("status names no standby"); sys.exit(0)
+    c.kill(before["machines"][0]); need(until(lambda: dish(c).get("acked", 0) > before["acked"] + 3000, 60), "the feed did not go on")
+    numbers = memoryview(c("read", "--feed", "dish").stdout).cast("Q")[::FRAME // 8].tolist()
+    jumps = [(r + 1, b - a - 1) for r, (a, b) in enumerate(zip(numbers, numbers[1:])) if b != a + 1 and r + 1 >= before["acked"]]
+    print(f"killed head {before['machines'][0]}, with warm standby {before['standby']}; (round, samples missing before it): {jumps}; flagged: {dish(c)['flagged']}")
+    sys.exit(int(bool(jumps)))
