@@ -19,7 +19,7 @@ void check_was_read_whole(Disk& disk, const Buffer& label) {
 }
 
 void check_is_for(const std::string& machine, const FolderLabel& label) {
-  if (label.format != FolderLabel::kFormat) {
+  if (label.format != FolderLabel::kFormat && label.format != FolderLabel::kEarlierFormat) {
     throw Failure(
         fmt::format("this folder has format {}, and this tidelock reads {}", label.format, FolderLabel::kFormat));
   }
@@ -60,7 +60,14 @@ void claim_folder(Loop& loop, Disk& disk, const FolderLabel& fresh, Lifetime& li
   disk.read(kPath, 0, kMostBytes, life.guard([&loop, &disk, &life, fresh, done = std::move(done)](const Buffer& file) {
     const std::optional<FolderLabel> found = decode_label(file);
     found ? check_is_for(fresh.machine, *found) : check_was_read_whole(disk, file);
-    const FolderLabel label = found.value_or(fresh);
+    FolderLabel label = found.value_or(fresh);
+    if (std::exchange(label.format, FolderLabel::kFormat) != FolderLabel::kFormat) {
+      // Nothing of this format is written until the earlier program would refuse the folder.
+      return disk.replace(kPath, {encode_label(label)}, life.guard([done, id = label.disk](DiskResult result) {
+        if (result != DiskResult::ok) throw Failure("cannot label this folder with its new format; make some room");
+        done(id);
+      }));
+    }
     if (std::ranges::equal(file.view(), encode_label(label).view())) return done(label.disk);
     write_label(loop, disk, life, label, [done, id = label.disk] { done(id); });
   }));

@@ -10,7 +10,8 @@
 namespace tidelock {
 
 struct FolderLabel {
-  static constexpr std::uint32_t kFormat = 4;  // Of everything in the folder.
+  static constexpr std::uint32_t kFormat = 4;         // Of everything in the folder.
+  static constexpr std::uint32_t kEarlierFormat = 3;  // Is read too, if its plans can be, and is then labelled anew.
   static constexpr const char* kPath = "label";
   std::uint32_t format = kFormat;
   DiskId disk = 0;

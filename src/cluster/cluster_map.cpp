@@ -13,6 +13,17 @@ struct WholeMap {
   TL_FIELDS(record, runs)
 };
 
+// In the first encodings a machine, such as the coordinator, had a field less.
+bool is_last_of_earlier_format(const Buffer& bytes) {
+  constexpr std::size_t kCoordinator = 3;
+  constexpr std::size_t kMachineFields = 9;
+  const msgpack::object_handle record = unpack(bytes);
+  const msgpack::object_array& fields = record->via.array;
+  return fields.size == std::tuple_size_v<decltype(ClusterRecord().earlier_fields())> &&
+         fields.ptr[kCoordinator].type == msgpack::type::ARRAY &&
+         fields.ptr[kCoordinator].via.array.size == kMachineFields;
+}
+
 }  // namespace
 
 bool ClusterRecord::has_admitted(const Machine& agent) const {
@@ -60,16 +71,24 @@ void ClusterMap::share_machines() {
   for (auto& [run, plan] : runs) plan.machines = machines;
 }
 
-ClusterRecord decode_record(const Buffer& bytes) {
+void refuse_record_format(std::uint32_t format) {
+  throw Failure(
+      fmt::format("the cluster's record has format {}, and this tidelock reads {}{}; use one version everywhere",
+                  format, kRecordFormat, format == kEarlierRecordFormat ? ", and only the last kind of that" : ""));
+}
+
+std::uint32_t format_of_record(const Buffer& bytes) {
   struct Format {
     std::uint32_t version = 0;
     TL_FIELDS(version)
   };
-  if (const std::uint32_t version = decode<Format>(bytes).version; version != kRecordFormat) {
-    throw Failure(
-        fmt::format("the cluster's record has format {}, and this tidelock reads {}; use one version everywhere",
-                    version, kRecordFormat));
-  }
+  return decode<Format>(bytes).version;
+}
+
+ClusterRecord decode_record(const Buffer& bytes) {
+  const std::uint32_t format = format_of_record(bytes);
+  if (format != kRecordFormat && !(format == kEarlierRecordFormat && is_last_of_earlier_format(bytes)))
+    refuse_record_format(format);
   auto record = decode<ClusterRecord>(bytes);
   const auto known = [&](const auto& entry) { return entry.first < record.machines.size(); };
   well_formed(std::ranges::all_of(record.standings, known) && std::ranges::all_of(record.unheard, known) &&

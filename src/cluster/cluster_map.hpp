@@ -12,6 +12,8 @@
 namespace tidelock {
 
 inline constexpr std::uint32_t kRecordFormat = 6;
+// It is read too, as it was last written. Its first encodings had the same number, and are refused.
+inline constexpr std::uint32_t kEarlierRecordFormat = 5;
 
 using RecordHash = std::string;  // Of a run's records; see cluster/records.hpp.
 
@@ -53,6 +55,9 @@ struct ClusterRecord {
   std::set<Incarnation> released;
   TL_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open, stragglers,
             given_up, members_from, doubts_heard_disks, last_order, id, is_established, owners, released)
+  TL_EARLIER_FIELDS(format, history, phase, coordinator, machines, standings, disturbed_at, unheard, latest, open,
+                    stragglers, given_up, last_order, id, is_established, owners, released)
+  void fill_in() { std::tie(format, doubts_heard_disks) = std::pair(kRecordFormat, !unheard.empty()); }
   bool operator==(const ClusterRecord&) const = default;
 
   Sequence sequence() const { return history.sequence; }
@@ -97,7 +102,9 @@ struct ClusterMap : ClusterRecord {
   void share_machines();
 };
 
+[[noreturn]] void refuse_record_format(std::uint32_t format);
 // These throw Failure if the bytes are of another format, and Malformed if they contradict themselves.
+std::uint32_t format_of_record(const Buffer& bytes);
 ClusterRecord decode_record(const Buffer& bytes);
 ClusterMap decode_map(const Buffer& bytes);
 Buffer encode_map(const ClusterMap& map);

@@ -17,6 +17,9 @@ struct Compared {
   // The checkpoints, with their cuts, at which it took up the recorded states again instead of going on with its own.
   std::map<std::uint64_t, Round> seams;
   TL_FIELDS(outputs, fingerprints, states, seams)
+  auto earlier_fields() {  // The second is of no more use.
+    return std::tuple_cat(std::tie(outputs), std::tuple<RoundSet>(), std::tie(fingerprints, states, seams));
+  }
   bool operator==(const Compared&) const = default;
 
   void add(const Compared& other);

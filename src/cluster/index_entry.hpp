@@ -28,6 +28,8 @@ struct IndexEntry {
   Sequence scrubbed_at = 0;
   TL_FIELDS(run, name, state, submitted_at, graph, is_original, leaves_a_fork, erased, digest, bytes, holders, sound,
             workers, checked_at, scrubbed_at)
+  TL_EARLIER_FIELDS(run, name, state, submitted_at, graph, is_original, leaves_a_fork, digest, bytes, holders, sound,
+                    workers, checked_at, scrubbed_at)
   bool operator==(const IndexEntry&) const = default;
 
   static IndexEntry of(const Plan& plan) {

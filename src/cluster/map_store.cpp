@@ -32,10 +32,11 @@ struct Difference {
 
   void remove(const std::string& key, Change::Kind kind) { together.try_emplace(key, Change{kind, key}); }
 
-  RecordHash replace(const Plan* before, const Plan& after, bool rewrite) {
+  // etcd has `before` under the hash `stored`. If that is of an earlier format, none of its records can be built upon.
+  RecordHash replace(const Plan* before, const RecordHash& stored, const Plan& after, bool rewrite) {
     Records old;
     Records fresh;
-    if (before != nullptr) to_records(*before, old);
+    if (before != nullptr) rewrite |= to_records(*before, old) != stored;
     RecordHash digest = to_records(after, fresh);
     for (const auto& [key, value] : old) {
       if (!fresh.contains(key)) unused.push_back(key);
@@ -65,7 +66,7 @@ Difference stamp(const ClusterMap& base, Proposal& next) {
     next.is_established |= plan.has_started();
     // A recovery does not take it that etcd still has what it was given.
     const bool rewrite = before == nullptr || before->fenced_at != plan.fenced_at;
-    next.open[run] = difference.replace(before, plan, rewrite);
+    next.open[run] = difference.replace(before, base.open.contains(run) ? base.open.at(run) : "", plan, rewrite);
     if (!rewrite && IndexEntry::of(*before) == IndexEntry::of(plan)) continue;
     if (before != nullptr) difference.remove(IndexEntry::of(*before).key(), Change::Kind::remove);
     next.entries.push_back(IndexEntry::of(plan));

@@ -19,6 +19,13 @@ bool Numbering::fits(std::span<const Machine> machines) const {
   return count == 0 || (count <= machines.size() && of(machines.first(count)) == *this);
 }
 
+// What was not recorded is taken to be whatever deletes least. So a tombstone erases nothing that has any rounds.
+void Plan::fill_in() {
+  if (state == RunState::deleted) return;
+  retentions = {{submitted_in, options.retain}};
+  trimmed_under = 0;
+}
+
 Plan Plan::tombstone(std::uint64_t order) const {
   Plan rest{{run, RunState::deleted, machines}, name, version, graph};
   rest.fenced_at = fenced_at;

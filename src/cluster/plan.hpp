@@ -137,6 +137,12 @@ struct Plan : Directory {
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
             may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at)
+  TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
+                    failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
+                    peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,
+                    least_epoch_number, switched_at, forked_from, lender_stamp, leaves_a_fork, is_confirmed,
+                    submitted_in, standbys)
+  void fill_in();
   bool operator==(const Plan&) const = default;
 
   // A position that also tells the run, since a fork has versions of its own in the same terms.

@@ -37,12 +37,16 @@ Buffers encode_plan_file(const ClusterRecord& cluster, const Plan& plan) {
 std::optional<PlanFile> decode_plan_file(const Buffer& bytes) {
   const auto content = decode_file<Content>(bytes);
   if (!content) return std::nullopt;
+  bool is_earlier = false;
   try {
-    PlanFile file{decode_record(content->cluster), decode<Plan>(content->plan)};
+    is_earlier = format_of_record(content->cluster) == kEarlierRecordFormat;
+    PlanFile file{decode_record(content->cluster), decode<Plan>(content->plan), is_earlier};
     file.plan.machines = file.cluster.machines;
     check_plan(file.plan);
     return file;
   } catch (const Malformed&) {
+    // Its checksum is sound. Until the graph's file got its present form, a plan's peaks had another type.
+    if (is_earlier) refuse_record_format(kEarlierRecordFormat);
     return std::nullopt;
   }
 }

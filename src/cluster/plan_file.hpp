@@ -33,6 +33,7 @@ struct PlanFileName {
 struct PlanFile {
   ClusterRecord cluster;  // When the file was written.
   Plan plan;
+  bool is_of_earlier_format = false;
 };
 
 Buffers encode_plan_file(const ClusterRecord& cluster, const Plan& plan);

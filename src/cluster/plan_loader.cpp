@@ -24,8 +24,8 @@ void PlanLoader::assemble() {
   misses_ = plan ? 0 : misses_ + 1;
   if (plan) {
     // Those of the versions in between are let go. If a later one was read as well, its first load will miss.
-    records_.clear();
-    to_records(*plan, records_);
+    // Those of an earlier format cannot be made again from the plan.
+    if (Records own; to_records(*plan, own) == wanted_) records_ = std::move(own);
   }
   std::exchange(done_, nullptr)(std::move(plan));
 }

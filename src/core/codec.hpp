@@ -57,9 +57,22 @@ MSGPACK_API_VERSION_NAMESPACE(MSGPACK_DEFAULT_API_NS) {
   struct convert<T, std::enable_if_t<tidelock::HasFields<T>>> {
     const msgpack::object& operator()(const msgpack::object& in, T& value) const {
       auto fields = value.fields();
-      in.convert(fields);
+      if (!convert_earlier(in, value)) in.convert(fields);
       if constexpr (requires { value.check(); }) value.check();
       return in;
+    }
+
+    static bool convert_earlier(const msgpack::object& in, T& value) {
+      if constexpr (requires { value.earlier_fields(); }) {
+        auto fields = value.earlier_fields();
+        constexpr std::size_t kCount = std::tuple_size_v<decltype(fields)>;
+        static_assert(kCount != std::tuple_size_v<decltype(value.fields())>);
+        if (in.type != type::ARRAY || in.via.array.size != kCount) return false;
+        in.convert(fields);
+        if constexpr (requires { value.fill_in(); }) value.fill_in();
+        return true;
+      }
+      return false;
     }
   };
 

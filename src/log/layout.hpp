@@ -108,6 +108,8 @@ struct Tail {
   std::optional<Epoch> predecessor;  // If it was that epoch's successor. What was committed there is committed here.
   TL_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers, seen_end, seen_on, opened,
             successor, predecessor)
+  TL_EARLIER_FIELDS(epoch, first, ensemble, state, copy, helpers, spared_end, recovered, writers, seen_end, opened,
+                    successor, predecessor)
   bool operator==(const Tail&) const = default;
 
   bool is_being_sealed() const { return state == TailState::sealing || state == TailState::copying; }
@@ -128,6 +130,8 @@ struct Abandoned {
   bool was_hidden = false;    // Disks that it had not heard may have gone on in later epochs.
   Sequence opened_in = 0;     // Of the plan that opened it, unless there has been a recovery since.
   TL_FIELDS(epoch, ensemble, ceiling, was_idle, is_recovered, was_hidden, opened_in)
+  TL_EARLIER_FIELDS(epoch, ensemble, ceiling, was_idle)
+  void fill_in() { is_recovered = was_hidden = true; }  // Either only makes it wait for more disks.
   bool operator==(const Abandoned&) const = default;
 };
 

@@ -15,7 +15,21 @@ namespace tidelock {
 namespace fs = std::filesystem;
 
 namespace {
+
 std::string resumption_path(RunId run) { return fmt::format("status/{:016x}.resumed", run); }
+
+// That format stood for several encodings, and only the plans tell the last from the others.
+bool has_only_earlier_plans(const fs::path& folder) {
+  try {
+    return std::ranges::all_of(entries_of(folder / PlanFileName::kFolder), [](const fs::path& path) {
+      const std::optional<PlanFile> file = decode_plan_file(read_if_possible(path));
+      return !file || file->is_of_earlier_format;
+    });
+  } catch (const Failure&) {
+    return false;
+  }
+}
+
 }  // namespace
 
 std::vector<fs::path> entries_of(const fs::path& folder) {
@@ -25,7 +39,8 @@ std::vector<fs::path> entries_of(const fs::path& folder) {
 
 void check_format_of_machine(const fs::path& folder) {
   const std::optional<FolderLabel> label = decode_label(read_if_possible(folder / FolderLabel::kPath, 0, kMiB));
-  if (label && label->format != FolderLabel::kFormat) {
+  if (label && label->format != FolderLabel::kFormat &&
+      !(label->format == FolderLabel::kEarlierFormat && has_only_earlier_plans(folder))) {
     throw Failure(fmt::format("the folder {} has format {}, and this tidelock reads {}; use the one that wrote it",
                               folder.string(), label->format, FolderLabel::kFormat));
   }
