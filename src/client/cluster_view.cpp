@@ -72,6 +72,15 @@ void ClusterView::choose(RunChoice choice) {
   poll();
 }
 
+void ClusterView::doubt(std::set<Incarnation> agents) {
+  doubted_ = std::move(agents);
+  for (MachineId id = 0; id < std::min(plan_.machines.size(), cluster_.machines.size()); ++id) {
+    Machine& machine = plan_.machines[id];
+    if (machine.incarnation == cluster_.machines[id].incarnation)
+      machine.up = cluster_.machines[id].up && !doubted_.contains(machine.incarnation);
+  }
+}
+
 void ClusterView::check_run_exists() const {
   if (deleted_) throw Failure("run " + choice_.name + " has been deleted");
   if (is_overruled_ || (stranded_since_ && loop_.now() - *stranded_since_ > kStrandedPatience))
@@ -266,6 +275,7 @@ void ClusterView::take(Plan plan) {
 void ClusterView::adopt(Plan plan) {
   plan.machines = cluster_.machines;
   plan.machines.resize(std::max(plan.machines.size(), plan_.machines.size()));
+  for (Machine& machine : plan.machines) machine.up &= !doubted_.contains(machine.incarnation);
   check_plan(plan);
   plan_ = std::move(plan);
   stranded_since_.reset();

@@ -35,6 +35,9 @@ class ClusterView {
   Sender sender_of(LogId feed) const { return senders_.contains(feed) ? senders_.at(feed) : Sender{}; }
   void note_writer(LogId feed) { written_.insert(feed); }
 
+  // These agents may be another cluster's, so the plan shows them as down.
+  void doubt(std::set<Incarnation> agents);
+
   bool store_answered() const { return store_answered_; }
   // All that follows has been looked up, for the cluster's record as it was last read.
   bool is_current() const { return current_; }
@@ -77,6 +80,7 @@ class ClusterView {
   MachineId machine_ = kNoMachine;
   std::map<LogId, Sender> senders_;
   std::set<LogId> written_;
+  std::set<Incarnation> doubted_;
   ClusterRecord cluster_;
   Revision revision_ = kAbsent;
   std::optional<PlanLoader> loader_;

@@ -74,7 +74,9 @@ struct Answer {
   std::string failure;  // It was a fair request, but could not be seen through.
   Buffer cluster;       // With `plan`: the cluster's record and the run's plan, as etcd last gave them.
   Buffer plan;
-  TL_FIELDS(refusal, status, failure, cluster, plan)
+  Revision pulse = kAbsent;          // With a status or a plan: the last that it wrote. A copy of etcd lacks that.
+  std::vector<Incarnation> unheard;  // With a plan: the record's agents that have never reported to it.
+  TL_FIELDS(refusal, status, failure, cluster, plan, pulse, unheard)
 };
 
 }  // namespace tidelock

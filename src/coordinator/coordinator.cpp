@@ -57,7 +57,10 @@ void Coordinator::receive(Session& session, const Message& message) {
   if (!request.only_reads() && !session.connection->may_write()) return send(*session.connection, Answer{kReadOnlyKey});
   // With no run, it asks for a pulse, which a coordinator that is alone does not give by itself.
   if (request.verb == Verb::plan && request.run == 0 && has_recorded_roll_ && session.connection->may_write())
-    store_.put(kPulseKey, Buffer(std::string("+")), kAnyRevision, [](PutResult, Revision) {});
+    store_.put(kPulseKey, Buffer(std::string("+")), kAnyRevision,
+               life_.guard([this](PutResult result, Revision revision) {
+                 if (result == PutResult::ok) last_pulse_ = revision;
+               }));
   if (request.verb == Verb::plan) return send(*session.connection, plan_for(request));
   session.request.emplace(loop_, state_, request).on_news = [this] { step_soon(); };
   if (request.verb != Verb::status) step_soon();  // For that, the next step is soon enough, and serves all who ask.
@@ -65,8 +68,16 @@ void Coordinator::receive(Session& session, const Message& message) {
 
 Answer Coordinator::plan_for(const Request& request) const {
   const Plan* plan = map().find(request.run);
-  if (plan == nullptr || map().phase != Phase::normal || plan->version.sequence <= request.known) return {};
-  return {.cluster = encode(static_cast<const ClusterRecord&>(map())), .plan = encode(*plan)};
+  Answer answer{.pulse = last_pulse_};
+  for (const Machine& machine : map().machines) {
+    const Report* report = state_.detector.last_words(machine.name);
+    if (report == nullptr || report->machine.incarnation != machine.incarnation)
+      answer.unheard.push_back(machine.incarnation);
+  }
+  if (plan == nullptr || map().phase != Phase::normal || plan->version.sequence <= request.known) return answer;
+  answer.cluster = encode(static_cast<const ClusterRecord&>(map()));
+  answer.plan = encode(*plan);
+  return answer;
 }
 
 void Coordinator::hear(Session& session, Report report) {
@@ -293,7 +304,8 @@ void Coordinator::answer(const Question& question, const std::vector<Session*>& 
   const Request again{
       .verb = question.lists ? Verb::list : Verb::status, .run = question.run, .links_of = question.links_of};
   std::vector<std::function<void(bool)>> answers;
-  for (const Buffer bytes = encode(Answer{{}, std::move(status)}); Session * session : sessions) {
+  for (const Buffer bytes = encode(Answer{.status = std::move(status), .pulse = last_pulse_});
+       Session * session : sessions) {
     answers.emplace_back(session->life.guard([this, session, bytes, again](bool outdated) {
       if (!outdated) return session->connection->send(Answer::kType, bytes, {});
       if (!session->request) session->request.emplace(loop_, state_, again);
@@ -330,7 +342,10 @@ void Coordinator::pulse() {
   if (!state_.detector.gives_way() || map().machines.size() < 2 || loop_.now() - began_at_ < 1s) {
     ++store_calls_;
     store_.put(kPulseKey, Buffer(std::string(has_recorded_roll_ ? "+" : "")), kAnyRevision,
-               life_.guard([this](PutResult, Revision) { --store_calls_; }));
+               life_.guard([this](PutResult result, Revision revision) {
+                 --store_calls_;
+                 if (result == PutResult::ok) last_pulse_ = revision;
+               }));
   }
   const Report* own = state_.detector.last_words(map().coordinator.name);
   const auto has_trunks = [](const auto& run) { return !run.second.trunks.empty(); };

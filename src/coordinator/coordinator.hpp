@@ -73,6 +73,7 @@ class Coordinator {
   Time began_at_;
   Time refresh_at_{};
   bool has_recorded_roll_ = false;  // etcd shows as up only machines that it has heard. Its pulse is empty until then.
+  Revision last_pulse_ = kAbsent;
   Ticker steps_;
   Ticker pulses_;
   Lifetime life_;

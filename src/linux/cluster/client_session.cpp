@@ -19,6 +19,7 @@ constexpr Duration kPulsePollPeriod = 20ms;
 constexpr Duration kFirstPulseRequest = 200ms;
 constexpr Duration kPulseRequestPeriod = 1s;  // Too seldom to keep others from taking over.
 constexpr Duration kPulsePatience = 10s;
+constexpr Duration kCopyCheckPatience = 2s;  // Then it goes on as among machines that are all down.
 // Anybody may listen where a dead agent did, and pass for one with another key or version. A failover takes less.
 constexpr Duration kRefusalPatience = 3s;
 }  // namespace
@@ -67,9 +68,11 @@ void ClientSession::refresh_view(Duration timeout) {
     throw Failure("cannot reach " + store_.last_error());
 }
 
+// A folder's etcd is its own, and a source has been given its agent's.
+bool ClientSession::may_be_a_copy() const { return dir_.empty() && SourceEnvironment::of_this_process() == nullptr; }
+
 void ClientSession::await_pulse(Duration timeout, const std::function<bool()>& may_ask) {
-  // A folder's etcd is its own, and a source has been given its agent's.
-  if (!may_write_ || !dir_.empty() || SourceEnvironment::of_this_process() != nullptr) return;
+  if (!may_write_ || !may_be_a_copy()) return;
   const Time began = loop_.now();
   const Lifetime life;
   std::optional<Revision> first;
@@ -111,6 +114,10 @@ void ClientSession::await_observation() {
     throw Failure(view_.plan().run == 0 ? kNoLatestRun : "run " + view_.plan().name + " ended before it had started");
   }
   check_version();
+  if (may_be_a_copy() && !copy_check_) {
+    copy_check_.emplace(view_);
+    run_until([&] { return copy_check_->has_heard(); }, kCopyCheckPatience);
+  }
   const SourceEnvironment* source = SourceEnvironment::of_this_process();
   if (source == nullptr || source->job.run != view_.plan().run) return;
   for (const std::string& feed : source->job.feeds)
@@ -204,6 +211,34 @@ Status ClientSession::run_status() {
 
 Status ClientSession::call(const Request& request, Duration timeout) {
   if (!request.only_reads() || !request.machine.empty()) await_pulse(timeout);
+  const Time deadline = loop_.now() + timeout;
+  Answer answer = await_answer(request, timeout);
+  while (!is_from_this_cluster(answer)) {
+    // If etcd was put back under a coordinator that is alone, that writes to it again only when asked.
+    const ControlCall asking(view_, {.verb = Verb::plan}, [](const Answer&) {});
+    run_for(std::min<Duration>(kPulseRequestPeriod, deadline - loop_.now()));
+    if (deadline - loop_.now() < kPulseRequestPeriod)
+      throw Failure(
+          "no agent of this cluster answers: those that its etcd names write to another, so it may be a copy");
+    refresh_view(deadline - loop_.now());
+    answer = await_answer(request, deadline - loop_.now());
+  }
+  return std::move(answer.status);
+}
+
+bool ClientSession::is_from_this_cluster(const Answer& answer) {
+  if (!may_be_a_copy() || has_seen_pulse_ || knows_coordinator_) return true;
+  const Lifetime life;
+  std::optional<std::optional<bool>> verdict;
+  CopyCheck::has_pulse_of(answer, store_, life.guard([&](std::optional<bool> has) {
+    verdict.emplace(has);
+    loop_.stop();
+  }));
+  run_until([&] { return verdict.has_value(); });
+  return knows_coordinator_ = *verdict == true;
+}
+
+Answer ClientSession::await_answer(const Request& request, Duration timeout) {
   std::optional<Answer> answer;
   const ControlCall pending(view_, request, [&](Answer given) {
     answer = std::move(given);
@@ -226,7 +261,7 @@ Status ClientSession::call(const Request& request, Duration timeout) {
   if (!answer) throw Failure("no agent of this cluster answers: " + pending.last_error());
   if (!answer->refusal.empty()) throw BadInput(answer->refusal);
   if (!answer->failure.empty()) throw Failure(answer->failure);
-  return std::move(answer->status);
+  return std::move(*answer);
 }
 
 Status ClientSession::submit(const Graph& graph, const std::string& name, const RunOptions& options, Duration timeout) {

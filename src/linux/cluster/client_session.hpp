@@ -4,6 +4,7 @@
 #include "client/control_call.hpp"
 #include "cluster/map_store.hpp"
 #include "linux/cluster/cluster_location.hpp"
+#include "linux/cluster/copy_check.hpp"
 #include "linux/etcd/signed_store.hpp"
 #include "linux/network/tcp_network.hpp"
 #include "linux/os/event_loop.hpp"
@@ -59,7 +60,10 @@ class ClientSession {
   StoredMap load_map(Duration timeout = kPatience);
 
  private:
+  bool may_be_a_copy() const;
   Status call(const Request& request, Duration timeout);
+  Answer await_answer(const Request& request, Duration timeout);
+  bool is_from_this_cluster(const Answer& answer);
   void refresh_view(Duration timeout);
   void check_version();
   BlobName upload(const Graph& graph, Duration timeout);
@@ -73,6 +77,8 @@ class ClientSession {
   TcpNetwork network_;
   SignedStore store_;
   ClusterView view_;
+  std::optional<CopyCheck> copy_check_;
+  bool knows_coordinator_ = false;  // To be of this etcd.
   std::vector<ConnectionPtr> probes_;
   bool was_answered_ = false;  // So its key and its version are the cluster's.
 };

@@ -1,0 +1,38 @@
+// A copy of etcd names the original's machines, which would answer a reader as if they were the copy's. So a machine is
+// believed only once it is known to work for a coordinator that writes to the very etcd that the client was given.
+#pragma once
+
+#include "client/control_call.hpp"
+
+namespace tidelock {
+
+class CopyCheck {
+ public:
+  // From now on the view's plan shows as down those of its present machines for which that is not yet known.
+  explicit CopyCheck(ClusterView& view);
+
+  // Whether etcd has the last pulse of the coordinator that gave this answer. Nothing if etcd does not say.
+  static void has_pulse_of(const Answer& answer, Store& store, std::function<void(std::optional<bool>)> done);
+
+  bool has_heard() const { return has_heard_; }  // Of such a coordinator.
+
+ private:
+  void ask_coordinator();
+  void watch_pulse();
+  void believe_all_but(const std::vector<Incarnation>& unheard);
+
+  ClusterView& view_;
+  std::set<Incarnation> doubted_;
+  bool has_heard_ = false;
+  std::optional<ControlCall> asking_;
+  Time answered_at_;
+  Time ask_at_{};
+  Duration pause_{};
+  bool is_watching_ = false;
+  std::optional<Revision> pulse_;
+  std::optional<Time> pulsed_at_;
+  Ticker ticker_;
+  Lifetime life_;
+};
+
+}  // namespace tidelock
