@@ -19,6 +19,7 @@ Feeder::Feeder(ClusterLocation cluster, const std::string& node, Round first, Ta
   feed_.emplace(client_.view(), log, first);
   feed_->on_refused = [](const Refused& refused) { throw BadInput(explain(refused)); };
   feed_->on_acked = [this](const Acked&) { client_.loop().stop(); };
+  if (first > 0) await([this] { return feed_->settled(); });  // Only the head knows that the feed has got so far.
 }
 
 void Feeder::write(ByteView frames) {

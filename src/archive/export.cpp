@@ -113,7 +113,7 @@ Archive assemble(const SavedObservation& observation, Files& files, const Export
   const Graph& graph = observation.graph();
   const Plan& run = observation.plan();
   Manifest manifest{run.name, fmt::format("{:016x}", plan.run), plan.end, run.stride};
-  if (run.submission == run.run && run.options.clock.rate > 0) {
+  if (run.has_had_one_schedule() && run.options.clock.rate > 0) {
     manifest.origin_unix_ns = std::max<std::int64_t>(run.origin_unix_ns, 0);
     manifest.rate = fmt::format("{}", run.options.clock.rate);
   }

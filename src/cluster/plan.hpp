@@ -132,11 +132,12 @@ struct Plan : Directory {
   std::map<LogId, FlagCount> flagged;    // Of the feeds that have any.
   std::map<NodeId, Hangs> hangs;         // Of the nodes that have any.
   std::uint64_t first_submitted_at = 0;  // Once it has been submitted again.
+  std::uint64_t kept_schedule = 0;       // The last submission, if none has changed the first one's schedule.
   TL_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds, failure,
             orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes, peaks, rebalance,
             fenced_at, stride, pins, findings, unproven, seen, served, first_term, least_epoch_number, switched_at,
             forked_from, lender_stamp, leaves_a_fork, is_confirmed, submitted_in, retentions, trimmed_under, erased,
-            may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at)
+            may_lack_graph, standbys, numbering, furthest, flagged, reserves, hangs, first_submitted_at, kept_schedule)
   TL_EARLIER_FIELDS(run, state, logs, name, version, graph, meaning, submission, submitted_at, options, most_rounds,
                     failure, orders, origin_unix_ns, generation, halted, cuts, retained, placement, home, processes,
                     peaks, rebalance, fenced_at, stride, pins, findings, unproven, seen, served, first_term,
@@ -150,6 +151,7 @@ struct Plan : Directory {
   Position stamp() const { return stamp_at(version); }
   Position last_served() const { return unproven ? served : stamp(); }
   bool has_started() const { return !placement.empty(); }
+  bool has_had_one_schedule() const { return submission == run || (submission == kept_schedule && submission != 0); }
   bool awaits_comparison() const { return options.replay && !is_confirmed; }
   bool is_audit() const { return options.rerun && options.rerun->audit; }
   // A replay that has ended needs its input again once some of its output has to be computed anew.

@@ -11,7 +11,8 @@ std::string set_standing(const std::string& name, Standing standing, ClusterReco
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
     const Machine& machine = cluster.machines[id];
     names.push_back(machine.name);
-    others += machine.name != name && machine.up && cluster.standing(id) == Standing::in_service ? 1 : 0;
+    others +=
+        machine.name != name && machine.up && machine.cores > 0 && cluster.standing(id) == Standing::in_service ? 1 : 0;
   }
   const MachineId id = cluster.find_machine(name);
   if (id == kNoMachine) return fmt::format("the cluster has no machine '{}'; {}", name, suggest(name, names));

@@ -66,6 +66,7 @@ void absorb_orders(Plan& plan, const Plan& other, bool has_same_input) {
   if (other.submitted_at > plan.submitted_at) {
     std::tie(plan.submission, plan.submitted_at, plan.options, plan.origin_unix_ns) =
         std::tie(other.submission, other.submitted_at, other.options, other.origin_unix_ns);
+    plan.kept_schedule = other.kept_schedule;
     plan.submitted_in = std::max(plan.submitted_in, other.submitted_in);
     plan.halted = true;
   }

@@ -65,6 +65,8 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
     for (LogLayout& log : plan.logs) {
       if (!log.is_feed && log.tail.state == TailState::open) log.tail.state = TailState::sealing;
     }
+  } else if (plan.has_had_one_schedule()) {
+    plan.kept_schedule = request.submission;
   }
   plan.enter(plan.has_started() ? RunState::running : RunState::starting);
   plan.submission = request.submission;

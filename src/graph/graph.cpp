@@ -1,5 +1,8 @@
 #include "graph/graph.hpp"
 
+#include "core/error.hpp"
+#include "graph/section.hpp"
+
 namespace tidelock {
 
 Setup setup_of(const Graph& graph, NodeId node) {
@@ -15,12 +18,20 @@ Setup setup_of(const Graph& graph, NodeId node) {
 }
 
 std::optional<std::int64_t> start_time_of(const Graph& graph) {
+  bool is_in_a_plugin = false;
   for (const NodeSpec& node : graph.nodes) {
     const auto start = node.params.find("start");
-    if (start != node.params.end() && std::holds_alternative<std::int64_t>(start->second) && graph.rate > 0)
-      return std::get<std::int64_t>(start->second);
+    if (start == node.params.end() || !std::holds_alternative<std::int64_t>(start->second) || graph.rate <= 0) continue;
+    if (!node.from_plugin) return std::get<std::int64_t>(start->second);
+    is_in_a_plugin = true;
   }
-  return std::nullopt;
+  if (!is_in_a_plugin) return std::nullopt;
+  try {
+    const Section shared = Section::parse(graph.text, graph.name).table("defaults").table("params");
+    return std::get<std::int64_t>(shared.value({"start"}));
+  } catch (const BadInput&) {
+    return std::nullopt;
+  }
 }
 
 std::vector<bool> upstream_of(const Graph& graph, std::vector<NodeId> nodes) {

@@ -84,7 +84,8 @@ struct Graph {
 // What the node's stage is made from. An `input` node has one input: its feed.
 Setup setup_of(const Graph& graph, NodeId node);
 
-// When round 0 was sampled, in seconds since 1970. Stages that know have it as their parameter `start`.
+// When round 0 was sampled, in seconds since 1970. Stages that know have it as their parameter `start`. A plugin may
+// mean anything by that name, so there it counts only if the whole graph has it, in [defaults.params].
 std::optional<std::int64_t> start_time_of(const Graph& graph);
 
 // By node: whether it is one of `nodes`, or its frames reach one.

@@ -19,6 +19,7 @@ constexpr Duration kPulsePollPeriod = 20ms;
 constexpr Duration kFirstPulseRequest = 200ms;
 constexpr Duration kPulseRequestPeriod = 1s;  // Too seldom to keep others from taking over.
 constexpr Duration kPulsePatience = 10s;
+constexpr Duration kRollCallPatience = 400ms;
 constexpr Duration kCopyCheckPatience = 2s;  // Then it goes on as among machines that are all down.
 // Anybody may listen where a dead agent did, and pass for one with another key or version. A failover takes less.
 constexpr Duration kRefusalPatience = 3s;
@@ -117,6 +118,8 @@ void ClientSession::await_observation() {
   if (may_be_a_copy() && !copy_check_) {
     copy_check_.emplace(view_);
     run_until([&] { return copy_check_->has_heard(); }, kCopyCheckPatience);
+    // A coordinator that has just taken over is about to hear the rest.
+    run_until([&] { return std::ranges::equal(view_.plan().machines, view_.cluster().machines); }, kRollCallPatience);
   }
   const SourceEnvironment* source = SourceEnvironment::of_this_process();
   if (source == nullptr || source->job.run != view_.plan().run) return;
