@@ -12,10 +12,11 @@ constexpr Duration kQuickPulsePeriod = 45ms;  // If its death would stop a graph
 constexpr Duration kStorePatience = 2s;
 constexpr Duration kProposalRetry = 50ms;
 constexpr Duration kLenderLinger = 5s;  // How long a run stays open after a re-run of it.
+constexpr Duration kTimeToSubmit = 30s;
 }  // namespace
 
 Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
-                         Incarnation presumed_dead)
+                         Incarnation presumed_dead, bool holds_trims)
     : loop_(loop),
       network_(network),
       store_(store),
@@ -27,6 +28,7 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& 
       expected_(map().history.now()),
       store_heard_at_(loop.now()),
       began_at_(loop.now()),
+      trims_held_until_(holds_trims ? kNever : -kNever),
       steps_(loop, 25ms, [this] { step(); }),
       pulses_(loop, kPulsePeriod, [this] { pulse(); }) {
   spdlog::info("this machine now coordinates the cluster");
@@ -62,6 +64,8 @@ void Coordinator::receive(Session& session, const Message& message) {
                  if (result == PutResult::ok) last_pulse_ = revision;
                }));
   if (request.verb == Verb::plan) return send(*session.connection, plan_for(request));
+  // A re-run or an import may take long, and the disks would fill. By then all of its pieces hold what they need.
+  if (request.verb == Verb::submit && loop_.now() < trims_held_until_) trims_held_until_ = loop_.now() + kTimeToSubmit;
   session.request.emplace(loop_, state_, request).on_news = [this] { step_soon(); };
   if (request.verb != Verb::status) step_soon();  // For that, the next step is soon enough, and serves all who ask.
 }
@@ -174,8 +178,10 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
   for (const auto& [id, run] : state_.runs) add_claims(claims, run.claims());
   for (auto& [id, run] : state_.runs) {
     const Plan& plan = map().runs.at(id);
+    Ties ties = state_.ties_of(plan, next);
+    ties.may_trim = loop_.now() >= trims_held_until_;
     run.steer(plan, next.runs.at(id), graphs_.find(id), RunReports(state_.detector, next, id),
-              state_.detector.calling_roll(), state_.ties_of(plan, next), claims);
+              state_.detector.calling_roll(), ties, claims);
     for (const std::string& name : run.lapsed_pins(plan)) next.runs.at(id).pins.erase(name);
     const RunSteering* steering = run.steering();
     if (steering == nullptr) continue;

@@ -13,7 +13,7 @@ namespace tidelock {
 class Coordinator {
  public:
   Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
-              Incarnation presumed_dead);
+              Incarnation presumed_dead, bool holds_trims = false);
   ~Coordinator();
 
   void on_new_map();
@@ -74,6 +74,7 @@ class Coordinator {
   Time refresh_at_{};
   bool has_recorded_roll_ = false;  // etcd shows as up only machines that it has heard. Its pulse is empty until then.
   Revision last_pulse_ = kAbsent;
+  Time trims_held_until_ = -kNever;
   Ticker steps_;
   Ticker pulses_;
   Lifetime life_;

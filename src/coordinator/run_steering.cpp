@@ -105,7 +105,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (!plan.unproven || may_be_mended(plan, *graph_, reports)) recomputation_.steer(plan, reports, progress_, cuts_);
   if (plan.options.rerun) fail_without_a_start(plan, reports, ties);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
-  if (plan.ended() || plan.unproven ? reports.all_in() : trim(plan, reports, ties.held))
+  if (plan.ended() || plan.unproven ? reports.all_in() : ties.may_trim && trim(plan, reports, ties.held))
     plan.retained = cuts_.retained();
   for (LogLayout& log : plan.logs) log.pinned = log.pinned.within(ties.held);
   if (stretches_.ready() && !plan.pins.empty()) steer_pins(plan, kept(plan), stretches_.safe(), reports.none_missing());

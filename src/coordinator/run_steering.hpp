@@ -21,6 +21,7 @@ namespace tidelock {
 struct Ties {
   RoundSet held;              // Its rounds that pins and re-runs need.
   bool closes_feeds = false;  // A disk has come back with more of them.
+  bool may_trim = true;
   // For a re-run, once its lenders are being steered.
   const Plan* feeds = nullptr;
   const StretchKeeper* stretches = nullptr;

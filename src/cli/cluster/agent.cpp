@@ -37,6 +37,7 @@ struct Options {
   bool coordinate_only = false;
   bool no_pinning = false;
   bool no_encrypt = false;
+  bool hold_trims = false;
 };
 
 Address advertised(const Options& options, std::uint16_t port) {
@@ -104,7 +105,8 @@ int serve(const Options& options) {
                      .page = page,
                      .core_set = core_set,
                      .bandwidth = options.bandwidth,
-                     .host = this_host()});
+                     .host = this_host(),
+                     .holds_trims = options.hold_trims});
   network.serve(Lane::archive, std::bind_front(&WorkerProcesses::adopt, &workers, agent.incarnation()));
   const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host), [&] {
     return Monitor::glance_at(agent.map(), {options.name, disk.free_bytes(), agent.latencies()});
@@ -146,6 +148,9 @@ Action define(CLI::App& app) {
   // Leaves room for an etcd on the same disk; there is no speed to measure. Off, since it is room that logs cannot use.
   // `run` turns it on for its agents. See journal/bug-533-full-disk-kills-the-folders-etcd.md.
   app.add_option("--spare-bytes", options->spare_bytes)->group("");
+  // Keeps a paused run from trimming what a command has come for; there is no speed to measure. Off, since --retain
+  // then frees nothing. Commands that start a stopped folder turn it on. See journal/bug-746-pin-trims-its-span.md.
+  app.add_flag("--hold-trims", options->hold_trims)->group("");
   // Wrote a third faster with one log, and a little slower with many. Off, since buffered writes are simpler and hold
   // no memory of their own. Turn it on for a few fast logs, if it measures faster on your disks; it was not measured on
   // cloud machines. See journal/buffered-or-direct-writes.md.

@@ -27,7 +27,10 @@ class AnyCluster {
       for (std::size_t i = 0; machines.size() < (is_new ? start.machines_if_new : start.least_machines); ++i)
         machines.insert(i);
       machines_ = static_cast<std::uint32_t>(machines.size());
-      local_.emplace(loop_, LocalCluster::Options{.dir = dir, .machines = 0, .hold_agents = true, .others = machines});
+      LocalCluster::Options options{.dir = dir, .machines = 0, .hold_agents = true, .others = machines};
+      // A run that was interrupted goes on at full speed, and would trim the very rounds that the command is about.
+      options.agent_command.emplace_back("--hold-trims");
+      local_.emplace(loop_, options);
       local_->on_ready = [this] { loop_.stop(); };
       loop_.run();
     }

@@ -17,6 +17,8 @@ namespace {
 
 namespace fs = std::filesystem;
 
+constexpr std::uint64_t kMostBytesReadBack = std::uint64_t{32} << 30;  // About a minute's worth.
+
 std::string status_path(RunId run) { return fmt::format("status/{:016x}", run); }
 
 std::optional<Status> saved_status(const fs::path& dir, RunId run) {
@@ -26,7 +28,8 @@ std::optional<Status> saved_status(const fs::path& dir, RunId run) {
 // Makes the status of one run true of the folders as they are now. Only counts are left of what it had.
 class FolderSurvey {
  public:
-  FolderSurvey(fs::path dir, const Plan& plan, Status& status) : dir_(std::move(dir)), plan_(plan), status_(status) {
+  FolderSurvey(fs::path dir, const Plan& plan, Status& status, std::uint64_t& budget_bytes)
+      : dir_(std::move(dir)), plan_(plan), status_(status), budget_bytes_(budget_bytes) {
     workers_ = std::ranges::count_if(plan.machines, [](const Machine& each) { return each.up && each.cores > 0; });
     describe_plan();
     find_graph();
@@ -35,6 +38,8 @@ class FolderSurvey {
     for (const Machine& machine : plan.machines) add_counters(dir_ / machine.name);
     status.logs.resize(plan.logs.size());
     for (LogId log = 0; log < plan.logs.size(); ++log) describe_log(log);
+    if (!is_all_checked_)
+      problem("its logs are too large for status to read them all back; start the cluster, or `read` them");
     check_checkpoints();
   }
 
@@ -117,7 +122,8 @@ class FolderSurvey {
     entry.committed = std::max(shown, stored.end());
     Round& round = status_.nodes[node].report.round;
     if (!layout.is_feed) round = std::max(round, entry.committed);
-    const StoredLog::Copies copies = stored.count_copies(entry.committed, workers_);
+    const StoredLog::Copies copies = stored.count_copies(entry.committed, workers_, budget_bytes_);
+    is_all_checked_ &= copies.are_checked;
     std::tie(entry.no_copy, entry.one_copy) = std::tie(copies.none, copies.one);
     entry.no_copy.add(layout.lost);
     entry.no_copy.add(layout.recompute);
@@ -202,12 +208,14 @@ class FolderSurvey {
   fs::path dir_;
   const Plan& plan_;
   Status& status_;
+  std::uint64_t& budget_bytes_;
+  bool is_all_checked_ = true;
   std::size_t workers_ = 0;
   std::optional<Graph> graph_;
 };
 
 // Whoever is about to wipe a disk must hear of these too.
-void describe_others(const fs::path& dir, Status& status) {
+void describe_others(const fs::path& dir, Status& status, std::uint64_t& budget_bytes) {
   std::vector<IndexEntry> entries;
   const std::vector<RunSummary> before = std::exchange(status.runs, {});
   status.others_in_doubt = 0;
@@ -219,7 +227,7 @@ void describe_others(const fs::path& dir, Status& status) {
           {plan.name, plan.run, plan.state, open != before.end() ? open->bytes : 0, plan.submitted_at});
     if (plan.run == status.run || plan.is_audit()) continue;
     Status other = saved_status(dir, plan.run).value_or(Status{});
-    const FolderSurvey survey(dir, plan, other);
+    const FolderSurvey survey(dir, plan, other, budget_bytes);
     if (!other.problems.empty() && status.others_in_doubt++ == 0)
       status.problems.push_back(fmt::format("run {0} may lack redundancy; see `tidelock status --run {0}`", plan.name));
   }
@@ -238,9 +246,10 @@ Status load_last_status(const ClusterLocation& cluster) {
   if (!saved && !plan.ended())
     throw Failure("the cluster in " + cluster.dir + " is not running; `tidelock run` resumes it");
   Status status = saved.value_or(Status{});
-  if (!FolderSurvey(cluster.dir, plan, status).has_graph() && plan.has_started())
+  std::uint64_t budget_bytes = kMostBytesReadBack;
+  if (!FolderSurvey(cluster.dir, plan, status, budget_bytes).has_graph() && plan.has_started())
     throw Failure("no machine's folder in " + cluster.dir + " has the observation's graph");
-  describe_others(cluster.dir, status);
+  describe_others(cluster.dir, status, budget_bytes);
   return status;
 }
 

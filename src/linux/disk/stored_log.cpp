@@ -73,7 +73,7 @@ void StoredLog::check_end_is_known() const {
   }
 }
 
-StoredLog::Copies StoredLog::count_copies(Round end, std::size_t machines) const {
+StoredLog::Copies StoredLog::count_copies(Round end, std::size_t machines, std::uint64_t& budget_bytes) const {
   Copies copies;
   std::vector<Segment> segments = layout_.sealed;
   segments.push_back(layout_.tail.as_segment());
@@ -85,8 +85,13 @@ StoredLog::Copies StoredLog::count_copies(Round end, std::size_t machines) const
       if (epoch != segment.epoch || shard > segment.code.n) break;
       RoundSet has;
       for (const auto& [first, path] : place->second) {
-        const Rounds rounds{first, first + size_of(path) / codes.format(shard).record_bytes()};
-        has.add(sound_rounds(place->first, codes.format(shard), rounds.within({0, std::min(end, segment.rounds.end)})));
+        const std::uint64_t bytes = size_of(path);
+        const Rounds rounds{first, first + bytes / codes.format(shard).record_bytes()};
+        const bool by_its_ends = bytes > budget_bytes;
+        budget_bytes -= std::min(bytes, budget_bytes);
+        copies.are_checked &= !by_its_ends;
+        has.add(sound_rounds(place->first, codes.format(shard), rounds.within({0, std::min(end, segment.rounds.end)}),
+                             by_its_ends));
       }
       coverage.add(shard, has);
     }
@@ -103,19 +108,22 @@ StoredLog::Copies StoredLog::count_copies(Round end, std::size_t machines) const
   return copies;
 }
 
-// Of one file. To read all of every file could take days, so a large one is believed if both its ends are sound.
-RoundSet StoredLog::sound_rounds(const Place& place, const RecordFormat& format, Rounds rounds) const {
+// Of one file.
+RoundSet StoredLog::sound_rounds(const Place& place, const RecordFormat& format, Rounds rounds,
+                                 bool by_its_ends) const {
   const auto is_sound = [&](Round round) {
     return !format.sound_prefix(round, read_unchecked(place, format, {round, round + 1})).empty();
   };
   RoundSet sound;
-  if (rounds.count() > format.fit(kLogBatchBytes) && is_sound(rounds.first) && is_sound(rounds.end - 1)) {
+  if (by_its_ends && !rounds.empty() && is_sound(rounds.first) && is_sound(rounds.end - 1)) {
     sound.add(rounds);
     return sound;
   }
   while (!rounds.empty()) {
     const Buffer records = read_unchecked(place, format, rounds);
-    for (Round i = 0; i < format.count(records); ++i) {
+    const Round whole = format.count(format.sound_prefix(rounds.first, records));
+    sound.add({rounds.first, rounds.first + whole});
+    for (Round i = whole; i < format.count(records); ++i) {
       if (format.is_sound(rounds.first, records, i)) sound.add({rounds.first + i, rounds.first + i + 1});
     }
     rounds.first += std::max<Round>(1, format.count(records));

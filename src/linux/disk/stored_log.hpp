@@ -25,9 +25,11 @@ class StoredLog {
     RoundSet none;
     RoundSet one;
     bool are_full = true;
+    bool are_checked = true;  // Otherwise some large files were believed because both their ends are sound.
   };
-  // Of the rounds before `end`, in a cluster of so many machines. It does not read all of a large file.
-  Copies count_copies(Round end, std::size_t machines) const;
+  // Of the rounds before `end`, in a cluster of so many machines. It reads back all that `budget_bytes` allows, and
+  // takes that off.
+  Copies count_copies(Round end, std::size_t machines, std::uint64_t& budget_bytes) const;
 
  private:
   using Files = std::map<Round, std::filesystem::path>;  // By first round.
@@ -45,7 +47,7 @@ class StoredLog {
   Round commit_mark_on(const Holder& member) const;
   bool may_have_been_saved(Round round, const std::vector<Holder>& known) const;
   void find_end(const std::filesystem::path& dir, const Plan& plan);
-  RoundSet sound_rounds(const Place& place, const RecordFormat& format, Rounds rounds) const;
+  RoundSet sound_rounds(const Place& place, const RecordFormat& format, Rounds rounds, bool by_its_ends) const;
   Round first_of_later_epochs() const;  // kForever if none has a file.
 
   RunId run_;
