@@ -9,6 +9,6 @@ changes anything (`linux/disk/stored_plans`). Where the label is missing, the pl
 
 **Test.** `tests/bugs/161_folder_of_the_last_version_is_taken_for_empty.py`; `tests/deploy/formats_test.py` tries each command, and compares the folder afterwards.
 
-**Cost.** Earlier folders and etcds are refused, not converted: [export and import](../docs/deploy.md#maintenance) their runs. No run is resumed across the upgrade ([525](bug-525-upgrade-leaves-data-behind.md)). Archives are as they were.
+**Cost.** Folders and etcds from before c29404f are refused, not converted: [export and import](../docs/deploy.md#maintenance) their runs. Those of c29404f are read ([525](bug-525-upgrade-leaves-data-behind.md)). Archives are as they were.
 
 **Found by** the review that listed the known bugs at c29404f.

@@ -2,12 +2,12 @@
 
 **How it showed.** `read` said that all was lost.
 
-**Cause.** Copies were counted by the sizes of their files.
+**Cause.** Copies were counted by the sizes of their files. The first fix read only the ends of a large one.
 
-**Fix.** A small file is checked whole. So is a large one, unless its first and last records are sound. Damage between those is found by `read` or the scrub, as in a running cluster.
+**Fix.** Status reads every log file back, up to 32 GiB in all. Beyond that it checks their ends, and lists as a problem that it has not read the rest.
 
-**Test.** `tests/bugs/542_stopped_status_is_clean_with_every_copy_damaged.py`.
+**Test.** `tests/bugs/542_stopped_status_is_clean_with_every_copy_damaged.py`. Its case `middle` was seen to fail with only the first fix.
 
-**Cost.** Status reads up to a batch of each of a stopped folder's log files.
+**Cost.** The status of a stopped folder takes as long as reading it, and that of a larger one is never clean.
 
 **Found by** an independent tester of the operator's tools.

@@ -5,6 +5,7 @@
 
 #include "coordinator/run_requests.hpp"
 #include "core/codec.hpp"
+#include "graph/catalog.hpp"
 #include "linux/host/source_environment.hpp"
 #include "linux/network/handshake.hpp"
 #include "linux/os/host_id.hpp"
@@ -151,10 +152,12 @@ RunId ClientSession::await_choice(Duration timeout) {
   throw BadInput(fmt::format("the cluster has no run named {}; `tidelock runs` lists them", choice.name));
 }
 
-Graph ClientSession::graph(Duration timeout) {
+Graph ClientSession::graph(Duration timeout) { return fetch_graph(view_.plan().graph, timeout); }
+
+Graph ClientSession::fetch_graph(const BlobName& name, Duration timeout) {
   GraphCache cache(loop_, store_, [] {});
   std::shared_ptr<const Graph> graph;
-  if (run_until([&] { return (graph = cache.get(view_.plan().graph)) != nullptr; }, timeout)) return *graph;
+  if (run_until([&] { return (graph = cache.get(name)) != nullptr; }, timeout)) return *graph;
   throw Failure("cannot fetch the graph from etcd");
 }
 
@@ -286,11 +289,42 @@ Request ClientSession::prepare(const Graph& graph, const std::string& name, cons
   return {Verb::submit, 0, loop_.random() | 1, run_name, upload(graph, timeout), meaning_of(graph), options};
 }
 
+// Built-in stages may have gained parameters since the run began, or other fallbacks. It goes on with its own.
+bool ClientSession::resumes_across_releases(const Request& request, const Plan& plan) {
+  if (!request.options.is_original() || plan.name != request.name || plan.meaning == request.meaning) return false;
+  const Graph begun = fetch_graph(plan.graph, kPatience);
+  Graph given = fetch_graph(request.graph, kPatience);
+  const Catalog catalog = built_in_stages();
+  for (NodeId id = 0; id < std::min(given.nodes.size(), begun.nodes.size()); ++id) {
+    NodeSpec& node = given.nodes[id];
+    const StageType* type = catalog.find(node.stage);
+    if (node.from_plugin || type == nullptr) continue;
+    if (given.text == begun.text) node.params = begun.nodes[id].params;
+    for (const Parameter& each : type->params) {
+      const auto value = node.params.find(each.name);
+      if (value != node.params.end() && value->second == each.fallback && !begun.nodes[id].params.contains(each.name))
+        node.params.erase(value);
+    }
+  }
+  return meaning_of(std::move(given)) == plan.meaning;
+}
+
 Status ClientSession::submit(const Graph& graph, const Request& request, Duration timeout) {
   // If the last run of that graph was deleted just now, the graph has gone with it, and the answer waits for that.
   std::optional<BlobUpload> upload;
   const Ticker uploads(loop_, 5s, [&] { upload.emplace(loop_, store_, to_blob(graph), [](const BlobName&) {}); });
-  Status status = ask(request, timeout);
+  Status status;
+  try {
+    status = ask(request, timeout);
+  } catch (const BadInput&) {
+    if (!request.options.is_original()) throw;
+    view_.choose({request.name});
+    if (!run_until([&] { return view_.is_current(); }, kPatience) || !resumes_across_releases(request, view_.plan()))
+      throw;
+    Request again = request;
+    again.meaning = view_.plan().meaning;
+    status = ask(again, timeout);
+  }
   view_.choose({request.name, status.run});
   return status;
 }
@@ -319,7 +353,9 @@ void ClientSession::apply_before_agents(const Request& request, const Task& on_a
       if (plan.state == RunState::deleted || !map.is_in_force(plan) || plan.unproven) continue;
       if (request.verb == Verb::stop && run == request.run) stop(next.runs.at(run), next, loop_.unix_time());
       if (request.verb == Verb::stop || plan.name != request.name) continue;
-      if (const std::string refusal = tidelock::submit(request, run, next, loop_.unix_time()); !refusal.empty())
+      Request fitted = request;
+      if (resumes_across_releases(request, plan)) fitted.meaning = plan.meaning;
+      if (const std::string refusal = tidelock::submit(fitted, run, next, loop_.unix_time()); !refusal.empty())
         throw BadInput(refusal);
       on_accepted();
     }

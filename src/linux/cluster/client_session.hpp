@@ -64,6 +64,8 @@ class ClientSession {
   Status call(const Request& request, Duration timeout);
   Answer await_answer(const Request& request, Duration timeout);
   bool is_from_this_cluster(const Answer& answer);
+  Graph fetch_graph(const BlobName& name, Duration timeout);
+  bool resumes_across_releases(const Request& request, const Plan& plan);
   void refresh_view(Duration timeout);
   void check_version();
   BlobName upload(const Graph& graph, Duration timeout);

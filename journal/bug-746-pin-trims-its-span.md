@@ -1,0 +1,13 @@
+# 746: `pin` on a stopped folder trimmed the rounds that it was to keep
+
+**How it showed.** A `run --retain` had been killed. `pin --dir` started its cluster, the run raced to catch up with its schedule, and the span was gone before the pin was asked for. So too with `audit`, and a `delete` that was refused.
+
+**Cause.** A cluster that is started for a command went on with its runs like any other.
+
+**Fix.** Its agents get `--hold-trims`, and trim nothing. An audit, a replay or an import may take long, so trimming goes on 30 s after those have been submitted, and hold their rounds.
+
+**Test.** `tests/bugs/746_pin_on_a_folder_trims_what_it_was_to_keep.py`, which was seen to fail without the fix.
+
+**Cost.** Meanwhile such a run takes more room than `--retain` says.
+
+**Found by** an independent tester of the operator's tools.
