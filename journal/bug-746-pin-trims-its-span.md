@@ -4,7 +4,7 @@
 
 **Cause.** A cluster that is started for a command went on with its runs like any other.
 
-**Fix.** Its agents get `--hold-trims`, and trim nothing. An audit, a replay or an import may take long, so trimming goes on 30 s after those have been submitted, and hold their rounds.
+**Fix.** Its agents trim nothing while a mark lies in the folder (`--hold-trims-while`). An audit, a replay or an import may take long, so those remove it once they hold their rounds.
 
 **Test.** `tests/bugs/746_pin_on_a_folder_trims_what_it_was_to_keep.py`, which was seen to fail without the fix.
 

@@ -53,7 +53,7 @@ void Amnesia::restore(const Etcd::Image& image) {
   struck_from_.push_back(cluster_.map().history.now());
   lasts_ = may_suspend_ = restoring_ = true;
   watches_.clear();
-  first_process_ = world_.processes_started() + 1;
+  if (first_process_ == 0) first_process_ = world_.processes_started() + 1;
   cluster_.restore_etcd(image);
   restoring_ = false;
   phase_ = cluster_.map().phase;
@@ -112,7 +112,7 @@ void Amnesia::on_new_map() {
     return !each.running() || each.agent().id() >= first_process_;
   };
   const auto restarted = std::ranges::count_if(cluster_.machines(), has_restarted);
-  may_have_old_disks_ |= restarted > 0 || strikes_ > 1;
+  may_have_old_disks_ |= restarted > 0;
   lasts_ = !all_known;  // The snapshot may have been of a recovery that was under way.
   // One that has merely yet to hear of the recovery has no cause.
   may_suspend_ = std::ranges::any_of(cluster_.machines(), [&](const SimMachine& each) {

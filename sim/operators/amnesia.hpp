@@ -20,7 +20,7 @@ class Amnesia {
   bool lasts() const { return lasts_; }
   // The cluster is in service, and has not named so many disks as unheard that they could hide an order.
   bool knows_all_orders() const;
-  // One disk is unheard, and at a recovery there were fewer than five machines with runs, of which some had restarted.
+  // One disk is unheard, and at a recovery some machine had restarted since etcd first lost its data.
   bool may_await_a_disk() const { return may_have_old_disks_ && cluster_.map().unheard.size() == 1; }
   // Changes whenever an answer that is on its way may have come from records that lacked something.
   std::uint64_t strikes() const { return strikes_; }
@@ -60,7 +60,7 @@ class Amnesia {
   Phase phase_ = Phase::normal;
   bool may_have_old_disks_ = false;
   std::uint64_t strikes_ = 0;
-  std::uint64_t first_process_ = 0;  // Since the last strike.
+  std::uint64_t first_process_ = 0;  // Since the first strike.
   bool lasts_ = false;
   bool has_dupe_ = false;
   bool is_served_ = false;

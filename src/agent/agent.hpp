@@ -21,7 +21,7 @@ struct AgentConfig {
   std::uint64_t core_set = 0;  // See Machine.
   Bandwidth bandwidth;
   HostId host = 0;
-  bool holds_trims = false;         // As coordinator, it trims nothing until some time after a submission.
+  std::function<bool()> holds_trims;  // While this says so, it trims nothing as coordinator.
 };
 
 class Agent {

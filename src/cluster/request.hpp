@@ -64,6 +64,8 @@ inline constexpr const char* kNeedsRecovery =
     "etcd is empty, or older than the disks; nothing is served until `tidelock recover` has rebuilt it";
 inline constexpr const char* kCannotStart =
     "that run cannot start while the recovery lacks two disks or more; see `tidelock status`";
+// The value of a coordinator's pulse, once it has heard every machine that the record shows as up.
+inline constexpr const char* kFullPulse = "+";
 inline constexpr const char* kReadOnlyKey = "this key is read-only";
 
 // Comes once etcd shows what was asked for, and the disks too if it ended or deleted a run.

@@ -12,11 +12,10 @@ constexpr Duration kQuickPulsePeriod = 45ms;  // If its death would stop a graph
 constexpr Duration kStorePatience = 2s;
 constexpr Duration kProposalRetry = 50ms;
 constexpr Duration kLenderLinger = 5s;  // How long a run stays open after a re-run of it.
-constexpr Duration kTimeToSubmit = 30s;
 }  // namespace
 
 Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
-                         Incarnation presumed_dead, bool holds_trims)
+                         Incarnation presumed_dead, std::function<bool()> holds_trims)
     : loop_(loop),
       network_(network),
       store_(store),
@@ -28,7 +27,7 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& 
       expected_(map().history.now()),
       store_heard_at_(loop.now()),
       began_at_(loop.now()),
-      trims_held_until_(holds_trims ? kNever : -kNever),
+      holds_trims_(std::move(holds_trims)),
       steps_(loop, 25ms, [this] { step(); }),
       pulses_(loop, kPulsePeriod, [this] { pulse(); }) {
   spdlog::info("this machine now coordinates the cluster");
@@ -59,13 +58,10 @@ void Coordinator::receive(Session& session, const Message& message) {
   if (!request.only_reads() && !session.connection->may_write()) return send(*session.connection, Answer{kReadOnlyKey});
   // With no run, it asks for a pulse, which a coordinator that is alone does not give by itself.
   if (request.verb == Verb::plan && request.run == 0 && has_recorded_roll_ && session.connection->may_write())
-    store_.put(kPulseKey, Buffer(std::string("+")), kAnyRevision,
-               life_.guard([this](PutResult result, Revision revision) {
-                 if (result == PutResult::ok) last_pulse_ = revision;
-               }));
+    store_.put(kPulseKey, pulse_value(), kAnyRevision, life_.guard([this](PutResult result, Revision revision) {
+      if (result == PutResult::ok) last_pulse_ = revision;
+    }));
   if (request.verb == Verb::plan) return send(*session.connection, plan_for(request));
-  // A re-run or an import may take long, and the disks would fill. By then all of its pieces hold what they need.
-  if (request.verb == Verb::submit && loop_.now() < trims_held_until_) trims_held_until_ = loop_.now() + kTimeToSubmit;
   session.request.emplace(loop_, state_, request).on_news = [this] { step_soon(); };
   if (request.verb != Verb::status) step_soon();  // For that, the next step is soon enough, and serves all who ask.
 }
@@ -74,9 +70,7 @@ Answer Coordinator::plan_for(const Request& request) const {
   const Plan* plan = map().find(request.run);
   Answer answer{.pulse = last_pulse_};
   for (const Machine& machine : map().machines) {
-    const Report* report = state_.detector.last_words(machine.name);
-    if (report == nullptr || report->machine.incarnation != machine.incarnation)
-      answer.unheard.push_back(machine.incarnation);
+    if (!has_heard(machine)) answer.unheard.push_back(machine.incarnation);
   }
   if (plan == nullptr || map().phase != Phase::normal || plan->version.sequence <= request.known) return answer;
   answer.cluster = encode(static_cast<const ClusterRecord&>(map()));
@@ -168,6 +162,7 @@ void Coordinator::step() {
 }
 
 void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost) {
+  if (holds_trims_ && !holds_trims_()) holds_trims_ = nullptr;
   for (auto& [id, plan] : next.runs) {
     const auto runs_nodes = [&plan = plan](MachineId machine) {
       return std::ranges::count(plan.placement, machine) > 0;
@@ -179,7 +174,7 @@ void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost)
   for (auto& [id, run] : state_.runs) {
     const Plan& plan = map().runs.at(id);
     Ties ties = state_.ties_of(plan, next);
-    ties.may_trim = loop_.now() >= trims_held_until_;
+    ties.may_trim = !holds_trims_;
     run.steer(plan, next.runs.at(id), graphs_.find(id), RunReports(state_.detector, next, id),
               state_.detector.calling_roll(), ties, claims);
     for (const std::string& name : run.lapsed_pins(plan)) next.runs.at(id).pins.erase(name);
@@ -343,15 +338,27 @@ void Coordinator::propose(Proposal next) {
                  }));
 }
 
+bool Coordinator::has_heard(const Machine& machine) const {
+  const Report* report = state_.detector.last_words(machine.name);
+  return report != nullptr && report->machine.incarnation == machine.incarnation;
+}
+
+// One that is alone marks nobody as down.
+Buffer Coordinator::pulse_value() const {
+  const auto is_true = [&](const Machine& machine) { return !machine.up || has_heard(machine); };
+  return Buffer(std::string(!has_recorded_roll_                            ? ""
+                            : std::ranges::all_of(map().machines, is_true) ? kFullPulse
+                                                                           : "-"));
+}
+
 void Coordinator::pulse() {
   if (store_calls_ > 0) return;
   if (!state_.detector.gives_way() || map().machines.size() < 2 || loop_.now() - began_at_ < 1s) {
     ++store_calls_;
-    store_.put(kPulseKey, Buffer(std::string(has_recorded_roll_ ? "+" : "")), kAnyRevision,
-               life_.guard([this](PutResult result, Revision revision) {
-                 --store_calls_;
-                 if (result == PutResult::ok) last_pulse_ = revision;
-               }));
+    store_.put(kPulseKey, pulse_value(), kAnyRevision, life_.guard([this](PutResult result, Revision revision) {
+      --store_calls_;
+      if (result == PutResult::ok) last_pulse_ = revision;
+    }));
   }
   const Report* own = state_.detector.last_words(map().coordinator.name);
   const auto has_trunks = [](const auto& run) { return !run.second.trunks.empty(); };

@@ -13,7 +13,7 @@ namespace tidelock {
 class Coordinator {
  public:
   Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
-              Incarnation presumed_dead, bool holds_trims = false);
+              Incarnation presumed_dead, std::function<bool()> holds_trims = {});
   ~Coordinator();
 
   void on_new_map();
@@ -54,6 +54,8 @@ class Coordinator {
   void propose(Proposal next);
   bool has_store() const;
   void pulse();
+  Buffer pulse_value() const;
+  bool has_heard(const Machine& machine) const;
 
   Loop& loop_;
   Network& network_;
@@ -74,7 +76,7 @@ class Coordinator {
   Time refresh_at_{};
   bool has_recorded_roll_ = false;  // etcd shows as up only machines that it has heard. Its pulse is empty until then.
   Revision last_pulse_ = kAbsent;
-  Time trims_held_until_ = -kNever;
+  std::function<bool()> holds_trims_;  // Until it first says no.
   Ticker steps_;
   Ticker pulses_;
   Lifetime life_;

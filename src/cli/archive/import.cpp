@@ -21,6 +21,7 @@ int import_archive(const Options& options) {
                        std::stoull(open.archive.sha256().substr(0, 16), nullptr, 16), options.machines.value_or(2)};
   AnyCluster cluster(options.cluster, {options.machines.value_or(3), run.machines});
   ClientSession& session = cluster.ready_session();
+  cluster.let_trim();
   const auto [status, verdict] = run_archive(open, options.cluster, session, run);
   if (!verdict.is_identical()) {
     session.ask({Verb::remove}, 300s);  // Under that name, its outputs would pass for the observation's.

@@ -241,6 +241,7 @@ int audit_on_cluster(const ClusterRerun& options) {
   const auto carry_out = [&] {
     const std::string name = fmt::format("audit-{:08x}", session.loop().random() >> 32);
     rerunner.submit([&](std::size_t piece) { return fmt::format("{}-{}", name, piece + 1); }, audit.requests());
+    cluster.let_trim();
     audit.watch();
     return audit.verdict(rerunner.graph());
   };
@@ -271,6 +272,7 @@ int replay_on_cluster(const ClusterRerun& options) {
   Rerunner rerunner(session, options, false);
   rerunner.resume(options.name);
   rerunner.submit([&](std::size_t) { return options.name; }, requests);
+  cluster.let_trim();
   Status status = status_of(session, requests[0].run);
   watch_run(session, status);
   if (cluster.was_stopped()) save_last_status(options.cluster.dir, status);

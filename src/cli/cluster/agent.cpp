@@ -37,7 +37,7 @@ struct Options {
   bool coordinate_only = false;
   bool no_pinning = false;
   bool no_encrypt = false;
-  bool hold_trims = false;
+  std::string hold_trims;
 };
 
 Address advertised(const Options& options, std::uint16_t port) {
@@ -97,6 +97,7 @@ int serve(const Options& options) {
   const std::string page = page_url(http, http_socket, address);
   spdlog::info("machine {} listens on {}, and has its page and metrics at {}", options.name, address, page);
   const std::uint64_t core_set = options.no_pinning || options.coordinate_only ? 0 : name_of_cores();
+  const auto holds_trims = [&] { return !options.hold_trims.empty() && access(options.hold_trims.c_str(), F_OK) == 0; };
   const Agent agent(loop, network, disk, store, host,
                     {.name = options.name,
                      .address = address,
@@ -106,7 +107,7 @@ int serve(const Options& options) {
                      .core_set = core_set,
                      .bandwidth = options.bandwidth,
                      .host = this_host(),
-                     .holds_trims = options.hold_trims});
+                     .holds_trims = holds_trims});
   network.serve(Lane::archive, std::bind_front(&WorkerProcesses::adopt, &workers, agent.incarnation()));
   const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host), [&] {
     return Monitor::glance_at(agent.map(), {options.name, disk.free_bytes(), agent.latencies()});
@@ -148,9 +149,10 @@ Action define(CLI::App& app) {
   // Leaves room for an etcd on the same disk; there is no speed to measure. Off, since it is room that logs cannot use.
   // `run` turns it on for its agents. See journal/bug-533-full-disk-kills-the-folders-etcd.md.
   app.add_option("--spare-bytes", options->spare_bytes)->group("");
-  // Keeps a paused run from trimming what a command has come for; there is no speed to measure. Off, since --retain
-  // then frees nothing. Commands that start a stopped folder turn it on. See journal/bug-746-pin-trims-its-span.md.
-  app.add_flag("--hold-trims", options->hold_trims)->group("");
+  // While that file exists, a paused run cannot trim what a command has come for; there is no speed to measure. Off,
+  // since --retain then frees nothing. Commands that start a folder's cluster turn it on. See
+  // journal/bug-746-pin-trims-its-span.md.
+  app.add_option("--hold-trims-while", options->hold_trims)->group("");
   // Wrote a third faster with one log, and a little slower with many. Off, since buffered writes are simpler and hold
   // no memory of their own. Turn it on for a few fast logs, if it measures faster on your disks; it was not measured on
   // cloud machines. See journal/buffered-or-direct-writes.md.

@@ -14,7 +14,26 @@ struct Options {
   bool undo = false;
 };
 
+// What it has of rounds that are lost may be all that is left of them, so it would be needed for ever.
+void check_nothing_is_lost(ClientSession& session, const MachineStatus& machine, const std::vector<RunSummary>& runs) {
+  for (const RunSummary& run : runs) {
+    if (!machine.needed_for.ends_with(" of run " + run.name)) continue;
+    session.view().choose({run.name, run.run});
+    if (!session.run_until([&] { return session.view().is_current(); }, ClientSession::kPatience)) return;
+    for (const LogLayout& log : session.view().plan().logs) {
+      if (log.lost.empty() || !machine.needed_for.starts_with(log.title() + " of run ")) continue;
+      throw Failure(fmt::format(
+          "{0} stays drained, but cannot be released: {1} has lost rounds {2}, and its damaged copy is kept. Read what "
+          "is left and delete that run; or once status shows no other problem, stop {0}, keep its disk, and `forget` "
+          "it",
+          machine.machine.name, machine.needed_for, log.lost.to_string()));
+    }
+  }
+}
+
 void await_drained(ClientSession& session, const std::string& name, Status status) {
+  constexpr Duration kLossPatience = 10s;  // A holder that has just been damaged may yet be mended.
+  const Time began = session.loop().now();
   for (Time tell_at = session.loop().now() + 2s;; status = session.ask({.verb = Verb::list, .machine = name})) {
     const auto named = [&](const MachineStatus& each) { return each.machine.name == name; };
     const auto machine = std::ranges::find_if(status.machines, named);
@@ -25,6 +44,7 @@ void await_drained(ClientSession& session, const std::string& name, Status statu
     if (session.loop().now() >= tell_at && !machine->needed_for.empty()) {
       fmt::print(stderr, "{} is still needed for {}\n", name, machine->needed_for);
       tell_at = session.loop().now() + 10s;
+      if (session.loop().now() > began + kLossPatience) check_nothing_is_lost(session, *machine, status.runs);
     }
     session.run_for(50ms);
   }

@@ -27,10 +27,10 @@ class AnyCluster {
       for (std::size_t i = 0; machines.size() < (is_new ? start.machines_if_new : start.least_machines); ++i)
         machines.insert(i);
       machines_ = static_cast<std::uint32_t>(machines.size());
-      LocalCluster::Options options{.dir = dir, .machines = 0, .hold_agents = true, .others = machines};
       // A run that was interrupted goes on at full speed, and would trim the very rounds that the command is about.
-      options.agent_command.emplace_back("--hold-trims");
-      local_.emplace(loop_, options);
+      local_.emplace(loop_,
+                     LocalCluster::Options{
+                         .dir = dir, .machines = 0, .hold_agents = true, .others = machines, .hold_trims = true});
       local_->on_ready = [this] { loop_.stop(); };
       loop_.run();
     }
@@ -40,6 +40,10 @@ class AnyCluster {
   }
 
   ClientSession& session() { return *session_; }
+  // For a command that takes long, once it holds the rounds that it needs. Otherwise the disks could fill.
+  void let_trim() {
+    if (local_) local_->let_trim();
+  }
   bool was_stopped() const { return local_.has_value(); }
 
   // For a command about one run. If the cluster had to be started, that waits for every machine, and for a recovery if

@@ -47,7 +47,9 @@ int run(const Options& options) {
   Status status;
   bool interrupted = false;
   // It keeps the folder locked until the last status is saved, since whoever finds the lock free reads that next.
-  LocalCluster cluster(loop, {.dir = options.dir, .machines = run.machines, .http = options.http, .hold_agents = true});
+  LocalCluster cluster(
+      loop,
+      {.dir = options.dir, .machines = run.machines, .http = options.http, .hold_agents = true, .hold_trims = true});
   std::optional<ClientSession> session;
   try {
     cluster.on_ready = [&] { loop.stop(); };
@@ -58,6 +60,7 @@ int run(const Options& options) {
     if (session->recover(run.machines, 300s))
       fmt::print(stderr, "etcd's records have been rebuilt from the machines' folders\n");
     status = session->submit(graph, request, 300s);
+    cluster.let_trim();  // After a recovery, the run has gone on under its old retention until now.
     fmt::print(stderr, "watch it at {}\n", cluster.page_url());
     watch_run(*session, status);
   } catch (const Interrupted& by) {

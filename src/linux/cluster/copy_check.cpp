@@ -44,7 +44,8 @@ void CopyCheck::ask_coordinator() {
   });
 }
 
-// For a client that is cut off from the coordinator. Its pulse says that the record shows as up only whom it has heard.
+// For a client that is cut off from the coordinator. A full pulse says that the record shows as up only whom it has
+// heard.
 void CopyCheck::watch_pulse() {
   if (view_.loop().now() - answered_at_ < kAnswerPatience) return;
   if (pulsed_at_) {
@@ -60,7 +61,7 @@ void CopyCheck::watch_pulse() {
   view_.store().get(kPulseKey, kAbsent, life_.guard([this](const std::optional<Stored>& pulse) {
     is_watching_ = false;
     if (!pulse) return;
-    if (pulse_ && pulse_ != pulse->revision && !pulse->value.empty()) pulsed_at_ = view_.loop().now();
+    if (pulse_ && pulse_ != pulse->revision && pulse->value.text() == kFullPulse) pulsed_at_ = view_.loop().now();
     pulse_ = pulse->revision;
   }));
 }

@@ -17,6 +17,7 @@ namespace tidelock {
 namespace {
 
 constexpr const char* kUnansweredMark = "etcd.new";  // Until the folder's etcd has first answered.
+constexpr const char* kNoTrimsMark = "no-trims";     // Among the sockets, which are made anew at each start.
 constexpr Duration kEtcdStartTimeout = 60s;
 constexpr Duration kEtcdPollPeriod = 10ms;
 // It dies on a full disk, and nothing can be deleted without it. Its log grows by 64 MB at a time.
@@ -102,6 +103,8 @@ LocalCluster::LocalCluster(EventLoop& loop, Options options)
   if (exists(options_.dir / kUnansweredMark) && is_unused(options_.dir)) remove_all(options_.dir / "etcd");
   if (!exists(options_.dir / "etcd")) save(folder_, kUnansweredMark, "", 0666);
   save(folder_, "etcd.url", etcd_url_ + "\n", 0666);
+  if (options_.hold_trims)
+    or_fail(mknod((sockets_ / kNoTrimsMark).c_str(), S_IFREG | 0600, 0), "write in " + sockets_.string());
   start_etcd();
   probe_.emplace(loop_, EtcdAccess{unix_url(sockets_ / kClientSocket)}, key_);
   await_etcd(loop_.now() + kEtcdStartTimeout);
@@ -166,6 +169,8 @@ void LocalCluster::open_etcd() {
   Task{on_ready}();
 }
 
+void LocalCluster::let_trim() { remove(sockets_ / kNoTrimsMark); }
+
 void LocalCluster::start_agents() {
   std::set<std::size_t> numbers = options_.others;
   for (std::size_t i = 0; i < options_.machines; ++i) numbers.insert(i);
@@ -179,6 +184,7 @@ void LocalCluster::start_agent(const std::string& name) {
   std::error_code ignored;
   const std::uintmax_t spare = std::min(kEtcdRoom, space(options_.dir, ignored).capacity / 8);
   argv.insert(argv.end(), {"--spare-bytes", std::to_string(spare)});
+  if (options_.hold_trims) argv.insert(argv.end(), {"--hold-trims-while", sockets_ / kNoTrimsMark});
   if (name == "m0") argv.insert(argv.end(), {"--http", options_.http});
   start_service(name, {.argv = std::move(argv)});
 }

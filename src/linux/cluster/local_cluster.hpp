@@ -25,6 +25,7 @@ class LocalCluster {
     std::string http;              // Where the first agent serves its page. By default, a free loopback port.
     bool hold_agents = false;      // Until start_agents().
     std::set<std::size_t> others;  // The numbers of more machines to play.
+    bool hold_trims = false;       // Until let_trim().
   };
 
   // The numbers of the machines that have a folder in `dir`. There may be gaps between them.
@@ -37,6 +38,7 @@ class LocalCluster {
   LocalCluster(EventLoop& loop, Options options);
   ~LocalCluster();
   void start_agents();
+  void let_trim();
 
   const std::string& etcd_url() const { return etcd_url_; }
   // The same after its agent has been restarted.

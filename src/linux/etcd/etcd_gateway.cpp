@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <httplib.h>
 
+#include <spdlog/spdlog.h>
 #include <fstream>
 #include <nlohmann/json.hpp>
 
@@ -124,22 +125,29 @@ EtcdGateway::~EtcdGateway() {
 EtcdGateway::Reply EtcdGateway::post(const std::string& path, const std::string& body, Deadline deadline) {
   if (!access_.locked_folder.empty() && !Folder::is_locked(access_.locked_folder)) return {};
   if (login_request_.empty()) return exchange(path, body, {}, deadline);
-  std::string used;
+  std::optional<std::string> used;
   for (int tries = 0; tries < 2; ++tries) {
     used = token(used, deadline);
-    if (used.empty()) break;
-    if (Reply reply = exchange(path, body, used, deadline); !reply.needs_login) return reply;
+    if (!used) break;
+    if (Reply reply = exchange(path, body, *used, deadline); !reply.needs_login) return reply;
   }
   return {};
 }
 
-// Logs in again if the present token is the one that was `refused`. Empty if that fails.
-std::string EtcdGateway::token(const std::string& refused, Deadline deadline) {
+// Logs in again if the present token is the one that was `refused`. Nothing if that fails. It is empty if etcd has no
+// logins, as when it has lost them with its data.
+std::optional<std::string> EtcdGateway::token(const std::optional<std::string>& refused, Deadline deadline) {
   const std::lock_guard lock(login_mutex_);
-  if (!token_.empty() && token_ != refused) return token_;
-  const auto body = exchange("/v3/auth/authenticate", login_request_, {}, deadline).body;
-  const auto reply = nlohmann::json::parse(body.value_or(""), nullptr, false);
-  return token_ = reply.contains("token") && reply["token"].is_string() ? reply["token"].get<std::string>() : "";
+  if (token_ && token_ != refused) return token_;
+  const Reply answer = exchange("/v3/auth/authenticate", login_request_, {}, deadline);
+  if (answer.has_no_logins) {
+    if (token_ != "")
+      spdlog::warn("etcd has no logins, so whoever can reach it may write; if it is new, make them again");
+    return token_ = "";
+  }
+  const auto reply = nlohmann::json::parse(answer.body.value_or(""), nullptr, false);
+  const bool has_token = reply.contains("token") && reply["token"].is_string();
+  return token_ = has_token ? std::optional(reply["token"].get<std::string>()) : std::nullopt;
 }
 
 EtcdGateway::Reply EtcdGateway::exchange(const std::string& path, const std::string& body, const std::string& token,
@@ -183,7 +191,12 @@ EtcdGateway::Reply EtcdGateway::exchange(const std::string& path, const std::str
                                          : silence);
   // A token lapses when it is idle, when etcd restarts, and when its users or roles change.
   const bool lapsed = response.status == 401 || (refused && answer.find("auth store is old") != std::string::npos);
-  return {.maybe_heard = unsent == nullptr, .needs_login = lapsed};
+  const auto says = [&](const char* words) { return refused && answer.find(words) != std::string::npos; };
+  const bool has_no_logins = says("authentication is not enabled");
+  const bool has_logins_now = token.empty() && (says("user name is empty") || says("permission denied"));
+  return {.maybe_heard = unsent == nullptr,
+          .needs_login = lapsed || has_no_logins || has_logins_now,
+          .has_no_logins = has_no_logins};
 }
 
 void EtcdGateway::reject(const std::string& reason) {

@@ -18,6 +18,7 @@ class EtcdGateway {
     std::optional<std::string> body;  // Nothing unless the member said OK.
     bool maybe_heard = false;         // Whether the request may have reached it.
     bool needs_login = false;
+    bool has_no_logins = false;
   };
 
   // Throws BadInput.
@@ -36,7 +37,7 @@ class EtcdGateway {
  private:
   struct Session;
   Reply exchange(const std::string& path, const std::string& body, const std::string& token, Deadline deadline);
-  std::string token(const std::string& refused, Deadline deadline);
+  std::optional<std::string> token(const std::optional<std::string>& refused, Deadline deadline);
   Session* borrow();
   void give_back(Session* session, const std::string& error);
   void blame(std::size_t member, const std::string& error);
@@ -44,7 +45,7 @@ class EtcdGateway {
   EtcdAccess access_;
   std::string login_request_;
   std::mutex login_mutex_;  // Guards the token, so that only one caller logs in.
-  std::string token_;
+  std::optional<std::string> token_;
   mutable std::mutex mutex_;  // Guards all below.
   std::list<Session> sessions_;
   std::size_t current_ = 0;
