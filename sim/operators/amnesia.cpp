@@ -53,7 +53,8 @@ void Amnesia::restore(const Etcd::Image& image) {
   struck_from_.push_back(cluster_.map().history.now());
   lasts_ = may_suspend_ = restoring_ = true;
   watches_.clear();
-  if (first_process_ == 0) first_process_ = world_.processes_started() + 1;
+  first_process_ = world_.processes_started() + 1;
+  if (strikes_ == 1) first_process_ever_ = first_process_;
   cluster_.restore_etcd(image);
   restoring_ = false;
   phase_ = cluster_.map().phase;
@@ -109,7 +110,7 @@ void Amnesia::on_new_map() {
   if (phase == Phase::recovering) watches_.clear();
   if (phase != Phase::normal || before != Phase::recovering) return;
   const auto has_restarted = [&](const SimMachine& each) {
-    return !each.running() || each.agent().id() >= first_process_;
+    return !each.running() || each.agent().id() >= first_process_ever_;
   };
   const auto restarted = std::ranges::count_if(cluster_.machines(), has_restarted);
   may_have_old_disks_ |= restarted > 0;

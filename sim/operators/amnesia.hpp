@@ -60,7 +60,8 @@ class Amnesia {
   Phase phase_ = Phase::normal;
   bool may_have_old_disks_ = false;
   std::uint64_t strikes_ = 0;
-  std::uint64_t first_process_ = 0;  // Since the first strike.
+  std::uint64_t first_process_ = 0;       // Since the last strike,
+  std::uint64_t first_process_ever_ = 0;  // and since the first.
   bool lasts_ = false;
   bool has_dupe_ = false;
   bool is_served_ = false;
