@@ -129,7 +129,9 @@ EtcdGateway::Reply EtcdGateway::post(const std::string& path, const std::string&
   for (int tries = 0; tries < 2; ++tries) {
     used = token(used, deadline);
     if (!used) break;
-    if (Reply reply = exchange(path, body, *used, deadline); !reply.needs_login) return reply;
+    Reply reply = exchange(path, body, *used, deadline);
+    if (reply.body) token_worked_at_ = std::chrono::steady_clock::now();
+    if (!reply.needs_login) return reply;
   }
   return {};
 }
@@ -138,7 +140,13 @@ EtcdGateway::Reply EtcdGateway::post(const std::string& path, const std::string&
 // logins, as when it has lost them with its data.
 std::optional<std::string> EtcdGateway::token(const std::optional<std::string>& refused, Deadline deadline) {
   const std::lock_guard lock(login_mutex_);
-  if (token_ && token_ != refused) return token_;
+  // An etcd that has gone back does not refuse a token from its future, but waits in silence for that to come.
+  constexpr Duration kTokenPatience = 3s;
+  const Deadline now = std::chrono::steady_clock::now();
+  const bool is_in_doubt = token_used_at_ - token_worked_at_.load() > kTokenPatience;
+  token_used_at_ = now;
+  if (token_ && token_ != refused && !is_in_doubt) return token_;
+  token_worked_at_ = now;
   const Reply answer = exchange("/v3/auth/authenticate", login_request_, {}, deadline);
   if (answer.has_no_logins) {
     if (token_ != "")

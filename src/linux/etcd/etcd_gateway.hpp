@@ -1,6 +1,7 @@
 // Blocking calls to the JSON gateways of an etcd cluster's members. Any thread may make them.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <list>
 #include <mutex>
@@ -46,7 +47,9 @@ class EtcdGateway {
   std::string login_request_;
   std::mutex login_mutex_;  // Guards the token, so that only one caller logs in.
   std::optional<std::string> token_;
-  mutable std::mutex mutex_;  // Guards all below.
+  Deadline token_used_at_;
+  std::atomic<Deadline> token_worked_at_;  // Or was asked for.
+  mutable std::mutex mutex_;               // Guards all below.
   std::list<Session> sessions_;
   std::size_t current_ = 0;
   std::string last_error_;
