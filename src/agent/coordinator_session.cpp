@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/grace.hpp"
 #include "cluster/patch.hpp"
 #include "core/wire.hpp"
 
@@ -69,13 +70,13 @@ void CoordinatorSession::tick() {
   // If this process stood still, the silence was its own.
   if (const Duration gap = now - std::exchange(ticked_at_, now); gap > 4 * period)
     heard_at_ = std::min(now, heard_at_ + gap);
-  if (followed_ != 0 && (!connection_ || now - std::max(heard_at_, dialled_at_) > kRedial)) {
+  if (followed_ != 0 && (!connection_ || now - std::max(heard_at_, dialled_at_) > kRedial + grace())) {
     poll_at_ = std::min(poll_at_, now + 2 * period);
     connect();
   }
   report(false);
-  const bool in_touch =
-      followed_ != 0 && coordinator_has_store_ && now - heard_at_ < (patience() < kPulsePatience ? 1 : 4) * period;
+  const bool in_touch = followed_ != 0 && coordinator_has_store_ &&
+                        now - heard_at_ < (patience() < kPulsePatience ? period : 4 * period + grace() / 4);
   if (in_touch) pulse_.reset();
   if (!in_touch && !polling_ && now >= std::max(poll_at_, rest_until_) && followed_ != self_.incarnation) poll_map();
 }
@@ -89,8 +90,10 @@ void CoordinatorSession::report_now() {
 }
 
 void CoordinatorSession::report(bool urgent) {
+  if (loop_.now() < reports_rest_until_) return;
   std::optional<Report> report = is_store_live_ ? make_report() : std::nullopt;
   if (!report) return;
+  reports_rest_until_ = loop_.now() + rest_for_logs(follower_.map());
   const MachineId coordinator = follower_.map().find_machine(follower_.map().coordinator.name);
   trunk_.reset();
   for (const auto& [run, share] : report->runs) {
@@ -102,9 +105,10 @@ void CoordinatorSession::report(bool urgent) {
   report->urgent = urgent;
   if (clock_lead_) report->echo_ms = static_cast<std::uint32_t>((loop_.now() + *clock_lead_) / 1ms);
   // A new coordinator counts as heard at once, so that it is given time. But only a directive shows its clock.
-  report->hears_coordinator = clock_lead_ && loop_.now() - heard_at_ < 4 * follower_.map().report_period();
+  report->hears_coordinator = clock_lead_ && loop_.now() - heard_at_ < 4 * follower_.map().report_period() + grace();
   report->stall_ms = static_cast<std::uint32_t>(1000 * stall_s_.at(loop_.now()));
-  if (loop_.now() - heard_at_ > kRedial) report->unreachable.push_back(followed_);  // Reports may get through one way.
+  if (loop_.now() - heard_at_ > kRedial + grace())
+    report->unreachable.push_back(followed_);  // Reports may get through one way.
   send(*connection_, *report);
 }
 
@@ -133,6 +137,8 @@ void CoordinatorSession::update_map(const MapUpdate& update, const Buffer& patch
 void CoordinatorSession::send_offer(const PlanOffer& offer) {
   if (connection_ && connection_->queued_bytes() <= kMiB) send(*connection_, offer);
 }
+
+Duration CoordinatorSession::grace() const { return grace_for_logs(follower_.map()); }
 
 // Machines take turns to step in, so that they do not all write to etcd at once.
 Duration CoordinatorSession::turn() const {
@@ -174,7 +180,8 @@ void CoordinatorSession::poll_map() {
 // death.
 Duration CoordinatorSession::patience() const {
   if (trunk_ && hung_up_) return kPulsePatienceIfGone;
-  return trunk_ && trunk_->silent ? std::min(tolerance_, kPulsePatience) : kPulsePatience;
+  const Duration most = kPulsePatience + (hung_up_ ? 0ms : grace());
+  return trunk_ && trunk_->silent ? std::min(tolerance_, most) : most;
 }
 
 void CoordinatorSession::poll_pulse() {

@@ -29,6 +29,7 @@ class CoordinatorSession {
   void report(bool urgent);
   void receive(const Message& message);
   void update_map(const MapUpdate& update, const Buffer& patch);
+  Duration grace() const;
   Duration turn() const;
   Duration rest_after(Duration poll) const;
   void poll_map();
@@ -63,6 +64,7 @@ class CoordinatorSession {
   Time polled_at_{};
   Time poll_at_{};
   Time rest_until_{};
+  Time reports_rest_until_ = -kNever;
   std::optional<std::pair<Revision, Time>> pulse_;  // The last seen, and since when.
   Ticker ticker_;
   std::optional<Duration> clock_lead_;  // Of the coordinator's over this machine's, less a directive's time on its way.

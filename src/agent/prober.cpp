@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "cluster/grace.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
@@ -73,6 +74,7 @@ Prober::~Prober() { network_.serve(Lane::echo, nullptr); }
 // A peer that has been set aside because of this machine stays watched, or it would be taken back at once.
 void Prober::follow_map(const RunGraphs& graphs, MachineId self) {
   if (self == kNoMachine || map_.phase != Phase::normal) return peers_.clear();
+  ticker_.set_period(kPingPeriod + grace_for_logs(map_) / kPingsPerConnection);
   std::set<MachineId> wanted;
   add_sentry_duty(map_, self, wanted);
   for (const auto& [run, plan] : map_.runs) {

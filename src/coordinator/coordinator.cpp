@@ -1,6 +1,7 @@
 #include "coordinator/coordinator.hpp"
 
 #include <spdlog/spdlog.h>
+#include "cluster/grace.hpp"
 #include "coordinator/describe.hpp"
 #include "coordinator/pins.hpp"
 #include "core/wire.hpp"
@@ -144,6 +145,7 @@ void Coordinator::step_soon() {
 void Coordinator::step() {
   if (map().coordinator.incarnation != self_) return;
   steps_.set_period(map().report_period());
+  if (loop_.now() < rests_until_) return;
   Proposal next{map()};
   steer_runs(next, state_.detector.update(next));
   if (state_.index.ready()) state_.recovery.steer(map(), next, state_.runs);
@@ -159,6 +161,7 @@ void Coordinator::step() {
   const bool has_news = static_cast<const ClusterMap&>(next) != map();
   has_recorded_roll_ |= !has_news && !state_.detector.calling_roll();
   if (has_news && !proposing_) propose(std::move(next));
+  rests_until_ = loop_.now() + rest_for_logs(map());
 }
 
 void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost) {
@@ -231,7 +234,7 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
   }
 }
 
-bool Coordinator::has_store() const { return loop_.now() - store_heard_at_ < kStorePatience; }
+bool Coordinator::has_store() const { return loop_.now() - store_heard_at_ < kStorePatience + grace_for_logs(map()); }
 
 // The counts that are inherited can be old, if etcd was away. The machines, and logs that reopen soon, give better
 // ones.

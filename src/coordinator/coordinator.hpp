@@ -74,6 +74,7 @@ class Coordinator {
   Time store_heard_at_;
   Time began_at_;
   Time refresh_at_{};
+  Time rests_until_ = -kNever;
   bool has_recorded_roll_ = false;  // etcd shows as up only machines that it has heard. Its pulse is empty until then.
   Revision last_pulse_ = kAbsent;
   std::function<bool()> holds_trims_;  // Until it first says no.

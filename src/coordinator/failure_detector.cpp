@@ -1,5 +1,7 @@
 #include "coordinator/failure_detector.hpp"
 
+#include "cluster/grace.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -95,7 +97,10 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   const Time now = loop_.now();
   allow_for_own_pause();
   report_period_ = cluster.report_period();
-  least_patience_ = least_patience(cluster);
+  const Duration grace = grace_for_logs(cluster);
+  if (now < roll_call_ends_ && grace > grace_) roll_call_ends_ += grace - grace_;
+  grace_ = grace;
+  least_patience_ = least_patience(cluster) + grace_;
   if (now - patience_changed_at_ > kPatienceHalfLife)
     std::tie(patience_, patience_changed_at_) = std::pair(patience_ / 2, now);
   patience_ = std::max(patience_, least_patience_);
@@ -204,7 +209,7 @@ void FailureDetector::weigh_lateness(const ClusterRecord& cluster) {
 
 // On a starved host all are late now and then, and it means nothing.
 Duration FailureDetector::tolerance() const {
-  return std::max({kLeastLateness, kLatenessPerMachine * std::ssize(by_id_), from_seconds(2 * jitter_s_)});
+  return grace_ + std::max({kLeastLateness, kLatenessPerMachine * std::ssize(by_id_), from_seconds(2 * jitter_s_)});
 }
 
 // One lost packet can hold a report up for 200 ms, but not every trunk of a machine as well. So there is no need to

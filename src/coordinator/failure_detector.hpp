@@ -103,6 +103,7 @@ class FailureDetector {
   Loop& loop_;
   Incarnation presumed_dead_;
   Duration report_period_;
+  Duration grace_{};
   Duration least_patience_;
   Duration patience_;
   Time patience_changed_at_;

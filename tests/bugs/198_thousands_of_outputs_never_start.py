@@ -6,8 +6,9 @@ machines keep taking each other for dead, and every time all the logs are sealed
 
 Cause: each log dials a connection of its own to each member, all in one turn, and again 20 ms after each failure with no back-off
 (log/member_link.cpp:7, 52). The listener holds 1,024 handshakes, and evicts each after 250 ms while more are waiting
-(linux/network/listener.cpp:8-12), which is less than a turn of the dialler's loop now takes. Reports and pings share that listener and that loop."""
-# Open: by timing
+(linux/network/listener.cpp:8-12), which is less than a turn of the dialler's loop now takes. Reports and pings share that listener and that loop.
+
+No sound machine may be taken for dead, so there must be no rewind either."""
 # Cores: 8
 import sys
 sys.dont_write_bytecode = True
@@ -25,4 +26,4 @@ with Lab() as c:
     need(x, "no status"); saved = [each["saved"] for each in x["outputs"]]
     print(f"after up to 90 s: {saved.count(0)} of {len(saved)} outputs have saved nothing; {x['rewinds']} rewinds; agents alive:",
           [c.procs[m].poll() is None for m in c.machines], "; machines taken for dead:", sum((c.root / f"{m}.log").read_text().count("went down") for m in c.machines))
-    sys.exit(int(min(saved) < 10))
+    sys.exit(int(min(saved) < 10 or x["rewinds"] > 0))

@@ -137,6 +137,9 @@ void EventLoop::wait(Duration timeout) {
     // The process was frozen. Hear what arrived meanwhile before any timeout passes judgement.
     count = epoll_wait(epoll_.get(), events_.data(), capacity, 0);
   }
+  // It grows until one turn serves all that are ready. Or else one among thousands, such as the coordinator's, would
+  // wait for dozens of turns, each with its timers.
+  if (count == capacity) events_.resize(4 * events_.size());
   ready_ = std::span(events_).first(or_fail(count, "wait for events"));
   const std::lock_guard lock(mutex_);
   asleep_ = false;

@@ -80,7 +80,7 @@ class EventLoop final : public Loop {
   void run_posted();
 
   Fd epoll_;
-  std::array<epoll_event, 256> events_{};
+  std::vector<epoll_event> events_ = std::vector<epoll_event>(256);
   std::span<epoll_event> ready_;      // Events of this turn that are still to be reported.
   std::multimap<Time, Task> timers_;  // Equal times keep their order.
   std::deque<Task> due_;

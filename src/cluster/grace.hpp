@@ -1,0 +1,26 @@
+// An agent does all its work on one thread, and a report, a step of the coordinator, a new plan and a round each take a
+// pass over the logs. With thousands of them a sound agent is silent for seconds. So everyone who waits for an agent
+// waits longer by this much, and the passes that need not be frequent are made less often.
+#pragma once
+
+#include "cluster/cluster_map.hpp"
+
+namespace tidelock {
+
+inline Duration grace_for_logs(const ClusterMap& map) {
+  constexpr std::size_t kFewLogs = 640;
+  constexpr Duration kPerLog = 1500us;
+  constexpr Duration kMost = 30s;
+  std::size_t live = 0;
+  std::size_t most = 0;  // Runs that have ended cost far less, and many may be open.
+  for (const auto& [run, plan] : map.runs) {
+    live += plan.ended() ? 0 : plan.logs.size();
+    most = std::max(most, plan.logs.size());
+  }
+  return std::min<Duration>(kPerLog * (std::max({live, most, kFewLogs}) - kFewLogs), kMost);
+}
+
+// From the end of one report to the next, or of one step.
+inline Duration rest_for_logs(const ClusterMap& map) { return grace_for_logs(map) / 20; }
+
+}  // namespace tidelock
