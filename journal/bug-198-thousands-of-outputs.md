@@ -1,13 +1,17 @@
-# 198: thousands of outputs are slow to get going, or never do
+# 198: thousands of outputs were slow to get going, or never did
 
-**Open.** With about 3,000 outputs on three machines of a busy host, the machines take each other for dead, and the run rewinds again and again. Keep to a few hundred outputs for each machine.
+**How it showed.** With 3,000 outputs on three machines of a busy host, the machines took each other for dead, and the run rewound again and again.
 
-**Cause.** Each log dials its own connections, all in one turn, and the listener evicted handshakes faster than they could finish. Beyond that, the loop of the outputs' head
-is saturated by their appends and by its reports, and one turn of it takes about a second.
+**Cause.** Reports, the coordinator's steps and several timers each take a pass over the logs, in every turn of the loop. But a turn served only 256 sockets, so the coordinator's waited for dozens of turns.
+A new plan takes such a pass in one piece, which can outlast any fixed patience. And each log dials its own connections: a handshake took five turns, those at the back of the queue gave up after 5 s, and joined it again.
 
-**Tried.** At most 256 handshakes with one peer are now under way at once (`linux/network/dial_queue`). On a loaded host all outputs then saved within a minute, after six rewinds,
-where before 2,729 had saved nothing after 90 s. The rewinds remain: to cure them, a turn of the loop has to be bounded.
+**Fix.**
+- A turn serves every socket that is ready (`linux/os/event_loop`).
+- A turn is not bounded, but in proportion to the logs, and so now is the patience with an agent: beyond 640 logs, 1.5 ms more for each. Reports and steps rest for a twentieth of that (`cluster/grace`).
+- At most 256 handshakes with one peer are under way on a thread (`linux/network/dial_queue`). Once the loop has 128, a thread of their own makes the rest (`linux/network/side_thread`).
 
-**Test.** `tests/bugs/198_thousands_of_outputs_never_start.py`, which is expected to fail on a loaded host.
+**Test.** `tests/bugs/198_thousands_of_outputs_never_start.py`, which now also allows no rewind.
+
+**Cost.** With more than 640 logs, a machine that falls silent is found later: with 3,000 after 4 s, and never after more than about 30 s. One whose connection closes is found in a fifth of that. Smaller graphs are as before.
 
 **Found by** the review that listed the known bugs at c29404f.

@@ -16,6 +16,11 @@ DialQueue::Ticket DialQueue::join(const Address& address, Lane lane, Task on_tur
           })};
 }
 
+std::size_t DialQueue::under_way(const Address& address, Lane lane) const {
+  const auto line = lines_.find({address, lane});
+  return line == lines_.end() ? 0 : line->second.started.size();
+}
+
 void DialQueue::advance(Line& line) {
   while (!line.waiting.empty() && line.started.size() < kMostAtOnce) {
     loop_.post(std::exchange(line.waiting.front(), nullptr));

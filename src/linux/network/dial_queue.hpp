@@ -18,6 +18,7 @@ class DialQueue {
   explicit DialQueue(Loop& loop) : loop_(loop) {}
   // Never calls back inside the call. `on_turn` must be guarded, since it may run after the ticket has gone.
   [[nodiscard]] Ticket join(const Address& address, Lane lane, Task on_turn);
+  std::size_t under_way(const Address& address, Lane lane) const;
 
  private:
   struct Line {

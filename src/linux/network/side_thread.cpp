@@ -86,4 +86,20 @@ ConnectionPtr SideThread::dial(const ClusterKey& key, const Address& address, La
   return std::make_unique<Proxy>(owner_, loop_, users_, key.may_write(), connect);
 }
 
+ConnectionPtr SideThread::dial_for(EventLoop& owner, const ClusterKey& key, const Address& address, Lane lane) {
+  return std::make_unique<TcpConnection>(owner, key.may_write(), [&](const TcpConnection::Dialed& dialed) {
+    const std::uint64_t id = ++last_dial_;
+    loop_.post([this, id, key, address, lane, dialed] {
+      const auto done = [this, id, dialed](Fd socket, const std::string& reason) {
+        owner_.post([dialed, socket = std::make_shared<Fd>(std::move(socket)), keys = dialers_.at(id).keys(), reason] {
+          dialed(std::move(*socket), keys, reason);
+        });
+      };
+      dialers_.try_emplace(id, loop_, resolver_, dials_, key, address, lane, done);
+    });
+    return std::shared_ptr<void>(nullptr,
+                                 life_.guard([this, id](void*) { loop_.post([this, id] { dialers_.erase(id); }); }));
+  });
+}
+
 }  // namespace tidelock

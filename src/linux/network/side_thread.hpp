@@ -3,7 +3,7 @@
 // that saves the output. So are the relay's trunks, on a machine that moves more bytes than one core can.
 #pragma once
 
-#include "linux/network/dial_queue.hpp"
+#include "linux/network/dialer.hpp"
 #include "linux/network/endpoint.hpp"
 #include "linux/network/handshake.hpp"
 #include "linux/network/socket.hpp"
@@ -18,6 +18,8 @@ class SideThread {
 
   ConnectionPtr adopt(Fd socket, bool may_write, const std::optional<SessionKeys>& keys);
   ConnectionPtr dial(const ClusterKey& key, const Address& address, Lane lane);
+  // Only the handshake is done here. The connection then belongs to `owner`, which is the owner's loop.
+  ConnectionPtr dial_for(EventLoop& owner, const ClusterKey& key, const Address& address, Lane lane);
   long connections() const { return users_.use_count() - 1; }
 
  private:
@@ -26,7 +28,10 @@ class SideThread {
   Resolver resolver_{loop_};
   DialQueue dials_{loop_};
   std::shared_ptr<char> users_ = std::make_shared<char>();
+  std::map<std::uint64_t, Dialer> dialers_;  // The side thread's.
+  std::uint64_t last_dial_ = 0;
   LoopThread thread_;
+  Lifetime life_;
 };
 
 }  // namespace tidelock

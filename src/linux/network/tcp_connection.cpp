@@ -37,6 +37,15 @@ TcpConnection::TcpConnection(EventLoop& loop, Resolver& resolver, DialQueue& que
       });
 }
 
+TcpConnection::TcpConnection(EventLoop& loop, bool may_write,
+                             const std::function<std::shared_ptr<void>(const Dialed&)>& dial)
+    : loop_(loop), may_write_(may_write) {
+  far_dial_ = dial(life_.guard([this](Fd socket, const std::optional<SessionKeys>& keys, const std::string& reason) {
+    far_dial_.reset();
+    socket ? start(std::move(socket), keys) : close(reason);
+  }));
+}
+
 TcpConnection::~TcpConnection() {
   if (socket_ && outbox_.bytes() > 0) write_some();  // Last words often say why.
 }

@@ -14,6 +14,9 @@ class TcpConnection final : public Endpoint {
   // One that is yet to be made.
   TcpConnection(EventLoop& loop, Resolver& resolver, DialQueue& queue, const ClusterKey& key, const Address& address,
                 Lane lane);
+  // One that `dial` has somebody else make, for as long as what it returns is kept.
+  using Dialed = std::function<void(Fd socket, const std::optional<SessionKeys>& keys, const std::string& reason)>;
+  TcpConnection(EventLoop& loop, bool may_write, const std::function<std::shared_ptr<void>(const Dialed&)>& dial);
   ~TcpConnection() override;
 
   void send(std::uint8_t type, Buffer head, Buffers body) override;
@@ -38,6 +41,7 @@ class TcpConnection final : public Endpoint {
   EventLoop& loop_;
   bool may_write_;
   std::unique_ptr<Dialer> dialer_;
+  std::shared_ptr<void> far_dial_;
   Fd socket_;
   Watch watch_;
   Outbox outbox_;

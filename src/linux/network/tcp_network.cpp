@@ -5,6 +5,9 @@
 #include "linux/os/limits.hpp"
 
 namespace tidelock {
+namespace {
+constexpr std::size_t kFewDials = 128;
+}
 
 TcpNetwork::TcpNetwork(EventLoop& loop, const ClusterKey& key, unsigned socket_threads)
     : loop_(loop), key_(key), resolver_(loop), joiner_(loop, std::bind_front(&TcpNetwork::offer, this)) {
@@ -20,7 +23,12 @@ SideThread& TcpNetwork::least_used_thread() {
 ConnectionPtr TcpNetwork::dial(const Address& address, Lane lane) {
   if (address != own_address_ || lane == Lane::frames || !server(lane)) {
     if (!socket_threads_.empty()) return least_used_thread().dial(key_, address, lane);
-    return std::make_unique<TcpConnection>(loop_, resolver_, dials_, key_, address, lane);
+    if (dials_.under_way(address, lane) < kFewDials)
+      return std::make_unique<TcpConnection>(loop_, resolver_, dials_, key_, address, lane);
+    // A handshake takes five turns, and a loop that makes so many has long ones. Those at the back would give up
+    // waiting.
+    if (!dialer_) dialer_.emplace(loop_, "dialer");
+    return dialer_->dial_for(loop_, key_, address, lane);
   }
   auto [near, far] = LocalConnection::make_pair(loop_);
   // A task has to be copyable, hence the shared pointer.

@@ -38,6 +38,7 @@ class TcpNetwork final : public Network {
   Address own_address_;
   std::array<std::function<void(ConnectionPtr)>, kLaneCount> servers_;
   std::optional<SideThread> readers_;  // From the first reader on.
+  std::optional<SideThread> dialer_;   // From the first rush of dials on.
   std::list<SideThread> socket_threads_;
   StripeJoiner joiner_;
   Lifetime life_;
