@@ -1,5 +1,6 @@
 #include "client/control_call.hpp"
 
+#include "cluster/grace.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
@@ -18,9 +19,10 @@ ControlCall::ControlCall(ClusterView& view, Request request, std::function<void(
 void ControlCall::keep_trying() {
   const Machine& coordinator = view_.cluster().coordinator;
   const Duration waited = view_.loop().now() - asked_at_;
+  const Duration patience = kPatience + 2 * grace_for_logs(view_.plan().logs.size());
   if (!done_) return;
   if (asked_ != 0 && (!connection_ || waited > 200ms)) view_.hurry();
-  if (coordinator.incarnation == 0 || (connection_ && asked_ == coordinator.incarnation && waited < kPatience)) return;
+  if (coordinator.incarnation == 0 || (connection_ && asked_ == coordinator.incarnation && waited < patience)) return;
 
   request_.to = asked_ = coordinator.incarnation;
   if (request_.term == 0) request_.term = view_.cluster().history.now().term;

@@ -7,17 +7,21 @@
 
 namespace tidelock {
 
-inline Duration grace_for_logs(const ClusterMap& map) {
+inline Duration grace_for_logs(std::size_t logs) {
   constexpr std::size_t kFewLogs = 640;
   constexpr Duration kPerLog = 1500us;
   constexpr Duration kMost = 30s;
+  return std::min<Duration>(kPerLog * (std::max(logs, kFewLogs) - kFewLogs), kMost);
+}
+
+inline Duration grace_for_logs(const ClusterMap& map) {
   std::size_t live = 0;
   std::size_t most = 0;  // Runs that have ended cost far less, and many may be open.
   for (const auto& [run, plan] : map.runs) {
     live += plan.ended() ? 0 : plan.logs.size();
     most = std::max(most, plan.logs.size());
   }
-  return std::min<Duration>(kPerLog * (std::max({live, most, kFewLogs}) - kFewLogs), kMost);
+  return grace_for_logs(std::max(live, most));
 }
 
 // From the end of one report to the next, or of one step.
