@@ -9,11 +9,10 @@ sys.dont_write_bytecode = True
 from lab import *
 
 N = 50000; data = os.urandom((N + 1000) * F)
-def attempt(c, is_last):
-    missed = []
-    def want(ok, what):  # The last try goes on in any case, but cannot pass without its set-up.
-        if not is_last: need(ok, what)
-        if not ok: missed.append(what)
+class Missed(Exception): pass
+def attempt(c):
+    def want(ok, what):
+        if not ok: raise Missed(what)
     status_now = lambda: until(c.status, 60)
     ctl = lambda *a: need(sp.run(["etcdctl", *map(str, a)], capture_output=True, env=os.environ | {"ETCDCTL_API": "3"}).returncode == 0, a)
     def choose_rack():
@@ -31,7 +30,7 @@ def attempt(c, is_last):
     c.cluster(6); c.agent("chief", post=["--coordinate-only"]); need(c("submit", c.graph, "--machines", 7, "--retain", 1000).returncode == 0, "submit")
     need(c("feed", "dish", input=data[:N * F]).returncode == 0, "feed")  # The graph is now behind its feed, as after any stall.
     want(until(lambda: (x := c.healthy()) and x["inputs"][0]["first"] > 0 and x["coordinator"] == "chief", 8), "not trimmed")
-    want(rack := until(choose_rack, 1), "no such rack"); rack = rack or c.machines[3:]; rest = ["chief", *(m for m in c.machines if m not in rack)]
+    want(rack := until(choose_rack, 1), "no such rack"); rest = ["chief", *(m for m in c.machines if m not in rack)]
     def first(): return status_now()["inputs"][0]["first"]
     was = first(); want(until(lambda: first() > was, 10), "no trim"); trimmed_at, was = time.time(), first()
     ctl("--endpoints", c.url, "snapshot", "save", c.root / "snap")
@@ -57,13 +56,13 @@ def attempt(c, is_last):
     status = status_now(); out = status["outputs"][0]; read = c("read", "out", "--from", max(out["first"], out["saved"] - 500), timeout=15)
     print(f"{sum(m['up'] for m in status['machines'])} machines up, {status['inputs'][0]['acked']} acked, {out['saved']} saved; problems: {status['problems']}")
     print(f"read of the last saved rounds: {read.returncode}, with {len(read.stdout) // F} rounds")
-    if not ok or read.returncode != 0: return 1
-    if missed: print("SKIPPED, since chance did not set the case up:", missed)
-    return 77 if missed else 0
+    return int(not ok or read.returncode != 0)
 
-for left in reversed(range(5)):  # Where the checkpoints lie, and whether the trim is missed, is partly chance.
+deadline = time.time() + 420; setbacks = 0
+while time.time() < deadline:  # Where the checkpoints lie, and whether the trim is missed, is chance: about one try in three sets the case up.
     with Lab() as c:
-        try: verdict = attempt(c, left == 0); break
+        try: sys.exit(attempt(c))
+        except Missed as missed: print("again, since", missed)
         except SystemExit as end:
-            if end.code != 2 or left == 0: raise
-sys.exit(verdict)
+            if end.code != 2 or (setbacks := setbacks + 1) == 5: raise
+need(False, "no try set the case up")

@@ -5,11 +5,11 @@ tests/cli/kept/folder-3.tar.xz is what `leave_behind` made with that program: a 
 trimming has passed and input beyond its output, one that lost its power, and a correlator, whose stages have gained parameters since.
 All must be there after the upgrade, and the last three must go on.
 The cluster is started by `run`, or as in the guide by `agents`, or by those with an `empty` etcd. With TIDELOCK_BEFORE, that program makes the folder afresh."""
-# Cases: agents, empty, correlator
+# Cases: agents, empty, correlator, running
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *
-import lab
+import fcntl, lab
 
 F = 16; DATA = random.Random(525).randbytes(12000 * F)
 ONE_FEED = GRAPH.replace("frame = 256", f"frame = {F}").replace("rate = 2000\n", "")
@@ -53,6 +53,9 @@ with Lab() as c:
     if "TIDELOCK_BEFORE" in os.environ: lab.T = os.environ["TIDELOCK_BEFORE"]; leave_behind(); lab.T = T
     else: need(sp.run(["tar", "-xf", "tests/cli/kept/folder-3.tar.xz", "--no-same-owner", "-C", c.root]).returncode == 0, "tar")
     if "pack" in sys.argv: sys.exit(sp.run(["tar", "-cSJf", "folder-3.tar.xz", "--exclude=sockets", "--exclude=0.tmp", "-C", c.root, "night"]).returncode)
+    if "running" in sys.argv:  # The earlier program still holds the folder.
+        fcntl.flock(os.open(c.dir, os.O_RDONLY), fcntl.LOCK_EX)
+        sys.exit(int(not all("wire version 7" in said(c(*words, timeout=30)) for words in (["status"], ["read", "out"], ["stop"]))))
     if 'correlator' in sys.argv:
         if tl('correlator', "--help").returncode != 0: sys.exit(77)
         text = sky.read_text(); sky.write_text(text.replace("telescope = ", "settling = 7, telescope = "))

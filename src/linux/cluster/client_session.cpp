@@ -80,11 +80,14 @@ void ClientSession::await_pulse(Duration timeout, const std::function<bool()>& m
   std::optional<Revision> first;
   std::optional<ControlCall> asking;
   Time ask_at = began + kFirstPulseRequest;
+  bool is_written_to = false;
+  int refusals = 0;
   for (bool has_warned = false; !has_seen_pulse_;) {
     bool answered = false;
     store_.get(kPulseKey, kAbsent, life.guard([&](const std::optional<Stored>& pulse) {
       if (pulse && !first) first = pulse->revision;
-      has_seen_pulse_ = pulse && pulse->revision != first && !pulse->value.empty();
+      is_written_to = pulse && pulse->revision != first;
+      has_seen_pulse_ = is_written_to && !pulse->value.empty();
       answered = true;
     }));
     run_until([&] { return answered; });
@@ -95,6 +98,10 @@ void ClientSession::await_pulse(Duration timeout, const std::function<bool()>& m
     if (waited >= kPulsePatience && !std::exchange(has_warned, true))
       spdlog::warn("no agent writes to this etcd; waiting for one");
     if (first && loop_.now() >= ask_at && may_ask()) {
+      // A coordinator of an earlier release gives only empty pulses.
+      refusals = is_written_to && asking && is_refusal(asking->last_error()) ? refusals + 1 : 0;
+      if (refusals * kPulseRequestPeriod > kRefusalPatience)
+        throw Failure("no agent of this cluster answers: " + asking->last_error());
       ask_at = loop_.now() + kPulseRequestPeriod;
       asking.emplace(view_, Request{.verb = Verb::plan}, [](const Answer&) {});
     }
