@@ -5,6 +5,17 @@
 #include "core/error.hpp"
 
 namespace tidelock {
+namespace {
+
+constexpr std::size_t kFewRuns = 4;
+
+// Those that have any of these rounds. A damaged disk can leave very many, so nothing here looks at the others.
+auto overlapping(auto& runs, Rounds rounds) {
+  const auto first = std::ranges::upper_bound(runs, rounds.first, {}, &Rounds::end);
+  return std::ranges::subrange(first, std::ranges::lower_bound(first, runs.end(), rounds.end, {}, &Rounds::first));
+}
+
+}  // namespace
 
 void RoundSet::add(Rounds rounds) {
   if (rounds.empty()) return;
@@ -17,23 +28,28 @@ void RoundSet::add(Rounds rounds) {
 }
 
 void RoundSet::add(const RoundSet& other) {
-  for (const Rounds run : other.runs_) add(run);
+  if (other.runs_.size() <= kFewRuns) {
+    for (const Rounds run : other.runs_) add(run);
+    return;
+  }
+  std::vector<Rounds> all(runs_.size() + other.runs_.size());
+  std::ranges::merge(runs_, other.runs_, all.begin(), {}, &Rounds::first, &Rounds::first);
+  runs_.clear();
+  for (const Rounds run : all) add(run);
 }
 
 void RoundSet::remove(Rounds rounds) {
   if (rounds.empty()) return;
-  std::vector<Rounds> left;
-  for (const Rounds run : runs_) {
-    for (const Rounds side : {run.within({0, rounds.first}), run.within({rounds.end, run.end})}) {
-      if (!side.empty()) left.push_back(side);
-    }
-  }
-  runs_ = std::move(left);
+  const auto touched = overlapping(runs_, rounds);
+  if (touched.empty()) return;
+  const Rounds before{touched.front().first, rounds.first};
+  const Rounds after{rounds.end, touched.back().end};
+  auto place = runs_.erase(touched.begin(), touched.end());
+  if (!after.empty()) place = runs_.insert(place, after);
+  if (!before.empty()) runs_.insert(place, before);
 }
 
-void RoundSet::remove(const RoundSet& other) {
-  for (const Rounds run : other.runs_) remove(run);
-}
+void RoundSet::remove(const RoundSet& other) { *this = other.missing(*this); }
 
 Round RoundSet::reach(Round round) const {
   const auto run = std::ranges::upper_bound(runs_, round, {}, &Rounds::end);
@@ -48,8 +64,11 @@ Round RoundSet::next(Round round) const {
 RoundSet RoundSet::missing(Rounds wanted) const {
   RoundSet gaps;
   if (covers(wanted)) return gaps;
+  for (const Rounds run : overlapping(runs_, wanted)) {
+    gaps.add({wanted.first, run.first});
+    wanted.first = run.end;
+  }
   gaps.add(wanted);
-  for (const Rounds run : runs_) gaps.remove(run);
   return gaps;
 }
 
@@ -59,19 +78,24 @@ bool RoundSet::covers(const RoundSet& other) const {
 
 RoundSet RoundSet::missing(const RoundSet& wanted) const {
   RoundSet gaps;
-  for (const Rounds run : wanted.runs_) gaps.add(missing(run));
+  for (const Rounds run : wanted.runs_) {
+    const RoundSet more = missing(run);
+    for (const Rounds gap : more.runs_) gaps.add(gap);
+  }
   return gaps;
 }
 
 RoundSet RoundSet::within(Rounds rounds) const {
   RoundSet common;
-  for (const Rounds run : runs_) common.add(run.within(rounds));
+  for (const Rounds run : overlapping(runs_, rounds)) common.add(run.within(rounds));
   return common;
 }
 
 RoundSet RoundSet::within(const RoundSet& other) const {
   RoundSet common;
-  for (const Rounds run : other.runs_) common.add(within(run));
+  for (const Rounds rounds : other.runs_) {
+    for (const Rounds run : overlapping(runs_, rounds)) common.add(run.within(rounds));
+  }
   return common;
 }
 
