@@ -13,6 +13,7 @@ struct NodeExit {
     killed,          // From outside.
     crashed,         // By the stage's own doing.
     nondeterminism,  // A replay went differently.
+    shortage,        // Its machine lacked memory or descriptors.
   };
   Cause cause = Cause::killed;
   std::string message;

@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include <csignal>
+#include <cstring>
 #include <filesystem>
 
 #include "core/codec.hpp"
@@ -98,11 +99,17 @@ void checkpoint(const std::string& node, Round cut, Node::HeldFrames frames, Sta
   if (child == 0) _exit(0);
 }
 
-// If the copy dies, its snapshot never comes. Dying too gets the cut taken again.
+// If the copy dies, its snapshot never comes. Dying too gets the cut taken again. One that has been stopped would
+// not even feel its alarm, so it is woken.
 void reap_copies(int /*signal*/) {
   const int error = errno;
-  for (int status = 0; waitpid(-1, &status, WNOHANG) > 0;) {
-    if (status != 0) raise(SIGKILL);
+  int status = 0;
+  for (pid_t copy = 0; (copy = waitpid(-1, &status, WNOHANG | WUNTRACED)) > 0;) {
+    if (WIFSTOPPED(status)) {
+      kill(copy, SIGCONT);
+    } else if (status != 0) {
+      raise(SIGKILL);
+    }
   }
   errno = error;
 }
@@ -153,6 +160,13 @@ void run_generation(Node& node, MappedRegion& region) {
   }
 }
 
+// Another machine may have what this one lacks. The words are those of or_fail().
+bool is_shortage(const std::exception& error) {
+  if (typeid(error) == typeid(std::bad_alloc)) return true;
+  const auto is_cause = [&](int code) { return std::string_view(error.what()).ends_with(std::strerror(code)); };
+  return typeid(error) == typeid(Failure) && std::ranges::any_of(std::array{ENOMEM, ENOSPC, EMFILE, ENFILE}, is_cause);
+}
+
 int die(NodeExit::Cause cause, std::string_view message) {
   send_packet(kChannelFd, {Packet::Kind::last_words, static_cast<std::uint32_t>(cause)},
               std::as_bytes(std::span(message)));
@@ -167,7 +181,7 @@ int node_main() {
   } catch (const Nondeterminism& error) {
     return die(NodeExit::Cause::nondeterminism, error.what());
   } catch (const std::exception& error) {
-    return die(NodeExit::Cause::crashed, error.what());
+    return die(is_shortage(error) ? NodeExit::Cause::shortage : NodeExit::Cause::crashed, error.what());
   }
 }
 
