@@ -5,7 +5,11 @@
 **Cause.** [The promise](../docs/promises.md#when-it-makes-progress) asks only for the input since the last checkpoint. But a checkpoint is on three machines, and input from a time when
 the cluster was small is on as few.
 
-**Why it is open.** The state is then on no machine that is up, and cannot be computed. Only a copy of every checkpoint on all machines but one would keep the promise as it is worded.
+**Why no fix is possible.** A node's state at round `r` depends on all of its input before `r`. So the machines that are up must have either a checkpoint and the input since, or all the input.
+The promise lets any two machines be the ones that are left, so all but one would need one of those, at every moment. A machine that has just joined has neither, and cannot have until something has been
+copied to it: if the old machines go off in that moment, the state is on no machine that is up. No design computes it then, and to wait is the only right answer.
+
+More copies would narrow that window, but not close it, and on 600 machines would mean 599 copies of every checkpoint. The test's own case, three machines lost together, is beyond the two that promise 5 allows for.
 
 **Test.** `tests/bugs/313_*.py`, which is expected to fail.
 

@@ -4,7 +4,7 @@ With the original disks back, status was clean, and `read` exited 0 with a quart
 
 **Cause.** [583](bug-583-originals-output-ignored.md) noted an output's end only if the seal heard every member. A tail that was abandoned for a late one left no note.
 
-**Fix.** It is noted as soon as two restarted members of three have been heard, also for an abandoned tail. If the third was not, later rounds are taken back once two disks have them.
+**Fix.** It is noted for an abandoned tail too, as each restarted member is heard.
 
 **Test.** `tests/bugs/741_*.py`.
 

@@ -57,6 +57,8 @@ Runner::Runner(LogAccess access, Host& host, const Plan& plan, const Lenders& le
 }
 
 void Runner::follow_plan() {
+  // The failure has been heeded. Its nodes may yet be asked for output that has been lost.
+  if (plan_.state == RunState::failed && plan_.orders != failed_under_) failed_submission_ = 0, failure_.clear();
   const bool running = plan_.computes();
   if (data_path_ && (!running || plan_.halted || data_path_->generation() != plan_.generation)) end_generation();
   if (plan_.ended() && std::exchange(has_end_to_record_, false)) record_the_end();
@@ -174,8 +176,11 @@ void Runner::obey(const RunDirective& directive, Incarnation coordinator) {
   if (auditor_) go_on_auditing(directive);
   if (directive.cuts.size() != shape_.parts) return;
   cuts_ = directive.cuts;
-  checkpoints_.drop([&](const Snapshot& snapshot, bool on_disk) {
+  const auto is_obsolete = [&](const Snapshot& snapshot, bool on_disk) {
     return snapshot.node >= shape_.part.size() || !cuts_[shape_.part[snapshot.node]].keeps(snapshot.cut, on_disk);
+  };
+  checkpoints_.drop(is_obsolete, [&](Round cut) {
+    return std::ranges::any_of(cuts_, [&](const CutDirective& part) { return part.keeps(cut, true); });
   });
   for (const auto& [part, nodes] : nodes_) {
     for (const NodeId node : nodes) {
@@ -233,6 +238,7 @@ void Runner::fail(std::string reason) {
   if (std::exchange(failed_submission_, plan_.submission) == plan_.submission) return;
   spdlog::error("{}", reason);
   failure_ = std::move(reason);
+  failed_under_ = plan_.orders;
   broken_ = started_;  // If the graph has just been submitted again, the failure is not heeded, and this must be.
   on_news_();
 }

@@ -82,6 +82,7 @@ class Runner {
   std::string shortage_;    // What the generation that it was last employed for could not get.
   std::string failure_;
   std::uint64_t failed_submission_ = 0;
+  std::uint64_t failed_under_ = 0;  // The plan's `orders` then.
   std::optional<Occasion> links_reported_on_;
   LinkReport links_;                // With their peaks over all generations.
   std::map<LogId, Round> fetched_;  // Likewise, since the failure that makes it evidence also ends the generation.

@@ -17,14 +17,9 @@ CheckpointStore::CheckpointStore(Loop& loop, Disk& disk, Throttle& throttle, Run
   for (const FileInfo& file : disk.list(folder_)) {
     ++unread_files_;
     const std::string path = folder_ + "/" + file.name;
-    disk.read(path, 0, file.size, life_.guard([this, path](const Buffer& bundle) {
-      files_[path].bytes = bundle.size();
-      std::vector<Key>& keys = files_[path].keys;
-      for (const Snapshot& snapshot : open_bundle(run_, bundle)) {
-        add(snapshot);
-        keys.emplace_back(snapshot.cut, snapshot.node);
-      }
-      mark(keys, OnDisk::yes);
+    const File unread{{}, file.size, std::strtoull(file.name.c_str(), nullptr, 10), true};
+    disk.read(path, 0, file.size, life_.guard([this, path, unread](const Buffer& bundle) {
+      take_in(files_[path] = unread, bundle);
       if (--unread_files_ == 0) on_change_();
     }));
   }
@@ -33,6 +28,16 @@ CheckpointStore::CheckpointStore(Loop& loop, Disk& disk, Throttle& throttle, Run
 
 std::string CheckpointStore::path_for(RunId run, Round cut, std::uint64_t random) {
   return fmt::format("{}/{}-{:016x}.cut", folder(run), cut, random);
+}
+
+void CheckpointStore::take_in(File& file, const Buffer& bundle) {
+  file.is_unread = bundle.size() < file.bytes;
+  mark(std::exchange(file.keys, {}), OnDisk::no);
+  for (const Snapshot& snapshot : open_bundle(run_, bundle)) {
+    add(snapshot);
+    file.keys.emplace_back(snapshot.cut, snapshot.node);
+  }
+  mark(file.keys, OnDisk::yes);
 }
 
 // What a file has lost counts as not on disk, and so is written again from memory.
@@ -45,6 +50,8 @@ void CheckpointStore::scrub_next() {
     const Duration pause = kScrubPause + from_seconds(static_cast<double>(bundle.size()) / kScrubBytesPerS);
     loop_.after(pause, life_.guard([this] { scrub_next(); }));
     if (!files_.contains(path)) return;
+    const bool is_whole = bundle.size() >= files_.at(path).bytes;
+    if (std::exchange(files_.at(path).is_unread, !is_whole) && is_whole) take_in(files_.at(path), bundle);
     std::vector<Key> damaged = std::exchange(files_.at(path).keys, {});
     for (const Snapshot& snapshot : open_bundle(run_, bundle)) {
       if (std::erase(damaged, Key{snapshot.cut, snapshot.node}) > 0)
@@ -136,7 +143,7 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
     full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
     mark(keys, full ? OnDisk::no : OnDisk::yes);
     if (full) return disk_.remove(path);
-    files_[path] = {keys, bytes};
+    files_[path] = {keys, bytes, keys.front().first};
     on_change_();
   });
 }
@@ -152,12 +159,14 @@ void CheckpointStore::write(const std::string& path, Buffers rest, std::uint64_t
   }));
 }
 
-void CheckpointStore::drop(const std::function<bool(const Snapshot&, bool on_disk)>& obsolete) {
+void CheckpointStore::drop(const std::function<bool(const Snapshot&, bool on_disk)>& obsolete,
+                           const std::function<bool(Round cut)>& is_wanted) {
   std::erase_if(snapshots_,
                 [&](const auto& entry) { return obsolete(entry.second.snapshot, entry.second.on_disk != OnDisk::no); });
   std::erase_if(spoiled_, [&](const auto& entry) { return obsolete({entry.second, entry.first}, true); });
   std::erase_if(files_, [&](const auto& file) {
     if (std::ranges::any_of(file.second.keys, [&](const Key& key) { return snapshots_.contains(key); })) return false;
+    if (file.second.is_unread && is_wanted(file.second.cut)) return false;
     disk_.remove(file.first);
     return true;
   });

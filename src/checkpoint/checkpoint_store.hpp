@@ -44,8 +44,10 @@ class CheckpointStore {
   void verify(Round cut, NodeId node);
   // Writes those of them that are not on disk yet, as one file. If the disk is full, ask again later.
   void persist(Round cut, const std::vector<NodeId>& nodes);
-  // Drops the snapshots for which `obsolete` holds, and the files that had no others.
-  void drop(const std::function<bool(const Snapshot&, bool on_disk)>& obsolete);
+  // Drops the snapshots for which `obsolete` holds, and the files that had no others. One that cannot be read just
+  // now stays for as long as its cut `is_wanted` of any node.
+  void drop(const std::function<bool(const Snapshot&, bool on_disk)>& obsolete,
+            const std::function<bool(Round cut)>& is_wanted);
 
  private:
   enum class OnDisk : std::uint8_t { no, writing, yes };
@@ -58,9 +60,12 @@ class CheckpointStore {
   struct File {
     std::vector<Key> keys;
     std::size_t bytes = 0;
+    Round cut = 0;
+    bool is_unread = false;  // In part, at the last try. A disk can fail a read and pass the next.
   };
 
   void write(const std::string& path, Buffers rest, std::uint64_t offset, const Disk::Done& done);
+  void take_in(File& file, const Buffer& bundle);
   void verify_from(Key key, std::size_t offset, std::uint32_t sum);
   void scrub_next();
   void mark(const std::vector<Key>& keys, OnDisk on_disk);

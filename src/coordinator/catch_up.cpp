@@ -49,6 +49,14 @@ Round ceiling_from_schedule(const Plan& plan, const ClusterRecord& cluster, cons
   return static_cast<Round>(std::min(due + 1, static_cast<double>(kForever)));
 }
 
+// Behind a barrier no node gets more than one round beyond the slowest. The tail must have had no other pacing.
+Round ceiling_from_barrier(const Plan& plan, const Abandoned& tail, const std::vector<Round>& from_input) {
+  if (plan.options.clock.pacing != Pacing::barrier || plan.ended() || tail.opened_in < plan.submitted_in.sequence ||
+      tail.opened_in <= plan.fenced_at)
+    return kForever;
+  return std::min(std::ranges::min(from_input) + 1, kForever);
+}
+
 // An output of an epoch that two histories share may, further on, have been computed from the other's input.
 bool has_met_other_input(const Plan& plan) {
   return std::ranges::any_of(plan.logs, [](const LogLayout& log) {
@@ -76,11 +84,14 @@ void note_given_up(LogLayout& log, Epoch epoch, Round end) {
 }
 
 void note_word_of_disks(LogLayout& log, Epoch epoch, Code code, const EpochEnd& end) {
-  const std::size_t heard = std::popcount(end.heard);
-  if (heard < code.veto()) return;
-  // The bits are kept only if some member was not heard.
-  const EpochEnd partial{.round = end.heard_end, .heard = end.heard, .heard_end = end.heard_end};
-  log.epoch_ends.try_emplace(epoch, heard == code.n ? EpochEnd{end.heard_end} : partial);
+  if (end.heard == 0) return;
+  const auto [entry, is_new] = log.epoch_ends.try_emplace(epoch);
+  EpochEnd& noted = entry->second;
+  // Only a member that is heard for the first time can move it. The bits are kept until all have been.
+  if (!is_new && (noted.heard == 0 || (end.heard & ~noted.heard) == 0)) return;
+  noted.round = noted.heard_end = std::max(noted.round, end.heard_end);
+  noted.heard |= end.heard;
+  if (std::popcount(noted.heard) == code.n) noted = {noted.round};
 }
 
 EpochEnd word_of_disks(const Plan& plan, const RunReports& reports, LogId log, Epoch epoch, const Ensemble& ensemble) {
@@ -97,7 +108,7 @@ EpochEnd word_of_disks(const Plan& plan, const RunReports& reports, LogId log, E
     end.heard_end = std::max({end.heard_end, copy->end(), is_tail ? holding.files_end : 0});
     const Member now = plan.member(then.machine);
     const Incarnation writer = is_tail && i < tail.writers.size() ? tail.writers[i] : then.incarnation;
-    if (now.disk == then.disk && now.incarnation != writer && (holding.fenced || !is_tail)) end.heard |= 1U << i;
+    if (then.disk != 0 && now.incarnation != writer && (holding.fenced || !is_tail)) end.heard |= 1U << i;
   }
   return end;
 }
@@ -115,7 +126,6 @@ void take_back_given_up(Plan& plan, const RunReports& reports, const Progress& p
       found.holders.push_back({id});
       rounds.add(*copy);
     }
-    if (given_up.heard != 0 && found.holders.size() < 2) continue;  // It may be the one that was not heard.
     const Round committed = std::max(progress.committed(log), tail.first);
     const Round end = std::min(rounds.end(), plan.most_rounds);
     if (end <= committed || epoch >= tail.epoch) continue;
@@ -171,13 +181,14 @@ void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, 
     std::vector<Abandoned>& abandoned = plan.logs[log].abandoned;
     for (Abandoned& tail : abandoned) {
       if (all_heard && tail.was_idle) tail.ceiling = 0;
-      tail.ceiling = std::min({tail.ceiling, from_orders, from_input[graph.log(log).node]});
+      tail.ceiling = std::min(
+          {tail.ceiling, from_orders, from_input[graph.log(log).node], ceiling_from_barrier(plan, tail, from_input)});
       if (!tail.was_hidden || no_epoch_is_hidden)
         tail.ceiling = std::min(tail.ceiling, ceiling_from_members(plan, reports, log, tail));
       if (!is_fed(graph, log)) {
         tail.ceiling = std::min(tail.ceiling, ceiling_from_schedule(plan, reports.cluster(), tail, schedule_age));
         const EpochEnd word = word_of_disks(plan, reports, log, tail.epoch, tail.ensemble);
-        if (!tail.is_recovered) note_word_of_disks(plan.logs[log], tail.epoch, tail.ensemble.code, word);
+        note_word_of_disks(plan.logs[log], tail.epoch, tail.ensemble.code, word);
       }
       tail.ceiling = std::max(tail.ceiling, progress.logs[log].most());  // Status has shown that much.
     }

@@ -25,7 +25,7 @@ void note_given_up(LogLayout& log, Epoch epoch, Round end);
 // No process was left of this epoch of an output, and those disks were heard. Should they ever have more, they were
 // copies, as from a backup.
 void note_word_of_disks(LogLayout& log, Epoch epoch, Code code, const EpochEnd& end);
-// What those members of an epoch that are up, and have restarted on the same disks, say that they have of it.
+// What those members of an epoch that are up, and have restarted, say that they have of it.
 EpochEnd word_of_disks(const Plan& plan, const RunReports& reports, LogId log, Epoch epoch, const Ensemble& ensemble);
 // Adds those rounds to the output, or has them made again if it has gone on in another epoch.
 void take_back_given_up(Plan& plan, const RunReports& reports, const Progress& progress, LogId log);

@@ -11,6 +11,8 @@ constexpr std::ptrdiff_t kCopiesInMemory = 2;
 // The frames that circulate in a loop are in every checkpoint, and placement keeps a loop on one machine.
 constexpr double kHeldBytesPerS = 40e6;
 constexpr Duration kLongestPeriodForFrames = 4s;
+constexpr Duration kCopyPatience = 5s;  // And more for a large state.
+constexpr Duration kLateMemory = 60s;
 constexpr Round kRetainedPerWindow = 3;
 constexpr std::size_t kMostRetained = 5;  // Trimming may lag far behind a short retention.
 
@@ -70,6 +72,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
   for (MachineId id = 0; id < plan.machines.size(); ++id) roomy += reports.takes_work(id) && !reports.short_of_disk(id);
   enough_ = std::min(copies_wanted(plan, reports), std::max<std::ptrdiff_t>(roomy, 2));
   const std::vector<MachineId> buddies = buddies_of(plan, reports);
+  note_late_keepers();
   orders_.clear();
   wants_rewind_ = false;
   const std::vector<Round> first_cuts = plan.first_cuts();
@@ -214,22 +217,49 @@ std::vector<Round> CutKeeper::first(const Plan& plan) const {
   return is_whole ? cuts : std::vector<Round>{};
 }
 
+// From the cut on, every feed must still be there. Up to it, every output must be saved, for it is not made again.
+bool CutKeeper::logs_allow(const Part& part, const Plan& plan, Round cut,
+                           const std::function<Round(LogId)>& saved) const {
+  return std::ranges::all_of(part.logs, [&](LogId log) {
+    const Round round = shape_.round_at(graph_->log(log).node, cut);
+    return graph_->is_feed(log) ? plan.logs[log].trimmed <= round : saved(log) >= round;
+  });
+}
+
+bool CutKeeper::would_be_usable(PartId id, const Plan& plan, const std::function<Round(LogId)>& saved) const {
+  const Part& part = parts_[id];
+  return has_input_ && std::ranges::any_of(part.cuts, [&](const auto& cut) {
+           return part.has_whole(cut.first) && logs_allow(part, plan, cut.first, saved);
+         });
+}
+
+// Such a keeper is still asked, since it may only be slow. But the next is asked as well.
+void CutKeeper::note_late_keepers() {
+  const Time now = loop_.now();
+  std::erase_if(late_until_, [&](const auto& keeper) { return now >= keeper.second; });
+  const auto before = std::exchange(ordered_at_, {});
+  for (const auto& [key, nodes] : orders_) {
+    const auto [keeper, cut, source, lent, medium] = key;
+    if (keeper == source || medium == Medium::disk) continue;
+    const auto found = before.find({keeper, cut});
+    const Time since = ordered_at_[{keeper, cut}] = found == before.end() ? now : found->second;
+    if (now - since > kCopyPatience + 4 * parts_[shape_.part[nodes.front()]].save_period)
+      late_until_[keeper] = now + kLateMemory;
+  }
+}
+
 void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) const {
-  // From the cut on, every feed must still be there. Up to it, every output must be saved, for it is not made again.
-  const auto logs_allow = [&](Round cut) {
-    return std::ranges::all_of(part.logs, [&](LogId log) {
-      const Round round = shape_.round_at(graph_->log(log).node, cut);
-      return graph_->is_feed(log) ? plan.logs[log].trimmed <= round : progress.committed(log) >= round;
-    });
+  const auto is_allowed = [&](Round cut) {
+    return logs_allow(part, plan, cut, [&](LogId log) { return progress.committed(log); });
   };
   part.starts.clear();
-  if (const std::optional<Round> blank = plan.blank_cut(); blank && logs_allow(*blank)) part.starts.push_back(*blank);
+  if (const std::optional<Round> blank = plan.blank_cut(); blank && is_allowed(*blank)) part.starts.push_back(*blank);
   part.held = part.safe = 0;
   const auto has_spare = [](const auto& node) {
     return std::ranges::count(node.second, false, &Copy::lent) >= kCopiesInMemory;
   };
   for (const auto& [cut, copies] : part.cuts) {
-    if (copies.size() < part.nodes.size() || !logs_allow(cut)) continue;
+    if (copies.size() < part.nodes.size() || !is_allowed(cut)) continue;
     part.starts.push_back(cut);
     if (std::ranges::all_of(copies, has_spare)) part.held = cut;
     if (is_on_enough_disks(part, copies)) part.safe = cut;
@@ -340,9 +370,12 @@ void CutKeeper::order(const Part& part, Round cut, Medium medium, const Plan& pl
       for (const MachineId keeper : {machine, home}) ask(keeper);
       continue;
     }
-    const std::ptrdiff_t keepers = has_enough ? 1 : enough + (on_disk && reports.short_of_disk(machine) ? 1 : 0);
+    std::ptrdiff_t keepers = has_enough ? 1 : enough + (on_disk && reports.short_of_disk(machine) ? 1 : 0);
     MachineId keeper = machine;
-    for (std::ptrdiff_t i = 0; i < keepers && keeper != kNoMachine; ++i, keeper = buddies[keeper]) ask(keeper);
+    for (std::ptrdiff_t i = 0; i < keepers && keeper != kNoMachine; ++i, keeper = buddies[keeper]) {
+      ask(keeper);
+      if (i > 0 && late_until_.contains(keeper) && keepers < std::ssize(buddies)) ++keepers;
+    }
   }
 }
 

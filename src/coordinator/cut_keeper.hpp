@@ -32,6 +32,10 @@ class CutKeeper {
 
   // The latest cut that the part could start from now. Nothing if even its start has been trimmed away.
   std::optional<Round> usable(PartId part) const { return parts_[part].usable; }
+  // Whether there would be one, if its outputs were saved that far.
+  bool would_be_usable(PartId part, const Plan& plan, const std::function<Round(LogId)>& saved) const;
+  // Whether a later cut than the safe one waits for nothing but disks.
+  bool awaits_disks(PartId part) const { return parts_[part].held > parts_[part].safe; }
   // All of them in order, and those of its pins.
   const std::vector<Round>& starts(PartId part) const { return parts_[part].starts; }
   // The one that a rewind goes to: the latest from which it passes all output that is to be computed again.
@@ -96,6 +100,8 @@ class CutKeeper {
   std::set<Round> recorded_starts(PartId id, const Plan& plan, const Progress& progress) const;
   void borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& records);
   void borrow_retained(const Plan& plan, const CutKeeper& lender);
+  bool logs_allow(const Part& part, const Plan& plan, Round cut, const std::function<Round(LogId)>& saved) const;
+  void note_late_keepers();
   void assess(Part& part, const Plan& plan, const Progress& progress) const;
   void add_pinned_starts(Part& part, const Plan& plan) const;
   bool is_stranded(PartId id, const Plan& plan, const Progress& progress) const;
@@ -116,6 +122,8 @@ class CutKeeper {
   bool wants_rewind_ = false;
   // By keeper, cut, source, whether that lends them, and medium.
   std::map<std::tuple<MachineId, Round, MachineId, bool, Medium>, std::vector<NodeId>> orders_;
+  std::map<std::pair<MachineId, Round>, Time> ordered_at_;  // By keeper and cut.
+  std::map<MachineId, Time> late_until_;  // Of those that took too long over a copy, as for lack of memory.
 };
 
 }  // namespace tidelock

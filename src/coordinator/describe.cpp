@@ -191,11 +191,14 @@ std::string why_it_cannot_go_on(const Plan& plan, const Graph& graph, const Clus
   std::string cause = "disks that were given up may have later rounds";
   if (unheard.size() >= 2 || cluster.awaits_lone_disk())
     cause = "the disks of " + names_of(plan, unheard) + " may have later rounds";
+  const std::string way_out = cluster.awaits_lone_disk() ? "start it, or `tidelock forget " + names_of(plan, unheard) +
+                                                               "` if it is gone for good"
+                                                         : "bring them back";
   const bool is_dated = start_time_of(graph).has_value();
   return fmt::format(
-      "run {} can be read, but takes no more input, since {}; bring them back, or go on as a new run with "
+      "run {} can be read, but takes no more input, since {}; {}, or go on as a new run with "
       "`tidelock submit {} --name {}`{}",
-      plan.name, cause, is_dated ? "GRAPH.toml" : "--like " + plan.name, next_name,
+      plan.name, cause, way_out, is_dated ? "GRAPH.toml" : "--like " + plan.name, next_name,
       is_dated ? ", once the graph has been written again with a new start time" : "");
 }
 
@@ -256,7 +259,8 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
       status.problems.push_back(plan.logs[log].title() +
                                 " has two copies of its three, since only two machines are up");
     }
-    status.logs.back().awaits_graph = run.limits().contains(log) && needs.logs[log].end >= run.limits().at(log);
+    status.logs.back().awaits_graph =
+        plan.logs[log].is_feed && run.limits().contains(log) && needs.logs[log].end >= run.limits().at(log);
     if (status.logs.back().awaits_graph)
       status.problems.push_back(plan.logs[log].title() +
                                 " waits for the graph to read it, since its disks are nearly full");

@@ -20,7 +20,8 @@ void note_disks_heard(EpochEnd& end, const Tail& tail, std::span<const Testimony
     const Testimony& member = members[i];
     if (member.holding == nullptr) continue;
     end.heard_end = std::max(end.heard_end, member.holding->files_end);
-    if (member.same_disk && !member.same_process && !member.outlived_etcd) end.heard |= 1U << i;
+    // Also if it has a new disk: the old one may return, and have more than all that were heard.
+    if (!member.same_process && !member.outlived_etcd) end.heard |= 1U << i;
   }
 }
 

@@ -73,7 +73,8 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
   if (!reports.all_in() || reports.calling_roll()) return;
   if (!generation_ && recomputes(plan)) outdated_ = plan.generation;  // The last coordinator may have thought so.
   if (std::exchange(generation_, plan.generation) != plan.generation) restart_at_ = loop_.now() + kRestartPause;
-  bool can_rewind = plan.state != RunState::failed;
+  has_failed_ &= plan.state == RunState::failed;
+  bool can_rewind = may_replay(plan);
   for (PartId part = 0; part < cuts.shape().parts; ++part) can_rewind &= cuts.usable(part).has_value();
   std::vector<RoundSet> gaps;
   for (LogId log = graph_->feeds.size(); log < plan.logs.size(); ++log) {
@@ -113,6 +114,16 @@ void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress&
   }
   // At every step until the generation is over, since this plan may never be written.
   plan.halted |= outdated_ == plan.generation && recomputes(plan) && loop_.now() >= restart_at_;
+}
+
+// The plan has only the words of a failure, as agent/supervisor.cpp and RunSteering::heed_reports put it.
+bool Recomputation::may_replay(const Plan& plan) const {
+  if (plan.state != RunState::failed) return true;
+  if (has_failed_ || !plan.options.is_original()) return false;
+  const std::string_view text = plan.failure;
+  const std::string_view what = text.substr(std::min(text.size(), text.find(' ', std::string_view("node ").size())));
+  return text.starts_with("machine ") ||
+         (text.starts_with("node ") && (what.starts_with(" crashed ") || what.starts_with(" was stuck ")));
 }
 
 bool recomputes(const Plan& plan) {

@@ -18,6 +18,9 @@ class Recomputation {
 
   // Says in `plan` what is to be computed again, and halts the generation if that will not get there.
   void steer(Plan& plan, const RunReports& reports, const Progress& progress, const CutKeeper& cuts);
+  // Not for a run whose stage may give other bytes the second time, nor for one that has failed at this too.
+  bool may_replay(const Plan& plan) const;
+  void note_failed_replay() { has_failed_ = true; }
 
  private:
   RoundSet overdue(const Plan& plan, LogId log, const RoundSet& missing, const RunReports& reports, Round from);
@@ -28,6 +31,7 @@ class Recomputation {
   std::optional<Generation> generation_;  // At the last step.
   std::optional<Generation> outdated_;    // Rounds were found missing during its replay, which may have passed them.
   Time restart_at_{};
+  bool has_failed_ = false;
 };
 
 }  // namespace tidelock

@@ -93,7 +93,9 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
 
   follow_catch_up(plan, *graph_, reports, progress_, schedule_age);
   shortages_.update(plan, reports, loop_.now());
+  const std::pair before(plan.state, plan.orders);
   if (plan.computes()) heed_reports(plan, reports);
+  if (before.first == RunState::failed && before.second != plan.orders) recomputation_.note_failed_replay();
   if (plan.computes() && progress_.difference) plan.findings.add(*progress_.difference);
   if (plan.state == RunState::running && !plan.unproven && finished(plan)) {
     plan.enter(RunState::done);
@@ -124,7 +126,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
     give_up_forced(plan.logs[log], log);
     const bool is_closed =
         (plan.unproven && plan.logs[log].owed_end == 0) || (ties.closes_feeds && graph_->is_feed(log));
-    logs.steer(log, !is_closed && is_wanted(plan, reports, log), remedy_for(plan, log));
+    logs.steer(log, !is_closed && is_wanted(plan, reports, log), remedy_for(plan, reports, log));
   }
   pressing_repairs_ = logs.pressing_repairs();
   steer_standbys(plan, *graph_, reports);
@@ -206,7 +208,7 @@ void RunSteering::give_up_forced(LogLayout& layout, LogId log) {
   std::erase_if(layout.abandoned, is_forced);
 }
 
-Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
+Remedy RunSteering::remedy_for(const Plan& plan, const RunReports& reports, LogId log) {
   const Tail& tail = plan.logs[log].tail;
   if (forced_.contains({log, tail.epoch})) return Remedy::accept_loss;
   if (tail.state == TailState::open || tail.is_final()) return closed_since_.erase(log), Remedy::wait;
@@ -214,9 +216,20 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
   if (loop_.now() - closed_since < kHolderGrace) return Remedy::wait;
   if (graph_->is_feed(log) || plan.unproven) return Remedy::spare;
   // After a recovery, the outputs of every run that has ended may be in doubt, and only those disks can settle it.
-  const bool has_ceiling = is_fed(*graph_, log) || plan.options.clock.rate > 0;
-  const bool would_run = !plan.ended() || (!tail.recovered && plan.state != RunState::failed && has_ceiling);
-  const bool can_replay = would_run && cuts_.usable(cuts_.shape().part[graph_->log(log).node]);
+  // With no ceiling the disks are worth waiting for, unless every machine is back and still cannot show the end.
+  const auto is_up = [&](MachineId id) { return plan.machines[id].up; };
+  const bool need_not_wait =
+      is_fed(*graph_, log) || plan.options.clock.rate > 0 || std::ranges::all_of(tail.ensemble.machines(), is_up);
+  const bool would_run = !plan.ended() || (!tail.recovered && recomputation_.may_replay(plan) && need_not_wait);
+  // A tail that is abandoned ends with what can be read of it, which may be more than is known to have been saved.
+  const auto end_of = [&](LogId output) {
+    const Tail& other = plan.logs[output].tail;
+    const Round known = progress_.committed(output);
+    if (!other.is_being_sealed()) return known;
+    return Survey(plan, reports, output, other.as_segment(), {}).coverage.readable().reach(known);
+  };
+  const PartId part = cuts_.shape().part[graph_->log(log).node];
+  const bool can_replay = would_run && (cuts_.usable(part) || cuts_.would_be_usable(part, plan, end_of));
   const bool complete = progress_.committed(log) >= plan.most_rounds;
   return can_replay || complete ? Remedy::catch_up : Remedy::spare;
 }
@@ -277,7 +290,8 @@ void RunSteering::draw_feeds(Plan& plan, const RunReports& reports) const {
 void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
-    if (report == nullptr) continue;
+    // Until it has seen that the run has failed, it tells of that same failure.
+    if (report == nullptr || (plan.state == RunState::failed && reports.current(id) == nullptr)) continue;
     // Nothing waits for a machine that has no node, so it does not matter what that one lacks.
     const bool is_idle = !report->shortage.empty() && std::ranges::count(plan.placement, id) == 0;
     plan.halted |= report->broken == plan.generation && !is_idle;
@@ -430,8 +444,9 @@ bool RunSteering::trim(Plan& plan, const RunReports& reports, const RoundSet& he
 bool RunSteering::finished(const Plan& plan) {
   if (plan.is_audit()) return has_verdict(plan, progress_);
   const Round end = plan.options.rounds;
-  if (recomputes(plan)) return false;
   for (LogId log = 0; log < plan.logs.size(); ++log) {
+    // Its nodes stop at `end`. Later rounds, of an earlier submission, are computed again once it has ended.
+    if (plan.logs[log].recompute.overlaps({0, end})) return false;
     if (!plan.logs[log].is_feed && progress_.committed(log) < end) return saved_at_.reset(), false;
   }
   if (std::ranges::min(progress_.furthest) >= end) return true;

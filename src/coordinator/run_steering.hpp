@@ -71,7 +71,7 @@ class RunSteering {
   bool trim(Plan& plan, const RunReports& reports, const RoundSet& held);
   bool is_wanted(const Plan& plan, const RunReports& reports, LogId log) const;
   void give_up_forced(LogLayout& layout, LogId log);
-  Remedy remedy_for(const Plan& plan, LogId log);
+  Remedy remedy_for(const Plan& plan, const RunReports& reports, LogId log);
   bool finished(const Plan& plan);
   void note_flagged(Plan& plan);
   void fail_without_a_start(Plan& plan, const RunReports& reports, const Ties& ties);

@@ -35,9 +35,32 @@ void SegmentSteering::steer(LogId log, Segment& segment) {
   if (plan_.logs[log].recompute.overlaps(segment.rounds) && tail.state == TailState::open &&
       !segment.is_held_by(tail.head()))
     return segment.holders.push_back({tail.head(), kWhole});
+  if (replace_cramped(log, segment, survey)) return;
   const std::vector<Holder> recruits = recruit(log, segment, survey);
   std::erase_if(segment.holders, [&](const Holder& holder) { return is_needless(holder, survey); });
   segment.holders.insert(segment.holders.end(), recruits.begin(), recruits.end());
+}
+
+// While a log is being trimmed, its repair leaves a file's worth of a disk free. So such a holder would never finish,
+// nor ever be found short of room.
+bool SegmentSteering::replace_cramped(LogId log, Segment& segment, const Survey& survey) {
+  if (plan_.logs[log].trimmed == 0 || plan_.ended() || survey.is_full()) return false;
+  if (survey.complete.size() < (survey.wants_wholes ? 1 : segment.code.k)) return false;  // What it has may be needed.
+  const auto is_cramped = [&](MachineId id) {
+    return reports_.free_bytes(id).value_or(kForever) < LogTuning{}.file_bytes;
+  };
+  const auto fetching = std::span(survey.able).subspan(survey.complete.size());
+  const auto holder = std::ranges::find_if(fetching, is_cramped, &Holder::machine);
+  if (holder == fetching.end()) return false;
+  std::vector<MachineId> taken;
+  for (MachineId id = 0; id < plan_.machines.size(); ++id) {
+    if (is_cramped(id) || segment.is_held_by(id)) taken.push_back(id);
+  }
+  const MachineId other =
+      ensembles_.pick_helper(taken, segment.code.shard_bytes(holder->shard, plan_.logs[log].frame_bytes));
+  if (other == kNoMachine) return false;
+  std::ranges::replace(segment.holders, *holder, Holder{other, holder->shard});
+  return true;
 }
 
 // One that is down stays listed until others have all that it had, since it may have the last sound copy of some round.

@@ -23,6 +23,7 @@ class SegmentSteering {
 
  private:
   std::vector<Holder> strays(LogId log, const Segment& segment) const;
+  bool replace_cramped(LogId log, Segment& segment, const Survey& survey);
   bool is_needless(const Holder& holder, const Survey& survey) const;
 
   Plan& plan_;

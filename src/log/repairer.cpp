@@ -8,6 +8,15 @@ constexpr Duration kLookPeriod = 100ms;
 constexpr Duration kDiskPoll = 1ms;
 constexpr Duration kPressMemory = 1s;
 constexpr std::size_t kBackgroundJobs = 2;
+
+Rounds first_gap(const RoundSet& has, const RoundSet& wanted, Round from) {
+  for (const Rounds run : wanted.runs()) {
+    const Round first = has.reach(std::max(run.first, from));
+    if (first < run.end) return {first, std::min(run.end, has.next(first))};
+  }
+  return {};
+}
+
 }  // namespace
 
 Repairer::Repairer(const LogHost& host, HeldLogs& logs)
@@ -86,16 +95,16 @@ void Repairer::step(Key key, Job& job) {
                      : !replica.idle() && replica.synced_end() < duty->segment.rounds.end) {
     return host_.access.loop.after(replica.disk_full() ? kLookPeriod : kDiskPoll, again);
   }
-  const RoundSet gaps = replica.durable().missing(duty->kept.within(Rounds{job.cursor, kForever}));
-  if (gaps.empty()) {
+  const Rounds gap = first_gap(replica.durable(), duty->kept, job.cursor);
+  if (gap.empty()) {
     if (!duty->urgent || replica.idle()) return rest(job);
     return host_.access.loop.after(kDiskPoll, again);
   }
 
   // A run that trims frees room only as long as it can save outputs and checkpoints.
-  const bool is_trimmed = host_.access.directory.logs[key.first].trimmed > 0;
-  if (!job.urgent && is_trimmed && host_.disk.free_bytes() < host_.tuning.file_bytes) return rest(job);
-  fetch(key, job, *duty, gaps.runs().front());
+  const bool trims = host_.access.directory.logs[key.first].trimmed > 0 && !host_.access.directory.ended();
+  if (!job.urgent && trims && host_.disk.free_bytes() < host_.tuning.file_bytes) return rest(job);
+  fetch(key, job, *duty, gap);
 }
 
 void Repairer::fetch(Key key, Job& job, const Duty& duty, Rounds gap) {

@@ -51,6 +51,7 @@ Action define(CLI::App& app) {
       "missing machine or disk back if you can. If you cannot, this ends the segment at the last round that\n"
       "anything shows, and opens a new one. After `recover` it only ends the feed, so that it can be read and\n"
       "exported; the run takes no more input.\n\n"
+      "On five machines or more, first try `tidelock forget` for a machine that is gone: that may be enough.\n\n"
       "An output reopens by itself and catches up, unless the input for that has been trimmed. But if it depends on\n"
       "no feed and the run has no last round, nothing shows when it has caught up, and `read` keeps failing at its\n"
       "end. This declares that it has.");

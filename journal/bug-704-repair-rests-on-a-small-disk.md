@@ -1,0 +1,11 @@
+# 704: A repair rested for ever on a disk with under 64 MiB free
+
+The copy was never made and its holder never replaced, so a drain never ended.
+
+**Cause.** Since [584](bug-584-repair-takes-the-last-room.md) the repair of a trimmed log leaves that much free. No write failed, so nobody knew.
+
+**Fix.** A run that has ended keeps no such room. In one under way, such a holder is replaced if another machine has more.
+
+**Test.** `tests/bugs/704_*.py`.
+
+**Found by** an independent tester of the log.

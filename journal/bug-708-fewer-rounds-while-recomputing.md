@@ -1,0 +1,11 @@
+# 708: A run that was given fewer rounds while it computed lost output never ended
+
+It stayed `running`, and `read` hung.
+
+**Cause.** Its nodes stopped at the new last round, and it was not done until all lost rounds were back.
+
+**Fix.** Only those before the last round count. The rest are computed once it is done, as in any run that has ended.
+
+**Test.** `tests/bugs/708_*.py`.
+
+**Found by** an independent tester of the log.

@@ -1,0 +1,11 @@
+# 747: `--retain` came too late for full disks if the output was large
+
+One trim freed a little, the output filled it, and the run stood for good.
+
+**Cause.** Nothing more can be trimmed until the next checkpoint is on disk, and the output took the room first.
+
+**Fix.** While an output's disks are full, and for 3 s after, it goes on only slowly, and waits at each checkpoint until that is on disk.
+
+**Test.** `tests/bugs/747_*.py`.
+
+**Found by** an independent tester, who attacked the fix of 585.
