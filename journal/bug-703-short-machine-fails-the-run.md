@@ -8,6 +8,6 @@ A node that had run well met `std::bad_alloc` on a smaller machine, or could not
 
 **Test.** `tests/bugs/703_*.py`.
 
-**Cost.** A stage that asks for more memory than any machine has, other than at its first start, is tried again without end. Status names it.
+**Cost.** A stage that asks for more memory than any machine has fails its run after about half a minute, and not at once.
 
 **Found by** an independent tester of the log.

@@ -4,7 +4,9 @@ One trim freed a little, the output filled it, and the run stood for good.
 
 **Cause.** Nothing more can be trimmed until the next checkpoint is on disk, and the output took the room first.
 
-**Fix.** While an output's disks are full, and for 3 s after, it goes on only slowly, and waits at each checkpoint until that is on disk.
+**Fix.** While an output's disks are full, and for 3 s after, it goes on only slowly, and is trimmed without waiting for a checkpoint.
+
+**Cost.** A run that is stopped just then may have no checkpoint from which its retained output can be audited.
 
 **Test.** `tests/bugs/747_*.py`.
 

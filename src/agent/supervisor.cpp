@@ -132,7 +132,8 @@ void Supervisor::bury(NodeId node, const NodeExit& exit) {
   const Round round = member.control().round;
   spdlog::warn("node {} died in round {}: {}", name, round, exit.message);
   if (exit.cause == NodeExit::Cause::shortage) {
-    const std::string reason = fmt::format("node {} lacks memory or descriptors: {}", name, exit.message);
+    const std::string reason =
+        fmt::format("node {} lacks memory or descriptors in round {}: {}", name, round, exit.message);
     member.process.reset();
     member.wanted = false;                                // Until the next generation.
     if (member.assigned == 1 && round > 0) on_broken(1);  // It did start, so this is no graph that cannot.

@@ -34,8 +34,6 @@ class CutKeeper {
   std::optional<Round> usable(PartId part) const { return parts_[part].usable; }
   // Whether there would be one, if its outputs were saved that far.
   bool would_be_usable(PartId part, const Plan& plan, const std::function<Round(LogId)>& saved) const;
-  // Whether a later cut than the safe one waits for nothing but disks.
-  bool awaits_disks(PartId part) const { return parts_[part].held > parts_[part].safe; }
   // All of them in order, and those of its pins.
   const std::vector<Round>& starts(PartId part) const { return parts_[part].starts; }
   // The one that a rewind goes to: the latest from which it passes all output that is to be computed again.

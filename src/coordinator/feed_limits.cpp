@@ -150,9 +150,8 @@ std::map<LogId, Round> feed_limits(const Plan& plan, const RunSteering& run, con
     const bool gives_way =
         plan.options.retain != kForever && plan.state == RunState::running &&
         std::cmp_greater_equal(std::ranges::count_if(ensemble.members, is_full), ensemble.code.veto());
-    // It goes on slowly as far as the next checkpoint, and waits there until that is on disk.
-    const bool waits = run.cuts().awaits_disks(shape.part[run.graph().log(output).node]);
-    const Round step = waits ? 0 : std::max<Round>(1, kOutputStepBytes / plan.logs[output].frame_bytes);
+    // It does not stop, since the checkpoint may never fit.
+    const Round step = std::max<Round>(1, kOutputStepBytes / plan.logs[output].frame_bytes);
     limits[output] = gives_way ? run.progress().committed(output) + step : kForever;
   }
   return limits;

@@ -93,6 +93,11 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
 
   follow_catch_up(plan, *graph_, reports, progress_, schedule_age);
   shortages_.update(plan, reports, loop_.now());
+  if (plan.computes() && !shortages_.hopeless().empty()) {
+    if (plan.state == RunState::failed) recomputation_.note_failed_replay();
+    plan.enter(RunState::failed);
+    plan.failure = shortages_.hopeless();
+  }
   const std::pair before(plan.state, plan.orders);
   if (plan.computes()) heed_reports(plan, reports);
   if (before.first == RunState::failed && before.second != plan.orders) recomputation_.note_failed_replay();
@@ -433,7 +438,11 @@ bool RunSteering::trim(Plan& plan, const RunReports& reports, const RoundSet& he
       unwanted = std::min(unwanted, head == nullptr ? 0 : head->heard);
       unwanted = std::min(unwanted, round_now(plan, graph_->log(log).node));
     }
-    unwanted = std::min(unwanted, cuts_.needed_from(part));
+    // An output keeps in step with the checkpoints, unless it has filled the disks that the next one needs.
+    const Ensemble& ensemble = plan.logs[log].tail.ensemble;
+    const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
+    if (graph_->is_feed(log) || std::cmp_less(std::ranges::count_if(ensemble.members, is_full), ensemble.code.veto()))
+      unwanted = std::min(unwanted, cuts_.needed_from(part));
     any |= unwanted > plan.logs[log].trimmed;
     plan.logs[log].trim(unwanted, held);
   }

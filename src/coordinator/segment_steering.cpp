@@ -44,7 +44,7 @@ void SegmentSteering::steer(LogId log, Segment& segment) {
 // While a log is being trimmed, its repair leaves a file's worth of a disk free. So such a holder would never finish,
 // nor ever be found short of room.
 bool SegmentSteering::replace_cramped(LogId log, Segment& segment, const Survey& survey) {
-  if (plan_.logs[log].trimmed == 0 || plan_.ended() || survey.is_full()) return false;
+  if (plan_.logs[log].trimmed == 0 || survey.is_full()) return false;
   if (survey.complete.size() < (survey.wants_wholes ? 1 : segment.code.k)) return false;  // What it has may be needed.
   const auto is_cramped = [&](MachineId id) {
     return reports_.free_bytes(id).value_or(kForever) < LogTuning{}.file_bytes;

@@ -13,10 +13,18 @@ constexpr int kMostDoublings = 6;
 
 void Shortages::update(const Plan& plan, const RunReports& reports, Time now) {
   std::erase_if(shunned_until_, [&](const auto& entry) { return now >= entry.second; });
+  hopeless_.clear();
+  if (std::exchange(since_, {plan.orders, plan.cuts}) != since_) lacked_on_.clear();
   bool any_left = false;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
     const bool is_short = report != nullptr && !report->shortage.empty() && report->broken == plan.generation;
+    if (is_short && report->shortage.starts_with("node ")) {
+      std::set<MachineId>& machines = lacked_on_[report->shortage];
+      machines.insert(id);
+      if (machines.size() >= std::clamp<std::size_t>(reports.workers(), 2, 3))
+        hopeless_ = "machine " + plan.machines[id].name + ", like others before it: " + report->shortage;
+    }
     if (is_short && records_[id].last != plan.generation && std::ranges::count(plan.placement, id) > 0) {
       Record& record = records_[id];
       // Another machine's failure may end a generation before this one has said anything.

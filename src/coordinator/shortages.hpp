@@ -3,6 +3,7 @@
 // It keeps its logs, and the nodes of other runs.
 #pragma once
 
+#include <set>
 #include "coordinator/run_reports.hpp"
 
 namespace tidelock {
@@ -11,8 +12,13 @@ class Shortages {
  public:
   void update(const Plan& plan, const RunReports& reports, Time now);
   bool is_shunned(MachineId id) const { return shunned_until_.contains(id); }
+  // As of that update: what a node has lacked in the same round on three machines, or on all. Then it is the stage.
+  const std::string& hopeless() const { return hopeless_; }
 
  private:
+  std::string hopeless_;
+  std::map<std::string, std::set<MachineId>> lacked_on_;
+  std::pair<std::uint64_t, std::vector<Round>> since_;  // The plan's orders and cuts.
   struct Record {
     Generation last = 0;  // That it could not begin,
     int in_a_row = 0;     // and how many before it.

@@ -12,7 +12,7 @@ constexpr std::size_t kFewRuns = 4;
 // Those that have any of these rounds. A damaged disk can leave very many, so nothing here looks at the others.
 auto overlapping(auto& runs, Rounds rounds) {
   const auto first = std::ranges::upper_bound(runs, rounds.first, {}, &Rounds::end);
-  return std::ranges::subrange(first, std::ranges::lower_bound(first, runs.end(), rounds.end, {}, &Rounds::first));
+  return std::span(first, std::ranges::lower_bound(first, runs.end(), rounds.end, {}, &Rounds::first));
 }
 
 }  // namespace
@@ -42,9 +42,10 @@ void RoundSet::remove(Rounds rounds) {
   if (rounds.empty()) return;
   const auto touched = overlapping(runs_, rounds);
   if (touched.empty()) return;
+  const auto first = runs_.begin() + (touched.data() - runs_.data());
   const Rounds before{touched.front().first, rounds.first};
   const Rounds after{rounds.end, touched.back().end};
-  auto place = runs_.erase(touched.begin(), touched.end());
+  auto place = runs_.erase(first, first + std::ssize(touched));
   if (!after.empty()) place = runs_.insert(place, after);
   if (!before.empty()) runs_.insert(place, before);
 }

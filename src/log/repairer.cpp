@@ -102,8 +102,14 @@ void Repairer::step(Key key, Job& job) {
   }
 
   // A run that trims frees room only as long as it can save outputs and checkpoints.
-  const bool trims = host_.access.directory.logs[key.first].trimmed > 0 && !host_.access.directory.ended();
-  if (!job.urgent && trims && host_.disk.free_bytes() < host_.tuning.file_bytes) return rest(job);
+  // One that has ended may be resumed, but half of that room is given to a copy that it would complete.
+  const bool is_trimmed = host_.access.directory.logs[key.first].trimmed > 0;
+  if (!job.urgent && is_trimmed && host_.disk.free_bytes() < host_.tuning.file_bytes) {
+    const Round lacking = replica.durable().missing(duty->kept).count();
+    const bool fits =
+        lacking * replica.format().record_bytes() + host_.tuning.file_bytes / 2 <= host_.disk.free_bytes();
+    if (!fits || !host_.access.directory.ended()) return rest(job);
+  }
   fetch(key, job, *duty, gap);
 }
 

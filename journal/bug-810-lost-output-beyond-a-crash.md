@@ -1,0 +1,11 @@
+# 810: A failed run's lost output was not computed again if it lay beyond the round of the crash
+
+Another part of the graph had got further.
+
+**Cause.** The replay of [700](bug-700-failed-run-never-recomputes.md) took every node as far, so the faulty one crashed again first.
+
+**Fix.** That node stops short of the round in which it crashed.
+
+**Test.** `tests/bugs/810_*.py`.
+
+**Found by** an independent tester, who attacked the fix of 700.
