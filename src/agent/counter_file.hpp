@@ -16,6 +16,12 @@ class CounterFile {
     TL_FIELDS(peaks, processes)
   };
 
+  // The ends have a file of their own, since they change far more often than the peaks, which may be many.
+  struct Ends {
+    std::map<LogId, ShownEnd> by_log;
+    TL_FIELDS(by_log)
+  };
+
   // `on_loaded` runs later, and only if there is a file to read. `on_kept` runs when an order has been carried out.
   CounterFile(Loop& loop, Disk& disk, RunId run, const Task& on_loaded, Task on_kept);
 
@@ -28,12 +34,6 @@ class CounterFile {
   void keep(const ShownCounts& order, const Graph& graph);
 
  private:
-  // The ends have a file of their own, since they change far more often than the peaks, which may be many.
-  struct Ends {
-    std::map<LogId, ShownEnd> by_log;
-    TL_FIELDS(by_log)
-  };
-
   template <class T>
   void load(const std::string& path, std::uint64_t size, T& value, const Task& on_loaded);
   void raise(NodeId node, std::uint32_t processes);

@@ -40,6 +40,7 @@ class FolderSurvey {
     for (LogId log = 0; log < plan.logs.size(); ++log) describe_log(log);
     if (!is_all_checked_)
       problem("its logs are too large for status to read them all back; start the cluster, or `read` them");
+    for (const Machine& machine : plan.machines) add_flagged(dir_ / machine.name);
     check_checkpoints();
   }
 
@@ -154,6 +155,16 @@ class FolderSurvey {
         LinkStatus& link = status_.links.at(graph_->nodes.at(writer).links.at(port));
         link.peak = std::max<decltype(link.peak)>(link.peak, peaks[port]);
       }
+    }
+  }
+
+  // The plan is up to 2 s behind. The count of an epoch that it does not have may be of another history.
+  void add_flagged(const fs::path& machine) {
+    const auto ends = decode_file<CounterFile::Ends>(read_if_possible(machine / CounterFile::ends_path(plan_.run)));
+    if (!ends) return;
+    for (const auto& [log, end] : ends->by_log) {
+      if (log < plan_.logs.size() && plan_.logs[log].has_epoch(end.epoch))
+        status_.logs[log].flagged = std::max(status_.logs[log].flagged, end.flagged);
     }
   }
 
