@@ -31,6 +31,16 @@ void allow_for_longer_retention(const Plan& plan, Account& account) {
   }
 }
 
+// For a pin, or for a longer retention than the other trimmed under. docs/runs.md promises a fork then.
+bool keeps_what_was_trimmed(const Plan& one, const Plan& other) {
+  const auto is_longer = [&](const Retention& each) { return each.rounds > other.trimmed_under; };
+  if (one.pins.empty() && std::ranges::none_of(one.retentions, is_longer)) return false;
+  for (LogId log = 0; log < std::min(one.logs.size(), other.logs.size()); ++log) {
+    if (!other.logs[log].kept({0, kForever}).covers(one.logs[log].kept({0, kForever}))) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Account* Ledger::origin_of(RunId fork) {
@@ -78,8 +88,11 @@ void Ledger::judge_fork(const Plan& fork, const Amnesia& amnesia) {
   check(amnesia.strikes() > 0, "false-alarm", "{} has appeared, and etcd has never been lost", fork.name);
   Account* origin = origin_of(fork.run);
   const bool is_spared = origin != nullptr && origin->has_tombstone && origin->may_outlive_deletion();
-  check(is_spared || (origin != nullptr && !origin->graph()->feeds.empty()), "false-alarm",
-        "{} is a fork of no run that takes input", fork.name);
+  const Plan* left = cluster_.map().find(fork.forked_from);
+  if (left != nullptr && (keeps_what_was_trimmed(fork, *left) || keeps_what_was_trimmed(*left, fork)))
+    forks_over_trims_.insert(fork.run);
+  const bool has_cause = origin != nullptr && (!origin->graph()->feeds.empty() || forks_over_trims_.contains(fork.run));
+  check(is_spared || has_cause, "false-alarm", "{} is a fork of no run that takes input", fork.name);
   origin->has_had_fork = true;
 }
 

@@ -44,6 +44,7 @@ class Ledger {
   std::map<std::uint64_t, Submission> submissions_;
   std::map<RunId, Account> accounts_;  // Of every run that etcd has ever had.
   std::map<DiskId, std::string> owners_;
+  std::set<RunId> forks_over_trims_;
 };
 
 }  // namespace tidelock::sim
