@@ -6,6 +6,6 @@
 
 **Fix.** It reads them (`linux/cluster/last_status`).
 
-**Test.** `tests/bugs/850_stopped_folder_forgets_flagged_rounds.py`.
+**Test.** `tests/bugs/850_stopped_folder_forgets_flagged_rounds.py`, which was seen to fail before.
 
 **Found by** an independent tester of that fix.

@@ -25,6 +25,7 @@ class Ledger {
 
   // The account of the run that it is a version of, if there is one.
   Account* origin_of(RunId fork);
+  bool was_forked_over_a_trim(RunId fork) const { return forks_over_trims_.contains(fork); }
   // The machine that etcd has had it for, at any time.
   std::string owner_of(DiskId disk) const { return owners_.contains(disk) ? owners_.at(disk) : ""; }
 

@@ -116,6 +116,8 @@ bool Reckoning::may_have_rounds_of_its_own(const Status& fork, const Account& or
   // The run could compute those rounds, but until it has, the fork has the only saved copies.
   for (LogId log = origin.graph()->feeds.size(); log < std::min(fork.logs.size(), run.logs.size()); ++log) {
     if (fork.logs[log].committed > run.logs[log].committed) return true;
+    const bool has_earlier = fork.logs[log].trimmed < std::min(fork.logs[log].committed, run.logs[log].trimmed);
+    if (has_earlier && ledger_.was_forked_over_a_trim(fork.run)) return true;
   }
   // Nothing that is pinned is deleted, and the operator may have pinned it in the other history.
   const Plan* plan = cluster_.map().find(origin.run());
