@@ -110,6 +110,9 @@ void Amnesia::on_new_map() {
   if (phase == Phase::recovering) watches_.clear();
   if (phase != Phase::normal || before != Phase::recovering) return;
   const auto has_restarted = [&](const SimMachine& each) {
+    const ClusterMap& map = cluster_.map();
+    if (!each.running() && map.unheard.size() == 1 && map.unheard.contains(map.find_machine(each.computer().name())))
+      return false;  // It is the one that may be waited for.
     return !each.running() || each.agent().id() >= first_process_ever_;
   };
   const auto restarted = std::ranges::count_if(cluster_.machines(), has_restarted);

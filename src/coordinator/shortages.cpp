@@ -14,7 +14,8 @@ constexpr int kMostDoublings = 6;
 void Shortages::update(const Plan& plan, const RunReports& reports, Time now) {
   std::erase_if(shunned_until_, [&](const auto& entry) { return now >= entry.second; });
   hopeless_.clear();
-  if (std::exchange(since_, {plan.orders, plan.cuts}) != since_) lacked_on_.clear();
+  const std::vector<Round> hindmost{plan.cuts.empty() ? 0 : std::ranges::min(plan.cuts)};  // Other parts may move on.
+  if (std::exchange(since_, {plan.orders, hindmost}) != since_) lacked_on_.clear();
   bool any_left = false;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);

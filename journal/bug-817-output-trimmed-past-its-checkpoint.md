@@ -1,0 +1,11 @@
+# 817: A small output was trimmed past the last checkpoint, and the run could not be exported
+
+Its checkpoints did not fit the disks.
+
+**Cause.** [747](bug-747-output-takes-the-checkpoints-room.md) let any output do that while its disks counted as full.
+
+**Fix.** Only one that has a whole file's worth to free does.
+
+**Test.** `tests/bugs/817_*.py`.
+
+**Found by** an independent tester, who attacked the fix of 747.
