@@ -60,10 +60,6 @@ class Recorder:
                             *(f"--{flag}={value}" for flag, value in flags.items() if value)]
         subprocess.run(self._submission, check=True)
 
-    def submit_again(self):
-        """While it is under way. That begins a new schedule."""
-        subprocess.run(self._submission, check=True)
-
     def resume(self):
         """After a stop, which ends the followers."""
         self._await_clients(self.followers.values())

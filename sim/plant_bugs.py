@@ -28,7 +28,7 @@ BUGS = {
     "let one laggard deny a round": (
         "coordinator/seal.cpp", "set_aside) >= code_.veto()", "set_aside) >= 1"),
     "trust an old disk": (
-        "coordinator/seal.cpp", "std::max<std::ptrdiff_t>(old, wiped)", "wiped"),
+        "coordinator/seal.cpp", "std::max<std::ptrdiff_t>(old_disks, wiped)", "std::max<std::ptrdiff_t>(0 * old_disks, wiped)"),
     "trust an empty disk": (
         "coordinator/log_steering.cpp", "now.incarnation == then.incarnation", "true"),
     "skip the copy step": (
@@ -66,7 +66,7 @@ BUGS = {
     "trim too early": (
         "coordinator/run_steering.cpp", "std::min(unwanted, cuts_.needed_from(", "std::max(unwanted, cuts_.needed_from("),
     "rewind to a cut whose output is unsaved": (
-        "coordinator/cut_keeper.cpp", "progress.committed(log) >= round", "true"),
+        "coordinator/cut_keeper.cpp", "saved(log) >= round", "saved(log) + round >= round"),
     "call a cut safe with one copy": (
         "coordinator/cut_keeper.cpp", "&Copy::durable) >= enough_", "&Copy::durable) >= 1"),
     "restore a link's frames one slot late": (

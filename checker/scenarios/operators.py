@@ -111,8 +111,12 @@ def read_plainly(n, log):
 def sealed_output(n):
     """Nothing shows when an output with no feed and no last round has caught up, until the operator says so."""
     n.settle()
-    n.recorder.submit_again()  # Or the schedule would.
-    n.settle()
+    holders = n.holders("out1")
+    for machine in n.workers():  # Or the schedule would, by the clock of an agent that has run since the tail was opened.
+        if machine in holders: continue
+        with n.killed(machine):
+            n.pause(1)
+        n.settle()
     gone, *others = n.rng.sample(n.holders("out1"), MIRRORS)
     with ExitStack() as away:
         gone.signal(signal.SIGSTOP)  # So that it cannot show the end in the moment that it outlives the others.
