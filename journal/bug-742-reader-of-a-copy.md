@@ -10,6 +10,6 @@ for down. One that cannot reach the coordinator waits for a pulse instead (`linu
 **Test.** `tests/bugs/742_reader_of_a_copy_is_served_by_the_original.py`, which was seen to fail without the fix.
 
 **Cost.** Wire version 9. A new client of `--etcd` reads one more key, and asks the coordinator once more before it reads or feeds. It reads from no machine that the present coordinator has never heard,
-and from none at all while there is no coordinator.
+and while there is no coordinator only after 2 s ([852](bug-852-no-reads-with-a-full-etcd.md)).
 
 **Found by** an independent tester of the operator's tools.

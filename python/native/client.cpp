@@ -3,9 +3,12 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "linux/disk/stored_plans.hpp"
+
 namespace tidelock::python {
 namespace {
 constexpr Duration kPausePeriod = 50ms;
+constexpr Duration kTimeForFirstCalls = 60s;
 constexpr Duration kFolderCheckPeriod = 200ms;
 }  // namespace
 
@@ -49,7 +52,12 @@ BackgroundCluster::BackgroundCluster(const LocalCluster::Options& options) {
   thread_ = start_thread("cluster", [this, options] {
     bool is_ready = false;
     try {
-      LocalCluster cluster(loop_, options);
+      // A run that was interrupted goes on at full speed, and would trim what the first calls are about.
+      const auto may_trim = [](const Plan& plan) { return !plan.ended() && plan.options.retain != kForever; };
+      LocalCluster::Options with_hold = options;
+      with_hold.hold_trims = std::ranges::any_of(stored_plans(options.dir), may_trim);
+      LocalCluster cluster(loop_, with_hold);
+      loop_.after(kTimeForFirstCalls, [&] { cluster.let_trim(); });
       cluster.on_ready = [&] { is_ready = true, ready_.set_value(cluster.page_url()); };
       loop_.run();
     } catch (const std::exception& error) {

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 #include "agent/folder_label.hpp"
+#include "cluster/pulse.hpp"
+#include "core/wire.hpp"
 
 namespace tidelock {
 namespace {
@@ -33,6 +35,12 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                 }),
       checkpoint_lane_(network, Lane::checkpoint, self_.incarnation,
                        [this](RunId run, ConnectionPtr connection, const Message& first) {
+                         if (first.type == AskOrphan::kType) {
+                           const bool is_in_term = expect<AskOrphan>(first).term == map().history.now().term;
+                           if (is_in_term && session_ && session_->is_orphaned())
+                             prober_.say_yes(std::move(connection));
+                           return;
+                         }
                          SnapshotServer* server = share_of(run) != nullptr ? share_of(run)->snapshots() : nullptr;
                          if (server != nullptr) server->adopt(std::move(connection), first);
                        }),

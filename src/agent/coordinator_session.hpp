@@ -19,6 +19,8 @@ class CoordinatorSession {
   void on_new_map();
   // The coordinator that this agent has tried to replace because of its silence.
   Incarnation deposed() const { return deposed_; }
+  // Its coordinator has been silent for longer than a failover takes.
+  bool is_orphaned() const { return loop_.now() - heard_at_ > 2s; }
 
   std::function<std::optional<Report>()> make_report;  // Nothing, to be taken for down.
   std::function<void(const Directive&)> on_directive;

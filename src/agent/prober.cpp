@@ -69,6 +69,12 @@ Prober::Prober(Loop& loop, Network& network, const ClusterMap& map, Incarnation 
   });
 }
 
+void Prober::say_yes(ConnectionPtr connection) {
+  auto& caller = callers_.add(std::move(connection));
+  caller.connection->on_message = [this, &caller](const Message&) { callers_.close(caller); };
+  caller.connection->send(0, {}, {});
+}
+
 Prober::~Prober() { network_.serve(Lane::echo, nullptr); }
 
 // A peer that has been set aside because of this machine stays watched, or it would be taken back at once.

@@ -16,6 +16,7 @@ class Prober {
   void follow_map(const RunGraphs& graphs, MachineId self);
   void also_watch(MachineId peer);
   std::vector<Incarnation> unreachable() const;
+  void say_yes(ConnectionPtr connection);  // Once, as to a ping.
 
  private:
   struct Peer {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 #include "cluster/grace.hpp"
+#include "cluster/pulse.hpp"
 #include "coordinator/describe.hpp"
 #include "coordinator/pins.hpp"
 #include "core/wire.hpp"
@@ -59,9 +60,7 @@ void Coordinator::receive(Session& session, const Message& message) {
   if (!request.only_reads() && !session.connection->may_write()) return send(*session.connection, Answer{kReadOnlyKey});
   // With no run, it asks for a pulse, which a coordinator that is alone does not give by itself.
   if (request.verb == Verb::plan && request.run == 0 && has_recorded_roll_ && session.connection->may_write())
-    store_.put(kPulseKey, pulse_value(), kAnyRevision, life_.guard([this](PutResult result, Revision revision) {
-      if (result == PutResult::ok) last_pulse_ = revision;
-    }));
+    write_pulse([] {});
   if (request.verb == Verb::plan) return send(*session.connection, plan_for(request));
   session.request.emplace(loop_, state_, request).on_news = [this] { step_soon(); };
   if (request.verb != Verb::status) step_soon();  // For that, the next step is soon enough, and serves all who ask.
@@ -347,21 +346,23 @@ bool Coordinator::has_heard(const Machine& machine) const {
 }
 
 // One that is alone marks nobody as down.
-Buffer Coordinator::pulse_value() const {
+void Coordinator::write_pulse(Task done) {
   const auto is_true = [&](const Machine& machine) { return !machine.up || has_heard(machine); };
-  return Buffer(std::string(!has_recorded_roll_                            ? ""
-                            : std::ranges::all_of(map().machines, is_true) ? kFullPulse
-                                                                           : "-"));
+  std::string value = std::ranges::all_of(map().machines, is_true) ? kFullPulse : "-";
+  if (!has_recorded_roll_) value = kPulseBeforeRoll;
+  const std::int64_t stamp = pulse_stamp(self_, loop_.now());
+  store_.put(kPulseKey, Buffer(value + std::to_string(stamp)), kAnyRevision,
+             life_.guard([this, stamp, done = std::move(done)](PutResult result, Revision) {
+               if (result == PutResult::ok) last_pulse_ = stamp;
+               done();
+             }));
 }
 
 void Coordinator::pulse() {
   if (store_calls_ > 0) return;
   if (!state_.detector.gives_way() || map().machines.size() < 2 || loop_.now() - began_at_ < 1s) {
     ++store_calls_;
-    store_.put(kPulseKey, pulse_value(), kAnyRevision, life_.guard([this](PutResult result, Revision revision) {
-      --store_calls_;
-      if (result == PutResult::ok) last_pulse_ = revision;
-    }));
+    write_pulse([this] { --store_calls_; });
   }
   const Report* own = state_.detector.last_words(map().coordinator.name);
   const auto has_trunks = [](const auto& run) { return !run.second.trunks.empty(); };

@@ -54,7 +54,7 @@ class Coordinator {
   void propose(Proposal next);
   bool has_store() const;
   void pulse();
-  Buffer pulse_value() const;
+  void write_pulse(Task done);
   bool has_heard(const Machine& machine) const;
 
   Loop& loop_;
@@ -76,7 +76,7 @@ class Coordinator {
   Time refresh_at_{};
   Time rests_until_ = -kNever;
   bool has_recorded_roll_ = false;  // etcd shows as up only machines that it has heard. Its pulse is empty until then.
-  Revision last_pulse_ = kAbsent;
+  std::int64_t last_pulse_ = 0;     // Its stamp.
   std::function<bool()> holds_trims_;  // Until it first says no.
   Ticker steps_;
   Ticker pulses_;

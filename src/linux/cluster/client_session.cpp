@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/pulse.hpp"
 #include "coordinator/run_requests.hpp"
 #include "core/codec.hpp"
 #include "graph/catalog.hpp"
@@ -87,7 +88,7 @@ void ClientSession::await_pulse(Duration timeout, const std::function<bool()>& m
     store_.get(kPulseKey, kAbsent, life.guard([&](const std::optional<Stored>& pulse) {
       if (pulse && !first) first = pulse->revision;
       is_written_to = pulse && pulse->revision != first;
-      has_seen_pulse_ = is_written_to && !pulse->value.empty();
+      has_seen_pulse_ = is_written_to && !pulse->value.empty() && pulse->value.text()[0] != kPulseBeforeRoll;
       answered = true;
     }));
     run_until([&] { return answered; });

@@ -1,10 +1,17 @@
 #include "linux/cluster/copy_check.hpp"
 
+#include <spdlog/spdlog.h>
+
+#include "cluster/pulse.hpp"
+#include "core/wire.hpp"
+
 namespace tidelock {
 namespace {
 constexpr Duration kPeriod = 50ms;
 constexpr Duration kAnswerPatience = 300ms;
 constexpr Duration kLongestPause = 1s;
+constexpr Duration kOrphanPatience = 1500ms;
+constexpr int kAsksBeforeWarning = 10;
 }  // namespace
 
 CopyCheck::CopyCheck(ClusterView& view)
@@ -13,6 +20,7 @@ CopyCheck::CopyCheck(ClusterView& view)
         if (std::ranges::none_of(view_.cluster().machines, matters)) return asking_.reset();
         ask_coordinator();
         watch_pulse();
+        ask_orphans();
       }) {
   for (const Machine& machine : view.cluster().machines) doubted_.insert(machine.incarnation);
   view.doubt(doubted_);
@@ -22,7 +30,8 @@ CopyCheck::CopyCheck(ClusterView& view)
 void CopyCheck::has_pulse_of(const Answer& answer, Store& store, std::function<void(std::optional<bool>)> done) {
   store.get(kPulseKey, kAbsent, [last = answer.pulse, done = std::move(done)](const std::optional<Stored>& pulse) {
     // If it is absent, it has been deleted. No copy lacks it.
-    done(pulse ? std::optional(pulse->revision == kAbsent || pulse->revision >= last) : std::nullopt);
+    done(pulse ? std::optional(pulse->revision == kAbsent || last == 0 || is_pulse_since(pulse->value, last))
+               : std::nullopt);
   });
 }
 
@@ -61,9 +70,31 @@ void CopyCheck::watch_pulse() {
   view_.store().get(kPulseKey, kAbsent, life_.guard([this](const std::optional<Stored>& pulse) {
     is_watching_ = false;
     if (!pulse) return;
-    if (pulse_ && pulse_ != pulse->revision && pulse->value.text() == kFullPulse) pulsed_at_ = view_.loop().now();
+    if (pulse_ && pulse_ != pulse->revision && pulse->value.text().starts_with(kFullPulse))
+      pulsed_at_ = view_.loop().now();
     pulse_ = pulse->revision;
   }));
+}
+
+// If etcd takes no writes, a coordinator that dies has no successor. The agents of a cluster that has one say nothing.
+void CopyCheck::ask_orphans() {
+  if (view_.loop().now() < std::max(ask_orphans_at_, answered_at_ + kLongestPause)) return;
+  ask_orphans_at_ = view_.loop().now() + kLongestPause;
+  if (!has_heard_ && ++times_asked_ == kAsksBeforeWarning)
+    spdlog::warn("no agent is known to work for this etcd; waiting for one");
+  std::erase_if(orphans_, [&](const auto& each) { return view_.loop().now() - each.second.first > kOrphanPatience; });
+  for (const Machine& machine : view_.cluster().machines) {
+    if (!machine.up || !doubted_.contains(machine.incarnation) || orphans_.contains(machine.incarnation)) continue;
+    ConnectionPtr connection = view_.network().dial(machine.address, Lane::checkpoint);
+    connection->on_close = [](const std::string&) {};
+    connection->on_message = [this, orphan = machine.incarnation](const Message&) {
+      has_heard_ = true;
+      doubted_.erase(orphan);
+      view_.doubt(doubted_);
+    };
+    send(*connection, AskOrphan{0, machine.incarnation, view_.cluster().history.now().term});
+    orphans_[machine.incarnation] = {view_.loop().now(), std::move(connection)};
+  }
 }
 
 void CopyCheck::believe_all_but(const std::vector<Incarnation>& unheard) {

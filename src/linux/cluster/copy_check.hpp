@@ -19,6 +19,7 @@ class CopyCheck {
  private:
   void ask_coordinator();
   void watch_pulse();
+  void ask_orphans();
   void believe_all_but(const std::vector<Incarnation>& unheard);
 
   ClusterView& view_;
@@ -31,6 +32,9 @@ class CopyCheck {
   bool is_watching_ = false;
   std::optional<Revision> pulse_;
   std::optional<Time> pulsed_at_;
+  Time ask_orphans_at_{};
+  int times_asked_ = 0;
+  std::map<Incarnation, std::pair<Time, ConnectionPtr>> orphans_;  // Who is being asked, and since when.
   Ticker ticker_;
   Lifetime life_;
 };
