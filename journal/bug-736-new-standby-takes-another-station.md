@@ -4,10 +4,10 @@
 
 **Cause.** Each receiver chose its stream alone.
 
-**Fix.** A feed's receivers [tell each other](bug-369-lone-packet-at-the-head.md) which they follow. One that has yet to choose takes that, and one that has chosen another, later, fails and is started again. A standby is cold until it has been told, or for 1.5 s.
+**Fix.** A feed's receivers [tell each other](bug-369-lone-packet-at-the-head.md) which station has been logged. One that has yet to choose keeps to that, and one that has taken another fails and is started again. A standby is cold until it has been told, or for 1.5 s.
 
 **Test.** `tests/bugs/736_*.py`.
 
-**Cost.** A standby must see the same sender's address as the head. To turn to another digitiser, change the command: one receiver that is started again keeps to the other's stream.
+**Cost.** To turn to another station, change the command: a receiver that is merely started again keeps to the last. Senders that give one station are [not told apart](bug-831-standby-sees-another-address.md) without `--sender`.
 
 **Found by** an independent tester of the clients and connectors.

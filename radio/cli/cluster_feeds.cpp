@@ -60,7 +60,7 @@ void ClusterFeeds::ask() {
 void ClusterFeeds::report(const Status& status) {
   radio::Progress progress = {.now = session_.loop().now(), .filtered = kForever, .rounds = status.options.rounds};
   for (const LogStatus& log : status.logs) {
-    if (log.is_feed) progress.acked[log.name] = log.committed;
+    if (log.is_feed) progress.acked[log.name] = log.committed, progress.flagged[log.name] = log.flagged;
     if (log.source_catches_up) progress.catching_up.insert(log.name);
     if (log.awaits_graph) progress.held_back.insert(log.name);
   }

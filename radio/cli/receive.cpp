@@ -8,6 +8,7 @@
 #include "linux/cluster/last_status.hpp"
 #include "linux/host/source_environment.hpp"
 #include "radio/cli/intake.hpp"
+#include "radio/correlator/correlator.hpp"
 #include "radio/packets/forwarder.hpp"
 
 namespace tidelock::cli {
@@ -134,7 +135,8 @@ int receive(const Options& options) {
     const double age_s = to_seconds(session.loop().unix_time()) - static_cast<double>(*stream.start);
     if (age_s > 0) receiver->sequencer().set_origin(session.loop().now() - from_seconds(age_s));
   });
-  radio::Forwarder forwarder(session.view(), log, *receiver);
+  const bool is_attended = radio::Correlator::is_in(graph) && radio::Correlator::in(graph).flag_silent_s > 0;
+  radio::Forwarder forwarder(session.view(), log, *receiver, is_attended);
   Progress progress(options.json, intake, receiver->backlog(), forwarder);
   std::optional<Ticker> teller;
   if (SourceEnvironment::of_this_process() != nullptr)

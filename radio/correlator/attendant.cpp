@@ -1,6 +1,7 @@
 #include "radio/correlator/attendant.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidelock::radio {
 
@@ -21,6 +22,9 @@ void Attendant::observe(Progress progress) {
     if (acked == progress_.acked.end()) continue;
     Antenna& antenna = antennas_.try_emplace(input.name, Antenna{.acked = acked->second}).first->second;
     if (progress_.catching_up.contains(input.name)) antenna.heard_at = progress_.now;
+    if (acked->second > antenna.acked) antenna.was_flagged = acked->second <= antenna.flag_up_to;
+    const Round flagged = progress_.flagged[input.name];
+    antenna.was_flagged |= std::exchange(antenna.flagged, flagged) < flagged;
     if (acked->second <= antenna.acked) continue;
     antenna.acked = acked->second;
     antenna.silent_since.reset();
@@ -67,7 +71,7 @@ bool Attendant::array_is_heard() const {
 // Those that were being flagged before this attendant began, or before it lost touch with their logs.
 void Attendant::find_the_dead() {
   for (auto& [name, antenna] : antennas_) {
-    if (antenna.stand_in || antenna.last_flags || antenna.acked == 0) continue;
+    if (antenna.stand_in || antenna.last_flags || !antenna.was_flagged || antenna.acked == 0) continue;
     if (progress_.now < antenna.heard_at + limit_ / 2) continue;
     antenna.last_flags = open_(name, antenna.acked - 1);
     push_flags(*antenna.last_flags, antenna.acked, correlator_);

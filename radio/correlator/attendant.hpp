@@ -31,9 +31,11 @@ class Attendant {
  private:
   struct Antenna {
     Round acked = 0;
-    Time heard_at = -kNever;  // When its own sender last added to its log.
-    Time answered_at{};       // When its log last answered the probe, or acknowledged flags.
-    Time due_at{};            // The next probe, or the next flags.
+    Round flagged = 0;
+    bool was_flagged = false;  // What was last added to its log may have been an attendant's.
+    Time heard_at = -kNever;   // When its own sender last added to its log.
+    Time answered_at{};        // When its log last answered the probe, or acknowledged flags.
+    Time due_at{};             // The next probe, or the next flags.
     std::optional<Time> silent_since;
     std::unique_ptr<FeedWriter> probe;
     std::unique_ptr<FeedWriter> stand_in;

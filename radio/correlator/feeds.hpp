@@ -25,11 +25,12 @@ using Say = std::function<void(const std::string&)>;
 
 struct Progress {
   Time now{};
-  std::map<std::string, Round> acked;  // By feed.
-  Round filtered = 0;                  // By the slowest filter bank. It sets the pace if no antenna is a feed.
-  std::set<std::string> held_back;     // Feeds whose sources the cluster reads no further, until the graph goes on.
-  std::set<std::string> catching_up;   // Feeds whose sources are printing rounds that the log has.
-  Round rounds = kForever;             // At which the run ends.
+  std::map<std::string, Round> acked;    // By feed.
+  Round filtered = 0;                    // By the slowest filter bank. It sets the pace if no antenna is a feed.
+  std::set<std::string> held_back;       // Feeds whose sources the cluster reads no further, until the graph goes on.
+  std::set<std::string> catching_up;     // Feeds whose sources are printing rounds that the log has.
+  Round rounds = kForever;               // At which the run ends.
+  std::map<std::string, Round> flagged;  // By feed: how many rounds are flags for want of samples.
 };
 
 // These push as far as there is room, and no further than `end`.

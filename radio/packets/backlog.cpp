@@ -60,6 +60,7 @@ Buffer Backlog::frames(Round first, Round count) const {
 
 RoundSet Backlog::flagged(Rounds rounds) const {
   RoundSet flagged;
+  if (rounds.empty()) return flagged;
   const RoundSet bytes = lacking(rounds);
   for (const Rounds gap : bytes.runs())
     flagged.add({rounds.first + gap.first / round_bytes_, rounds.first + divide_up(gap.end, round_bytes_)});

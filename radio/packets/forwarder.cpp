@@ -13,6 +13,7 @@ constexpr Duration kStorePatience = 1s;
 constexpr Duration kLeastSilence = 400ms;
 constexpr Duration kMostSilence = 2s;
 constexpr Duration kHoldingPeriod = 300ms;
+constexpr int kLooksAtFlags = 8;      // In a row, since a digitiser sends flags too.
 constexpr Round kRoundsForASign = 4;  // So that the stream gains on the log, however long a round is.
 
 bool is_all_flags(ByteView frame) {
@@ -29,9 +30,10 @@ void EndFinder::find(std::function<void(Round)> done) {
   });
 }
 
-Forwarder::Forwarder(ClusterView& view, LogId log, Receiver& receiver)
+Forwarder::Forwarder(ClusterView& view, LogId log, Receiver& receiver, bool is_attended)
     : view_(view),
       log_(log),
+      is_attended_(is_attended),
       backlog_(receiver.backlog()),
       acked_(backlog_.ready()),
       heard_end_(backlog_.end()),
@@ -47,6 +49,8 @@ void Forwarder::open() {
   client_.emplace(view_, log_, acked_);
   client_->on_acked = [this](const Acked& acked) {
     notice_ = acked.notice;
+    if (const Rounds fresh{acked_, std::min(acked.end, backlog_.ready())}; !backlog_.flagged(fresh).covers(fresh))
+      mender_.note_logged();
     note_acked(acked.end);
   };
   client_->on_refused = [this](const Refused& refused) {
@@ -177,12 +181,13 @@ void Forwarder::catch_up() {
       open();
     }
     if (const auto outage = next_outage(); outage && outage->first <= end) consider_flagging(*outage, end, still);
+    if (end <= backlog_.ready()) flags_seen_ = 0;
     if (is_behind_log()) show_life(end);
   });
 }
 
 bool Forwarder::is_behind_log() const {
-  return acked_ > backlog_.ready() && view_.loop().now() - heard_at_ < kLeastSilence &&
+  return is_attended_ && acked_ > backlog_.ready() && view_.loop().now() - heard_at_ < kLeastSilence &&
          backlog_.ready() >= showed_life_at_ + kRoundsForASign;
 }
 
@@ -193,7 +198,9 @@ void Forwarder::show_life(Round log_end) {
   showed_life_at_ = backlog_.ready();
   reader_.note_committed(log_end);
   reader_.read({log_end - 1, log_end}, [this, log_end](const Frames& last) {
-    if (last.end() != log_end || !is_all_flags(last.at(log_end - 1)) || lacks_end_ || client_->stands_by()) return;
+    if (last.end() != log_end) return;
+    flags_seen_ = is_all_flags(last.at(log_end - 1)) ? flags_seen_ + 1 : 0;
+    if (flags_seen_ < kLooksAtFlags || lacks_end_ || client_->stands_by()) return;
     if (client_->end() != log_end || client_->room() == 0 || backlog_.ready() >= log_end) return;
     client_->flag(RoundSet().missing({log_end, log_end + 1}));
     client_->push(Buffer(std::string(backlog_.round_bytes(), static_cast<char>(kFlagByte))));

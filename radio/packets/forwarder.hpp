@@ -33,7 +33,7 @@ class EndFinder {
 class Forwarder {
  public:
   // Throws BadInput, from the loop, if the log can never take what it has.
-  Forwarder(ClusterView& view, LogId log, Receiver& receiver);
+  Forwarder(ClusterView& view, LogId log, Receiver& receiver, bool is_attended);
 
   Round acked() const { return acked_; }
   std::uint64_t conflicts() const { return conflicts_; }
@@ -65,6 +65,7 @@ class Forwarder {
 
   ClusterView& view_;
   LogId log_;
+  bool is_attended_;  // An attendant flags this antenna while it is silent.
   Backlog& backlog_;
   Round acked_;
   Position heard_end_;
@@ -89,6 +90,7 @@ class Forwarder {
   Duration answered_after_{};
   Time grew_at_{};
   Round found_ = 0;
+  int flags_seen_ = 0;
   Round showed_life_at_ = 0;
   Round conceded_ = 0;  // No other writer has samples for the outages below this.
   std::uint64_t conflicts_ = 0;

@@ -13,13 +13,9 @@ constexpr Duration kIntroduction = 1500ms;
 
 struct Stream {
   std::string command;
-  std::vector<std::uint8_t> sender;
   std::uint64_t station = 0;
-  Position size = 0;
-  std::uint64_t bytes_per_s = 0;
-  std::int64_t age_ms = 0;
-  TL_FIELDS(command, sender, station, size, bytes_per_s, age_ms)
-  void check() const { well_formed(sender.size() == sizeof(IpAddress) && size > 0, "no stream"); }
+  std::uint32_t age_s = 0;
+  TL_FIELDS(command, station, age_s)
 };
 
 }  // namespace
@@ -43,21 +39,22 @@ void Mender::compare_streams(const Buffer& stream) {
   if (stream.empty()) return;
   const auto other = decode<Stream>(stream);
   if (other.command != command_) return;
-  const Signature signature{IpAddress::of(std::as_bytes(std::span(other.sender))), other.station, other.size,
-                            other.bytes_per_s};
-  sequencer_.follow(signature);
-  const auto own = sequencer_.followed();
-  is_astray_ |= own && own->first != signature && (view_.loop().now() - own->second + kRepeat) / 1ms < other.age_ms;
+  const Time since = view_.loop().now() - other.age_s * 1s;
+  if (logged_ && (logged_->station == other.station || logged_->since <= since)) return;
+  logged_ = {other.station, since};
+  sequencer_.keep_to(other.station);
+  is_astray_ |= sequencer_.station().value_or(other.station) != other.station;
+}
+
+void Mender::note_logged() {
+  if (const auto station = sequencer_.station(); station && !logged_) logged_ = {*station, view_.loop().now()};
 }
 
 Mend Mender::message_of(RoundSet rounds) const {
   Mend mend{.run = view_.plan().run, .log = log_, .standby = standby_, .rounds = std::move(rounds), .to = dialled_};
-  if (const auto followed = sequencer_.followed()) {
-    const auto& [signature, since] = *followed;
-    Stream stream{
-        command_, {}, signature.station, signature.size, signature.bytes_per_s, (view_.loop().now() - since) / 1ms};
-    for (const std::byte byte : signature.sender.bytes) stream.sender.push_back(std::to_integer<std::uint8_t>(byte));
-    mend.stream = encode(stream);
+  if (logged_) {
+    const auto age_s = static_cast<std::uint32_t>((view_.loop().now() - logged_->since) / 1s);
+    mend.stream = encode(Stream{command_, logged_->station, age_s});
   }
   return mend;
 }
@@ -84,8 +81,7 @@ void Mender::keep_connected() {
 }
 
 void Mender::tick() {
-  if (is_astray_)
-    throw Failure("it hears another sender or station than the feed's other receiver; give --sender or --station");
+  if (is_astray_) throw Failure("it has taken another station than the one that the feed has");
   keep_connected();
   const Rounds logged{0, backlog_.first_kept()};
   for (RoundSet* rounds : {&gaps_, &fresh_, &asked_}) rounds->remove(logged);

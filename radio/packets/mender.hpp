@@ -12,14 +12,21 @@ class Mender {
  public:
   Mender(ClusterView& view, LogId log, Receiver& receiver);
 
-  // Throws Failure if it has taken another stream than one that was there before it.
+  // Throws Failure if it has taken another station than the feed has.
   void tick();
   bool has_compared_streams() const;  // Or has found nobody to do so with.
+  void note_logged();                 // Samples of its own have been acknowledged.
   void ask(Rounds gap);
   // It is filled, or all who stand by have given what they have of it.
   bool is_settled(Rounds gap) const;
 
  private:
+  // The station that the feed has, by its own knowledge or another's. Not its address, which may differ by path.
+  struct Logged {
+    std::uint64_t station = 0;
+    Time since{};
+  };
+
   void keep_connected();
   void answer();
   void compare_streams(const Buffer& stream);
@@ -32,6 +39,7 @@ class Mender {
   Backlog& backlog_;
   std::string command_;  // That started it. Another may well be meant for another stream.
   Time began_at_;
+  std::optional<Logged> logged_;
   bool has_heard_ = false;
   bool is_astray_ = false;
   ConnectionPtr connection_;

@@ -136,22 +136,13 @@ bool Sequencer::is_stray(const Samples& samples) const {
   });
 }
 
-std::optional<std::pair<Signature, Time>> Sequencer::followed() const {
-  return followed_since_ ? std::optional(std::pair(*signature_, *followed_since_)) : std::nullopt;
-}
-
-void Sequencer::follow(const Signature& signature) {
-  take_rate(signature);
-  if (!signature_) signature_ = signature;
-}
-
 void Sequencer::add(Samples samples, Time arrival) {
   advance(arrival);
   if (done()) return;
   take_rate(samples.signature);
   if (!has_flowed_ && samples.wrap > 0) unwrap(samples, arrival);
   const double from_next_s = static_cast<double>(samples.position - backlog_.end()) / options_.bytes_per_s;
-  if (samples.end() <= first_ && !followed_since_) {
+  if (samples.end() <= first_ && !signature_) {
     tally_.leave_out(&Tally::before, fmt::format("it is {:.3f} s before round {}", -from_next_s, backlog_.ready()));
   } else if (is_foreign(samples)) {
     tally_.leave_out(&Tally::foreign, kOfAnotherStream);
@@ -263,7 +254,7 @@ void Sequencer::release(const Samples& samples, Time arrival) {
   if (gap <= 0) note_fix(samples, arrival);  // A lone packet after a gap may be an old one, sent again.
   latest_ = std::max(latest_, arrival);
   take_rate(samples.signature);
-  if (!samples.values.empty()) signature_ = samples.signature, followed_since_ = followed_since_.value_or(arrival);
+  if (!samples.values.empty()) signature_ = samples.signature;
 
   backlog_.flag_up_to(backlog_.end() + gap);
   if (done()) return;

@@ -35,10 +35,14 @@ class Sequencer {
   void expect(Position position, Time time) { expected_.push_back({position, time}); }
   // Position 0 was sampled then, by UTC. Packets that agree with that have not jumped, however late the others were.
   void set_origin(Time time) { utc_ = {0, time}; }
-  // The stream that it has taken samples of, and since when.
-  std::optional<std::pair<Signature, Time>> followed() const;
-  // Another receiver follows that stream. Unless it has chosen already, it takes no other.
-  void follow(const Signature& signature);
+  // Of the samples that it has taken.
+  std::optional<std::uint64_t> station() const {
+    return signature_ ? std::optional(signature_->station) : std::nullopt;
+  }
+  void keep_to(std::uint64_t station) {
+    station_ = station;
+    std::erase_if(candidates_, [&](const Candidate& each) { return each.signature.station != station; });
+  }
   void add(Samples samples, Time arrival);
   // No packet that arrived before `now` is still to be added.
   void advance(Time now);
@@ -77,7 +81,9 @@ class Sequencer {
   bool has_jumped(const Samples& samples, Time arrival);
   std::string why_early(const Samples& samples) const;
   void note_fix(const Samples& samples, Time arrival);
-  bool is_foreign(const Samples& samples) const { return signature_ && samples.signature != *signature_; }
+  bool is_foreign(const Samples& samples) const {
+    return (signature_ && samples.signature != *signature_) || (station_ && samples.signature.station != *station_);
+  }
   double seconds_ahead(const Samples& samples, Time now) const;
   bool is_far(const Samples& samples) const;
   bool is_witnessed() const;
@@ -103,7 +109,7 @@ class Sequencer {
   std::vector<Fix> expected_;
   std::optional<Fix> refused_;          // The latest packet whose stamp had jumped.
   std::optional<Signature> signature_;  // Of the first samples that were taken.
-  std::optional<Time> followed_since_;
+  std::optional<std::uint64_t> station_;
   std::map<Position, Samples> doubted_;  // Refused for a jump, which may yet prove true.
   std::size_t doubted_bytes_ = 0;
   std::vector<Candidate> candidates_;

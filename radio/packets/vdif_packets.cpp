@@ -8,6 +8,7 @@ namespace tidelock::radio {
 namespace {
 
 constexpr std::size_t kSerialBytes = 8;
+constexpr std::size_t kMostStreams = 1024;
 
 // Empty unless a header in one of the two places gives the right length.
 ByteView frame_in(ByteView payload) {
@@ -41,8 +42,11 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
       header.position(*options_.start, options_.sample_rate),
       {datagram.sender, format.station, static_cast<Position>(format.values()), options_.sample_rate * format.parts}};
   if (header.invalid) return samples;
+  if (clipping_.size() > kMostStreams) clipping_.clear();
+  Clipping& clipping = clipping_[{datagram.sender, format.station}];
   samples.values = Buffer::build(format.values(), [&](std::span<std::byte> values) {
-    if (!decoder_.decode(format, frame.subspan(format.header_bytes), values)) tally.saturated += values.size();
+    if (!decoder_.decode(format, frame.subspan(format.header_bytes), values, clipping))
+      tally.saturated += values.size();
   });
   return samples;
 }

@@ -1,6 +1,8 @@
 // VDIF over UDP: a frame in each packet, perhaps after the eight bytes of serial number that VTP adds.
 #pragma once
 
+#include <map>
+
 #include "radio/packets/datagram.hpp"
 #include "radio/vdif/vdif_converter.hpp"
 
@@ -15,6 +17,7 @@ class VdifDepacketiser final : public Depacketiser {
  private:
   VdifOptions options_;
   VdifDecoder decoder_;
+  std::map<std::pair<IpAddress, std::uint64_t>, Clipping> clipping_;  // By sender and station.
 };
 
 // What a digitiser of 8 bits would send for these bytes of a feed. `first` is the header of its first frame.

@@ -51,9 +51,9 @@ class Labeller : public Stage {
       state(label_, summing_, settled_at_);
     } else {
       // A graph from before `settling` has checkpoints with no room for it, but the label's round is spare.
-      label_.round = settled_at_ | kMark;
+      if (settled_at_ != 0 && settled_at_ != kUnknown) label_.round = settled_at_ | kMark;
       state(label_, summing_);
-      settled_at_ = label_.round == kUnknown ? kUnknown : (label_.round & kMark) != 0 ? label_.round & ~kMark : 0;
+      settled_at_ = label_.round < lag_ ? kUnknown : (label_.round & kMark) != 0 ? label_.round & ~kMark : 0;
     }
     schedule_.state(state);
   }

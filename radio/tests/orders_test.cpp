@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <cstring>
 #include <random>
 
 #include "graph/graph_file.hpp"
@@ -9,6 +10,7 @@
 #include "graph/stage_state.hpp"
 #include "radio/correlator/design.hpp"
 #include "radio/correlator/earlier_orders.hpp"
+#include "radio/stages/radio.hpp"
 
 namespace tidelock::radio {
 namespace {
@@ -113,6 +115,9 @@ TEST_F(EarlierOrders, TheLabelOfAnOlderGraphGoesOnFromACheckpointThatLacksWhenIt
   const std::size_t older_bytes = save_state(*make()).size() - sizeof(Round);
   source_.nodes[label_].params["settling"] = std::int64_t{1};
   EXPECT_EQ(save_state(*make()).size(), older_bytes);
+  const Buffer state = save_state(*make());
+  const Label label{.design = design_of(setup_of(source_, label_))};
+  EXPECT_NE(memmem(state.data(), state.size(), &label, offsetof(Label, scan)), nullptr);
   EXPECT_TRUE(restore_state(*make(), save_state(*make()).view()));
 }
 

@@ -119,7 +119,7 @@ void VdifConverter::take(const VdifHeader& header, ByteView payload) {
   if (const std::string problem = misfit(header); !problem.empty()) refuse(problem);
   ++counts_.frames;
   std::vector<std::byte> values(header.format.values());
-  if (!decoder_.decode(header.format, payload, values)) ++counts_.clipped;
+  if (!decoder_.decode(header.format, payload, values, clipping_)) ++counts_.clipped;
   hold(position_of(header), std::move(values));
 }
 

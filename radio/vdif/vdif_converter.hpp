@@ -76,6 +76,7 @@ class VdifConverter {
 
   VdifOptions options_;
   VdifDecoder decoder_;
+  Clipping clipping_;
   Sink sink_;
   std::vector<std::byte> unparsed_;
   std::uint64_t offset_ = 0;  // Of the frame being parsed.

@@ -62,22 +62,22 @@ void VdifDecoder::expand(ByteView payload, std::byte* values) const {
 // The filter bank knows a clipped value by its being 127, which the outermost of 16 codes are not. Noise at the usual
 // level has those once in 50 to 100 values. The margin is for chance. A frame that has few values of this channel
 // cannot be judged alone, so those before it are counted too.
-bool VdifDecoder::is_overloaded(std::span<const std::byte> values) {
+bool VdifDecoder::is_overloaded(std::span<const std::byte> values, Clipping& recent) const {
   const auto lowest = static_cast<std::byte>(level_of(0, bits_, choice_.symmetric));
   const auto highest = static_cast<std::byte>(level_of(15, bits_, choice_.symmetric));
   std::uint32_t outermost = 0;
   for (const std::byte value : values) outermost += static_cast<std::uint32_t>(value == lowest || value == highest);
-  recent_.emplace_back(values.size(), outermost);
-  recent_values_ += values.size();
-  recent_outermost_ += outermost;
-  for (; recent_values_ - recent_.front().first >= kLeastJudged; recent_.pop_front()) {
-    recent_values_ -= recent_.front().first;
-    recent_outermost_ -= recent_.front().second;
+  recent.frames.emplace_back(values.size(), outermost);
+  recent.values += values.size();
+  recent.outermost += outermost;
+  for (; recent.values - recent.frames.front().first >= kLeastJudged; recent.frames.pop_front()) {
+    recent.values -= recent.frames.front().first;
+    recent.outermost -= recent.frames.front().second;
   }
-  return are_too_many(outermost, values.size()) || are_too_many(recent_outermost_, recent_values_);
+  return are_too_many(outermost, values.size()) || are_too_many(recent.outermost, recent.values);
 }
 
-bool VdifDecoder::decode(const VdifFormat& format, ByteView payload, std::span<std::byte> values) {
+bool VdifDecoder::decode(const VdifFormat& format, ByteView payload, std::span<std::byte> values, Clipping& recent) {
   TL_ASSERT(values.size() == format.values() && payload.size() * 8 == format.samples() * format.step_bits());
   if (format.bits != bits_) tabulate(format.bits);
   switch (format.channels == 1 ? bits_ : 0) {
@@ -93,7 +93,7 @@ bool VdifDecoder::decode(const VdifFormat& format, ByteView payload, std::span<s
         }
       }
   }
-  if (bits_ == 4 && is_overloaded(values)) return std::ranges::fill(values, kFlagByte), false;
+  if (bits_ == 4 && is_overloaded(values, recent)) return std::ranges::fill(values, kFlagByte), false;
   if (bits_ != 4 || summed_ > kMostSummed) return true;
   for (const std::byte value : values) sum_ += static_cast<std::int8_t>(value);
   summed_ += std::ssize(values);

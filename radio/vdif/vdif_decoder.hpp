@@ -21,6 +21,13 @@ struct VdifChoice {
   std::optional<bool> real;      // What the samples must be.
 };
 
+// Of one stream's last frames.
+struct Clipping {
+  std::deque<std::pair<std::size_t, std::size_t>> frames;  // The values of each, and the outermost of them.
+  std::size_t values = 0;
+  std::size_t outermost = 0;
+};
+
 class VdifDecoder {
  public:
   explicit VdifDecoder(const VdifChoice& choice) : choice_(choice) {}
@@ -28,24 +35,21 @@ class VdifDecoder {
   // Why a format that has no flaw is not what was chosen, or nothing.
   std::string misfit(const VdifFormat& format) const;
   // False if the digitiser has clipped so many that all are flagged instead.
-  [[nodiscard]] bool decode(const VdifFormat& format, ByteView payload, std::span<std::byte> values);
+  [[nodiscard]] bool decode(const VdifFormat& format, ByteView payload, std::span<std::byte> values, Clipping& recent);
   // What to change, if the samples so far say that `symmetric` is wrong.
   std::string advice() const;
 
  private:
   void tabulate(std::uint32_t bits);
-  bool is_overloaded(std::span<const std::byte> values);
+  bool is_overloaded(std::span<const std::byte> values, Clipping& recent) const;
   template <std::size_t kPerByte>
   void expand(ByteView payload, std::byte* values) const;
 
   VdifChoice choice_;
   std::uint32_t bits_ = 0;
-  std::array<std::array<std::byte, 8>, 256> levels_ = {};   // Of the codes in a byte, for `bits_`.
-  std::int64_t sum_ = 0;                                    // Of the first values of 4 bits,
-  std::int64_t summed_ = 0;                                 // this many.
-  std::deque<std::pair<std::size_t, std::size_t>> recent_;  // For each frame: its values, and the outermost of them.
-  std::size_t recent_values_ = 0;
-  std::size_t recent_outermost_ = 0;
+  std::array<std::array<std::byte, 8>, 256> levels_ = {};  // Of the codes in a byte, for `bits_`.
+  std::int64_t sum_ = 0;                                   // Of the first values of 4 bits,
+  std::int64_t summed_ = 0;                                // this many.
 };
 
 }  // namespace tidelock::radio

@@ -1,0 +1,9 @@
+# 837: two receivers that began together could follow different stations
+
+**Cause.** The first fix of [736](bug-736-new-standby-takes-another-station.md) left a tie alone.
+
+**Fix.** The station whose samples have been acknowledged wins.
+
+**Test.** `tests/bugs/837_*.py`.
+
+**Found by** an independent tester, who attacked the fix of 736.
