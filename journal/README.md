@@ -156,7 +156,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [194: a rewind waited for memory that the run's own nodes held](bug-194-rewind-waits-for-its-own-memory.md)
 - [196: A member that had received nothing counted as a copy](bug-196-member-with-no-copy.md)
 - [197: A feed that got ahead filled the disks, and a run with `--retain` never moved again](bug-197-feed-ahead-fills-the-disks.md)
-- [198: thousands of outputs are slow to get going, or never do](bug-198-thousands-of-outputs.md) **(open)**
+- [198: thousands of outputs were slow to get going, or never did](bug-198-thousands-of-outputs.md)
 - [212: a file planted in a signed archive passed `audit`, and `check` then ran it](bug-212-planted-file-in-an-archive.md)
 - [213: `export` ran the cluster's plugins beside the signing key](bug-213-export-runs-the-clusters-code.md)
 - [214: a local user with no key could run a command as the cluster](bug-214-local-user-takes-over.md)
@@ -195,7 +195,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [272: a trim was undone by a recovery](bug-272-trim-undone.md)
 - [273: after a rewind, one slow card held a run up for good](bug-273-slow-card-after-a-rewind.md)
 - [274: Rounds with one copy left were mended at the throttle's least rate](bug-274-repair-of-a-last-copy-is-throttled.md)
-- [276: `peak` and `saved` can go back after `recover`](bug-276-counts-go-back-after-a-recovery.md) **(open)**
+- [276: `peak` and `saved` went back after `recover`](bug-276-counts-go-back-after-a-recovery.md)
 - [277: With a thousand logs, mending kept an agent from all else](bug-277-many-logs-keep-an-agent-busy.md)
 - [300: Two old disks ended a feed while the third machine was booting](bug-300-two-old-disks-and-a-slow-boot.md)
 - [301: A long `--retain` stopped a feed on empty disks](bug-301-long-retention-stalls-a-feed.md)
@@ -207,7 +207,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [309: `recover` exited 2 if a run was deleted while it reported](bug-309-recover-exits-2.md)
 - [310: A fork with no input of its own never went](bug-310-needless-fork-never-goes.md)
 - [311: the follower of a feed gave up when `run` was merely restarted](bug-311-follower-of-a-feed-refused.md)
-- [312: the status of a stopped folder has one restart too few for the nodes of a lost machine](bug-312-lost-folder-lowers-restarts.md) **(open)**
+- [312: the status of a stopped folder had one restart too few for the nodes of a lost machine](bug-312-lost-folder-lowers-restarts.md)
 - [313: the graph stands still if three machines take every copy of its checkpoint along](bug-313-three-machines-take-the-checkpoint-along.md) **(open)**
 - [320: On five machines with one down, acknowledged input did not survive the loss of two](bug-320-five-machines-with-one-down.md)
 - [321: A run was forked though one version could stand in for both](bug-321-fork-of-a-run-with-the-same-input.md)
@@ -239,7 +239,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [421: a former holder was listed and struck off again for ever](bug-421-former-holder-listed-for-ever.md)
 - [440: on a busy host, trimming outran an export's pin](bug-440-trimming-outruns-an-exports-pin.md)
 - [441: with one machine left, no order was carried out](bug-441-orders-to-a-lone-machine.md)
-- [442: a sick machine may be set aside late, or taken back too soon](bug-442-sick-machines-found-late.md) **(open)**
+- [442: a sick machine was set aside late, or taken back too soon](bug-442-sick-machines-found-late.md)
 - [500: a lost machine had a recording's antenna flagged](bug-500-lost-machine-flags-a-recording.md)
 - [501: a source that prints frames never came back once it was flagged](bug-501-printing-source-never-returns.md)
 - [502: real VDIF was reckoned to run at twice its rate](bug-502-real-vdif-at-twice-its-rate.md)
@@ -254,7 +254,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [522: an order that was given to a copy of etcd reached the original cluster](bug-522-order-to-a-copy-of-etcd.md)
 - [523: the lost output of a replay that had ended was never computed again](bug-523-replays-output-never-made-again.md)
 - [524: `audit --plugin` said `identical` of a plugin whose fix changes a fallback](bug-524-other-code-keeps-old-fallbacks.md)
-- [525: the steps for an upgrade left pins and input behind](bug-525-upgrade-leaves-data-behind.md)
+- [525: an upgrade ended every run, and its steps left pins and input behind](bug-525-upgrade-leaves-data-behind.md)
 - [526, 527: a follower went on past a seal that had cut off rounds that it had given out](bug-526-527-follower-splices-across-a-short-seal.md)
 - [528: The plan and the graph of an open run were never mended](bug-528-plan-and-graph-files-never-mended.md)
 - [529: an import that was interrupted as its new folder started waited for ever](bug-529-interrupted-import-waits.md)
@@ -263,7 +263,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [532: an archive could not be audited or pinned from the round that it was said to begin at](bug-532-part-with-no-output-starts-late.md)
 - [533: a `run` that filled its disk could be neither stopped nor deleted](bug-533-full-disk-kills-the-folders-etcd.md)
 - [534: an order that waited for a copy's agents went to the original cluster](bug-534-order-waits-and-reaches-the-original.md)
-- [541: an audit of one's own export runs the cluster's code beside the signing key](bug-541-audit-runs-code-that-export-signed.md) **(open)**
+- [541: an audit of one's own export ran the cluster's code beside the signing key](bug-541-audit-runs-code-that-export-signed.md)
 - [542: the status of a stopped folder was clean with every copy overwritten](bug-542-stopped-status-goes-by-sizes.md)
 - [543: a file could still be planted in an archive, behind a link](bug-543-planted-file-behind-a-link.md)
 - [560, 561: A follower that was paused went on in another history](bug-560-561-paused-follower-splices.md)
@@ -271,16 +271,16 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [563: an export from a copy of etcd put pins on the original's run](bug-563-export-from-a-copy-pins-the-original.md)
 - [564: a follower hung, in silence, on a cluster that had been restored](bug-564-follower-hangs-on-a-restored-cluster.md)
 - [580: A drain, or two new machines, ended the wait for a lone disk](bug-580-drain-ends-the-wait-for-a-disk.md)
-- [581: Among five or more, old disks and one absent one can hide an epoch from `recover`](bug-581-old-disks-hide-an-epoch-among-five.md) **(open)**
+- [581: Among five or more, old disks and one absent one hid an epoch from `recover`](bug-581-old-disks-hide-an-epoch-among-five.md)
 - [582: Deleting a run from a restored backup also deleted what only the originals had](bug-582-deletion-on-a-backup.md)
 - [583: After a backup had been run, the original disks' later output was ignored](bug-583-originals-output-ignored.md)
 - [584: Repair took the room that had been kept for the graph](bug-584-repair-takes-the-last-room.md)
 - [585: `--retain` did not help once a feed had filled the disks](bug-585-retain-comes-too-late.md)
-- [586: A coded feed can reopen short if two disks are lost while a third machine is away](bug-586-absent-member-uses-up-a-loss.md) **(open)**
+- [586: A coded feed reopened short if two disks were lost while a third machine was away](bug-586-absent-member-uses-up-a-loss.md)
 - [587: An output with no feed stayed closed if its run was stopped as its disks were lost](bug-587-stopped-output-stays-closed.md)
 - [588: A fed run's output stayed short when the original disks returned one by one](bug-588-output-short-after-originals-return.md)
 - [589: Three runs filled the disks while nobody coordinated](bug-589-runs-share-the-last-room.md)
-- [590: `recover` on an empty etcd takes in the run of a machine that was tried out alone](bug-590-lone-machines-run-is-recovered.md) **(open)**
+- [590: `recover` on an empty etcd took in the run of a machine that had been tried out alone](bug-590-lone-machines-run-is-recovered.md)
 - [600: a head kept its place, whatever it lost, if its standby had lost anything](bug-600-lossy-standby-is-not-used.md)
 - [601: a receiver flagged what its standby had, while etcd stood still](bug-601-flags-while-nobody-coordinates.md)
 - [602: a true stream was refused for good over a path of 0.3 s](bug-602-true-stream-over-a-long-path.md)
@@ -300,3 +300,74 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [660, 663: One small disk stopped a feed that was ahead of its graph](bug-660-663-one-small-disk-stops-a-feed.md)
 - [661: changing a receiver's command twice within 5 s lost samples](bug-661-command-changed-twice.md)
 - [662: a drain never ended while every receiver lost over 1 packet in 10](bug-662-heavy-loss-holds-up-a-drain.md)
+- [700: A run that had failed never computed lost output again](bug-700-failed-run-never-recomputes.md)
+- [701: A stopped copy of a node ended all checkpoints](bug-701-stopped-copy-ends-checkpoints.md)
+- [702: A passing read error deleted sound checkpoints](bug-702-read-error-deletes-checkpoints.md)
+- [703: One machine's lack of memory failed the whole run](bug-703-short-machine-fails-the-run.md)
+- [704: A repair rested for ever on a disk with under 64 MiB free](bug-704-repair-rests-on-a-small-disk.md)
+- [705: the status of a stopped folder had old peaks for the links of a lost machine](bug-705-stopped-folder-less-a-machine-forgets-peaks.md)
+- [706: A machine with too little memory for a snapshot's copy ended all checkpoints](bug-706-small-keeper-ends-checkpoints.md)
+- [707: An output that was closed, and a checkpoint just beyond its known end, waited for each other](bug-707-closed-output-bars-its-checkpoint.md)
+- [708: A run that was given fewer rounds while it computed lost output never ended](bug-708-fewer-rounds-while-recomputing.md)
+- [709: Four whole copies ended short if two disks were lost while a third machine was away](bug-709-four-whole-copies-end-short.md)
+- [710: Much scattered damage on one disk held its agent up for hours](bug-710-scattered-damage.md)
+- [711: Under barrier pacing an output caught up until more input came](bug-711-barrier-catches-up-for-ever.md)
+- [712: One absent disk holds the runs up after `recover`, if other machines have restarted](bug-712-one-absent-disk-holds-a-recovery-up.md) **(open)**
+- [720: the attendant and `operate` took their counts from the latest run](bug-720-attendant-follows-another-run.md)
+- [721: a plugin's parameter `start` was taken for the time of round 0](bug-721-a-stages-start-is-taken-for-utc.md)
+- [722: `ms` took the output of a graph that had been edited by hand for that of the original](bug-722-ms-takes-an-edited-graph.md)
+- [723: a rate for all antennas got round the check of 2%](bug-723-rate-for-all.md)
+- [724: Python's `Feed.acked` counted rounds that nobody had acknowledged](bug-724-python-feed-claims-rounds.md)
+- [725: a receiver's command that was changed again after 5 s, or was slow to start, lost samples](bug-725-command-changed-again.md)
+- [726: clipping was not seen in 4-bit VDIF of many channels](bug-726-clipping-in-many-channels.md)
+- [727: `reference` put what a stage printed among the frames](bug-727-reference-mixes-in-text.md)
+- [728: parts of SPEAD heaps from two groups were joined](bug-728-heaps-of-two-groups.md)
+- [729: `--other-code` could not start from a correlator's checkpoint of an earlier version](bug-729-other-code-refuses-older-checkpoints.md)
+- [730: a lost machine had a VDIF recording flagged](bug-730-vdif-recording-is-flagged.md)
+- [731: receivers refused a night that was submitted again after its start, before any round was logged](bug-731-resubmitted-night-is-early.md)
+- [732: of two packets running with wrong stamps, the first took a true packet's place](bug-732-two-strays-running.md)
+- [733: a VDIF frame too many, stamped under 64 ahead, took a true frame's place](bug-733-vdif-frame-too-many.md)
+- [734: a silent antenna was never flagged while the other feeds waited for the graph](bug-734-silent-antenna-beside-full-disks.md)
+- [735: an antenna whose packets came 3 s later than the others' was flagged for good, once it had been silent](bug-735-late-antenna-never-returns.md)
+- [736: a new standby took another station while the feed's own was silent, and was given the head](bug-736-new-standby-takes-another-station.md)
+- [737: `feed` as a standby was called warm if its standard error was redirected](bug-737-redirected-feed-is-called-warm.md)
+- [738: 10 s of true packets were thrown away after a jump on a long path](bug-738-doubted-packets-are-thrown-away.md)
+- [739: part of a source outlived its keeper, if that was killed](bug-739-source-outlives-a-killed-keeper.md)
+- [740: A deletion in a restored backup still erased what only the originals had](bug-740-deletion-in-a-backup-again.md)
+- [741: If a backup's machines booted one by one, the originals' later output was ignored](bug-741-late-boot-of-a-backup.md)
+- [742: `read` and `status` of a copy of etcd were answered by the original cluster](bug-742-reader-of-a-copy.md)
+- [743: a live run that was submitted again refused every time in UTC](bug-743-resubmission-ends-times.md)
+- [744: After a resubmission, an output with no feed caught up for ever](bug-744-resubmitted-output-catches-up-for-ever.md)
+- [745: a drain counted an agent that only coordinates](bug-745-drain-counts-a-coordinator.md)
+- [746: `pin` on a stopped folder trimmed the rounds that it was to keep](bug-746-pin-trims-its-span.md)
+- [747: `--retain` came too late for full disks if the output was large](bug-747-output-takes-the-checkpoints-room.md)
+- [748: The one original disk was ignored after a backup of the others had been run](bug-748-surviving-disk-after-a-partial-backup.md)
+- [749: A new copy was left to a nearly full machine, though another had room](bug-749-repair-waits-on-a-nearly-full-machine.md)
+- [750: one run's feed took the room that another run needed, and both stood for good](bug-750-feed-takes-another-runs-room.md)
+- [751: Lost output of a failed run kept `read` and `export` failing](bug-751-failed-runs-output.md)
+- [752: a drain waited for ever for a round that was lost](bug-752-drain-waits-for-lost-rounds.md)
+- [753: `run` without `--retain` trimmed once more, if its folder had lost etcd](bug-753-recovery-trims-before-the-new-retention.md)
+- [754: an etcd that had lost its data, and so its logins, was taken to be down](bug-754-empty-etcd-has-no-logins.md)
+- [755: an order to a copy of a cluster let a waiting feed go into the original](bug-755-order-releases-a-feed-to-the-original.md)
+- [756: a feed to a copy of a cluster made a detour into the original](bug-756-feed-detours-to-the-original.md)
+- [757: After a backup's late boot, the originals' output was ignored if they came back one by one](bug-757-late-boot-and-one-original.md)
+- [758: With no feed and no schedule, a stopped run's lost output was not computed again](bug-758-stopped-output-with-no-schedule.md)
+- [775: once the disks had room again, ended runs were mended only one in six seconds](bug-775-unsound-runs-are-mended-slowly.md)
+- [790: after an upgrade a correlator's own graph was called another](bug-790-upgraded-correlator-is-another-graph.md)
+- [791: commands waited for a cluster that the earlier release was still running](bug-791-earlier-release-still-runs.md)
+- [800: an attendant that was started again never flagged the dead, if they were over half of the array](bug-800-attendant-forgets-the-dead.md)
+- [810: A failed run's lost output was not computed again if it lay beyond the round of the crash](bug-810-lost-output-beyond-a-crash.md)
+- [811: A run whose checkpoint did not fit its disks stood for good](bug-811-checkpoint-that-never-fits.md)
+- [812: A disk that was left out for a while can bring back input that was never acknowledged](bug-812-unmounted-disk-brings-a-fork.md) **(open)**
+- [813: A stage that lacked memory on every machine was tried for ever](bug-813-stage-short-everywhere.md)
+- [814: The repair of a stopped run took the room that it needed to resume](bug-814-repair-fills-a-stopped-runs-disks.md)
+- [830: another station's clipping had a feed's own samples flagged](bug-830-foreign-clipping.md)
+- [831: a standby that saw the stream come from another address was never warm](bug-831-standby-sees-another-address.md)
+- [832: a second lost machine in one silence let another station in](bug-832-told-stream-is-not-passed-on.md)
+- [833: one stray packet at the standby made the head leave out the true stream](bug-833-stray-at-the-standby.md)
+- [834: the slower of two receivers logged flags in place of samples](bug-834-slow-receiver-flags.md)
+- [835: a majority of senders that were cut off just after flags of their own were flagged](bug-835-paused-majority-is-flagged.md)
+- [836: part of a source outlives its agent, if its keeper is killed at the same moment](bug-836-source-outlives-agent-and-keeper.md) **(open)**
+- [837: two receivers that began together could follow different stations](bug-837-receivers-begin-together.md)
+- [838: a digitiser that came back under another address was refused for good](bug-838-new-address-is-refused.md)
+- [853: `audit --other-code` called an upgraded correlator different](bug-853-other-code-differs-in-the-label.md)
