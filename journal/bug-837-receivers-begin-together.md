@@ -2,7 +2,7 @@
 
 **Cause.** The first fix of [736](bug-736-new-standby-takes-another-station.md) left a tie alone.
 
-**Fix.** The station whose samples have been acknowledged wins.
+**Fix.** The station whose samples have been acknowledged wins. A standby takes no packets until it has been told which that is, or for 1.5 s.
 
 **Test.** `tests/bugs/837_*.py`.
 
