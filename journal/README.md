@@ -194,7 +194,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [271: a command got no answer](bug-271-pin-gets-no-answer.md)
 - [272: a trim was undone by a recovery](bug-272-trim-undone.md)
 - [273: after a rewind, one slow card held a run up for good](bug-273-slow-card-after-a-rewind.md)
-- [274: Rounds with one copy left were mended at the throttle's least rate](bug-274-repair-of-a-last-copy-is-throttled.md)
+- [274: On a busy host a third copy is made more slowly than a fast run writes](bug-274-repair-of-a-last-copy-is-throttled.md) **(open)**
 - [276: `peak` and `saved` went back after `recover`](bug-276-counts-go-back-after-a-recovery.md)
 - [277: With a thousand logs, mending kept an agent from all else](bug-277-many-logs-keep-an-agent-busy.md)
 - [300: Two old disks ended a feed while the third machine was booting](bug-300-two-old-disks-and-a-slow-boot.md)
@@ -352,15 +352,21 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [756: a feed to a copy of a cluster made a detour into the original](bug-756-feed-detours-to-the-original.md)
 - [757: After a backup's late boot, the originals' output was ignored if they came back one by one](bug-757-late-boot-and-one-original.md)
 - [758: With no feed and no schedule, a stopped run's lost output was not computed again](bug-758-stopped-output-with-no-schedule.md)
+- [760: With only two of five or more machines up, input is acknowledged on two disks](bug-760-two-of-five-acknowledge-on-two-disks.md) **(open)**
 - [775: once the disks had room again, ended runs were mended only one in six seconds](bug-775-unsound-runs-are-mended-slowly.md)
+- [776: the simulator took a fork that the documents promise for a false alarm](bug-776-simulator-forbids-a-promised-fork.md)
 - [790: after an upgrade a correlator's own graph was called another](bug-790-upgraded-correlator-is-another-graph.md)
 - [791: commands waited for a cluster that the earlier release was still running](bug-791-earlier-release-still-runs.md)
 - [800: an attendant that was started again never flagged the dead, if they were over half of the array](bug-800-attendant-forgets-the-dead.md)
+- [801: a receiver that starts while its antenna is silent can take another sender that gives the same station](bug-801-new-standby-takes-another-sender.md) **(open)**
 - [810: A failed run's lost output was not computed again if it lay beyond the round of the crash](bug-810-lost-output-beyond-a-crash.md)
 - [811: A run whose checkpoint did not fit its disks stood for good](bug-811-checkpoint-that-never-fits.md)
 - [812: A disk that was left out for a while can bring back input that was never acknowledged](bug-812-unmounted-disk-brings-a-fork.md) **(open)**
 - [813: A stage that lacked memory on every machine was tried for ever](bug-813-stage-short-everywhere.md)
 - [814: The repair of a stopped run took the room that it needed to resume](bug-814-repair-fills-a-stopped-runs-disks.md)
+- [815: An output with no feed catches up for ever if its rate is changed just as its disks are lost](bug-815-new-rate-as-disks-are-lost.md) **(open)**
+- [816: A stage that lacked memory everywhere was still tried for ever, if another part of the graph moved on](bug-816-stage-short-beside-another-part.md)
+- [817: A small output was trimmed past the last checkpoint, and the run could not be exported](bug-817-output-trimmed-past-its-checkpoint.md)
 - [830: another station's clipping had a feed's own samples flagged](bug-830-foreign-clipping.md)
 - [831: a standby that saw the stream come from another address was never warm](bug-831-standby-sees-another-address.md)
 - [832: a second lost machine in one silence let another station in](bug-832-told-stream-is-not-passed-on.md)
@@ -370,4 +376,9 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [836: part of a source outlives its agent, if its keeper is killed at the same moment](bug-836-source-outlives-agent-and-keeper.md) **(open)**
 - [837: two receivers that began together could follow different stations](bug-837-receivers-begin-together.md)
 - [838: a digitiser that came back under another address was refused for good](bug-838-new-address-is-refused.md)
+- [850: the status of a stopped folder had too few flagged rounds](bug-850-stopped-folder-forgets-flagged-rounds.md)
+- [851: a copy of etcd from before a recovery showed the original's status](bug-851-copy-of-a-recovered-cluster.md)
+- [852: with a full etcd and a dead coordinator nothing could be read](bug-852-no-reads-with-a-full-etcd.md)
 - [853: `audit --other-code` called an upgraded correlator different](bug-853-other-code-differs-in-the-label.md)
+- [854: Python's `LocalCluster` trimmed a span before it could be pinned](bug-854-python-cluster-trims-before-the-pin.md)
+- [855: a feed to a copy of etcd from before a recovery went into the original](bug-855-feed-to-a-copy-of-a-recovered-cluster.md)

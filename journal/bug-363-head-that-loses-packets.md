@@ -9,6 +9,6 @@ A lossy standby is warm only beside a lossy head, and the head does not come bac
 
 **Test.** `tests/bugs/363_*.py`, and `Packets.AStreamIsLossyForAWhileAfterMoreThanOneInAHundredWereLost`.
 
-**Cost.** With a standby, a feed is 1.5 s late while it is lossy, and 0.25 s after a lone lost packet. For a smaller loss see [369](bug-369-lone-packet-at-the-head.md).
+**Cost.** With a standby, a feed is 1.5 s late while it is lossy. For a smaller loss see [369](bug-369-lone-packet-at-the-head.md).
 
 **Found by** its author, while fixing 151.

@@ -9,7 +9,7 @@ It takes nothing from one whose samples differ from its own around the gap. It i
 
 **Test.** `tests/bugs/369_*.py`, whose three cases were seen to fail without the fix, and `Packets.GapsAreMended*`.
 
-**Cost.** Each receiver with a standby has one more connection, and the log lane has a new message, at which an older agent hangs up.
+**Cost.** Each receiver with a standby has one more connection, and the log lane has a new message.
 A lone gap holds the feed up until the standby answers, which is soon, but for 1.5 s and not 0.25 s if it cannot.
 
 **Found by** its author, while fixing 363.

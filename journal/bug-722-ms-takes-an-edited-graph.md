@@ -4,7 +4,7 @@ It exited 0, with the wrong times, frequencies or positions.
 
 **Cause.** A label named its graph by a constant, which `correlator` had written into the file.
 
-**Fix.** Whoever reads a graph file fills in a parameter `graph_checksum`, if a node gives one, from the names, stages and parameters of all the nodes. The label mixes that in.
+**Fix.** Whoever reads a graph file fills in a parameter `graph_checksum`, if a node gives one, from the names, stages, inputs and parameters of all the nodes. The label mixes that in.
 
 **Test.** `tests/bugs/722_*.py`.
 

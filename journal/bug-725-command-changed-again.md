@@ -6,6 +6,6 @@
 
 **Test.** `tests/bugs/725_*.py`.
 
-**Cost.** If the new command never gets warm, the old one logs for 30 s more. A report and a directive each have a field more, which older agents ignore.
+**Cost.** If the new command never gets warm, the old one logs for 30 s more. A report and a directive each have a field more.
 
 **Found by** an independent tester of the clients and connectors.

@@ -75,6 +75,7 @@ void fill_in_checksum(Graph& graph, const std::vector<Section>& sections, const 
     const NodeSpec& node = graph.nodes[id];
     const Section own = sections[id].table("params");
     sum = checksum(encode(std::pair(node.name, node.stage)).view(), sum);
+    for (const LinkId link : node.inputs) sum = checksum(encode(graph.links[link].from).view(), sum);
     for (const auto& param : node.params) {
       if (param.first != kChecksumParameter && (own.has(param.first) || shared.has(param.first)))
         sum = checksum(encode(param).view(), sum);
@@ -104,10 +105,10 @@ class GraphReader {
     const Section shared = file.table("defaults").table("params");
     for (const Section& node : nodes) add_node(node, shared);
     shared.allow_only({parameter_names_.begin(), parameter_names_.end()});
-    fill_in_checksum(graph_, nodes, shared);
     for (const Section& link : file.tables("link")) add_link(link);
     for (const Section& output : file.tables("output")) add_output(output);
     if (graph_.outputs.empty()) file.fail("output", "the graph saves nothing", "add an [[output]]");
+    fill_in_checksum(graph_, nodes, shared);
 
     for (NodeId node = 0; node < nodes.size(); ++node) {
       if (graph_.nodes[node].stage == kFeedStage) add_feed(node);

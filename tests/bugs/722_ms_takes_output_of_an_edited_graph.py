@@ -8,7 +8,7 @@ With EDIT=none both files are written by `correlator`, and it is refused.
 
 Cause: a label carries the parameter `design`, which `correlator` worked out once from the text (graph_writer.cpp, add_label), and nothing ever checks it against
 the settings that the stages really have."""
-# Cases: EDIT=frequency, EDIT=position
+# Cases: EDIT=frequency, EDIT=position, EDIT=links
 import sys
 sys.dont_write_bytecode = True
 from array_lab import *
@@ -19,7 +19,8 @@ with Lab() as c:
     if not Path(T).with_name("tidelock-ms").exists(): sys.exit(77)
     first = c.root / "first.toml"; design(first, *OPTIONS); text = first.read_text()
     edits = {"start": (r"(?m)^start = (\d+)", lambda m: f"start = {int(m[1]) + 86400}"), "frequency": (r"(?m)^frequency = .*", "frequency = 1.6e9"),
-             "position": (r"input = 2, position = \[[^,]*", "input = 2, position = [7.0")}
+             "position": (r"input = 2, position = \[[^,]*", "input = 2, position = [7.0"),
+             "links": (r'from = "ant([01])"', lambda m: f'from = "ant{1 - int(m[1])}"')}
     if EDIT == "none": design(c.graph, *OPTIONS, "--dut1", .1)
     else: c.graph.write_text(re.sub(*edits[EDIT], text))
     need(c.graph.read_text() != text, "the edit changed nothing")
