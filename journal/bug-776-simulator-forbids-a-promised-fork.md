@@ -4,7 +4,7 @@
 
 **Cause.** One history had trimmed an output that the other kept for a longer `--retain`. [runs.md](../docs/runs.md#two-versions-of-a-run) says that both are then kept, as they were. The referee's rule is older than that.
 
-**Fix.** It allows a run without feeds a fork only if one of the two has a pin or a longer retention, and keeps rounds that the other has trimmed (`sim/operators/ledger`).
+**Fix.** It allows a run without feeds a fork only if one of the two keeps rounds that the other has trimmed, for a pin or a longer retention that the other never heard of (`sim/operators/ledger`).
 Such a fork may stay while it has output from before the run's first round. The system is unchanged.
 
 **Test.** The seed, with the code that it was found on. Later changes have moved its draws.

@@ -31,12 +31,17 @@ void allow_for_longer_retention(const Plan& plan, Account& account) {
   }
 }
 
-// For a pin, or for a longer retention than the other trimmed under. docs/runs.md promises a fork then.
+// For a pin or a longer retention that the other never heard of. docs/runs.md promises a fork then.
 bool keeps_what_was_trimmed(const Plan& one, const Plan& other) {
-  const auto is_longer = [&](const Retention& each) { return each.rounds > other.trimmed_under; };
-  if (one.pins.empty() && std::ranges::none_of(one.retentions, is_longer)) return false;
+  RoundSet wanted;
+  for (const auto& [made, rounds] : one.retentions) {
+    if (!other.seen.includes(made) && rounds > other.trimmed_under) wanted.add({0, kForever});
+  }
+  for (const auto& [name, pin] : one.pins) {
+    if (!other.seen.includes(pin.made)) wanted.add(pin.held);
+  }
   for (LogId log = 0; log < std::min(one.logs.size(), other.logs.size()); ++log) {
-    if (!other.logs[log].kept({0, kForever}).covers(one.logs[log].kept({0, kForever}))) return true;
+    if (!other.logs[log].kept({0, kForever}).covers(one.logs[log].kept({0, kForever}).within(wanted))) return true;
   }
   return false;
 }
