@@ -355,6 +355,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [760: With only two of five or more machines up, input is acknowledged on two disks](bug-760-two-of-five-acknowledge-on-two-disks.md) **(open)**
 - [775: once the disks had room again, ended runs were mended only one in six seconds](bug-775-unsound-runs-are-mended-slowly.md)
 - [776: the simulator took a fork that the documents promise for a false alarm](bug-776-simulator-forbids-a-promised-fork.md)
+- [777: a recovery may take back the trim of an output](bug-777-recovery-takes-back-a-trim.md) **(open)**
 - [790: after an upgrade a correlator's own graph was called another](bug-790-upgraded-correlator-is-another-graph.md)
 - [791: commands waited for a cluster that the earlier release was still running](bug-791-earlier-release-still-runs.md)
 - [800: an attendant that was started again never flagged the dead, if they were over half of the array](bug-800-attendant-forgets-the-dead.md)
@@ -382,3 +383,5 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [853: `audit --other-code` called an upgraded correlator different](bug-853-other-code-differs-in-the-label.md)
 - [854: Python's `LocalCluster` trimmed a span before it could be pinned](bug-854-python-cluster-trims-before-the-pin.md)
 - [855: a feed to a copy of etcd from before a recovery went into the original](bug-855-feed-to-a-copy-of-a-recovered-cluster.md)
+- [880: one stray packet at the head, before the digitiser began, barred the true station for good](bug-880-stray-at-the-head.md)
+- [882: a new standby let its socket overflow while it waited to hear from a stalled head](bug-882-new-standby-drops-packets.md)

@@ -17,6 +17,7 @@ class Intake {
 
   // Until the capture ends, the last round that is wanted is settled, or a signal asks it to stop.
   void start(EventLoop& loop, radio::Receiver& receiver);
+  bool can_wait() const { return !socket_ || !socket_->is_filling(); }  // To be started.
   bool ended() const { return ended_; }
   bool interrupted() const { return interrupted_; }
 

@@ -141,7 +141,7 @@ int receive(const Options& options) {
   std::optional<Ticker> teller;
   if (SourceEnvironment::of_this_process() != nullptr)
     teller.emplace(session.loop(), 50ms, [&] { progress.tell_agent(); });
-  run_until([&] { return forwarder.may_take_packets(); }, [] {});
+  run_until([&] { return forwarder.may_take_packets() || !intake.can_wait(); }, [] {});
   intake.start(session.loop(), *receiver);
   run_until([&] { return intake.ended() && forwarder.acked() >= receiver->backlog().ready(); },
             [&] { progress.print(); });

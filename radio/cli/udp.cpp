@@ -96,6 +96,7 @@ UdpListener::UdpListener(const Address& address, const std::string& interface) {
 }
 
 std::size_t UdpListener::buffer_bytes() const { return memory_figure(SK_MEMINFO_RCVBUF) / 2; }  // Half is overhead.
+bool UdpListener::is_filling() const { return memory_figure(SK_MEMINFO_RMEM_ALLOC) > buffer_bytes() / 2; }
 std::uint64_t UdpListener::drops() const { return memory_figure(SK_MEMINFO_DROPS); }
 
 std::uint32_t UdpListener::memory_figure(std::size_t index) const {

@@ -22,6 +22,7 @@ class UdpListener {
   int fd() const { return socket_.get(); }
   const Address& address() const { return address_; }
   std::size_t buffer_bytes() const;
+  bool is_filling() const;      // A quarter of that buffer is in use.
   std::uint64_t drops() const;  // By the kernel, because that buffer was full.
   // A batch, which is good until the next call. Fewer only if no more are waiting.
   std::span<const radio::Datagram> read(const Loop& loop);

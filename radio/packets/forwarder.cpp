@@ -49,8 +49,8 @@ void Forwarder::open() {
   client_.emplace(view_, log_, acked_);
   client_->on_acked = [this](const Acked& acked) {
     notice_ = acked.notice;
-    if (const Rounds fresh{acked_, std::min(acked.end, backlog_.ready())}; !backlog_.flagged(fresh).covers(fresh))
-      mender_.note_logged();
+    const Rounds fresh{acked_, std::min(acked.end, backlog_.ready())};
+    mender_.note_logged(fresh.count() - backlog_.flagged(fresh).count());
     note_acked(acked.end);
   };
   client_->on_refused = [this](const Refused& refused) {

@@ -25,7 +25,8 @@ Mender::Mender(ClusterView& view, LogId log, Receiver& receiver)
       log_(log),
       sequencer_(receiver.sequencer()),
       backlog_(receiver.backlog()),
-      began_at_(view.loop().now()) {
+      began_at_(view.loop().now()),
+      unvouched_bytes_(receiver.bytes_per_s() * to_seconds(kOutage)) {
   if (const SourcesByFeed& sources = view.plan().options.sources; sources.contains(log))
     command_ = sources.at(log).command;
 }
@@ -46,7 +47,9 @@ void Mender::compare_streams(const Buffer& stream) {
   is_astray_ |= sequencer_.station().value_or(other.station) != other.station;
 }
 
-void Mender::note_logged() {
+void Mender::note_logged(Round count) {
+  unvouched_bytes_ -= static_cast<double>(count * backlog_.round_bytes());
+  if (unvouched_bytes_ > 0) return;
   if (const auto station = sequencer_.station(); station && !logged_) logged_ = {*station, view_.loop().now()};
 }
 

@@ -15,7 +15,7 @@ class Mender {
   // Throws Failure if it has taken another station than the feed has.
   void tick();
   bool has_compared_streams() const;  // Or has found nobody to do so with.
-  void note_logged();                 // Samples of its own have been acknowledged.
+  void note_logged(Round count);      // So many rounds of its own samples have been acknowledged.
   void ask(Rounds gap);
   // It is filled, or all who stand by have given what they have of it.
   bool is_settled(Rounds gap) const;
@@ -40,6 +40,7 @@ class Mender {
   std::string command_;  // That started it. Another may well be meant for another stream.
   Time began_at_;
   std::optional<Logged> logged_;
+  double unvouched_bytes_;  // That it has yet to log, before its station counts as the feed's. A stray must not.
   bool has_heard_ = false;
   bool is_astray_ = false;
   ConnectionPtr connection_;
