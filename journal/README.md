@@ -384,4 +384,5 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [854: Python's `LocalCluster` trimmed a span before it could be pinned](bug-854-python-cluster-trims-before-the-pin.md)
 - [855: a feed to a copy of etcd from before a recovery went into the original](bug-855-feed-to-a-copy-of-a-recovered-cluster.md)
 - [880: one stray packet at the head, before the digitiser began, barred the true station for good](bug-880-stray-at-the-head.md)
+- [881: a feed that waited on a copy of etcd went into the original, if that had had no coordinator for a moment](bug-881-feed-to-a-copy-believes-an-orphan.md)
 - [882: a new standby let its socket overflow while it waited to hear from a stalled head](bug-882-new-standby-drops-packets.md)

@@ -76,6 +76,7 @@ bool ClientSession::may_be_a_copy() const { return dir_.empty() && SourceEnviron
 
 void ClientSession::await_pulse(Duration timeout, const std::function<bool()>& may_ask) {
   if (!may_write_ || !may_be_a_copy()) return;
+  if (copy_check_) copy_check_->believe_no_orphans();
   const Time began = loop_.now();
   const Lifetime life;
   std::optional<Revision> first;

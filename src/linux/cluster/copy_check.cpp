@@ -20,7 +20,7 @@ CopyCheck::CopyCheck(ClusterView& view)
         if (std::ranges::none_of(view_.cluster().machines, matters)) return asking_.reset();
         ask_coordinator();
         watch_pulse();
-        ask_orphans();
+        if (asks_orphans_) ask_orphans();
       }) {
   for (const Machine& machine : view.cluster().machines) doubted_.insert(machine.incarnation);
   view.doubt(doubted_);
@@ -89,12 +89,20 @@ void CopyCheck::ask_orphans() {
     connection->on_close = [](const std::string&) {};
     connection->on_message = [this, orphan = machine.incarnation](const Message&) {
       has_heard_ = true;
-      doubted_.erase(orphan);
+      if (doubted_.erase(orphan) > 0) believed_orphans_.insert(orphan);
       view_.doubt(doubted_);
     };
     send(*connection, AskOrphan{0, machine.incarnation, view_.cluster().history.now().term});
     orphans_[machine.incarnation] = {view_.loop().now(), std::move(connection)};
   }
+}
+
+void CopyCheck::believe_no_orphans() {
+  asks_orphans_ = false;
+  orphans_.clear();
+  if (believed_orphans_.empty()) return;
+  doubted_.merge(std::exchange(believed_orphans_, {}));
+  view_.doubt(doubted_);
 }
 
 void CopyCheck::believe_all_but(const std::vector<Incarnation>& unheard) {

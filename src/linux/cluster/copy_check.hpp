@@ -15,6 +15,8 @@ class CopyCheck {
   static void has_pulse_of(const Answer& answer, Store& store, std::function<void(std::optional<bool>)> done);
 
   bool has_heard() const { return has_heard_; }  // Of such a coordinator.
+  // An agent that has no coordinator may be the original's. A client that writes needs a coordinator anyway.
+  void believe_no_orphans();
 
  private:
   void ask_coordinator();
@@ -24,6 +26,8 @@ class CopyCheck {
 
   ClusterView& view_;
   std::set<Incarnation> doubted_;
+  std::set<Incarnation> believed_orphans_;
+  bool asks_orphans_ = true;
   bool has_heard_ = false;
   std::optional<ControlCall> asking_;
   Time answered_at_;
