@@ -2,7 +2,8 @@
 
 **Cause.** Since [367](bug-367-new-command-loses-samples.md) the head's receiver waited for a fixed 5 s, whatever its standby was doing, and a standby never waited, whatever it alone held.
 
-**Fix.** A receiver with an old command goes on until the coordinator says that the other is warm: first the standby starts again, and then the head's.
+**Fix.** A receiver with an old command goes on until the coordinator says that the other is warm: first the standby starts again, and then the head's. The head's counts as warm only once it has
+logged samples half a second after the change, since one that has just been stopped still looks so.
 
 **Test.** `tests/bugs/725_*.py`.
 

@@ -250,6 +250,9 @@ std::vector<SourceReport> Sources::report() const {
       if (!state.prints) report.warmth = state.process->warmth();
       const bool has_begun = report.warmth != Warmth::unsaid || now - state.started_at > kWarmUp;
       report.is_steady = has_begun && state.failure.empty() && state.frozen_looks == 0;
+      // Its standby will go on the word of this, and a receiver that has just been stopped still looks warm.
+      if (state.outdated_at && is_head(feed))
+        report.is_steady &= state.supply.last_at > *state.outdated_at + kStarvation;
       report.stays_deaf = now - state.heard_at > kLongestPause;
       // A recording that is too short is played again and again, and must not pass for a live antenna.
       const bool moves_on = fed_up_to(*state.process) > 0 || (state.pump && state.pump->is_catching_up());
