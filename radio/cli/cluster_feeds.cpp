@@ -48,8 +48,9 @@ radio::OpenFeed ClusterFeeds::opener() {
 }
 
 void ClusterFeeds::ask() {
-  call_.emplace(session_.view(), Request{.links_of = kNoLinks}, [this](const Answer& answer) {
-    report(answer.status);
+  const RunId run = session_.view().plan().run;
+  call_.emplace(session_.view(), Request{.run = run, .links_of = kNoLinks}, [this, run](const Answer& answer) {
+    if (answer.status.run == run) report(answer.status);
     session_.loop().after(std::max(kStatusPeriod, session_.view().plan().report_period()),
                           life_.guard([this] { ask(); }));
     call_.reset();
@@ -59,8 +60,9 @@ void ClusterFeeds::ask() {
 void ClusterFeeds::report(const Status& status) {
   radio::Progress progress = {.now = session_.loop().now(), .filtered = kForever, .rounds = status.options.rounds};
   for (const LogStatus& log : status.logs) {
-    if (log.is_feed) progress.acked[log.name] = log.committed;
+    if (log.is_feed) progress.acked[log.name] = log.committed, progress.flagged[log.name] = log.flagged;
     if (log.source_catches_up) progress.catching_up.insert(log.name);
+    if (log.awaits_graph) progress.held_back.insert(log.name);
   }
   if (status.nodes.empty() || progress.acked.empty()) return;  // A coordinator that has only just taken over.
   for (const radio::Input& input : correlator_.inputs) {

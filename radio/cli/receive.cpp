@@ -8,6 +8,7 @@
 #include "linux/cluster/last_status.hpp"
 #include "linux/host/source_environment.hpp"
 #include "radio/cli/intake.hpp"
+#include "radio/correlator/correlator.hpp"
 #include "radio/packets/forwarder.hpp"
 
 namespace tidelock::cli {
@@ -45,9 +46,10 @@ class Progress {
 
   void tell_agent() {
     const Warmth was = std::exchange(warmth_, forwarder_.warmth());
-    if (was != warmth_) fmt::print(stderr, "{}\n", standby_word(warmth_));
+    if (was != warmth_) tidelock::tell_agent(standby_word(warmth_));
     const Rounds before = std::exchange(held_, forwarder_.held());
-    if (!before.empty() || !held_.empty()) fmt::print(stderr, "{}{} {}\n", kStandbyHolds, held_.first, held_.end);
+    if (!before.empty() || !held_.empty())
+      tidelock::tell_agent(fmt::format("{}{} {}", kStandbyHolds, held_.first, held_.end));
   }
 
  private:
@@ -85,18 +87,19 @@ void expect_stream(radio::Sequencer& sequencer, const ClusterView& view, LogId l
     sequencer.expect(radio::position_of_round(round, layout.frame_bytes), view.loop().now() - from_seconds(age_s));
   };
   const auto seconds = [](std::uint64_t order) { return static_cast<double>(order) / 1e6; };
+  const Plan& plan = view.plan();
+  const double submitted_s = seconds(plan.first_submitted_at != 0 ? plan.first_submitted_at : plan.submitted_at);
   // A start from long before the run was submitted is more likely a mistake.
-  if (stream.start &&
-      (from > 0 || static_cast<double>(*stream.start + stream.max_gap_s) > seconds(view.plan().submitted_at)))
+  if (stream.start && (from > 0 || static_cast<double>(*stream.start + stream.max_gap_s) > submitted_s))
     expect(0, static_cast<double>(*stream.start));
-  if (from > 0) expect(0, seconds(view.plan().submitted_at));
+  if (from > 0) expect(0, submitted_s), expect(0, seconds(plan.submitted_at));
   if (from > layout.tail.first) expect(layout.tail.first, seconds(layout.tail.opened.at));
   if (layout.last_written && !layout.sealed.empty())
     expect(layout.sealed.back().rounds.first, seconds(layout.last_written->at));
 }
 
 int receive(const Options& options) {
-  if (SourceEnvironment::of_this_process() != nullptr) fmt::print(stderr, "{}\n", standby_word(Warmth::cold));
+  if (SourceEnvironment::of_this_process() != nullptr) tell_agent(standby_word(Warmth::cold));
   ClientSession session(options.cluster.resolve());
   Intake intake(options.packets);
   const LogId log = session.await_feed(options.node);
@@ -132,11 +135,13 @@ int receive(const Options& options) {
     const double age_s = to_seconds(session.loop().unix_time()) - static_cast<double>(*stream.start);
     if (age_s > 0) receiver->sequencer().set_origin(session.loop().now() - from_seconds(age_s));
   });
-  radio::Forwarder forwarder(session.view(), log, receiver->backlog());
+  const bool is_attended = radio::Correlator::is_in(graph) && radio::Correlator::in(graph).flag_silent_s > 0;
+  radio::Forwarder forwarder(session.view(), log, *receiver, is_attended);
   Progress progress(options.json, intake, receiver->backlog(), forwarder);
   std::optional<Ticker> teller;
   if (SourceEnvironment::of_this_process() != nullptr)
     teller.emplace(session.loop(), 50ms, [&] { progress.tell_agent(); });
+  run_until([&] { return forwarder.may_take_packets() || !intake.can_wait(); }, [] {});
   intake.start(session.loop(), *receiver);
   run_until([&] { return intake.ended() && forwarder.acked() >= receiver->backlog().ready(); },
             [&] { progress.print(); });

@@ -31,16 +31,24 @@ class Attendant {
  private:
   struct Antenna {
     Round acked = 0;
-    Time heard_at = -kNever;  // When its own sender last added to its log.
-    Time answered_at{};       // When its log last answered the probe, or acknowledged flags.
-    Time due_at{};            // The next probe, or the next flags.
+    Round flagged = 0;
+    bool was_flagged = false;  // What was last added to its log may have been an attendant's.
+    Time heard_at = -kNever;   // When its own sender last added to its log.
+    Time answered_at{};        // When its log last answered the probe, or acknowledged flags.
+    Time due_at{};             // The next probe, or the next flags.
     std::optional<Time> silent_since;
     std::unique_ptr<FeedWriter> probe;
     std::unique_ptr<FeedWriter> stand_in;
+    std::unique_ptr<FeedWriter> last_flags;  // Sends flags for its last round, which are taken if it has them.
     Round flag_up_to = 0;
     std::deque<Round> array_rounds;  // Beyond that, a period apart.
+
+    bool is_dead() const {
+      return stand_in || (last_flags && last_flags->end() == acked && last_flags->acked() == acked);
+    }
   };
 
+  void find_the_dead();
   bool array_is_heard() const;
   Round array_round() const;
   void watch(const std::string& name, Antenna& antenna, bool suspect);

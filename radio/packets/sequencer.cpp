@@ -65,8 +65,9 @@ bool Sequencer::has_jumped(const Samples& samples, Time arrival) {
   // Arrivals say little of a stream that is outrunning the clock.
   const double allowed_s = gained_s_ > kJitterSeconds ? to_seconds(options_.hold) : kJitterSeconds;
   if (!goes_on && seconds_ahead(samples, arrival) <= allowed_s) return false;
-  if (!goes_on) refused_since_ = arrival;
+  if (!goes_on) refused_since_ = arrival, doubted_.clear(), doubted_bytes_ = 0;
   if (has_flowed_) refused_ = {samples.position, arrival};
+  doubt(samples, arrival);
   return true;
 }
 
@@ -152,6 +153,7 @@ void Sequencer::add(Samples samples, Time arrival) {
   } else if (samples.end() <= backlog_.end()) {
     ++tally_.stale;
   } else {
+    newest_ = samples.position;
     if (!signature_ && !samples.values.empty()) note_candidate(samples, arrival);
     if (const auto twin = waiting_.find(samples.position); twin != waiting_.end()) {
       ++tally_.stale;
@@ -195,6 +197,8 @@ bool Sequencer::release_or_drop_first(Time now) {
   // The stream has come up to it only now, and nothing has followed on from it.
   if (latest_ - arrival > options_.patience && !waiting_.contains(samples.end()) && samples.position == backlog_.end())
     return drop(waiting_.begin()), true;
+  // One that came too soon waits until the stream has passed it, since the true packet may be the very next.
+  if (arrival < latest_ && newest_ <= samples.position && now - latest_ < options_.patience) return false;
   if (samples.position > backlog_.end()) {
     const bool overdue =
         now - std::max(latest_, arrival) >= options_.patience || waiting_bytes_ > options_.hold_bytes();
@@ -213,6 +217,37 @@ bool Sequencer::release_or_drop_first(Time now) {
 void Sequencer::release_first() {
   const auto [samples, arrival] = std::move(waiting_.extract(waiting_.begin()).mapped());
   waiting_bytes_ -= samples.size();
+  if (!doubted_.empty()) settle_doubts(samples, arrival);
+  release(samples, arrival);
+}
+
+// A jump that UTC allows is believed if it lasts, and these are then the first samples after it.
+void Sequencer::doubt(const Samples& samples, Time arrival) {
+  if (!utc_ || !has_flowed_ || lead(samples, arrival, *utc_) >= kJitterSeconds ||
+      -lead(samples, arrival, *utc_) >= to_seconds(options_.max_gap))
+    return;
+  const auto [entry, is_new] = doubted_.emplace(samples.position, samples);
+  if (is_new) doubted_bytes_ += samples.size();
+  if (!is_new && !std::ranges::equal(entry->second.values.view(), samples.values.view())) entry->second.values = {};
+  for (; doubted_bytes_ > options_.hold_bytes() + options_.hold_bytes() / 8; doubted_.erase(doubted_.begin()))
+    doubted_bytes_ -= doubted_.begin()->second.size();
+}
+
+void Sequencer::settle_doubts(const Samples& believed, Time arrival) {
+  const std::map<Position, Samples> doubted = std::exchange(doubted_, {});
+  const std::size_t bytes = std::exchange(doubted_bytes_, 0);
+  if (!is_on_time(believed, arrival) || std::abs(lead(believed, arrival, *refused_)) >= kJitterSeconds / 2) return;
+  backlog_.make_room(bytes);
+  const std::optional<Fix> fix = fix_;
+  for (const auto& [position, samples] : doubted) {
+    if (samples.end() > believed.position || done()) break;
+    --tally_.early;
+    release(samples, arrival);
+  }
+  fix_ = fix;
+}
+
+void Sequencer::release(const Samples& samples, Time arrival) {
   const Position gap = std::min(samples.position, options_.end) - backlog_.end();
   if (samples.end() <= backlog_.end()) return void(++tally_.stale);
   if (gap > 0) tally_.missing += divide_up(gap, samples.size());

@@ -35,6 +35,14 @@ class Sequencer {
   void expect(Position position, Time time) { expected_.push_back({position, time}); }
   // Position 0 was sampled then, by UTC. Packets that agree with that have not jumped, however late the others were.
   void set_origin(Time time) { utc_ = {0, time}; }
+  // Of the samples that it has taken.
+  std::optional<std::uint64_t> station() const {
+    return signature_ ? std::optional(signature_->station) : std::nullopt;
+  }
+  void keep_to(std::uint64_t station) {
+    station_ = station;
+    std::erase_if(candidates_, [&](const Candidate& each) { return each.signature.station != station; });
+  }
   void add(Samples samples, Time arrival);
   // No packet that arrived before `now` is still to be added.
   void advance(Time now);
@@ -73,12 +81,17 @@ class Sequencer {
   bool has_jumped(const Samples& samples, Time arrival);
   std::string why_early(const Samples& samples) const;
   void note_fix(const Samples& samples, Time arrival);
-  bool is_foreign(const Samples& samples) const { return signature_ && samples.signature != *signature_; }
+  bool is_foreign(const Samples& samples) const {
+    return (signature_ && samples.signature != *signature_) || (station_ && samples.signature.station != *station_);
+  }
   double seconds_ahead(const Samples& samples, Time now) const;
   bool is_far(const Samples& samples) const;
   bool is_witnessed() const;
   bool release_or_drop_first(Time now);
   void release_first();
+  void release(const Samples& samples, Time arrival);
+  void doubt(const Samples& samples, Time arrival);
+  void settle_doubts(const Samples& believed, Time arrival);
   Queue::iterator drop(Queue::iterator stray, std::uint64_t Tally::*kind = &Tally::early,
                        std::string why = "it is far ahead of the stream");
   void drop_strays();
@@ -96,10 +109,14 @@ class Sequencer {
   std::vector<Fix> expected_;
   std::optional<Fix> refused_;          // The latest packet whose stamp had jumped.
   std::optional<Signature> signature_;  // Of the first samples that were taken.
+  std::optional<std::uint64_t> station_;
+  std::map<Position, Samples> doubted_;  // Refused for a jump, which may yet prove true.
+  std::size_t doubted_bytes_ = 0;
   std::vector<Candidate> candidates_;
   Time refused_since_{};
   Time now_{};
   Time latest_ = -kNever;  // Arrival, among the packets that were released.
+  Position newest_ = 0;    // Of the last to have come.
   Time swept_at_ = -kNever;
 };
 

@@ -54,6 +54,7 @@ void Amnesia::restore(const Etcd::Image& image) {
   lasts_ = may_suspend_ = restoring_ = true;
   watches_.clear();
   first_process_ = world_.processes_started() + 1;
+  if (strikes_ == 1) first_process_ever_ = first_process_;
   cluster_.restore_etcd(image);
   restoring_ = false;
   phase_ = cluster_.map().phase;
@@ -108,15 +109,14 @@ void Amnesia::on_new_map() {
   check(phase == Phase::normal || may_suspend_, "current", "a cluster whose etcd is current has left service");
   if (phase == Phase::recovering) watches_.clear();
   if (phase != Phase::normal || before != Phase::recovering) return;
-  const auto has_worked = [&](const SimMachine& each) {
-    const MachineId id = cluster_.map().find_machine(each.computer().name());
-    return id != kNoMachine && cluster_.map().standing(id) == Standing::in_service && has_had_a_run(each);
-  };
   const auto has_restarted = [&](const SimMachine& each) {
-    return !each.running() || each.agent().id() >= first_process_;
+    const ClusterMap& map = cluster_.map();
+    if (!each.running() && map.unheard.size() == 1 && map.unheard.contains(map.find_machine(each.computer().name())))
+      return false;  // It is the one that may be waited for.
+    return !each.running() || each.agent().id() >= first_process_ever_;
   };
   const auto restarted = std::ranges::count_if(cluster_.machines(), has_restarted);
-  were_few_ |= std::ranges::count_if(cluster_.machines(), has_worked) < 5 && (restarted > 0 || strikes_ > 1);
+  may_have_old_disks_ |= restarted > 0;
   lasts_ = !all_known;  // The snapshot may have been of a recovery that was under way.
   // One that has merely yet to hear of the recovery has no cause.
   may_suspend_ = std::ranges::any_of(cluster_.machines(), [&](const SimMachine& each) {

@@ -31,6 +31,21 @@ void allow_for_longer_retention(const Plan& plan, Account& account) {
   }
 }
 
+// For a pin or a longer retention that the other never heard of. docs/runs.md promises a fork then.
+bool keeps_what_was_trimmed(const Plan& one, const Plan& other) {
+  RoundSet wanted;
+  for (const auto& [made, rounds] : one.retentions) {
+    if (!other.seen.includes(made) && rounds > other.trimmed_under) wanted.add({0, kForever});
+  }
+  for (const auto& [name, pin] : one.pins) {
+    if (!other.seen.includes(pin.made)) wanted.add(pin.held);
+  }
+  for (LogId log = 0; log < std::min(one.logs.size(), other.logs.size()); ++log) {
+    if (!other.logs[log].kept({0, kForever}).covers(one.logs[log].kept({0, kForever}).within(wanted))) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Account* Ledger::origin_of(RunId fork) {
@@ -78,8 +93,11 @@ void Ledger::judge_fork(const Plan& fork, const Amnesia& amnesia) {
   check(amnesia.strikes() > 0, "false-alarm", "{} has appeared, and etcd has never been lost", fork.name);
   Account* origin = origin_of(fork.run);
   const bool is_spared = origin != nullptr && origin->has_tombstone && origin->may_outlive_deletion();
-  check(is_spared || (origin != nullptr && !origin->graph()->feeds.empty()), "false-alarm",
-        "{} is a fork of no run that takes input", fork.name);
+  const Plan* left = cluster_.map().find(fork.forked_from);
+  if (left != nullptr && (keeps_what_was_trimmed(fork, *left) || keeps_what_was_trimmed(*left, fork)))
+    forks_over_trims_.insert(fork.run);
+  const bool has_cause = origin != nullptr && (!origin->graph()->feeds.empty() || forks_over_trims_.contains(fork.run));
+  check(is_spared || has_cause, "false-alarm", "{} is a fork of no run that takes input", fork.name);
   origin->has_had_fork = true;
 }
 

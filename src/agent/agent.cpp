@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 #include "agent/folder_label.hpp"
+#include "cluster/pulse.hpp"
+#include "core/wire.hpp"
 
 namespace tidelock {
 namespace {
@@ -33,6 +35,12 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                 }),
       checkpoint_lane_(network, Lane::checkpoint, self_.incarnation,
                        [this](RunId run, ConnectionPtr connection, const Message& first) {
+                         if (first.type == AskOrphan::kType) {
+                           const bool is_in_term = expect<AskOrphan>(first).term == map().history.now().term;
+                           if (is_in_term && session_ && session_->is_orphaned())
+                             prober_.say_yes(std::move(connection));
+                           return;
+                         }
                          SnapshotServer* server = share_of(run) != nullptr ? share_of(run)->snapshots() : nullptr;
                          if (server != nullptr) server->adopt(std::move(connection), first);
                        }),
@@ -57,8 +65,7 @@ void Agent::join(DiskId disk) {
   };
   follower_.disk_knows_more = [this](const ClusterRecord& cluster) { return plans_->knows_more_than(cluster); };
   follower_.on_change = [this](bool afresh) { on_new_map(afresh); };
-  session_ = std::make_unique<CoordinatorSession>(context_.loop, context_.network, store_, follower_, self_,
-                                                  config_.store_may_be_a_copy);
+  session_ = std::make_unique<CoordinatorSession>(context_.loop, context_.network, store_, follower_, self_);
   // Without the graph it can run nothing, and the others would wait for it. Another cluster's plans are not offered.
   session_->make_report = [this] {
     return graphs_.stuck() || plans_->is_stranger_to(map()) ? std::nullopt : std::optional(make_report());
@@ -93,8 +100,8 @@ void Agent::on_new_map(bool afresh) {
   if (map().coordinator.incarnation != self_.incarnation) {
     coordinator_.reset();
   } else if (!coordinator_) {
-    coordinator_ =
-        std::make_unique<Coordinator>(context_.loop, context_.network, store_, follower_, graphs_, session_->deposed());
+    coordinator_ = std::make_unique<Coordinator>(context_.loop, context_.network, store_, follower_, graphs_,
+                                                 session_->deposed(), config_.holds_trims);
   }
   graphs_.follow(map());
   follow_runs();

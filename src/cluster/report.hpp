@@ -71,8 +71,33 @@ struct SourceReport {
   bool is_starved = false;   // It has been sent none for a moment.
   std::string failure;       // How the last one ended, until its successor is seen to work.
   std::string complaint;     // What it last said, if that may be why it supplies nothing.
+  bool is_outdated = false;  // Its command has been changed, and it goes on until another can stand in.
   TL_FIELDS(feed, pid, warmth, is_steady, stays_deaf, held, is_catching_up, committed, is_supplied, is_starved, failure,
-            complaint)
+            complaint, is_outdated)
+};
+
+// How far status has shown a log to go.
+struct ShownEnd {
+  Epoch epoch = 0;  // In which it got there.
+  Round round = 0;
+  Round flagged = 0;
+  TL_FIELDS(epoch, round, flagged)
+  bool operator==(const ShownEnd&) const = default;
+
+  void follow(const ShownEnd& next) {
+    if (next.epoch != epoch) *this = next;
+    round = std::max(round, next.round);
+    flagged = std::max(flagged, next.flagged);
+  }
+};
+
+// For a machine to keep on its disk, with all that it has been given before; see coordinator/count_keepers.hpp.
+struct ShownCounts {
+  std::uint64_t serial = 0;
+  Peaks peaks;
+  std::vector<std::uint32_t> processes;  // By node.
+  std::map<LogId, ShownEnd> ends;
+  TL_FIELDS(serial, peaks, processes, ends)
 };
 
 // A machine's share of one run, once it has looked at what its disk holds of it.
@@ -104,9 +129,11 @@ struct RunReport {
   std::map<NodeId, Round> audited;        // The plan has all that there is to find before these rounds,
   Compared compared;                      // and in this.
   std::vector<SourceReport> sources;
+  std::uint64_t counts_kept = 0;         // The serial of the last ShownCounts that its disk has.
+  std::map<LogId, ShownEnd> shown_ends;  // From those, of epochs whose ends are in doubt.
   TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
             holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,
-            audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources)
+            audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources, counts_kept, shown_ends)
 
   const SourceReport* source(LogId feed) const {
     const auto found = std::ranges::find(sources, feed, &SourceReport::feed);
@@ -239,8 +266,10 @@ struct RunDirective {
   std::vector<CopyName> read_backs;           // Another machine's release waits for these.
   std::vector<CopyName> pressing_repairs;     // Some of their rounds have only one copy within reach.
   std::map<LogId, Round> feed_limits;         // For their heads; see coordinator/feed_limits.hpp.
+  std::optional<ShownCounts> keep;
+  std::vector<LogId> restarts;  // Its outdated sources of these feeds can be spared now.
   TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves, feed_lags_ns, read_backs,
-            pressing_repairs, feed_limits)
+            pressing_repairs, feed_limits, keep, restarts)
   void check() const {
     well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule");
     well_formed(std::ranges::all_of(feed_lags_ns, is_sane_time), "an absurd lag");

@@ -13,7 +13,7 @@ namespace tidelock {
 class Coordinator {
  public:
   Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
-              Incarnation presumed_dead);
+              Incarnation presumed_dead, std::function<bool()> holds_trims = {});
   ~Coordinator();
 
   void on_new_map();
@@ -54,6 +54,8 @@ class Coordinator {
   void propose(Proposal next);
   bool has_store() const;
   void pulse();
+  void write_pulse(Task done);
+  bool has_heard(const Machine& machine) const;
 
   Loop& loop_;
   Network& network_;
@@ -72,7 +74,10 @@ class Coordinator {
   Time store_heard_at_;
   Time began_at_;
   Time refresh_at_{};
+  Time rests_until_ = -kNever;
   bool has_recorded_roll_ = false;  // etcd shows as up only machines that it has heard. Its pulse is empty until then.
+  std::int64_t last_pulse_ = 0;     // Its stamp.
+  std::function<bool()> holds_trims_;  // Until it first says no.
   Ticker steps_;
   Ticker pulses_;
   Lifetime life_;

@@ -89,6 +89,8 @@ class FailureDetector {
   Duration moment() const;
   bool lives(const Member& member) const;
   void allow_for_own_pause();
+  bool is_returning(MachineId id, const ClusterRecord& cluster) const;
+  void watch_predecessor(const ClusterRecord& cluster);
   void weigh_lateness(const ClusterRecord& cluster);
   void hear_witnesses();
   void count_heads(const ClusterRecord& cluster);
@@ -101,6 +103,7 @@ class FailureDetector {
   Loop& loop_;
   Incarnation presumed_dead_;
   Duration report_period_;
+  Duration grace_{};
   Duration least_patience_;
   Duration patience_;
   Time patience_changed_at_;
@@ -120,6 +123,7 @@ class FailureDetector {
   std::size_t alive_ = 0;
   bool calling_roll_ = true;
   bool most_are_late_ = false;
+  bool has_watched_predecessor_ = false;
   Sequence sequence_ = 0;
 };
 

@@ -70,7 +70,8 @@ struct Replicate {
   Round first = 0;
   std::uint64_t probe = 0;  // The member repeats it, to show that it still follows this head.
   Incarnation to = 0;
-  TL_FIELDS(run, to, log, epoch, first, probe)
+  Round witness = 0;  // The member notes on its disk that rounds below this may be acknowledged though some lack them.
+  TL_FIELDS(run, to, log, epoch, first, probe, witness)
 };
 
 // That member to the head.
@@ -80,7 +81,8 @@ struct Replicated {
   bool disk_full = false;
   bool has_plan = false;  // The plan on its disk has this epoch as the tail.
   std::uint64_t probe = 0;
-  TL_FIELDS(end, disk_full, has_plan, probe)
+  Round witnessed = 0;
+  TL_FIELDS(end, disk_full, has_plan, probe, witnessed)
 };
 
 // Reader to holder; one at a time.
@@ -116,6 +118,20 @@ struct Detour {
   LogId log = 0;
   Incarnation to = 0;
   TL_FIELDS(run, to, log)
+};
+
+// Between a feed's source and those that stand by, by way of the head's machine, which passes it on to the other side.
+// The source asks for rounds in which it lacks samples. The body of an answer is their frames.
+struct Mend {
+  static constexpr std::uint8_t kType = 9;
+  RunId run = 0;
+  LogId log = 0;
+  MachineId standby = kNoMachine;  // Who sends it, unless that is the source at the head.
+  RoundSet rounds;
+  RoundSet lacking;  // Bytes of the body that stand for samples which the standby lacks too.
+  Buffer stream;     // Which the sender follows, if any. Only sources understand it.
+  Incarnation to = 0;
+  TL_FIELDS(run, to, log, standby, rounds, lacking, stream)
 };
 
 }  // namespace tidelock

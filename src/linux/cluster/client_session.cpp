@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 #include <spdlog/spdlog.h>
 
+#include "cluster/pulse.hpp"
 #include "coordinator/run_requests.hpp"
 #include "core/codec.hpp"
+#include "graph/catalog.hpp"
 #include "linux/host/source_environment.hpp"
 #include "linux/network/handshake.hpp"
 #include "linux/os/host_id.hpp"
@@ -19,6 +21,8 @@ constexpr Duration kPulsePollPeriod = 20ms;
 constexpr Duration kFirstPulseRequest = 200ms;
 constexpr Duration kPulseRequestPeriod = 1s;  // Too seldom to keep others from taking over.
 constexpr Duration kPulsePatience = 10s;
+constexpr Duration kRollCallPatience = 400ms;
+constexpr Duration kCopyCheckPatience = 2s;  // Then it goes on as among machines that are all down.
 // Anybody may listen where a dead agent did, and pass for one with another key or version. A failover takes less.
 constexpr Duration kRefusalPatience = 3s;
 }  // namespace
@@ -67,19 +71,25 @@ void ClientSession::refresh_view(Duration timeout) {
     throw Failure("cannot reach " + store_.last_error());
 }
 
+// A folder's etcd is its own, and a source has been given its agent's.
+bool ClientSession::may_be_a_copy() const { return dir_.empty() && SourceEnvironment::of_this_process() == nullptr; }
+
 void ClientSession::await_pulse(Duration timeout, const std::function<bool()>& may_ask) {
-  // A folder's etcd is its own, and a source has been given its agent's.
-  if (!may_write_ || !dir_.empty() || SourceEnvironment::of_this_process() != nullptr) return;
+  if (!may_write_ || !may_be_a_copy()) return;
+  if (copy_check_) copy_check_->believe_no_orphans();
   const Time began = loop_.now();
   const Lifetime life;
   std::optional<Revision> first;
   std::optional<ControlCall> asking;
   Time ask_at = began + kFirstPulseRequest;
+  bool is_written_to = false;
+  int refusals = 0;
   for (bool has_warned = false; !has_seen_pulse_;) {
     bool answered = false;
     store_.get(kPulseKey, kAbsent, life.guard([&](const std::optional<Stored>& pulse) {
       if (pulse && !first) first = pulse->revision;
-      has_seen_pulse_ = pulse && pulse->revision != first && !pulse->value.empty();
+      is_written_to = pulse && pulse->revision != first;
+      has_seen_pulse_ = is_written_to && !pulse->value.empty() && pulse->value.text()[0] != kPulseBeforeRoll;
       answered = true;
     }));
     run_until([&] { return answered; });
@@ -90,6 +100,10 @@ void ClientSession::await_pulse(Duration timeout, const std::function<bool()>& m
     if (waited >= kPulsePatience && !std::exchange(has_warned, true))
       spdlog::warn("no agent writes to this etcd; waiting for one");
     if (first && loop_.now() >= ask_at && may_ask()) {
+      // A coordinator of an earlier release gives only empty pulses.
+      refusals = is_written_to && asking && is_refusal(asking->last_error()) ? refusals + 1 : 0;
+      if (refusals * kPulseRequestPeriod > kRefusalPatience)
+        throw Failure("no agent of this cluster answers: " + asking->last_error());
       ask_at = loop_.now() + kPulseRequestPeriod;
       asking.emplace(view_, Request{.verb = Verb::plan}, [](const Answer&) {});
     }
@@ -111,6 +125,12 @@ void ClientSession::await_observation() {
     throw Failure(view_.plan().run == 0 ? kNoLatestRun : "run " + view_.plan().name + " ended before it had started");
   }
   check_version();
+  if (may_be_a_copy() && !copy_check_) {
+    copy_check_.emplace(view_);
+    run_until([&] { return copy_check_->has_heard(); }, kCopyCheckPatience);
+    // A coordinator that has just taken over is about to hear the rest.
+    run_until([&] { return std::ranges::equal(view_.plan().machines, view_.cluster().machines); }, kRollCallPatience);
+  }
   const SourceEnvironment* source = SourceEnvironment::of_this_process();
   if (source == nullptr || source->job.run != view_.plan().run) return;
   for (const std::string& feed : source->job.feeds)
@@ -141,10 +161,12 @@ RunId ClientSession::await_choice(Duration timeout) {
   throw BadInput(fmt::format("the cluster has no run named {}; `tidelock runs` lists them", choice.name));
 }
 
-Graph ClientSession::graph(Duration timeout) {
+Graph ClientSession::graph(Duration timeout) { return fetch_graph(view_.plan().graph, timeout); }
+
+Graph ClientSession::fetch_graph(const BlobName& name, Duration timeout) {
   GraphCache cache(loop_, store_, [] {});
   std::shared_ptr<const Graph> graph;
-  if (run_until([&] { return (graph = cache.get(view_.plan().graph)) != nullptr; }, timeout)) return *graph;
+  if (run_until([&] { return (graph = cache.get(name)) != nullptr; }, timeout)) return *graph;
   throw Failure("cannot fetch the graph from etcd");
 }
 
@@ -204,6 +226,34 @@ Status ClientSession::run_status() {
 
 Status ClientSession::call(const Request& request, Duration timeout) {
   if (!request.only_reads() || !request.machine.empty()) await_pulse(timeout);
+  const Time deadline = loop_.now() + timeout;
+  Answer answer = await_answer(request, timeout);
+  while (!is_from_this_cluster(answer)) {
+    // If etcd was put back under a coordinator that is alone, that writes to it again only when asked.
+    const ControlCall asking(view_, {.verb = Verb::plan}, [](const Answer&) {});
+    run_for(std::min<Duration>(kPulseRequestPeriod, deadline - loop_.now()));
+    if (deadline - loop_.now() < kPulseRequestPeriod)
+      throw Failure(
+          "no agent of this cluster answers: those that its etcd names write to another, so it may be a copy");
+    refresh_view(deadline - loop_.now());
+    answer = await_answer(request, deadline - loop_.now());
+  }
+  return std::move(answer.status);
+}
+
+bool ClientSession::is_from_this_cluster(const Answer& answer) {
+  if (!may_be_a_copy() || has_seen_pulse_ || knows_coordinator_) return true;
+  const Lifetime life;
+  std::optional<std::optional<bool>> verdict;
+  CopyCheck::has_pulse_of(answer, store_, life.guard([&](std::optional<bool> has) {
+    verdict.emplace(has);
+    loop_.stop();
+  }));
+  run_until([&] { return verdict.has_value(); });
+  return knows_coordinator_ = *verdict == true;
+}
+
+Answer ClientSession::await_answer(const Request& request, Duration timeout) {
   std::optional<Answer> answer;
   const ControlCall pending(view_, request, [&](Answer given) {
     answer = std::move(given);
@@ -226,7 +276,7 @@ Status ClientSession::call(const Request& request, Duration timeout) {
   if (!answer) throw Failure("no agent of this cluster answers: " + pending.last_error());
   if (!answer->refusal.empty()) throw BadInput(answer->refusal);
   if (!answer->failure.empty()) throw Failure(answer->failure);
-  return std::move(answer->status);
+  return std::move(*answer);
 }
 
 Status ClientSession::submit(const Graph& graph, const std::string& name, const RunOptions& options, Duration timeout) {
@@ -248,11 +298,42 @@ Request ClientSession::prepare(const Graph& graph, const std::string& name, cons
   return {Verb::submit, 0, loop_.random() | 1, run_name, upload(graph, timeout), meaning_of(graph), options};
 }
 
+// Built-in stages may have gained parameters since the run began, or other fallbacks. It goes on with its own.
+bool ClientSession::resumes_across_releases(const Request& request, const Plan& plan) {
+  if (!request.options.is_original() || plan.name != request.name || plan.meaning == request.meaning) return false;
+  const Graph begun = fetch_graph(plan.graph, kPatience);
+  Graph given = fetch_graph(request.graph, kPatience);
+  const Catalog catalog = built_in_stages();
+  for (NodeId id = 0; id < std::min(given.nodes.size(), begun.nodes.size()); ++id) {
+    NodeSpec& node = given.nodes[id];
+    const StageType* type = catalog.find(node.stage);
+    if (node.from_plugin || type == nullptr) continue;
+    if (given.text == begun.text) node.params = begun.nodes[id].params;
+    for (const Parameter& each : type->params) {
+      const auto value = node.params.find(each.name);
+      if (value != node.params.end() && value->second == each.fallback && !begun.nodes[id].params.contains(each.name))
+        node.params.erase(value);
+    }
+  }
+  return meaning_of(std::move(given)) == plan.meaning;
+}
+
 Status ClientSession::submit(const Graph& graph, const Request& request, Duration timeout) {
   // If the last run of that graph was deleted just now, the graph has gone with it, and the answer waits for that.
   std::optional<BlobUpload> upload;
   const Ticker uploads(loop_, 5s, [&] { upload.emplace(loop_, store_, to_blob(graph), [](const BlobName&) {}); });
-  Status status = ask(request, timeout);
+  Status status;
+  try {
+    status = ask(request, timeout);
+  } catch (const BadInput&) {
+    if (!request.options.is_original()) throw;
+    view_.choose({request.name});
+    if (!run_until([&] { return view_.is_current(); }, kPatience) || !resumes_across_releases(request, view_.plan()))
+      throw;
+    Request again = request;
+    again.meaning = view_.plan().meaning;
+    status = ask(again, timeout);
+  }
   view_.choose({request.name, status.run});
   return status;
 }
@@ -281,7 +362,9 @@ void ClientSession::apply_before_agents(const Request& request, const Task& on_a
       if (plan.state == RunState::deleted || !map.is_in_force(plan) || plan.unproven) continue;
       if (request.verb == Verb::stop && run == request.run) stop(next.runs.at(run), next, loop_.unix_time());
       if (request.verb == Verb::stop || plan.name != request.name) continue;
-      if (const std::string refusal = tidelock::submit(request, run, next, loop_.unix_time()); !refusal.empty())
+      Request fitted = request;
+      if (resumes_across_releases(request, plan)) fitted.meaning = plan.meaning;
+      if (const std::string refusal = tidelock::submit(fitted, run, next, loop_.unix_time()); !refusal.empty())
         throw BadInput(refusal);
       on_accepted();
     }
