@@ -8,6 +8,6 @@
 
 **Test.** `tests/bugs/736_*.py`.
 
-**Cost.** To turn to another station, change the command: a receiver that is merely started again keeps to the last. Senders that give one station are [not told apart](bug-801-new-standby-takes-another-sender.md) without `--sender`.
+**Cost.** To turn to another station, change the command: a receiver that is merely started again keeps to the last. For senders that give one station, see [801](bug-801-new-standby-takes-another-sender.md).
 
 **Found by** an independent tester of the clients and connectors.

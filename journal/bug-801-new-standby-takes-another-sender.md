@@ -1,12 +1,15 @@
-# 801: a receiver that starts while its antenna is silent can take another sender that gives the same station
+# 801: a receiver that started while its antenna was silent took another sender that gave the same station
 
-**Open.** Two senders with one station number reach a feed's port, its own is silent, and a new receiver starts meanwhile: the other's samples are logged as the feed's. Give `receive` its `--sender`, or each digitiser a station of its own.
+**Cause.** A feed's receivers [told each other](bug-736-new-standby-takes-another-station.md) only the station. Enforcing the sender's address was tried first, and undone: it lost a whole antenna
+if its stream came by [two paths](bug-831-standby-sees-another-address.md), or came back under [a new address](bug-838-new-address-is-refused.md).
 
-**Cause.** A feed's receivers [tell each other](bug-736-new-standby-takes-another-station.md) only the station.
+**Fix.** A receiver compares the samples of any other sender of its station with its own (`radio/packets/rivals`). One that differs is barred, also for the feed's other receivers and
+[their successors](bug-920-station-is-forgotten.md). A new receiver at the head logs nothing until its standby has spoken, or for 1.5 s.
 
-**What was tried.** Enforcing the sender's address too. That lost a whole antenna if its stream came by [two paths](bug-831-standby-sees-another-address.md), or came back under [a new address](bug-838-new-address-is-refused.md), so it was undone.
-A new address during a silence looks the same in both cases. What is left to try is to tell two paths by their equal samples, and to ask the operator about any other new address.
+**Test.** `tests/bugs/801_*.py`, which was seen to fail without the fix.
 
-**Test.** `tests/bugs/801_*.py`, which is expected to fail.
+**Cost.** That wait. A barred address stays barred until the command is changed.
+
+**What cannot be fixed.** A sender that gives the feed's station, and is never heard while the feed's own is, looks exactly like that digitiser under a new address. Only `--sender` can say otherwise.
 
 **Found by** its author, while fixing 831.

@@ -16,6 +16,7 @@ class ClusterFeed : public radio::FeedWriter {
     client_.on_refused = [this](const Refused& refused) {
       if (refused.reason == Refusal::read_only || refused.reason == Refusal::fenced) throw BadInput(explain(refused));
       refused_at_ = refused.round;
+      met_trim_ = refused.reason == Refusal::trimmed;
     };
   }
 
@@ -23,11 +24,13 @@ class ClusterFeed : public radio::FeedWriter {
   Round acked() const override { return client_.acked(); }
   Round room() const override { return client_.room(); }
   std::optional<Round> refused_at() const override { return refused_at_; }
+  bool met_trim() const override { return met_trim_; }
   void push(Buffer frames) override { client_.push(std::move(frames)); }
 
  private:
   FeedClient client_;
   std::optional<Round> refused_at_;
+  bool met_trim_ = false;
 };
 
 }  // namespace

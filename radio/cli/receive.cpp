@@ -50,6 +50,8 @@ class Progress {
     const Rounds before = std::exchange(held_, forwarder_.held());
     if (!before.empty() || !held_.empty())
       tidelock::tell_agent(fmt::format("{}{} {}", kStandbyHolds, held_.first, held_.end));
+    if (const std::string note = forwarder_.note(); std::exchange(note_, note) != note)
+      tidelock::tell_agent(std::string(kSourceNotes) + note);
   }
 
  private:
@@ -61,6 +63,7 @@ class Progress {
   Warmth warmth_ = Warmth::cold;
   Rounds held_;
   std::string notice_;
+  std::string note_;
 };
 
 // `run` takes its cluster away when the run ends, which may be before a receiver has heard of that.
@@ -139,15 +142,29 @@ int receive(const Options& options) {
   radio::Forwarder forwarder(session.view(), log, *receiver, is_attended);
   Progress progress(options.json, intake, receiver->backlog(), forwarder);
   std::optional<Ticker> teller;
+  const bool reads_capture = !options.packets.pcap.empty();
+  // While a capture is behind the log's end, this is all that shows that its antenna is not silent.
+  Round told = 0;
+  const auto tell_place = [&] {
+    const Round round = std::max<radio::Position>(0, receiver->sequencer().reached()) / frame_bytes;
+    if (reads_capture && teller && std::exchange(told, round) != round)
+      tell_agent(fmt::format("{}{}", kSourceIsAt, round));
+  };
   if (SourceEnvironment::of_this_process() != nullptr)
-    teller.emplace(session.loop(), 50ms, [&] { progress.tell_agent(); });
+    teller.emplace(session.loop(), 50ms, [&] { progress.tell_agent(), tell_place(); });
   run_until([&] { return forwarder.may_take_packets() || !intake.can_wait(); }, [] {});
   intake.start(session.loop(), *receiver);
-  run_until([&] { return intake.ended() && forwarder.acked() >= receiver->backlog().ready(); },
-            [&] { progress.print(); });
+  const auto is_all_logged = [&] { return intake.ended() && forwarder.acked() >= receiver->backlog().ready(); };
+  run_until(is_all_logged, [&] { progress.print(); });
   progress.print();
+  tell_place();
+  const Plan& plan = session.view().plan();
+  const bool is_cut_short = !is_all_logged() && plan.state != RunState::done && forwarder.acked() < plan.options.rounds;
   intake.report_end();
   if (session.view().plan().state == RunState::failed) throw Failure("the run has failed; see `tidelock status`");
+  if (reads_capture && is_cut_short)
+    throw Failure(fmt::format("the run ended before all of {} was logged; round {} is the next", options.packets.pcap,
+                              forwarder.acked()));
   return 0;
 }
 

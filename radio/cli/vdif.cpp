@@ -1,4 +1,7 @@
+#include <fmt/format.h>
+
 #include "cli/command.hpp"
+#include "linux/host/source_environment.hpp"
 #include "radio/cli/frame_flags.hpp"
 #include "radio/cli/vdif_flags.hpp"
 #include "radio/cli/vdif_input.hpp"
@@ -13,8 +16,23 @@ struct Options {
 
 int print_frames(const Options& options) {
   const Graph graph = options.frames.load();
-  convert_standard_input(options.vdif.resolve(graph, options.frames.from, options.frames.round_bytes(graph)),
-                         STDOUT_FILENO);
+  radio::VdifOptions stream = options.vdif.resolve(graph, options.frames.from, options.frames.round_bytes(graph));
+  // While it passes over what the log has, this is all that shows that its antenna is not silent.
+  Round skipped_to = 0;
+  Round told = 0;
+  std::chrono::steady_clock::time_point told_at;
+  const auto tell = [&] {
+    told_at = std::chrono::steady_clock::now();
+    if (std::exchange(told, skipped_to) != skipped_to) tell_agent(fmt::format("{}{}", kSourceIsAt, told));
+  };
+  if (SourceEnvironment::of_this_process() != nullptr) {
+    stream.on_skipped = [&](Round round) {
+      skipped_to = round;
+      if (std::chrono::steady_clock::now() - told_at > 100ms) tell();
+    };
+  }
+  convert_standard_input(stream, STDOUT_FILENO);
+  if (skipped_to < stream.from) tell();  // The recording is too short.
   return 0;
 }
 

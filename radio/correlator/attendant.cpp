@@ -20,15 +20,19 @@ void Attendant::observe(Progress progress) {
   for (const Input& input : correlator_.inputs) {
     const auto acked = progress_.acked.find(input.name);
     if (acked == progress_.acked.end()) continue;
-    Antenna& antenna = antennas_.try_emplace(input.name, Antenna{.acked = acked->second}).first->second;
-    if (progress_.catching_up.contains(input.name)) antenna.heard_at = progress_.now;
-    if (acked->second > antenna.acked) antenna.was_flagged = acked->second <= antenna.flag_up_to;
     const Round flagged = progress_.flagged[input.name];
-    antenna.was_flagged |= std::exchange(antenna.flagged, flagged) < flagged;
+    Antenna& antenna =
+        antennas_
+            .try_emplace(input.name,
+                         Antenna{.acked = acked->second, .first_acked = acked->second, .first_flagged = flagged})
+            .first->second;
+    if (progress_.catching_up.contains(input.name)) antenna.heard_at = progress_.now;
+    antenna.may_be_inherited =
+        flagged > 0 && acked->second + antenna.first_flagged <= antenna.first_acked + flagged + least_run();
     if (acked->second <= antenna.acked) continue;
     antenna.acked = acked->second;
     antenna.silent_since.reset();
-    antenna.last_flags.reset();
+    antenna.last_flags.clear();
     (antenna.stand_in ? antenna.answered_at : antenna.heard_at) = progress_.now;
   }
   if (limit_ == 0s || antennas_.empty()) return;
@@ -68,13 +72,21 @@ bool Attendant::array_is_heard() const {
   return 2 * heard >= watched;
 }
 
+// An attendant's first flags cover the whole limit, so fewer than this many in a row are a receiver's own.
+Round Attendant::least_run() const {
+  return std::max<Round>(1, static_cast<Round>(to_seconds(limit_ / 2) / correlator_.round_seconds()));
+}
+
 // Those that were being flagged before this attendant began, or before it lost touch with their logs.
 void Attendant::find_the_dead() {
   for (auto& [name, antenna] : antennas_) {
-    if (antenna.stand_in || antenna.last_flags || !antenna.was_flagged || antenna.acked == 0) continue;
+    if (antenna.stand_in || !antenna.last_flags.empty() || antenna.acked == 0) continue;
     if (progress_.now < antenna.heard_at + limit_ / 2) continue;
-    antenna.last_flags = open_(name, antenna.acked - 1);
-    push_flags(*antenna.last_flags, antenna.acked, correlator_);
+    const bool is_own = antenna.acked <= antenna.flag_up_to;
+    if (!is_own && !antenna.may_be_inherited) continue;
+    const Round run = is_own ? 1 : std::min(antenna.acked, least_run());
+    for (const Round round : std::set{antenna.acked - run, antenna.acked - 1 - run / 2, antenna.acked - 1})
+      push_flags(*(antenna.last_flags[round] = open_(name, round)), round + 1, correlator_);
   }
 }
 

@@ -8,6 +8,7 @@
 // while the head of its own log keeps answering that nothing more has arrived, and half the array is being heard.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 
 #include "radio/correlator/feeds.hpp"
@@ -31,23 +32,27 @@ class Attendant {
  private:
   struct Antenna {
     Round acked = 0;
-    Round flagged = 0;
-    bool was_flagged = false;  // What was last added to its log may have been an attendant's.
-    Time heard_at = -kNever;   // When its own sender last added to its log.
-    Time answered_at{};        // When its log last answered the probe, or acknowledged flags.
-    Time due_at{};             // The next probe, or the next flags.
+    Round first_acked = 0;          // When this attendant began,
+    Round first_flagged = 0;        // and how many of those were flags.
+    bool may_be_inherited = false;  // Its log has flags, and has had next to nothing else since then.
+    Time heard_at = -kNever;        // When its own sender last added to its log.
+    Time answered_at{};             // When its log last answered the probe, or acknowledged flags.
+    Time due_at{};                  // The next probe, or the next flags.
     std::optional<Time> silent_since;
     std::unique_ptr<FeedWriter> probe;
     std::unique_ptr<FeedWriter> stand_in;
-    std::unique_ptr<FeedWriter> last_flags;  // Sends flags for its last round, which are taken if it has them.
+    std::map<Round, std::unique_ptr<FeedWriter>> last_flags;  // Each sends flags, which are taken if it has them there.
     Round flag_up_to = 0;
     std::deque<Round> array_rounds;  // Beyond that, a period apart.
 
     bool is_dead() const {
-      return stand_in || (last_flags && last_flags->end() == acked && last_flags->acked() == acked);
+      return stand_in || (!last_flags.empty() && std::ranges::all_of(last_flags, [](const auto& each) {
+               return each.second->acked() > each.first || each.second->met_trim();
+             }));
     }
   };
 
+  Round least_run() const;
   void find_the_dead();
   bool array_is_heard() const;
   Round array_round() const;

@@ -17,6 +17,7 @@ class FeedWriter {
   virtual Round room() const = 0;  // How many frames the next push may have.
   // The round for which another client has logged other bytes; or the feed's end, if this began beyond it.
   virtual std::optional<Round> refused_at() const = 0;
+  virtual bool met_trim() const { return false; }  // It was refused only because that round is no longer kept.
   virtual void push(Buffer frames) = 0;
 };
 

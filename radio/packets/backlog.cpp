@@ -31,6 +31,7 @@ void Backlog::flag_up_to(Position position) {
 
 bool Backlog::append(Buffer values) {
   Stretch stretch{end_, std::move(values)};
+  if (!stretch.values.empty() && stretch.values.view().front() != kFlagByte) last_sound_round_ = ready();
   end_ = stretch.end();
   recent_loss_ = std::max(0.0, recent_loss_ - static_cast<double>(stretch.values.size()) / 100);
   heavy_loss_ = std::max(0.0, heavy_loss_ - static_cast<double>(stretch.values.size()) / 10);

@@ -18,6 +18,9 @@ class Backlog {
   Round ready() const { return end_ / round_bytes_; }  // Rounds below this are whole.
   bool has_round() const { return end_ - begin_ >= static_cast<Position>(round_bytes_); }
 
+  // The latest round that is known to have had a sample that is not a flag, whether or not it was kept.
+  std::optional<Round> last_sound_round() const { return last_sound_round_; }
+
   // The first outage that ends after `round`: a gap of `outage_bytes` or more, or the one before the first packet.
   std::optional<Rounds> outage_after(Round round) const;
 
@@ -63,6 +66,7 @@ class Backlog {
   Position first_;
   Position begin_;
   Position end_;
+  std::optional<Round> last_sound_round_;
   double recent_loss_ = 0;
   double heavy_loss_ = 0;
 };

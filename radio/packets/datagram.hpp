@@ -37,7 +37,9 @@ struct Signature {
   std::uint64_t station = 0;
   Position size = 0;
   std::uint64_t bytes_per_s = 0;  // If the packets have a say in that.
-  bool operator==(const Signature&) const = default;
+  IpAddress destination;          // These two only if nothing else tells one digitiser's streams apart.
+  std::uint16_t port = 0;
+  auto operator<=>(const Signature&) const = default;
 };
 
 // One packet's, or one heap's, as bytes of the feed.

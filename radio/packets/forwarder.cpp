@@ -145,6 +145,8 @@ void Forwarder::send() {
   watch_store();
   if (client_->stands_by()) return stand_by();
   if (lacks_end_) return catch_up();
+  // Its standby may know that it has taken the wrong stream.
+  if (view_.plan().standbys.contains(log_) && !mender_.has_compared_streams() && !backlog_.is_half_full()) return;
   const Round end = std::min({backlog_.ready(), next_outage().value_or(Rounds{kForever}).first, first_awaited_gap()});
   for (int batch = 0; batch < kMostBatches && client_->end() < end && client_->room() > 0; ++batch) {
     const Round count = std::min(client_->room(), end - client_->end());
@@ -192,11 +194,21 @@ bool Forwarder::is_behind_log() const {
 }
 
 // If its packets come later than the others', the attendant's flags would stay ahead of them for good. The attendant
-// stops when anybody else adds to the log, so this adds one more round of flags.
+// stops when anybody else adds to the log, so this adds one more round of flags. Flags that it has too, or would have,
+// may be a faster receiver's. Those that stand where it has had samples are not.
 void Forwarder::show_life(Round log_end) {
-  if (reader_.busy()) return;
-  showed_life_at_ = backlog_.ready();
+  const std::optional<Round> sound = backlog_.last_sound_round();
+  if (reader_.busy() || !sound || *sound < showed_life_at_ || *sound >= log_end) return;
+  showed_life_at_ = std::max(backlog_.ready(), *sound + 1);
   reader_.note_committed(log_end);
+  reader_.read({*sound, *sound + 1}, [this, sound = *sound, log_end](const Frames& frames) {
+    const bool is_kept = frames.end() == sound + 1;
+    if (is_kept && !is_all_flags(frames.at(sound))) return void(flags_seen_ = 0);
+    add_to_flags(log_end);
+  });
+}
+
+void Forwarder::add_to_flags(Round log_end) {
   reader_.read({log_end - 1, log_end}, [this, log_end](const Frames& last) {
     if (last.end() != log_end) return;
     flags_seen_ = is_all_flags(last.at(log_end - 1)) ? flags_seen_ + 1 : 0;

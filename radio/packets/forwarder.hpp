@@ -40,6 +40,7 @@ class Forwarder {
   const std::string& notice() const { return notice_; }
   // A standby first hears which station the feed has. Its packets wait in the kernel meanwhile.
   bool may_take_packets() const { return !client_->stands_by() || mender_.has_compared_streams(); }
+  std::string note() const { return mender_.note(); }
   Warmth warmth() const;
   Rounds held() const;  // The first unbroken rounds that it has for the log.
 
@@ -61,6 +62,7 @@ class Forwarder {
   void catch_up();
   bool is_behind_log() const;
   void show_life(Round log_end);
+  void add_to_flags(Round log_end);
   void consider_flagging(Rounds outage, Round log_end, bool log_is_still);
   void note_acked(Round end);
   std::optional<Rounds> next_outage() const { return backlog_.outage_after(std::max(client_->end(), conceded_)); }

@@ -1,5 +1,10 @@
 #include "radio/packets/mender.hpp"
 
+#include <fmt/format.h>
+
+#include <sstream>
+
+#include "core/checksum.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock::radio {
@@ -10,13 +15,25 @@ constexpr Duration kRepeat = 250ms;  // Also with nothing to say, so that a sile
 constexpr Duration kPatience = 5s;   // Before it is made again.
 constexpr int kMostAnswers = 64;     // At a time, since packets wait in the kernel meanwhile.
 constexpr Duration kIntroduction = 1500ms;
+constexpr Duration kLongAgo = 24h * 365;
+constexpr std::size_t kMostNoted = 5;  // Rivals, since a note is one short line.
 
 struct Stream {
   std::string command;
   std::uint64_t station = 0;
   std::uint32_t age_s = 0;
-  TL_FIELDS(command, station, age_s)
+  std::vector<std::string> rivals;  // Addresses.
+  TL_FIELDS(command, station, age_s, rivals)
 };
+
+std::string bytes_of(const IpAddress& address) {
+  return {reinterpret_cast<const char*>(address.bytes.data()), address.bytes.size()};
+}
+
+IpAddress address_in(const std::string& bytes) {
+  well_formed(bytes.size() == sizeof(IpAddress), "an address of another length");
+  return IpAddress::of(std::as_bytes(std::span(bytes)));
+}
 
 }  // namespace
 
@@ -29,6 +46,41 @@ Mender::Mender(ClusterView& view, LogId log, Receiver& receiver)
       unvouched_bytes_(receiver.bytes_per_s() * to_seconds(kOutage)) {
   if (const SourcesByFeed& sources = view.plan().options.sources; sources.contains(log))
     command_ = sources.at(log).command;
+  if (view.sender_of(log).token == 0) return;  // It was started by hand.
+  mark_ = sha256(std::as_bytes(std::span(command_))).substr(0, 16);
+  if (const auto& notes = view.plan().source_notes; notes.contains(log)) take_note(notes.at(log));
+}
+
+// The command's mark, the station, and the bytes of its rivals' addresses.
+std::string Mender::note() const {
+  if (!logged_ || is_astray_ || mark_.empty()) return {};
+  std::string note = fmt::format("{} {}", mark_, logged_->station);
+  std::size_t count = 0;
+  for (const IpAddress& rival : rivals()) {
+    if (++count > kMostNoted) break;
+    for (const std::byte byte : rival.bytes) note += fmt::format(" {}", std::to_integer<int>(byte));
+  }
+  return note;
+}
+
+void Mender::take_note(const std::string& note) {
+  std::istringstream words(note);
+  std::string mark;
+  std::uint64_t station = 0;
+  if (!(words >> mark >> station) || mark != mark_) return;
+  logged_ = {station, began_at_ - kLongAgo};
+  sequencer_.keep_to(station);
+  std::string rival;
+  for (int byte = 0; words >> byte;) {
+    rival += static_cast<char>(byte);
+    if (rival.size() == sizeof(IpAddress)) sequencer_.bar(address_in(std::exchange(rival, {})));
+  }
+}
+
+std::set<IpAddress> Mender::rivals() const {
+  std::set<IpAddress> rivals = sequencer_.barred();
+  if (is_vouched_for()) rivals.insert(sequencer_.rivals().begin(), sequencer_.rivals().end());
+  return rivals;
 }
 
 bool Mender::has_compared_streams() const {
@@ -41,15 +93,26 @@ void Mender::compare_streams(const Buffer& stream) {
   const auto other = decode<Stream>(stream);
   if (other.command != command_) return;
   const Time since = view_.loop().now() - other.age_s * 1s;
-  if (logged_ && (logged_->station == other.station || logged_->since <= since)) return;
-  logged_ = {other.station, since};
-  sequencer_.keep_to(other.station);
-  is_astray_ |= sequencer_.station().value_or(other.station) != other.station;
+  if (!logged_ || (logged_->station != other.station && logged_->since > since)) {
+    logged_ = {other.station, since};
+    sequencer_.keep_to(other.station);
+    is_astray_ |= sequencer_.station().value_or(other.station) != other.station;
+  }
+  if (logged_->station == other.station) bar(other.rivals);
+}
+
+// If two have each logged the other's rival, neither is believed, or both senders would be barred.
+void Mender::bar(const std::vector<std::string>& rivals) {
+  const auto sender = sequencer_.sender();
+  const bool follows_one = sender && std::ranges::count(rivals, bytes_of(*sender)) > 0;
+  if (follows_one && is_vouched_for()) return;
+  is_astray_ |= follows_one;
+  for (const std::string& rival : rivals) sequencer_.bar(address_in(rival));
 }
 
 void Mender::note_logged(Round count) {
   unvouched_bytes_ -= static_cast<double>(count * backlog_.round_bytes());
-  if (unvouched_bytes_ > 0) return;
+  if (!is_vouched_for()) return;
   if (const auto station = sequencer_.station(); station && !logged_) logged_ = {*station, view_.loop().now()};
 }
 
@@ -57,7 +120,9 @@ Mend Mender::message_of(RoundSet rounds) const {
   Mend mend{.run = view_.plan().run, .log = log_, .standby = standby_, .rounds = std::move(rounds), .to = dialled_};
   if (logged_) {
     const auto age_s = static_cast<std::uint32_t>((view_.loop().now() - logged_->since) / 1s);
-    mend.stream = encode(Stream{command_, logged_->station, age_s});
+    Stream stream{command_, logged_->station, age_s};
+    for (const IpAddress& rival : rivals()) stream.rivals.push_back(bytes_of(rival));
+    mend.stream = encode(stream);
   }
   return mend;
 }
@@ -84,7 +149,7 @@ void Mender::keep_connected() {
 }
 
 void Mender::tick() {
-  if (is_astray_) throw Failure("it has taken another station than the one that the feed has");
+  if (is_astray_) throw Failure("it has taken another station or sender than the one that the feed has");
   keep_connected();
   const Rounds logged{0, backlog_.first_kept()};
   for (RoundSet* rounds : {&gaps_, &fresh_, &asked_}) rounds->remove(logged);

@@ -18,6 +18,8 @@ constexpr std::ptrdiff_t kStreamPackets = kWitnesses - 1;  // So that the second
 constexpr Duration kCandidateLifetime = 1s;                // Of a mere burst.
 constexpr std::size_t kMostCandidates = 64;
 constexpr const char* kAmbiguous = "several streams come here; say which is this feed's, with --sender or --station";
+constexpr const char* kNotTheFeeds =
+    "it is not of the station or sender that the feed has had; to turn to it, change the source's command";
 constexpr const char* kOfAnotherStream = "it is of another sender, station or size than the stream so far";
 
 }  // namespace
@@ -136,16 +138,34 @@ bool Sequencer::is_stray(const Samples& samples) const {
   });
 }
 
+// A packet or two that came before any other, and that nothing followed, were not the stream after all.
+void Sequencer::forget_a_mere_burst(const Samples& samples, Time arrival) {
+  if (!signature_ || samples.signature == *signature_ || taken_ >= kStreamPackets) return;
+  const Duration packet = from_seconds(static_cast<double>(signature_->size) / options_.bytes_per_s);
+  if (arrival - latest_ < std::max(kOutage, 2 * packet)) return;
+  signature_.reset();
+  candidates_.clear();
+  rivals_ = {};
+  taken_ = 0;
+  has_flowed_ = false;
+  fix_ = {backlog_.end(), arrival - options_.max_gap};
+}
+
 void Sequencer::add(Samples samples, Time arrival) {
   advance(arrival);
   if (done()) return;
+  forget_a_mere_burst(samples, arrival);
   take_rate(samples.signature);
   if (!has_flowed_ && samples.wrap > 0) unwrap(samples, arrival);
   const double from_next_s = static_cast<double>(samples.position - backlog_.end()) / options_.bytes_per_s;
   if (samples.end() <= first_ && !signature_) {
+    passed_ = samples.end();
     tally_.leave_out(&Tally::before, fmt::format("it is {:.3f} s before round {}", -from_next_s, backlog_.ready()));
   } else if (is_foreign(samples)) {
-    tally_.leave_out(&Tally::foreign, kOfAnotherStream);
+    tally_.leave_out(&Tally::foreign, signature_ ? kOfAnotherStream : kNotTheFeeds);
+    if (station() == samples.signature.station && sender() != samples.signature.sender &&
+        signature_->size == samples.size())
+      rivals_.note_other(samples);
   } else if (seconds_ahead(samples, arrival) > to_seconds(options_.hold) && has_jumped(samples, arrival)) {
     tally_.leave_out(&Tally::early, why_early(samples));
   } else if (static_cast<double>(backlog_.end() - samples.end()) > std::max(reach(samples), options_.bytes_per_s / 2)) {
@@ -254,7 +274,8 @@ void Sequencer::release(const Samples& samples, Time arrival) {
   if (gap <= 0) note_fix(samples, arrival);  // A lone packet after a gap may be an old one, sent again.
   latest_ = std::max(latest_, arrival);
   take_rate(samples.signature);
-  if (!samples.values.empty()) signature_ = samples.signature;
+  if (!samples.values.empty()) signature_ = samples.signature, ++taken_;
+  rivals_.note_own(samples);
 
   backlog_.flag_up_to(backlog_.end() + gap);
   if (done()) return;

@@ -11,6 +11,7 @@
 #include <map>
 
 #include "radio/packets/backlog.hpp"
+#include "radio/packets/rivals.hpp"
 
 namespace tidelock::radio {
 
@@ -43,11 +44,21 @@ class Sequencer {
     station_ = station;
     std::erase_if(candidates_, [&](const Candidate& each) { return each.signature.station != station; });
   }
+  std::optional<IpAddress> sender() const { return signature_ ? std::optional(signature_->sender) : std::nullopt; }
+  const std::set<IpAddress>& rivals() const { return rivals_.senders(); }  // Of that sender, as it has seen for itself.
+  // Another receiver has found that this sender is not the feed's.
+  void bar(const IpAddress& sender) {
+    if (barred_.size() < Rivals::kMost) barred_.insert(sender);
+    std::erase_if(candidates_, [&](const Candidate& each) { return each.signature.sender == sender; });
+  }
+  const std::set<IpAddress>& barred() const { return barred_; }
   void add(Samples samples, Time arrival);
   // No packet that arrived before `now` is still to be added.
   void advance(Time now);
   // Nor will any other be. Waits for no late ones.
   void finish();
+  // How far the stream has got, even if that is before the first round that is wanted.
+  Position reached() const { return signature_ ? backlog_.end() : passed_; }
   bool done() const { return backlog_.end() >= options_.end; }
 
  private:
@@ -73,6 +84,7 @@ class Sequencer {
   void take_rate(const Signature& signature);
   void unwrap(Samples& samples, Time arrival) const;
   void note_candidate(const Samples& samples, Time arrival);
+  void forget_a_mere_burst(const Samples& samples, Time arrival);
   bool is_ambiguous() const;
   bool is_stray(const Samples& samples) const;
   double reach(const Samples& samples) const;
@@ -82,7 +94,8 @@ class Sequencer {
   std::string why_early(const Samples& samples) const;
   void note_fix(const Samples& samples, Time arrival);
   bool is_foreign(const Samples& samples) const {
-    return (signature_ && samples.signature != *signature_) || (station_ && samples.signature.station != *station_);
+    return (signature_ && samples.signature != *signature_) || (station_ && samples.signature.station != *station_) ||
+           barred_.contains(samples.signature.sender);
   }
   double seconds_ahead(const Samples& samples, Time now) const;
   bool is_far(const Samples& samples) const;
@@ -100,6 +113,7 @@ class Sequencer {
   Backlog& backlog_;
   Tally& tally_;
   Position first_;
+  Position passed_ = 0;
   Queue waiting_;
   std::size_t waiting_bytes_ = 0;
   std::optional<Fix> fix_;
@@ -109,7 +123,10 @@ class Sequencer {
   std::vector<Fix> expected_;
   std::optional<Fix> refused_;          // The latest packet whose stamp had jumped.
   std::optional<Signature> signature_;  // Of the first samples that were taken.
+  std::ptrdiff_t taken_ = 0;            // Packets that had it.
   std::optional<std::uint64_t> station_;
+  Rivals rivals_;
+  std::set<IpAddress> barred_;
   std::map<Position, Samples> doubted_;  // Refused for a jump, which may yet prove true.
   std::size_t doubted_bytes_ = 0;
   std::vector<Candidate> candidates_;

@@ -38,12 +38,12 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
   if (!options_.start && header.invalid) return tally.leave_out(&Tally::before, "it is marked invalid");
   if (!options_.start) options_.start = start_by_default(options_, header);
 
-  Samples samples{
-      header.position(*options_.start, options_.sample_rate),
-      {datagram.sender, format.station, static_cast<Position>(format.values()), options_.sample_rate * format.parts}};
+  Samples samples{header.position(*options_.start, options_.sample_rate),
+                  {datagram.sender, format.station, static_cast<Position>(format.values()),
+                   options_.sample_rate * format.parts, datagram.destination, datagram.port}};
   if (header.invalid) return samples;
   if (clipping_.size() > kMostStreams) clipping_.clear();
-  Clipping& clipping = clipping_[{datagram.sender, format.station}];
+  Clipping& clipping = clipping_[samples.signature];
   samples.values = Buffer::build(format.values(), [&](std::span<std::byte> values) {
     if (!decoder_.decode(format, frame.subspan(format.header_bytes), values, clipping))
       tally.saturated += values.size();

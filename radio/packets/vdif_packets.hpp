@@ -17,7 +17,7 @@ class VdifDepacketiser final : public Depacketiser {
  private:
   VdifOptions options_;
   VdifDecoder decoder_;
-  std::map<std::pair<IpAddress, std::uint64_t>, Clipping> clipping_;  // By sender and station.
+  std::map<Signature, Clipping> clipping_;
 };
 
 // What a digitiser of 8 bits would send for these bytes of a feed. `first` is the header of its first frame.

@@ -8,6 +8,7 @@
 
 namespace tidelock {
 namespace {
+constexpr Duration kStoreStall = 1s;
 constexpr Duration kPulsePatience = 350ms;
 constexpr Duration kPulsePatienceIfGone = 70ms;  // One that runs nodes has a quicker pulse.
 constexpr Duration kUnaskedPatience = 1500ms;
@@ -157,11 +158,18 @@ Duration CoordinatorSession::rest_after(Duration poll) const {
   return std::min(4 * poll, kLongestRestPeriods * follower_.map().report_period());
 }
 
+// Without etcd nobody can take over, and a client that does reach an etcd has a copy of it.
+bool CoordinatorSession::is_orphaned() const {
+  const Time now = loop_.now();
+  return now - std::max(heard_at_, store_stalled_at_) > 2s && !(polling_ && now - polled_at_ > kStoreStall);
+}
+
 void CoordinatorSession::poll_map() {
   polling_ = true;
   polled_at_ = loop_.now();
   follower_.refresh(life_.guard([this, known = follower_.map().history.now()](bool answered) {
     polling_ = false;
+    if (!answered || loop_.now() - polled_at_ > kStoreStall) store_stalled_at_ = loop_.now();
     rest_until_ = loop_.now() + rest_after(loop_.now() - polled_at_);
     poll_at_ = loop_.now() + (follower_.map().machines.size() <= kFewMachines ? 0ms
                               : turn() < 3 * kTurnLength                      ? 25ms

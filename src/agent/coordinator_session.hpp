@@ -19,8 +19,8 @@ class CoordinatorSession {
   void on_new_map();
   // The coordinator that this agent has tried to replace because of its silence.
   Incarnation deposed() const { return deposed_; }
-  // Its coordinator has been silent for longer than a failover takes.
-  bool is_orphaned() const { return loop_.now() - heard_at_ > 2s; }
+  // Its coordinator has been silent for longer than a failover takes, though etcd has answered meanwhile.
+  bool is_orphaned() const;
 
   std::function<std::optional<Report>()> make_report;  // Nothing, to be taken for down.
   std::function<void(const Directive&)> on_directive;
@@ -64,6 +64,7 @@ class CoordinatorSession {
   Time dialled_at_{};
   Time heard_at_;
   Time polled_at_{};
+  Time store_stalled_at_ = -kNever;
   Time poll_at_{};
   Time rest_until_{};
   Time reports_rest_until_ = -kNever;

@@ -23,8 +23,10 @@ bool fill_in(std::string& command, std::string_view placeholder, const std::stri
   return found;
 }
 
-// How far `feed` has got, if it has just moved on. It holds nothing, and uses those words for this.
-Round fed_up_to(const SourceProcess& process) { return process.warmth() == Warmth::unable ? process.held().end : 0; }
+// How far it has got, if it has just moved on. `feed` holds nothing, and uses those words for this.
+Round fed_up_to(const SourceProcess& process) {
+  return std::max(process.is_at(), process.warmth() == Warmth::unable ? process.held().end : 0);
+}
 
 }  // namespace
 
@@ -62,8 +64,25 @@ bool Sources::may_linger(const Job& job, const State& state) const {
   const LogId feed = job.feeds.front();
   return plan_.state == RunState::running && !plan_.options.synthetic && plan_.options.sources.contains(feed) &&
          (is_head(feed) || plan_.stands_by(access_.self, feed)) && plan_.standbys.contains(feed) && state.process &&
-         state.process->warmth() >= Warmth::cold &&
+         (state.process->warmth() >= Warmth::cold || is_mute(state)) &&
          access_.loop.now() - *state.outdated_at < (is_head(feed) ? kLongestLinger : kLongestLinger / 2);
+}
+
+// It may be a receiver that says nothing of its warmth.
+bool Sources::is_mute(const State& state) {
+  return state.process && state.process->warmth() == Warmth::unsaid && !state.prints;
+}
+
+// The successor of a mute receiver will not say that it is cold, so it is held back as after a failure, and the head
+// goes to the standby.
+void Sources::make_way_for_standby(const Job& job, const State& state) {
+  const LogId feed = job.feeds.front();
+  if (!is_mute(state) || !is_head(feed) || !plan_.standbys.contains(feed)) return;
+  for (auto& [next, successor] : jobs_) {
+    if (next.feeds != job.feeds || successor.outdated_at || successor.process) continue;
+    successor.failure = "was ended for a change of its command";
+    successor.restart_at = access_.loop.now() + kWarmUp;
+  }
 }
 
 void Sources::restart_outdated(LogId feed) {
@@ -83,6 +102,7 @@ void Sources::drop_outdated() {
   std::erase_if(jobs_, [&](const auto& entry) {
     if (!entry.second.outdated_at || may_linger(entry.first, entry.second)) return false;
     if (entry.second.token == 0) return true;  // It never ran, and its predecessor may still.
+    make_way_for_standby(entry.first, entry.second);
     for (const LogId feed : entry.first.feeds) logs_.admit_source(feed, 0);
     return true;
   });
@@ -256,9 +276,11 @@ std::vector<SourceReport> Sources::report() const {
       report.stays_deaf = now - state.heard_at > kLongestPause;
       // A recording that is too short is played again and again, and must not pass for a live antenna.
       const bool moves_on = fed_up_to(*state.process) > 0 || (state.pump && state.pump->is_catching_up());
-      const Round reached = state.prints && state.pump ? state.pump->next() : fed_up_to(*state.process);
+      const bool is_printing = state.prints && state.pump && state.process->is_at() == 0;
+      const Round reached = is_printing ? state.pump->next() : fed_up_to(*state.process);
       report.is_catching_up = moves_on && reached >= state.fell_short_at;
       if (report.warmth != Warmth::unable) report.held = state.process->held();
+      if (is_head(feed)) report.note = state.process->note();
       report.complaint = complaint(job, state, feed);
     }
   }

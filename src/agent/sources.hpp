@@ -66,6 +66,8 @@ class Sources {
 
  private:
   bool is_head(LogId feed) const { return plan_.logs[feed].tail.head() == access_.self; }
+  static bool is_mute(const State& state);
+  void make_way_for_standby(const Job& job, const State& state);
   bool may_linger(const Job& job, const State& state) const;
   bool awaits_predecessor(const Job& job) const;
   void drop_outdated();

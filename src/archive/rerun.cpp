@@ -6,6 +6,7 @@
 
 #include "core/checksum.hpp"
 #include "graph/fingerprint.hpp"
+#include "graph/shared_thread.hpp"
 #include "graph/stage_state.hpp"
 
 namespace tidelock::archive {
@@ -44,7 +45,7 @@ Rerun::Rerun(const Archive& archive, const Graph& graph, const Catalog& catalog,
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     Node& node = nodes_[id];
     node.rounds = {shape_.round_at(id, start.cuts[shape_.part[id]]), ends[id]};
-    node.stage = catalog.find(graph.nodes[id].stage)->make(setup_of(graph, id));
+    node.stage = make_for_shared_thread(*catalog.find(graph.nodes[id].stage), setup_of(graph, id));
     node.sums.resize(stride_);
     rounds_ = {std::min(rounds_.first, node.rounds.first), std::max(rounds_.end, node.rounds.end)};
   }

@@ -72,8 +72,9 @@ struct SourceReport {
   std::string failure;       // How the last one ended, until its successor is seen to work.
   std::string complaint;     // What it last said, if that may be why it supplies nothing.
   bool is_outdated = false;  // Its command has been changed, and it goes on until another can stand in.
+  std::string note;          // Of a head's, for its successors.
   TL_FIELDS(feed, pid, warmth, is_steady, stays_deaf, held, is_catching_up, committed, is_supplied, is_starved, failure,
-            complaint, is_outdated)
+            complaint, is_outdated, note)
 };
 
 // How far status has shown a log to go.

@@ -68,7 +68,7 @@ void Coordinator::receive(Session& session, const Message& message) {
 
 Answer Coordinator::plan_for(const Request& request) const {
   const Plan* plan = map().find(request.run);
-  Answer answer{.pulse = last_pulse_};
+  Answer answer{.pulse = pulse_to_name()};
   for (const Machine& machine : map().machines) {
     if (!has_heard(machine)) answer.unheard.push_back(machine.incarnation);
   }
@@ -307,7 +307,7 @@ void Coordinator::answer(const Question& question, const std::vector<Session*>& 
   const Request again{
       .verb = question.lists ? Verb::list : Verb::status, .run = question.run, .links_of = question.links_of};
   std::vector<std::function<void(bool)>> answers;
-  for (const Buffer bytes = encode(Answer{.status = std::move(status), .pulse = last_pulse_});
+  for (const Buffer bytes = encode(Answer{.status = std::move(status), .pulse = pulse_to_name()});
        Session * session : sessions) {
     answers.emplace_back(session->life.guard([this, session, bytes, again](bool outdated) {
       if (!outdated) return session->connection->send(Answer::kType, bytes, {});
@@ -358,6 +358,11 @@ void Coordinator::write_pulse(Task done) {
              }));
 }
 
+// A copy that is made while etcd is down has its last pulse, so it then names one that it has yet to write.
+std::int64_t Coordinator::pulse_to_name() const {
+  return has_store() && !store_has_failed_ ? last_pulse_ : pulse_stamp(self_, loop_.now());
+}
+
 void Coordinator::pulse() {
   if (store_calls_ > 0) return;
   if (!state_.detector.gives_way() || map().machines.size() < 2 || loop_.now() - began_at_ < 1s) {
@@ -373,6 +378,7 @@ void Coordinator::pulse() {
   holder_.refresh(life_.guard([this](bool answered) {
     --store_calls_;
     if (!has_store()) state_.detector.note_store_was_away();
+    store_has_failed_ = !answered;
     if (answered) store_heard_at_ = loop_.now();
   }));
 }

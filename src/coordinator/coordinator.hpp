@@ -55,6 +55,7 @@ class Coordinator {
   bool has_store() const;
   void pulse();
   void write_pulse(Task done);
+  std::int64_t pulse_to_name() const;
   bool has_heard(const Machine& machine) const;
 
   Loop& loop_;
@@ -77,6 +78,7 @@ class Coordinator {
   Time rests_until_ = -kNever;
   bool has_recorded_roll_ = false;  // etcd shows as up only machines that it has heard. Its pulse is empty until then.
   std::int64_t last_pulse_ = 0;     // Its stamp.
+  bool store_has_failed_ = false;   // To answer its latest call.
   std::function<bool()> holds_trims_;  // Until it first says no.
   Ticker steps_;
   Ticker pulses_;

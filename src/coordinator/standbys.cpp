@@ -141,6 +141,8 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
   for (const auto& [feed, machine] : plan.standbys) ++streams[machine];
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     const Tail& tail = plan.logs[feed].tail;
+    const SourceReport* source = tail.state == TailState::open ? reports.source(tail.head(), feed) : nullptr;
+    if (source != nullptr && !source->note.empty()) plan.source_notes[feed] = source->note;
     if (!wants_one(feed) || tail.state != TailState::open) continue;  // During a seal it is about to be needed.
     const Receivers receivers(plan, reports, feed);
     const MachineId node = plan.placement[graph.log(feed).node];
@@ -209,7 +211,8 @@ std::vector<LogId> sources_to_restart(const Plan& plan, const RunReports& report
       const RunReport* report = other == kNoMachine || other == id ? nullptr : reports.current(other);
       const SourceReport* source = report != nullptr ? report->source(own.feed) : nullptr;
       if (source == nullptr || (source->is_outdated && other != head)) return false;
-      return source->warmth == Warmth::unable || (source->is_steady && source->warmth >= Warmth::lossy);
+      const bool are_mute = source->warmth == Warmth::unsaid && own.warmth == Warmth::unsaid;
+      return source->warmth == Warmth::unable || (source->is_steady && (source->warmth >= Warmth::lossy || are_mute));
     };
     if (id != head ? stands_in(head) : stands_in(plan.standby_of(own.feed)) || stands_in(plan.reserve_of(own.feed)))
       feeds.push_back(own.feed);

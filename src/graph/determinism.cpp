@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "core/checksum.hpp"
+#include "graph/shared_thread.hpp"
 #include "graph/stage_state.hpp"
 #include "reference/reference.hpp"
 
@@ -63,7 +64,7 @@ class GroupingShadow {
         node_(node),
         end_(end),
         most_rounds_(most_rounds_for(type, setup)),
-        stage_(type.make(setup)),
+        stage_(make_for_shared_thread(type, setup)),
         inputs_(make_frames(setup.input_bytes, memory_, most_rounds_)),
         expected_(make_frames(setup.port_bytes, memory_, most_rounds_)),
         ports_(make_frames(setup.port_bytes, memory_, most_rounds_)) {}
@@ -78,7 +79,7 @@ class GroupingShadow {
     const std::size_t rounds = std::exchange(saved_, 0);
     const Round first = step.round + 1 - rounds;
     if (++groups_ % 3 == 0) {  // A group may leave behind what single rounds do not.
-      const auto before = std::exchange(stage_, type_.make(setup_));
+      const auto before = std::exchange(stage_, make_for_shared_thread(type_, setup_));
       if (!restore_state(*stage_, save_state(*before).view())) return Divergence{Cause::lost_state, node_, first};
     }
     return compare(*stage_, {first, as_inputs(inputs_), ports_, rounds}, expected_, node_, Cause::grouping);
@@ -119,18 +120,17 @@ class Shadows {
   Shadows(const Graph& graph, const Catalog& catalog, NodeId node, Round end)
       : node_(node),
         setup_(setup_of(graph, node)),
-        make_(catalog.find(graph.nodes[node].stage)->make),
-        twin_(make_(setup_)),
+        type_(*catalog.find(graph.nodes[node].stage)),
+        twin_(make_for_shared_thread(type_, setup_)),
         ports_(make_frames(setup_.port_bytes, memory_)) {
-    const StageType& type = *catalog.find(graph.nodes[node].stage);
-    if (type.most_rounds > 1) grouping_.emplace(type, setup_, node, end);
+    if (type_.most_rounds > 1) grouping_.emplace(type_, setup_, node, end);
   }
 
   // Before each step of the stage that they shadow.
   void prepare(Stage& original, Round round) {
     if (round != restore_at_) return;
     restore_at_ = next_restore(round);
-    restored_ = make_(setup_);
+    restored_ = make_for_shared_thread(type_, setup_);
     if (!restore_state(*restored_, save_state(original).view())) restored_.reset();
   }
 
@@ -155,7 +155,7 @@ class Shadows {
 
   NodeId node_;
   Setup setup_;
-  decltype(StageType::make) make_;
+  const StageType& type_;
   std::unique_ptr<Stage> twin_;
   std::unique_ptr<Stage> restored_;  // Null if it asked for more or less state than was saved.
   std::optional<GroupingShadow> grouping_;
@@ -189,7 +189,7 @@ StageVerdict try_in_graph(const Graph& graph, const Catalog& catalog, const Feed
 
 StageVerdict try_on_noise(const Graph& graph, const Catalog& catalog, NodeId node, std::uint32_t seed, Round rounds) {
   const Setup setup = setup_of(graph, node);
-  const auto stage = catalog.find(graph.nodes[node].stage)->make(setup);
+  const auto stage = make_for_shared_thread(*catalog.find(graph.nodes[node].stage), setup);
   std::vector<FrameRing> memory;
   const std::vector<PortFrame> noise = make_frames(setup.input_bytes, memory);
   const std::vector<PortFrame> ports = make_frames(setup.port_bytes, memory);

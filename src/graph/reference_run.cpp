@@ -1,5 +1,6 @@
 #include "graph/reference_run.hpp"
 
+#include "graph/shared_thread.hpp"
 #include "reference/reference.hpp"
 
 namespace tidelock {
@@ -26,7 +27,7 @@ ReferenceRun::ReferenceRun(const Graph& graph, const Catalog& catalog, FeedSourc
     Node& node = nodes_[id];
     const StageType* type = catalog.find(spec.stage);
     TL_ASSERT(type);
-    node.stage = type->make(setup_of(graph, id));
+    node.stage = make_for_shared_thread(*type, setup_of(graph, id));
     for (const LinkId link : spec.inputs) node.input_channels.push_back(graph.log_count() + link);
     for (const LinkId link : spec.links) node.port_channels.push_back(graph.log_count() + link);
     for (const std::uint32_t output : spec.outputs) {

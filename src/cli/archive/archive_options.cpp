@@ -9,6 +9,7 @@
 #include "core/checksum.hpp"
 #include "graph/difference.hpp"
 #include "graph/graph_file.hpp"
+#include "graph/shared_thread.hpp"
 #include "graph/stage_state.hpp"
 #include "linux/disk/private_folder.hpp"
 #include "linux/graph/known_code.hpp"
@@ -80,7 +81,7 @@ std::vector<NodeId> nodes_that_begin_otherwise(const Graph& observed, const Load
     const NodeSpec& now = loaded.graph.nodes[node];
     if (was.stage == now.stage && was.params == now.params) continue;
     const auto first_state = [&](const Graph& graph) {
-      return save_state(*loaded.catalog.find(graph.nodes[node].stage)->make(setup_of(graph, node)));
+      return save_state(*make_for_shared_thread(*loaded.catalog.find(graph.nodes[node].stage), setup_of(graph, node)));
     };
     if (first_state(observed) != first_state(loaded.graph)) nodes.push_back(node);
   }

@@ -144,6 +144,11 @@ void ChildSource::take_line(std::string line) {
     held_ = {};
     std::istringstream(line.substr(kStandbyHolds.size())) >> held_.first >> held_.end;
     held_at_ = loop_.now();
+  } else if (line.starts_with(kSourceIsAt)) {
+    std::istringstream(line.substr(kSourceIsAt.size())) >> at_;
+    moved_at_ = loop_.now();
+  } else if (line.starts_with(kSourceNotes)) {
+    note_ = line.substr(kSourceNotes.size());
   } else {
     last_line_ = std::move(line);
     spoke_at_ = loop_.now();
@@ -152,6 +157,8 @@ void ChildSource::take_line(std::string line) {
 }
 
 Rounds ChildSource::held() const { return loop_.now() - held_at_ < kWordLifetime ? held_ : Rounds{}; }
+
+Round ChildSource::is_at() const { return loop_.now() - moved_at_ < kWordLifetime ? at_ : 0; }
 
 std::optional<std::string> ChildSource::ending() const {
   if (!status_ || bytes_waiting(output_) > 0) return std::nullopt;

@@ -16,6 +16,10 @@ inline constexpr std::array<std::string_view, 6> kStandbyWords = {
 inline std::string_view standby_word(Warmth warmth) { return kStandbyWords.at(static_cast<std::size_t>(warmth)); }
 // Then a first round and an end: what it has for the log, without a break. That is believed for a second.
 inline constexpr std::string_view kStandbyHolds = "standby: holds ";
+// Then a round: how far it has got in a recording, where the log may not show that. That too is believed for a second.
+inline constexpr std::string_view kSourceIsAt = "source: at ";
+// Then anything, which is kept for its successors if it is at the head; see Plan::source_notes.
+inline constexpr std::string_view kSourceNotes = "source: note ";
 
 // Says such a line to the agent that started this process, even if the command has led standard error elsewhere.
 void tell_agent(std::string_view line);

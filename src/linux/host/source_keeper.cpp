@@ -19,10 +19,15 @@ namespace {
 constexpr int kNewsFd = 3;
 constexpr Duration kLookPeriod = 500ms;
 
-// In case the keeper itself is killed, the shell gets a process group, and a watcher that kills the group when
-// descriptor 3 closes.
+// In case the keeper itself is killed, perhaps with its agent, the shell gets a process group and a watcher. When
+// descriptor 3 closes, that kills whatever has this source's environment, and then the group. Its own command line does
+// not name Tidelock, so that it is spared if all that do are killed.
 constexpr const char* kShellPreamble =
-    "( (read -r _ <&3; kill -KILL 0) >/dev/null 2>&1 & ); exec 3<&-; tidelock() { \"$TIDELOCK_PROGRAM\" \"$@\"; }\n";
+    R"sh(( (export MARK="TIDELOCK_SOURCE=$TIDELOCK_SOURCE"; unset TIDELOCK_SOURCE; exec /bin/sh -c 'read -r _ <&3; )sh"
+    R"sh(for pass in 1 2 3; do for each in $(printf "%s\n" "$MARK" | grep -lzxFf - /proc/[0-9]*/environ); do )sh"
+    R"sh(each=${each#/proc/}; kill -KILL "${each%/*}"; done; done; kill -KILL 0') >/dev/null 2>&1 & ); )sh"
+    R"sh(exec 3<&-; tidelock() { "$TIDELOCK_PROGRAM" "$@"; })sh"
+    "\n";
 // For the scripts that it runs. A folder such as /usr/bin is not put before others without need.
 constexpr const char* kPathPreamble =
     R"sh([ "$(command -v tidelock)" -ef "$TIDELOCK_PROGRAM" ] || PATH="$TIDELOCK_FOLDER:$PATH"; )sh";

@@ -1,0 +1,11 @@
+# 918: two VDIF streams of one sender and station were mixed
+
+**Cause.** A stream was not known by where it was sent. So a lost packet of one polarisation was replaced by the other's, with exit 0.
+
+**Fix.** The group and the port are part of a VDIF stream's signature.
+
+**Test.** `tests/bugs/918_*.py`, which was seen to fail without the fix.
+
+**Cost.** One stream that is sent to two addresses of one receiver counts as two.
+
+**Found by** an independent tester of the clients and connectors.
