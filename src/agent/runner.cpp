@@ -119,6 +119,7 @@ void Runner::begin_generation() {
     if (auditor_) auditor_->watch(node, supervisor_.stretches_of(node), first);
   }
   started_ = plan_.generation;
+  for (const auto& [node, assignment] : data_path_->assignments()) want_next_cut(node);  // A replay is quick.
   has_end_to_record_ = !plan_.ended() && !plan_.is_audit();
 }
 

@@ -114,6 +114,13 @@ std::vector<StoredCut> CheckpointStore::inventory() const {
   return cuts;
 }
 
+std::uint64_t CheckpointStore::largest_on_disk() const {
+  std::map<Round, std::uint64_t> by_cut;
+  std::uint64_t most = 0;
+  for (const auto& [path, file] : files_) most = std::max(most, by_cut[file.cut] += file.bytes);
+  return most;
+}
+
 bool CheckpointStore::is_writing() const {
   return std::ranges::any_of(snapshots_, [](const auto& kept) { return kept.second.on_disk == OnDisk::writing; });
 }
@@ -153,7 +160,7 @@ void CheckpointStore::write(const std::string& path, Buffers rest, std::uint64_t
   const Buffers piece = Buffer::slice_of(rest, 0, kPieceBytes);
   rest = Buffer::slice_of(rest, kPieceBytes);
   if (offset > 0) throttle_.spend(Buffer::total_size(piece));
-  disk_.write(path, offset, piece, life_.guard([=, this](DiskResult result) {
+  disk_.write_in_kept_room(path, offset, piece, life_.guard([=, this](DiskResult result) {
     if (result != DiskResult::ok || rest.empty()) return done(result);
     throttle_.when_allowed(life_.guard([=, this] { write(path, rest, offset + kPieceBytes, done); }));
   }));

@@ -34,6 +34,7 @@ class CheckpointStore {
   // Those of `nodes` that it has.
   std::vector<Snapshot> find(Round cut, const std::vector<NodeId>& nodes) const;
   std::vector<StoredCut> inventory() const;
+  std::uint64_t largest_on_disk() const;  // The bytes of one cut's files.
 
   // Whether it has thrown away that node's snapshot of this cut or a later one, and has had none since.
   bool is_spoiled(Round cut, NodeId node) const { return spoiled_.contains(node) && cut <= spoiled_.at(node); }

@@ -15,20 +15,26 @@ constexpr Duration kCopyPatience = 5s;  // And more for a large state.
 constexpr Duration kLateMemory = 60s;
 constexpr Round kRetainedPerWindow = 3;
 constexpr std::size_t kMostRetained = 5;  // Trimming may lag far behind a short retention.
+constexpr Duration kStallPatience = 2s;
 
-}  // namespace
-
-std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports) {
-  const auto count = static_cast<MachineId>(plan.machines.size());
-  std::vector<MachineId> buddies(count, kNoMachine);
+// Gives a buddy to those that have none.
+std::vector<MachineId> add_buddies(std::vector<MachineId> buddies, const RunReports& reports, bool may_be_full) {
+  const auto count = static_cast<MachineId>(buddies.size());
   for (MachineId id = 0; id < count; ++id) {
     for (MachineId step = 1; step < count && buddies[id] == kNoMachine; ++step) {
       const MachineId other = (id + step) % count;
-      if (reports.latest(other) != nullptr && reports.takes_work(other) && !reports.short_of_disk(other))
+      if (reports.latest(other) != nullptr && reports.takes_work(other) &&
+          (may_be_full || !reports.short_of_disk(other)))
         buddies[id] = other;
     }
   }
   return buddies;
+}
+
+}  // namespace
+
+std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports) {
+  return add_buddies(std::vector(plan.machines.size(), kNoMachine), reports, false);
 }
 
 // A checkpoint that stands in for trimmed input must survive what the input would have.
@@ -71,7 +77,9 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
   std::ptrdiff_t roomy = 0;
   for (MachineId id = 0; id < plan.machines.size(); ++id) roomy += reports.takes_work(id) && !reports.short_of_disk(id);
   enough_ = std::min(copies_wanted(plan, reports), std::max<std::ptrdiff_t>(roomy, 2));
-  const std::vector<MachineId> buddies = buddies_of(plan, reports);
+  // Nor for a disk that is not full. One that is still has memory, and the room that it keeps for checkpoints.
+  std::vector<MachineId> buddies = buddies_of(plan, reports);
+  if (plan.state == RunState::running) buddies = add_buddies(std::move(buddies), reports, true);
   note_late_keepers();
   orders_.clear();
   wants_rewind_ = false;
@@ -104,6 +112,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     }
     if (plan.state != RunState::running) {
       part.directive.take.clear();
+      part.passed_cut = 0;
       for (const Round cut : kept_cuts(part)) order(part, cut, Medium::disk, plan, reports, buddies);
       order(part, part.usable.value_or(0), Medium::disk, plan, reports, buddies);
       if (plan.computes() && start.restoring) order(part, start.cut, Medium::disk, plan, reports, buddies);
@@ -118,6 +127,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
       schedule.name_next(loop_.now(), 3 * plan.report_period(), part.held);
       part.directive.take = schedule.under_way();
     }
+    go_back_for_a_cut(part, start, plan, reports, progress);
     // A machine has come back with a checkpoint that saves replaying all the way from an old one. Until the rate
     // is known, the last generation's last cut would pass for one, and each rewind would lead to the next.
     const Round worth_a_rewind = std::max(start.cut, schedule.front() + schedule.rounds_in(4 * schedule.period()));
@@ -296,6 +306,42 @@ bool CutKeeper::is_stranded(PartId id, const Plan& plan, const Progress& progres
   };
   const std::vector<LogId>& logs = parts_[id].logs;
   return !plan.halted && std::ranges::all_of(logs, is_mended) && std::ranges::any_of(logs, is_before_a_gap);
+}
+
+// A part that full disks have stopped reaches no cut ahead of it, and its last may be far behind. Nothing could ever be
+// trimmed then. But rounds whose output is saved can be run again with no room at all, and a cut taken on the way.
+void CutKeeper::go_back_for_a_cut(Part& part, const Start& start, const Plan& plan, const RunReports& reports,
+                                  const Progress& progress) {
+  const Round usable = part.usable.value_or(kForever);
+  const bool has_missed = plan.generation > part.passed_in && std::ranges::count(start.missed, part.passed_cut) > 0;
+  if (usable >= part.passed_cut || has_missed) {
+    std::erase(part.directive.take, std::exchange(part.passed_cut, 0));
+  }
+
+  Round passed = kForever;
+  const auto note = [&](NodeId node, Round end) {
+    passed = std::min(passed, end - std::min(end, shape_.offset[node]));
+  };
+  for (const NodeId node : part.nodes)
+    note(node, progress.nodes[node].generation == plan.generation ? progress.nodes[node].round : 0);
+  const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
+  bool lacks_room = false;
+  bool would_trim = false;
+  for (const LogId log : part.logs) {
+    const Round end = progress.committed(log);
+    const Ensemble& ensemble = plan.logs[log].tail.ensemble;
+    if (!graph_->is_feed(log)) note(graph_->log(log).node, end);
+    lacks_room |= std::cmp_greater_equal(std::ranges::count_if(ensemble.members, is_full), ensemble.code.veto());
+    would_trim |= end - std::min(end, plan.options.retain) > usable;
+  }
+  const bool is_stalled = lacks_room && would_trim && passed > usable && part.best_start == part.usable &&
+                          plan.options.is_original() && !start.restoring && !plan.halted && part.passed_cut == 0;
+  if (!is_stalled || passed != part.stalled.first) part.stalled = {is_stalled ? passed : 0, loop_.now()};
+  if (loop_.now() - part.stalled.second >= kStallPatience)
+    std::tie(part.passed_cut, part.passed_in) = std::pair(passed, plan.generation);
+  if (part.passed_cut == 0) return;
+  part.directive.take = {part.passed_cut};
+  wants_rewind_ |= plan.generation == part.passed_in;
 }
 
 void CutKeeper::choose_saving(Part& part) const {

@@ -81,6 +81,9 @@ class CutKeeper {
     Round safe = 0;
     Time save_at{};
     CutDirective directive;
+    std::pair<Round, Time> stalled;  // On full disks: the last cut that it has passed and saved, and since when.
+    Round passed_cut = 0;            // One that it goes back to take,
+    Generation passed_in = 0;        // and the generation that had passed it.
 
     bool has_whole(Round cut) const { return cuts.contains(cut) && cuts.at(cut).size() == nodes.size(); }
   };
@@ -103,6 +106,8 @@ class CutKeeper {
   void assess(Part& part, const Plan& plan, const Progress& progress) const;
   void add_pinned_starts(Part& part, const Plan& plan) const;
   bool is_stranded(PartId id, const Plan& plan, const Progress& progress) const;
+  void go_back_for_a_cut(Part& part, const Start& start, const Plan& plan, const RunReports& reports,
+                         const Progress& progress);
   void choose_saving(Part& part) const;
   static void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded);
   bool is_on_enough_disks(const Part& part, const Copies& copies) const;

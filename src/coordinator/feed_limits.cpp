@@ -40,6 +40,9 @@ std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run) {
   std::vector<Room> rooms(plan.machines.size());
   Round fed_end = 0;
   for (LogId feed = 0; run.graph().is_feed(feed); ++feed) fed_end = std::max(fed_end, run.progress().committed(feed));
+  double rounds_in_a_file = kFileBytes;  // Of the widest feed.
+  for (LogId feed = 0; run.graph().is_feed(feed); ++feed)
+    rounds_in_a_file = std::min(rounds_in_a_file, kFileBytes / plan.logs[feed].frame_bytes);
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     const LogLayout& layout = plan.logs[log];
     const Ensemble& ensemble = layout.tail.ensemble;
@@ -57,7 +60,9 @@ std::vector<Room> rooms_of(const Plan& plan, const RunSteering& run) {
         if (plan.options.retain == kForever) continue;
         room.input_to_come_bytes += bytes * to_come;
         room.lagging_bytes += bytes * std::min(to_come, rounds_between(end, fed_end));
-      } else if (plan.options.retain != kForever) {  // Otherwise input comes first, but for room to begin trimming.
+      } else if (plan.options.retain == kForever) {  // Input comes first, but for room to get a whole file trimmed.
+        room.fixed_bytes += std::min(kFileBytes, bytes * rounds_in_a_file);
+      } else {
         room.output_bytes += bytes;
         room.owed_bytes += bytes * std::min(to_come, rounds_between(end, fed_end));
         room.most_owed_bytes += bytes * to_come;

@@ -60,6 +60,10 @@ class Disk {
   // Creates the file if need be. On `ok`, the bytes and the file's name are durable. Until then a power cut may leave
   // any of the sectors as they were, and the file at any size between the old and the new.
   virtual void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) = 0;
+  // The same, and it may take the room that is kept.
+  virtual void write_in_kept_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) {
+    write(path, offset, std::move(bytes), std::move(done));
+  }
   // Replaces the whole file, durably: a power cut leaves the old content or the new.
   virtual void replace(const std::string& path, Buffers bytes, Done done) = 0;
   // Gives the file a second name, durably. It does nothing if there is no such file, or the name is in use.
@@ -73,6 +77,8 @@ class Disk {
   // many bytes have been freed beyond that since it was last called.
   virtual std::uint64_t pace_removals(std::optional<double> /*bytes_per_s*/) { return 0; }
 
+  // Keeps that much room from write(), and from large files that are replaced. Call it again as the disk fills.
+  virtual void keep_room(std::uint64_t /*bytes*/) {}
   virtual std::uint64_t free_bytes() = 0;  // A recent figure.
   // The age of the oldest operation that the medium has been given and has not finished. Time in a queue is left out.
   virtual Duration longest_wait() = 0;

@@ -82,7 +82,6 @@ class ServedObservation final : public archive::SavedObservation {
   const Status& status() { return status_ ? *status_ : status_.emplace(session_.run_status()); }
 
   std::optional<Round> ask_end(LogId log) {
-    if (plan().state == RunState::done && !plan().logs[log].is_feed) return plan().options.rounds;
     std::optional<Round> end;
     bool answered = false;
     LogReader reader(session_.view().access(), log);
@@ -91,7 +90,12 @@ class ServedObservation final : public archive::SavedObservation {
       if (answer) end = answer->committed;
     });
     session_.run_until([&] { return answered; });
-    return end;
+    const LogLayout& layout = plan().logs[log];
+    if (plan().state != RunState::done || layout.is_feed) return end;
+    // A run that is done has its last round. But it may have been resumed since, on machines that are away.
+    const Round last = plan().options.rounds;
+    const bool is_whole = plan().most_rounds == last && !layout.tail.recovered && layout.least_sure_end() <= last;
+    return end || is_whole ? std::optional(std::max(end.value_or(0), last)) : std::nullopt;
   }
 
   ClientSession& session_;

@@ -26,6 +26,7 @@ FileDisk::FileDisk(Loop& loop, const fs::path& folder, WriteMode mode, std::uint
       folder_(folder),
       mode_(mode),
       spare_bytes_(spare_bytes),
+      reserve_(folder_, spare_bytes),
       recent_(kRecentBytes),
       readers_(loop, "disk-read", kReaders),
       writers_(loop, "disk-write", kWriters),
@@ -113,6 +114,10 @@ void FileDisk::write(const std::string& path, std::uint64_t offset, Buffers byte
   enqueue(path, Kind::write, {offset, std::move(bytes)}, std::move(done));
 }
 
+void FileDisk::write_in_kept_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) {
+  enqueue(path, Kind::write_in_kept_room, {offset, std::move(bytes)}, std::move(done));
+}
+
 void FileDisk::replace(const std::string& path, Buffers bytes, Done done) {
   enqueue(path, Kind::replace, {0, std::move(bytes)}, std::move(done));
 }
@@ -186,9 +191,13 @@ void FileDisk::start_next(const std::string& path) {
   if (change.kind == Kind::remove) return start_removal(path);
   writers_.submit(
       [this, path, kind = change.kind, extents = std::span(change.extents)] {
-        if (!has_room(kind, extents)) return DiskResult::full;
-        if (kind == Kind::write) return folder_.write(path, extents, mode_);
-        return folder_.replace(path, extents.front().bytes);
+        const auto write = [&] {
+          if (!has_room(kind, extents)) return DiskResult::full;
+          if (kind == Kind::replace) return folder_.replace(path, extents.front().bytes);
+          return folder_.write(path, extents, mode_);
+        };
+        const bool is_small = kind == Kind::replace && Buffer::total_size(extents.front().bytes) <= kSmallFileBytes;
+        return is_small || kind == Kind::write_in_kept_room ? reserve_.lend_to(write) : reserve_.leave_to(write);
       },
       [this, path](DiskResult result) { finish(path, result); });
 }
@@ -217,6 +226,10 @@ void FileDisk::finish(const std::string& path, DiskResult result) {
   Changes& changes = changes_.at(path);
   const Change change = std::move(changes.front());
   changes.pop_front();
+  // A feed is limited by what is committed and what is free, so the second must not lag behind the first.
+  for (const Folder::Extent& extent : change.extents)
+    free_bytes_ -=
+        std::min<std::uint64_t>(free_bytes_, result == DiskResult::ok ? Buffer::total_size(extent.bytes) : 0);
   if (mode_ == WriteMode::direct && change.kind == Kind::write && result == DiskResult::ok) {
     for (const Folder::Extent& extent : change.extents) recent_.add(path, extent);
   } else {

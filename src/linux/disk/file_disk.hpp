@@ -9,6 +9,7 @@
 #include "linux/disk/folder.hpp"
 #include "linux/disk/recent_writes.hpp"
 #include "linux/disk/removal_pace.hpp"
+#include "linux/disk/reserve.hpp"
 #include "linux/os/worker_pool.hpp"
 
 namespace tidelock {
@@ -28,16 +29,18 @@ class FileDisk final : public Disk {
                    std::function<void(Buffer)> done) override;
   void evict(const std::string& path, std::uint64_t size) override;
   void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
+  void write_in_kept_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) override;
   void replace(const std::string& path, Buffers bytes, Done done) override;
   void link(const std::string& existing, const std::string& path, Done done) override;
   void remove(const std::string& path) override;
   void remove_folder(const std::string& folder) override;
   std::uint64_t pace_removals(std::optional<double> bytes_per_s) override { return removal_pace_.limit(bytes_per_s); }
+  void keep_room(std::uint64_t bytes) override { reserve_.want(bytes, free_bytes()); }
   std::uint64_t free_bytes() override;
   Duration longest_wait() override { return std::max(readers_.longest_at_work(), writers_.longest_at_work()); }
 
  private:
-  enum class Kind { write, replace, remove };
+  enum class Kind { write, write_in_kept_room, replace, remove };
   struct Change {
     Kind kind;
     std::vector<Folder::Extent> extents;
@@ -58,6 +61,7 @@ class FileDisk final : public Disk {
   Folder folder_;
   WriteMode mode_;
   std::uint64_t spare_bytes_;
+  Reserve reserve_;
   RecentWrites recent_;  // Empty unless writes are direct.
   std::unordered_map<std::string, Changes> changes_;
   std::multiset<std::string> linking_;              // The new names.

@@ -1,0 +1,24 @@
+# 963: A run with `--retain` could take no checkpoint on full disks, and stood for good
+
+The test of [747](bug-747-output-takes-the-checkpoints-room.md) failed now and then. The disks were full of input that had been read, and that only a later checkpoint would let go.
+
+**Causes.** Three things kept that checkpoint from being made, and the fix of 747 got past them only if the graph crawled for long enough.
+
+1. A snapshot's second copy, even that in memory, was never asked of a machine whose disk had been full in the last 3 s. With all of them full, no cut was held or saved.
+2. Cuts are named ahead of the graph, which stood. Its last could be far behind, after a race in which cuts were missed, or a time without a coordinator.
+3. The logs took any room before the checkpoint did.
+
+**Fix.**
+
+1. A full machine is asked if there is no other.
+2. A part that has stood on full disks for 2 s, beyond its last cut, rewinds and takes a cut at the last round that it has saved. That replay needs no room. The wait decides only when.
+3. An agent sets room aside, in a file with no name, which only checkpoints and small files such as plans may use (`linux/disk/reserve.hpp`). It holds also against other programs.
+
+A disk's free room is now also counted down by what is written between two measurements, so that a fast feed does not overshoot its limit.
+
+**Cost.** A disk with under 1 GiB free is full 2 MiB and two checkpoints sooner, and by an eighth at most. Such a stall costs a rewind. Nothing is set aside on a file system
+without `O_TMPFILE` and `fallocate`. There, and for a checkpoint that is over an eighth of the disk or is a run's first and over 2 MiB, only the fix of 747 makes room.
+
+**Test.** `tests/bugs/963_*.py`, which was seen to fail without the fix.
+
+**Found by** the test of 747, on a loaded host.
