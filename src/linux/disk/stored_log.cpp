@@ -46,15 +46,27 @@ void StoredLog::find_end(const fs::path& dir, const Plan& plan) {
 
   // A copy that is gone, or that lacks a saved round, cannot show that later ones were not saved. Nor can damage.
   std::vector<Holder> known;
+  std::optional<Holder> slowest;
   for (std::size_t i = 0; i < ensemble.members.size(); ++i) {
     const Machine& machine = plan.machines[ensemble.members[i].machine];
-    const bool reaches_end = end_ > first ? !records_on(ensemble.holder(i), {end_ - 1, end_}).empty()
-                                          : exists(dir / machine.name / run_folder(run_));
-    if (machine.disk == ensemble.members[i].disk && reaches_end) known.push_back(ensemble.holder(i));
+    if (machine.disk != ensemble.members[i].disk || !exists(dir / machine.name / run_folder(run_))) continue;
+    const bool reaches_end = end_ == first || !records_on(ensemble.holder(i), {end_ - 1, end_}).empty();
+    reaches_end ? known.push_back(ensemble.holder(i)) : void(slowest = ensemble.holder(i));
   }
   const bool can_show = known.size() >= ensemble.code.veto();
   end_is_shown_ = complete || can_show;
-  while (may_have_been_saved(end_, known)) ++end_;
+  // The slowest member is no failed disk. It may be an old one, like any other whose denial is set aside.
+  if (slowest && ensemble.code.losses() > 1 && ensemble.code.n > ensemble.code.w) known.push_back(*slowest);
+  for (; may_have_been_saved(end_, known); ++end_) {
+    // Only if yet another disk has gone back was this acknowledged. So it is neither counted nor ruled out.
+    const auto lacks_it = [&](const Holder& member) { return records_on(member, {end_, end_ + 1}).empty(); };
+    if (known.size() < ensemble.code.n &&
+        std::cmp_greater_equal(std::ranges::count_if(known, lacks_it), ensemble.code.veto()) &&
+        !decode(layout_.tail.as_segment(), {end_, end_ + 1})) {
+      end_is_shown_ = false;
+      break;
+    }
+  }
   end_ = std::min(end_, first_of_later_epochs());
 }
 
