@@ -6,6 +6,7 @@
 #include <fstream>
 
 #include "core/codec.hpp"
+#include "linux/disk/archive_folder.hpp"
 
 namespace tidelock {
 namespace {
@@ -57,14 +58,13 @@ void ExportNotes::take(const std::string& line) {
 
 void ExportNotes::note(const archive::ExportPlan& plan) {
   const std::string line = line_of(encode(plan));
-  or_fail(lock_->replace(kNotes, {Buffer(line)}) == DiskResult::ok ? 0 : -1, "write in " + folder_.string());
+  ArchiveFolder(folder_.parent_path()).write(fmt::format("{}/{}", archive::kUnfinishedPath, kNotes), Buffer(line));
   take(line);
 }
 
 void ExportNotes::note(std::size_t piece, const archive::Written& written) {
-  const Fd file(or_fail(open((folder_ / kNotes).c_str(), O_WRONLY | O_APPEND | O_NOFOLLOW | O_CLOEXEC),
-                        "write in " + folder_.string()));
-  write_fully(file.get(), Buffer("\n" + line_of(encode(Entry{piece, written}))).view());
+  ArchiveFolder(folder_.parent_path())
+      .append_to_unfinished(kNotes, Buffer("\n" + line_of(encode(Entry{piece, written}))));
   written_[piece] = written;
 }
 

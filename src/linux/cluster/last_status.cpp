@@ -253,10 +253,7 @@ void save_last_status(const std::string& dir, const Status& status) {
 
 Status load_last_status(const ClusterLocation& cluster) {
   const Plan plan = stored_plan(cluster.dir, cluster.run);
-  const std::optional<Status> saved = saved_status(cluster.dir, plan.run);
-  if (!saved && !plan.ended())
-    throw Failure("the cluster in " + cluster.dir + " is not running; `tidelock run` resumes it");
-  Status status = saved.value_or(Status{});
+  Status status = saved_status(cluster.dir, plan.run).value_or(Status{});
   std::uint64_t budget_bytes = kMostBytesReadBack;
   if (!FolderSurvey(cluster.dir, plan, status, budget_bytes).has_graph() && plan.has_started())
     throw Failure("no machine's folder in " + cluster.dir + " has the observation's graph");

@@ -14,7 +14,7 @@ std::filesystem::path known_folder() { return user_folder() / "code"; }
 
 bool is_known(const std::string& sha256) {
   std::error_code ignored;
-  return is_own_code({{.sha256 = sha256}}) || exists(known_folder() / sha256, ignored);
+  return is_own_code({{.sha256 = sha256}}) || is_regular_file(known_folder() / sha256, ignored);
 }
 
 }  // namespace
