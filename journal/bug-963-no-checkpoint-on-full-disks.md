@@ -18,6 +18,7 @@ A disk's free room is now also counted down by what is written between two measu
 
 **Cost.** A disk with under 1 GiB free is full 2 MiB and two checkpoints sooner, and by an eighth at most. Such a stall costs a rewind. Nothing is set aside on a file system
 without `O_TMPFILE` and `fallocate`. There, and for a checkpoint that is over an eighth of the disk or is a run's first and over 2 MiB, only the fix of 747 makes room.
+If 20 tries in a row show that a checkpoint does not fit even so, the logs get its room, as [811](bug-811-checkpoint-that-never-fits.md) asks.
 
 **Test.** `tests/bugs/963_*.py`, which was seen to fail without the fix.
 

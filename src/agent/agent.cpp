@@ -7,8 +7,7 @@
 
 namespace tidelock {
 namespace {
-constexpr std::uint64_t kLeastKeptBytes = 2 * kMiB;  // For plans, and for a run's first checkpoint.
-constexpr Duration kOfferPause = 1s;                 // Before a plan that is still wanted is read and sent again.
+constexpr Duration kOfferPause = 1s;  // Before a plan that is still wanted is read and sent again.
 constexpr std::uint64_t kTurnsPerScrubUnderStrain = 10;
 }  // namespace
 
@@ -47,7 +46,7 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                        }),
       scrubs_(loop, config_.log_tuning.scrub_pause, [this] { scrub(); }),
       adjustments_(loop, Throttle::kPeriod, [this] { adjust_throttle(); }) {
-  disk.keep_room(kLeastKeptBytes);
+  disk.keep_room(0);
   host.on_agent_bell = life_.guard([this] {
     for (auto& [run, share] : shares_) share.pump();
   });
@@ -183,16 +182,16 @@ Report Agent::make_report() {
   report.outlived_etcd = follower_.served_until() > 0;
   report.lacking_files = closed_.lacking_files();
   plans_->report(report);
-  std::uint64_t kept_bytes = kLeastKeptBytes;
+  std::uint64_t checkpoint_bytes = 0;
   for (auto& [run, share] : shares_) {
-    kept_bytes += 2 * share.checkpoint_bytes();  // The last may be retained, and so not make way for the next.
+    checkpoint_bytes += share.checkpoint_bytes();
     report.disk_full |= share.disk_full();
     std::optional<RunReport> of_run = share.report();
     if (!of_run) continue;
     of_run->is_behind = map().find(run) == nullptr || share.plan().version != map().find(run)->version;
     report.runs[run] = std::move(*of_run);
   }
-  disk.keep_room(kept_bytes);
+  disk.keep_room(checkpoint_bytes);
   return report;
 }
 

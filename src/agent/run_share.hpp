@@ -49,7 +49,7 @@ class RunShare {
   bool disk_full() const { return logs_.disk_full() || (computed_ && computed_->checkpoints.disk_full()); }
   // What its next checkpoint is likely to take of this disk.
   std::uint64_t checkpoint_bytes() const {
-    return computed_ && plan_.state == RunState::running ? computed_->checkpoints.largest_on_disk() : 0;
+    return computed_ && plan_.state == RunState::running ? computed_->checkpoints.room_wanted() : 0;
   }
 
  private:

@@ -6,17 +6,19 @@
 namespace tidelock {
 namespace {
 constexpr std::uint64_t kNearlyFullBytes = 1024 * kMiB;
-}
+constexpr std::uint64_t kLeastBytes = 2 * kMiB;  // For plans, and for a run's first checkpoint.
+constexpr int kCheckpoints = 2;                  // The last may be retained, and so not make way for the next.
+}  // namespace
 
-Reserve::Reserve(const Folder& folder, std::uint64_t spare_bytes) : folder_(folder), spare_bytes_(spare_bytes) {
+void Reserve::want(std::uint64_t checkpoint_bytes, std::uint64_t free_bytes) {
+  if (free_bytes + held_ >= kNearlyFullBytes + 2 * checkpoint_bytes * kCheckpoints) return void(wanted_ = 0);
   std::error_code unknown;
-  const std::uintmax_t capacity = std::filesystem::space(folder.path(), unknown).capacity;
-  if (!unknown) most_bytes_ = capacity / 8;
-}
-
-void Reserve::want(std::uint64_t bytes, std::uint64_t free_bytes) {
-  bytes = std::min(bytes, most_bytes_);
-  wanted_ = free_bytes + held_ < kNearlyFullBytes + 2 * bytes ? bytes : 0;
+  const std::uint64_t most = std::filesystem::space(folder_.path(), unknown).capacity / 8;
+  if (unknown) return;
+  std::uint64_t bytes = std::min(kLeastBytes, most);
+  // Part of a checkpoint is of no use.
+  for (int i = 0; i < kCheckpoints && bytes + checkpoint_bytes <= most; ++i) bytes += checkpoint_bytes;
+  wanted_ = bytes;
 }
 
 DiskResult Reserve::leave_to(const Write& write) {

@@ -16,10 +16,10 @@ class Reserve {
   using Write = std::function<DiskResult()>;
 
   // It leaves the last `spare_bytes` of the disk alone.
-  Reserve(const Folder& folder, std::uint64_t spare_bytes);
+  Reserve(const Folder& folder, std::uint64_t spare_bytes) : folder_(folder), spare_bytes_(spare_bytes) {}
 
   // Takes effect with the next write. Nothing is set aside until the disk is nearly full, and at most an eighth of it.
-  void want(std::uint64_t bytes, std::uint64_t free_bytes);
+  void want(std::uint64_t checkpoint_bytes, std::uint64_t free_bytes);
   // For this write the disk is full unless the reserve is whole.
   DiskResult leave_to(const Write& write);
   // This one is tried again with the reserve's room, and no other write gets any of that.
@@ -30,7 +30,6 @@ class Reserve {
 
   const Folder& folder_;
   std::uint64_t spare_bytes_;
-  std::uint64_t most_bytes_ = 0;
   std::atomic<std::uint64_t> wanted_ = 0;
   std::atomic<std::uint64_t> held_ = 0;
   std::shared_mutex lending_;
