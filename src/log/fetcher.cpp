@@ -26,7 +26,7 @@ void Fetcher::fetch(const Fetch& request, std::vector<MachineId> sources, Done d
   ask_next();
 }
 
-void Fetcher::ask_next() {
+void Fetcher::ask_next(bool may_come_back) {
   asking_ = !sources_.empty();
   if (!asking_) {
     return access_.loop.post(
@@ -35,17 +35,28 @@ void Fetcher::ask_next() {
 
   const Member source = access_.directory.member(sources_.back());
   sources_.pop_back();
-  if (!connection_ || source != source_) {
-    source_ = source;
-    connection_ = access_.network.dial(access_.directory.machines[source.machine].address, Lane::log);
-    connection_->on_message = [this](const Message& message) { receive(message); };
-    connection_->on_progress = [this] { asked_at_ = access_.loop.now(); };
-    connection_->on_close = [this](const std::string&) { give_up_on_source(); };
-  }
+  if (!connection_ || source != source_) turn_to(source, may_come_back);
   request_.to = source.incarnation;
   send(*connection_, request_);
   asked_at_ = access_.loop.now();
   if (!std::exchange(watching_, true)) access_.loop.after(kWatchPeriod, life_.guard([this] { watch(); }));
+}
+
+void Fetcher::turn_to(Member source, bool may_come_back) {
+  ConnectionPtr known = std::exchange(spare_, may_come_back ? std::move(connection_) : nullptr);
+  const bool is_known = known && spare_source_ == source;
+  spare_source_ = std::exchange(source_, source);
+  if (is_known) return void(connection_ = std::move(known));
+  connection_ = access_.network.dial(access_.directory.machines[source.machine].address, Lane::log);
+  const auto is_current = [this, own = connection_.get()] { return own == connection_.get(); };
+  connection_->on_message = [this, is_current](const Message& message) {
+    well_formed(is_current(), "an answer to nothing");
+    receive(message);
+  };
+  connection_->on_progress = [this] { asked_at_ = access_.loop.now(); };
+  connection_->on_close = [this, is_current](const std::string&) {
+    is_current() ? give_up_on_source() : spare_.reset();
+  };
 }
 
 Frames Fetcher::frames_of(const Buffer& records) const {
@@ -61,7 +72,7 @@ void Fetcher::receive(const Message& message) {
   const auto answer = expect<Fetched>(message);
   const Frames frames = frames_of(message.body);
   next_held_ = std::min(next_held_, std::max(answer.next_held, request_.rounds.first + 1));
-  if (frames.records.empty() && !answer.from_head) return ask_next();
+  if (frames.records.empty() && !answer.from_head) return ask_next(answer.next_held < request_.rounds.end);
   asking_ = false;
   std::exchange(done_, nullptr)(answer, frames);
 }

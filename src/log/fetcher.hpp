@@ -34,7 +34,8 @@ class Fetcher {
   void give_up_on_source();
 
  private:
-  void ask_next();
+  void ask_next(bool may_come_back = false);
+  void turn_to(Member source, bool may_come_back);
   void receive(const Message& message);
   void watch();
   Frames frames_of(const Buffer& records) const;
@@ -47,6 +48,9 @@ class Fetcher {
   Round next_held_ = kForever;  // The least among the answers so far.
   Member source_;
   ConnectionPtr connection_;
+  // The source before, if it had only a gap. Where all copies have many, a handshake for each would take very long.
+  Member spare_source_;
+  ConnectionPtr spare_;
   bool asking_ = false;
   bool watching_ = false;
   Time asked_at_{};

@@ -1,0 +1,13 @@
+# 972: a read of copies with much scattered damage shook hands at every gap
+
+The case `all` of `tests/bugs/710_*.py` failed once in four runs on a busy host: its `read` did not end within a minute.
+
+**Cause.** A reader hung up on a machine as soon as that lacked one round, and dialled it again a few rounds later. That made two connections for every 16 rounds.
+
+**Fix.** It keeps the connection to the machine before, if that has later rounds of those that it wants. Side by side on a very busy host, the read took 63 s, and over 160 s without this.
+
+**Cost.** One more open connection for a reader or a repair that has met such a gap.
+
+**Test.** `tests/bugs/972_*.py`, which was seen to fail without the fix, with 1,003 connections. It now makes 8.
+
+**Found by** running the tests over and over.
