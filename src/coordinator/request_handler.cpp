@@ -34,6 +34,17 @@ bool note_unsealed_ends(Plan& plan, const RunReports& reports) {
   return all_heard;
 }
 
+// An import's stands in for all the input before it, and its cluster may be ended as soon as it has been confirmed.
+bool awaits_first_checkpoint(const Plan& plan, const OpenRun* run) {
+  if (run == nullptr || run->steering() == nullptr) return true;
+  const CutKeeper& keeper = run->steering()->cuts();
+  const std::vector<Round> cuts = keeper.first(plan);
+  for (PartId part = 0; part < cuts.size(); ++part) {
+    if (cuts[part] > 0 && !keeper.whereabouts(part, cuts[part], 2).enough) return true;
+  }
+  return false;
+}
+
 Outcome done_if(bool done) { return {done ? Result::done : Result::pending}; }
 Outcome refused_if(std::string refusal) {
   return {refusal.empty() ? Result::pending : Result::refused, std::move(refusal)};
@@ -107,6 +118,7 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
     return {};
   }
   if (request_.verb == Verb::confirm) {
+    if (!plan.is_confirmed && awaits_first_checkpoint(plan, state_.find(plan.run))) return {};
     next.runs.at(plan.run).is_confirmed = true;
     return plan.is_confirmed ? await_disks(plan, map) : Outcome{};
   }
