@@ -30,13 +30,24 @@ class StoppedFolder(Case):
         super().setUpClass()
         cls.folder = cls.shared / "cluster"
         (cls.shared / "graph.toml").write_text(GRAPH)
+        # A busy host may take a machine for dead. The feed is then coded twice, and these tests count on one epoch.
+        for _ in range(5):
+            if not any("went down" in event["text"] for event in cls.observe()["events"]):
+                return
+            cls.folder = cls.folder.with_name(cls.folder.name + "-again")
+        raise AssertionError("a machine was taken for dead in every try")
+
+    @classmethod
+    def observe(cls):
         run = Run(cls.shared / "graph.toml", cls.folder, "--machines", len(MACHINES))
         cls.addClassCleanup(run.close)
         run.wait_until(lambda status: True)
         tidelock("feed", "--dir", cls.folder, "dish", input=FED)
         cls.output = tidelock("read", "--dir", cls.folder, "out", "--follow", "--to", ROUNDS + 1)
-        cls.mirrors = {*run.wait_until(lambda status: not status["problems"])["outputs"][0]["machines"]}
+        status = run.wait_until(lambda status: not status["problems"])
+        cls.mirrors = {*status["outputs"][0]["machines"]}
         cls.end(run)
+        return status
 
     @contextlib.contextmanager
     def without(self, machines):
