@@ -57,9 +57,15 @@ class Nights(unittest.TestCase):
         self.feed(0, rounds, seed=seed)
         eventually(lambda: self.status()["state"] == "done")
 
-    def feed_until_trimmed(self, rounds, first):
-        """Input is trimmed only once its writer has shown that it has heard of the acknowledgement."""
-        self.feed(0, rounds - 1)
+    def feed_until_trimmed(self, rounds, first, begin=0):
+        """Input is trimmed only up to a checkpoint, and once its writer has shown that it has heard of the acknowledgement."""
+        # A graph that is behind its schedule may race through all its input between two checkpoints. So it is led to one.
+        for end in range(first, rounds - 1, 20):
+            self.feed(begin, end)
+            self.await_saved(begin := end)
+            if self.status()["checkpoint"] >= first:
+                break
+        self.feed(begin, rounds - 1)
         self.feed(rounds - 1, rounds)
         self.await_saved(rounds)
         eventually(lambda: self.status()["inputs"][0]["first"] >= first)

@@ -164,8 +164,7 @@ class Reruns(Nights):
         self.assertTrue(1_000_000 < first <= 1_200_000 and end - first in (1000, 1001), (first, end))
         self.call("unpin", f"{first}-{end}")
 
-        self.feed(1500, 5999)
-        self.feed(5999, 6000)
+        self.feed_until_trimmed(6000, 4001, begin=1500)
         eventually(lambda: all(log["first"] > 4000 for log in self.status()["inputs"] + self.status()["outputs"]))
         # It may have had to begin with an earlier checkpoint.
         eventually(lambda: self.status()["pins"] == [{"name": "burst", "from": 1300, "to": 1700, "checkpoint": 1200}])
