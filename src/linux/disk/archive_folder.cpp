@@ -23,8 +23,8 @@ constexpr int kAsFolder = O_RDONLY | O_DIRECTORY | O_CLOEXEC;
 Fd open_within(const Fd& folder, const fs::path& name, const fs::path& to_write) {
   Fd within(openat(folder.get(), name.c_str(), kAsFolder | O_NOFOLLOW));
   if (!within && (errno == ENOTDIR || errno == ELOOP)) {
-    throw BadInput(fmt::format("cannot write {}: {} is a link or a file, where the archive needs a folder",
-                               to_write.string(), name.string()));
+    throw Failure(fmt::format("cannot write {}: {} is a link or a file, where the archive needs a folder",
+                              to_write.string(), name.string()));
   }
   if (!within) fail("write", to_write);
   return within;
