@@ -67,7 +67,11 @@ bool Ensembles::needs_seal(const LogLayout& log, MachineId beside, bool is_neede
         plan_.is_present(member) && reports_.is_leaving(member.machine) && !reports_.short_of_disk(member.machine);
     return serves(member) || (is_drained && member != tail.ensemble.head());
   };
-  return follows_node || !std::ranges::all_of(tail.ensemble.members, can_go_on) ||
+  // Full disks store nothing, so no successor could take in the one machine that has room for a copy.
+  const auto is_full = [&](const Member& member) { return reports_.short_of_disk(member.machine); };
+  const bool leaves_out_room = roomy_ == 1 && settled_ == 1 && std::ranges::all_of(tail.ensemble.members, is_full) &&
+                               code_for(log, reports_.workers()).n > tail.ensemble.code.n;
+  return follows_node || leaves_out_room || !std::ranges::all_of(tail.ensemble.members, can_go_on) ||
          (tail.successor && !std::ranges::all_of(tail.successor->ensemble.members, serves));
 }
 
