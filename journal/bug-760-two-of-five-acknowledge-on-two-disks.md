@@ -1,15 +1,23 @@
-# 760: With only two of five or more machines up, input is acknowledged on two disks
+# 760: With only two of five or more machines up, input was acknowledged on two disks
 
-**Open.** All but two machines are down, the feed goes on, and both of those disks are lost before a third machine returns: that input is lost. Stop the senders while only two are up, or bring a third back at once.
+If both were then lost, so was that input, although among five or more it is promised to survive any two.
 
-Status is not clean meanwhile. If both disks come back old and etcd is lost too, nothing shows the loss.
+**Cause.** Two machines can only make a pair, and [320](bug-320-five-machines-with-one-down.md) let it go on, since the graph is promised to run on any two.
 
-**Cause.** Two machines can only make a pair, and [320](bug-320-five-machines-with-one-down.md) let it go on, since the graph is promised to run on any two. No design keeps both that promise and promise 5.
+**Fix.** While five or more are in service, a feed takes three machines (`Code::least_machines`). With fewer it waits, and status says for which.
+- No epoch is opened on a pair, as a successor either: a drain then waits. A pair that is open when the cluster grows to five is sealed.
+- Rounds that a seal takes in count as acknowledged, so they need three whole copies or `w` shards, however few disks have room. Only `seal --accept-loss` makes do with two.
+- If only two disks have room, the feed stays on those that are short, and stalls when they are full.
+- No straggler is set aside if the feeds need it.
 
-**What was tried.** A feed's epoch was not opened on a pair while five or more are in service: two lines in `LogSteering::wake`. The feed then waits for a third machine, or for `forget` to make the cluster smaller.
-Fifteen simulated tests feed such a pair, and failed. It also needs a reason in status, and three copies of what a seal takes in. That is the fix that is left to make.
-Its cost is that live samples beyond a receiver's hold are lost for certain while only two machines are up.
+**What this breaks.** P1 in the list of promises says that the graph runs while "two machines, most of etcd, and the input are to be had". It still runs on the input that is logged, and its outputs are saved and read,
+but it gets no new input. So P1 no longer holds if "the input" includes frames that a sender is waiting to send. No design keeps that together with F1 and F7: a frame that is on two disks cannot survive the loss of both,
+so either it is acknowledged though unsafe (F1), or the graph sees it though unsafe (F7), or it waits. The brief chooses the last: a failure may cost time, never a right answer.
 
-**Test.** `tests/bugs/760_*.py`, which is expected to fail.
+**Tests.** `tests/bugs/760_*.py` and tests/sim/two_of_five_test.cpp. Those in tests/sim/forks_test.cpp that fed such a pair now see it wait, and drain the cluster to four first.
+The simulator's operator forgets a machine when it has destroyed all but two.
+
+**Cost.** Availability. With two of five or more up, nothing is acknowledged until a third is back, or `forget` has left fewer than five. Live samples beyond a receiver's hold are lost meanwhile.
+If the last rounds are on those two alone, a plain `read --feed` exits 1 until then. With three up, a slow one of them is put up with.
 
 **Found by** its author, while fixing 586.

@@ -1,13 +1,12 @@
-# 777: a recovery may take back the trim of an output
+# 777: A recovery took back the trim of an output
 
-**Open.** If etcd is put back to a snapshot and recovered with a machine away, an output of a run with `--retain` may start at an earlier round than status had shown, though those rounds may have been deleted. Bring every machine back before `recover`, or read from the round that was shown.
+A stopped run's output had been trimmed to round 35. etcd was put back to a snapshot and recovered, and the output then started at 17, though those rounds may have been deleted.
 
-**How it showed.** In one of several thousand seeds of `--operators --shifts`. A stopped run's output had been trimmed to round 35, and after the recovery started at 17. The seed ends there, so what a reader would get is not known.
+**Cause.** The later version had sealed the output's epoch at round 51. In the snapshot that epoch was still open from round 17, and the disks had records of it up to 55, so the snapshot's layout was taken as the longer one.
+The other version's trim was then applied only as far as the start of the tail, since the two tails differed.
 
-**Cause.** Not traced. The recovered plan has the later version's feed and orders, but the snapshot's layout of the output, which points at the choice between outputs in `absorb` (`coordinator/reconcile`).
+**Fix.** It is applied as far as the tail is known to have been written (`absorb_trim` in `coordinator/reconcile`). For a feed, only within an epoch that the other version has sealed.
 
-**What was tried.** Nothing yet.
-
-**Test.** `tests/bugs/777_recovery_takes_back_a_trim.py`, which runs that seed, and may fail. A change that moves the draws hides the bug.
+**Test.** `Reconcile.ATrimStandsThoughTheLogIsTakenFromAVersionInWhichItsEpochIsStillOpen`, in place of a script that ran the seed. The seed passes at c0192e5 with the change for outputs alone.
 
 **Found by** the simulator, seed 1104133.

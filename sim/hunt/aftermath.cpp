@@ -9,6 +9,19 @@ namespace tidelock::sim {
 // A log stays closed if it has had all the faults that its code allows for, and the rest of its ensemble may have an
 // old disk. Only a person can say that it has not. An output needs one only if it cannot be made again.
 void Aftermath::act_as_operator() {
+  // Nor can the cluster know that all but two of five or more are gone for good, and that it has become smaller.
+  std::vector<std::string> gone_for_good;
+  for (MachineId id = 0; id < plan().machines.size(); ++id) {
+    if (is_gone(id) && cluster_.map().standing(id) == Standing::in_service && plan().machines[id].cores > 0)
+      gone_for_good.push_back(plan().machines[id].name);
+  }
+  const std::size_t in_service = cluster_.map().in_service();
+  if (in_service >= Code::kLeastCoded && in_service - gone_for_good.size() < 3 &&
+      std::ranges::any_of(plan().logs, &LogLayout::is_feed)) {
+    ++tally_["machines forgotten, so that two may take input"];
+    cluster_.ask({.verb = Verb::set_standing, .machine = gone_for_good[0], .standing = Standing::forgotten}, 10s);
+    return;
+  }
   for (LogId log = 0; log < plan().logs.size(); ++log) {
     if (!plan().logs[log].is_feed && scenario_.options.retain == kForever && !plan().ended()) continue;
     const Tail tail = plan().logs[log].tail;

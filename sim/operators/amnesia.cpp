@@ -1,5 +1,7 @@
 #include "operators/amnesia.hpp"
 
+#include "cluster/report.hpp"
+#include "core/wire.hpp"
 #include "world/violation.hpp"
 
 namespace tidelock::sim {
@@ -18,6 +20,9 @@ bool has_had_a_run(const SimMachine& machine) {
 Amnesia::Amnesia(SimCluster& cluster, Outages& outages, Tally& tally)
     : cluster_(cluster), world_(cluster.world()), outages_(outages), tally_(tally) {
   world_.fabric().on_delivery = [this](const Process& from, const Process& to, Lane lane, const Message& message) {
+    if (lane == Lane::control && message.type == Report::kType && !caught_up_.contains(from.id()) &&
+        expect<Report>(message).has_caught_up)
+      caught_up_.insert(from.id());
     if (lane != Lane::log || message.type != Acked::kType || !watches_.contains(&from)) return;
     if (follows_the_lost_records(cluster_.machine(from.computer().name()))) return;
     check(to.id() < watches_.at(&from).from_process, "suspended", "{} acknowledges before the recovery",
@@ -108,15 +113,18 @@ void Amnesia::on_new_map() {
     lasts_ = may_suspend_ = true;
   check(phase == Phase::normal || may_suspend_, "current", "a cluster whose etcd is current has left service");
   if (phase == Phase::recovering) watches_.clear();
+  const auto note_wait = [&] { waits_for_a_disk_ += may_await_a_disk() && cluster_.map().doubts_heard_disks ? 1 : 0; };
+  if (phase == Phase::normal) note_wait();
   if (phase != Phase::normal || before != Phase::recovering) return;
   const auto has_restarted = [&](const SimMachine& each) {
     const ClusterMap& map = cluster_.map();
     if (!each.running() && map.unheard.size() == 1 && map.unheard.contains(map.find_machine(each.computer().name())))
       return false;  // It is the one that may be waited for.
-    return !each.running() || each.agent().id() >= first_process_ever_;
+    return !each.running() || each.agent().id() >= first_process_ever_ || !caught_up_.contains(each.agent().id());
   };
   const auto restarted = std::ranges::count_if(cluster_.machines(), has_restarted);
   may_have_old_disks_ |= restarted > 0;
+  note_wait();
   lasts_ = !all_known;  // The snapshot may have been of a recovery that was under way.
   // One that has merely yet to hear of the recovery has no cause.
   may_suspend_ = std::ranges::any_of(cluster_.machines(), [&](const SimMachine& each) {

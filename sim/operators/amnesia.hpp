@@ -20,8 +20,10 @@ class Amnesia {
   bool lasts() const { return lasts_; }
   // The cluster is in service, and has not named so many disks as unheard that they could hide an order.
   bool knows_all_orders() const;
-  // One disk is unheard, and at a recovery some machine had restarted since etcd first lost its data.
+  // One disk is unheard, and at a recovery some machine had restarted since etcd first lost its data, or not caught up.
   bool may_await_a_disk() const { return may_have_old_disks_ && cluster_.map().unheard.size() == 1; }
+  // Changes with each map in which the runs may have waited for such a disk.
+  std::uint64_t waits_for_a_disk() const { return waits_for_a_disk_; }
   // Changes whenever an answer that is on its way may have come from records that lacked something.
   std::uint64_t strikes() const { return strikes_; }
   Time struck_at() const { return struck_at_; }
@@ -59,7 +61,9 @@ class Amnesia {
   std::map<const Process*, Watch> watches_;
   Phase phase_ = Phase::normal;
   bool may_have_old_disks_ = false;
+  std::set<std::uint64_t> caught_up_;  // The processes that have reported it.
   std::uint64_t strikes_ = 0;
+  std::uint64_t waits_for_a_disk_ = 0;
   std::uint64_t first_process_ = 0;       // Since the last strike,
   std::uint64_t first_process_ever_ = 0;  // and since the first.
   bool lasts_ = false;

@@ -140,10 +140,11 @@ void Operator::submit(const std::string& name, std::shared_ptr<const Graph> grap
   for (const auto& [run, account] : ledger_.accounts()) {
     if (account.name == name && account.has_rounds() && !account.doomed) holder = &account;
   }
-  // Disks that have restarted cannot vouch for one that is unheard.
-  const auto is_disk_awaited = [this, holder] {
+  // Disks that have restarted cannot vouch for one that is unheard, at any moment from now until the answer.
+  const auto is_disk_awaited = [this, holder, waits_before = amnesia_.waits_for_a_disk()] {
+    const bool awaits_now = amnesia_.may_await_a_disk() && cluster_.map().doubts_heard_disks;
     return holder != nullptr && ledger_.submission(holder->run()).has_met_recovery && !holder->graph()->feeds.empty() &&
-           amnesia_.may_await_a_disk() && cluster_.map().doubts_heard_disks;
+           (awaits_now || amnesia_.waits_for_a_disk() > waits_before);
   };
   ask(request, [=, this, &submission, was_disk_awaited = is_disk_awaited(), asked_at = world_.now()](
                    const Answer& answer, bool sound) {

@@ -123,6 +123,7 @@ void Agent::follow_runs() {
 }
 
 void Agent::obey(const Directive& directive) {
+  has_caught_up_ |= directive.has_caught_up;
   for (const auto& [run, part] : directive.runs) {
     // Until its folder fits the plan, a checkpoint that it took could be counted on, and then be dropped.
     if (RunShare* share = share_of(run); share != nullptr && plans_->may_obey(map().runs.at(run)))
@@ -179,7 +180,8 @@ Report Agent::make_report() {
   report.page = config_.page;
   report.unreachable = prober_.unreachable();
   report.newest_seen = follower_.served_until();
-  report.outlived_etcd = follower_.served_until() > 0;
+  report.has_caught_up = has_caught_up_;
+  report.outlived_etcd = has_caught_up_ && follower_.served_until() > 0;
   report.lacking_files = closed_.lacking_files();
   plans_->report(report);
   std::uint64_t checkpoint_bytes = 0;

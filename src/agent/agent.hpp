@@ -59,6 +59,7 @@ class Agent {
   RunRouter log_lane_;
   RunRouter checkpoint_lane_;
   RunId scrubbed_last_ = 0;
+  bool has_caught_up_ = false;
   std::optional<PlanFileName> offered_;
   Time offer_again_at_{};
   std::uint64_t scrub_turns_ = 0;

@@ -112,6 +112,9 @@ void StretchStore::read_file(File file, bool afresh, std::function<void(std::vec
   const auto inspect = life_.guard([this, file, done = std::move(done)](const Buffer& bundle) {
     std::vector<Snapshot> records = open_bundle(run_, bundle);
     std::erase_if(records, [&](const Snapshot& record) { return record.cut != record_key(file.first); });
+    // None of the group's files may have been readable at first.
+    const std::vector<NodeId> nodes = nodes_of(records);
+    if (!nodes.empty() && group_of(nodes) == file.second) groups_.try_emplace(file.second, nodes);
     if (sizes_.contains(file) && groups_.contains(file.second)) {
       for (const NodeId node : groups_.at(file.second))
         note(file.first, node, std::ranges::count(records, node, &Snapshot::node) > 0);

@@ -175,7 +175,8 @@ struct Report {
   std::map<RunId, Sequence> saved;      // By open run: the version of the plan that its disk has.
   std::vector<PlanFileName> uncovered;  // The first few plans on its disk that the map has nothing to cover.
   Sequence newest_seen = 0;             // Among all of those, and the maps that it has served under.
-  bool outlived_etcd = false;           // This process was in service when etcd lost its data, so its disk is not old.
+  bool has_caught_up = false;           // It has been told so, in a directive.
+  bool outlived_etcd = false;           // This process had caught up before etcd lost its data, so its disk is not old.
   std::map<RunId, std::vector<OutputEnd>> output_ends;  // While versions of the run may have to be compared.
   RunId also_holds = 0;              // Each run on its disk in turn, in case it was deleted while this was away.
   RunId also_began = 0;              // Likewise, of those whose graph reached the disk and whose plan did not.
@@ -183,7 +184,7 @@ struct Report {
   std::vector<RunId> lacking_files;  // Closed runs of which it has lost some since they were last open.
   TL_FIELDS(machine, pid, position, urgent, hears_coordinator, free_bytes, disk_full, disk_wait_ms, stall_ms,
             unreachable, page, unix_ns, runs, saved, uncovered, output_ends, newest_seen, also_holds, also_began,
-            cluster, lacking_files, outlived_etcd, echo_ms)
+            cluster, lacking_files, has_caught_up, outlived_etcd, echo_ms)
   void check() const { well_formed(unix_ns >= 0 && unix_ns <= kLatestUnixTime.count(), "an absurd time"); }
 
   Duration disk_wait() const { return disk_wait_ms * 1ms; }
@@ -286,7 +287,8 @@ struct Directive {
   std::optional<PlanFileName> wanted;       // Send this, as a PlanOffer.
   std::uint32_t tolerance_ms = UINT32_MAX;  // How late it lets a machine be that its peers miss, and so may be itself.
   std::uint32_t sent_ms = 0;                // On the coordinator's clock. It wraps round.
-  TL_FIELDS(position, has_store, runs, wanted, tolerance_ms, sent_ms)
+  bool has_caught_up = false;  // Its disk has the latest plan of every run that rests on it, however old it was.
+  TL_FIELDS(position, has_store, runs, wanted, tolerance_ms, sent_ms, has_caught_up)
 };
 
 }  // namespace tidelock

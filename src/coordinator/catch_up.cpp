@@ -149,6 +149,17 @@ bool is_fed(const Graph& graph, LogId log) {
   return resting_rounds(graph, stops)[graph.log(log).node] != kForever;
 }
 
+Round own_end(const Plan& plan, LogId log, const EpochCopy& copy) {
+  const Segment* segment = plan.logs[log].find_segment(copy.epoch);
+  const Round agreed = segment != nullptr ? segment->rounds.end : plan.logs[log].has_epoch(copy.epoch) ? kForever : 0;
+  if (copy.rounds.end() <= agreed) return copy.rounds.end();
+  const auto has_overruled = [](const LogLayout& each) {
+    return std::ranges::any_of(each.epoch_ends,
+                               [](const auto& end) { return end.second.is_foreign && !end.second.is_provisional; });
+  };
+  return plan.forked_from != 0 || std::ranges::any_of(plan.logs, has_overruled) ? agreed : copy.rounds.end();
+}
+
 void recall_saved(const Plan& plan, const RunReports& reports, Progress& progress) {
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     if (plan.fenced_at == 0 || !plan.logs[log].catching_up()) continue;
@@ -158,7 +169,7 @@ void recall_saved(const Plan& plan, const RunReports& reports, Progress& progres
       if (reports.holding(id, log) == nullptr) continue;
       for (const EpochCopy& copy : reports.holding(id, log)->copies) {
         if (number_of(copy.epoch) >= plan.least_epoch_number || copy.shard != kWhole) continue;
-        const Round on_two = std::min(furthest[copy.epoch], copy.rounds.end());
+        const Round on_two = std::min(furthest[copy.epoch], own_end(plan, log, copy));
         mark.most_before = std::max(mark.most_before, std::min(on_two, plan.logs[log].least_sure_end()));
         furthest[copy.epoch] = std::max(furthest[copy.epoch], copy.rounds.end());
       }

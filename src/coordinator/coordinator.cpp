@@ -212,6 +212,7 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
   for (auto& [run, open] : state_.runs) {
     for (const MachineId id : open.keepers().with_orders()) keepers.insert(seen.machines.at(id).incarnation);
   }
+  const std::set<MachineId> caught_up = state_.recovery.caught_up(map());
   for (auto& [id, session] : sessions_) {
     if (!session.machine) continue;
     const bool is_awaited = keepers.contains(session.machine->incarnation) && session.connection->queued_bytes() == 0;
@@ -222,7 +223,8 @@ void Coordinator::direct_agents(const ClusterMap& seen) {
                         {},
                         state_.recovery.wanted_from(machine),
                         static_cast<std::uint32_t>(state_.detector.tolerance() / 1ms),
-                        static_cast<std::uint32_t>(loop_.now() / 1ms)};
+                        static_cast<std::uint32_t>(loop_.now() / 1ms),
+                        caught_up.contains(machine)};
     for (auto& [run, open] : state_.runs) {
       const Plan& plan = map().runs.at(run);
       directive.runs[run] =

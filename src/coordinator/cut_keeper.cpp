@@ -31,6 +31,24 @@ std::vector<MachineId> add_buddies(std::vector<MachineId> buddies, const RunRepo
   return buddies;
 }
 
+bool trims(const Plan& plan) {
+  return plan.options.retain != kForever ||
+         std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.trimmed > 0; });
+}
+
+std::ptrdiff_t usual_copies(const Plan& plan, const RunReports& reports) {
+  const Code code = Code::choose(trims(plan), reports.workers(), reports.in_service());
+  return plan.is_audit() ? 1 : code.w - code.k + 1;
+}
+
+// However few machines are up, or have room.
+std::ptrdiff_t fewest_copies(const Plan& plan, const RunReports& reports) {
+  if (plan.is_audit()) return 1;
+  const bool has_input =
+      std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.is_feed && !log.borrowed; });
+  return static_cast<std::ptrdiff_t>(Code::least_machines(has_input && trims(plan), reports.in_service()));
+}
+
 }  // namespace
 
 std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports) {
@@ -39,10 +57,7 @@ std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports) {
 
 // A checkpoint that stands in for trimmed input must survive what the input would have.
 std::ptrdiff_t copies_wanted(const Plan& plan, const RunReports& reports) {
-  const bool trims = plan.options.retain != kForever ||
-                     std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.trimmed > 0; });
-  const Code code = Code::choose(trims, reports.workers(), reports.in_service());
-  return plan.is_audit() ? 1 : code.w - code.k + 1;
+  return std::max(usual_copies(plan, reports), fewest_copies(plan, reports));
 }
 
 CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
@@ -73,11 +88,13 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
   gather(plan, reports);
   borrow(plan, progress, records);
   if (plan.options.rerun && has_input_ && lender != nullptr) borrow_retained(plan, *lender);
-  // Trimming is what frees room, so it must not wait for more copies than there is room for.
+  // Trimming is what frees room, so it waits for more copies than there is room for only if input is at stake.
   std::ptrdiff_t roomy = 0;
   for (MachineId id = 0; id < plan.machines.size(); ++id) roomy += reports.takes_work(id) && !reports.short_of_disk(id);
-  enough_ = std::min(copies_wanted(plan, reports), std::max<std::ptrdiff_t>(roomy, 2));
-  // Nor for a disk that is not full. One that is still has memory, and the room that it keeps for checkpoints.
+  const std::ptrdiff_t without_input = std::min(usual_copies(plan, reports), std::max<std::ptrdiff_t>(roomy, 2));
+  const std::ptrdiff_t with_input = std::max(without_input, fewest_copies(plan, reports));
+  // It never waits for a disk that is not full. One that is still has memory, and the room that it keeps for
+  // checkpoints.
   std::vector<MachineId> buddies = buddies_of(plan, reports);
   if (plan.state == RunState::running) buddies = add_buddies(std::move(buddies), reports, true);
   note_late_keepers();
@@ -86,6 +103,8 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
   const std::vector<Round> first_cuts = plan.first_cuts();
   for (PartId id = 0; id < parts_.size(); ++id) {
     Part& part = parts_[id];
+    const bool has_feed = std::ranges::any_of(part.logs, [&](LogId log) { return graph_->is_feed(log); });
+    enough_ = has_feed ? with_input : without_input;
     assess(part, plan, progress);
     // With no feed it could start from round 0, and might then end before the archive's checkpoint had arrived.
     const Round first = id < first_cuts.size() ? first_cuts[id] : 0;
@@ -139,6 +158,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     for (const Round cut : {part.safe, part.directive.saving}) wanted[cut] = Medium::disk;
     for (const auto& [cut, medium] : wanted) order(part, cut, medium, plan, reports, buddies);
   }
+  enough_ = with_input;
 }
 
 CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const RunReports& reports) const {

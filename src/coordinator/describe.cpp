@@ -40,6 +40,24 @@ std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, c
                      names_of(plan, tail.ensemble.machines()), reason);
 }
 
+bool awaits_third_machine(const LogLayout& log, const RunReports& reports) {
+  const std::size_t least = Code::least_machines(log.is_feed, reports.in_service());
+  return least > 2 && reports.workers() < least && !log.borrowed && log.tail.state != TailState::open &&
+         !reports.calling_roll();
+}
+
+std::string why_feeds_wait(const Plan& plan, const RunReports& reports) {
+  constexpr std::size_t kMostNamed = 8;
+  std::vector<MachineId> away;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (plan.machines[id].cores > 0 && !reports.takes_work(id) && !reports.is_retired(id)) away.push_back(id);
+  }
+  return fmt::format(
+      "the feeds wait for a third machine, since among five or more input must survive the loss of any two; bring back "
+      "one of {}, or `tidelock forget` those that are gone for good",
+      away.size() > kMostNamed ? fmt::format("the {} that are down", away.size()) : names_of(plan, away));
+}
+
 LogStatus describe_log(const Plan& plan, const RunSteering& run, LogId log, const LogCount& count) {
   const LogLayout& layout = plan.logs[log];
   const Tail& tail = layout.tail;
@@ -265,7 +283,10 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
       status.problems.push_back(plan.logs[log].title() +
                                 " waits for the graph to read it, since its disks are nearly full");
     status.logs.back().trimmed = run.trimmed(plan, log);
+    if (!plan.ended() && awaits_third_machine(plan.logs[log], reports)) status.logs.back().open &= plan.unproven;
   }
+  if (std::ranges::any_of(plan.logs, [&](const LogLayout& log) { return awaits_third_machine(log, reports); }))
+    status.problems.push_back(why_feeds_wait(plan, reports));
   describe_sources(plan, reports, status);
   std::tie(status.kept, status.pins, status.findings) = std::tuple(steering.kept(plan), plan.pins, plan.findings);
   status.audited = kForever;

@@ -45,10 +45,10 @@ Account& Ensembles::account() {
 Ensemble Ensembles::choose(const LogLayout& log, MachineId beside, bool is_needed) {
   for (const Member& member : all_but_head(log.tail.ensemble))
     account().add(member.machine, Load{} - holding(log.frame_bytes, log.tail.ensemble.code));
-  Ensemble ensemble{.code = code_for(log, roomy_ >= 2 ? roomy_ : reports_.workers())};
+  Ensemble ensemble{.code = code_for(log, has_roomy_enough(log) ? roomy_ : reports_.workers())};
   std::vector<MachineId> wished = log.tail.ensemble.machines();
   wished.insert(wished.begin(), beside);
-  const auto fits = [&](MachineId id) { return is_fit(id) || (is_needed && id == beside); };
+  const auto fits = [&](MachineId id) { return is_fit(log, id) || (is_needed && id == beside); };
   for (const MachineId id : account().add_ensemble(log.frame_bytes, ensemble.code, wished, fits))
     ensemble.members.push_back(plan_.member(id));
   return ensemble;
@@ -56,11 +56,12 @@ Ensemble Ensembles::choose(const LogLayout& log, MachineId beside, bool is_neede
 
 bool Ensembles::needs_seal(const LogLayout& log, MachineId beside, bool is_needed) const {
   const Tail& tail = log.tail;
+  if (is_too_weak(log) && !can_open(log) && !reports_.calling_roll()) return true;
   const auto serves = [&](const Member& member) {
-    return plan_.is_present(member) && (!is_bad(member.machine) || (is_needed && member.machine == beside));
+    return plan_.is_present(member) && (!is_bad(log, member.machine) || (is_needed && member.machine == beside));
   };
   // The log stays closed if etcd fails during the seal, which is likeliest soon after other trouble.
-  const bool follows_node = tail.head() != beside && is_fit(beside) && reports_.is_calm();
+  const bool follows_node = tail.head() != beside && is_fit(log, beside) && reports_.is_calm();
   // One that is being drained goes on until a successor has taken its place.
   const auto can_go_on = [&](const Member& member) {
     const bool is_drained =
@@ -76,6 +77,8 @@ bool Ensembles::needs_seal(const LogLayout& log, MachineId beside, bool is_neede
 }
 
 bool Ensembles::wants_successor(const LogLayout& log) const {
+  if (!can_open(log)) return false;
+  if (is_too_weak(log)) return true;
   const auto is_leaving = [&](const Member& member) { return reports_.is_leaving(member.machine); };
   if (std::ranges::any_of(all_but_head(log.tail.ensemble), is_leaving)) return true;  // A successor keeps the head.
   const Code code = log.tail.ensemble.code;

@@ -24,13 +24,21 @@ class Ensembles {
   // The least loaded machine that has room and is none of those, or kNoMachine.
   MachineId pick_helper(const std::vector<MachineId>& taken, std::uint32_t bytes);
   std::size_t roomy() const { return roomy_; }
+  std::size_t least_machines(const LogLayout& log) const { return Code::least_machines(log.is_feed, in_service_); }
+  // Whether enough machines take work for an epoch to be opened.
+  bool can_open(const LogLayout& log) const { return reports_.workers() >= least_machines(log); }
 
  private:
-  bool is_bad(MachineId id) const { return reports_.is_leaving(id) || (roomy_ >= 2 && reports_.short_of_disk(id)); }
+  bool has_roomy_enough(const LogLayout& log) const { return roomy_ >= least_machines(log); }
+  bool is_bad(const LogLayout& log, MachineId id) const {
+    return reports_.is_leaving(id) || (has_roomy_enough(log) && reports_.short_of_disk(id));
+  }
+  // It was opened when the cluster was smaller.
+  bool is_too_weak(const LogLayout& log) const { return log.tail.ensemble.code.losses() + 1 < least_machines(log); }
   Code code_for(const LogLayout& log, std::size_t machines) const {
     return Code::choose(log.is_feed, machines, in_service_);
   }
-  bool is_fit(MachineId id) const { return reports_.takes_work(id) && !is_bad(id); }
+  bool is_fit(const LogLayout& log, MachineId id) const { return reports_.takes_work(id) && !is_bad(log, id); }
   // It is drawn up only in a step that has something to choose, since that takes a pass over all links.
   Account& account();
 

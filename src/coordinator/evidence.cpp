@@ -2,6 +2,8 @@
 
 #include <queue>
 
+#include "coordinator/catch_up.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -22,7 +24,7 @@ std::vector<Round> rounds_seen(const Plan& plan, const Graph& graph, const CutSh
     }
     for (const Holding& holding : report->holdings) {
       if (graph.is_feed(holding.log)) continue;
-      for (const EpochCopy& copy : holding.copies) note(graph.log(holding.log).node, copy.rounds.end());
+      for (const EpochCopy& copy : holding.copies) note(graph.log(holding.log).node, own_end(plan, holding.log, copy));
     }
   }
   return seen;

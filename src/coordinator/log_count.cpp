@@ -10,7 +10,7 @@ bool count_copies(const Plan& plan, const RunReports& reports, LogId log, const 
   const Rounds committed = segment.rounds.within({0, count.end});
   const RoundSet kept = plan.logs[log].kept(committed);
   Survey survey(plan, reports, log, segment, committed);
-  if (survey.is_full() || kept.empty()) return true;
+  if (survey.complete.size() >= std::clamp<std::size_t>(reports.workers(), 2, survey.most) || kept.empty()) return true;
   // The members of an open tail are sent all that is committed, even if a report is a moment older. But only a moment.
   const bool is_open = segment.rounds.end == kForever && plan.logs[log].tail.state == TailState::open;
   if (is_open) survey.coverage = Coverage(segment.code);

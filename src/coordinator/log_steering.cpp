@@ -135,6 +135,7 @@ void LogSteering::wake(LogId log, bool wanted, Remedy remedy) {
     begin_next_epoch(log, layout.tail.first, hidden && remedy == Remedy::catch_up);
   }
   if (!wanted || reports_.calling_roll()) return;  // Until all have called, the cluster seems smaller than it is.
+  if (!ensembles_.can_open(layout)) return;
   const MachineId place = beside(log);
   layout.tail.ensemble = ensembles_.choose(layout, place, is_needed(place, log));
   layout.tail.epoch = epoch_numbered(number_of(layout.tail.epoch));
@@ -192,14 +193,16 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   const bool doubts_disks =
       !layout.is_feed && remedy != Remedy::spare && has_an_old_disk(log, *members) && is_fed(graph_, log);
   const bool proven = last && reports_.may_hide_end_of(tail).empty() && !doubts_disks;
-  if (!proven && !gives_up_waiting(remedy)) {
+  // The rounds that a seal takes in count as acknowledged from then on.
+  const bool lacks_machines = last && !last->empty() && !ensembles_.can_open(layout);
+  if ((!proven || lacks_machines) && !gives_up_waiting(remedy)) {
     tail.state = TailState::sealing;
     if (remedy == Remedy::spare) keep_spare(log);
     return;
   }
   const bool is_guessed = !last;
   if (is_guessed) last = choose_end(layout, *members, readable, progress_.committed(log), Trust::operator_);
-  if (!last->empty() && !spread(log, *last)) return;
+  if (!last->empty() && !spread(log, *last, remedy)) return;
 
   end_tail(layout, last->end);
   // Only processes that kept running know the end for certain. Disks may be old.
@@ -228,12 +231,17 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
 }
 
 // Says whether these rounds of the tail are on enough machines to be acknowledged, and otherwise has them fetched.
-bool LogSteering::spread(LogId log, Rounds rounds) {
+bool LogSteering::spread(LogId log, Rounds rounds, Remedy remedy) {
   Tail& tail = plan_.logs[log].tail;
   const Code code = tail.ensemble.code;
-  const Survey survey(plan_, reports_, log, tail.as_segment(), rounds);
-  const std::size_t enough = survey.wants_wholes ? std::clamp<std::size_t>(ensembles_.roomy(), 2, code.losses() + 1)
-                                                 : std::clamp<std::size_t>(ensembles_.roomy(), code.k + 1, code.w);
+  const std::size_t least = remedy == Remedy::accept_loss ? 2 : ensembles_.least_machines(plan_.logs[log]);
+  const std::size_t roomy = ensembles_.roomy();
+  Survey survey(plan_, reports_, log, tail.as_segment(), rounds);
+  // Whole copies do where too few disks have room for enough shards.
+  if (!survey.wants_wholes && survey.complete.size() < code.w && least > 2 && least <= roomy && roomy < code.w)
+    survey = Survey(plan_, reports_, log, tail.as_segment(), rounds, true);
+  const std::size_t k = survey.wants_wholes ? 1 : code.k;
+  const std::size_t enough = std::max(k + least - 1, std::min(roomy, k + code.losses()));
   // A recovery must be able to find them, so a helper counts once its own disk says that it is one. So does a
   // member of a former successor, which may have synced them before its disk said that this is the tail.
   const std::size_t complete = std::ranges::count_if(survey.complete, [&](const Holder& holder) {

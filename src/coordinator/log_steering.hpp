@@ -39,7 +39,7 @@ class LogSteering {
   std::optional<std::vector<Testimony>> hear_members(LogId log) const;
   bool has_an_old_disk(LogId log, std::span<const Testimony> members) const;
   void seal(LogId log, bool wanted, Remedy remedy);
-  bool spread(LogId log, Rounds rounds);
+  bool spread(LogId log, Rounds rounds, Remedy remedy);
   void keep_spare(LogId log);
   void begin_next_epoch(LogId log, Round first, bool abandoning, bool doubts_disks = false);
 

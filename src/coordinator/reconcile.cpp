@@ -120,7 +120,11 @@ void absorb_trim(Plan& plan, const Plan& other, LogId id) {
   for (const auto& [name, pin] : plan.pins) held.add(pin.held);
   const bool same_tail = log.tail.epoch == theirs.tail.epoch && log.tail.state != TailState::idle;
   const Round unwanted = std::min(theirs.trimmed, retained_against(plan, other, id));
-  log.trim(same_tail ? unwanted : std::min(unwanted, log.tail.first), held);
+  // An output has the same bytes in any epoch. A feed has them only in the same one, which the other may have sealed.
+  Round reached = log.is_feed ? log.tail.first : log.written_end();
+  if (const Segment* sealed_there = theirs.find_segment(log.tail.epoch); sealed_there != nullptr)
+    reached = std::max(reached, std::min(sealed_there->rounds.end, log.written_end()));
+  log.trim(same_tail ? unwanted : std::min(unwanted, reached), held);
 }
 
 // A plan that has gone on keeps its input, since it may have let go of the checkpoint that stood in for that.

@@ -75,7 +75,8 @@ void disown(MachineId id, ClusterRecord& cluster) {
 }
 
 // However large the cluster, a few machines may have gone on by themselves, and left no trace on any other. If all but
-// one of those have since gone back in time, only that one knows. Only a machine that has restarted can have.
+// one of those have since gone back in time, only that one knows. Only a machine that has restarted can have,
+// and then only until it has caught up.
 bool may_have_heard_an_old_disk(const ClusterRecord& cluster, const FailureDetector& detector) {
   std::size_t absent = 0;
   bool has_any_restarted = false;
@@ -96,6 +97,36 @@ bool Recovery::all_heard(const ClusterMap& map) const {
     if (detector_.is_alive(id) && (report == nullptr || !report->uncovered.empty())) return false;
   }
   return !inquiry_;
+}
+
+// To be in service is not enough. etcd may be old too, unless a process that has caught up follows it, or no machine
+// is away that could know better. And a disk gets the plan of a closed run only when that is checked.
+std::set<MachineId> Recovery::caught_up(const ClusterMap& map) const {
+  if (map.phase != Phase::normal || !index_.ready() || inquiry_) return {};
+  std::set<MachineId> machines;
+  bool is_any_away = false;
+  bool is_vouched_for = false;
+  for (MachineId id = 0; id < map.machines.size(); ++id) {
+    const Report* report = map.machines[id].up ? detector_.current(id) : nullptr;
+    if (report == nullptr || report->position != map.history.now()) {
+      is_any_away |= map.machines[id].cores > 0 && map.standing(id) == Standing::in_service;
+      continue;
+    }
+    if (!report->uncovered.empty()) return {};
+    is_vouched_for |= report->has_caught_up;
+    const auto is_saved = [&](const auto& run) {
+      const Plan& plan = run.second;
+      return !plan.has_started() || plan.state == RunState::deleted ||
+             (report->saved.contains(plan.run) && report->saved.at(plan.run) >= plan.version.sequence);
+    };
+    if (!report->has_caught_up && std::ranges::all_of(map.runs, is_saved)) machines.insert(id);
+  }
+  if (machines.empty() || (is_any_away && !is_vouched_for)) return {};
+  const Sequence disturbed_at = last_disturbance(map);
+  for (const auto& [run, entry] : index_.entries()) {
+    if (entry.state != RunState::deleted && !map.runs.contains(run) && is_due(entry, map, disturbed_at)) return {};
+  }
+  return machines;
 }
 
 RecordCheck::Verdict Recovery::check_records(const ClusterMap& map) {

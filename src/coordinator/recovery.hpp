@@ -28,6 +28,8 @@ class Recovery {
   bool holds_feeds_of(RunId run) const { return inquiry_ && inquiry_->held == run; }
 
   std::optional<PlanFileName> wanted_from(MachineId machine) const;
+  // The machines whose disks have just been seen to have caught up, and that do not know it yet.
+  std::set<MachineId> caught_up(const ClusterMap& map) const;
   bool is_taking_in() const { return inquiry_.has_value(); }
   void hear(const PlanOffer& offer);
 

@@ -9,13 +9,24 @@ constexpr int kLaterTries = 2;
 constexpr Generation kLongestGap = 3;
 constexpr Duration kRest = 30s;
 constexpr int kMostDoublings = 6;
+
+// That a node's shortage names.
+Round round_of(const std::string& shortage) {
+  constexpr std::string_view kWords = " in round ";
+  const std::size_t at = shortage.find(kWords);
+  return at == std::string::npos ? 0 : std::strtoull(shortage.c_str() + at + kWords.size(), nullptr, 10);
+}
+
 }  // namespace
 
 void Shortages::update(const Plan& plan, const RunReports& reports, Time now) {
   std::erase_if(shunned_until_, [&](const auto& entry) { return now >= entry.second; });
   hopeless_.clear();
-  const std::vector<Round> hindmost{plan.cuts.empty() ? 0 : std::ranges::min(plan.cuts)};  // Other parts may move on.
-  if (std::exchange(since_, {plan.orders, hindmost}) != since_) lacked_on_.clear();
+  const auto before = std::exchange(since_, {plan.orders, plan.cuts});
+  if (before.first != plan.orders || plan.cuts.empty()) lacked_on_.clear();
+  // Other parts may move on, ahead of that node or behind it.
+  const auto is_passed = [&](const auto& entry) { return round_of(entry.first) < std::ranges::min(plan.cuts); };
+  if (before.second != plan.cuts) std::erase_if(lacked_on_, is_passed);
   bool any_left = false;
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);

@@ -22,6 +22,15 @@ bool most_are_starved(const std::vector<const Report*>& reports) {
   return starved >= 2 && 2 * starved >= std::ssize(reports) - std::ranges::count(reports, nullptr);
 }
 
+// The machines that must be left, or the feeds of some run would wait.
+std::size_t least_to_leave(const ClusterMap& map) {
+  const auto takes_input = [](const auto& run) {
+    const auto is_fed = [](const LogLayout& log) { return log.is_feed && !log.borrowed; };
+    return !run.second.ended() && std::ranges::any_of(run.second.logs, is_fed);
+  };
+  return Code::least_machines(std::ranges::any_of(map.runs, takes_input), map.in_service());
+}
+
 }  // namespace
 
 Stragglers::Stragglers(Loop& loop, const ClusterRecord& cluster) : loop_(loop) {
@@ -61,13 +70,14 @@ bool Stragglers::are_needed(const ClusterMap& map, const std::vector<const Repor
   const auto has_room = [](const Report* report) { return report != nullptr && !report->disk_full; };
   const auto full =
       std::ranges::count_if(reports, [](const Report* report) { return report != nullptr && report->disk_full; });
-  return map.phase != Phase::normal || now - unstuck_at_ > kLongestFailover || now - fed_at_ > kLongestBusySpell ||
+  const auto [workers, aside] = count(map, reports);
+  const bool holds_feeds_up = aside > 0 && workers >= 3 && workers - aside < 3 && least_to_leave(map) > 2;
+  return holds_feeds_up || map.phase != Phase::normal || now - unstuck_at_ > kLongestFailover ||
+         now - fed_at_ > kLongestBusySpell ||
          (full > 0 && std::ranges::count_if(reports, has_room) < std::ssize(map.stragglers) + kRoomyDisksNeeded);
 }
 
-// Input survives two losses where it is coded, and otherwise one. A large cluster has mended those before the next.
-std::size_t Stragglers::room_to_set_aside(const ClusterRecord& cluster,
-                                          const std::vector<const Report*>& reports) const {
+Stragglers::Count Stragglers::count(const ClusterRecord& cluster, const std::vector<const Report*>& reports) const {
   std::size_t workers = 0;
   std::size_t aside = 0;
   for (MachineId id = 0; id < reports.size(); ++id) {
@@ -77,7 +87,13 @@ std::size_t Stragglers::room_to_set_aside(const ClusterRecord& cluster,
     const auto record = records_.find(id);
     aside += record != records_.end() && record->second.is_set_aside() ? 1 : 0;
   }
-  const std::size_t most = workers < 3                               ? 0
+  return {workers, aside};
+}
+
+// Input survives two losses where it is coded, and otherwise one. A large cluster has mended those before the next.
+std::size_t Stragglers::room_to_set_aside(const ClusterMap& map, const std::vector<const Report*>& reports) const {
+  const auto [workers, aside] = count(map, reports);
+  const std::size_t most = workers <= least_to_leave(map)            ? 0
                            : Code::choose(true, workers).is_mirror() ? 1
                                                                      : 2 + workers / kMachinesPerStraggler;
   return most - std::min(most, aside);

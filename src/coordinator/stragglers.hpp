@@ -45,10 +45,16 @@ class Stragglers {
     Duration rest() const;
   };
 
+  struct Count {
+    std::size_t workers = 0;  // Up and in service,
+    std::size_t aside = 0;    // and of those, set aside.
+  };
+
+  Count count(const ClusterRecord& cluster, const std::vector<const Report*>& reports) const;
   bool is_silenced(MachineId id) const;
   bool make_room(Time now);
   bool are_needed(const ClusterMap& map, const std::vector<const Report*>& reports);
-  std::size_t room_to_set_aside(const ClusterRecord& cluster, const std::vector<const Report*>& reports) const;
+  std::size_t room_to_set_aside(const ClusterMap& map, const std::vector<const Report*>& reports) const;
 
   Loop& loop_;
   std::map<MachineId, Record> records_;

@@ -8,12 +8,14 @@ bool Survey::repeats(const Holder& holder, const std::vector<Holder>& others) {
   });
 }
 
-Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment, Rounds rounds)
+Survey::Survey(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment, Rounds rounds,
+               bool only_wholes)
     : coverage(segment.code) {
   const Code code = segment.code;
-  wants_wholes = code.is_mirror() || reports.workers() < code.w;
+  wants_wholes = only_wholes || code.is_mirror() || reports.workers() < code.w;
   most = wants_wholes ? Code::kMirrors : code.n;
-  wanted = std::clamp<std::size_t>(reports.workers(), 2, most);
+  // Machines that are away do not make fewer copies enough for input.
+  wanted = std::clamp(reports.workers(), Code::least_machines(plan.logs[log].is_feed, reports.in_service()), most);
   const RoundSet kept = plan.logs[log].kept(rounds);
 
   std::vector<Holder> fetching;

@@ -10,7 +10,8 @@
 namespace tidelock {
 
 struct Survey {
-  Survey(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment, Rounds rounds);
+  Survey(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment, Rounds rounds,
+         bool only_wholes = false);
 
   bool wants_wholes = false;
   std::size_t most = 0;    // Holders, however many machines there are.

@@ -40,6 +40,11 @@ struct Code {
     return code;
   }
 
+  // Fewer machines than this cannot give a round what it is promised, and the log waits.
+  static std::size_t least_machines(bool is_feed, std::size_t in_service) {
+    return is_feed && in_service >= kLeastCoded ? 3 : 2;
+  }
+
   std::size_t losses() const { return w - k; }  // That an acknowledged round survives.
   bool is_mirror() const { return k == 1; }
   Shard shard_of(std::size_t member) const { return is_mirror() ? kWhole : static_cast<Shard>(member + 1); }

@@ -74,6 +74,7 @@ void HeldLog::take_roles() {
   fence(follower_);
   auto bequest = tail.is_being_sealed() ? std::nullopt : std::exchange(bequest_, std::nullopt);
   if (!has_role || head_ || follower_) return;
+  if (layout().is_feed) witness_.note_role(log_);
   Replica& replica = replicas_.at({tail.epoch, tail.ensemble.code.shard_of(*member)});
   if (member == 0)
     head_ = std::make_unique<Head>(host_.access, host_.tuning, log_, replica, witness_, furthest_read_,
@@ -261,7 +262,7 @@ Holding HeldLog::holding() const {
     if (!member || id != CopyId{tail.epoch, tail.ensemble.code.shard_of(*member)}) continue;
     // A write that is still on its way can no longer be acknowledged by this machine, so there is no need to wait.
     holding.fenced = tail.state != TailState::open && witness_.loaded();
-    holding.witnessed = witness_.synced(log_);
+    holding.witnessed = witness_.at_most(log_);
     if (holding.fenced) holding.files_end = replica.files_end();
     holding.decayed = replica.decayed();
     holding.synced_end = std::max({tail.first, in_tail(role_.synced_end), in_tail(role_.successor_synced_end)});

@@ -5,7 +5,8 @@
 namespace tidelock {
 namespace {
 constexpr const char* kFileName = "witnessed";
-}
+constexpr Duration kReadRetry = 1s;
+}  // namespace
 
 Witness::Witness(Loop& loop, Disk& disk, RunId run, std::function<void(LogId)> on_change)
     : loop_(loop), disk_(disk), path_(run_folder(run) + "/" + kFileName), on_change_(std::move(on_change)) {
@@ -13,16 +14,28 @@ Witness::Witness(Loop& loop, Disk& disk, RunId run, std::function<void(LogId)> o
   const auto file = std::ranges::find(files, kFileName, &FileInfo::name);
   if (file == files.end()) return;
   loaded_ = false;
-  disk.read(path_, 0, file->size, life_.guard([this](const Buffer& bytes) { load(bytes); }));
+  read(file->size);
 }
 
-// A file that is damaged is one of the losses that a seal allows for, as an old one is.
-void Witness::load(const Buffer& bytes) {
-  synced_ = decode_file<File>(bytes).value_or(File{}).marks;
+void Witness::read(std::uint64_t size) {
+  disk_.read(path_, 0, size, life_.guard([this, size](const Buffer& bytes) { load(bytes, size); }));
+}
+
+void Witness::load(const Buffer& bytes, std::uint64_t size) {
+  if (has_written_) return;
+  synced_ = decode_file<File>(bytes).value_or(File{{{kAllOthers, kForever}}}).marks;
   loaded_ = true;
+  wanted_.erase(kAllOthers);
   for (const auto& [log, end] : synced_) wanted_[log] = std::max(wanted_[log], end);
-  for (const auto& [log, end] : synced_) on_change_(log);
+  for (const auto& [log, end] : synced_) {
+    if (log != kAllOthers) on_change_(log);
+  }
+  if (bytes.size() < size) loop_.after(kReadRetry, life_.guard([this, size] { read(size); }));
   save();
+}
+
+void Witness::note_role(LogId log) {
+  if (roles_.insert(log).second) save();
 }
 
 void Witness::raise(LogId log, Round end) {
@@ -32,8 +45,12 @@ void Witness::raise(LogId log, Round end) {
 }
 
 void Witness::save() {
-  if (saving_ || !loaded_ || wanted_ == synced_) return;
-  saving_ = true;
+  if (saving_ || !loaded_) return;
+  if (wanted_.contains(kAllOthers)) {
+    for (const LogId log : roles_) wanted_.try_emplace(log, 0);
+  }
+  if (wanted_ == synced_) return;
+  saving_ = has_written_ = true;
   disk_.replace(path_, encode_file(File{wanted_}),
                 life_.guard([this, marks = wanted_](DiskResult result) { saved(marks, result); }));
 }

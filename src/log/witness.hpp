@@ -2,9 +2,11 @@
 // acknowledged without waiting for every member. coordinator/seal.hpp says what that is for.
 //
 // A mark only ever makes a seal more careful. So it only rises, and one that is left from an earlier epoch is harmless.
+// A file that cannot be read may have had any, until the log has an epoch in which this process has a role.
 #pragma once
 
 #include <map>
+#include <set>
 
 #include "core/disk.hpp"
 #include "core/machine.hpp"
@@ -19,16 +21,23 @@ class Witness {
   bool loaded() const { return loaded_; }
   bool disk_full() const { return disk_full_; }
   Round synced(LogId log) const { return synced_.contains(log) ? synced_.at(log) : 0; }
+  // The most that it may have witnessed.
+  Round at_most(LogId log) const { return synced(synced_.contains(log) ? log : kAllOthers); }
   void raise(LogId log, Round end);
+  // Earlier processes' marks say nothing of an epoch that names this one.
+  void note_role(LogId log);
 
  private:
+  static constexpr LogId kAllOthers = ~LogId{0};  // Has a mark once the others' have been lost.
+
   using Marks = std::map<LogId, Round>;
   struct File {
     Marks marks;
     TL_FIELDS(marks)
   };
 
-  void load(const Buffer& bytes);
+  void read(std::uint64_t size);
+  void load(const Buffer& bytes, std::uint64_t size);
   void save();
   void saved(const Marks& marks, DiskResult result);
 
@@ -38,6 +47,8 @@ class Witness {
   std::function<void(LogId)> on_change_;
   Marks wanted_;
   Marks synced_;
+  std::set<LogId> roles_;
+  bool has_written_ = false;
   bool loaded_ = true;
   bool saving_ = false;
   bool disk_full_ = false;

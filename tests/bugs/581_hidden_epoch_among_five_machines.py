@@ -3,10 +3,10 @@
 
 The faults of 305, on five machines. While two are down, a stopped run is resumed and fed on three. After a power cut that loses etcd, two of those are back from
 snapshots and the third is slow to boot, as in 300. `recover` calls the end proven, `read` exits 0 with half, and other bytes are acknowledged for the rest.
-With `pair`, three were down and the run went on with two, so ONE old disk and one absent are enough. With `no-old-disk` the promises hold.
+With `pair`, one is drained, two were down and the run went on with two, so ONE old disk and one absent are enough. With `no-old-disk` the promises hold.
 
 ClusterRecord::awaits_lone_disk (cluster/cluster_map.cpp) never waits among five or more, since an epoch is then "on three disks". That allows for one old disk where two
-are promised, and Code::choose gives a pair when only two machines are at hand."""
+are promised, and Code::choose gave a pair when only two machines are at hand."""
 # Cases: pair, no-old-disk
 import sys
 sys.dont_write_bytecode = True
@@ -18,6 +18,7 @@ with Lab() as c:
     feed(c, data[:N * F], 0); need(until(lambda: c.saved() >= N and c.healthy(), 60), "not saved")
     need(c("stop").returncode == 0, "stop"); need(until(lambda: (x := c.status()) and not x["problems"], 60), "not clean"); time.sleep(4)
     written = 2 if case == ["pair"] else 3; absent, old, behind = "m0", c.machines[1:written], c.machines[written:]
+    if case == ["pair"]: need(c("drain", "m4").returncode == 0, "drain")  # Two of five in service would take no input.
     for m in old: copy(c.root / m, c.root / f"{m}.snapshot")
     power_off(c, behind); need(until(lambda: c("submit", c.graph).returncode == 0, 60), "resume")
     print("acked", feed(c, data[N * F:], N)); need(until(lambda: c.saved() >= 2 * N, 60), "not saved")

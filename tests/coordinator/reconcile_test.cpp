@@ -28,6 +28,30 @@ TEST(Reconcile, AnOutputThatWasTrimmedBeyondTheOtherHistorysEndStaysTrimmed) {
   EXPECT_TRUE(plan.logs[0].catching_up());
 }
 
+// The later version has sealed the epoch at 51. The disks have a few more of its records, which were never saved.
+TEST(Reconcile, ATrimStandsThoughTheLogIsTakenFromAVersionInWhichItsEpochIsStillOpen) {
+  const Epoch epoch = make_epoch(1);
+  for (const bool is_feed : {false, true}) {
+    for (const Round trimmed : {35, 51}) {
+      if (is_feed && trimmed == 51) continue;  // Nothing then says whose rounds those were.
+      Plan later = version_with({.is_feed = is_feed,
+                                 .trimmed = trimmed,
+                                 .tail = {.epoch = make_epoch(2), .first = 51, .state = TailState::idle}},
+                                1);
+      if (trimmed < 51) later.logs[0].sealed = {{epoch, {17, 51}}};
+      Plan snapshot = version_with(
+          {.is_feed = is_feed, .trimmed = 1, .sealed = {{0, {0, 17}}}, .tail = {epoch, 17, {}, TailState::open}}, 2);
+      snapshot.logs[0].tail.seen_end = 55;
+      fence(later, 20);
+      fence(snapshot, 20);
+      Plan plan = is_feed ? snapshot : later;
+      absorb(plan, is_feed ? later : snapshot, 21);
+      EXPECT_EQ(plan.logs[0].tail.epoch, epoch);
+      EXPECT_EQ(plan.logs[0].trimmed, trimmed) << is_feed;
+    }
+  }
+}
+
 // Only the members of a tail know that it was written to, and this version comes from a bystander.
 TEST(Reconcile, NoOutputIsTakenFromAVersionThatMayHaveHadOtherInput) {
   const auto history = [](std::uint32_t term, Round fed, Round saved) {

@@ -1,4 +1,5 @@
 """On five machines or more, no disk has a feed's frames, and any two may be lost at once."""
+import re
 import signal
 import subprocess
 import unittest
@@ -38,7 +39,8 @@ class CodedFeed(Nights):
             if len(status["machines"]) - len(machines) == 2:
                 expected += [f"{log} has two copies of its three, since only two machines are up"
                              for log in ("feed dish", "output out")]
-            return sorted(status["problems"]) == sorted(expected)
+                expected.append("the feeds wait for a third machine")
+            return sorted(re.sub(r", since among five .*", "", each) for each in status["problems"]) == sorted(expected)
         eventually(lambda: is_rebuilt(self.status()))
 
     def outlive_every_disk(self, machines):

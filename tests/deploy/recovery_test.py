@@ -151,6 +151,8 @@ class Recovery(Nights):
         absent = self.lose_etcd_and_a_feeds_machines()
         command = next(line for line in self.said.splitlines() if line.startswith("  tidelock "))
         tidelock(*command.split()[1:])
+        eventually(lambda: any("the feeds wait for a third machine" in each for each in self.status()["problems"]))
+        self.call("forget", absent[0])
         self.feed(0, 700, seed=2)
         for machine in absent:
             self.cluster.start(machine)

@@ -24,7 +24,7 @@ struct AbsentAndOld : Histories {
 
   // The last member misses rounds that leave no trace in etcd or the graph. The second and the third then forget them,
   // and the head stays off after a power cut.
-  void lose_two_beside_a_laggard() {
+  void lose_two_beside_a_laggard(const std::function<void(Drive&)>& hurt_the_fourth = [](Drive&) {}) {
     const Group group = members();
     const std::string input = frames({0, kCommon}, 'c') + frames({kCommon, 600}, 'a');
     ASSERT_TRUE(feed({0, kCommon}, frames({0, kCommon}, 'c')));
@@ -37,6 +37,7 @@ struct AbsentAndOld : Histories {
     ASSERT_TRUE(feed(antenna, {kCommon, 600}, frames({kCommon, 600}, 'a')));
     cut_all_power();
     for (const std::size_t i : {0, 1}) drive(group[i + 1]).restore(snapshots[i]);
+    hurt_the_fourth(drive(group[3]));
     world.etcd().set_up(true);
     leave_on(all_but(group[0]));
     EXPECT_FALSE(feed({kCommon, 400}, frames({kCommon, 400}, 'b')));
@@ -50,6 +51,16 @@ struct AbsentAndOld : Histories {
 TEST_F(AbsentAndOld, CutNothingOffACodedFeed) {
   start(5, options);
   lose_two_beside_a_laggard();
+}
+
+TEST_F(AbsentAndOld, CutNothingOffACodedFeedWhoseLastMarkCannotBeRead) {
+  start(5, options);
+  lose_two_beside_a_laggard([](Drive& fourth) { fourth.fail_reads("witnessed"); });
+}
+
+TEST_F(AbsentAndOld, CutNothingOffACodedFeedWhoseLastMarkIsDamaged) {
+  start(5, options);
+  lose_two_beside_a_laggard([&](Drive& fourth) { fourth.flip_bit(run_folder(cluster.plan().run) + "/witnessed", 70); });
 }
 
 TEST_F(AbsentAndOld, CutNothingOffFourWholeCopies) {
@@ -105,6 +116,26 @@ TEST_F(AbsentAndOld, HoldARecoveryUpOnlyUntilTheAbsentOneIsForgotten) {
   recover(4);
   EXPECT_TRUE(status().unproven);
   set_standing({"m1"}, Standing::forgotten);
+  expect_to_go_on(frames({0, kCommon}, 'c'));
+}
+
+TEST_F(AbsentAndOld, ARestartHoldsARecoveryUpOnlyUntilTheMachineHasCaughtUp) {
+  start(5, options);
+  ASSERT_TRUE(feed({0, kCommon}, frames({0, kCommon}, 'c')));
+  leave_on(all_but("m1"));
+  cluster.machine("m3").computer().cut_power();
+  leave_on(all_but("m1"));
+  lose_etcd();
+  recover(4);
+  EXPECT_FALSE(status().unproven);
+
+  leave_on(all());
+  cut_all_power();
+  leave_on(all_but("m1"));
+  lose_etcd();
+  recover(4);
+  EXPECT_TRUE(status().unproven);
+  leave_on(all());
   expect_to_go_on(frames({0, kCommon}, 'c'));
 }
 

@@ -9,6 +9,17 @@ using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
 
+// Two of five or more machines take no input, until so many of the others are drained that four are left.
+void let_a_pair_take_input(Histories& test, const Histories::Group& up) {
+  Histories::Group away = test.all();
+  if (up.size() > 2 || away.size() < Code::kLeastCoded) return;
+  test.resume();
+  const Round end = test.status().logs[Histories::kFeed].committed;
+  EXPECT_FALSE(test.feed({end, end + 1}, Histories::frames({end, end + 1}, 'x')));
+  std::erase_if(away, [&](const std::string& name) { return std::ranges::count(up, name) > 0; });
+  test.set_standing({away.begin() + 2, away.end()}, Standing::drained);
+}
+
 // A seed decides the size of the cluster, who goes on with what, and in which order they come back.
 struct AnyTwoHistories : Histories, testing::WithParamInterface<int> {};
 
@@ -23,10 +34,12 @@ TEST_P(AnyTwoHistories, LoseNoAcknowledgedRoundAndGiveNoWrongOne) {
   const auto draw_end = [&] { return kCommon + (random.chance(0.3) ? 0 : random.between(1, 500)); };
 
   leave_on(one);
+  let_a_pair_take_input(*this, one);
   const std::string first = go_on(draw_end(), 'a');
   if (random.chance(0.5)) leave_on({one.begin() + (one.size() > 2 ? 1 : 0), one.end()});
   const Etcd::Image later = world.etcd().snapshot();
   restart_with(snapshot, other);
+  let_a_pair_take_input(*this, other);
   const std::string second = go_on(draw_end(), 'b');
 
   const Etcd::Image etcds[] = {{}, snapshot, later, world.etcd().snapshot()};
@@ -36,6 +49,7 @@ TEST_P(AnyTwoHistories, LoseNoAcknowledgedRoundAndGiveNoWrongOne) {
   if (cluster.map().phase == Phase::suspended) recover(early.size());
   leave_on(all());
   if (cluster.map().phase == Phase::suspended) recover(machines);
+  if (!cluster.map().standings.empty()) set_standing(all(), Standing::in_service);
   world.run_for(15s);
 
   std::multiset<std::string> expected{first, second};
@@ -322,6 +336,7 @@ TEST_F(TwoWings, AVersionThatWasDeletedIsNotBroughtBackByADiskThatWasAway) {
 TEST_F(TwoWings, DisksThatComeLateAddToTheVersionThatWasKeptAfterTheOtherWasDeleted) {
   feed_the_east();
   leave_on({"m1", "m2"});
+  let_a_pair_take_input(*this, {"m1", "m2"});
   resume();
   first += frames({700, 900}, 'a');
   ASSERT_TRUE(feed({700, 900}, frames({700, 900}, 'a')));

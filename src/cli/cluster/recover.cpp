@@ -41,7 +41,8 @@ void tell_of_run(AnyCluster& cluster, const RunSummary& run, const ClusterOption
        is_unsettled(status) && session.loop().now() < deadline;)
     status = session.ask({.run = run.run});
   for (const std::string& problem : status.problems) {
-    const bool of_a_log = problem.starts_with("feed ") || problem.starts_with("output ");
+    const bool of_a_log =
+        problem.starts_with("feed ") || problem.starts_with("the feeds ") || problem.starts_with("output ");
     if (of_a_log) fmt::print("run {}: {}\n", run.name, problem);
   }
   if (!status.unproven) return;

@@ -29,9 +29,12 @@ int seal(const Options& options) {
   const Time deadline = session.loop().now() + ClientSession::kPatience;
   while (session.loop().now() < deadline) {
     const Status status = session.ask(request);
-    if (!status.logs.at(log).open) continue;
+    // A feed that has been sealed may still wait for a third machine.
+    const bool is_sealed = layout.is_feed && session.view().plan().logs.at(log).tail.is_final();
+    if (!status.logs.at(log).open && !is_sealed) continue;
     if (!status.cannot_go_on.empty()) fmt::print(stderr, "{}\n", status.cannot_go_on);
-    fmt::print("{} {} round {}\n", title, status.unproven ? "ends at" : "goes on from", status.logs[log].committed);
+    const Round end = status.logs[log].open ? status.logs[log].committed : session.view().plan().logs[log].tail.first;
+    fmt::print("{} {} round {}\n", title, status.unproven ? "ends at" : "goes on from", end);
     return 0;
   }
   throw Failure(title + " is still closed; it needs two machines that are up");
