@@ -23,7 +23,7 @@ with Lab() as c:
         c.cluster(5); r = c("submit", c.graph, "--machines", 5, "--rounds", N, "--retain", 1000); need(r.returncode == 0, r.stderr)
         need(until(c.healthy, 60), "not healthy")
         c.start("feed", [T, "feed", *c.at, "dish"], stdin=open(c.root / "recording", "rb"))
-        need(until(lambda: max(free()) < 130, 60), "the feed did not get ahead"); need(x := until(c.status), "status")
+        need_undisturbed(c, until(lambda: max(free()) < 130, 60), "the feed did not get ahead"); need(x := until(c.status), "status")
         power_off(c, x["inputs"][0]["machines"][-1 if case == ["one"] else -2:])
         last, since, end = None, time.time(), time.time() + 110
         while time.time() < min(since + 40, end):
