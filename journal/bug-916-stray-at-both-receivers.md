@@ -2,10 +2,10 @@
 
 **Cause.** The first packet that was taken fixed a receiver's stream for good.
 
-**Fix.** One or two packets that nothing follows for half a second fix nothing.
+**Fix.** One packet that nothing follows for half a second fixes nothing. Two that follow on from each other are a stream, as before.
 
 **Test.** `tests/bugs/916_*.py`, which was seen to fail without the fix.
 
-**Cost.** Their samples stay in the log, since a receiver without `--station` cannot know better when they come.
+**Cost.** Its samples stay in the log, since a receiver without `--station` cannot know better when it comes.
 
 **Found by** an independent tester, who attacked the fix of 880.

@@ -138,9 +138,9 @@ bool Sequencer::is_stray(const Samples& samples) const {
   });
 }
 
-// A packet or two that came before any other, and that nothing followed, were not the stream after all.
-void Sequencer::forget_a_mere_burst(const Samples& samples, Time arrival) {
-  if (!signature_ || samples.signature == *signature_ || taken_ >= kStreamPackets) return;
+// One packet that came before any other, and that nothing followed, was not the stream after all.
+void Sequencer::forget_a_lone_packet(const Samples& samples, Time arrival) {
+  if (!signature_ || samples.signature == *signature_ || taken_ > 1) return;
   const Duration packet = from_seconds(static_cast<double>(signature_->size) / options_.bytes_per_s);
   if (arrival - latest_ < std::max(kOutage, 2 * packet)) return;
   signature_.reset();
@@ -154,7 +154,7 @@ void Sequencer::forget_a_mere_burst(const Samples& samples, Time arrival) {
 void Sequencer::add(Samples samples, Time arrival) {
   advance(arrival);
   if (done()) return;
-  forget_a_mere_burst(samples, arrival);
+  forget_a_lone_packet(samples, arrival);
   take_rate(samples.signature);
   if (!has_flowed_ && samples.wrap > 0) unwrap(samples, arrival);
   const double from_next_s = static_cast<double>(samples.position - backlog_.end()) / options_.bytes_per_s;

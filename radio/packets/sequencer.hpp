@@ -84,7 +84,7 @@ class Sequencer {
   void take_rate(const Signature& signature);
   void unwrap(Samples& samples, Time arrival) const;
   void note_candidate(const Samples& samples, Time arrival);
-  void forget_a_mere_burst(const Samples& samples, Time arrival);
+  void forget_a_lone_packet(const Samples& samples, Time arrival);
   bool is_ambiguous() const;
   bool is_stray(const Samples& samples) const;
   double reach(const Samples& samples) const;

@@ -116,13 +116,11 @@ void SegmentSteering::note_losses(LogId log, Rounds rounds, const Survey& survey
   const RoundSet readable = survey.coverage.readable();
   // Reports are from different moments: one holder may have been mended just before another was damaged.
   RoundSet missing = survey.all_answered ? readable.missing(kept) : RoundSet{};
-  for (const Rounds run : layout.recompute.runs()) missing.remove(run);
+  missing.remove(layout.recompute);
   if (!layout.is_feed && !reports_.all_in()) return;  // Some machine may have a checkpoint to compute them from.
-  for (const Rounds run : missing.runs()) {
-    for (const Rounds suspect : layout.suspect.runs()) layout.lost.add(run.within(suspect));
-  }
+  layout.lost.add(missing.within(layout.suspect));
   if (!layout.suspect.empty()) layout.suspect.remove(kept);
-  for (const Rounds run : missing.runs()) layout.suspect.add(layout.lost.missing(run));
+  layout.suspect.add(layout.lost.missing(missing));
   if (layout.lost.empty()) return;
   layout.lost.remove(readable.within(kept));
 }

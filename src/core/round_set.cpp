@@ -19,6 +19,7 @@ auto overlapping(auto& runs, Rounds rounds) {
 
 void RoundSet::add(Rounds rounds) {
   if (rounds.empty()) return;
+  if (runs_.empty() || runs_.back().end < rounds.first) return runs_.push_back(rounds);
   auto touched = std::ranges::lower_bound(runs_, rounds.first, {}, &Rounds::end);
   auto beyond = touched;
   for (; beyond != runs_.end() && beyond->first <= rounds.end; ++beyond) {

@@ -8,9 +8,10 @@ namespace {
 RoundSet in_at_least(std::size_t count, const auto& sets) {
   std::vector<std::pair<Round, int>> edges;
   for (const RoundSet& set : sets) {
+    const std::ptrdiff_t sorted = std::ssize(edges);
     for (const Rounds run : set.runs()) edges.insert(edges.end(), {{run.first, 1}, {run.end, -1}});
+    std::inplace_merge(edges.begin(), edges.begin() + sorted, edges.end());
   }
-  std::ranges::sort(edges);
   RoundSet rounds;
   std::size_t depth = 0;
   for (std::size_t i = 0; i + 1 < edges.size(); ++i) {

@@ -2,9 +2,11 @@
 
 #include <gmock/gmock.h>
 
+#include <ctime>
 #include <numeric>
 
 #include "coordinator/run_reports.hpp"
+#include "coordinator/segment_steering.hpp"
 #include "world/world.hpp"
 
 namespace tidelock::sim {
@@ -177,6 +179,29 @@ TEST_F(Roll, AReportIsCurrentOnlyForThePresentMapAndCountsOnlyForItsOwnRuns) {
   EXPECT_NE(detector->latest(1), nullptr);
   EXPECT_NE(RunReports(*detector, map, 1).latest(1), nullptr);
   EXPECT_EQ(RunReports(*detector, map, 2).latest(1), nullptr);
+}
+
+// A coordinator whose step takes seconds is itself taken for dead.
+TEST_F(Roll, ScatteredLossesAreNotedInLittleTime) {
+  constexpr Round kRounds = 400'000;
+  pass(2s);
+  Plan plan;
+  plan.machines = map.machines;
+  LogLayout& feed = plan.logs.emplace_back();
+  feed.is_feed = true;
+  feed.tail.first = kRounds;
+  const Graph graph;
+  const RunReports reports(*detector, map, 1);
+  Ensembles ensembles(plan, graph, reports);
+  Survey survey(plan, reports, 0, Segment{}, {0, kRounds});
+  RoundSet sound;
+  for (Round round = 0; round < kRounds; round += 2) sound.add({round, round + 1});
+  survey.coverage.add(kWhole, sound);
+
+  const std::clock_t began = std::clock();
+  for (int step = 0; step < 2; ++step) SegmentSteering(plan, reports, ensembles).note_losses(0, {0, kRounds}, survey);
+  EXPECT_LT(std::clock() - began, 20 * CLOCKS_PER_SEC);
+  EXPECT_EQ(feed.lost.runs().size(), kRounds / 2);
 }
 
 TEST_F(Roll, ADrainGivesWayWhenFewerThanTwoMachinesWouldBeLeft) {
