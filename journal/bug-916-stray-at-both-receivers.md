@@ -2,7 +2,7 @@
 
 **Cause.** The first packet that was taken fixed a receiver's stream for good.
 
-**Fix.** One packet that nothing follows for half a second fixes nothing. Two that follow on from each other are a stream, as before.
+**Fix.** One packet that nothing follows for half a second fixes nothing. For more, see [986](bug-986-stray-burst-bars-the-station.md).
 
 **Test.** `tests/bugs/916_*.py`, which was seen to fail without the fix.
 

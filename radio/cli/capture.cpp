@@ -7,8 +7,6 @@
 namespace tidelock::cli {
 namespace {
 
-constexpr Duration kMostDisorder = 10ms;  // Among a network card's queues. More means that the clock was set back.
-
 // Linked in, libpcap and the seven libraries behind it would be loaded by every node, at 3 ms each time.
 void* symbol(const char* name) {
   static void* const library = dlopen("libpcap.so.0.8", RTLD_NOW);
@@ -55,10 +53,8 @@ std::optional<radio::Datagram> Capture::next(radio::Tally& tally) {
     if (result != 1) throw BadInput(fmt::format("{} is damaged: {}", path_, LIBPCAP(pcap_geterr)(file_.get())));
     auto datagram = radio::datagram_in(layer_, std::as_bytes(std::span(bytes, header->caplen)), tally);
     if (!datagram) continue;
-    const Time stamped =
+    datagram->arrival =
         std::chrono::seconds(header->ts.tv_sec & 0xFFFFFFFF) + std::chrono::microseconds(header->ts.tv_usec);
-    if (latest_ - (stamped + set_back_) > kMostDisorder) set_back_ = latest_ - stamped;
-    datagram->arrival = latest_ = std::max(latest_, stamped + set_back_);
     return datagram;
   }
 }

@@ -18,8 +18,6 @@ class Capture {
   std::string path_;
   std::unique_ptr<pcap, void (*)(pcap*)> file_;
   radio::LinkLayer layer_;
-  Time latest_{};        // Arrivals never go back,
-  Duration set_back_{};  // though the capturing host's clock has, by so much.
 };
 
 }  // namespace tidelock::cli

@@ -159,11 +159,12 @@ int receive(const Options& options) {
   progress.print();
   tell_place();
   const Plan& plan = session.view().plan();
-  const bool is_cut_short = !is_all_logged() && plan.state != RunState::done && forwarder.acked() < plan.options.rounds;
+  const bool is_cut_short = (!is_all_logged() || intake.interrupted()) && plan.state != RunState::done &&
+                            forwarder.acked() < plan.options.rounds;
   intake.report_end();
   if (session.view().plan().state == RunState::failed) throw Failure("the run has failed; see `tidelock status`");
   if (reads_capture && is_cut_short)
-    throw Failure(fmt::format("the run ended before all of {} was logged; round {} is the next", options.packets.pcap,
+    throw Failure(fmt::format("it was stopped before all of {} was logged; round {} is the next", options.packets.pcap,
                               forwarder.acked()));
   return 0;
 }

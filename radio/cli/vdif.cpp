@@ -32,7 +32,7 @@ int print_frames(const Options& options) {
     };
   }
   convert_standard_input(stream, STDOUT_FILENO);
-  if (skipped_to < stream.from) tell();  // The recording is too short.
+  tell();
   return 0;
 }
 

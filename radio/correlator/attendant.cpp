@@ -4,6 +4,9 @@
 #include <utility>
 
 namespace tidelock::radio {
+namespace {
+constexpr std::string_view kDigits = "0123456789abcdef";
+}  // namespace
 
 Attendant::Attendant(const Correlator& correlator, OpenFeed open, Say say)
     : correlator_(correlator),
@@ -27,8 +30,8 @@ void Attendant::observe(Progress progress) {
                          Antenna{.acked = acked->second, .first_acked = acked->second, .first_flagged = flagged})
             .first->second;
     if (progress_.catching_up.contains(input.name)) antenna.heard_at = progress_.now;
-    antenna.may_be_inherited =
-        flagged > 0 && acked->second + antenna.first_flagged <= antenna.first_acked + flagged + least_run();
+    antenna.may_be_inherited = is_noted(&input - correlator_.inputs.data()) && flagged > 0 &&
+                               acked->second + antenna.first_flagged <= antenna.first_acked + flagged + least_run();
     if (acked->second <= antenna.acked) continue;
     antenna.acked = acked->second;
     antenna.silent_since.reset();
@@ -46,6 +49,27 @@ void Attendant::observe(Progress progress) {
     }
     if (antenna.stand_in) stand_in_for(name, antenna, round);
   }
+}
+
+// Without a note, any of them may have been flagged.
+bool Attendant::is_noted(std::size_t input) const {
+  if (note_.size() != (correlator_.inputs.size() + 3) / 4) return true;
+  return (kDigits.find(note_[input / 4]) >> input % 4 & 1) != 0;
+}
+
+std::string Attendant::note() const {
+  if (limit_ == 0s || antennas_.empty()) return {};
+  std::vector<std::size_t> digits((correlator_.inputs.size() + 3) / 4);
+  for (std::size_t input = 0; input < correlator_.inputs.size(); ++input) {
+    const auto found = antennas_.find(correlator_.inputs[input].name);
+    if (found == antennas_.end()) continue;
+    const Antenna& antenna = found->second;
+    const bool has_own_flags = antenna.flag_up_to > 0 && antenna.acked <= antenna.flag_up_to;
+    if (antenna.stand_in || has_own_flags || antenna.may_be_inherited) digits[input / 4] |= 1U << input % 4;
+  }
+  std::string note;
+  for (const std::size_t digit : digits) note += kDigits[digit];
+  return note;
 }
 
 void Attendant::advance() {

@@ -1,8 +1,8 @@
 // What the cluster itself does for a correlator with a control feed, so that nobody need be awake: it keeps that feed
 // ahead of the antennas, and, if the graph asks for it, logs flagged frames for an antenna that has fallen silent.
 //
-// It remembers nothing that matters, so it can be started again anywhere. All that it does goes through the input
-// log, so a re-run repeats it.
+// It keeps nothing but a note of whom it is flagging, so it can be started again anywhere. All that it does goes
+// through the input log, so a re-run repeats it.
 //
 // A feed that stands still proves nothing, since the cluster may be the cause. So an antenna counts as silent only
 // while the head of its own log keeps answering that nothing more has arrived, and half the array is being heard.
@@ -27,7 +27,9 @@ class Attendant {
   Attendant(const Correlator& correlator, OpenFeed open, Say say);
 
   void observe(Progress progress);
-  void advance();  // Call it after that, and when a writer has news.
+  std::string note() const;  // A hexadecimal digit for each four inputs. Empty if it has nothing to say.
+  void take_note(std::string note) { note_ = std::move(note); }  // Its predecessor's.
+  void advance();                                                // Call it after that, and when a writer has news.
 
  private:
   struct Antenna {
@@ -52,6 +54,7 @@ class Attendant {
     }
   };
 
+  bool is_noted(std::size_t input) const;
   Round least_run() const;
   void find_the_dead();
   bool array_is_heard() const;
@@ -63,6 +66,7 @@ class Attendant {
   const Duration limit_;
   OpenFeed open_;
   Say say_;
+  std::string note_;
   Progress progress_;
   std::unique_ptr<FeedWriter> control_;
   std::map<std::string, Antenna> antennas_;  // Those that are feeds.

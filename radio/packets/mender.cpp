@@ -16,24 +16,14 @@ constexpr Duration kPatience = 5s;   // Before it is made again.
 constexpr int kMostAnswers = 64;     // At a time, since packets wait in the kernel meanwhile.
 constexpr Duration kIntroduction = 1500ms;
 constexpr Duration kLongAgo = 24h * 365;
-constexpr std::size_t kMostNoted = 5;  // Rivals, since a note is one short line.
 
 struct Stream {
   std::string command;
   std::uint64_t station = 0;
   std::uint32_t age_s = 0;
-  std::vector<std::string> rivals;  // Addresses.
+  std::vector<Rival> rivals;
   TL_FIELDS(command, station, age_s, rivals)
 };
-
-std::string bytes_of(const IpAddress& address) {
-  return {reinterpret_cast<const char*>(address.bytes.data()), address.bytes.size()};
-}
-
-IpAddress address_in(const std::string& bytes) {
-  well_formed(bytes.size() == sizeof(IpAddress), "an address of another length");
-  return IpAddress::of(std::as_bytes(std::span(bytes)));
-}
 
 }  // namespace
 
@@ -51,15 +41,11 @@ Mender::Mender(ClusterView& view, LogId log, Receiver& receiver)
   if (const auto& notes = view.plan().source_notes; notes.contains(log)) take_note(notes.at(log));
 }
 
-// The command's mark, the station, and the bytes of its rivals' addresses.
+// The command's mark, the station, and its rivals.
 std::string Mender::note() const {
   if (!logged_ || is_astray_ || mark_.empty()) return {};
   std::string note = fmt::format("{} {}", mark_, logged_->station);
-  std::size_t count = 0;
-  for (const IpAddress& rival : rivals()) {
-    if (++count > kMostNoted) break;
-    for (const std::byte byte : rival.bytes) note += fmt::format(" {}", std::to_integer<int>(byte));
-  }
+  for (const Rival rival : rivals()) note += fmt::format(" {:x}", rival);
   return note;
 }
 
@@ -70,17 +56,15 @@ void Mender::take_note(const std::string& note) {
   if (!(words >> mark >> station) || mark != mark_) return;
   logged_ = {station, began_at_ - kLongAgo};
   sequencer_.keep_to(station);
-  std::string rival;
-  for (int byte = 0; words >> byte;) {
-    rival += static_cast<char>(byte);
-    if (rival.size() == sizeof(IpAddress)) sequencer_.bar(address_in(std::exchange(rival, {})));
-  }
+  for (Rival rival = 0; words >> std::hex >> rival;) sequencer_.bar(rival);
 }
 
-std::set<IpAddress> Mender::rivals() const {
-  std::set<IpAddress> rivals = sequencer_.barred();
-  if (is_vouched_for()) rivals.insert(sequencer_.rivals().begin(), sequencer_.rivals().end());
-  return rivals;
+std::vector<Rival> Mender::rivals() const {
+  std::set<Rival> rivals = sequencer_.barred();
+  for (const Rival rival : sequencer_.rivals()) {
+    if (is_vouched_for() && rivals.size() < Rivals::kMost && !sequencer_.follows(rival)) rivals.insert(rival);
+  }
+  return {rivals.begin(), rivals.end()};
 }
 
 bool Mender::has_compared_streams() const {
@@ -102,12 +86,11 @@ void Mender::compare_streams(const Buffer& stream) {
 }
 
 // If two have each logged the other's rival, neither is believed, or both senders would be barred.
-void Mender::bar(const std::vector<std::string>& rivals) {
-  const auto sender = sequencer_.sender();
-  const bool follows_one = sender && std::ranges::count(rivals, bytes_of(*sender)) > 0;
+void Mender::bar(const std::vector<Rival>& rivals) {
+  const bool follows_one = std::ranges::any_of(rivals, [&](Rival rival) { return sequencer_.follows(rival); });
   if (follows_one && is_vouched_for()) return;
   is_astray_ |= follows_one;
-  for (const std::string& rival : rivals) sequencer_.bar(address_in(rival));
+  for (const Rival rival : rivals) sequencer_.bar(rival);
 }
 
 void Mender::note_logged(Round count) {
@@ -120,9 +103,7 @@ Mend Mender::message_of(RoundSet rounds) const {
   Mend mend{.run = view_.plan().run, .log = log_, .standby = standby_, .rounds = std::move(rounds), .to = dialled_};
   if (logged_) {
     const auto age_s = static_cast<std::uint32_t>((view_.loop().now() - logged_->since) / 1s);
-    Stream stream{command_, logged_->station, age_s};
-    for (const IpAddress& rival : rivals()) stream.rivals.push_back(bytes_of(rival));
-    mend.stream = encode(stream);
+    mend.stream = encode(Stream{command_, logged_->station, age_s, rivals()});
   }
   return mend;
 }

@@ -32,8 +32,8 @@ class Mender {
   void answer();
   void compare_streams(const Buffer& stream);
   void take_note(const std::string& note);
-  std::set<IpAddress> rivals() const;
-  void bar(const std::vector<std::string>& rivals);
+  std::vector<Rival> rivals() const;
+  void bar(const std::vector<Rival>& rivals);
   bool is_vouched_for() const { return unvouched_bytes_ <= 0; }
   void receive(const Message& message);
   Mend message_of(RoundSet rounds) const;

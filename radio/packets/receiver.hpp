@@ -35,7 +35,8 @@ class Receiver {
     } else if (auto samples = format_->take(datagram, tally_)) {
       if (const auto station = samples->signature.station; station != options_.station.value_or(station))
         return void(tally_.leave_out(&Tally::foreign, "it is of --station " + std::to_string(station)));
-      sequencer_.add(std::move(*samples), datagram.arrival);
+      const Time arrival = options_.live ? datagram.arrival : steadied(samples->signature, datagram.arrival);
+      sequencer_.add(std::move(*samples), arrival);
     }
   }
 
@@ -46,11 +47,28 @@ class Receiver {
   std::string advice() const { return format_->advice(); }
 
  private:
+  struct Clock {
+    Time latest = -kNever;
+    Duration set_back{};
+  };
+
+  // The clock of the host that made a capture may have been set back. Each stream is judged by itself, since a capture
+  // of several interfaces has theirs in turns.
+  Time steadied(const Signature& signature, Time stamped) {
+    constexpr Duration kMostDisorder = 200ms;
+    constexpr std::size_t kMostStreams = 1024;
+    if (clocks_.size() > kMostStreams) clocks_.clear();
+    Clock& clock = clocks_[signature];
+    if (stamped + clock.set_back + kMostDisorder < clock.latest) clock.set_back = clock.latest - stamped;
+    return clock.latest = std::max(clock.latest, stamped + clock.set_back);
+  }
+
   ReceiverOptions options_;
   std::unique_ptr<Depacketiser> format_;
   Tally tally_;
   Backlog backlog_;
   Sequencer sequencer_;
+  std::map<Signature, Clock> clocks_;
 };
 
 }  // namespace tidelock::radio

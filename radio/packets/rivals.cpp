@@ -1,5 +1,6 @@
 #include "radio/packets/rivals.hpp"
 
+#include "core/checksum.hpp"
 #include "radio/packets/backlog.hpp"
 
 namespace tidelock::radio {
@@ -7,38 +8,60 @@ namespace {
 
 constexpr int kProof = 4;  // A packet or two may have been damaged, or wrongly stamped.
 
-// Clipping is judged for each sender by itself, so flags do not count.
-bool agree(std::byte one, std::byte other) { return one == other || one == kFlagByte || other == kFlagByte; }
-
 }  // namespace
 
+Rival rival_by_sender(const Signature& signature) { return checksum(signature.sender.bytes); }
+
+Rival rival_by_destination(const Signature& signature) {
+  return checksum(signature.destination.bytes, rival_by_sender(signature) ^ signature.port);
+}
+
+bool are_kin(const Signature& one, const Signature& other) {
+  return one.sender == other.sender && one.station == other.station && one.size == other.size &&
+         one.bytes_per_s == other.bytes_per_s;
+}
+
+bool agree(const Samples& one, const Samples& other) {
+  const Position first = std::max(one.position, other.position);
+  const Position count = std::min(one.end(), other.end()) - first;
+  if (count <= 0 || one.values.empty() || other.values.empty()) return true;
+  return std::ranges::equal(one.values.view().subspan(first - one.position, count),
+                            other.values.view().subspan(first - other.position, count),
+                            [](std::byte a, std::byte b) { return a == b || a == kFlagByte || b == kFlagByte; });
+}
+
 // True once it is proved that they are two streams.
-bool Rivals::Comparison::take(const Samples& samples) {
+bool Rivals::Comparison::take(const Samples& samples, bool is_own) {
   if (samples.values.empty()) return false;
-  if (kept && kept->signature == samples.signature) {
+  if (kept && kept_is_own == is_own) {
     if (samples.position < kept->position) kept = samples;  // The one that it kept may be a stray from far ahead.
     return false;
   }
-  if (!kept || samples.position > kept->position) return kept = samples, false;
-  if (samples.position < kept->position) return false;
-  differences = std::ranges::equal(kept->values.view(), samples.values.view(), agree) ? 0 : differences + 1;
+  if (!kept || samples.position >= kept->end()) return kept = samples, kept_is_own = is_own, false;
+  if (samples.end() <= kept->position) return false;
+  differences = agree(*kept, samples) ? 0 : differences + 1;
   kept.reset();
   return differences >= kProof;
 }
 
 void Rivals::note_own(const Samples& samples) {
   for (auto each = comparisons_.begin(); each != comparisons_.end();) {
-    const bool is_proved = each->second.take(samples);
-    if (is_proved && senders_.size() < kMost) senders_.insert(each->first);
+    const bool is_proved = each->second.take(samples, true);
+    if (is_proved && proved_.size() < kMost) proved_.insert(each->first);
     each = is_proved ? comparisons_.erase(each) : std::next(each);
   }
 }
 
-void Rivals::note_other(const Samples& samples) {
-  const IpAddress& sender = samples.signature.sender;
-  if (senders_.contains(sender) || senders_.size() == kMost) return;
-  if (comparisons_.size() == kMost && !comparisons_.contains(sender)) comparisons_.erase(comparisons_.begin());
-  if (comparisons_[sender].take(samples)) senders_.insert(sender), comparisons_.erase(sender);
+void Rivals::note_other(const Samples& samples, Rival rival) {
+  if (proved_.contains(rival) || proved_.size() == kMost) return;
+  if (comparisons_.size() == kMost && !comparisons_.contains(rival)) comparisons_.erase(comparisons_.begin());
+  if (comparisons_[rival].take(samples, false)) proved_.insert(rival), comparisons_.erase(rival);
+}
+
+bool Rivals::doubts(Rival rival) const {
+  const auto comparison = comparisons_.find(rival);
+  return proved_.size() == kMost || proved_.contains(rival) ||
+         (comparison != comparisons_.end() && comparison->second.differences > 0);
 }
 
 }  // namespace tidelock::radio

@@ -22,6 +22,13 @@ constexpr const char* kNotTheFeeds =
     "it is not of the station or sender that the feed has had; to turn to it, change the source's command";
 constexpr const char* kOfAnotherStream = "it is of another sender, station or size than the stream so far";
 
+// One stream may be sent to several places, so these count as one until they are seen to differ.
+Signature anywhere(Signature signature) {
+  signature.destination = {};
+  signature.port = 0;
+  return signature;
+}
+
 }  // namespace
 
 Sequencer::Sequencer(const SequencerOptions& options, Backlog& backlog, Tally& tally)
@@ -112,12 +119,12 @@ void Sequencer::unwrap(Samples& samples, Time arrival) const {
 }
 
 // A receiver that starts while two streams are under way cannot tell which the feed has had, or was meant to.
-void Sequencer::note_candidate(const Samples& samples, Time arrival) {
-  auto candidate = std::ranges::find(candidates_, samples.signature, &Candidate::signature);
+void Sequencer::note_candidate(const Signature& signature, Time arrival) {
+  auto candidate = std::ranges::find(candidates_, signature, &Candidate::signature);
   if (candidate == candidates_.end()) {
     if (candidates_.size() == kMostCandidates)
       candidates_.erase(std::ranges::min_element(candidates_, {}, &Candidate::packets));
-    candidate = candidates_.insert(candidates_.end(), {samples.signature, arrival});
+    candidate = candidates_.insert(candidates_.end(), {signature, arrival});
   }
   ++candidate->packets;
   candidate->heard_at = arrival;
@@ -134,15 +141,31 @@ bool Sequencer::is_ambiguous() const {
 // It is not of the one stream that keeps coming.
 bool Sequencer::is_stray(const Samples& samples) const {
   return !signature_ && std::ranges::any_of(candidates_, [&](const Candidate& each) {
-    return each.packets >= kStreamPackets && each.signature != samples.signature;
+    return each.packets >= kStreamPackets && each.signature != anywhere(samples.signature);
   });
 }
 
-// One packet that came before any other, and that nothing followed, was not the stream after all.
-void Sequencer::forget_a_lone_packet(const Samples& samples, Time arrival) {
-  if (!signature_ || samples.signature == *signature_ || taken_ > 1) return;
+void Sequencer::bar(Rival rival) {
+  if (barred_.size() < Rivals::kMost && barred_.insert(rival).second) candidates_.clear();
+}
+
+bool Sequencer::is_foreign(const Samples& samples) const {
+  const Signature& signature = samples.signature;
+  if (station_ && signature.station != *station_) return true;
+  if (!barred_.empty() &&
+      (barred_.contains(rival_by_sender(signature)) || barred_.contains(rival_by_destination(signature))))
+    return true;
+  if (is_redirected(samples)) return rivals_.doubts(rival_by_destination(signature));
+  return signature_ && signature != *signature_;
+}
+
+// A moment of packets that came alone, before any other, was not the stream after all if a longer one follows it.
+void Sequencer::forget_a_mere_burst(const Samples& samples, Time arrival) {
+  if (!signature_ || are_kin(samples.signature, *signature_)) return;
   const Duration packet = from_seconds(static_cast<double>(signature_->size) / options_.bytes_per_s);
-  if (arrival - latest_ < std::max(kOutage, 2 * packet)) return;
+  const bool is_outdone = ++others_ > taken_ && !has_had_company_ && taken_ * packet < kOutage;
+  if ((taken_ > 1 && !is_outdone) || arrival - latest_ < std::max(kOutage, 2 * packet)) return;
+  others_ = 0;
   signature_.reset();
   candidates_.clear();
   rivals_ = {};
@@ -154,7 +177,13 @@ void Sequencer::forget_a_lone_packet(const Samples& samples, Time arrival) {
 void Sequencer::add(Samples samples, Time arrival) {
   advance(arrival);
   if (done()) return;
-  forget_a_lone_packet(samples, arrival);
+  forget_a_mere_burst(samples, arrival);
+  if (signature_ && samples.signature != *signature_ && samples.signature.station == signature_->station) {
+    const Signature& other = samples.signature;
+    if (other.sender != signature_->sender) rivals_.note_other(samples, rival_by_sender(other));
+    if (other.sender == signature_->sender && rival_by_destination(other) != rival_by_destination(*signature_))
+      rivals_.note_other(samples, rival_by_destination(other));
+  }
   take_rate(samples.signature);
   if (!has_flowed_ && samples.wrap > 0) unwrap(samples, arrival);
   const double from_next_s = static_cast<double>(samples.position - backlog_.end()) / options_.bytes_per_s;
@@ -163,9 +192,6 @@ void Sequencer::add(Samples samples, Time arrival) {
     tally_.leave_out(&Tally::before, fmt::format("it is {:.3f} s before round {}", -from_next_s, backlog_.ready()));
   } else if (is_foreign(samples)) {
     tally_.leave_out(&Tally::foreign, signature_ ? kOfAnotherStream : kNotTheFeeds);
-    if (station() == samples.signature.station && sender() != samples.signature.sender &&
-        signature_->size == samples.size())
-      rivals_.note_other(samples);
   } else if (seconds_ahead(samples, arrival) > to_seconds(options_.hold) && has_jumped(samples, arrival)) {
     tally_.leave_out(&Tally::early, why_early(samples));
   } else if (static_cast<double>(backlog_.end() - samples.end()) > std::max(reach(samples), options_.bytes_per_s / 2)) {
@@ -174,12 +200,14 @@ void Sequencer::add(Samples samples, Time arrival) {
     ++tally_.stale;
   } else {
     newest_ = samples.position;
-    if (!signature_ && !samples.values.empty()) note_candidate(samples, arrival);
+    if (!signature_ && !samples.values.empty()) note_candidate(anywhere(samples.signature), arrival);
     if (const auto twin = waiting_.find(samples.position); twin != waiting_.end()) {
       ++tally_.stale;
       Samples& first = twin->second.samples;
       const bool differ = !samples.values.empty() && !std::ranges::equal(first.values.view(), samples.values.view());
-      if (!first.values.empty()) {
+      const bool is_other_path = first.signature != samples.signature && are_kin(first.signature, samples.signature);
+      if (!signature_ && is_other_path && !agree(first, samples)) note_candidate(samples.signature, arrival);
+      if (!first.values.empty() && !(is_redirected(first) && samples.signature == *signature_)) {
         // One of the two has a wrong stamp.
         if (differ && first.signature == samples.signature) first.values = {};
         return;
@@ -219,6 +247,8 @@ bool Sequencer::release_or_drop_first(Time now) {
     return drop(waiting_.begin()), true;
   // One that came too soon waits until the stream has passed it, since the true packet may be the very next.
   if (arrival < latest_ && newest_ <= samples.position && now - latest_ < options_.patience) return false;
+  // What was sent elsewhere stands in only for what does not come, and has had time to be compared.
+  if (is_redirected(samples) && now - arrival < options_.patience) return false;
   if (samples.position > backlog_.end()) {
     const bool overdue =
         now - std::max(latest_, arrival) >= options_.patience || waiting_bytes_ > options_.hold_bytes();
@@ -275,6 +305,7 @@ void Sequencer::release(const Samples& samples, Time arrival) {
   latest_ = std::max(latest_, arrival);
   take_rate(samples.signature);
   if (!samples.values.empty()) signature_ = samples.signature, ++taken_;
+  has_had_company_ |= std::exchange(others_, 0) > 0 && taken_ > 1;
   rivals_.note_own(samples);
 
   backlog_.flag_up_to(backlog_.end() + gap);

@@ -44,14 +44,12 @@ class Sequencer {
     station_ = station;
     std::erase_if(candidates_, [&](const Candidate& each) { return each.signature.station != station; });
   }
-  std::optional<IpAddress> sender() const { return signature_ ? std::optional(signature_->sender) : std::nullopt; }
-  const std::set<IpAddress>& rivals() const { return rivals_.senders(); }  // Of that sender, as it has seen for itself.
-  // Another receiver has found that this sender is not the feed's.
-  void bar(const IpAddress& sender) {
-    if (barred_.size() < Rivals::kMost) barred_.insert(sender);
-    std::erase_if(candidates_, [&](const Candidate& each) { return each.signature.sender == sender; });
+  const std::set<Rival>& rivals() const { return rivals_.proved(); }  // Of its stream, as it has seen for itself.
+  bool follows(Rival rival) const {
+    return signature_ && (rival == rival_by_sender(*signature_) || rival == rival_by_destination(*signature_));
   }
-  const std::set<IpAddress>& barred() const { return barred_; }
+  void bar(Rival rival);  // Another receiver has found that it is not the feed's.
+  const std::set<Rival>& barred() const { return barred_; }
   void add(Samples samples, Time arrival);
   // No packet that arrived before `now` is still to be added.
   void advance(Time now);
@@ -83,8 +81,8 @@ class Sequencer {
 
   void take_rate(const Signature& signature);
   void unwrap(Samples& samples, Time arrival) const;
-  void note_candidate(const Samples& samples, Time arrival);
-  void forget_a_lone_packet(const Samples& samples, Time arrival);
+  void note_candidate(const Signature& signature, Time arrival);
+  void forget_a_mere_burst(const Samples& samples, Time arrival);
   bool is_ambiguous() const;
   bool is_stray(const Samples& samples) const;
   double reach(const Samples& samples) const;
@@ -93,9 +91,9 @@ class Sequencer {
   bool has_jumped(const Samples& samples, Time arrival);
   std::string why_early(const Samples& samples) const;
   void note_fix(const Samples& samples, Time arrival);
-  bool is_foreign(const Samples& samples) const {
-    return (signature_ && samples.signature != *signature_) || (station_ && samples.signature.station != *station_) ||
-           barred_.contains(samples.signature.sender);
+  bool is_foreign(const Samples& samples) const;
+  bool is_redirected(const Samples& samples) const {
+    return signature_ && samples.signature != *signature_ && are_kin(samples.signature, *signature_);
   }
   double seconds_ahead(const Samples& samples, Time now) const;
   bool is_far(const Samples& samples) const;
@@ -123,10 +121,12 @@ class Sequencer {
   std::vector<Fix> expected_;
   std::optional<Fix> refused_;          // The latest packet whose stamp had jumped.
   std::optional<Signature> signature_;  // Of the first samples that were taken.
-  std::ptrdiff_t taken_ = 0;            // Packets that had it.
+  std::ptrdiff_t taken_ = 0;            // Packets that had it,
+  std::ptrdiff_t others_ = 0;           // and that have had another since the last of those.
+  bool has_had_company_ = false;        // Others came between them.
   std::optional<std::uint64_t> station_;
   Rivals rivals_;
-  std::set<IpAddress> barred_;
+  std::set<Rival> barred_;
   std::map<Position, Samples> doubted_;  // Refused for a jump, which may yet prove true.
   std::size_t doubted_bytes_ = 0;
   std::vector<Candidate> candidates_;

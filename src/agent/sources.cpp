@@ -64,22 +64,25 @@ bool Sources::may_linger(const Job& job, const State& state) const {
   const LogId feed = job.feeds.front();
   return plan_.state == RunState::running && !plan_.options.synthetic && plan_.options.sources.contains(feed) &&
          (is_head(feed) || plan_.stands_by(access_.self, feed)) && plan_.standbys.contains(feed) && state.process &&
-         (state.process->warmth() >= Warmth::cold || is_mute(state)) &&
+         (state.process->warmth() >= Warmth::cold || is_mute(job, state)) &&
          access_.loop.now() - *state.outdated_at < (is_head(feed) ? kLongestLinger : kLongestLinger / 2);
 }
 
-// It may be a receiver that says nothing of its warmth.
-bool Sources::is_mute(const State& state) {
-  return state.process && state.process->warmth() == Warmth::unsaid && !state.prints;
+// A receiver that says nothing of its warmth. At the head it must have shown that it is one, by supplying the feed.
+bool Sources::is_mute(const Job& job, const State& state) const {
+  return state.process && state.process->warmth() == Warmth::unsaid && !state.prints &&
+         (!is_head(job.feeds.front()) || state.supply.last_at > state.started_at);
 }
 
 // The successor of a mute receiver will not say that it is cold, so it is held back as after a failure, and the head
 // goes to the standby.
 void Sources::make_way_for_standby(const Job& job, const State& state) {
   const LogId feed = job.feeds.front();
-  if (!is_mute(state) || !is_head(feed) || !plan_.standbys.contains(feed)) return;
+  if (!state.process || !is_head(feed) || !plan_.standbys.contains(feed)) return;
   for (auto& [next, successor] : jobs_) {
     if (next.feeds != job.feeds || successor.outdated_at || successor.process) continue;
+    successor.follows_a_receiver = state.process->warmth() >= Warmth::cold;
+    if (!is_mute(job, state)) continue;
     successor.failure = "was ended for a change of its command";
     successor.restart_at = access_.loop.now() + kWarmUp;
   }
@@ -159,6 +162,7 @@ void Sources::start(const Job& job, State& state) {
   state.started_at = state.heard_at = access_.loop.now();
   state.has_stood_by = !is_head(feed);
   state.frozen_looks = 0;
+  state.fed = 0;
   fill_in(order.command, "{node}", order.feeds.front());
   fill_in(order.command, "{run}", plan_.name);
   // One that is not told where to begin can only begin at round 0.
@@ -179,12 +183,13 @@ void Sources::watch(const Job& job, State& state) {
   const Head* head = logs_.head(feed);
   const Duration age = access_.loop.now() - state.started_at;
   if (age > kLongestPause) state.pause = 0s;
+  if (const Round fed = fed_up_to(*state.process); fed > 0) state.fed = fed;
   const bool works = is_head(feed) ? head != nullptr && head->committed() > state.first : age > kWarmUp;
   if (age > kLongestPause || (works && !state.process->ending())) state.failure.clear();
 
   // What a standby prints, or a source that has been one, does not follow on from the log. So it starts again.
   state.prints |= state.has_printed || (state.pump && state.pump->has_taken_any());
-  if (!is_head(feed)) state.pump.reset();
+  if (!is_head(feed) || state.outdated_at) state.pump.reset();
   state.has_stood_by |= !is_head(feed);
   const Warmth warmth = state.process->warmth();
   if (warmth < Warmth::deaf || warmth == Warmth::warm) state.heard_at = access_.loop.now();
@@ -227,8 +232,7 @@ void Sources::watch_supply(LogId feed, Supply& supply) {
 
 void Sources::note_failure(const Job& job, State& state, std::string failure) {
   if (!failure.empty()) spdlog::warn("the source of {} {}", plan_.logs[job.feeds.front()].title(), failure);
-  if (const Round fed = state.process ? fed_up_to(*state.process) : 0; fed > 0)
-    state.fell_short_at = fed > state.first ? 0 : fed + 1;
+  if (const Round fed = std::exchange(state.fed, 0); fed > 0) state.fell_short_at = fed > state.first ? 0 : fed + 1;
   if (state.pump && state.pump->has_taken_any())
     state.fell_short_at = state.pump->has_added_any() ? 0 : state.pump->next() + 1;
   state.pump.reset();
@@ -281,6 +285,7 @@ std::vector<SourceReport> Sources::report() const {
       report.is_catching_up = moves_on && reached >= state.fell_short_at;
       if (report.warmth != Warmth::unable) report.held = state.process->held();
       if (is_head(feed)) report.note = state.process->note();
+      report.follows_a_receiver = state.follows_a_receiver && now - state.started_at < kWarmUp;
       report.complaint = complaint(job, state, feed);
     }
   }

@@ -37,7 +37,9 @@ class Sources {
     bool has_stood_by = false;
     bool prints = false;  // So it cannot stand by, whatever it says.
     Round first = 0;
-    Round fell_short_at = 0;  // Just beyond what the last one printed, if it added nothing to the log.
+    bool follows_a_receiver = false;  // See SourceReport.
+    Round fed = 0;                    // The last that it has said of how far it has got.
+    Round fell_short_at = 0;          // Just beyond what the last one printed, if it added nothing to the log.
     Time started_at{};
     Time heard_at{};  // When it last did not say that it lacks packets.
     Time restart_at = -kNever;
@@ -66,7 +68,7 @@ class Sources {
 
  private:
   bool is_head(LogId feed) const { return plan_.logs[feed].tail.head() == access_.self; }
-  static bool is_mute(const State& state);
+  bool is_mute(const Job& job, const State& state) const;
   void make_way_for_standby(const Job& job, const State& state);
   bool may_linger(const Job& job, const State& state) const;
   bool awaits_predecessor(const Job& job) const;

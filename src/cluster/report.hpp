@@ -67,14 +67,15 @@ struct SourceReport {
   // These four are of a head.
   bool is_catching_up = false;  // It is printing rounds that the log has, and may have later ones.
   Round committed = 0;
-  bool is_supplied = false;  // Samples have been committed in the last few seconds.
-  bool is_starved = false;   // It has been sent none for a moment.
-  std::string failure;       // How the last one ended, until its successor is seen to work.
-  std::string complaint;     // What it last said, if that may be why it supplies nothing.
-  bool is_outdated = false;  // Its command has been changed, and it goes on until another can stand in.
-  std::string note;          // Of a head's, for its successors.
+  bool is_supplied = false;         // Samples have been committed in the last few seconds.
+  bool is_starved = false;          // It has been sent none for a moment.
+  std::string failure;              // How the last one ended, until its successor is seen to work.
+  std::string complaint;            // What it last said, if that may be why it supplies nothing.
+  bool is_outdated = false;         // Its command has been changed, and it goes on until another can stand in.
+  std::string note;                 // Of a head's, for its successors.
+  bool follows_a_receiver = false;  // Which was ended at the head for a change of its command.
   TL_FIELDS(feed, pid, warmth, is_steady, stays_deaf, held, is_catching_up, committed, is_supplied, is_starved, failure,
-            complaint, is_outdated, note)
+            complaint, is_outdated, note, follows_a_receiver)
 };
 
 // How far status has shown a log to go.

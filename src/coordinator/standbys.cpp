@@ -61,6 +61,11 @@ class Receivers {
     if (on(head_).warmth == Warmth::cold && best != head_ && is_sound(best) && on(best).is_steady &&
         on(best).warmth >= Warmth::lossy && may_lead(best))
       return best;
+    // A mute one that has just been started cannot say that it is cold.
+    const SourceReport& head = on(head_);
+    if (head.pid != 0 && head.warmth == Warmth::unsaid && head.follows_a_receiver && !head.is_steady && best != head_ &&
+        is_ready(best))
+      return best;
     const std::array ids = {head_, plan_.standby_of(feed_), plan_.reserve_of(feed_)};
     const MachineId fullest = *std::ranges::min_element(ids, {}, [&](MachineId id) { return next_held(id); });
     return on(head_).is_starved && fullest != head_ ? fullest : kNoMachine;
@@ -134,6 +139,11 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
   };
   for (auto* places : {&plan.standbys, &plan.reserves})
     std::erase_if(*places, [&](const auto& place) { return !wants_one(place.first); });
+  for (LogId feed = 0; !plan.ended() && graph.is_feed(feed); ++feed) {
+    const Tail& tail = plan.logs[feed].tail;
+    const SourceReport* source = tail.state == TailState::open ? reports.source(tail.head(), feed) : nullptr;
+    if (source != nullptr && !source->note.empty()) plan.source_notes[feed] = source->note;
+  }
   if (plan.options.sources.empty() || reports.calling_roll()) return;
 
   std::vector<std::size_t> streams(plan.machines.size());
@@ -141,8 +151,6 @@ void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
   for (const auto& [feed, machine] : plan.standbys) ++streams[machine];
   for (LogId feed = 0; graph.is_feed(feed); ++feed) {
     const Tail& tail = plan.logs[feed].tail;
-    const SourceReport* source = tail.state == TailState::open ? reports.source(tail.head(), feed) : nullptr;
-    if (source != nullptr && !source->note.empty()) plan.source_notes[feed] = source->note;
     if (!wants_one(feed) || tail.state != TailState::open) continue;  // During a seal it is about to be needed.
     const Receivers receivers(plan, reports, feed);
     const MachineId node = plan.placement[graph.log(feed).node];
@@ -211,7 +219,7 @@ std::vector<LogId> sources_to_restart(const Plan& plan, const RunReports& report
       const RunReport* report = other == kNoMachine || other == id ? nullptr : reports.current(other);
       const SourceReport* source = report != nullptr ? report->source(own.feed) : nullptr;
       if (source == nullptr || (source->is_outdated && other != head)) return false;
-      const bool are_mute = source->warmth == Warmth::unsaid && own.warmth == Warmth::unsaid;
+      const bool are_mute = source->warmth == Warmth::unsaid && (own.warmth == Warmth::unsaid || id == head);
       return source->warmth == Warmth::unable || (source->is_steady && (source->warmth >= Warmth::lossy || are_mute));
     };
     if (id != head ? stands_in(head) : stands_in(plan.standby_of(own.feed)) || stands_in(plan.reserve_of(own.feed)))

@@ -20,12 +20,15 @@ constexpr int kNewsFd = 3;
 constexpr Duration kLookPeriod = 500ms;
 
 // In case the keeper itself is killed, perhaps with its agent, the shell gets a process group and a watcher. When
-// descriptor 3 closes, that kills whatever has this source's environment, and then the group. Its own command line does
-// not name Tidelock, so that it is spared if all that do are killed.
+// descriptor 3 closes, that kills whatever has this source's environment or the keeper's session. Its own command line
+// does not name Tidelock, so that it is spared if all that do are killed.
 constexpr const char* kShellPreamble =
-    R"sh(( (export MARK="TIDELOCK_SOURCE=$TIDELOCK_SOURCE"; unset TIDELOCK_SOURCE; exec /bin/sh -c 'read -r _ <&3; )sh"
-    R"sh(for pass in 1 2 3; do for each in $(printf "%s\n" "$MARK" | grep -lzxFf - /proc/[0-9]*/environ); do )sh"
-    R"sh(each=${each#/proc/}; kill -KILL "${each%/*}"; done; done; kill -KILL 0') >/dev/null 2>&1 & ); )sh"
+    R"sh(( (export MARK="TIDELOCK_SOURCE=$TIDELOCK_SOURCE" SESSION=$PPID; unset TIDELOCK_SOURCE; )sh"
+    R"sh(exec /bin/sh -c 'read -r _ <&3; for pass in 1 2 3; do )sh"
+    R"sh(for each in $(printf "%s\n" "$MARK" | grep -lzxFf - /proc/[0-9]*/environ; )sh"
+    R"sh(grep -lE "\) [^Z] [0-9]+ [0-9]+ $SESSION [^)]*\$" /proc/[0-9]*/stat); do )sh"
+    R"sh(each=${each#/proc/}; [ "${each%/*}" = $$ ] || kill -KILL "${each%/*}"; done; done; )sh"
+    R"sh(kill -KILL 0') >/dev/null 2>&1 & ); )sh"
     R"sh(exec 3<&-; tidelock() { "$TIDELOCK_PROGRAM" "$@"; })sh"
     "\n";
 // For the scripts that it runs. A folder such as /usr/bin is not put before others without need.
@@ -95,7 +98,7 @@ int keep_source(const std::string& command) {
   for (const int number : {SIGTERM, SIGHUP, SIGINT}) loop.on_signal(number, [&] { loop.stop(); });
   std::signal(SIGPIPE, SIG_IGN);
   // It has to outlive the agent's group, which may be killed all at once.
-  or_fail(setpgid(0, 0), "make a process group");
+  or_fail(setsid(), "make a session");
   or_fail(prctl(PR_SET_CHILD_SUBREAPER, 1), "take in orphans");
   prctl(PR_SET_NAME, "source-keeper");  // So that it is spared if every `tidelock` is killed by name.
   const Pipe lifeline = make_pipe();

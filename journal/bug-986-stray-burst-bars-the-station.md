@@ -1,0 +1,11 @@
+# 986: a few stray packets before the digitiser began still barred the true station
+
+**Cause.** The first fix of 916 counted packets.
+
+**Fix.** Less than half a second of samples that came alone gives way to a longer stream, once it has been silent for half a second.
+
+**Test.** `tests/bugs/986_*.py`, which its finder saw fail without the fix.
+
+**Cost.** As many of the true stream's first packets are left out.
+
+**Found by** an independent tester, who attacked the fix of 916.

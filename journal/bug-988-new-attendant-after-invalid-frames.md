@@ -1,0 +1,9 @@
+# 988: a new attendant flagged a paused majority whose last second had been invalid
+
+**Cause.** It could only guess whose flags its predecessor had logged.
+
+**Fix.** An attendant leaves [a note](bug-920-station-is-forgotten.md) of whom it is flagging. Its successor guesses only without one, as after an upgrade.
+
+**Test.** `tests/bugs/988_*.py`, which its finder saw fail without the fix.
+
+**Found by** an independent tester, who attacked the fix of 917.

@@ -1,0 +1,9 @@
+# 990: a source that had cleared its environment outlived its agent and keeper
+
+**Cause.** The watcher of 836 knew a process only by its group or its environment.
+
+**Fix.** A keeper has a session of its own, and the watcher kills that too. One that leaves both, while agent and keeper are killed together, can be found only through a cgroup, as under systemd.
+
+**Test.** `tests/bugs/990_*.py`, which its finder saw fail without the fix.
+
+**Found by** an independent tester, who attacked the fix of 836.
