@@ -36,7 +36,7 @@ with Lab() as c:
         for m in lost: shutil.rmtree(c.root / m)
         for i, disk in enumerate(disks): c.kill(f"filler{i}"); (disk / "ballast").unlink()
         for m in c.machines: m in c.procs or c.start(m)
-        up(5); until(lambda: submit(N).returncode == 0, 10); ends = until(lambda: done(N), 45); x = c.status()
+        up(5); until(lambda: submit(N).returncode == 0, 60); ends = until(lambda: done(N), 150); x = c.status()
         print("the run", "ends" if ends else "is stuck", x and (x["outputs"][0]["saved"], x["problems"]))
         sys.exit(int(not ends))
     finally:

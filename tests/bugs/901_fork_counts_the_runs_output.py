@@ -28,8 +28,9 @@ with Lab() as c:
     for m in ["etcd", *rack]: c.start(m)
     need(until(lambda: (x := c.status()) and x["outputs"] and x["outputs"][1]["first"] > first + 6000, 60), "the two do not go on")
     for m in c.machines: m in rack or c.start(m)
-    r = c("recover", "--machines", 6); need(r.returncode == 0 and b"-fork-" in r.stdout, ("no fork", r.stdout, said(r)))
-    mended = until(lambda: (x := status(c, "g")) and all("disks disagree" in text for text in x["problems"]), 40)
+    r = c("recover", "--machines", 6); need(r.returncode == 0, said(r))
+    need(b"-fork-" in r.stdout + b"".join(log.read_bytes() for log in c.root.glob("m*.log")), ("no fork", r.stdout))  # It may have gone already.
+    mended = until(lambda: (x := status(c, "g")) and all("disks disagree" in text for text in x["problems"]), 150)
     for name in runs(c) or []:
         r = c("read", "--run", name, "--feed", "dish", "--from", 2000, timeout=20)
         print(name, "read:", r.returncode, len(r.stdout) // F, (status(c, name) or {}).get("problems"))

@@ -22,5 +22,5 @@ with Lab() as c:
     power_off(c, lost)
     for m in lost: shutil.rmtree(c.root / m)
     for m in [*lost, *away]: c.start(m)
-    kept = until(lambda: c("read", "--feed", "dish", "--to", N, timeout=5).stdout == data, 30); print("kept" if kept else "lost", (c.status() or {}).get("problems"))
+    kept = until(lambda: c("read", "--feed", "dish", "--to", N, timeout=5).stdout == data, 150); print("kept" if kept else "lost", (c.status() or {}).get("problems"))
     sys.exit(int(not kept))

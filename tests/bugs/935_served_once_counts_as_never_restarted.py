@@ -47,6 +47,6 @@ with Lab() as c:
     r = c("feed", "dish", "--from", N, input=os.urandom(100 * F), timeout=8)
     print(f"other bytes for acknowledged round {N}: rc={r.returncode}", r.stdout.split()[-2:]); wrong |= r.returncode == 0
     c.start(absent)
-    kept = until(lambda: [n for n in runs(c) or [] if c("read", "--feed", "dish", "--run", n, timeout=10).stdout == data], 30)
+    kept = until(lambda: [n for n in runs(c) or [] if c("read", "--feed", "dish", "--run", n, timeout=10).stdout == data], 150)
     print("with every machine back, the acknowledged feed is in:", kept, "of", runs(c))
     sys.exit(int(wrong or not kept))

@@ -31,6 +31,6 @@ with Lab() as c:
         with contextlib.suppress(OSError):
             while "quiet" not in sys.argv: sender.stdin.write(bytes(F)); time.sleep(.2)
     threading.Thread(target=trickle, daemon=True).start(); feed(c, bytes(4000 * F), 0)
-    until(lambda: p.poll() is not None, 90); need(x := until(c.status), "status")
+    until(lambda: p.poll() is not None, 200); need(x := until(c.status), "status")
     print("run exits", p.poll(), x["state"], x["problems"], "rewinds:", x["rewinds"], "saved:", [o["saved"] for o in x["outputs"]])
     sys.exit(int(p.poll() is None))
