@@ -23,7 +23,8 @@ with Lab() as c:
     os.kill(int((c.root / f"pid{c.ports[standby]}").read_text()), signal.SIGKILL); need(until(lambda: listeners(c) == {head}), "not killed")
     while listeners(c) == {head}: time.sleep(.001)
     if os.environ.get("STALL") != "0": os.kill(before["source_pid"], signal.SIGSTOP)
-    at = digitiser.sent; need(until(lambda: dish(c).get("acked", 0) > at + 4 * RATE, 40), "the feed did not go on"); digitiser.on = False
+    at = digitiser.sent; need(until(lambda: digitiser.sent > at + 4 * RATE, 200), "the digitiser is too slow")  # That is 4 s, if the host lets this script keep up.
+    need(until(lambda: dish(c).get("acked", 0) > at + 4 * RATE, 36), "the feed did not go on"); digitiser.on = False
     lost = flagged_rounds(c, before["acked"]); late = [n for n in lost if n > at + RATE // 10]
     print(f"the new standby listened from round {at}; {len(lost)} rounds are flags: {lost[:1]} to {lost[-1:]}; {len(late)} of them reached its socket")
     sys.exit(int(bool(late)))
