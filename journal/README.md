@@ -352,14 +352,14 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [756: a feed to a copy of a cluster made a detour into the original](bug-756-feed-detours-to-the-original.md)
 - [757: After a backup's late boot, the originals' output was ignored if they came back one by one](bug-757-late-boot-and-one-original.md)
 - [758: With no feed and no schedule, a stopped run's lost output was not computed again](bug-758-stopped-output-with-no-schedule.md)
-- [760: With only two of five or more machines up, input is acknowledged on two disks](bug-760-two-of-five-acknowledge-on-two-disks.md) **(open)**
+- [760: With only two of five or more machines up, input was acknowledged on two disks](bug-760-two-of-five-acknowledge-on-two-disks.md)
 - [775: once the disks had room again, ended runs were mended only one in six seconds](bug-775-unsound-runs-are-mended-slowly.md)
 - [776: the simulator took a fork that the documents promise for a false alarm](bug-776-simulator-forbids-a-promised-fork.md)
-- [777: a recovery may take back the trim of an output](bug-777-recovery-takes-back-a-trim.md) **(open)**
+- [777: A recovery took back the trim of an output](bug-777-recovery-takes-back-a-trim.md)
 - [790: after an upgrade a correlator's own graph was called another](bug-790-upgraded-correlator-is-another-graph.md)
 - [791: commands waited for a cluster that the earlier release was still running](bug-791-earlier-release-still-runs.md)
 - [800: an attendant that was started again never flagged the dead, if they were over half of the array](bug-800-attendant-forgets-the-dead.md)
-- [801: a receiver that starts while its antenna is silent can take another sender that gives the same station](bug-801-new-standby-takes-another-sender.md) **(open)**
+- [801: a receiver that started while its antenna was silent took another sender that gave the same station](bug-801-new-standby-takes-another-sender.md)
 - [810: A failed run's lost output was not computed again if it lay beyond the round of the crash](bug-810-lost-output-beyond-a-crash.md)
 - [811: A run whose checkpoint did not fit its disks stood for good](bug-811-checkpoint-that-never-fits.md)
 - [812: A disk that was left out for a while can bring back input that was never acknowledged](bug-812-unmounted-disk-brings-a-fork.md) **(open)**
@@ -374,7 +374,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [833: one stray packet at the standby made the head leave out the true stream](bug-833-stray-at-the-standby.md)
 - [834: the slower of two receivers logged flags in place of samples](bug-834-slow-receiver-flags.md)
 - [835: a majority of senders that were cut off just after flags of their own were flagged](bug-835-paused-majority-is-flagged.md)
-- [836: part of a source outlives its agent, if its keeper is killed at the same moment](bug-836-source-outlives-agent-and-keeper.md) **(open)**
+- [836: part of a source outlived its agent, if its keeper was killed at the same moment](bug-836-source-outlives-agent-and-keeper.md)
 - [837: two receivers that began together could follow different stations](bug-837-receivers-begin-together.md)
 - [838: a digitiser that came back under another address was refused for good](bug-838-new-address-is-refused.md)
 - [850: the status of a stopped folder had too few flagged rounds](bug-850-stopped-folder-forgets-flagged-rounds.md)
@@ -386,3 +386,48 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [880: one stray packet at the head, before the digitiser began, barred the true station for good](bug-880-stray-at-the-head.md)
 - [881: a feed that waited on a copy of etcd went into the original, if that had had no coordinator for a moment](bug-881-feed-to-a-copy-believes-an-orphan.md)
 - [882: a new standby let its socket overflow while it waited to hear from a stalled head](bug-882-new-standby-drops-packets.md)
+- [900: Among five machines, a checkpoint on two disks stood in for trimmed input](bug-900-checkpoint-on-two-disks-stands-in-for-input.md)
+- [901: A fork's feed stayed closed for ever, though every disk was there](bug-901-fork-stays-closed.md)
+- [902: The status of a stopped folder counted rounds that were never acknowledged](bug-902-stopped-folder-counts-unacknowledged-rounds.md)
+- [903: `status --dir` refused a folder whose first `run` had been killed](bug-903-no-status-of-a-killed-first-run.md)
+- [904: A drain deleted the third copy of input while other machines were away](bug-904-drain-deletes-the-third-copy.md)
+- [915: a feed to a copy of etcd went into the original, if that one's etcd was down](bug-915-copy-made-while-etcd-is-down.md)
+- [916: one stray packet before the digitiser began barred the true station at every receiver](bug-916-stray-at-both-receivers.md)
+- [917: a majority of receivers that were paused just after an invalid frame were flagged](bug-917-majority-paused-after-invalid-frames.md)
+- [918: two VDIF streams of one sender and station were mixed](bug-918-vdif-of-two-ports-is-mixed.md)
+- [919: the slower of two receivers flagged a clean frame after 2 s of saturation](bug-919-slow-receiver-flags-after-saturation.md)
+- [920: another station was logged as the feed's, after all its receivers had started again in a silence](bug-920-station-is-forgotten.md)
+- [921: a lost machine had a recording flagged, if `receive --pcap` or `vdif` read it](bug-921-lost-machine-flags-a-capture.md)
+- [922: a capture was dropped from where its host's clock had been set back](bug-922-capture-with-a-clock-set-back.md)
+- [923: `receive --pcap` exited 0 with most of its capture unlogged](bug-923-receive-exits-0-half-way.md)
+- [924: a change of command ended a user's own receiver and its standby together](bug-924-own-receivers-restart-together.md)
+- [925: a reader of a copy printed the original's rounds, after that one's etcd and coordinator had paused](bug-925-reader-of-a-copy-believes-orphans.md)
+- [926: one stage's flush-to-zero changed another's bytes in `reference` and in an archive's audit](bug-926-flush-to-zero-changes-another-stage.md)
+- [927: a new attendant flagged a paused majority, if their earlier rounds had been trimmed](bug-927-new-attendant-with-a-short-retention.md)
+- [935: An old disk was believed by `recover` if its machine had served for a moment](bug-935-served-once-counts-as-never-restarted.md)
+- [936: An old disk was believed by `recover` before the closed runs had been checked](bug-936-old-disk-believed-before-closed-runs-are-checked.md)
+- [937: `export` signed half of a run as the whole, after a recovery](bug-937-export-of-a-done-run-ends-too-early.md)
+- [938: A stage that lacked memory everywhere was tried again and again, while another part crept on behind it](bug-938-short-stage-ahead-of-a-slow-part.md)
+- [939: tens of thousands of scattered rounds, lost from every copy of a feed, held each coordinator up in turn](bug-939-scattered-loss-holds-the-coordinator.md)
+- [940: A run whose large output was trimmed past its last checkpoint cannot be exported](bug-940-large-output-past-its-checkpoint-is-not-exported.md) **(open)**
+- [941: `export` wrote outside the archive, through a link](bug-941-export-writes-through-links.md)
+- [942: A cluster that was broken into got its plugin trusted, and run beside the signing key](bug-942-link-makes-a-plugin-trusted.md)
+- [955: The simulator took a rightful refusal for a wrong one](bug-955-referee-misses-a-wait-for-a-disk.md)
+- [956: A file of marks that could not be read counted as having none](bug-956-unreadable-marks-count-as-none.md)
+- [957: Kept checkpoints that could not be read when a run was opened stayed unknown](bug-957-records-unreadable-at-a-start.md)
+- [963: A run with `--retain` could take no checkpoint on full disks, and stood for good](bug-963-no-checkpoint-on-full-disks.md)
+- [964: Two outputs filled the disks before any log had a whole file to trim](bug-964-outputs-share-one-file-of-room.md)
+- [965: A log on two full disks left out the third machine, which had room](bug-965-full-pair-leaves-out-the-third-machine.md)
+- [971: the tests' lab could give etcd one port twice](bug-971-lab-gives-one-port-twice.md)
+- [972: a read of copies with much scattered damage shook hands at every gap](bug-972-a-handshake-at-every-gap.md)
+- [973: on slow disks `import` could end before its first checkpoint was on any](bug-973-import-ends-before-its-checkpoint-is-on-disk.md)
+- [981: an antenna that ended early in a shared recording was never flagged](bug-981-antenna-that-ends-early-is-never-flagged.md)
+- [982: a capture of two interfaces lost packets](bug-982-capture-of-two-interfaces.md)
+- [983: some streams that had been heard beside a feed's own were still logged after a restart](bug-983-rivals-that-were-not-barred.md)
+- [984: a command that was replaced before it had printed went on, and its frames were logged](bug-984-replaced-command-goes-on.md)
+- [985: a change from `receive` to a receiver that says nothing of its warmth lost samples](bug-985-change-to-a-mute-receiver.md)
+- [986: a few stray packets before the digitiser began still barred the true station](bug-986-stray-burst-bars-the-station.md)
+- [987: one stream that was sent to two addresses, or turned to another, was flagged](bug-987-one-stream-at-two-addresses.md)
+- [988: a new attendant flagged a paused majority whose last second had been invalid](bug-988-new-attendant-after-invalid-frames.md)
+- [989: `receive --pcap` exited 0 after SIGTERM, with most of its capture unlogged](bug-989-interrupted-capture-exits-0.md)
+- [990: a source that had cleared its environment outlived its agent and keeper](bug-990-source-without-an-environment.md)
