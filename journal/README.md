@@ -404,6 +404,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [925: a reader of a copy printed the original's rounds, after that one's etcd and coordinator had paused](bug-925-reader-of-a-copy-believes-orphans.md)
 - [926: one stage's flush-to-zero changed another's bytes in `reference` and in an archive's audit](bug-926-flush-to-zero-changes-another-stage.md)
 - [927: a new attendant flagged a paused majority, if their earlier rounds had been trimmed](bug-927-new-attendant-with-a-short-retention.md)
+- [928: With only two of five or more machines up, no new input is taken](bug-928-two-of-five-take-no-input.md) **(open)**
 - [935: An old disk was believed by `recover` if its machine had served for a moment](bug-935-served-once-counts-as-never-restarted.md)
 - [936: An old disk was believed by `recover` before the closed runs had been checked](bug-936-old-disk-believed-before-closed-runs-are-checked.md)
 - [937: `export` signed half of a run as the whole, after a recovery](bug-937-export-of-a-done-run-ends-too-early.md)

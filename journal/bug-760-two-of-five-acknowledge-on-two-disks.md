@@ -10,7 +10,7 @@ If both were then lost, so was that input, although among five or more it is pro
 - If only two disks have room, the feed stays on those that are short, and stalls when they are full.
 - No straggler is set aside if the feeds need it.
 
-**What this breaks.** P1 in the list of promises says that the graph runs while "two machines, most of etcd, and the input are to be had". It still runs on the input that is logged, and its outputs are saved and read,
+**What this breaks** ([928](bug-928-two-of-five-take-no-input.md)). P1 in the list of promises says that the graph runs while "two machines, most of etcd, and the input are to be had". It still runs on the input that is logged, and its outputs are saved and read,
 but it gets no new input. So P1 no longer holds if "the input" includes frames that a sender is waiting to send. No design keeps that together with F1 and F7: a frame that is on two disks cannot survive the loss of both,
 so either it is acknowledged though unsafe (F1), or the graph sees it though unsafe (F7), or it waits. The brief chooses the last: a failure may cost time, never a right answer.
 

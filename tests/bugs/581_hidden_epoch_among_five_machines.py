@@ -18,9 +18,10 @@ with Lab() as c:
     feed(c, data[:N * F], 0); need(until(lambda: c.saved() >= N and c.healthy(), 60), "not saved")
     need(c("stop").returncode == 0, "stop"); need(until(lambda: (x := c.status()) and not x["problems"], 60), "not clean"); time.sleep(4)
     written = 2 if case == ["pair"] else 3; absent, old, behind = "m0", c.machines[1:written], c.machines[written:]
-    if case == ["pair"]: need(c("drain", "m4").returncode == 0, "drain")  # Two of five in service would take no input.
     for m in old: copy(c.root / m, c.root / f"{m}.snapshot")
-    power_off(c, behind); need(until(lambda: c("submit", c.graph).returncode == 0, 60), "resume")
+    power_off(c, behind)
+    if case == ["pair"]: need(until(lambda: c("drain", "m4").returncode == 0, 60), "drain")
+    need(until(lambda: c("submit", c.graph).returncode == 0, 60), "resume")
     print("acked", feed(c, data[N * F:], N)); need(until(lambda: c.saved() >= 2 * N, 60), "not saved")
     power_off(c); shutil.rmtree(c.root / "etcd")
     for m in old * (case != ["no-old-disk"]): copy(c.root / f"{m}.snapshot", c.root / m)
