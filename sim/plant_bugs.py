@@ -32,7 +32,7 @@ BUGS = {
     "trust an empty disk": (
         "coordinator/log_steering.cpp", "now.incarnation == then.incarnation", "true"),
     "skip the copy step": (
-        "coordinator/log_steering.cpp", "if (!last->empty() && !spread(log, *last)) return;", ""),
+        "coordinator/log_steering.cpp", "if (!last->empty() && !spread(log, *last, remedy)) return;", ""),
     "report before fencing": (
         "log/held_log.cpp", "member && tail.state == TailState::open &&", "member &&"),
     "forget a holder too soon": (
@@ -40,8 +40,8 @@ BUGS = {
     "never restore the last shard": (
         "coordinator/survey.cpp", "Code::kMirrors : code.n;", "Code::kMirrors : code.n - 1;"),
     "mirror a feed that could be coded": (
-        "coordinator/ensembles.cpp", "ensemble{.code = code_for(log, roomy_ >= 2",
-        "ensemble{.code = Code::choose(false, roomy_ >= 2"),
+        "coordinator/ensembles.cpp", "ensemble{.code = code_for(log, has_roomy_enough(log)",
+        "ensemble{.code = Code::choose(false, has_roomy_enough(log)"),
     "code a feed no wider than seven": (
         "core/code.hpp", "machines >= kLeastCoded ? kWidest :", "machines >= kLeastCoded ? 7 :"),
     "decode with the wrong row": (
