@@ -11,7 +11,7 @@ sys.dont_write_bytecode = True
 from array_lab import *
 
 RATE, SIZE, CUT, BACK, END = 100, 256, 500, 1200, 1700
-retain = int(os.environ.get("RETAIN", 0))
+retain, is_trimmed = int(os.environ.get("RETAIN", 0)), False
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
     design(c.graph, "--inputs", 5, "--radius", 20, "--bandwidth", RATE * SIZE // 2, "--channels", 8, "--integration", 128, "--flag-silent", 2)
     c.cluster(3); ok(c("submit", c.graph, "--machines", 3, "--fixed-heads", "--retain", retain), "submit")
@@ -19,6 +19,8 @@ with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
     need(until(lambda: all("listening" in (c.root / f"r{i}.log").read_text() for i in range(5))), "receive did not start"); began = time.time()
     for n in range(END):
         time.sleep(max(0, began + n / RATE - time.time()))
+        if CUT - RATE // 2 < n < CUT and not (retain or is_trimmed):  # Slowly, or a graph that is behind might race to the cut with no checkpoint to trim to.
+            is_trimmed = until(lambda: feed_status(c, "ant4").get("first", 0) > CUT - RATE // 2, .1); began = time.time() - n / RATE
         if n == CUT:
             need(until(lambda: all(feed_status(c, f"ant{i}")["acked"] == CUT for i in (2, 3, 4))), "not logged")
             for i in (2, 3, 4): c.sig(f"r{i}", signal.SIGSTOP)
