@@ -3,7 +3,7 @@
 
 Five machines. A run is done at `--rounds 2000`. While three machines are down it is resumed, and done at 4,000. The power fails and etcd is lost, and the two that worked are slow
 to boot. No disk is lost or old. After `recover`, `read` rightly exits 1, since it cannot learn the end. But `export` exits 0, and signs half of the run as the whole.
-With `fed` the graph has a feed. With `stopped` the first part ended by `stop`, and `export` exits 1.
+With `fed` the graph has a feed, and one of the three is drained. With `stopped` the first part ended by `stop`, and `export` exits 1.
 
 ServedObservation::ask_end (linux/cluster/served_observation.cpp) took options.rounds for an output's end whenever the plan says `done`, also while that output is in doubt."""
 # Cases: fed, stopped
@@ -20,6 +20,7 @@ with Lab() as c:
     need(until(lambda: c.saved() >= N, 60), "not saved")
     if case == ["stopped"]: need(c("stop").returncode == 0, "stop")
     need(until(lambda: (x := c.status()) and x["state"] == "done" and not x["problems"], 60), "not clean"); time.sleep(4)
+    if case: need(c("drain", "m4").returncode == 0, "drain")  # Two of five in service would take no input.
     late, behind = c.machines[:2], c.machines[2:]
     power_off(c, behind); need(until(lambda: c("submit", c.graph, "--rounds", 2 * N).returncode == 0, 60), "resume")
     if case: feed(c, data[N * F:], N)
