@@ -104,11 +104,13 @@ void Repairer::step(Key key, Job& job) {
   // A run that trims frees room only as long as it can save outputs and checkpoints.
   // One that has ended may be resumed, but half of that room is given to a copy that it would complete.
   const bool is_trimmed = host_.access.directory.logs[key.first].trimmed > 0;
-  if (!job.urgent && is_trimmed && host_.disk.free_bytes() < host_.tuning.file_bytes) {
-    const Round lacking = replica.durable().missing(duty->kept).count();
-    const bool fits =
-        lacking * replica.format().record_bytes() + host_.tuning.file_bytes / 2 <= host_.disk.free_bytes();
-    if (!fits || !host_.access.directory.ended()) return rest(job);
+  if (const std::uint64_t free = host_.disk.free_bytes(); is_trimmed && free < host_.tuning.file_bytes) {
+    const std::uint64_t lacking = replica.durable().missing(duty->kept).count() * replica.format().record_bytes();
+    const std::uint64_t half = host_.tuning.file_bytes / 2;
+    const bool has_ended = host_.access.directory.ended();
+    if (!job.urgent && (lacking + half > free || !has_ended)) return rest(job);
+    // A last copy that cannot be completed leaves half, or the run would never free the room for the rest of it.
+    if (job.urgent && !job.holds_log_up && !has_ended && free < half && lacking > free) return rest(job);
   }
   fetch(key, job, *duty, gap);
 }

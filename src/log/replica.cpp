@@ -232,7 +232,9 @@ bool Replica::finish_write(DiskResult result) {
     writing_.reset();
     return true;
   }
+  resting_ = true;
   loop_.after(kFullDiskPause, life_.guard([this] {
+    resting_ = false;
     writing_.reset();
     disk_full_ = !queue_.empty();
     write_next();
@@ -271,7 +273,9 @@ void Replica::evict_behind(Round round) {
 void Replica::trim(Round round, const RoundSet& pinned) {
   TL_ASSERT(round < kForever || idle());
   for (const Rounds file : files_.files_with({0, round + 1})) {
-    if (file.end > round || !loaded() || writing_ == file.first) return;
+    if (file.end > round || !loaded()) return;
+    // A write that has found the disk full may be waiting for the room of this very file.
+    if (writing_ == file.first && !resting_) return;
     if (pinned.overlaps(file)) continue;
     disk_.remove(files_.path(file));
     durable_.remove(file);

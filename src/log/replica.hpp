@@ -101,6 +101,7 @@ class Replica {
   Time write_began_at_ = -kNever;
   Duration write_took_{};  // On average.
   bool disk_full_ = false;
+  bool resting_ = false;  // Before it tries again.
   bool held_ = false;
   bool held_for_room_ = false;
   Lifetime life_;

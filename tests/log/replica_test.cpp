@@ -230,6 +230,23 @@ TEST(Replica, CountsNothingWhileTheDiskIsFullAndGoesOnOnceThereIsRoom) {
   EXPECT_EQ(holder.read({0, 12}), holder.records({0, 12}));
 }
 
+TEST(Replica, IsTrimmedThoughAWriteToAnOldFileIsWaitingForRoom) {
+  Holder holder;
+  holder.store({0, 4});
+  holder.store({10, 30});
+  holder.drive.set_capacity(24 * kRecordBytes);
+  holder.store({4, 8});
+  ASSERT_TRUE(holder.replica->disk_full());
+  for (int tick = 0; tick < 20; ++tick) {
+    holder.replica->trim(20);
+    holder.world.run_for(70ms);
+  }
+  EXPECT_FALSE(holder.replica->disk_full());
+  EXPECT_EQ(holder.durable(), "20 to 29");
+  holder.power_cycle();
+  EXPECT_EQ(holder.read({20, 30}), holder.records({20, 30}));
+}
+
 TEST(Replica, AFailedSyncStopsTheProcessInsteadOfBeingTriedAgain) {
   Holder holder;
   std::string failure;
