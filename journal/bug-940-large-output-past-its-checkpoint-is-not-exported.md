@@ -6,7 +6,7 @@ Nothing is lost, and `read` works.
 
 **Cause.** [747](bug-747-output-takes-the-checkpoints-room.md) trims such an output without waiting for a checkpoint, and an archive needs every log from one checkpoint on.
 
-**What was tried.** Since [963](bug-963-no-checkpoint-on-full-disks.md) room is set aside for a checkpoint, unless it is over an eighth of the disk or has no room at all, and full machines go on
+**What was tried.** Since [963](bug-963-no-checkpoint-on-full-disks.md) room is set aside for a small checkpoint, and full machines go on
 holding cuts in memory. That leaves the case above. Not to trim there would stop the run instead. A full fix would compute a later checkpoint once there is room, after the run has ended. That has not been built.
 
 **Test.** `tests/bugs/940_*.py`, which is expected to fail.

@@ -12,13 +12,12 @@ The test of [747](bug-747-output-takes-the-checkpoints-room.md) failed now and t
 
 1. A full machine is asked if there is no other.
 2. A part that has stood on full disks for 2 s, beyond its last cut, rewinds and takes a cut at the last round that it has saved. That replay needs no room. The wait decides only when.
-3. An agent sets room aside, in a file with no name, which only checkpoints and small files such as plans may use (`linux/disk/reserve.hpp`). It holds also against other programs.
+3. An agent sets 2 MiB aside once its disk has under 1 GiB free, in a file with no name, which only checkpoints and small files such as plans may use (`linux/disk/reserve.hpp`).
 
 A disk's free room is now also counted down by what is written between two measurements, so that a fast feed does not overshoot its limit.
 
-**Cost.** A disk with under 1 GiB free is full 2 MiB and two checkpoints sooner, and by an eighth at most. Such a stall costs a rewind. Nothing is set aside on a file system
-without `O_TMPFILE` and `fallocate`. There, and for a checkpoint that is over an eighth of the disk or is a run's first and over 2 MiB, only the fix of 747 makes room.
-If 20 tries in a row show that a checkpoint does not fit even so, the logs get its room, as [811](bug-811-checkpoint-that-never-fits.md) asks.
+**Cost.** A disk is full 2 MiB sooner for each agent on it. Such a stall costs a rewind. Nothing is set aside on a file system without `O_TMPFILE` and `fallocate`.
+There, and for a [larger checkpoint](bug-968-large-checkpoint-has-no-room-on-full-disks.md), only the fix of 747 makes room.
 
 **Test.** `tests/bugs/963_*.py`, which was seen to fail without the fix.
 

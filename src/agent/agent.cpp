@@ -46,7 +46,7 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                        }),
       scrubs_(loop, config_.log_tuning.scrub_pause, [this] { scrub(); }),
       adjustments_(loop, Throttle::kPeriod, [this] { adjust_throttle(); }) {
-  disk.keep_room(0);
+  disk.keep_room();
   host.on_agent_bell = life_.guard([this] {
     for (auto& [run, share] : shares_) share.pump();
   });
@@ -184,16 +184,14 @@ Report Agent::make_report() {
   report.outlived_etcd = has_caught_up_ && follower_.served_until() > 0;
   report.lacking_files = closed_.lacking_files();
   plans_->report(report);
-  std::uint64_t checkpoint_bytes = 0;
   for (auto& [run, share] : shares_) {
-    checkpoint_bytes += share.checkpoint_bytes();
     report.disk_full |= share.disk_full();
     std::optional<RunReport> of_run = share.report();
     if (!of_run) continue;
     of_run->is_behind = map().find(run) == nullptr || share.plan().version != map().find(run)->version;
     report.runs[run] = std::move(*of_run);
   }
-  disk.keep_room(checkpoint_bytes);
+  disk.keep_room();
   return report;
 }
 

@@ -47,10 +47,6 @@ class RunShare {
   // folder again with the next plan. The logs go on, since a process must not take up a role in one epoch twice.
   void forget_beyond(const std::vector<Round>& rounds);
   bool disk_full() const { return logs_.disk_full() || (computed_ && computed_->checkpoints.disk_full()); }
-  // What its next checkpoint is likely to take of this disk.
-  std::uint64_t checkpoint_bytes() const {
-    return computed_ && plan_.state == RunState::running ? computed_->checkpoints.room_wanted() : 0;
-  }
 
  private:
   // What nodes have computed, and its exchange with other machines.

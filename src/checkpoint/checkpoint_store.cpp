@@ -6,7 +6,6 @@
 namespace tidelock {
 namespace {
 constexpr Duration kFullDiskMemory = 1s;
-constexpr int kMostMisfits = 20;
 constexpr std::size_t kPieceBytes = 4 * kMiB;
 constexpr Duration kScrubPause = 2s;
 constexpr double kScrubBytesPerS = 2e6;
@@ -115,14 +114,6 @@ std::vector<StoredCut> CheckpointStore::inventory() const {
   return cuts;
 }
 
-std::uint64_t CheckpointStore::room_wanted() const {
-  if (misfits_ >= kMostMisfits) return 0;
-  std::map<Round, std::uint64_t> by_cut;
-  std::uint64_t most = 0;
-  for (const auto& [path, file] : files_) most = std::max(most, by_cut[file.cut] += file.bytes);
-  return most;
-}
-
 bool CheckpointStore::is_writing() const {
   return std::ranges::any_of(snapshots_, [](const auto& kept) { return kept.second.on_disk == OnDisk::writing; });
 }
@@ -150,7 +141,6 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
   write(path, bundle, 0, [this, path, keys, bytes = Buffer::total_size(bundle)](DiskResult result) {
     const bool full = result == DiskResult::full;
     full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
-    misfits_ = full ? std::min(misfits_ + 1, kMostMisfits) : 0;
     mark(keys, full ? OnDisk::no : OnDisk::yes);
     if (full) return disk_.remove(path);
     files_[path] = {keys, bytes, keys.front().first};

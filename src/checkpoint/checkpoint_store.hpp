@@ -34,8 +34,6 @@ class CheckpointStore {
   // Those of `nodes` that it has.
   std::vector<Snapshot> find(Round cut, const std::vector<NodeId>& nodes) const;
   std::vector<StoredCut> inventory() const;
-  // The most that one cut's files take. Nothing once it is plain that the next will not fit even so.
-  std::uint64_t room_wanted() const;
 
   // Whether it has thrown away that node's snapshot of this cut or a later one, and has had none since.
   bool is_spoiled(Round cut, NodeId node) const { return spoiled_.contains(node) && cut <= spoiled_.at(node); }
@@ -84,7 +82,6 @@ class CheckpointStore {
   std::string scrubbed_last_;
   std::size_t unread_files_ = 0;
   Time full_until_{};
-  int misfits_ = 0;  // In a row.
   Lifetime life_;
 };
 

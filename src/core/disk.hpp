@@ -77,8 +77,8 @@ class Disk {
   // many bytes have been freed beyond that since it was last called.
   virtual std::uint64_t pace_removals(std::optional<double> /*bytes_per_s*/) { return 0; }
 
-  // Keeps room for small files, and for checkpoints of that size, from other writes. Call it again as the disk fills.
-  virtual void keep_room(std::uint64_t /*checkpoint_bytes*/) {}
+  // Keeps a little room, for small files and checkpoints, from other writes. Call it again as the disk fills.
+  virtual void keep_room() {}
   virtual std::uint64_t free_bytes() = 0;  // A recent figure.
   // The age of the oldest operation that the medium has been given and has not finished. Time in a queue is left out.
   virtual Duration longest_wait() = 0;

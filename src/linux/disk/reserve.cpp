@@ -6,19 +6,15 @@
 namespace tidelock {
 namespace {
 constexpr std::uint64_t kNearlyFullBytes = 1024 * kMiB;
-constexpr std::uint64_t kLeastBytes = 2 * kMiB;  // For plans, and for a run's first checkpoint.
-constexpr int kCheckpoints = 2;                  // The last may be retained, and so not make way for the next.
+constexpr std::uint64_t kBytes = 2 * kMiB;
+constexpr std::uint64_t kLeastParts = 64;  // Of a tiny disk, which several agents may share, it takes one.
 }  // namespace
 
-void Reserve::want(std::uint64_t checkpoint_bytes, std::uint64_t free_bytes) {
-  if (free_bytes + held_ >= kNearlyFullBytes + 2 * checkpoint_bytes * kCheckpoints) return void(wanted_ = 0);
+void Reserve::want(std::uint64_t free_bytes) {
+  if (free_bytes + held_ >= kNearlyFullBytes) return void(wanted_ = 0);
   std::error_code unknown;
-  const std::uint64_t most = std::filesystem::space(folder_.path(), unknown).capacity / 8;
-  if (unknown) return;
-  std::uint64_t bytes = std::min(kLeastBytes, most);
-  // Part of a checkpoint is of no use.
-  for (int i = 0; i < kCheckpoints && bytes + checkpoint_bytes <= most; ++i) bytes += checkpoint_bytes;
-  wanted_ = bytes;
+  const std::uint64_t capacity = std::filesystem::space(folder_.path(), unknown).capacity;
+  if (!unknown) wanted_ = std::min(kBytes, capacity / kLeastParts);
 }
 
 DiskResult Reserve::leave_to(const Write& write) {

@@ -1,5 +1,5 @@
 // Room that is set aside on a disk, in a file with no name. A run frees room by trimming, and trims only up to a
-// checkpoint that is on disk. So the logs must never get the room that the next checkpoint needs.
+// checkpoint that is on disk. So the logs do not get the last room. It is little, since they wait until it is whole.
 // See journal/bug-963-no-checkpoint-on-full-disks.md.
 #pragma once
 
@@ -18,8 +18,8 @@ class Reserve {
   // It leaves the last `spare_bytes` of the disk alone.
   Reserve(const Folder& folder, std::uint64_t spare_bytes) : folder_(folder), spare_bytes_(spare_bytes) {}
 
-  // Takes effect with the next write. Nothing is set aside until the disk is nearly full, and at most an eighth of it.
-  void want(std::uint64_t checkpoint_bytes, std::uint64_t free_bytes);
+  // Takes effect with the next write. Nothing is set aside until the disk is nearly full.
+  void want(std::uint64_t free_bytes);
   // For this write the disk is full unless the reserve is whole.
   DiskResult leave_to(const Write& write);
   // This one is tried again with the reserve's room, and no other write gets any of that.
