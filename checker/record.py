@@ -106,8 +106,8 @@ class Recorder:
                                              antenna.voice, "antenna")
             elif antenna.sent >= self.limit:
                 antenna.end_input()
-            elif antenna.sent < self.due() and time.time() > self._held_until[feed]:
-                antenna.send(min(self.due(), antenna.sent + self.graph.up_to(256)))
+            elif antenna.sent < (due := self.due()) and time.time() > self._held_until[feed]:
+                antenna.send(min(due, antenna.sent + self.graph.up_to(256)))
 
     def _watch(self):
         while not self._over.wait(0.1):

@@ -391,6 +391,9 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [902: The status of a stopped folder counted rounds that were never acknowledged](bug-902-stopped-folder-counts-unacknowledged-rounds.md)
 - [903: `status --dir` refused a folder whose first `run` had been killed](bug-903-no-status-of-a-killed-first-run.md)
 - [904: A drain deleted the third copy of input while other machines were away](bug-904-drain-deletes-the-third-copy.md)
+- [905: The room that was set aside for checkpoints stopped a run that would have fitted](bug-905-reserve-stops-a-run-that-fits.md)
+- [906: No room is set aside on a disk that another program fills while no log is written](bug-906-no-room-set-aside-on-a-disk-filled-at-once.md) **(open)**
+- [907: Agents that shared a disk each set room aside, until none could write a log](bug-907-agents-on-one-disk-starve-each-other.md)
 - [915: a feed to a copy of etcd went into the original, if that one's etcd was down](bug-915-copy-made-while-etcd-is-down.md)
 - [916: one stray packet before the digitiser began barred the true station at every receiver](bug-916-stray-at-both-receivers.md)
 - [917: a majority of receivers that were paused just after an invalid frame were flagged](bug-917-majority-paused-after-invalid-frames.md)
@@ -405,6 +408,11 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [926: one stage's flush-to-zero changed another's bytes in `reference` and in an archive's audit](bug-926-flush-to-zero-changes-another-stage.md)
 - [927: a new attendant flagged a paused majority, if their earlier rounds had been trimmed](bug-927-new-attendant-with-a-short-retention.md)
 - [928: With only two of five or more machines up, no new input is taken](bug-928-two-of-five-take-no-input.md) **(open)**
+- [929: the coordinator could crash when a disk's plan named machines that it did not know](bug-929-coordinator-crashes-at-a-new-machine.md)
+- [930: an outage in a stream's first half second gave the feed to another station](bug-930-early-outage-gives-the-feed-away.md)
+- [931: a sender's other polarisation, first heard in a gap, became the feed's stream](bug-931-other-polarisation-in-a-gap.md)
+- [932: a capture was dropped after its clock had been set back and its stream then turned to another address](bug-932-clock-step-and-a-new-address.md)
+- [933: a change of command lost samples if `receive` came after a slow step](bug-933-slow-start-passes-for-mute.md)
 - [935: An old disk was believed by `recover` if its machine had served for a moment](bug-935-served-once-counts-as-never-restarted.md)
 - [936: An old disk was believed by `recover` before the closed runs had been checked](bug-936-old-disk-believed-before-closed-runs-are-checked.md)
 - [937: `export` signed half of a run as the whole, after a recovery](bug-937-export-of-a-done-run-ends-too-early.md)
@@ -413,12 +421,17 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [940: A run whose large output was trimmed past its last checkpoint cannot be exported](bug-940-large-output-past-its-checkpoint-is-not-exported.md) **(open)**
 - [941: `export` wrote outside the archive, through a link](bug-941-export-writes-through-links.md)
 - [942: A cluster that was broken into got its plugin trusted, and run beside the signing key](bug-942-link-makes-a-plugin-trusted.md)
+- [943: a run with `--retain` stood when exactly two of five disks had room](bug-943-third-checkpoint-copy-is-never-asked-for.md)
+- [944: the checker could report wrong bytes that were right](bug-944-checker-counts-a-negative-sending.md)
 - [955: The simulator took a rightful refusal for a wrong one](bug-955-referee-misses-a-wait-for-a-disk.md)
 - [956: A file of marks that could not be read counted as having none](bug-956-unreadable-marks-count-as-none.md)
 - [957: Kept checkpoints that could not be read when a run was opened stayed unknown](bug-957-records-unreadable-at-a-start.md)
 - [963: A run with `--retain` could take no checkpoint on full disks, and stood for good](bug-963-no-checkpoint-on-full-disks.md)
 - [964: Two outputs filled the disks before any log had a whole file to trim](bug-964-outputs-share-one-file-of-room.md)
 - [965: A log on two full disks left out the third machine, which had room](bug-965-full-pair-leaves-out-the-third-machine.md)
+- [966: The repair of last copies took the last room, and the run stood for good](bug-966-last-copies-take-the-last-room.md)
+- [967: A write that waited for room kept its replica from being trimmed](bug-967-waiting-write-blocks-trimming.md)
+- [968: A checkpoint of over 2 MiB has no room on disks that are wholly full](bug-968-large-checkpoint-has-no-room-on-full-disks.md) **(open)**
 - [971: the tests' lab could give etcd one port twice](bug-971-lab-gives-one-port-twice.md)
 - [972: a read of copies with much scattered damage shook hands at every gap](bug-972-a-handshake-at-every-gap.md)
 - [973: on slow disks `import` could end before its first checkpoint was on any](bug-973-import-ends-before-its-checkpoint-is-on-disk.md)

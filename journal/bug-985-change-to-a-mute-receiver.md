@@ -2,7 +2,7 @@
 
 **Cause.** The first fix of 924 expected the old one to be mute too.
 
-**Fix.** Such a standby may stand in after 2 s, and takes the head from the new receiver there.
+**Fix.** When the old receiver has waited its 30 s, such a standby takes the head from the new one there.
 
 **Test.** `tests/bugs/985_*.py`, which its finder saw fail without the fix.
 

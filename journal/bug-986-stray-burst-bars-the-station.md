@@ -2,7 +2,7 @@
 
 **Cause.** The first fix of 916 counted packets.
 
-**Fix.** Less than half a second of samples that came alone gives way to a longer stream, once it has been silent for half a second.
+**Fix.** [Up to eight packets](bug-930-early-outage-gives-the-feed-away.md) that came alone give way to a longer stream, once their sender has been silent for half a second.
 
 **Test.** `tests/bugs/986_*.py`, which its finder saw fail without the fix.
 

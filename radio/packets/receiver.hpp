@@ -58,6 +58,10 @@ class Receiver {
     constexpr Duration kMostDisorder = 200ms;
     constexpr std::size_t kMostStreams = 1024;
     if (clocks_.size() > kMostStreams) clocks_.clear();
+    if (!clocks_.contains(signature)) {
+      const auto kin = std::ranges::find_if(clocks_, [&](const auto& each) { return are_kin(each.first, signature); });
+      clocks_[signature].set_back = kin != clocks_.end() ? kin->second.set_back : Duration{};
+    }
     Clock& clock = clocks_[signature];
     if (stamped + clock.set_back + kMostDisorder < clock.latest) clock.set_back = clock.latest - stamped;
     return clock.latest = std::max(clock.latest, stamped + clock.set_back);

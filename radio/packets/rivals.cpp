@@ -40,6 +40,7 @@ bool Rivals::Comparison::take(const Samples& samples, bool is_own) {
   if (!kept || samples.position >= kept->end()) return kept = samples, kept_is_own = is_own, false;
   if (samples.end() <= kept->position) return false;
   differences = agree(*kept, samples) ? 0 : differences + 1;
+  has_agreed = differences == 0;
   kept.reset();
   return differences >= kProof;
 }

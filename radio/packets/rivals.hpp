@@ -27,12 +27,14 @@ class Rivals {
   void note_other(const Samples& samples, Rival rival);
   const std::set<Rival>& proved() const { return proved_; }
   bool doubts(Rival rival) const;  // It is proved, or differed when it was last compared.
+  bool has_agreed(Rival rival) const { return comparisons_.contains(rival) && comparisons_.at(rival).has_agreed; }
 
  private:
   struct Comparison {
     std::optional<Samples> kept;  // Of whichever of the two streams is ahead.
     bool kept_is_own = false;
     int differences = 0;  // In a row.
+    bool has_agreed = false;
     bool take(const Samples& samples, bool is_own);
   };
 

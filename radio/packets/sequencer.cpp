@@ -16,6 +16,7 @@ constexpr double kLongPathSeconds = 1;
 constexpr Duration kFixLifetime = 10s;
 constexpr std::ptrdiff_t kStreamPackets = kWitnesses - 1;  // So that the second is known before the first is believed.
 constexpr Duration kCandidateLifetime = 1s;                // Of a mere burst.
+constexpr std::ptrdiff_t kMostInABurst = 8;
 constexpr std::size_t kMostCandidates = 64;
 constexpr const char* kAmbiguous = "several streams come here; say which is this feed's, with --sender or --station";
 constexpr const char* kNotTheFeeds =
@@ -163,7 +164,8 @@ bool Sequencer::is_foreign(const Samples& samples) const {
 void Sequencer::forget_a_mere_burst(const Samples& samples, Time arrival) {
   if (!signature_ || are_kin(samples.signature, *signature_)) return;
   const Duration packet = from_seconds(static_cast<double>(signature_->size) / options_.bytes_per_s);
-  const bool is_outdone = ++others_ > taken_ && !has_had_company_ && taken_ * packet < kOutage;
+  const bool is_outdone =
+      ++others_ > taken_ && !has_had_company_ && taken_ <= kMostInABurst && taken_ * packet < kOutage;
   if ((taken_ > 1 && !is_outdone) || arrival - latest_ < std::max(kOutage, 2 * packet)) return;
   others_ = 0;
   signature_.reset();
@@ -178,6 +180,7 @@ void Sequencer::add(Samples samples, Time arrival) {
   advance(arrival);
   if (done()) return;
   forget_a_mere_burst(samples, arrival);
+  if (samples.signature == signature_) rivals_.note_own(samples), own_at_ = arrival;
   if (signature_ && samples.signature != *signature_ && samples.signature.station == signature_->station) {
     const Signature& other = samples.signature;
     if (other.sender != signature_->sender) rivals_.note_other(samples, rival_by_sender(other));
@@ -248,7 +251,11 @@ bool Sequencer::release_or_drop_first(Time now) {
   // One that came too soon waits until the stream has passed it, since the true packet may be the very next.
   if (arrival < latest_ && newest_ <= samples.position && now - latest_ < options_.patience) return false;
   // What was sent elsewhere stands in only for what does not come, and has had time to be compared.
-  if (is_redirected(samples) && now - arrival < options_.patience) return false;
+  if (is_redirected(samples)) {
+    const bool is_same = rivals_.has_agreed(rival_by_destination(samples.signature));
+    const bool may_return = !is_same && now - std::min(arrival, own_at_) < options_.hold / 2;
+    if (may_return || now - arrival < options_.patience) return false;
+  }
   if (samples.position > backlog_.end()) {
     const bool overdue =
         now - std::max(latest_, arrival) >= options_.patience || waiting_bytes_ > options_.hold_bytes();
@@ -304,9 +311,9 @@ void Sequencer::release(const Samples& samples, Time arrival) {
   if (gap <= 0) note_fix(samples, arrival);  // A lone packet after a gap may be an old one, sent again.
   latest_ = std::max(latest_, arrival);
   take_rate(samples.signature);
-  if (!samples.values.empty()) signature_ = samples.signature, ++taken_;
+  if (!samples.values.empty()) signature_ = signature_.value_or(samples.signature), ++taken_;
   has_had_company_ |= std::exchange(others_, 0) > 0 && taken_ > 1;
-  rivals_.note_own(samples);
+  if (taken_ == 1 && samples.signature == signature_) rivals_.note_own(samples), own_at_ = arrival;
 
   backlog_.flag_up_to(backlog_.end() + gap);
   if (done()) return;

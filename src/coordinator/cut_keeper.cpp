@@ -438,7 +438,17 @@ void CutKeeper::order(const Part& part, Round cut, Medium medium, const Plan& pl
     }
     std::ptrdiff_t keepers = has_enough ? 1 : enough + (on_disk && reports.short_of_disk(machine) ? 1 : 0);
     MachineId keeper = machine;
+    std::vector<MachineId> asked;
     for (std::ptrdiff_t i = 0; i < keepers && keeper != kNoMachine; ++i, keeper = buddies[keeper]) {
+      // The chain goes round those that have room. If they are too few, a full one has to use what it has set aside.
+      const bool has_come_round = std::ranges::count(asked, keeper) > 0;
+      if (has_come_round && on_disk && plan.state == RunState::running && std::ssize(asked) < enough) {
+        for (MachineId id = 0; id < buddies.size(); ++id) {
+          if (std::ranges::count(asked, id) == 0 && reports.latest(id) != nullptr && reports.takes_work(id))
+            keeper = id;
+        }
+      }
+      if (std::ranges::count(asked, keeper) == 0) asked.push_back(keeper);
       ask(keeper);
       if (i > 0 && late_until_.contains(keeper) && keepers < std::ssize(buddies)) ++keepers;
     }

@@ -31,7 +31,8 @@ class FailureDetector {
 
   // These tell how things stood at the last update.
   std::size_t alive() const { return alive_; }
-  bool calling_roll() const { return calling_roll_; }  // Some machine has yet to find this coordinator.
+  bool calling_roll() const { return calling_roll_; }   // Some machine has yet to find this coordinator.
+  std::size_t listed() const { return by_id_.size(); }  // The machines as of the last update. It knows no others.
   bool is_alive(MachineId id) const { return by_id_[id] != nullptr; }
   // Alive, and not drained. A drain gives way when fewer than two machines would be left, unless it is complete.
   bool takes_work(MachineId id) const { return takes_work_[id]; }

@@ -41,7 +41,7 @@ void rebalance(std::uint64_t request, Plan& plan, const RunReports& reports, con
 
 void hand_over_if_better(ClusterRecord& cluster, const FailureDetector& detector) {
   const MachineId self = cluster.find_machine(cluster.coordinator.name);
-  if (self == kNoMachine) return;
+  if (self == kNoMachine || self >= detector.listed()) return;
   const bool is_set_aside = detector.partitions().set_aside().contains(self) || cluster.stragglers.contains(self);
   if (!detector.is_alive(self) && !is_set_aside) return;
   const bool is_hard_to_reach = detector.most_are_far(cluster);
@@ -52,7 +52,8 @@ void hand_over_if_better(ClusterRecord& cluster, const FailureDetector& detector
     return dedicated && (id == self || detector.settled(id)) ? 2 : static_cast<int>(detector.takes_work(id));
   };
   MachineId best = self;
-  for (MachineId id = 0; id < cluster.machines.size(); ++id) best = fitness(id) > fitness(best) ? id : best;
+  const std::size_t known = detector.listed();  // A disk's plan may have brought others in this very step.
+  for (MachineId id = 0; id < known; ++id) best = fitness(id) > fitness(best) ? id : best;
   if (best != self) cluster.coordinator = cluster.machines[best];
 }
 

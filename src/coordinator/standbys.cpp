@@ -219,7 +219,7 @@ std::vector<LogId> sources_to_restart(const Plan& plan, const RunReports& report
       const RunReport* report = other == kNoMachine || other == id ? nullptr : reports.current(other);
       const SourceReport* source = report != nullptr ? report->source(own.feed) : nullptr;
       if (source == nullptr || (source->is_outdated && other != head)) return false;
-      const bool are_mute = source->warmth == Warmth::unsaid && (own.warmth == Warmth::unsaid || id == head);
+      const bool are_mute = source->warmth == Warmth::unsaid && own.warmth == Warmth::unsaid;
       return source->warmth == Warmth::unable || (source->is_steady && (source->warmth >= Warmth::lossy || are_mute));
     };
     if (id != head ? stands_in(head) : stands_in(plan.standby_of(own.feed)) || stands_in(plan.reserve_of(own.feed)))

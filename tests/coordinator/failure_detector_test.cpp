@@ -5,6 +5,7 @@
 #include <ctime>
 #include <numeric>
 
+#include "coordinator/maintenance.hpp"
 #include "coordinator/run_reports.hpp"
 #include "coordinator/segment_steering.hpp"
 #include "world/world.hpp"
@@ -179,6 +180,14 @@ TEST_F(Roll, AReportIsCurrentOnlyForThePresentMapAndCountsOnlyForItsOwnRuns) {
   EXPECT_NE(detector->latest(1), nullptr);
   EXPECT_NE(RunReports(*detector, map, 1).latest(1), nullptr);
   EXPECT_EQ(RunReports(*detector, map, 2).latest(1), nullptr);
+}
+
+TEST_F(Roll, MachinesThatADisksPlanHasJustBroughtAreNotHandedOverTo) {
+  map.coordinator = machine(0);
+  pass(2s);
+  for (MachineId id = 5; id < 1000; ++id) map.machines.push_back({.name = "m" + std::to_string(id)});
+  hand_over_if_better(map, *detector);
+  EXPECT_EQ(map.coordinator.name, "m0");
 }
 
 // A coordinator whose step takes seconds is itself taken for dead.

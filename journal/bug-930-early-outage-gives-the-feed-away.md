@@ -1,0 +1,9 @@
+# 930: an outage in a stream's first half second gave the feed to another station
+
+**Cause.** The fix of 986 took so short a beginning for a stray burst.
+
+**Fix.** A burst is at most eight packets. Nothing but `--station` tells so few from a true stream's beginning, or more of them from a stream.
+
+**Test.** `tests/bugs/930_*.py`, which its finder saw fail without the fix.
+
+**Found by** an independent tester, who attacked the fix of 986.
