@@ -445,3 +445,6 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [988: a new attendant flagged a paused majority whose last second had been invalid](bug-988-new-attendant-after-invalid-frames.md)
 - [989: `receive --pcap` exited 0 after SIGTERM, with most of its capture unlogged](bug-989-interrupted-capture-exits-0.md)
 - [990: a source that had cleared its environment outlived its agent and keeper](bug-990-source-without-an-environment.md)
+- [991: after a stream had been turned to another address, its sender's other polarisation was mixed in](bug-991-third-address-after-a-turn.md)
+- [992: a sender's other polarisation, first heard in a long silence, was logged as the feed's](bug-992-other-polarisation-in-a-long-silence.md)
+- [993: A VDIF stream that is turned to another address, with no overlap, is left out](bug-993-turned-stream-is-left-out.md) **(open)**

@@ -2,7 +2,7 @@
 
 **Cause.** The first fix of 918 took every destination for a stream of its own.
 
-**Fix.** They count as one until their samples are seen to differ. What was sent elsewhere waits for `--patience`, to be compared, and stands in only for what does not come.
+**Fix.** They count as one if their samples are seen to agree. What was sent elsewhere then stands in for what does not come. A turn with no overlap is [still open](bug-993-turned-stream-is-left-out.md).
 
 **Test.** `tests/bugs/987_*.py`, which its finder saw fail without the fix.
 

@@ -180,7 +180,7 @@ void Sequencer::add(Samples samples, Time arrival) {
   advance(arrival);
   if (done()) return;
   forget_a_mere_burst(samples, arrival);
-  if (samples.signature == signature_) rivals_.note_own(samples), own_at_ = arrival;
+  if (samples.signature == signature_) rivals_.note_own(samples);
   if (signature_ && samples.signature != *signature_ && samples.signature.station == signature_->station) {
     const Signature& other = samples.signature;
     if (other.sender != signature_->sender) rivals_.note_other(samples, rival_by_sender(other));
@@ -250,11 +250,11 @@ bool Sequencer::release_or_drop_first(Time now) {
     return drop(waiting_.begin()), true;
   // One that came too soon waits until the stream has passed it, since the true packet may be the very next.
   if (arrival < latest_ && newest_ <= samples.position && now - latest_ < options_.patience) return false;
-  // What was sent elsewhere stands in only for what does not come, and has had time to be compared.
+  // What was sent elsewhere stands in only for what does not come, and only if it has been seen to be the same.
   if (is_redirected(samples)) {
-    const bool is_same = rivals_.has_agreed(rival_by_destination(samples.signature));
-    const bool may_return = !is_same && now - std::min(arrival, own_at_) < options_.hold / 2;
-    if (may_return || now - arrival < options_.patience) return false;
+    if (now - arrival < options_.patience) return false;
+    if (!rivals_.has_agreed(rival_by_destination(samples.signature)))
+      return drop(waiting_.begin(), &Tally::foreign, "it is sent to another address than the stream so far"), true;
   }
   if (samples.position > backlog_.end()) {
     const bool overdue =
@@ -313,7 +313,7 @@ void Sequencer::release(const Samples& samples, Time arrival) {
   take_rate(samples.signature);
   if (!samples.values.empty()) signature_ = signature_.value_or(samples.signature), ++taken_;
   has_had_company_ |= std::exchange(others_, 0) > 0 && taken_ > 1;
-  if (taken_ == 1 && samples.signature == signature_) rivals_.note_own(samples), own_at_ = arrival;
+  if (taken_ == 1 && samples.signature == signature_) rivals_.note_own(samples);
 
   backlog_.flag_up_to(backlog_.end() + gap);
   if (done()) return;

@@ -130,7 +130,6 @@ class Sequencer {
   std::map<Position, Samples> doubted_;  // Refused for a jump, which may yet prove true.
   std::size_t doubted_bytes_ = 0;
   std::vector<Candidate> candidates_;
-  Time own_at_{};  // When a packet last came with the very signature.
   Time refused_since_{};
   Time now_{};
   Time latest_ = -kNever;  // Arrival, among the packets that were released.

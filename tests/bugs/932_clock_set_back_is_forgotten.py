@@ -15,7 +15,8 @@ def record(seconds, n, value, station=1, group=1):
     frame = bytearray(vdif(n, RATE, bytes([value]) * F)); frame[12] = station; udp = struct.pack(">4H", 5000, 7148, 8 + len(frame), 0) + frame
     packet = bytes(12) + b"\x08\x00" + struct.pack(">BBHHHBBH8B", 0x45, 0, 20 + len(udp), 0, 0, 64, 17, 0, 10, 0, 0, station, 239, 10, 0, group) + udp
     return struct.pack("<4I", *divmod(round(1e6 * (1000 + seconds)), 10**6), len(packet), len(packet)) + packet
-records = [record(n / RATE - 5 * (n >= 500 and "steady" not in sys.argv), n, 1, group=1 + (n >= 1500 and "unturned" not in sys.argv)) for n in range(TOTAL)]
+records = [record(n / RATE - 5 * (n >= 500 and "steady" not in sys.argv), n, 1, group=group) for n in range(TOTAL)
+           for group in ([1] if n < 1490 or "unturned" in sys.argv else [1, 2] if n < 1500 else [2])]
 with Lab() as c:
     (c.root / "night.pcap").write_bytes(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1) + b"".join(records)); c.run()
     done = c("receive", "dish", "--pcap", c.root / "night.pcap", "--start", START, "--sample-rate", RATE * F // 2); log = ok(c("read", "--feed", "dish"), "read")[::F]

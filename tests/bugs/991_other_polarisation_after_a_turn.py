@@ -1,0 +1,25 @@
+#!/usr/bin/env python3
+"""A wrong answer and a loss, which the fix of 931 brings back from 918. O9, docs/digitisers.md: "a receiver keeps to the stream that it first took".
+
+A stream is turned to another address after 5 s, as in 987. Its sender's second polarisation is switched on 15 s later, to a third address, and its packets come first. From there on
+the second's samples are logged, and the first's, which all come, are left out as stale, with exit 0. With `unturned` the address stays, and with `alone` there is no second: all is right.
+
+Cause: Sequencer::release (radio/packets/sequencer.cpp) keeps the first destination as the feed's own for good. Once that is silent, Rivals has nothing to compare any other stream with."""
+# Cases: unturned, alone
+import sys
+sys.dont_write_bytecode = True
+from array_lab import *
+
+RATE, TOTAL = 100, 3000
+def record(seconds, n, value, station=1, group=1):
+    frame = bytearray(vdif(n, RATE, bytes([value]) * F)); frame[12] = station; udp = struct.pack(">4H", 5000, 7148, 8 + len(frame), 0) + frame
+    packet = bytes(12) + b"\x08\x00" + struct.pack(">BBHHHBBH8B", 0x45, 0, 20 + len(udp), 0, 0, 64, 17, 0, 10, 0, 0, station, 239, 10, 0, group) + udp
+    return struct.pack("<4I", *divmod(round(1e6 * (1000 + seconds)), 10**6), len(packet), len(packet)) + packet
+TURNED, OTHER = "unturned" not in sys.argv, "alone" not in sys.argv
+records = [record(n / RATE, n, 2, group=3) * (OTHER and n >= 2000) + record(n / RATE, n, 1) * (not TURNED or n < 500) + record(n / RATE, n, 1, group=2) * (TURNED and n >= 490)
+           for n in range(TOTAL)]
+with Lab() as c:
+    (c.root / "night.pcap").write_bytes(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1) + b"".join(records)); c.run()
+    done = c("receive", "dish", "--pcap", c.root / "night.pcap", "--start", START, "--sample-rate", RATE * F // 2); log = ok(c("read", "--feed", "dish"), "read")[::F]
+    print(f"receive exits {done.returncode}: {done.stderr.decode().strip()}; {log.count(1)} rounds are of the first stream, {log.count(2)} of another, and {log.count(FLAG)} flags")
+    sys.exit(int(2 in log or log.count(1) != TOTAL))

@@ -1,0 +1,23 @@
+#!/usr/bin/env python3
+"""A wrong answer, which the fix of 931 leaves. O9, docs/digitisers.md: "a receiver keeps to the stream that it first took", and a missing packet is flagged.
+
+As in 931, but the first polarisation is silent for 9 s, which is over half of `--hold`. The second's samples are logged in its place until it returns, with exit 0. With `whole` there is no gap, and all is right.
+
+Cause: Sequencer::release_or_drop_first (radio/packets/sequencer.cpp) lets a stream stand in that was never compared."""
+# Cases: whole
+import sys
+sys.dont_write_bytecode = True
+from array_lab import *
+
+RATE, TOTAL = 100, 3000
+def record(seconds, n, value, station=1, group=1):
+    frame = bytearray(vdif(n, RATE, bytes([value]) * F)); frame[12] = station; udp = struct.pack(">4H", 5000, 7148, 8 + len(frame), 0) + frame
+    packet = bytes(12) + b"\x08\x00" + struct.pack(">BBHHHBBH8B", 0x45, 0, 20 + len(udp), 0, 0, 64, 17, 0, 10, 0, 0, station, 239, 10, 0, group) + udp
+    return struct.pack("<4I", *divmod(round(1e6 * (1000 + seconds)), 10**6), len(packet), len(packet)) + packet
+LOST = range(1000, 1000 if "whole" in sys.argv else 1900)
+records = [record(n / RATE, n, 1) * (n not in LOST) + record(n / RATE, n, 2, group=2) * (n >= 1000) for n in range(TOTAL)]
+with Lab() as c:
+    (c.root / "night.pcap").write_bytes(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1) + b"".join(records)); c.run()
+    done = c("receive", "dish", "--pcap", c.root / "night.pcap", "--start", START, "--sample-rate", RATE * F // 2); log = ok(c("read", "--feed", "dish"), "read")[::F]
+    print(f"receive exits {done.returncode}: {done.stderr.decode().strip()}; {log.count(1)} rounds are of the first stream, {log.count(2)} of another, and {log.count(FLAG)} flags")
+    sys.exit(int(2 in log or log.count(1) != TOTAL - len(LOST)))
