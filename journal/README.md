@@ -448,3 +448,4 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [991: after a stream had been turned to another address, its sender's other polarisation was mixed in](bug-991-third-address-after-a-turn.md)
 - [992: a sender's other polarisation, first heard in a long silence, was logged as the feed's](bug-992-other-polarisation-in-a-long-silence.md)
 - [993: A VDIF stream that is turned to another address, with no overlap, is left out](bug-993-turned-stream-is-left-out.md) **(open)**
+- [994: a sender's other polarisation stood in for the feed's, after both had been muted](bug-994-muted-streams-agree.md)

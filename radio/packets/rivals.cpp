@@ -8,6 +8,11 @@ namespace {
 
 constexpr int kProof = 4;  // A packet or two may have been damaged, or wrongly stamped.
 
+bool varies(const Samples& samples) {
+  const ByteView values = samples.values.view();
+  return std::ranges::adjacent_find(values, std::ranges::not_equal_to()) != values.end();
+}
+
 }  // namespace
 
 Rival rival_by_sender(const Signature& signature) { return checksum(signature.sender.bytes); }
@@ -40,7 +45,8 @@ bool Rivals::Comparison::take(const Samples& samples, bool is_own) {
   if (!kept || samples.position >= kept->end()) return kept = samples, kept_is_own = is_own, false;
   if (samples.end() <= kept->position) return false;
   differences = agree(*kept, samples) ? 0 : differences + 1;
-  has_agreed = differences == 0;
+  // Any two streams agree while they are muted, or flagged.
+  has_agreed = differences == 0 && (has_agreed || (varies(*kept) && varies(samples)));
   kept.reset();
   return differences >= kProof;
 }

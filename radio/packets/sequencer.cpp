@@ -210,7 +210,12 @@ void Sequencer::add(Samples samples, Time arrival) {
       const bool differ = !samples.values.empty() && !std::ranges::equal(first.values.view(), samples.values.view());
       const bool is_other_path = first.signature != samples.signature && are_kin(first.signature, samples.signature);
       if (!signature_ && is_other_path && !agree(first, samples)) note_candidate(samples.signature, arrival);
-      if (!first.values.empty() && !(is_redirected(first) && samples.signature == *signature_)) {
+      const auto is_same = [&](const Samples& each) {
+        return rivals_.has_agreed(rival_by_destination(each.signature));
+      };
+      const bool gives_way =
+          is_redirected(first) && (samples.signature == *signature_ || (is_same(samples) && !is_same(first)));
+      if (!first.values.empty() && !gives_way) {
         // One of the two has a wrong stamp.
         if (differ && first.signature == samples.signature) first.values = {};
         return;
