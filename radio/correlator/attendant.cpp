@@ -1,8 +1,12 @@
 #include "radio/correlator/attendant.hpp"
 
 #include <algorithm>
+#include <utility>
 
 namespace tidelock::radio {
+namespace {
+constexpr std::string_view kDigits = "0123456789abcdef";
+}  // namespace
 
 Attendant::Attendant(const Correlator& correlator, OpenFeed open, Say say)
     : correlator_(correlator),
@@ -19,14 +23,23 @@ void Attendant::observe(Progress progress) {
   for (const Input& input : correlator_.inputs) {
     const auto acked = progress_.acked.find(input.name);
     if (acked == progress_.acked.end()) continue;
-    Antenna& antenna = antennas_.try_emplace(input.name, Antenna{.acked = acked->second}).first->second;
+    const Round flagged = progress_.flagged[input.name];
+    Antenna& antenna =
+        antennas_
+            .try_emplace(input.name,
+                         Antenna{.acked = acked->second, .first_acked = acked->second, .first_flagged = flagged})
+            .first->second;
     if (progress_.catching_up.contains(input.name)) antenna.heard_at = progress_.now;
+    antenna.may_be_inherited = is_noted(&input - correlator_.inputs.data()) && flagged > 0 &&
+                               acked->second + antenna.first_flagged <= antenna.first_acked + flagged + least_run();
     if (acked->second <= antenna.acked) continue;
     antenna.acked = acked->second;
     antenna.silent_since.reset();
+    antenna.last_flags.clear();
     (antenna.stand_in ? antenna.answered_at : antenna.heard_at) = progress_.now;
   }
   if (limit_ == 0s || antennas_.empty()) return;
+  if (!array_is_heard()) find_the_dead();
   const Round round = array_round();
   const bool heard = array_is_heard();
   for (auto& [name, antenna] : antennas_) {
@@ -36,6 +49,27 @@ void Attendant::observe(Progress progress) {
     }
     if (antenna.stand_in) stand_in_for(name, antenna, round);
   }
+}
+
+// Without a note, any of them may have been flagged.
+bool Attendant::is_noted(std::size_t input) const {
+  if (note_.size() != (correlator_.inputs.size() + 3) / 4) return true;
+  return (kDigits.find(note_[input / 4]) >> input % 4 & 1) != 0;
+}
+
+std::string Attendant::note() const {
+  if (limit_ == 0s || antennas_.empty()) return {};
+  std::vector<std::size_t> digits((correlator_.inputs.size() + 3) / 4);
+  for (std::size_t input = 0; input < correlator_.inputs.size(); ++input) {
+    const auto found = antennas_.find(correlator_.inputs[input].name);
+    if (found == antennas_.end()) continue;
+    const Antenna& antenna = found->second;
+    const bool has_own_flags = antenna.flag_up_to > 0 && antenna.acked <= antenna.flag_up_to;
+    if (antenna.stand_in || has_own_flags || antenna.may_be_inherited) digits[input / 4] |= 1U << input % 4;
+  }
+  std::string note;
+  for (const std::size_t digit : digits) note += kDigits[digit];
+  return note;
 }
 
 void Attendant::advance() {
@@ -54,7 +88,7 @@ bool Attendant::array_is_heard() const {
   std::size_t watched = 0;
   std::size_t heard = 0;
   for (const auto& [name, antenna] : antennas_) {
-    if (antenna.stand_in) continue;
+    if (antenna.is_dead()) continue;
     ++watched;
     const bool has_sent_all = antenna.acked >= progress_.rounds || progress_.held_back.contains(name);
     if (has_sent_all || progress_.now < antenna.heard_at + limit_ / 2) ++heard;
@@ -62,11 +96,29 @@ bool Attendant::array_is_heard() const {
   return 2 * heard >= watched;
 }
 
+// An attendant's first flags cover the whole limit, so fewer than this many in a row are a receiver's own.
+Round Attendant::least_run() const {
+  return std::max<Round>(1, static_cast<Round>(to_seconds(limit_ / 2) / correlator_.round_seconds()));
+}
+
+// Those that were being flagged before this attendant began, or before it lost touch with their logs.
+void Attendant::find_the_dead() {
+  for (auto& [name, antenna] : antennas_) {
+    if (antenna.stand_in || !antenna.last_flags.empty() || antenna.acked == 0) continue;
+    if (progress_.now < antenna.heard_at + limit_ / 2) continue;
+    const bool is_own = antenna.acked <= antenna.flag_up_to;
+    if (!is_own && !antenna.may_be_inherited) continue;
+    const Round run = is_own ? 1 : std::min(antenna.acked, least_run());
+    for (const Round round : std::set{antenna.acked - run, antenna.acked - 1 - run / 2, antenna.acked - 1})
+      push_flags(*(antenna.last_flags[round] = open_(name, round)), round + 1, correlator_);
+  }
+}
+
 // The median, which neither one more dead antenna nor one with a wrong clock can move.
 Round Attendant::array_round() const {
   std::vector<Round> rounds;
   for (const auto& [name, antenna] : antennas_) {
-    if (!antenna.stand_in) rounds.push_back(antenna.acked);
+    if (!antenna.is_dead()) rounds.push_back(antenna.acked);
   }
   std::ranges::sort(rounds);
   return rounds.empty() ? 0 : std::min(rounds[rounds.size() / 2], progress_.rounds);

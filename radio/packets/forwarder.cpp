@@ -9,11 +9,16 @@ constexpr Duration kStandbyPeriod = 100ms;
 constexpr Duration kRetry = 20ms;
 constexpr Duration kCatchUpPeriod = 250ms;
 constexpr Duration kHandOverTime = 1500ms;  // For the cluster to turn to a standby that has what this one lacks.
-constexpr Duration kLoneGapTime = 250ms;    // To see whether more follow. A lone one is not worth a new head.
 constexpr Duration kStorePatience = 1s;
 constexpr Duration kLeastSilence = 400ms;
 constexpr Duration kMostSilence = 2s;
 constexpr Duration kHoldingPeriod = 300ms;
+constexpr int kLooksAtFlags = 8;      // In a row, since a digitiser sends flags too.
+constexpr Round kRoundsForASign = 4;  // So that the stream gains on the log, however long a round is.
+
+bool is_all_flags(ByteView frame) {
+  return std::ranges::all_of(frame, [](std::byte value) { return value == kFlagByte; });
+}
 
 }  // namespace
 
@@ -25,14 +30,16 @@ void EndFinder::find(std::function<void(Round)> done) {
   });
 }
 
-Forwarder::Forwarder(ClusterView& view, LogId log, Backlog& backlog)
+Forwarder::Forwarder(ClusterView& view, LogId log, Receiver& receiver, bool is_attended)
     : view_(view),
       log_(log),
-      backlog_(backlog),
-      acked_(backlog.ready()),
-      heard_end_(backlog.end()),
+      is_attended_(is_attended),
+      backlog_(receiver.backlog()),
+      acked_(backlog_.ready()),
+      heard_end_(backlog_.end()),
       finder_(view, log),
       reader_(view.access(), log),
+      mender_(view, log, receiver),
       ticker_(view.loop(), kSendPeriod, [this] { send(); }) {
   open();
 }
@@ -42,6 +49,8 @@ void Forwarder::open() {
   client_.emplace(view_, log_, acked_);
   client_->on_acked = [this](const Acked& acked) {
     notice_ = acked.notice;
+    const Rounds fresh{acked_, std::min(acked.end, backlog_.ready())};
+    mender_.note_logged(fresh.count() - backlog_.flagged(fresh).count());
     note_acked(acked.end);
   };
   client_->on_refused = [this](const Refused& refused) {
@@ -59,12 +68,14 @@ void Forwarder::note_acked(Round end) {
 
 Warmth Forwarder::warmth() const {
   if (view_.loop().now() - heard_at_ > std::clamp(2 * heard_after_, kLeastSilence, kMostSilence)) return Warmth::deaf;
+  if (client_->stands_by() && !mender_.has_compared_streams()) return Warmth::cold;
   if (!backlog_.is_unbroken() || backlog_.is_very_lossy()) return Warmth::cold;
   return backlog_.is_lossy() ? Warmth::lossy : Warmth::warm;
 }
 
 // A standby tells of them late, so that it does not seem to be ahead of a head that has them too.
 Rounds Forwarder::held() const {
+  if (client_->stands_by() && !mender_.has_compared_streams()) return {};
   Round first = acked_;
   auto gap = gaps_.begin();
   for (; gap != gaps_.end() && gap->rounds.first <= first; ++gap) first = std::max(first, gap->rounds.end);
@@ -86,7 +97,11 @@ void Forwarder::watch_backlog() {
   const Rounds fresh{std::max(acked_, scanned_), backlog_.ready()};
   if (fresh.empty()) return;
   const RoundSet flagged = backlog_.flagged(fresh);
-  for (const Rounds gap : flagged.runs()) gaps_.push_back({gap, now});
+  for (const Rounds gap : flagged.runs()) {
+    const bool is_short = backlog_.outage_after(gap.first).value_or(Rounds{kForever}).first >= gap.end;
+    gaps_.push_back({gap, now, is_short});
+    if (is_short) mender_.ask(gap);
+  }
   scanned_ = fresh.end;
 }
 
@@ -104,12 +119,16 @@ bool Forwarder::awaits_store() const {
   return view_.loop().now() - store_was_silent_at_ < 2 * kHandOverTime && !backlog_.is_half_full();
 }
 
-// Each is waited for from when it was seen, so the waits do not add up.
+// Each is waited for from when it was seen, so the waits do not add up. A receiver that is losing packets waits even
+// at one that is settled, so that the head goes elsewhere.
 Round Forwarder::first_awaited_gap() const {
   if (!view_.plan().standbys.contains(log_)) return kForever;
-  const Time since = view_.loop().now() - (backlog_.is_lossy() ? kHandOverTime : kLoneGapTime);
-  const auto gap = std::ranges::partition_point(gaps_, [&](const Gap& each) {
-    return (each.seen_at < since && !awaits_store()) || each.rounds.first < client_->end();
+  const Time since = view_.loop().now() - kHandOverTime;
+  const auto gap = std::ranges::find_if(gaps_, [&](const Gap& each) {
+    if (each.rounds.first < client_->end()) return false;
+    const bool is_recent = each.seen_at >= since || awaits_store();
+    if (is_recent && backlog_.is_lossy()) return true;
+    return each.is_asked_for && (is_recent || stood_by_at_ >= since) && !mender_.is_settled(each.rounds);
   });
   return gap != gaps_.end() ? gap->rounds.first : kForever;
 }
@@ -121,23 +140,27 @@ bool Forwarder::awaits_standby(Rounds outage) const {
 }
 
 void Forwarder::send() {
+  mender_.tick();
   watch_backlog();
   watch_store();
   if (client_->stands_by()) return stand_by();
   if (lacks_end_) return catch_up();
+  // Its standby may know that it has taken the wrong stream.
+  if (view_.plan().standbys.contains(log_) && !mender_.has_compared_streams() && !backlog_.is_half_full()) return;
   const Round end = std::min({backlog_.ready(), next_outage().value_or(Rounds{kForever}).first, first_awaited_gap()});
   for (int batch = 0; batch < kMostBatches && client_->end() < end && client_->room() > 0; ++batch) {
     const Round count = std::min(client_->room(), end - client_->end());
     client_->flag(backlog_.flagged({client_->end(), client_->end() + count}));
     client_->push(backlog_.frames(client_->end(), count));
   }
-  if (client_->end() < backlog_.ready() && view_.loop().now() - found_at_ > kCatchUpPeriod) catch_up();
+  if ((client_->end() < backlog_.ready() || is_behind_log()) && view_.loop().now() - found_at_ > kCatchUpPeriod)
+    catch_up();
 }
 
 // A log that stands still while packets come may be about to move here.
 void Forwarder::stand_by() {
   lacks_end_ = true;
-  const Time now = view_.loop().now();
+  const Time now = stood_by_at_ = view_.loop().now();
   if (now - found_at_ > kStandbyPeriod) catch_up();
   if (backlog_.ready() > acked_ && now - grew_at_ > kCatchUpPeriod) view_.hurry();
 }
@@ -160,6 +183,39 @@ void Forwarder::catch_up() {
       open();
     }
     if (const auto outage = next_outage(); outage && outage->first <= end) consider_flagging(*outage, end, still);
+    if (end <= backlog_.ready()) flags_seen_ = 0;
+    if (is_behind_log()) show_life(end);
+  });
+}
+
+bool Forwarder::is_behind_log() const {
+  return is_attended_ && acked_ > backlog_.ready() && view_.loop().now() - heard_at_ < kLeastSilence &&
+         backlog_.ready() >= showed_life_at_ + kRoundsForASign;
+}
+
+// If its packets come later than the others', the attendant's flags would stay ahead of them for good. The attendant
+// stops when anybody else adds to the log, so this adds one more round of flags. Flags that it has too, or would have,
+// may be a faster receiver's. Those that stand where it has had samples are not.
+void Forwarder::show_life(Round log_end) {
+  const std::optional<Round> sound = backlog_.last_sound_round();
+  if (reader_.busy() || !sound || *sound < showed_life_at_ || *sound >= log_end) return;
+  showed_life_at_ = std::max(backlog_.ready(), *sound + 1);
+  reader_.note_committed(log_end);
+  reader_.read({*sound, *sound + 1}, [this, sound = *sound, log_end](const Frames& frames) {
+    const bool is_kept = frames.end() == sound + 1;
+    if (is_kept && !is_all_flags(frames.at(sound))) return void(flags_seen_ = 0);
+    add_to_flags(log_end);
+  });
+}
+
+void Forwarder::add_to_flags(Round log_end) {
+  reader_.read({log_end - 1, log_end}, [this, log_end](const Frames& last) {
+    if (last.end() != log_end) return;
+    flags_seen_ = is_all_flags(last.at(log_end - 1)) ? flags_seen_ + 1 : 0;
+    if (flags_seen_ < kLooksAtFlags || lacks_end_ || client_->stands_by()) return;
+    if (client_->end() != log_end || client_->room() == 0 || backlog_.ready() >= log_end) return;
+    client_->flag(RoundSet().missing({log_end, log_end + 1}));
+    client_->push(Buffer(std::string(backlog_.round_bytes(), static_cast<char>(kFlagByte))));
   });
 }
 
@@ -169,9 +225,7 @@ void Forwarder::consider_flagging(Rounds outage, Round log_end, bool log_is_stil
   if (log_is_still || log_end == outage.first || reader_.busy()) return;
   reader_.note_committed(log_end);
   reader_.read({log_end - 1, log_end}, [this, outage, log_end](const Frames& last) {
-    const auto flagged = [](std::byte value) { return value == kFlagByte; };
-    if (last.end() == log_end && std::ranges::all_of(last.at(log_end - 1), flagged))
-      conceded_ = std::max(conceded_, outage.end);
+    if (last.end() == log_end && is_all_flags(last.at(log_end - 1))) conceded_ = std::max(conceded_, outage.end);
   });
 }
 

@@ -9,12 +9,12 @@
 //
 // One that the cluster keeps as a standby writes nothing, and only drops what the log has. When the head comes to its
 // machine, it goes on from the log's end. And the one at the head leaves time for that before it flags an outage,
-// or any gap while it is losing packets.
+// or any gap while it is losing packets. For a lone gap it asks the standby; see mender.hpp.
 #pragma once
 
 #include "client/feed_client.hpp"
 #include "log/reader.hpp"
-#include "radio/packets/backlog.hpp"
+#include "radio/packets/mender.hpp"
 
 namespace tidelock::radio {
 
@@ -33,11 +33,14 @@ class EndFinder {
 class Forwarder {
  public:
   // Throws BadInput, from the loop, if the log can never take what it has.
-  Forwarder(ClusterView& view, LogId log, Backlog& backlog);
+  Forwarder(ClusterView& view, LogId log, Receiver& receiver, bool is_attended);
 
   Round acked() const { return acked_; }
   std::uint64_t conflicts() const { return conflicts_; }
   const std::string& notice() const { return notice_; }
+  // A standby first hears which station the feed has. Its packets wait in the kernel meanwhile.
+  bool may_take_packets() const { return !client_->stands_by() || mender_.has_compared_streams(); }
+  std::string note() const { return mender_.note(); }
   Warmth warmth() const;
   Rounds held() const;  // The first unbroken rounds that it has for the log.
 
@@ -45,6 +48,7 @@ class Forwarder {
   struct Gap {
     Rounds rounds;
     Time seen_at{};
+    bool is_asked_for = false;
   };
 
   Round first_awaited_gap() const;
@@ -56,12 +60,16 @@ class Forwarder {
   void send();
   void stand_by();
   void catch_up();
+  bool is_behind_log() const;
+  void show_life(Round log_end);
+  void add_to_flags(Round log_end);
   void consider_flagging(Rounds outage, Round log_end, bool log_is_still);
   void note_acked(Round end);
   std::optional<Rounds> next_outage() const { return backlog_.outage_after(std::max(client_->end(), conceded_)); }
 
   ClusterView& view_;
   LogId log_;
+  bool is_attended_;  // An attendant flags this antenna while it is silent.
   Backlog& backlog_;
   Round acked_;
   Position heard_end_;
@@ -74,9 +82,11 @@ class Forwarder {
   std::deque<Gap> gaps_;                // All that are not yet logged, however short,
   Round scanned_ = 0;                   // up to this round.
   Time waiting_since_ = kNever;         // For a standby.
+  Time stood_by_at_ = -kNever;
   Time store_was_silent_at_ = -kNever;
   EndFinder finder_;
   LogReader reader_;
+  Mender mender_;
   std::optional<FeedClient> client_;
   bool lacks_end_ = false;  // It has been refused or has stood by, and must find where to go on from.
   bool finding_ = false;
@@ -84,6 +94,8 @@ class Forwarder {
   Duration answered_after_{};
   Time grew_at_{};
   Round found_ = 0;
+  int flags_seen_ = 0;
+  Round showed_life_at_ = 0;
   Round conceded_ = 0;  // No other writer has samples for the outages below this.
   std::uint64_t conflicts_ = 0;
   std::string notice_;

@@ -11,6 +11,7 @@
 #include <map>
 
 #include "radio/packets/backlog.hpp"
+#include "radio/packets/rivals.hpp"
 
 namespace tidelock::radio {
 
@@ -35,11 +36,27 @@ class Sequencer {
   void expect(Position position, Time time) { expected_.push_back({position, time}); }
   // Position 0 was sampled then, by UTC. Packets that agree with that have not jumped, however late the others were.
   void set_origin(Time time) { utc_ = {0, time}; }
+  // Of the samples that it has taken.
+  std::optional<std::uint64_t> station() const {
+    return signature_ ? std::optional(signature_->station) : std::nullopt;
+  }
+  void keep_to(std::uint64_t station) {
+    station_ = station;
+    std::erase_if(candidates_, [&](const Candidate& each) { return each.signature.station != station; });
+  }
+  const std::set<Rival>& rivals() const { return rivals_.proved(); }  // Of its stream, as it has seen for itself.
+  bool follows(Rival rival) const {
+    return signature_ && (rival == rival_by_sender(*signature_) || rival == rival_by_destination(*signature_));
+  }
+  void bar(Rival rival);  // Another receiver has found that it is not the feed's.
+  const std::set<Rival>& barred() const { return barred_; }
   void add(Samples samples, Time arrival);
   // No packet that arrived before `now` is still to be added.
   void advance(Time now);
   // Nor will any other be. Waits for no late ones.
   void finish();
+  // How far the stream has got, even if that is before the first round that is wanted.
+  Position reached() const { return signature_ ? backlog_.end() : passed_; }
   bool done() const { return backlog_.end() >= options_.end; }
 
  private:
@@ -64,7 +81,8 @@ class Sequencer {
 
   void take_rate(const Signature& signature);
   void unwrap(Samples& samples, Time arrival) const;
-  void note_candidate(const Samples& samples, Time arrival);
+  void note_candidate(const Signature& signature, Time arrival);
+  void forget_a_mere_burst(const Samples& samples, Time arrival);
   bool is_ambiguous() const;
   bool is_stray(const Samples& samples) const;
   double reach(const Samples& samples) const;
@@ -73,12 +91,18 @@ class Sequencer {
   bool has_jumped(const Samples& samples, Time arrival);
   std::string why_early(const Samples& samples) const;
   void note_fix(const Samples& samples, Time arrival);
-  bool is_foreign(const Samples& samples) const { return signature_ && samples.signature != *signature_; }
+  bool is_foreign(const Samples& samples) const;
+  bool is_redirected(const Samples& samples) const {
+    return signature_ && samples.signature != *signature_ && are_kin(samples.signature, *signature_);
+  }
   double seconds_ahead(const Samples& samples, Time now) const;
   bool is_far(const Samples& samples) const;
   bool is_witnessed() const;
   bool release_or_drop_first(Time now);
   void release_first();
+  void release(const Samples& samples, Time arrival);
+  void doubt(const Samples& samples, Time arrival);
+  void settle_doubts(const Samples& believed, Time arrival);
   Queue::iterator drop(Queue::iterator stray, std::uint64_t Tally::*kind = &Tally::early,
                        std::string why = "it is far ahead of the stream");
   void drop_strays();
@@ -87,6 +111,7 @@ class Sequencer {
   Backlog& backlog_;
   Tally& tally_;
   Position first_;
+  Position passed_ = 0;
   Queue waiting_;
   std::size_t waiting_bytes_ = 0;
   std::optional<Fix> fix_;
@@ -96,10 +121,19 @@ class Sequencer {
   std::vector<Fix> expected_;
   std::optional<Fix> refused_;          // The latest packet whose stamp had jumped.
   std::optional<Signature> signature_;  // Of the first samples that were taken.
+  std::ptrdiff_t taken_ = 0;            // Packets that had it,
+  std::ptrdiff_t others_ = 0;           // and that have had another since the last of those.
+  bool has_had_company_ = false;        // Others came between them.
+  std::optional<std::uint64_t> station_;
+  Rivals rivals_;
+  std::set<Rival> barred_;
+  std::map<Position, Samples> doubted_;  // Refused for a jump, which may yet prove true.
+  std::size_t doubted_bytes_ = 0;
   std::vector<Candidate> candidates_;
   Time refused_since_{};
   Time now_{};
   Time latest_ = -kNever;  // Arrival, among the packets that were released.
+  Position newest_ = 0;    // Of the last to have come.
   Time swept_at_ = -kNever;
 };
 

@@ -66,6 +66,8 @@ struct Packets : testing::Test {
 
 TEST_F(Packets, LateOnesFindTheirPlaceAndRepeatsAreDropped) {
   for (const int number : {1, 3, 3, 0, 1, 2}) wait(10ms), send(number);
+  EXPECT_THAT(rounds(), ElementsAre(0, 1, 2));  // The true one may be yet to come.
+  wait(50ms);
   EXPECT_THAT(rounds(), ElementsAre(0, 1, 2, 3));
   EXPECT_EQ(tally(), (Tally{.taken = 4, .stale = 2}));
 }
@@ -203,6 +205,26 @@ TEST_F(Packets, AStreamIsLossyForAWhileAfterMoreThanOneInAHundredWereLost) {
   EXPECT_TRUE(receiver->backlog().is_lossy());
   stream(30'000, 40'000);
   EXPECT_FALSE(receiver->backlog().is_lossy());
+}
+
+TEST_F(Packets, GapsAreMendedFromAnotherReceiverByteByByteUnlessItHearsAnotherStream) {
+  stream(0, 10), stream(13, 1000);
+  ASSERT_THAT(flagged(), ElementsAre(10, 11, 12));
+  const auto frames = [](int offset) {
+    return Buffer::build(4 * kBytes, [&](std::span<std::byte> bytes) {
+      for (std::size_t i = 0; i < bytes.size(); ++i) bytes[i] = static_cast<std::byte>(offset + i / kBytes);
+    });
+  };
+  Backlog& backlog = receiver->backlog();
+  backlog.mend(10, frames(50), {});
+  EXPECT_THAT(flagged(), ElementsAre(10, 11, 12));
+  RoundSet lacking;
+  lacking.add({kBytes, kBytes + 8});
+  backlog.forget_before(first = 11);
+  backlog.mend(10, frames(10), lacking);
+  EXPECT_THAT(flagged(), ElementsAre(11));
+  EXPECT_EQ(backlog.lacking({11, 1000}).to_string(), "0 to 7");
+  EXPECT_EQ(backlog.flagged({11, 1000}).to_string(), "11");
 }
 
 TEST_F(Packets, OfTwoStationsThatAreBothSendingAlreadyNeitherIsChosenByChance) {

@@ -21,7 +21,7 @@ struct AgentConfig {
   std::uint64_t core_set = 0;  // See Machine.
   Bandwidth bandwidth;
   HostId host = 0;
-  bool store_may_be_a_copy = true;  // Only the simulator, which has one etcd, knows better.
+  std::function<bool()> holds_trims;  // While this says so, it trims nothing as coordinator.
 };
 
 class Agent {
@@ -59,6 +59,7 @@ class Agent {
   RunRouter log_lane_;
   RunRouter checkpoint_lane_;
   RunId scrubbed_last_ = 0;
+  bool has_caught_up_ = false;
   std::optional<PlanFileName> offered_;
   Time offer_again_at_{};
   std::uint64_t scrub_turns_ = 0;

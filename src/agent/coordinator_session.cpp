@@ -2,11 +2,13 @@
 
 #include <spdlog/spdlog.h>
 
+#include "cluster/grace.hpp"
 #include "cluster/patch.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {
 namespace {
+constexpr Duration kStoreStall = 1s;
 constexpr Duration kPulsePatience = 350ms;
 constexpr Duration kPulsePatienceIfGone = 70ms;  // One that runs nodes has a quicker pulse.
 constexpr Duration kUnaskedPatience = 1500ms;
@@ -19,13 +21,12 @@ constexpr int kLongestRestPeriods = 12;              // Less than a new coordina
 }  // namespace
 
 CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower,
-                                       const Machine& self, bool store_may_be_a_copy)
+                                       const Machine& self)
     : loop_(loop),
       network_(network),
       store_(store),
       follower_(follower),
       self_(self),
-      is_store_live_(!store_may_be_a_copy),
       ticked_at_(loop.now()),
       heard_at_(loop.now()),
       ticker_(loop, 25ms, [this] { tick(); }) {
@@ -70,13 +71,13 @@ void CoordinatorSession::tick() {
   // If this process stood still, the silence was its own.
   if (const Duration gap = now - std::exchange(ticked_at_, now); gap > 4 * period)
     heard_at_ = std::min(now, heard_at_ + gap);
-  if (followed_ != 0 && (!connection_ || now - std::max(heard_at_, dialled_at_) > kRedial)) {
+  if (followed_ != 0 && (!connection_ || now - std::max(heard_at_, dialled_at_) > kRedial + grace())) {
     poll_at_ = std::min(poll_at_, now + 2 * period);
     connect();
   }
   report(false);
-  const bool in_touch =
-      followed_ != 0 && coordinator_has_store_ && now - heard_at_ < (patience() < kPulsePatience ? 1 : 4) * period;
+  const bool in_touch = followed_ != 0 && coordinator_has_store_ &&
+                        now - heard_at_ < (patience() < kPulsePatience ? period : 4 * period + grace() / 4);
   if (in_touch) pulse_.reset();
   if (!in_touch && !polling_ && now >= std::max(poll_at_, rest_until_) && followed_ != self_.incarnation) poll_map();
 }
@@ -90,8 +91,10 @@ void CoordinatorSession::report_now() {
 }
 
 void CoordinatorSession::report(bool urgent) {
+  if (loop_.now() < reports_rest_until_) return;
   std::optional<Report> report = is_store_live_ ? make_report() : std::nullopt;
   if (!report) return;
+  reports_rest_until_ = loop_.now() + rest_for_logs(follower_.map());
   const MachineId coordinator = follower_.map().find_machine(follower_.map().coordinator.name);
   trunk_.reset();
   for (const auto& [run, share] : report->runs) {
@@ -102,9 +105,11 @@ void CoordinatorSession::report(bool urgent) {
   if (!connection_ || connection_->queued_bytes() > kMostQueuedBytes) return;
   report->urgent = urgent;
   if (clock_lead_) report->echo_ms = static_cast<std::uint32_t>((loop_.now() + *clock_lead_) / 1ms);
-  report->hears_coordinator = loop_.now() - heard_at_ < 4 * follower_.map().report_period();
+  // A new coordinator counts as heard at once, so that it is given time. But only a directive shows its clock.
+  report->hears_coordinator = clock_lead_ && loop_.now() - heard_at_ < 4 * follower_.map().report_period() + grace();
   report->stall_ms = static_cast<std::uint32_t>(1000 * stall_s_.at(loop_.now()));
-  if (loop_.now() - heard_at_ > kRedial) report->unreachable.push_back(followed_);  // Reports may get through one way.
+  if (loop_.now() - heard_at_ > kRedial + grace())
+    report->unreachable.push_back(followed_);  // Reports may get through one way.
   send(*connection_, *report);
 }
 
@@ -134,6 +139,8 @@ void CoordinatorSession::send_offer(const PlanOffer& offer) {
   if (connection_ && connection_->queued_bytes() <= kMiB) send(*connection_, offer);
 }
 
+Duration CoordinatorSession::grace() const { return grace_for_logs(follower_.map()); }
+
 // Machines take turns to step in, so that they do not all write to etcd at once.
 Duration CoordinatorSession::turn() const {
   const ClusterMap& map = follower_.map();
@@ -151,11 +158,18 @@ Duration CoordinatorSession::rest_after(Duration poll) const {
   return std::min(4 * poll, kLongestRestPeriods * follower_.map().report_period());
 }
 
+// Without etcd nobody can take over, and a client that does reach an etcd has a copy of it.
+bool CoordinatorSession::is_orphaned() const {
+  const Time now = loop_.now();
+  return now - std::max(heard_at_, store_stalled_at_) > 2s && !(polling_ && now - polled_at_ > kStoreStall);
+}
+
 void CoordinatorSession::poll_map() {
   polling_ = true;
   polled_at_ = loop_.now();
   follower_.refresh(life_.guard([this, known = follower_.map().history.now()](bool answered) {
     polling_ = false;
+    if (!answered || loop_.now() - polled_at_ > kStoreStall) store_stalled_at_ = loop_.now();
     rest_until_ = loop_.now() + rest_after(loop_.now() - polled_at_);
     poll_at_ = loop_.now() + (follower_.map().machines.size() <= kFewMachines ? 0ms
                               : turn() < 3 * kTurnLength                      ? 25ms
@@ -174,7 +188,8 @@ void CoordinatorSession::poll_map() {
 // death.
 Duration CoordinatorSession::patience() const {
   if (trunk_ && hung_up_) return kPulsePatienceIfGone;
-  return trunk_ && trunk_->silent ? std::min(tolerance_, kPulsePatience) : kPulsePatience;
+  const Duration most = kPulsePatience + (hung_up_ ? 0ms : grace());
+  return trunk_ && trunk_->silent ? std::min(tolerance_, most) : most;
 }
 
 void CoordinatorSession::poll_pulse() {

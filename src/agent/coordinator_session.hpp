@@ -12,14 +12,15 @@ namespace tidelock {
 
 class CoordinatorSession {
  public:
-  CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower, const Machine& self,
-                     bool store_may_be_a_copy);
+  CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower, const Machine& self);
 
   void report_now();
   void send_offer(const PlanOffer& offer);
   void on_new_map();
   // The coordinator that this agent has tried to replace because of its silence.
   Incarnation deposed() const { return deposed_; }
+  // Its coordinator has been silent for longer than a failover takes, though etcd has answered meanwhile.
+  bool is_orphaned() const;
 
   std::function<std::optional<Report>()> make_report;  // Nothing, to be taken for down.
   std::function<void(const Directive&)> on_directive;
@@ -30,6 +31,7 @@ class CoordinatorSession {
   void report(bool urgent);
   void receive(const Message& message);
   void update_map(const MapUpdate& update, const Buffer& patch);
+  Duration grace() const;
   Duration turn() const;
   Duration rest_after(Duration poll) const;
   void poll_map();
@@ -49,7 +51,7 @@ class CoordinatorSession {
   std::uint64_t term_ = 0;
   Incarnation deposed_ = 0;
   // It has seen its etcd written to. Until then that may be a copy, which names the original's coordinator.
-  bool is_store_live_;
+  bool is_store_live_ = false;
   bool report_due_ = false;
   bool polling_ = false;
   bool coordinator_has_store_ = true;
@@ -62,8 +64,10 @@ class CoordinatorSession {
   Time dialled_at_{};
   Time heard_at_;
   Time polled_at_{};
+  Time store_stalled_at_ = -kNever;
   Time poll_at_{};
   Time rest_until_{};
+  Time reports_rest_until_ = -kNever;
   std::optional<std::pair<Revision, Time>> pulse_;  // The last seen, and since when.
   Ticker ticker_;
   std::optional<Duration> clock_lead_;  // Of the coordinator's over this machine's, less a directive's time on its way.

@@ -13,7 +13,7 @@ constexpr Duration kLongestFreeze = 6s;  // As for a node.
 constexpr Duration kWarmUp = 2s;         // Also how long the coordinator is given to turn to a standby.
 constexpr Duration kStarvation = 500ms;  // Of a head, after which a standby that has the next rounds takes over.
 constexpr Duration kLately = 3s;
-constexpr Duration kLongestLinger = 5s;  // For a standby to start with the new command.
+constexpr Duration kLongestLinger = 30s;  // For a standby to get warm with the new command.
 
 // Says whether the command has that placeholder.
 bool fill_in(std::string& command, std::string_view placeholder, const std::string& value) {
@@ -23,8 +23,10 @@ bool fill_in(std::string& command, std::string_view placeholder, const std::stri
   return found;
 }
 
-// How far `feed` has got, if it has just moved on. It holds nothing, and uses those words for this.
-Round fed_up_to(const SourceProcess& process) { return process.warmth() == Warmth::unable ? process.held().end : 0; }
+// How far it has got, if it has just moved on. `feed` holds nothing, and uses those words for this.
+Round fed_up_to(const SourceProcess& process) {
+  return std::max(process.is_at(), process.warmth() == Warmth::unable ? process.held().end : 0);
+}
 
 }  // namespace
 
@@ -56,12 +58,41 @@ void Sources::follow(const Graph& graph) {
   look();
 }
 
-// If the head's receiver and its standby were started again together, nobody would have the samples between.
+// If the head's receiver and its standby were started again together, nobody would have the samples between. The
+// coordinator says when each can go. Without its word, the standby goes in time to be warm before the head does.
 bool Sources::may_linger(const Job& job, const State& state) const {
   const LogId feed = job.feeds.front();
   return plan_.state == RunState::running && !plan_.options.synthetic && plan_.options.sources.contains(feed) &&
-         is_head(feed) && plan_.standbys.contains(feed) && state.process && state.process->warmth() >= Warmth::cold &&
-         access_.loop.now() - *state.outdated_at < kLongestLinger;
+         (is_head(feed) || plan_.stands_by(access_.self, feed)) && plan_.standbys.contains(feed) && state.process &&
+         (state.process->warmth() >= Warmth::cold || is_mute(job, state)) &&
+         access_.loop.now() - *state.outdated_at < (is_head(feed) ? kLongestLinger : kLongestLinger / 2);
+}
+
+// A receiver that says nothing of its warmth. At the head it must have shown that it is one, by supplying the feed.
+bool Sources::is_mute(const Job& job, const State& state) const {
+  return state.process && state.process->warmth() == Warmth::unsaid && !state.prints &&
+         (!is_head(job.feeds.front()) || state.supply.last_at > state.started_at);
+}
+
+// The successor of a mute receiver will not say that it is cold, so it is held back as after a failure, and the head
+// goes to the standby.
+void Sources::make_way_for_standby(const Job& job, const State& state) {
+  const LogId feed = job.feeds.front();
+  if (!state.process || !is_head(feed) || !plan_.standbys.contains(feed)) return;
+  for (auto& [next, successor] : jobs_) {
+    if (next.feeds != job.feeds || successor.outdated_at || successor.process) continue;
+    successor.follows_a_receiver = state.process->warmth() >= Warmth::cold;
+    if (!is_mute(job, state)) continue;
+    successor.failure = "was ended for a change of its command";
+    successor.restart_at = access_.loop.now() + kWarmUp;
+  }
+}
+
+void Sources::restart_outdated(LogId feed) {
+  for (auto& [job, state] : jobs_) {
+    if (state.outdated_at && job.feeds.front() == feed) state.outdated_at = access_.loop.now() - kLongestLinger;
+  }
+  drop_outdated();
 }
 
 bool Sources::awaits_predecessor(const Job& job) const {
@@ -74,6 +105,7 @@ void Sources::drop_outdated() {
   std::erase_if(jobs_, [&](const auto& entry) {
     if (!entry.second.outdated_at || may_linger(entry.first, entry.second)) return false;
     if (entry.second.token == 0) return true;  // It never ran, and its predecessor may still.
+    make_way_for_standby(entry.first, entry.second);
     for (const LogId feed : entry.first.feeds) logs_.admit_source(feed, 0);
     return true;
   });
@@ -130,6 +162,7 @@ void Sources::start(const Job& job, State& state) {
   state.started_at = state.heard_at = access_.loop.now();
   state.has_stood_by = !is_head(feed);
   state.frozen_looks = 0;
+  state.fed = 0;
   fill_in(order.command, "{node}", order.feeds.front());
   fill_in(order.command, "{run}", plan_.name);
   // One that is not told where to begin can only begin at round 0.
@@ -150,12 +183,13 @@ void Sources::watch(const Job& job, State& state) {
   const Head* head = logs_.head(feed);
   const Duration age = access_.loop.now() - state.started_at;
   if (age > kLongestPause) state.pause = 0s;
+  if (const Round fed = fed_up_to(*state.process); fed > 0) state.fed = fed;
   const bool works = is_head(feed) ? head != nullptr && head->committed() > state.first : age > kWarmUp;
   if (age > kLongestPause || (works && !state.process->ending())) state.failure.clear();
 
   // What a standby prints, or a source that has been one, does not follow on from the log. So it starts again.
   state.prints |= state.has_printed || (state.pump && state.pump->has_taken_any());
-  if (!is_head(feed)) state.pump.reset();
+  if (!is_head(feed) || state.outdated_at) state.pump.reset();
   state.has_stood_by |= !is_head(feed);
   const Warmth warmth = state.process->warmth();
   if (warmth < Warmth::deaf || warmth == Warmth::warm) state.heard_at = access_.loop.now();
@@ -198,8 +232,7 @@ void Sources::watch_supply(LogId feed, Supply& supply) {
 
 void Sources::note_failure(const Job& job, State& state, std::string failure) {
   if (!failure.empty()) spdlog::warn("the source of {} {}", plan_.logs[job.feeds.front()].title(), failure);
-  if (const Round fed = state.process ? fed_up_to(*state.process) : 0; fed > 0)
-    state.fell_short_at = fed > state.first ? 0 : fed + 1;
+  if (const Round fed = std::exchange(state.fed, 0); fed > 0) state.fell_short_at = fed > state.first ? 0 : fed + 1;
   if (state.pump && state.pump->has_taken_any())
     state.fell_short_at = state.pump->has_added_any() ? 0 : state.pump->next() + 1;
   state.pump.reset();
@@ -231,6 +264,7 @@ std::vector<SourceReport> Sources::report() const {
     if (!state.process && awaits_predecessor(job)) continue;
     for (const LogId feed : job.feeds) {
       SourceReport& report = reports.emplace_back(SourceReport{.feed = feed, .failure = state.failure});
+      report.is_outdated = state.outdated_at.has_value();
       report.committed = state.supply.committed;
       report.is_supplied = now - state.supply.last_at < kLately;
       report.is_starved = state.supply.is_starved;
@@ -240,12 +274,18 @@ std::vector<SourceReport> Sources::report() const {
       if (!state.prints) report.warmth = state.process->warmth();
       const bool has_begun = report.warmth != Warmth::unsaid || now - state.started_at > kWarmUp;
       report.is_steady = has_begun && state.failure.empty() && state.frozen_looks == 0;
+      // Its standby will go on the word of this, and a receiver that has just been stopped still looks warm.
+      if (state.outdated_at && is_head(feed))
+        report.is_steady &= state.supply.last_at > *state.outdated_at + kStarvation;
       report.stays_deaf = now - state.heard_at > kLongestPause;
       // A recording that is too short is played again and again, and must not pass for a live antenna.
       const bool moves_on = fed_up_to(*state.process) > 0 || (state.pump && state.pump->is_catching_up());
-      const Round reached = state.prints && state.pump ? state.pump->next() : fed_up_to(*state.process);
+      const bool is_printing = state.prints && state.pump && state.process->is_at() == 0;
+      const Round reached = is_printing ? state.pump->next() : fed_up_to(*state.process);
       report.is_catching_up = moves_on && reached >= state.fell_short_at;
       if (report.warmth != Warmth::unable) report.held = state.process->held();
+      if (is_head(feed)) report.note = state.process->note();
+      report.follows_a_receiver = state.follows_a_receiver && now - state.started_at < kWarmUp;
       report.complaint = complaint(job, state, feed);
     }
   }

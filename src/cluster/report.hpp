@@ -67,12 +67,39 @@ struct SourceReport {
   // These four are of a head.
   bool is_catching_up = false;  // It is printing rounds that the log has, and may have later ones.
   Round committed = 0;
-  bool is_supplied = false;  // Samples have been committed in the last few seconds.
-  bool is_starved = false;   // It has been sent none for a moment.
-  std::string failure;       // How the last one ended, until its successor is seen to work.
-  std::string complaint;     // What it last said, if that may be why it supplies nothing.
+  bool is_supplied = false;         // Samples have been committed in the last few seconds.
+  bool is_starved = false;          // It has been sent none for a moment.
+  std::string failure;              // How the last one ended, until its successor is seen to work.
+  std::string complaint;            // What it last said, if that may be why it supplies nothing.
+  bool is_outdated = false;         // Its command has been changed, and it goes on until another can stand in.
+  std::string note;                 // Of a head's, for its successors.
+  bool follows_a_receiver = false;  // Which was ended at the head for a change of its command.
   TL_FIELDS(feed, pid, warmth, is_steady, stays_deaf, held, is_catching_up, committed, is_supplied, is_starved, failure,
-            complaint)
+            complaint, is_outdated, note, follows_a_receiver)
+};
+
+// How far status has shown a log to go.
+struct ShownEnd {
+  Epoch epoch = 0;  // In which it got there.
+  Round round = 0;
+  Round flagged = 0;
+  TL_FIELDS(epoch, round, flagged)
+  bool operator==(const ShownEnd&) const = default;
+
+  void follow(const ShownEnd& next) {
+    if (next.epoch != epoch) *this = next;
+    round = std::max(round, next.round);
+    flagged = std::max(flagged, next.flagged);
+  }
+};
+
+// For a machine to keep on its disk, with all that it has been given before; see coordinator/count_keepers.hpp.
+struct ShownCounts {
+  std::uint64_t serial = 0;
+  Peaks peaks;
+  std::vector<std::uint32_t> processes;  // By node.
+  std::map<LogId, ShownEnd> ends;
+  TL_FIELDS(serial, peaks, processes, ends)
 };
 
 // A machine's share of one run, once it has looked at what its disk holds of it.
@@ -104,9 +131,11 @@ struct RunReport {
   std::map<NodeId, Round> audited;        // The plan has all that there is to find before these rounds,
   Compared compared;                      // and in this.
   std::vector<SourceReport> sources;
+  std::uint64_t counts_kept = 0;         // The serial of the last ShownCounts that its disk has.
+  std::map<LogId, ShownEnd> shown_ends;  // From those, of epochs whose ends are in doubt.
   TL_FIELDS(is_behind, started, broken, shortage, failure, submission, nodes, links, former_processes, spoiled,
             holdings, checkpoints, missed_cuts, fetched, schedule, loading, in_use, scrubbed, stretches, difference,
-            audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources)
+            audited, compared, trunks, members, commit_wait_ms, ready_nodes, sources, counts_kept, shown_ends)
 
   const SourceReport* source(LogId feed) const {
     const auto found = std::ranges::find(sources, feed, &SourceReport::feed);
@@ -147,7 +176,8 @@ struct Report {
   std::map<RunId, Sequence> saved;      // By open run: the version of the plan that its disk has.
   std::vector<PlanFileName> uncovered;  // The first few plans on its disk that the map has nothing to cover.
   Sequence newest_seen = 0;             // Among all of those, and the maps that it has served under.
-  bool outlived_etcd = false;           // This process was in service when etcd lost its data, so its disk is not old.
+  bool has_caught_up = false;           // It has been told so, in a directive.
+  bool outlived_etcd = false;           // This process had caught up before etcd lost its data, so its disk is not old.
   std::map<RunId, std::vector<OutputEnd>> output_ends;  // While versions of the run may have to be compared.
   RunId also_holds = 0;              // Each run on its disk in turn, in case it was deleted while this was away.
   RunId also_began = 0;              // Likewise, of those whose graph reached the disk and whose plan did not.
@@ -155,7 +185,7 @@ struct Report {
   std::vector<RunId> lacking_files;  // Closed runs of which it has lost some since they were last open.
   TL_FIELDS(machine, pid, position, urgent, hears_coordinator, free_bytes, disk_full, disk_wait_ms, stall_ms,
             unreachable, page, unix_ns, runs, saved, uncovered, output_ends, newest_seen, also_holds, also_began,
-            cluster, lacking_files, outlived_etcd, echo_ms)
+            cluster, lacking_files, has_caught_up, outlived_etcd, echo_ms)
   void check() const { well_formed(unix_ns >= 0 && unix_ns <= kLatestUnixTime.count(), "an absurd time"); }
 
   Duration disk_wait() const { return disk_wait_ms * 1ms; }
@@ -239,8 +269,10 @@ struct RunDirective {
   std::vector<CopyName> read_backs;           // Another machine's release waits for these.
   std::vector<CopyName> pressing_repairs;     // Some of their rounds have only one copy within reach.
   std::map<LogId, Round> feed_limits;         // For their heads; see coordinator/feed_limits.hpp.
+  std::optional<ShownCounts> keep;
+  std::vector<LogId> restarts;  // Its outdated sources of these feeds can be spared now.
   TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves, feed_lags_ns, read_backs,
-            pressing_repairs, feed_limits)
+            pressing_repairs, feed_limits, keep, restarts)
   void check() const {
     well_formed(is_sane_time(schedule_age_ns.value_or(0)), "an absurd schedule");
     well_formed(std::ranges::all_of(feed_lags_ns, is_sane_time), "an absurd lag");
@@ -256,7 +288,8 @@ struct Directive {
   std::optional<PlanFileName> wanted;       // Send this, as a PlanOffer.
   std::uint32_t tolerance_ms = UINT32_MAX;  // How late it lets a machine be that its peers miss, and so may be itself.
   std::uint32_t sent_ms = 0;                // On the coordinator's clock. It wraps round.
-  TL_FIELDS(position, has_store, runs, wanted, tolerance_ms, sent_ms)
+  bool has_caught_up = false;  // Its disk has the latest plan of every run that rests on it, however old it was.
+  TL_FIELDS(position, has_store, runs, wanted, tolerance_ms, sent_ms, has_caught_up)
 };
 
 }  // namespace tidelock

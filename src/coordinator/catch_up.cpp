@@ -1,5 +1,7 @@
 #include "coordinator/catch_up.hpp"
 
+#include <bit>
+
 namespace tidelock {
 namespace {
 
@@ -47,6 +49,14 @@ Round ceiling_from_schedule(const Plan& plan, const ClusterRecord& cluster, cons
   return static_cast<Round>(std::min(due + 1, static_cast<double>(kForever)));
 }
 
+// Behind a barrier no node gets more than one round beyond the slowest. The tail must have had no other pacing.
+Round ceiling_from_barrier(const Plan& plan, const Abandoned& tail, const std::vector<Round>& from_input) {
+  if (plan.options.clock.pacing != Pacing::barrier || plan.ended() || tail.opened_in < plan.submitted_in.sequence ||
+      tail.opened_in <= plan.fenced_at)
+    return kForever;
+  return std::min(std::ranges::min(from_input) + 1, kForever);
+}
+
 // An output of an epoch that two histories share may, further on, have been computed from the other's input.
 bool has_met_other_input(const Plan& plan) {
   return std::ranges::any_of(plan.logs, [](const LogLayout& log) {
@@ -71,6 +81,36 @@ void extend(LogLayout& log, Segment found) {
 
 void note_given_up(LogLayout& log, Epoch epoch, Round end) {
   log.epoch_ends.try_emplace(epoch, EpochEnd{end, true, false, true});
+}
+
+void note_word_of_disks(LogLayout& log, Epoch epoch, Code code, const EpochEnd& end) {
+  if (end.heard == 0) return;
+  const auto [entry, is_new] = log.epoch_ends.try_emplace(epoch);
+  EpochEnd& noted = entry->second;
+  // Only a member that is heard for the first time can move it. The bits are kept until all have been.
+  if (!is_new && (noted.heard == 0 || (end.heard & ~noted.heard) == 0)) return;
+  noted.round = noted.heard_end = std::max(noted.round, end.heard_end);
+  noted.heard |= end.heard;
+  if (std::popcount(noted.heard) == code.n) noted = {noted.round};
+}
+
+EpochEnd word_of_disks(const Plan& plan, const RunReports& reports, LogId log, Epoch epoch, const Ensemble& ensemble) {
+  const Tail& tail = plan.logs[log].tail;
+  const Segment* segment = plan.logs[log].find_segment(epoch);
+  const bool is_tail = tail.epoch == epoch;
+  EpochEnd end{segment != nullptr ? segment->rounds.end : is_tail ? tail.first : 0};
+  end.heard_end = is_tail ? std::max({end.round, tail.copy.end, tail.spared_end, tail.seen_end}) : end.round;
+  for (std::size_t i = 0; i < ensemble.members.size(); ++i) {
+    const Member& then = ensemble.members[i];
+    const RoundSet* copy = reports.copy_on(ensemble.holder(i), log, epoch);
+    if (copy == nullptr) continue;
+    const Holding& holding = *reports.holding(then.machine, log);
+    end.heard_end = std::max({end.heard_end, copy->end(), is_tail ? holding.files_end : 0});
+    const Member now = plan.member(then.machine);
+    const Incarnation writer = is_tail && i < tail.writers.size() ? tail.writers[i] : then.incarnation;
+    if (then.disk != 0 && now.incarnation != writer && (holding.fenced || !is_tail)) end.heard |= 1U << i;
+  }
+  return end;
 }
 
 void take_back_given_up(Plan& plan, const RunReports& reports, const Progress& progress, LogId log) {
@@ -109,6 +149,17 @@ bool is_fed(const Graph& graph, LogId log) {
   return resting_rounds(graph, stops)[graph.log(log).node] != kForever;
 }
 
+Round own_end(const Plan& plan, LogId log, const EpochCopy& copy) {
+  const Segment* segment = plan.logs[log].find_segment(copy.epoch);
+  const Round agreed = segment != nullptr ? segment->rounds.end : plan.logs[log].has_epoch(copy.epoch) ? kForever : 0;
+  if (copy.rounds.end() <= agreed) return copy.rounds.end();
+  const auto has_overruled = [](const LogLayout& each) {
+    return std::ranges::any_of(each.epoch_ends,
+                               [](const auto& end) { return end.second.is_foreign && !end.second.is_provisional; });
+  };
+  return plan.forked_from != 0 || std::ranges::any_of(plan.logs, has_overruled) ? agreed : copy.rounds.end();
+}
+
 void recall_saved(const Plan& plan, const RunReports& reports, Progress& progress) {
   for (LogId log = 0; log < plan.logs.size(); ++log) {
     if (plan.fenced_at == 0 || !plan.logs[log].catching_up()) continue;
@@ -118,7 +169,7 @@ void recall_saved(const Plan& plan, const RunReports& reports, Progress& progres
       if (reports.holding(id, log) == nullptr) continue;
       for (const EpochCopy& copy : reports.holding(id, log)->copies) {
         if (number_of(copy.epoch) >= plan.least_epoch_number || copy.shard != kWhole) continue;
-        const Round on_two = std::min(furthest[copy.epoch], copy.rounds.end());
+        const Round on_two = std::min(furthest[copy.epoch], own_end(plan, log, copy));
         mark.most_before = std::max(mark.most_before, std::min(on_two, plan.logs[log].least_sure_end()));
         furthest[copy.epoch] = std::max(furthest[copy.epoch], copy.rounds.end());
       }
@@ -141,11 +192,15 @@ void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, 
     std::vector<Abandoned>& abandoned = plan.logs[log].abandoned;
     for (Abandoned& tail : abandoned) {
       if (all_heard && tail.was_idle) tail.ceiling = 0;
-      tail.ceiling = std::min({tail.ceiling, from_orders, from_input[graph.log(log).node]});
+      tail.ceiling = std::min(
+          {tail.ceiling, from_orders, from_input[graph.log(log).node], ceiling_from_barrier(plan, tail, from_input)});
       if (!tail.was_hidden || no_epoch_is_hidden)
         tail.ceiling = std::min(tail.ceiling, ceiling_from_members(plan, reports, log, tail));
-      if (!is_fed(graph, log))
+      if (!is_fed(graph, log)) {
         tail.ceiling = std::min(tail.ceiling, ceiling_from_schedule(plan, reports.cluster(), tail, schedule_age));
+        const EpochEnd word = word_of_disks(plan, reports, log, tail.epoch, tail.ensemble);
+        note_word_of_disks(plan.logs[log], tail.epoch, tail.ensemble.code, word);
+      }
       tail.ceiling = std::max(tail.ceiling, progress.logs[log].most());  // Status has shown that much.
     }
     std::erase_if(abandoned, [&](const Abandoned& tail) { return tail.ceiling <= progress.committed(log); });

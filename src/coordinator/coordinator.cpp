@@ -1,6 +1,8 @@
 #include "coordinator/coordinator.hpp"
 
 #include <spdlog/spdlog.h>
+#include "cluster/grace.hpp"
+#include "cluster/pulse.hpp"
 #include "coordinator/describe.hpp"
 #include "coordinator/pins.hpp"
 #include "core/wire.hpp"
@@ -15,7 +17,7 @@ constexpr Duration kLenderLinger = 5s;  // How long a run stays open after a re-
 }  // namespace
 
 Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
-                         Incarnation presumed_dead)
+                         Incarnation presumed_dead, std::function<bool()> holds_trims)
     : loop_(loop),
       network_(network),
       store_(store),
@@ -27,6 +29,7 @@ Coordinator::Coordinator(Loop& loop, Network& network, Store& store, MapHolder& 
       expected_(map().history.now()),
       store_heard_at_(loop.now()),
       began_at_(loop.now()),
+      holds_trims_(std::move(holds_trims)),
       steps_(loop, 25ms, [this] { step(); }),
       pulses_(loop, kPulsePeriod, [this] { pulse(); }) {
   spdlog::info("this machine now coordinates the cluster");
@@ -57,7 +60,7 @@ void Coordinator::receive(Session& session, const Message& message) {
   if (!request.only_reads() && !session.connection->may_write()) return send(*session.connection, Answer{kReadOnlyKey});
   // With no run, it asks for a pulse, which a coordinator that is alone does not give by itself.
   if (request.verb == Verb::plan && request.run == 0 && has_recorded_roll_ && session.connection->may_write())
-    store_.put(kPulseKey, Buffer(std::string("+")), kAnyRevision, [](PutResult, Revision) {});
+    write_pulse([] {});
   if (request.verb == Verb::plan) return send(*session.connection, plan_for(request));
   session.request.emplace(loop_, state_, request).on_news = [this] { step_soon(); };
   if (request.verb != Verb::status) step_soon();  // For that, the next step is soon enough, and serves all who ask.
@@ -65,8 +68,14 @@ void Coordinator::receive(Session& session, const Message& message) {
 
 Answer Coordinator::plan_for(const Request& request) const {
   const Plan* plan = map().find(request.run);
-  if (plan == nullptr || map().phase != Phase::normal || plan->version.sequence <= request.known) return {};
-  return {.cluster = encode(static_cast<const ClusterRecord&>(map())), .plan = encode(*plan)};
+  Answer answer{.pulse = pulse_to_name()};
+  for (const Machine& machine : map().machines) {
+    if (!has_heard(machine)) answer.unheard.push_back(machine.incarnation);
+  }
+  if (plan == nullptr || map().phase != Phase::normal || plan->version.sequence <= request.known) return answer;
+  answer.cluster = encode(static_cast<const ClusterRecord&>(map()));
+  answer.plan = encode(*plan);
+  return answer;
 }
 
 void Coordinator::hear(Session& session, Report report) {
@@ -135,11 +144,12 @@ void Coordinator::step_soon() {
 void Coordinator::step() {
   if (map().coordinator.incarnation != self_) return;
   steps_.set_period(map().report_period());
+  if (loop_.now() < rests_until_) return;
   Proposal next{map()};
   steer_runs(next, state_.detector.update(next));
   if (state_.index.ready()) state_.recovery.steer(map(), next, state_.runs);
-  direct_agents(next);
   serve_clients(next);
+  direct_agents(next);
   if (state_.index.ready() && map().phase != Phase::suspended && next.phase == map().phase) {
     state_.working_set.update(map(), next, [&](const Plan& plan) {
       return examine(plan, map(), RunReports(state_.detector, map(), plan.run), state_.find(plan.run));
@@ -150,19 +160,25 @@ void Coordinator::step() {
   const bool has_news = static_cast<const ClusterMap&>(next) != map();
   has_recorded_roll_ |= !has_news && !state_.detector.calling_roll();
   if (has_news && !proposing_) propose(std::move(next));
+  rests_until_ = loop_.now() + rest_for_logs(map());
 }
 
 void Coordinator::steer_runs(Proposal& next, const std::vector<MachineId>& lost) {
+  if (holds_trims_ && !holds_trims_()) holds_trims_ = nullptr;
   for (auto& [id, plan] : next.runs) {
     const auto runs_nodes = [&plan = plan](MachineId machine) {
       return std::ranges::count(plan.placement, machine) > 0;
     };
     plan.halted |= plan.computes() && std::ranges::any_of(lost, runs_nodes);
   }
+  RoomClaims claims;
+  for (const auto& [id, run] : state_.runs) add_claims(claims, run.claims());
   for (auto& [id, run] : state_.runs) {
     const Plan& plan = map().runs.at(id);
+    Ties ties = state_.ties_of(plan, next);
+    ties.may_trim = !holds_trims_;
     run.steer(plan, next.runs.at(id), graphs_.find(id), RunReports(state_.detector, next, id),
-              state_.detector.calling_roll(), state_.ties_of(plan, next));
+              state_.detector.calling_roll(), ties, claims);
     for (const std::string& name : run.lapsed_pins(plan)) next.runs.at(id).pins.erase(name);
     const RunSteering* steering = run.steering();
     if (steering == nullptr) continue;
@@ -192,25 +208,34 @@ void Coordinator::pace_reruns() {
 
 // `seen` is the map with this step's changes, which etcd does not have yet.
 void Coordinator::direct_agents(const ClusterMap& seen) {
+  std::set<Incarnation> keepers;  // A status may be waiting for them.
+  for (auto& [run, open] : state_.runs) {
+    for (const MachineId id : open.keepers().with_orders()) keepers.insert(seen.machines.at(id).incarnation);
+  }
+  const std::set<MachineId> caught_up = state_.recovery.caught_up(map());
   for (auto& [id, session] : sessions_) {
-    if (!std::exchange(session.owed_directive, false) || !session.machine) continue;
+    if (!session.machine) continue;
+    const bool is_awaited = keepers.contains(session.machine->incarnation) && session.connection->queued_bytes() == 0;
+    if (!std::exchange(session.owed_directive, false) && !is_awaited) continue;
     const MachineId machine = seen.find_machine(session.machine->name);
     Directive directive{map().history.now(),
                         has_store(),
                         {},
                         state_.recovery.wanted_from(machine),
                         static_cast<std::uint32_t>(state_.detector.tolerance() / 1ms),
-                        static_cast<std::uint32_t>(loop_.now() / 1ms)};
-    for (const auto& [run, open] : state_.runs) {
+                        static_cast<std::uint32_t>(loop_.now() / 1ms),
+                        caught_up.contains(machine)};
+    for (auto& [run, open] : state_.runs) {
       const Plan& plan = map().runs.at(run);
       directive.runs[run] =
           open.directive_for(machine, plan, RunReports(state_.detector, map(), run), state_.ties_of(plan, map()));
+      directive.runs[run].keep = open.keepers().take_order_for(machine);
     }
     send(*session.connection, directive);
   }
 }
 
-bool Coordinator::has_store() const { return loop_.now() - store_heard_at_ < kStorePatience; }
+bool Coordinator::has_store() const { return loop_.now() - store_heard_at_ < kStorePatience + grace_for_logs(map()); }
 
 // The counts that are inherited can be old, if etcd was away. The machines, and logs that reopen soon, give better
 // ones.
@@ -245,7 +270,7 @@ bool Coordinator::has_next_reports(Duration age) const {
 
 // A status is never behind an acknowledgement that came before the question, since it waits for the next reports. Nor
 // is it ever behind an earlier status, even another coordinator's, since its counts go to etcd before it goes out, and
-// it is made afresh if etcd had more.
+// it is made afresh if etcd had more. They go to two disks as well, in case etcd is lost.
 void Coordinator::serve_clients(Proposal& next) {
   using Kind = RequestHandler::Outcome::Kind;
   std::map<Question, std::vector<Session*>> served;
@@ -284,7 +309,8 @@ void Coordinator::answer(const Question& question, const std::vector<Session*>& 
   const Request again{
       .verb = question.lists ? Verb::list : Verb::status, .run = question.run, .links_of = question.links_of};
   std::vector<std::function<void(bool)>> answers;
-  for (const Buffer bytes = encode(Answer{{}, std::move(status)}); Session * session : sessions) {
+  for (const Buffer bytes = encode(Answer{.status = std::move(status), .pulse = pulse_to_name()});
+       Session * session : sessions) {
     answers.emplace_back(session->life.guard([this, session, bytes, again](bool outdated) {
       if (!outdated) return session->connection->send(Answer::kType, bytes, {});
       if (!session->request) session->request.emplace(loop_, state_, again);
@@ -294,8 +320,8 @@ void Coordinator::answer(const Question& question, const std::vector<Session*>& 
   const auto send_all = [answers](bool outdated) {
     for (const auto& answer : answers) answer(outdated);
   };
-  if (run == nullptr || !has_store()) return send_all(false);
-  run->save_progress(map().runs.at(question.run), has_links, send_all);
+  if (run == nullptr) return send_all(false);
+  run->save_progress(map().runs.at(question.run), has_links, has_store(), send_all);
 }
 
 void Coordinator::propose(Proposal next) {
@@ -316,12 +342,34 @@ void Coordinator::propose(Proposal next) {
                  }));
 }
 
+bool Coordinator::has_heard(const Machine& machine) const {
+  const Report* report = state_.detector.last_words(machine.name);
+  return report != nullptr && report->machine.incarnation == machine.incarnation;
+}
+
+// One that is alone marks nobody as down.
+void Coordinator::write_pulse(Task done) {
+  const auto is_true = [&](const Machine& machine) { return !machine.up || has_heard(machine); };
+  std::string value = std::ranges::all_of(map().machines, is_true) ? kFullPulse : "-";
+  if (!has_recorded_roll_) value = kPulseBeforeRoll;
+  const std::int64_t stamp = pulse_stamp(self_, loop_.now());
+  store_.put(kPulseKey, Buffer(value + std::to_string(stamp)), kAnyRevision,
+             life_.guard([this, stamp, done = std::move(done)](PutResult result, Revision) {
+               if (result == PutResult::ok) last_pulse_ = stamp;
+               done();
+             }));
+}
+
+// A copy that is made while etcd is down has its last pulse, so it then names one that it has yet to write.
+std::int64_t Coordinator::pulse_to_name() const {
+  return has_store() && !store_has_failed_ ? last_pulse_ : pulse_stamp(self_, loop_.now());
+}
+
 void Coordinator::pulse() {
   if (store_calls_ > 0) return;
   if (!state_.detector.gives_way() || map().machines.size() < 2 || loop_.now() - began_at_ < 1s) {
     ++store_calls_;
-    store_.put(kPulseKey, Buffer(std::string(has_recorded_roll_ ? "+" : "")), kAnyRevision,
-               life_.guard([this](PutResult, Revision) { --store_calls_; }));
+    write_pulse([this] { --store_calls_; });
   }
   const Report* own = state_.detector.last_words(map().coordinator.name);
   const auto has_trunks = [](const auto& run) { return !run.second.trunks.empty(); };
@@ -332,6 +380,7 @@ void Coordinator::pulse() {
   holder_.refresh(life_.guard([this](bool answered) {
     --store_calls_;
     if (!has_store()) state_.detector.note_store_was_away();
+    store_has_failed_ = !answered;
     if (answered) store_heard_at_ = loop_.now();
   }));
 }

@@ -11,30 +11,53 @@ constexpr std::ptrdiff_t kCopiesInMemory = 2;
 // The frames that circulate in a loop are in every checkpoint, and placement keeps a loop on one machine.
 constexpr double kHeldBytesPerS = 40e6;
 constexpr Duration kLongestPeriodForFrames = 4s;
+constexpr Duration kCopyPatience = 5s;  // And more for a large state.
+constexpr Duration kLateMemory = 60s;
 constexpr Round kRetainedPerWindow = 3;
 constexpr std::size_t kMostRetained = 5;  // Trimming may lag far behind a short retention.
+constexpr Duration kStallPatience = 2s;
 
-}  // namespace
-
-std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports) {
-  const auto count = static_cast<MachineId>(plan.machines.size());
-  std::vector<MachineId> buddies(count, kNoMachine);
+// Gives a buddy to those that have none.
+std::vector<MachineId> add_buddies(std::vector<MachineId> buddies, const RunReports& reports, bool may_be_full) {
+  const auto count = static_cast<MachineId>(buddies.size());
   for (MachineId id = 0; id < count; ++id) {
     for (MachineId step = 1; step < count && buddies[id] == kNoMachine; ++step) {
       const MachineId other = (id + step) % count;
-      if (reports.latest(other) != nullptr && reports.takes_work(other) && !reports.short_of_disk(other))
+      if (reports.latest(other) != nullptr && reports.takes_work(other) &&
+          (may_be_full || !reports.short_of_disk(other)))
         buddies[id] = other;
     }
   }
   return buddies;
 }
 
+bool trims(const Plan& plan) {
+  return plan.options.retain != kForever ||
+         std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.trimmed > 0; });
+}
+
+std::ptrdiff_t usual_copies(const Plan& plan, const RunReports& reports) {
+  const Code code = Code::choose(trims(plan), reports.workers(), reports.in_service());
+  return plan.is_audit() ? 1 : code.w - code.k + 1;
+}
+
+// However few machines are up, or have room.
+std::ptrdiff_t fewest_copies(const Plan& plan, const RunReports& reports) {
+  if (plan.is_audit()) return 1;
+  const bool has_input =
+      std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.is_feed && !log.borrowed; });
+  return static_cast<std::ptrdiff_t>(Code::least_machines(has_input && trims(plan), reports.in_service()));
+}
+
+}  // namespace
+
+std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports) {
+  return add_buddies(std::vector(plan.machines.size(), kNoMachine), reports, false);
+}
+
 // A checkpoint that stands in for trimmed input must survive what the input would have.
 std::ptrdiff_t copies_wanted(const Plan& plan, const RunReports& reports) {
-  const bool trims = plan.options.retain != kForever ||
-                     std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.trimmed > 0; });
-  const Code code = Code::choose(trims, reports.workers(), reports.in_service());
-  return plan.is_audit() ? 1 : code.w - code.k + 1;
+  return std::max(usual_copies(plan, reports), fewest_copies(plan, reports));
 }
 
 CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
@@ -65,16 +88,23 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
   gather(plan, reports);
   borrow(plan, progress, records);
   if (plan.options.rerun && has_input_ && lender != nullptr) borrow_retained(plan, *lender);
-  // Trimming is what frees room, so it must not wait for more copies than there is room for.
+  // Trimming is what frees room, so it waits for more copies than there is room for only if input is at stake.
   std::ptrdiff_t roomy = 0;
   for (MachineId id = 0; id < plan.machines.size(); ++id) roomy += reports.takes_work(id) && !reports.short_of_disk(id);
-  enough_ = std::min(copies_wanted(plan, reports), std::max<std::ptrdiff_t>(roomy, 2));
-  const std::vector<MachineId> buddies = buddies_of(plan, reports);
+  const std::ptrdiff_t without_input = std::min(usual_copies(plan, reports), std::max<std::ptrdiff_t>(roomy, 2));
+  const std::ptrdiff_t with_input = std::max(without_input, fewest_copies(plan, reports));
+  // It never waits for a disk that is not full. One that is still has memory, and the room that it keeps for
+  // checkpoints.
+  std::vector<MachineId> buddies = buddies_of(plan, reports);
+  if (plan.state == RunState::running) buddies = add_buddies(std::move(buddies), reports, true);
+  note_late_keepers();
   orders_.clear();
   wants_rewind_ = false;
   const std::vector<Round> first_cuts = plan.first_cuts();
   for (PartId id = 0; id < parts_.size(); ++id) {
     Part& part = parts_[id];
+    const bool has_feed = std::ranges::any_of(part.logs, [&](LogId log) { return graph_->is_feed(log); });
+    enough_ = has_feed ? with_input : without_input;
     assess(part, plan, progress);
     // With no feed it could start from round 0, and might then end before the archive's checkpoint had arrived.
     const Round first = id < first_cuts.size() ? first_cuts[id] : 0;
@@ -101,6 +131,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     }
     if (plan.state != RunState::running) {
       part.directive.take.clear();
+      part.passed_cut = 0;
       for (const Round cut : kept_cuts(part)) order(part, cut, Medium::disk, plan, reports, buddies);
       order(part, part.usable.value_or(0), Medium::disk, plan, reports, buddies);
       if (plan.computes() && start.restoring) order(part, start.cut, Medium::disk, plan, reports, buddies);
@@ -115,6 +146,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
       schedule.name_next(loop_.now(), 3 * plan.report_period(), part.held);
       part.directive.take = schedule.under_way();
     }
+    go_back_for_a_cut(part, start, plan, reports, progress);
     // A machine has come back with a checkpoint that saves replaying all the way from an old one. Until the rate
     // is known, the last generation's last cut would pass for one, and each rewind would lead to the next.
     const Round worth_a_rewind = std::max(start.cut, schedule.front() + schedule.rounds_in(4 * schedule.period()));
@@ -126,6 +158,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
     for (const Round cut : {part.safe, part.directive.saving}) wanted[cut] = Medium::disk;
     for (const auto& [cut, medium] : wanted) order(part, cut, medium, plan, reports, buddies);
   }
+  enough_ = with_input;
 }
 
 CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const RunReports& reports) const {
@@ -214,22 +247,49 @@ std::vector<Round> CutKeeper::first(const Plan& plan) const {
   return is_whole ? cuts : std::vector<Round>{};
 }
 
+// From the cut on, every feed must still be there. Up to it, every output must be saved, for it is not made again.
+bool CutKeeper::logs_allow(const Part& part, const Plan& plan, Round cut,
+                           const std::function<Round(LogId)>& saved) const {
+  return std::ranges::all_of(part.logs, [&](LogId log) {
+    const Round round = shape_.round_at(graph_->log(log).node, cut);
+    return graph_->is_feed(log) ? plan.logs[log].trimmed <= round : saved(log) >= round;
+  });
+}
+
+bool CutKeeper::would_be_usable(PartId id, const Plan& plan, const std::function<Round(LogId)>& saved) const {
+  const Part& part = parts_[id];
+  return has_input_ && std::ranges::any_of(part.cuts, [&](const auto& cut) {
+           return part.has_whole(cut.first) && logs_allow(part, plan, cut.first, saved);
+         });
+}
+
+// Such a keeper is still asked, since it may only be slow. But the next is asked as well.
+void CutKeeper::note_late_keepers() {
+  const Time now = loop_.now();
+  std::erase_if(late_until_, [&](const auto& keeper) { return now >= keeper.second; });
+  const auto before = std::exchange(ordered_at_, {});
+  for (const auto& [key, nodes] : orders_) {
+    const auto [keeper, cut, source, lent, medium] = key;
+    if (keeper == source || medium == Medium::disk) continue;
+    const auto found = before.find({keeper, cut});
+    const Time since = ordered_at_[{keeper, cut}] = found == before.end() ? now : found->second;
+    if (now - since > kCopyPatience + 4 * parts_[shape_.part[nodes.front()]].save_period)
+      late_until_[keeper] = now + kLateMemory;
+  }
+}
+
 void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) const {
-  // From the cut on, every feed must still be there. Up to it, every output must be saved, for it is not made again.
-  const auto logs_allow = [&](Round cut) {
-    return std::ranges::all_of(part.logs, [&](LogId log) {
-      const Round round = shape_.round_at(graph_->log(log).node, cut);
-      return graph_->is_feed(log) ? plan.logs[log].trimmed <= round : progress.committed(log) >= round;
-    });
+  const auto is_allowed = [&](Round cut) {
+    return logs_allow(part, plan, cut, [&](LogId log) { return progress.committed(log); });
   };
   part.starts.clear();
-  if (const std::optional<Round> blank = plan.blank_cut(); blank && logs_allow(*blank)) part.starts.push_back(*blank);
+  if (const std::optional<Round> blank = plan.blank_cut(); blank && is_allowed(*blank)) part.starts.push_back(*blank);
   part.held = part.safe = 0;
   const auto has_spare = [](const auto& node) {
     return std::ranges::count(node.second, false, &Copy::lent) >= kCopiesInMemory;
   };
   for (const auto& [cut, copies] : part.cuts) {
-    if (copies.size() < part.nodes.size() || !logs_allow(cut)) continue;
+    if (copies.size() < part.nodes.size() || !is_allowed(cut)) continue;
     part.starts.push_back(cut);
     if (std::ranges::all_of(copies, has_spare)) part.held = cut;
     if (is_on_enough_disks(part, copies)) part.safe = cut;
@@ -266,6 +326,42 @@ bool CutKeeper::is_stranded(PartId id, const Plan& plan, const Progress& progres
   };
   const std::vector<LogId>& logs = parts_[id].logs;
   return !plan.halted && std::ranges::all_of(logs, is_mended) && std::ranges::any_of(logs, is_before_a_gap);
+}
+
+// A part that full disks have stopped reaches no cut ahead of it, and its last may be far behind. Nothing could ever be
+// trimmed then. But rounds whose output is saved can be run again with no room at all, and a cut taken on the way.
+void CutKeeper::go_back_for_a_cut(Part& part, const Start& start, const Plan& plan, const RunReports& reports,
+                                  const Progress& progress) {
+  const Round usable = part.usable.value_or(kForever);
+  const bool has_missed = plan.generation > part.passed_in && std::ranges::count(start.missed, part.passed_cut) > 0;
+  if (usable >= part.passed_cut || has_missed) {
+    std::erase(part.directive.take, std::exchange(part.passed_cut, 0));
+  }
+
+  Round passed = kForever;
+  const auto note = [&](NodeId node, Round end) {
+    passed = std::min(passed, end - std::min(end, shape_.offset[node]));
+  };
+  for (const NodeId node : part.nodes)
+    note(node, progress.nodes[node].generation == plan.generation ? progress.nodes[node].round : 0);
+  const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
+  bool lacks_room = false;
+  bool would_trim = false;
+  for (const LogId log : part.logs) {
+    const Round end = progress.committed(log);
+    const Ensemble& ensemble = plan.logs[log].tail.ensemble;
+    if (!graph_->is_feed(log)) note(graph_->log(log).node, end);
+    lacks_room |= std::cmp_greater_equal(std::ranges::count_if(ensemble.members, is_full), ensemble.code.veto());
+    would_trim |= end - std::min(end, plan.options.retain) > usable;
+  }
+  const bool is_stalled = lacks_room && would_trim && passed > usable && part.best_start == part.usable &&
+                          plan.options.is_original() && !start.restoring && !plan.halted && part.passed_cut == 0;
+  if (!is_stalled || passed != part.stalled.first) part.stalled = {is_stalled ? passed : 0, loop_.now()};
+  if (loop_.now() - part.stalled.second >= kStallPatience)
+    std::tie(part.passed_cut, part.passed_in) = std::pair(passed, plan.generation);
+  if (part.passed_cut == 0) return;
+  part.directive.take = {part.passed_cut};
+  wants_rewind_ |= plan.generation == part.passed_in;
 }
 
 void CutKeeper::choose_saving(Part& part) const {
@@ -340,9 +436,22 @@ void CutKeeper::order(const Part& part, Round cut, Medium medium, const Plan& pl
       for (const MachineId keeper : {machine, home}) ask(keeper);
       continue;
     }
-    const std::ptrdiff_t keepers = has_enough ? 1 : enough + (on_disk && reports.short_of_disk(machine) ? 1 : 0);
+    std::ptrdiff_t keepers = has_enough ? 1 : enough + (on_disk && reports.short_of_disk(machine) ? 1 : 0);
     MachineId keeper = machine;
-    for (std::ptrdiff_t i = 0; i < keepers && keeper != kNoMachine; ++i, keeper = buddies[keeper]) ask(keeper);
+    std::vector<MachineId> asked;
+    for (std::ptrdiff_t i = 0; i < keepers && keeper != kNoMachine; ++i, keeper = buddies[keeper]) {
+      // The chain goes round those that have room. If they are too few, a full one has to use what it has set aside.
+      const bool has_come_round = std::ranges::count(asked, keeper) > 0;
+      if (has_come_round && on_disk && plan.state == RunState::running && std::ssize(asked) < enough) {
+        for (MachineId id = 0; id < buddies.size(); ++id) {
+          if (std::ranges::count(asked, id) == 0 && reports.latest(id) != nullptr && reports.takes_work(id))
+            keeper = id;
+        }
+      }
+      if (std::ranges::count(asked, keeper) == 0) asked.push_back(keeper);
+      ask(keeper);
+      if (i > 0 && late_until_.contains(keeper) && keepers < std::ssize(buddies)) ++keepers;
+    }
   }
 }
 

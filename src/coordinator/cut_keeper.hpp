@@ -32,6 +32,8 @@ class CutKeeper {
 
   // The latest cut that the part could start from now. Nothing if even its start has been trimmed away.
   std::optional<Round> usable(PartId part) const { return parts_[part].usable; }
+  // Whether there would be one, if its outputs were saved that far.
+  bool would_be_usable(PartId part, const Plan& plan, const std::function<Round(LogId)>& saved) const;
   // All of them in order, and those of its pins.
   const std::vector<Round>& starts(PartId part) const { return parts_[part].starts; }
   // The one that a rewind goes to: the latest from which it passes all output that is to be computed again.
@@ -79,6 +81,9 @@ class CutKeeper {
     Round safe = 0;
     Time save_at{};
     CutDirective directive;
+    std::pair<Round, Time> stalled;  // On full disks: the last cut that it has passed and saved, and since when.
+    Round passed_cut = 0;            // One that it goes back to take,
+    Generation passed_in = 0;        // and the generation that had passed it.
 
     bool has_whole(Round cut) const { return cuts.contains(cut) && cuts.at(cut).size() == nodes.size(); }
   };
@@ -96,9 +101,13 @@ class CutKeeper {
   std::set<Round> recorded_starts(PartId id, const Plan& plan, const Progress& progress) const;
   void borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& records);
   void borrow_retained(const Plan& plan, const CutKeeper& lender);
+  bool logs_allow(const Part& part, const Plan& plan, Round cut, const std::function<Round(LogId)>& saved) const;
+  void note_late_keepers();
   void assess(Part& part, const Plan& plan, const Progress& progress) const;
   void add_pinned_starts(Part& part, const Plan& plan) const;
   bool is_stranded(PartId id, const Plan& plan, const Progress& progress) const;
+  void go_back_for_a_cut(Part& part, const Start& start, const Plan& plan, const RunReports& reports,
+                         const Progress& progress);
   void choose_saving(Part& part) const;
   static void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded);
   bool is_on_enough_disks(const Part& part, const Copies& copies) const;
@@ -116,6 +125,8 @@ class CutKeeper {
   bool wants_rewind_ = false;
   // By keeper, cut, source, whether that lends them, and medium.
   std::map<std::tuple<MachineId, Round, MachineId, bool, Medium>, std::vector<NodeId>> orders_;
+  std::map<std::pair<MachineId, Round>, Time> ordered_at_;  // By keeper and cut.
+  std::map<MachineId, Time> late_until_;  // Of those that took too long over a copy, as for lack of memory.
 };
 
 }  // namespace tidelock

@@ -1,5 +1,7 @@
 #include "coordinator/failure_detector.hpp"
 
+#include "cluster/grace.hpp"
+
 namespace tidelock {
 namespace {
 
@@ -95,7 +97,10 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   const Time now = loop_.now();
   allow_for_own_pause();
   report_period_ = cluster.report_period();
-  least_patience_ = least_patience(cluster);
+  const Duration grace = grace_for_logs(cluster);
+  if (now < roll_call_ends_ && grace > grace_) roll_call_ends_ += grace - grace_;
+  grace_ = grace;
+  least_patience_ = least_patience(cluster) + grace_;
   if (now - patience_changed_at_ > kPatienceHalfLife)
     std::tie(patience_, patience_changed_at_) = std::pair(patience_ / 2, now);
   patience_ = std::max(patience_, least_patience_);
@@ -130,9 +135,14 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
 
   weigh_lateness(cluster);
   hear_witnesses();
+  watch_predecessor(cluster);
   stragglers_.update(cluster, reports());
   for (const auto& [id, straggler] : cluster.stragglers) {
     if (straggler.percent_kept == 0 && is_alive(id)) set_aside(id, cluster);
+  }
+  // One that is heard again may still hear nothing. Its next report will tell.
+  for (MachineId id = 0; id < listed; ++id) {
+    if (is_alive(id) && is_returning(id, cluster) && !latest(id)->hears_coordinator) set_aside(id, cluster);
   }
   refuse_duplicates(cluster, listed);
 
@@ -163,6 +173,22 @@ std::vector<MachineId> FailureDetector::update(ClusterMap& cluster) {
   return lost;
 }
 
+// It is down, and is heard from the same agent as before.
+bool FailureDetector::is_returning(MachineId id, const ClusterRecord& cluster) const {
+  return !cluster.machines[id].up && cluster.machines[id].incarnation == by_id_[id]->report.machine.incarnation;
+}
+
+// Any other machine that fell silent for a moment would have been set aside, and be watched for stutters now. With no
+// nodes left it would never be accused, and would be given logs.
+void FailureDetector::watch_predecessor(const ClusterRecord& cluster) {
+  if (loop_.now() >= roll_call_ends_ || has_watched_predecessor_) return;
+  for (MachineId id = 0; id < by_id_.size(); ++id) {
+    if (!is_alive(id) || !is_returning(id, cluster) || cluster.machines[id].incarnation != presumed_dead_) continue;
+    stragglers_.accuse({id, Symptom::silence});
+    has_watched_predecessor_ = true;
+  }
+}
+
 void FailureDetector::weigh_lateness(const ClusterRecord& cluster) {
   const Time now = loop_.now();
   std::vector<double> jitters_s;
@@ -183,7 +209,7 @@ void FailureDetector::weigh_lateness(const ClusterRecord& cluster) {
 
 // On a starved host all are late now and then, and it means nothing.
 Duration FailureDetector::tolerance() const {
-  return std::max({kLeastLateness, kLatenessPerMachine * std::ssize(by_id_), from_seconds(2 * jitter_s_)});
+  return grace_ + std::max({kLeastLateness, kLatenessPerMachine * std::ssize(by_id_), from_seconds(2 * jitter_s_)});
 }
 
 // One lost packet can hold a report up for 200 ms, but not every trunk of a machine as well. So there is no need to

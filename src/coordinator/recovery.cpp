@@ -58,21 +58,35 @@ void establish(Proposal& next) {
   std::erase_if(next.owners, [&](const auto& disk) { return !next.is_foreign(disk.first); });
 }
 
-// Among five or more, a feed's epoch is on three disks before it acknowledges anything. What counts is how many there
-// were, so neither new machines nor later orders change the answer.
-bool may_have_one_old_among_few(const ClusterRecord& cluster, const FailureDetector& detector) {
-  std::size_t worked = 0;
+// A cluster of one machine writes no id. Had it grown into this one, the others would have that run too, and they have
+// been heard first. One machine alone has no rounds to lose.
+bool ran_alone(const PlanFileName& unknown, const Report* report, const ClusterRecord& cluster) {
+  return cluster.is_established && unknown.cluster == 0 && !unknown.deleted && report != nullptr &&
+         report->cluster == 0;
+}
+
+// Its agent then stops. The disk that this cluster had under that name, if there was one, is still missing.
+void disown(MachineId id, ClusterRecord& cluster) {
+  const DiskId disk = cluster.machines[id].disk;
+  cluster.owners[disk] = ~cluster.id;
+  if (cluster.unheard.contains(id) && cluster.unheard.at(id) != disk) return;
+  cluster.unheard.erase(id);
+  cluster.standings[id] = Standing::forgotten;
+}
+
+// However large the cluster, a few machines may have gone on by themselves, and left no trace on any other. If all but
+// one of those have since gone back in time, only that one knows. Only a machine that has restarted can have,
+// and then only until it has caught up.
+bool may_have_heard_an_old_disk(const ClusterRecord& cluster, const FailureDetector& detector) {
   std::size_t absent = 0;
   bool has_any_restarted = false;
   for (MachineId id = 0; id < cluster.machines.size(); ++id) {
     if (cluster.machines[id].cores == 0 || cluster.standing(id) == Standing::forgotten) continue;
     const Report* report = cluster.machines[id].up ? detector.latest(id) : nullptr;
-    const bool is_new = report != nullptr && report->cluster == 0 && cluster.is_established;
-    worked += cluster.standing(id) == Standing::in_service && !is_new ? 1 : 0;
     absent += report == nullptr ? 1 : 0;
     has_any_restarted |= report != nullptr && !report->outlived_etcd;
   }
-  return worked < Code::kLeastCoded && (has_any_restarted || absent >= 2);
+  return has_any_restarted || absent >= 2;
 }
 
 }  // namespace
@@ -83,6 +97,36 @@ bool Recovery::all_heard(const ClusterMap& map) const {
     if (detector_.is_alive(id) && (report == nullptr || !report->uncovered.empty())) return false;
   }
   return !inquiry_;
+}
+
+// To be in service is not enough. etcd may be old too, unless a process that has caught up follows it, or no machine
+// is away that could know better. And a disk gets the plan of a closed run only when that is checked.
+std::set<MachineId> Recovery::caught_up(const ClusterMap& map) const {
+  if (map.phase != Phase::normal || !index_.ready() || inquiry_) return {};
+  std::set<MachineId> machines;
+  bool is_any_away = false;
+  bool is_vouched_for = false;
+  for (MachineId id = 0; id < map.machines.size(); ++id) {
+    const Report* report = map.machines[id].up ? detector_.current(id) : nullptr;
+    if (report == nullptr || report->position != map.history.now()) {
+      is_any_away |= map.machines[id].cores > 0 && map.standing(id) == Standing::in_service;
+      continue;
+    }
+    if (!report->uncovered.empty()) return {};
+    is_vouched_for |= report->has_caught_up;
+    const auto is_saved = [&](const auto& run) {
+      const Plan& plan = run.second;
+      return !plan.has_started() || plan.state == RunState::deleted ||
+             (report->saved.contains(plan.run) && report->saved.at(plan.run) >= plan.version.sequence);
+    };
+    if (!report->has_caught_up && std::ranges::all_of(map.runs, is_saved)) machines.insert(id);
+  }
+  if (machines.empty() || (is_any_away && !is_vouched_for)) return {};
+  const Sequence disturbed_at = last_disturbance(map);
+  for (const auto& [run, entry] : index_.entries()) {
+    if (entry.state != RunState::deleted && !map.runs.contains(run) && is_due(entry, map, disturbed_at)) return {};
+  }
+  return machines;
 }
 
 RecordCheck::Verdict Recovery::check_records(const ClusterMap& map) {
@@ -138,6 +182,11 @@ void Recovery::steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs
   }
   if (inquiry_ && !inquiry_->file && is_withdrawn(*inquiry_)) inquiry_.reset();
   if (!inquiry_) choose(map);
+  if (inquiry_ && !inquiry_->file && index_.find(inquiry_->name.run) == nullptr &&
+      ran_alone(inquiry_->name, detector_.current(inquiry_->machine), next)) {
+    disown(inquiry_->machine, next);
+    inquiry_.reset();
+  }
   note_holdings(map, next);
   check_forks(map, next, runs);
 
@@ -145,7 +194,7 @@ void Recovery::steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs
   if (latest != nullptr && latest->state == RunState::deleted) next.latest = index_.submitted_last(next);
   if (map.phase != Phase::recovering || !all_heard(map) || detector_.calling_roll() || next.runs != map.runs) return;
   next.phase = Phase::normal;
-  next.doubts_heard_disks |= may_have_one_old_among_few(next, detector_);
+  next.doubts_heard_disks |= may_have_heard_an_old_disk(next, detector_);
   next.latest = index_.submitted_last(map);
   std::erase_if(next.unheard, [&](const auto& disk) { return next.standing(disk.first) == Standing::forgotten; });
   working_set_.forget_damage();
@@ -216,16 +265,21 @@ bool Recovery::is_withdrawn(const Inquiry& inquiry) const {
 }
 
 void Recovery::choose(const ClusterMap& map) {
-  // Tombstones first, and of any run the latest version, which mostly covers the rest.
-  std::optional<std::tuple<bool, bool, RunId, Sequence, PlanFileName, MachineId>> best;
+  // Tombstones first, plans of no cluster last, and of any run the latest version, which mostly covers the rest.
+  std::optional<std::tuple<bool, bool, bool, RunId, Sequence, PlanFileName, MachineId>> best;
   for (MachineId id = 0; id < map.machines.size(); ++id) {
     const Report* report = detector_.current(id);
     if (report == nullptr && detector_.is_alive(id) && map.phase == Phase::recovering)
       return;  // It may have tombstones.
     if (report == nullptr) continue;
     for (const PlanFileName& name : report->uncovered) {
-      const std::tuple offer{
-          !name.deleted, passed_over_.contains({name.run, id}), name.run, ~name.version.sequence, name, id};
+      const std::tuple offer{!name.deleted,
+                             name.cluster == 0,
+                             passed_over_.contains({name.run, id}),
+                             name.run,
+                             ~name.version.sequence,
+                             name,
+                             id};
       if (!best || offer < *best) best = offer;
     }
   }

@@ -21,6 +21,7 @@ namespace tidelock {
 struct Ties {
   RoundSet held;              // Its rounds that pins and re-runs need.
   bool closes_feeds = false;  // A disk has come back with more of them.
+  bool may_trim = true;
   // For a re-run, once its lenders are being steered.
   const Plan* feeds = nullptr;
   const StretchKeeper* stretches = nullptr;
@@ -70,7 +71,7 @@ class RunSteering {
   bool trim(Plan& plan, const RunReports& reports, const RoundSet& held);
   bool is_wanted(const Plan& plan, const RunReports& reports, LogId log) const;
   void give_up_forced(LogLayout& layout, LogId log);
-  Remedy remedy_for(const Plan& plan, LogId log);
+  Remedy remedy_for(const Plan& plan, const RunReports& reports, LogId log);
   bool finished(const Plan& plan);
   void note_flagged(Plan& plan);
   void fail_without_a_start(Plan& plan, const RunReports& reports, const Ties& ties);

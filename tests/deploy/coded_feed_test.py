@@ -1,4 +1,5 @@
 """On five machines or more, no disk has a feed's frames, and any two may be lost at once."""
+import re
 import signal
 import subprocess
 import unittest
@@ -38,7 +39,8 @@ class CodedFeed(Nights):
             if len(status["machines"]) - len(machines) == 2:
                 expected += [f"{log} has two copies of its three, since only two machines are up"
                              for log in ("feed dish", "output out")]
-            return sorted(status["problems"]) == sorted(expected)
+                expected.append("the feeds wait for a third machine")
+            return sorted(re.sub(r", since among five .*", "", each) for each in status["problems"]) == sorted(expected)
         eventually(lambda: is_rebuilt(self.status()))
 
     def outlive_every_disk(self, machines):
@@ -154,7 +156,11 @@ class CodedFeed(Nights):
         self.await_redundancy()
 
     def test_it_is_recovered_when_etcd_and_its_head_are_lost(self):
-        self.lose_etcd_and(destroyed=1)
+        [head] = self.lose_etcd_and(destroyed=1)
+        # The others have restarted, so their disks may be old, and the head's may be the only one that knows better.
+        self.assertFalse(self.status()["end_is_proven"])
+        self.assertIn(head, " ".join(self.status()["problems"]))
+        self.call("forget", head)
         self.assert_recovered()
 
     def test_output_that_was_saved_is_read_in_place_after_etcd_and_two_machines_are_lost(self):

@@ -46,15 +46,27 @@ void StoredLog::find_end(const fs::path& dir, const Plan& plan) {
 
   // A copy that is gone, or that lacks a saved round, cannot show that later ones were not saved. Nor can damage.
   std::vector<Holder> known;
+  std::optional<Holder> slowest;
   for (std::size_t i = 0; i < ensemble.members.size(); ++i) {
     const Machine& machine = plan.machines[ensemble.members[i].machine];
-    const bool reaches_end = end_ > first ? !records_on(ensemble.holder(i), {end_ - 1, end_}).empty()
-                                          : exists(dir / machine.name / run_folder(run_));
-    if (machine.disk == ensemble.members[i].disk && reaches_end) known.push_back(ensemble.holder(i));
+    if (machine.disk != ensemble.members[i].disk || !exists(dir / machine.name / run_folder(run_))) continue;
+    const bool reaches_end = end_ == first || !records_on(ensemble.holder(i), {end_ - 1, end_}).empty();
+    reaches_end ? known.push_back(ensemble.holder(i)) : void(slowest = ensemble.holder(i));
   }
   const bool can_show = known.size() >= ensemble.code.veto();
   end_is_shown_ = complete || can_show;
-  while (may_have_been_saved(end_, known)) ++end_;
+  // The slowest member is no failed disk. It may be an old one, like any other whose denial is set aside.
+  if (slowest && ensemble.code.losses() > 1 && ensemble.code.n > ensemble.code.w) known.push_back(*slowest);
+  for (; may_have_been_saved(end_, known); ++end_) {
+    // Only if yet another disk has gone back was this acknowledged. So it is neither counted nor ruled out.
+    const auto lacks_it = [&](const Holder& member) { return records_on(member, {end_, end_ + 1}).empty(); };
+    if (known.size() < ensemble.code.n &&
+        std::cmp_greater_equal(std::ranges::count_if(known, lacks_it), ensemble.code.veto()) &&
+        !decode(layout_.tail.as_segment(), {end_, end_ + 1})) {
+      end_is_shown_ = false;
+      break;
+    }
+  }
   end_ = std::min(end_, first_of_later_epochs());
 }
 
@@ -73,7 +85,7 @@ void StoredLog::check_end_is_known() const {
   }
 }
 
-StoredLog::Copies StoredLog::count_copies(Round end, std::size_t machines) const {
+StoredLog::Copies StoredLog::count_copies(Round end, std::size_t machines, std::uint64_t& budget_bytes) const {
   Copies copies;
   std::vector<Segment> segments = layout_.sealed;
   segments.push_back(layout_.tail.as_segment());
@@ -85,8 +97,13 @@ StoredLog::Copies StoredLog::count_copies(Round end, std::size_t machines) const
       if (epoch != segment.epoch || shard > segment.code.n) break;
       RoundSet has;
       for (const auto& [first, path] : place->second) {
-        const Rounds rounds{first, first + size_of(path) / codes.format(shard).record_bytes()};
-        has.add(sound_rounds(place->first, codes.format(shard), rounds.within({0, std::min(end, segment.rounds.end)})));
+        const std::uint64_t bytes = size_of(path);
+        const Rounds rounds{first, first + bytes / codes.format(shard).record_bytes()};
+        const bool by_its_ends = bytes > budget_bytes;
+        budget_bytes -= std::min(bytes, budget_bytes);
+        copies.are_checked &= !by_its_ends;
+        has.add(sound_rounds(place->first, codes.format(shard), rounds.within({0, std::min(end, segment.rounds.end)}),
+                             by_its_ends));
       }
       coverage.add(shard, has);
     }
@@ -103,19 +120,22 @@ StoredLog::Copies StoredLog::count_copies(Round end, std::size_t machines) const
   return copies;
 }
 
-// Of one file. To read all of every file could take days, so a large one is believed if both its ends are sound.
-RoundSet StoredLog::sound_rounds(const Place& place, const RecordFormat& format, Rounds rounds) const {
+// Of one file.
+RoundSet StoredLog::sound_rounds(const Place& place, const RecordFormat& format, Rounds rounds,
+                                 bool by_its_ends) const {
   const auto is_sound = [&](Round round) {
     return !format.sound_prefix(round, read_unchecked(place, format, {round, round + 1})).empty();
   };
   RoundSet sound;
-  if (rounds.count() > format.fit(kLogBatchBytes) && is_sound(rounds.first) && is_sound(rounds.end - 1)) {
+  if (by_its_ends && !rounds.empty() && is_sound(rounds.first) && is_sound(rounds.end - 1)) {
     sound.add(rounds);
     return sound;
   }
   while (!rounds.empty()) {
     const Buffer records = read_unchecked(place, format, rounds);
-    for (Round i = 0; i < format.count(records); ++i) {
+    const Round whole = format.count(format.sound_prefix(rounds.first, records));
+    sound.add({rounds.first, rounds.first + whole});
+    for (Round i = whole; i < format.count(records); ++i) {
       if (format.is_sound(rounds.first, records, i)) sound.add({rounds.first + i, rounds.first + i + 1});
     }
     rounds.first += std::max<Round>(1, format.count(records));

@@ -1,6 +1,7 @@
 // Blocking calls to the JSON gateways of an etcd cluster's members. Any thread may make them.
 #pragma once
 
+#include <atomic>
 #include <chrono>
 #include <list>
 #include <mutex>
@@ -18,6 +19,7 @@ class EtcdGateway {
     std::optional<std::string> body;  // Nothing unless the member said OK.
     bool maybe_heard = false;         // Whether the request may have reached it.
     bool needs_login = false;
+    bool has_no_logins = false;
   };
 
   // Throws BadInput.
@@ -36,7 +38,7 @@ class EtcdGateway {
  private:
   struct Session;
   Reply exchange(const std::string& path, const std::string& body, const std::string& token, Deadline deadline);
-  std::string token(const std::string& refused, Deadline deadline);
+  std::optional<std::string> token(const std::optional<std::string>& refused, Deadline deadline);
   Session* borrow();
   void give_back(Session* session, const std::string& error);
   void blame(std::size_t member, const std::string& error);
@@ -44,8 +46,10 @@ class EtcdGateway {
   EtcdAccess access_;
   std::string login_request_;
   std::mutex login_mutex_;  // Guards the token, so that only one caller logs in.
-  std::string token_;
-  mutable std::mutex mutex_;  // Guards all below.
+  std::optional<std::string> token_;
+  Deadline token_used_at_;
+  std::atomic<Deadline> token_worked_at_;  // Or was asked for.
+  mutable std::mutex mutex_;               // Guards all below.
   std::list<Session> sessions_;
   std::size_t current_ = 0;
   std::string last_error_;
