@@ -439,7 +439,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [982: a capture of two interfaces lost packets](bug-982-capture-of-two-interfaces.md)
 - [983: some streams that had been heard beside a feed's own were still logged after a restart](bug-983-rivals-that-were-not-barred.md)
 - [984: a command that was replaced before it had printed went on, and its frames were logged](bug-984-replaced-command-goes-on.md)
-- [985: a change from `receive` to a receiver that says nothing of its warmth lost samples](bug-985-change-to-a-mute-receiver.md)
+- [985: A change from `receive` to a receiver that says nothing of its warmth may lose samples](bug-985-change-to-a-mute-receiver.md) **(open)**
 - [986: a few stray packets before the digitiser began still barred the true station](bug-986-stray-burst-bars-the-station.md)
 - [987: one stream that was sent to two addresses, or turned to another, was flagged](bug-987-one-stream-at-two-addresses.md)
 - [988: a new attendant flagged a paused majority whose last second had been invalid](bug-988-new-attendant-after-invalid-frames.md)

@@ -6,7 +6,7 @@ Nothing fails. The command is changed from `tidelock receive` to a receiver of o
 is replaced where it is, and the time between is flagged. With `speaks` the new one writes those lines, and with BUILT_IN=two the change goes the other way: in neither is a sample lost.
 
 Cause: sources_to_restart (src/coordinator/standbys.cpp) wants both to be mute, and Sources::make_way_for_standby (src/agent/sources.cpp) asks whether the old one is, not the new."""
-# Cases: speaks, BUILT_IN=two
+# Open: by timing
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *
