@@ -1,6 +1,6 @@
 # 712: One absent disk holds the runs up after `recover`, if other machines have restarted
 
-**Open.** A power cut takes etcd, and one machine does not come back: no run takes input, and nothing is lost. Restarts keep counting for as long as it stays off. Start that machine, or `forget` it.
+**Open.** A power cut takes etcd, and one machine does not come back: no run takes input, and nothing is lost. Restarts keep counting for as long as it stays off. Start that machine, or `forget` it; a mirrored feed that was open on it then takes `seal --accept-loss` too, and you go on as a new run.
 
 That falls short of E6 in the list of promises. It is the cost of the fix of [581](bug-581-old-disks-hide-an-epoch-among-five.md), which was the worse bug.
 
