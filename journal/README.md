@@ -386,6 +386,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [880: one stray packet at the head, before the digitiser began, barred the true station for good](bug-880-stray-at-the-head.md)
 - [881: a feed that waited on a copy of etcd went into the original, if that had had no coordinator for a moment](bug-881-feed-to-a-copy-believes-an-orphan.md)
 - [882: a new standby let its socket overflow while it waited to hear from a stalled head](bug-882-new-standby-drops-packets.md)
+- [883: A large checkpoint took the last room, and a run that would have fitted stood for good](bug-883-checkpoint-takes-the-logs-last-room.md)
 - [900: Among five machines, a checkpoint on two disks stood in for trimmed input](bug-900-checkpoint-on-two-disks-stands-in-for-input.md)
 - [901: A fork's feed stayed closed for ever, though every disk was there](bug-901-fork-stays-closed.md)
 - [902: The status of a stopped folder counted rounds that were never acknowledged](bug-902-stopped-folder-counts-unacknowledged-rounds.md)

@@ -153,10 +153,13 @@ void CheckpointStore::write(const std::string& path, Buffers rest, std::uint64_t
   const Buffers piece = Buffer::slice_of(rest, 0, kPieceBytes);
   rest = Buffer::slice_of(rest, kPieceBytes);
   if (offset > 0) throttle_.spend(Buffer::total_size(piece));
-  disk_.write_in_kept_room(path, offset, piece, life_.guard([=, this](DiskResult result) {
+  const Disk::Done next = life_.guard([=, this](DiskResult result) {
     if (result != DiskResult::ok || rest.empty()) return done(result);
     throttle_.when_allowed(life_.guard([=, this] { write(path, rest, offset + kPieceBytes, done); }));
-  }));
+  });
+  // The logs wait until the kept room is whole again. It might never be, if it went towards a larger file.
+  if (offset + Buffer::total_size(piece) <= kKeptRoomBytes) return disk_.write_in_kept_room(path, offset, piece, next);
+  disk_.write_leaving_room(path, offset, piece, next);
 }
 
 void CheckpointStore::drop(const std::function<bool(const Snapshot&, bool on_disk)>& obsolete,

@@ -27,6 +27,7 @@ inline void stop_if_failed(DiskResult result, const std::string& path) {
 }
 
 inline constexpr Duration kFullDiskRetry = 500ms;
+inline constexpr std::uint64_t kKeptRoomBytes = 2 * kMiB;  // At most. See Disk::keep_room().
 
 struct FileInfo {
   std::string name;
@@ -62,6 +63,10 @@ class Disk {
   virtual void write(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) = 0;
   // The same, and it may take the room that is kept.
   virtual void write_in_kept_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) {
+    write(path, offset, std::move(bytes), std::move(done));
+  }
+  // The same as write(), but the disk counts as full if that leaves the logs next to nothing.
+  virtual void write_leaving_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) {
     write(path, offset, std::move(bytes), std::move(done));
   }
   // Replaces the whole file, durably: a power cut leaves the old content or the new.

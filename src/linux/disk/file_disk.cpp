@@ -118,6 +118,10 @@ void FileDisk::write_in_kept_room(const std::string& path, std::uint64_t offset,
   enqueue(path, Kind::write_in_kept_room, {offset, std::move(bytes)}, std::move(done));
 }
 
+void FileDisk::write_leaving_room(const std::string& path, std::uint64_t offset, Buffers bytes, Done done) {
+  enqueue(path, Kind::write_leaving_room, {offset, std::move(bytes)}, std::move(done));
+}
+
 void FileDisk::replace(const std::string& path, Buffers bytes, Done done) {
   enqueue(path, Kind::replace, {0, std::move(bytes)}, std::move(done));
 }
@@ -196,7 +200,9 @@ void FileDisk::start_next(const std::string& path) {
           if (kind == Kind::replace) return folder_.replace(path, extents.front().bytes);
           return folder_.write(path, extents, mode_);
         };
-        const bool is_small = kind == Kind::replace && Buffer::total_size(extents.front().bytes) <= kSmallFileBytes;
+        const std::size_t size = Buffer::total_size(extents.front().bytes);
+        if (kind == Kind::write_leaving_room) return reserve_.leave_more_to(size, write);
+        const bool is_small = kind == Kind::replace && size <= kSmallFileBytes;
         return is_small || kind == Kind::write_in_kept_room ? reserve_.lend_to(write) : reserve_.leave_to(write);
       },
       [this, path](DiskResult result) { finish(path, result); });

@@ -6,20 +6,32 @@
 namespace tidelock {
 namespace {
 constexpr std::uint64_t kNearlyFullBytes = 1024 * kMiB;
-constexpr std::uint64_t kBytes = 2 * kMiB;
 constexpr std::uint64_t kLeastParts = 64;  // Of a tiny disk, which several agents may share, it takes one.
+constexpr std::uint64_t kReservesLeft = 4;
 }  // namespace
 
 void Reserve::want(std::uint64_t free_bytes) {
   if (free_bytes + held_ >= kNearlyFullBytes) return void(wanted_ = 0);
   std::error_code unknown;
   const std::uint64_t capacity = std::filesystem::space(folder_.path(), unknown).capacity;
-  if (!unknown) wanted_ = std::min(kBytes, capacity / kLeastParts);
+  if (!unknown) wanted_ = std::min(kKeptRoomBytes, capacity / kLeastParts);
 }
 
 DiskResult Reserve::leave_to(const Write& write) {
   const std::shared_lock lock(lending_);
   return fill() ? write() : DiskResult::full;
+}
+
+// It looks afterwards too, since others may have been writing to the same disk.
+DiskResult Reserve::leave_more_to(std::uint64_t bytes, const Write& write) {
+  const std::uint64_t left = kReservesLeft * wanted_;
+  const auto leaves = [&](std::uint64_t more) {
+    return left == 0 || folder_.free_bytes() >= spare_bytes_ + left + more;
+  };
+  return leave_to([&] {
+    const DiskResult result = leaves(bytes) ? write() : DiskResult::full;
+    return result == DiskResult::ok && !leaves(0) ? DiskResult::full : result;
+  });
 }
 
 DiskResult Reserve::lend_to(const Write& write) {

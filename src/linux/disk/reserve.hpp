@@ -22,6 +22,8 @@ class Reserve {
   void want(std::uint64_t free_bytes);
   // For this write the disk is full unless the reserve is whole.
   DiskResult leave_to(const Write& write);
+  // And for this one, of so many bytes, unless a few times as much is left for the others.
+  DiskResult leave_more_to(std::uint64_t bytes, const Write& write);
   // This one is tried again with the reserve's room, and no other write gets any of that.
   DiskResult lend_to(const Write& write);
 
