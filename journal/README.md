@@ -356,6 +356,8 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [775: once the disks had room again, ended runs were mended only one in six seconds](bug-775-unsound-runs-are-mended-slowly.md)
 - [776: the simulator took a fork that the documents promise for a false alarm](bug-776-simulator-forbids-a-promised-fork.md)
 - [777: A recovery took back the trim of an output](bug-777-recovery-takes-back-a-trim.md)
+- [780: One second of VDIF behind VTP's serial numbers was called malformed, and flagged](bug-780-vtp-loses-one-second.md)
+- [783: A Python cluster that was named by a relative path became another after `chdir`](bug-783-python-cluster-follows-chdir.md)
 - [790: after an upgrade a correlator's own graph was called another](bug-790-upgraded-correlator-is-another-graph.md)
 - [791: commands waited for a cluster that the earlier release was still running](bug-791-earlier-release-still-runs.md)
 - [800: an attendant that was started again never flagged the dead, if they were over half of the array](bug-800-attendant-forgets-the-dead.md)

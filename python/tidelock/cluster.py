@@ -21,8 +21,14 @@ def connect(dir=None, *, etcd=(), key=None, etcd_ca="", etcd_cert="", etcd_cert_
     if bool(dir) == bool(etcd) or (etcd and not key):
         raise BadInput("name a cluster, with connect(DIR) or with connect(etcd=URLS, key=FILE)")
     access = _native.EtcdAccess(etcd.split(",") if isinstance(etcd, str) else list(etcd))
-    access.ca, access.cert, access.cert_key, access.login = map(os.fspath, (etcd_ca, etcd_cert, etcd_cert_key, etcd_login))
+    access.ca, access.cert, access.cert_key, access.login = map(anchored, (etcd_ca, etcd_cert, etcd_cert_key, etcd_login))
     return Cluster(dir, access, key)
+
+
+def anchored(path):
+    """The same file whatever the working folder becomes; "" for none."""
+    path = os.fspath(path or "")
+    return path if not path or os.path.isabs(path) else os.path.join(os.getcwd(), path)
 
 
 def flags(options):
@@ -58,7 +64,7 @@ class Cluster:
     _machines = 2
 
     def __init__(self, dir=None, etcd=None, key=None):
-        dir, etcd, key = os.fspath(dir or ""), etcd or _native.EtcdAccess([]), os.fspath(key or "")
+        dir, etcd, key = anchored(dir), etcd or _native.EtcdAccess([]), anchored(key)
         self._native = _native.Cluster(dir, etcd, key)
         options = {"dir": dir, "key": key, "etcd": ",".join(etcd.urls), "etcd-ca": etcd.ca, "etcd-cert": etcd.cert,
                    "etcd-cert-key": etcd.cert_key, "etcd-login": etcd.login}

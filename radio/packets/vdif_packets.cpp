@@ -10,18 +10,34 @@ namespace {
 constexpr std::size_t kSerialBytes = 8;
 constexpr std::size_t kMostStreams = 1024;
 
-// Empty unless a header in one of the two places gives the right length.
-ByteView frame_in(ByteView payload) {
-  for (const std::size_t skipped : {std::size_t{0}, kSerialBytes}) {
-    if (payload.size() < skipped + VdifHeader::kLegacyBytes) break;
-    const ByteView frame = payload.subspan(skipped);
-    const VdifFormat format = VdifHeader::parse(frame).format;
-    if (format.frame_bytes == frame.size() && format.header_bytes < frame.size()) return frame;
-  }
-  return {};
+// Empty unless a header there gives the right length.
+ByteView frame_at(ByteView payload, std::size_t skipped) {
+  if (payload.size() < skipped + VdifHeader::kLegacyBytes) return {};
+  const ByteView frame = payload.subspan(skipped);
+  const VdifFormat format = VdifHeader::parse(frame).format;
+  return format.frame_bytes == frame.size() && format.header_bytes < frame.size() ? frame : ByteView{};
 }
 
 }  // namespace
+
+// Both places may give the right length: after a serial number, the first takes the header's seconds for that.
+ByteView VdifDepacketiser::frame_in(ByteView payload) {
+  const ByteView bare = frame_at(payload, 0);
+  const ByteView numbered = frame_at(payload, kSerialBytes);
+  const auto is_sound = [&](ByteView frame) {
+    if (frame.empty()) return false;
+    const VdifHeader header = VdifHeader::parse(frame);
+    return header.format.flaw().empty() && decoder_.misfit(header.format).empty() &&
+           header.misfit(options_.sample_rate).empty();
+  };
+  if (bare.empty() && numbered.empty()) return {};
+  if (bare.empty() || numbered.empty()) {
+    has_serials_ = bare.empty();
+  } else if (is_sound(bare) != is_sound(numbered)) {
+    has_serials_ = is_sound(numbered);
+  }
+  return has_serials_ ? numbered : bare;
+}
 
 std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& tally) {
   const ByteView frame = frame_in(datagram.payload);

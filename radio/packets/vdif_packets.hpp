@@ -15,9 +15,12 @@ class VdifDepacketiser final : public Depacketiser {
   std::string advice() const override { return decoder_.advice(); }
 
  private:
+  ByteView frame_in(ByteView payload);
+
   VdifOptions options_;
   VdifDecoder decoder_;
   std::map<Signature, Clipping> clipping_;
+  bool has_serials_ = false;  // As of the last packet that showed it.
 };
 
 // What a digitiser of 8 bits would send for these bytes of a feed. `first` is the header of its first frame.
