@@ -7,7 +7,7 @@ The case `all` of `tests/bugs/710_*.py` failed once in four runs on a busy host:
 **Fix.** It keeps the connection to the machine before, if that has later rounds of those that it wants. Side by side on a very busy host, the read took 63 s, and over 160 s without this.
 
 **Cost.** One more open connection for a reader or a repair that has met such a gap.
-The read is still some 75,000 round trips, half of them to a busy coordinator, so CTest now sets 8 cores aside for 710.
+The read is still some 75,000 round trips, half of them to a busy coordinator, so CTest now sets all cores aside for 710.
 
 **Test.** `tests/bugs/972_*.py`, which was seen to fail without the fix, with 1,003 connections. It now makes 8.
 

@@ -17,7 +17,7 @@ with Lab() as c:
     need(until(lambda: (x := c.healthy()) and len(x["inputs"][0]["machines"]) == 3), "not three copies")
     feed(c, data, 0); need(until(lambda: c.saved() >= N and c.healthy(), 60), "not saved")
     former = c.status()["inputs"][0]["machines"][-1]; others = [m for m in c.machines if m != former]
-    held = lambda m: sum(f.stat().st_size for f in log_files(c.root / m))
+    held = lambda m: bytes_in(log_files(c.root / m))
     if not DRAIN:
         c.kill(former)
         need(until(lambda: all(held(m) >= N * FRAME for m in others) and (x := c.status()) and len(x["problems"]) == 1, 60), "not rebuilt")

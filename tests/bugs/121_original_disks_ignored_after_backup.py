@@ -32,7 +32,7 @@ with Lab() as c:
     kept = until(lambda: is_kept(c), 10)
     print(f"kept: {bool(kept)}; runs: {runs(c)}; problems: {c.status()['problems']}")
     if not kept:
-        print("bytes of the feed on each disk:", [sum(f.stat().st_size for f in log_files(c.root / m)) for m in c.machines], "which is", 2 * N, "records")
+        print("bytes of the feed on each disk:", [bytes_in(log_files(c.root / m)) for m in c.machines], "which is", 2 * N, "records")
         c("seal", "dish", "--accept-loss"); time.sleep(3); r = c("read", "out", timeout=15)
         print(f"after the seal that status advises: {c.status()['problems']}; read out: rc={r.returncode}, {len(r.stdout) // F} of {2 * N} saved rounds")
     sys.exit(int(not kept))

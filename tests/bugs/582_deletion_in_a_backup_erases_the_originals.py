@@ -29,5 +29,5 @@ with Lab() as c:
     for m in c.machines: copy(c.root / f"{m}.original", c.root / m); c.start(m)
     time.sleep(6); r = c("recover", "--machines", 3); print("recover:", r.returncode, r.stdout.decode().strip())
     kept = until(lambda: [n for n in runs(c) or [] if c("read", "--feed", "dish", "--run", n, timeout=10).stdout == data], 30)
-    print(f"kept in: {kept}; runs: {runs(c)}; bytes of the feed on each disk:", [sum(f.stat().st_size for f in log_files(c.root / m)) for m in c.machines])
+    print(f"kept in: {kept}; runs: {runs(c)}; bytes of the feed on each disk:", [bytes_in(log_files(c.root / m)) for m in c.machines])
     sys.exit(int(not kept))

@@ -7,6 +7,7 @@ are put back. Status is clean, and `read` exits 0 with a part of what all three 
 
 Only a feed's seal notes whose disks it heard (EpochEnd::heard), and only feeds are asked whether a disk belies it (cluster/versions.cpp)."""
 # Cases: no-backup
+# Cores: 6
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

@@ -6,6 +6,7 @@ asked of the small machine for ever, so no checkpoint is ever held. --retain tri
 With `enough` the limit is larger, and the run is trimmed.
 
 buddies_of (coordinator/cut_keeper.cpp) always names the next machine, and BundleReceiver's "a bundle too large for this machine" is no shortage: the request is just made again."""
+# Cores: 4
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

@@ -7,7 +7,7 @@ and `read` and `status` hang. With `together` as many records are damaged side b
 
 RoundSet::remove copies every run, so RoundSet::missing is quadratic (core/round_set.cpp). Repairer::step calls it for each gap, and the coordinator in each step."""
 # Cases: all
-# Cores: 8
+# Cores: 32
 import mmap, sys
 sys.dont_write_bytecode = True
 from limits_lab import *

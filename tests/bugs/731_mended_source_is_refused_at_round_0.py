@@ -14,7 +14,7 @@ from array_lab import *
 PER_SECOND = 500
 if not os.environ.get("OWN_NETWORK"): os.execvpe("unshare", ["unshare", "-n", sys.executable, __file__, *sys.argv[1:]], os.environ | {"OWN_NETWORK": "1"})
 for line in ("ip link set lo up multicast on", "ip route add 239.0.0.0/8 dev lo"): need(sp.run(line.split()).returncode == 0, line)
-start = int(time.time()) + 10; year = time.gmtime(start).tm_year
+start = int(time.time()) + 25; year = time.gmtime(start).tm_year
 def digitisers():
     with socket.socket(type=socket.SOCK_DGRAM) as wire:
         for index in range(150 * PER_SECOND):

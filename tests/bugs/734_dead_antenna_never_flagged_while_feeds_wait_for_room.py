@@ -6,6 +6,7 @@ The graph stalls there, the other two feeds wait for it, and the attendant, whic
 It needs `unshare`, and mounts small file systems of its own.
 
 Cause: ClusterFeeds::report (radio/cli/cluster_feeds.cpp) counts a feed as held back only at a source's cap, and not at the limit of coordinator/feed_limits.cpp."""
+# Cores: 4
 import sys
 sys.dont_write_bytecode = True
 from array_lab import *

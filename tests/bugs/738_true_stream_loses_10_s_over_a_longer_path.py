@@ -13,7 +13,7 @@ PER_SECOND, SIZE = 500, 256
 QUEUED, LOST, AFTER = 500, 300, 20 * PER_SECOND
 delay = float(os.environ.get("DELAY", 1.5))
 with Lab() as c, socket.socket(type=socket.SOCK_DGRAM) as wire:
-    start = int(time.time()) + 10; year = time.gmtime(start).tm_year; at, log = ("127.0.0.1", port()), c.root / "receive.log"
+    start = int(time.time()) + 25; year = time.gmtime(start).tm_year; at, log = ("127.0.0.1", port()), c.root / "receive.log"
     c.graph.write_bytes(ok(tl("correlator", "--inputs", 2, "--bandwidth", 64000, "--channels", 8, "--integration", 128,
                               "--start", time.strftime("%Y-%m-%dT%H:%M:%S", time.gmtime(start))), "correlator")); c.run()
     c.start("receive", [T, "receive", *c.at, "ant0", "--listen", "%s:%d" % at], stdout=sp.DEVNULL)

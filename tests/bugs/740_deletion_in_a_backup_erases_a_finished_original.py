@@ -13,6 +13,7 @@ The original disks are put back, and erase all 6,000 rounds, with no message.
 has_anything_beyond (cluster/versions.cpp) compares a tombstone's ends only with a tail that is still open, and not with sealed segments. Plan::tombstone
 (cluster/plan.cpp) keeps no end of an output, and none of a tail that was unsealed."""
 # Cases: absent, no-feed, cut-off
+# Cores: 6
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *
@@ -44,5 +45,5 @@ with Lab() as c:
     for m in c.machines: copy(c.root / f"{m}.original", c.root / m); c.start(m)
     time.sleep(6); r = c("recover", "--machines", 3); print("recover:", r.returncode, r.stdout.decode().strip())
     kept = until(lambda: [n for n in runs(c) or [] if c("read", *what, "--run", n, timeout=20).stdout.startswith(original)], 30)
-    print(f"kept in: {kept}; runs: {runs(c)}; bytes of it on each disk:", [sum(f.stat().st_size for f in log_files(c.root / m)) for m in c.machines])
+    print(f"kept in: {kept}; runs: {runs(c)}; bytes of it on each disk:", [bytes_in(log_files(c.root / m)) for m in c.machines])
     sys.exit(int(not kept))

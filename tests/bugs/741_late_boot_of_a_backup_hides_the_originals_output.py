@@ -9,6 +9,7 @@ So it does with `blank`, in which the backup lacks that machine's disk, and it s
 LogSteering::seal (coordinator/log_steering.cpp) notes an output's end only if the seal was proven and heard every member. Here the tail is abandoned, the late disk
 then gives its ceiling (ceiling_from_members, coordinator/catch_up.cpp), and it is forgotten with no entry in epoch_ends."""
 # Cases: blank, together
+# Cores: 6
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

@@ -30,5 +30,5 @@ with Lab() as c:
     kept = until(lambda: [n for n in runs(c) or [] if c("read", "--feed", "dish", "--run", n, timeout=10).stdout == data], 30)
     r, other = c("read", "--feed", "dish", timeout=15), c("feed", "dish", "--from", N, input=os.urandom(100 * F), timeout=15)
     print(f"kept in: {kept}; read exits {r.returncode} with {len(r.stdout) // F}; other bytes: exit {other.returncode}; problems: {c.status()['problems']};",
-          "bytes of the feed on each disk:", [sum(f.stat().st_size for f in log_files(c.root / m)) for m in c.machines])
+          "bytes of the feed on each disk:", [bytes_in(log_files(c.root / m)) for m in c.machines])
     sys.exit(int(not kept))

@@ -17,5 +17,5 @@ with Lab() as c:
         for m in c.machines: flip(log_files(c.root / m)[0], 100 * (F + 8) + 50)
         need(c("read", "--feed", "dish").returncode == 1, "the round is still there")
     c.agent("m3"); time.sleep(5); r = c("drain", "m0", timeout=40)
-    print("drain:", r.returncode, said(r)[-50:], "problems:", c.status()["problems"], "bytes on m3:", sum(f.stat().st_size for f in log_files(c.root / "m3")))
+    print("drain:", r.returncode, said(r)[-50:], "problems:", c.status()["problems"], "bytes on m3:", bytes_in(log_files(c.root / "m3")))
     sys.exit(int(r.returncode == "timeout"))

@@ -13,6 +13,7 @@ Original disks are put back. Status is clean, and `read` exits 0 with a part of 
 take_back_given_up (coordinator/catch_up.cpp) wants two disks at once if the first note lacked a member, and try_emplace never completes that note. follow_catch_up
 makes no note at all for a tail that was recovered."""
 # Cases: survivor, no-etcd, together
+# Cores: 6
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *
@@ -44,5 +45,5 @@ with Lab() as c:
     kept = until(lambda: [n for n in runs(c) or [] if c("read", "out", "--run", n, timeout=20).stdout.startswith(saved)], 120)  # they may have to be computed again
     r = c("read", "out", timeout=20)
     print(f"kept in: {kept}; read: rc={r.returncode}, {len(r.stdout) // 4} of {len(saved) // 4} saved rounds; problems: {c.status()['problems']};",
-          "bytes on each disk:", [sum(f.stat().st_size for f in log_files(c.root / m)) for m in c.machines])
+          "bytes on each disk:", [bytes_in(log_files(c.root / m)) for m in c.machines])
     sys.exit(int(not kept))

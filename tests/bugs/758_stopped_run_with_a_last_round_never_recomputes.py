@@ -6,6 +6,7 @@ stopped at once. The output stays closed, not even the rounds that are known to 
 
 RunSteering::remedy_for (coordinator/run_steering.cpp) takes only a feed or a rate for a ceiling, and not `--rounds`."""
 # Cases: no-stop
+# Cores: 6
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

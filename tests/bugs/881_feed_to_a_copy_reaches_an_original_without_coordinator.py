@@ -14,7 +14,7 @@ with Lab() as c:
     c.cluster(3); data = os.urandom(1000 * F); (c.root / "frames").write_bytes(data)
     need(c("submit", c.graph, "--machines", 3).returncode == 0, "submit"); feed(c, data[:500 * F], 0)
     def settled(): return (x := c.healthy()) and len(x["inputs"][0]["machines"]) == 3 and x
-    for _ in range(4):  # The head must not be the coordinator.
+    for _ in range(12):  # The head must not be the coordinator.
         need(until(settled, 60), "not healthy"); time.sleep(3); need(before := until(settled, 60), "not healthy")
         if before["inputs"][0]["machines"][0] != before["coordinator"]: break
         c.kill(before["coordinator"]); time.sleep(2); c.start(before["coordinator"])

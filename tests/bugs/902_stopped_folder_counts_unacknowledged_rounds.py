@@ -19,7 +19,7 @@ with Lab() as c:
     def acked(end): need(until(lambda: f"acked {end}" in (c.root / "feed.log").read_text(), 60), "not acknowledged")
     def family(pid): return [pid, *(each for task in Path(f"/proc/{pid}/task").iterdir() for child in (task / "children").read_text().split() for each in family(int(child)))]
     def freeze(pid): os.kill(pid, signal.SIGSTOP); need(until(lambda: all((task / "stat").read_text().rsplit(") ", 1)[1][0] == "T" for task in Path(f"/proc/{pid}/task").iterdir())), "stop")
-    def size(m): return sum(path.stat().st_size for path in log_files(c.dir / m))
+    def size(m): return bytes_in(log_files(c.dir / m))
     sender = c.start("feed", [T, "feed", *c.at, "dish"], stdin=sp.PIPE); send(N); acked(N); time.sleep(2)
     need(x := until(lambda: (x := c.healthy()) and len(x["inputs"][0]["machines"]) == 5 and x, 60), "not healthy")
     head, slow, gone, *rest = x["inputs"][0]["machines"]; pid = {m["name"]: m["pid"] for m in x["machines"]}; everything = family(run.pid)

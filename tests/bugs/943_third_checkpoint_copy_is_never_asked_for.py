@@ -33,7 +33,7 @@ with Lab() as c:
             need(until(lambda: c.saved() >= FIRST and c.healthy(), 60), "not healthy")
             c.kill("etcd"); c.kill("boss")
             if not hasattr(send, "rest"): send.rest = send(UNWATCHED)
-            return until(lambda: sum(sum(f.stat().st_size for f in log_files(d, 1)) >= 40000 * F for d in c.root.glob("m?")) >= 2, 40)
+            return until(lambda: sum(bytes_in(log_files(d, 1)) >= 40000 * F for d in c.root.glob("m?")) >= 2, 40)
         for tries in range(3):
             if ok := is_unwatched(): break
             c.start("etcd"); c.start("boss")
@@ -47,7 +47,7 @@ with Lab() as c:
         while time.time() < since + 40 and not (x and x["state"] == "done"):
             time.sleep(1); need(x := until(c.status, 60), "status")
             if x["outputs"][0]["saved"] != last: last, since = x["outputs"][0]["saved"], time.time()
-        print(f"{x['state']}: trimmed to {x['inputs'][0]['first']}, acked {x['inputs'][0]['acked']}, saved {last} of {N}; free MiB {[shutil.disk_usage(d).free >> 20 for d in disks]}; input MiB {[sum(f.stat().st_size for f in log_files(d)) >> 20 for d in disks]}; problems: {x['problems']}")
+        print(f"{x['state']}: trimmed to {x['inputs'][0]['first']}, acked {x['inputs'][0]['acked']}, saved {last} of {N}; free MiB {[shutil.disk_usage(d).free >> 20 for d in disks]}; input MiB {[bytes_in(log_files(d)) >> 20 for d in disks]}; problems: {x['problems']}")
         sys.exit(int(x["state"] != "done"))
     finally:
         for name in list(c.procs): c.kill(name)

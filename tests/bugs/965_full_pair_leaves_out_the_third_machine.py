@@ -13,7 +13,7 @@ if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sy
 N = 2000
 with Lab() as c:
     disks = [c.root / f"m{i}" for i in range(3)]
-    def held(): return sum(f.stat().st_size for f in log_files(disks[2])) // (F + 8)
+    def held(): return bytes_in(log_files(disks[2])) // (F + 8)
     for disk in disks: disk.mkdir(); need(sp.run(["mount", "-t", "tmpfs", "-o", "size=200m,mode=700", "disk", disk]).returncode == 0, "mount")
     try:
         c.cluster(3); r = c("submit", c.graph, "--machines", 3); need(r.returncode == 0, r.stderr); need(until(c.healthy, 60), "not healthy")

@@ -30,7 +30,7 @@ with Lab() as c:
             need(until(lambda: c.saved() >= FIRST and c.healthy(), 60), "not healthy")
             c.kill("etcd"); c.kill("boss")
             if not hasattr(send, "rest"): send.rest = send(UNWATCHED)
-            return until(lambda: sum(sum(f.stat().st_size for f in log_files(d, 1)) >= 40000 * F for d in disks) >= 2, 40)
+            return until(lambda: sum(bytes_in(log_files(d, 1)) >= 40000 * F for d in disks) >= 2, 40)
         for tries in range(3):
             if ok := is_unwatched(): break
             c.start("etcd"); c.start("boss")
