@@ -41,6 +41,12 @@ groups:
         labels: {severity: critical}
         annotations: {summary: No agent can reach a coordinator}
 
+      - alert: TidelockNoEtcd
+        expr: max by (job) (tidelock_coordinator_lacks_etcd) == 1
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: The coordinator cannot reach etcd and mends no failure}
+
       - alert: TidelockDiskFilling
         expr: predict_linear(tidelock_disk_free_bytes[10m], 3600) < 0 or tidelock_disk_free_bytes < 1e9
         for: 2m

@@ -353,11 +353,15 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [757: After a backup's late boot, the originals' output was ignored if they came back one by one](bug-757-late-boot-and-one-original.md)
 - [758: With no feed and no schedule, a stopped run's lost output was not computed again](bug-758-stopped-output-with-no-schedule.md)
 - [760: With only two of five or more machines up, input was acknowledged on two disks](bug-760-two-of-five-acknowledge-on-two-disks.md)
+- [763: `run` refused a folder that had lost its etcd and one machine's disk](bug-763-run-refuses-a-folder-with-a-new-disk.md)
+- [764: A late copy of an order undid the operator's next one](bug-764-late-copy-of-an-order-undoes-the-next.md)
 - [775: once the disks had room again, ended runs were mended only one in six seconds](bug-775-unsound-runs-are-mended-slowly.md)
 - [776: the simulator took a fork that the documents promise for a false alarm](bug-776-simulator-forbids-a-promised-fork.md)
 - [777: A recovery took back the trim of an output](bug-777-recovery-takes-back-a-trim.md)
 - [780: One second of VDIF behind VTP's serial numbers was called malformed, and flagged](bug-780-vtp-loses-one-second.md)
 - [783: A Python cluster that was named by a relative path became another after `chdir`](bug-783-python-cluster-follows-chdir.md)
+- [785: Ctrl-C to `tidelock ms` left the whole Measurement Set unreadable](bug-785-interrupted-ms-is-unreadable.md)
+- [788: No alert held while etcd was down and the last coordinator lived](bug-788-no-alert-while-etcd-is-down.md)
 - [790: after an upgrade a correlator's own graph was called another](bug-790-upgraded-correlator-is-another-graph.md)
 - [791: commands waited for a cluster that the earlier release was still running](bug-791-earlier-release-still-runs.md)
 - [800: an attendant that was started again never flagged the dead, if they were over half of the array](bug-800-attendant-forgets-the-dead.md)

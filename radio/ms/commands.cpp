@@ -1,6 +1,8 @@
 // The commands that `tidelock` hands over to `tidelock-ms`.
 #include <fmt/format.h>
 
+#include <atomic>
+#include <csignal>
 #include <cstdio>
 #include <cstring>
 
@@ -20,6 +22,28 @@ struct SetOptions {
   radio::Flagging flagging;
 };
 
+// A set is many files, which fit each other only between two writes. So a signal to end takes effect only then.
+constexpr int kIsWriting = 1 << 16;
+std::atomic<int> state = 0;  // That, and the signal that has come. A library's thread may be the one that gets it.
+
+void end_by(int signal) {
+  std::signal(signal, SIG_DFL);
+  std::raise(signal);
+}
+
+void note_signal(int signal) {
+  int before = state;
+  while (!state.compare_exchange_weak(before, (before & kIsWriting) | signal)) {
+  }
+  if ((before & kIsWriting) == 0) end_by(signal);
+}
+
+void without_interruption(const std::function<void()>& write) {
+  if (const int signal = state.fetch_or(kIsWriting)) end_by(signal);
+  write();
+  if (const int signal = state.fetch_and(~kIsWriting) & ~kIsWriting) end_by(signal);
+}
+
 int write_set(const SetOptions& options) {
   const Graph graph = load_graph(options.graph).graph;
   // The first label says which output this is, and so how large its frames are.
@@ -29,11 +53,15 @@ int write_set(const SetOptions& options) {
   if (got == sizeof label && label.tag == radio::Label::kTag && options.from.value_or(label.round) != label.round) {
     throw BadInput(fmt::format("the input begins with round {}; leave out --from", label.round));
   }
+  for (const int signal : {SIGHUP, SIGINT, SIGTERM}) {
+    if (std::signal(signal, note_signal) == SIG_IGN) std::signal(signal, SIG_IGN);
+  }
   std::vector<std::byte> frame(exporter.correlator().frame_bytes);
   std::memcpy(frame.data(), &label, got);
   for (; (got += std::fread(frame.data() + got, 1, frame.size() - got, stdin)) == frame.size(); got = 0) {
-    exporter.add(frame);
+    without_interruption([&] { exporter.add(frame); });
   }
+  state |= kIsWriting;  // Until it has closed the set.
   if (std::ferror(stdin) != 0) throw Failure("cannot read standard input");
   if (got != 0) {
     throw BadInput(

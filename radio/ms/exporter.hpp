@@ -12,7 +12,7 @@ class Exporter {
   Exporter(const Graph& graph, const Label& first, std::string run, std::string path, Flagging flagging);
 
   const Correlator& correlator() const { return correlator_; }
-  // Each integration is written out as soon as it is whole, so the set is sound even if this never finishes.
+  // Each integration is written out as soon as it is whole, so between two calls the set is sound.
   void add(ByteView frame);
   // Returns what the user should know. Throws BadInput if there was no integration.
   std::vector<std::string> finish();

@@ -31,6 +31,7 @@ class Agent {
   const ClusterMap& map() const { return follower_.map(); }
   Incarnation incarnation() const { return self_.incarnation; }
   const CommitLatencies& latencies() const { return *context_.latencies; }
+  bool coordinator_lacks_store() const { return session_ && session_->coordinator_lacks_store(); }
 
  private:
   void join(DiskId disk);

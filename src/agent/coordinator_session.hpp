@@ -21,6 +21,8 @@ class CoordinatorSession {
   Incarnation deposed() const { return deposed_; }
   // Its coordinator has been silent for longer than a failover takes, though etcd has answered meanwhile.
   bool is_orphaned() const;
+  // It hears a coordinator, which says that etcd does not answer.
+  bool coordinator_lacks_store() const { return !coordinator_has_store_ && loop_.now() - heard_at_ < 5s + grace(); }
 
   std::function<std::optional<Report>()> make_report;  // Nothing, to be taken for down.
   std::function<void(const Directive&)> on_directive;

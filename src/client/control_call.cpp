@@ -24,6 +24,8 @@ void ControlCall::keep_trying() {
   if (asked_ != 0 && (!connection_ || waited > 200ms)) view_.hurry();
   if (coordinator.incarnation == 0 || (connection_ && asked_ == coordinator.incarnation && waited < patience)) return;
 
+  if (request_.call != 0) ++request_.resends;
+  if (request_.call == 0 && !request_.only_reads()) request_.call = view_.loop().random() | 1;
   request_.to = asked_ = coordinator.incarnation;
   if (request_.term == 0) request_.term = view_.cluster().history.now().term;
   if (request_.verb == Verb::set_standing && request_.standing == Standing::forgotten)

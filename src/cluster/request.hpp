@@ -44,8 +44,10 @@ struct Request {
   std::optional<std::string> links_of;  // The answer is to have only the links that are written on that machine.
   Incarnation to = 0;                   // The coordinator. Its address may lead to another cluster's by now.
   bool forgets_disk = false;            // The machine is up with another. Once that is done, no record shows it.
+  std::uint64_t call = 0;               // Random, and the same each time that one order is sent.
+  std::uint32_t resends = 0;
   TL_FIELDS(verb, run, submission, name, graph, meaning, options, log, epoch, machine, standing, span, leased, term,
-            known, links_of, to, forgets_disk)
+            known, links_of, to, forgets_disk, call, resends)
 
   // It must name its run. Sent again, to this coordinator or the next, "the latest" could be another.
   bool is_an_order_for_a_run() const {

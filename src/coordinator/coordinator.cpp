@@ -58,12 +58,27 @@ void Coordinator::receive(Session& session, const Message& message) {
   const auto request = expect<Request>(message);
   if (request.to != self_) return sessions_.close(session);
   if (!request.only_reads() && !session.connection->may_write()) return send(*session.connection, Answer{kReadOnlyKey});
+  if (is_overtaken(request)) return sessions_.close(session);
   // With no run, it asks for a pulse, which a coordinator that is alone does not give by itself.
   if (request.verb == Verb::plan && request.run == 0 && has_recorded_roll_ && session.connection->may_write())
     write_pulse([] {});
   if (request.verb == Verb::plan) return send(*session.connection, plan_for(request));
   session.request.emplace(loop_, state_, request).on_news = [this] { step_soon(); };
   if (request.verb != Verb::status) step_soon();  // For that, the next step is soon enough, and serves all who ask.
+}
+
+// Only the last copy of an order counts. An earlier one may come, or still be here, when the operator has given the
+// next.
+bool Coordinator::is_overtaken(const Request& request) {
+  if (request.call == 0 || request.only_reads()) return false;
+  if (const auto last = resends_.find(request.call); last != resends_.end() && request.resends < last->second)
+    return true;
+  if (request.resends == 0) return false;
+  resends_[request.call] = request.resends;
+  for (auto& [id, other] : sessions_) {
+    if (other.request && other.request->request().call == request.call) other.request.reset();
+  }
+  return false;
 }
 
 Answer Coordinator::plan_for(const Request& request) const {

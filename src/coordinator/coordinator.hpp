@@ -37,6 +37,7 @@ class Coordinator {
 
   const StoredMap& map() const { return holder_.map(); }
   void receive(Session& session, const Message& message);
+  bool is_overtaken(const Request& request);
   Answer plan_for(const Request& request) const;
   void hear(Session& session, Report report);
   void send_map(Session& session);
@@ -66,6 +67,7 @@ class Coordinator {
   Incarnation self_;
   ClusterState state_;
   Sessions<Session> sessions_;
+  std::map<std::uint64_t, std::uint32_t> resends_;  // By call, of the orders that had to be sent again.
   MapPatches patches_;
   Position expected_;  // The map that the index is known to go with.
   bool proposing_ = false;

@@ -45,6 +45,11 @@ bool awaits_first_checkpoint(const Plan& plan, const OpenRun* run) {
   return false;
 }
 
+// A machine is up with another disk than the only one that is missing. That one is given up at its next report.
+bool is_about_to_give_up_a_disk(const ClusterMap& map) {
+  return map.phase == Phase::normal && map.unheard.size() == 1 && map.has_new_disk(map.unheard.begin()->first);
+}
+
 Outcome done_if(bool done) { return {done ? Result::done : Result::pending}; }
 Outcome refused_if(std::string refusal) {
   return {refusal.empty() ? Result::pending : Result::refused, std::move(refusal)};
@@ -73,7 +78,8 @@ Outcome RequestHandler::try_once(const ClusterMap& map, Proposal& next) {
   if (verb == Verb::recover) {
     has_recovered_ |= map.phase == Phase::recovering;
     try {
-      return done_if((has_recovered_ && map.phase == Phase::normal) || state_.recovery.apply(request_, map, next));
+      const bool is_over = (has_recovered_ && map.phase == Phase::normal) || state_.recovery.apply(request_, map, next);
+      return done_if(is_over && !is_about_to_give_up_a_disk(map));
     } catch (const BadInput& refusal) {
       return refused_if(refusal.what());
     }
@@ -163,6 +169,7 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   const Plan* plan = map.find(named);
   if (plan == nullptr || !map.is_in_force(*plan)) return {};
   if (plan->unproven && plan->meaning == request_.meaning) {
+    if (is_about_to_give_up_a_disk(map)) return {};
     const OpenRun* run = state_.find(named);
     if (run == nullptr || run->steering() == nullptr) return {};
     if (awaits_disks(*plan, run->steering()->graph(), map))
@@ -210,6 +217,7 @@ Outcome RequestHandler::apply_pin(const Plan& plan, OpenRun& run, const ClusterM
   if (is_there || carried_out_) return await_disks(plan, map);
   if (!plan.has_started()) {
     if (plan.ended()) return refused_if("that run ended before it had started");
+    if (is_about_to_give_up_a_disk(map)) return {};
     return refused_if(awaits_disks(plan, run.steering()->graph(), map) ? kCannotStart : "");
   }
   // Until then it is not known which checkpoints there are.

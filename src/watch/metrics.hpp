@@ -12,6 +12,7 @@ struct MachineFigures {
   std::string name;
   std::uint64_t free_bytes = 0;
   CommitLatencies latencies;
+  bool coordinator_lacks_etcd = false;
   bool needs_recovery = false;
 };
 

@@ -110,7 +110,8 @@ int serve(const Options& options) {
                      .holds_trims = holds_trims});
   network.serve(Lane::archive, std::bind_front(&WorkerProcesses::adopt, &workers, agent.incarnation()));
   const Monitor monitor(loop, key, std::move(http_socket), is_loopback(http.host), [&] {
-    return Monitor::glance_at(agent.map(), {options.name, disk.free_bytes(), agent.latencies()});
+    return Monitor::glance_at(agent.map(),
+                              {options.name, disk.free_bytes(), agent.latencies(), agent.coordinator_lacks_store()});
   });
   loop.after(3s, [&] {
     if (agent.map().sequence() == 0) spdlog::error("cannot reach {}; still trying", store.last_error());
