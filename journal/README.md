@@ -362,6 +362,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [783: A Python cluster that was named by a relative path became another after `chdir`](bug-783-python-cluster-follows-chdir.md)
 - [785: Ctrl-C to `tidelock ms` left the whole Measurement Set unreadable](bug-785-interrupted-ms-is-unreadable.md)
 - [788: No alert held while etcd was down and the last coordinator lived](bug-788-no-alert-while-etcd-is-down.md)
+- [789: A standby that was cut off from the head alone stayed warm, and dropped its newest samples](bug-789-cut-off-standby-stays-warm.md)
 - [790: after an upgrade a correlator's own graph was called another](bug-790-upgraded-correlator-is-another-graph.md)
 - [791: commands waited for a cluster that the earlier release was still running](bug-791-earlier-release-still-runs.md)
 - [800: an attendant that was started again never flagged the dead, if they were over half of the array](bug-800-attendant-forgets-the-dead.md)
@@ -374,6 +375,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [815: An output with no feed catches up for ever if its rate is changed just as its disks are lost](bug-815-new-rate-as-disks-are-lost.md) **(open)**
 - [816: A stage that lacked memory everywhere was still tried for ever, if another part of the graph moved on](bug-816-stage-short-beside-another-part.md)
 - [817: A small output was trimmed past the last checkpoint, and the run could not be exported](bug-817-output-trimmed-past-its-checkpoint.md)
+- [826: A span of a correlator's archive could not be audited with any other parameter](bug-826-correlators-archive-takes-no-other-parameters.md)
 - [830: another station's clipping had a feed's own samples flagged](bug-830-foreign-clipping.md)
 - [831: a standby that saw the stream come from another address was never warm](bug-831-standby-sees-another-address.md)
 - [832: a second lost machine in one silence let another station in](bug-832-told-stream-is-not-passed-on.md)

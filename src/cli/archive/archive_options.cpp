@@ -138,6 +138,14 @@ LoadedGraph load(OpenArchive& open, const ArchiveOptions& options, Unvouched unv
                    " has other nodes, links or outputs than the archive, so there is nothing to compare "
                    "it with; `tidelock import` the archive, and `replay` that run with this graph");
   }
+  // Or else a label would differ from round 0 on, and hide the node that the change matters to.
+  for (NodeId node = 0; node < observed.nodes.size() && options.only_compares; ++node) {
+    constexpr const char* kChecksum = "graph_checksum";
+    const auto& was = observed.nodes[node].params;
+    auto& now = loaded.graph.nodes[node].params;
+    if (observed.nodes[node].stage == loaded.graph.nodes[node].stage && was.contains(kChecksum))
+      now[kChecksum] = was.at(kChecksum);
+  }
   std::ranges::copy(changed_parameters(observed, loaded.graph), std::back_inserter(open.changes));
   open.begin_otherwise = nodes_that_begin_otherwise(observed, loaded);
   return loaded;

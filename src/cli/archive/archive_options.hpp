@@ -18,6 +18,7 @@ struct ArchiveOptions {
   std::string graph;
   bool other_code = false;
   std::vector<std::string> plugins;
+  bool only_compares = false;  // No output leaves, so none need say that another graph made it.
 
   void add_folder_to(CLI::App& app);
   void add_to(CLI::App& app);  // That, and the ways to run it otherwise.

@@ -20,6 +20,7 @@ Action define(CLI::App& app) {
       "damaged, or has no trusted signature.");
   return [options, rerun] {
     if (options->folder.empty()) return audit_on_cluster(rerun->with(*options));
+    options->only_compares = true;
     const OpenArchive open(*options, Unvouched::confine);
     const archive::RerunFrom rerun_from = open.rerun_from();
     archive::Rerun rerun = rerun_from(open.start, open.span.end);
