@@ -1,12 +1,14 @@
-# 985: A change from `receive` to a receiver that says nothing of its warmth may lose samples
+# 985: a change from `receive` to a receiver that says nothing of its warmth lost samples
 
-**Open.** A feed's command is changed from `tidelock receive` to a receiver of your own that never writes `standby: warm`: a fraction of a second may be flagged. Have it write `standby: cold` and `standby: warm`.
+**Cause.** Such a standby does not count as warm beside a head that speaks, so after 30 s the head's receiver was replaced where it was. To count it as warm after 2 s caused [933](bug-933-slow-start-passes-for-mute.md).
+A second fix gave the head to the standby, and still lost samples on a busy host. Three clusters on one core showed why: the head went back beside its node as soon as the new receiver there was 2 s old.
+That one was not listening yet, or the standby had not yet logged the time between.
 
-**Cause.** Such a standby does not count as warm beside a head that speaks, so the head's receiver is replaced where it is, after 30 s.
+**Fix.** After the 30 s the head goes to such a standby while the old receiver still runs. And where nothing presses, a receiver that says nothing is given 10 s, not 2: before the head
+follows its node there, and before the head's old receiver is ended on its account.
 
-**What was tried.** To count it as warm after 2 s caused [933](bug-933-slow-start-passes-for-mute.md), and was undone. Now the standby takes the head from the new receiver there.
-That mostly works, but in one run of nine, on a busy host, 75 rounds were flagged. That has not been traced. The new receiver may get there first; to hold it back, as for 924, is left to try.
+**Test.** `tests/bugs/985_*.py`. It was seen to fail without the fix, on one core, and so was its case `slow` on any host. Its controls are in `tests/bugs/924_*.py`.
 
-**Test.** `tests/bugs/985_*.py`, which may fail. Its two controls must pass, and are in `tests/bugs/924_change_from_an_own_receiver.py`.
+**Cost.** Those waits, and two more fields in a report. A receiver that needs over 10 s to listen, or over 2 s in a drain, must write `standby: cold`; nothing else can show that.
 
 **Found by** an independent tester, who attacked the fix of 924.

@@ -14,6 +14,7 @@ constexpr Duration kWarmUp = 2s;         // Also how long the coordinator is giv
 constexpr Duration kStarvation = 500ms;  // Of a head, after which a standby that has the next rounds takes over.
 constexpr Duration kLately = 3s;
 constexpr Duration kLongestLinger = 30s;  // For a standby to get warm with the new command.
+constexpr Duration kHandOver = 5s;        // After that, for the head to go to one that says nothing.
 
 // Says whether the command has that placeholder.
 bool fill_in(std::string& command, std::string_view placeholder, const std::string& value) {
@@ -64,8 +65,14 @@ bool Sources::may_linger(const Job& job, const State& state) const {
   const LogId feed = job.feeds.front();
   return plan_.state == RunState::running && !plan_.options.synthetic && plan_.options.sources.contains(feed) &&
          (is_head(feed) || plan_.stands_by(access_.self, feed)) && plan_.standbys.contains(feed) && state.process &&
-         (state.process->warmth() >= Warmth::cold || is_mute(job, state)) &&
-         access_.loop.now() - *state.outdated_at < (is_head(feed) ? kLongestLinger : kLongestLinger / 2);
+         (is_receiving(state) || is_mute(job, state)) &&
+         access_.loop.now() - *state.outdated_at < (is_head(feed) ? kLongestLinger + kHandOver : kLongestLinger / 2);
+}
+
+// Its packets may come in bursts, and it says that it is deaf between them.
+bool Sources::is_receiving(const State& state) const {
+  const Warmth warmth = state.process->warmth();
+  return warmth >= Warmth::cold || (warmth == Warmth::deaf && access_.loop.now() - state.warm_at < kLongestPause);
 }
 
 // A receiver that says nothing of its warmth. At the head it must have shown that it is one, by supplying the feed.
@@ -81,7 +88,7 @@ void Sources::make_way_for_standby(const Job& job, const State& state) {
   if (!state.process || !is_head(feed) || !plan_.standbys.contains(feed)) return;
   for (auto& [next, successor] : jobs_) {
     if (next.feeds != job.feeds || successor.outdated_at || successor.process) continue;
-    successor.follows_a_receiver = state.process->warmth() >= Warmth::cold;
+    successor.follows_a_receiver = is_receiving(state);
     if (!is_mute(job, state)) continue;
     successor.failure = "was ended for a change of its command";
     successor.restart_at = access_.loop.now() + kWarmUp;
@@ -90,7 +97,8 @@ void Sources::make_way_for_standby(const Job& job, const State& state) {
 
 void Sources::restart_outdated(LogId feed) {
   for (auto& [job, state] : jobs_) {
-    if (state.outdated_at && job.feeds.front() == feed) state.outdated_at = access_.loop.now() - kLongestLinger;
+    if (state.outdated_at && job.feeds.front() == feed)
+      state.outdated_at = access_.loop.now() - kLongestLinger - kHandOver;
   }
   drop_outdated();
 }
@@ -193,6 +201,7 @@ void Sources::watch(const Job& job, State& state) {
   state.has_stood_by |= !is_head(feed);
   const Warmth warmth = state.process->warmth();
   if (warmth < Warmth::deaf || warmth == Warmth::warm) state.heard_at = access_.loop.now();
+  if (warmth >= Warmth::lossy) state.warm_at = access_.loop.now();
   if (!state.pump) {
     state.process->want(is_head(feed) ? 1 : 0);
     state.process->on_printed = [&state](const Buffer&) { state.has_printed = true, state.process->want(0); };
@@ -277,6 +286,8 @@ std::vector<SourceReport> Sources::report() const {
       // Its standby will go on the word of this, and a receiver that has just been stopped still looks warm.
       if (state.outdated_at && is_head(feed))
         report.is_steady &= state.supply.last_at > *state.outdated_at + kStarvation;
+      report.has_run_long = now - state.started_at > kLongestPause;
+      report.is_overdue = state.outdated_at && is_head(feed) && now - *state.outdated_at >= kLongestLinger;
       report.stays_deaf = now - state.heard_at > kLongestPause;
       // A recording that is too short is played again and again, and must not pass for a live antenna.
       const bool moves_on = fed_up_to(*state.process) > 0 || (state.pump && state.pump->is_catching_up());

@@ -41,7 +41,8 @@ class Sources {
     Round fed = 0;                    // The last that it has said of how far it has got.
     Round fell_short_at = 0;          // Just beyond what the last one printed, if it added nothing to the log.
     Time started_at{};
-    Time heard_at{};  // When it last did not say that it lacks packets.
+    Time heard_at{};         // When it last did not say that it lacks packets.
+    Time warm_at = -kNever;  // When it last said that it has them.
     Time restart_at = -kNever;
     std::optional<Time> outdated_at;  // When its command was changed.
     Duration pause{};
@@ -68,6 +69,7 @@ class Sources {
 
  private:
   bool is_head(LogId feed) const { return plan_.logs[feed].tail.head() == access_.self; }
+  bool is_receiving(const State& state) const;
   bool is_mute(const Job& job, const State& state) const;
   void make_way_for_standby(const Job& job, const State& state);
   bool may_linger(const Job& job, const State& state) const;

@@ -74,8 +74,10 @@ struct SourceReport {
   bool is_outdated = false;         // Its command has been changed, and it goes on until another can stand in.
   std::string note;                 // Of a head's, for its successors.
   bool follows_a_receiver = false;  // Which was ended at the head for a change of its command.
+  bool has_run_long = false;        // So it is listening by now, even if it says nothing.
+  bool is_overdue = false;          // A head's that is outdated, and has waited as long as it may.
   TL_FIELDS(feed, pid, warmth, is_steady, stays_deaf, held, is_catching_up, committed, is_supplied, is_starved, failure,
-            complaint, is_outdated, note, follows_a_receiver)
+            complaint, is_outdated, note, follows_a_receiver, has_run_long, is_overdue)
 };
 
 // How far status has shown a log to go.

@@ -29,6 +29,13 @@ class Receivers {
     return on(id).warmth == Warmth::lossy && on(head_).warmth == Warmth::lossy;
   }
   bool is_ready(MachineId id) const { return is_sound(id) && is_warm(id); }
+  // One that says nothing may not be listening yet, or lack rounds that the head is still to log.
+  bool is_worth_a_move(MachineId id) const {
+    return is_ready(id) && !both_are_lossy(id) && (on(id).warmth != Warmth::unsaid || on(id).has_run_long);
+  }
+  bool is_running_mute(MachineId id) const {
+    return id != head_ && is_sound(id) && may_lead(id) && on(id).pid != 0 && on(id).warmth == Warmth::unsaid;
+  }
   // The first round that it has and the log lacks, or kForever.
   Round next_held(MachineId id) const {
     const Rounds held = on(id).held.within({std::max(on(head_).committed, plan_.logs[feed_].tail.first), kForever});
@@ -61,8 +68,10 @@ class Receivers {
     if (on(head_).warmth == Warmth::cold && best != head_ && is_sound(best) && on(best).is_steady &&
         on(best).warmth >= Warmth::lossy && may_lead(best))
       return best;
-    // A mute one that has just been started cannot say that it is cold.
+    // One that has said nothing for so long never will. It takes over before the old receiver is ended.
     const SourceReport& head = on(head_);
+    if (head.is_overdue && is_running_mute(best) && on(best).is_steady) return best;
+    // A mute one that has just been started cannot say that it is cold.
     if (head.pid != 0 && head.warmth == Warmth::unsaid && head.follows_a_receiver && !head.is_steady && best != head_ &&
         is_ready(best))
       return best;
@@ -187,7 +196,7 @@ MachineId place_for_head(const Plan& plan, const Graph& graph, const RunReports&
   const MachineId best = receivers.best_standby();
   if (const MachineId rescuer = receivers.rescuer(); rescuer != kNoMachine) return rescuer;
   if (plan.is_present(member) && receivers.is_sound(head))
-    return plan.stands_by(node, log) && receivers.is_ready(node) && !receivers.both_are_lossy(node) ? node : head;
+    return plan.stands_by(node, log) && receivers.is_worth_a_move(node) ? node : head;
   if (receivers.is_ready(best)) return best;
   // A head that is only leaving waits for its standby.
   if (plan.is_present(member) && receivers.has_samples(head)) return head;
@@ -218,11 +227,15 @@ std::vector<LogId> sources_to_restart(const Plan& plan, const RunReports& report
     const auto stands_in = [&](MachineId other) {
       const RunReport* report = other == kNoMachine || other == id ? nullptr : reports.current(other);
       const SourceReport* source = report != nullptr ? report->source(own.feed) : nullptr;
-      if (source == nullptr || (source->is_outdated && other != head)) return false;
-      const bool are_mute = source->warmth == Warmth::unsaid && own.warmth == Warmth::unsaid;
+      if (source == nullptr || (source->is_outdated && other != head) || source->is_overdue) return false;
+      const bool are_mute =
+          source->warmth == Warmth::unsaid && own.warmth == Warmth::unsaid && (other == head || source->has_run_long);
       return source->warmth == Warmth::unable || (source->is_steady && (source->warmth >= Warmth::lossy || are_mute));
     };
-    if (id != head ? stands_in(head) : stands_in(plan.standby_of(own.feed)) || stands_in(plan.reserve_of(own.feed)))
+    const Receivers receivers(plan, reports, own.feed);
+    if (id != head ? stands_in(head)
+                   : stands_in(plan.standby_of(own.feed)) || stands_in(plan.reserve_of(own.feed)) ||
+                         (own.is_overdue && !receivers.is_running_mute(receivers.best_standby())))
       feeds.push_back(own.feed);
   }
   return feeds;

@@ -12,6 +12,7 @@ except (ImportError, AttributeError): sys.exit(77)
 
 if "own" in sys.argv:  # It keeps every packet, and flags what came before its first only once the log has stood still for 6 s.
     wire = socket.socket(type=socket.SOCK_DGRAM); wire.bind(("127.0.0.1", int(os.environ["PORT"]))); have = set()
+    wire.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)  # By default a pause of a fifth of a second loses packets.
     def listen():
         while packet := wire.recv(2000): second, index = struct.unpack_from("<II", packet); have.add(second * PER_SECOND + (index & 0xffffff))
     def say(word): "speaks" in sys.argv and print("standby:", word, file=sys.stderr, flush=True)
@@ -36,6 +37,6 @@ with Lab() as c:
     submit("one", "--machines", 4); digitiser = Digitiser(c)
     need(until(lambda: dish(c).get("acked", 0) > 5000, 60) and steady(c), "no standby"); time.sleep(5); need(before := steady(c), "no standby")
     c.kill(before["machines"][0]) if "kill" in sys.argv else submit("two")
-    time.sleep(40); sent = digitiser.sent; need(until(lambda: dish(c).get("acked", 0) > sent + 500), "the feed did not go on")
+    time.sleep(40); need(steady(c), "the head did not come back"); sent = digitiser.sent; need(until(lambda: dish(c).get("acked", 0) > sent + 500), "the feed did not go on")
     lost = flagged_rounds(c, before["acked"]); print(f"{len(lost)} rounds are flags: {lost[:1]} to {lost[-1:]}")
     sys.exit(int(bool(lost)))

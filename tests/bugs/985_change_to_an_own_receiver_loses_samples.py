@@ -2,11 +2,11 @@
 """A loss, which the fix of 924 misses. docs/sources.md: after a change of command "a receiver and its standby do so in turn, each once the other is warm, so no sample is lost",
 and "a receiver of your own counts as warm after two seconds".
 
-Nothing fails. The command is changed from `tidelock receive` to a receiver of one's own, which says nothing of its warmth. The new standby never counts as warm. After 30 s the head's
-is replaced where it is, and the time between is flagged. With `speaks` the new one writes those lines, and with BUILT_IN=two the change goes the other way: in neither is a sample lost.
+Nothing fails. The command is changed from `tidelock receive` to a receiver of one's own, which says nothing of its warmth. After 30 s the head goes to the new standby, and then back
+beside its node, before the receiver there listens or the standby has logged the time between. That is flagged. With `slow` the new one takes 3 s to listen, as on a busy host.
 
-Cause: sources_to_restart (src/coordinator/standbys.cpp) wants both to be mute, and Sources::make_way_for_standby (src/agent/sources.cpp) asks whether the old one is, not the new."""
-# Open: by timing
+Cause: place_for_head (src/coordinator/standbys.cpp) moved the head, with no need, to a mute receiver that had run for 2 s."""
+# Cases: slow
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *
@@ -15,7 +15,9 @@ try: import tidelock; tidelock.connect
 except (ImportError, AttributeError): sys.exit(77)
 
 if "own" in sys.argv:  # It keeps every packet, and flags what came before its first only once the log has stood still for 6 s.
+    time.sleep(3 * ("slow" in sys.argv))
     wire = socket.socket(type=socket.SOCK_DGRAM); wire.bind(("127.0.0.1", int(os.environ["PORT"]))); have = set()
+    wire.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4 << 20)  # By default a pause of a fifth of a second loses packets.
     def listen():
         while packet := wire.recv(2000): second, index = struct.unpack_from("<II", packet); have.add(second * PER_SECOND + (index & 0xffffff))
     def say(word): "speaks" in sys.argv and print("standby:", word, file=sys.stderr, flush=True)
@@ -35,11 +37,11 @@ if "own" in sys.argv:  # It keeps every packet, and flags what came before its f
 with Lab() as c:
     cluster_with_ports(c, 4)
     def submit(remark, *more):
-        write_graph(c, RECEIVE if remark == os.environ.get("BUILT_IN", "one") else f"PROGRAM={T} exec {sys.executable} {os.path.abspath(__file__)} own {c.url} {c.root / 'key'} {'speaks' * ('speaks' in sys.argv)} {remark}", standby=True)
+        write_graph(c, RECEIVE if remark == os.environ.get("BUILT_IN", "one") else f"PROGRAM={T} exec {sys.executable} {os.path.abspath(__file__)} own {c.url} {c.root / 'key'} {' '.join(sys.argv[1:])} {remark}", standby=True)
         need(c("submit", c.graph, *more).returncode == 0, "submit")
     submit("one", "--machines", 4); digitiser = Digitiser(c)
     need(until(lambda: dish(c).get("acked", 0) > 5000, 60) and steady(c), "no standby"); time.sleep(5); need(before := steady(c), "no standby")
     c.kill(before["machines"][0]) if "kill" in sys.argv else submit("two")
-    time.sleep(40); sent = digitiser.sent; need(until(lambda: dish(c).get("acked", 0) > sent + 500), "the feed did not go on")
+    time.sleep(40); need(steady(c), "the head did not come back"); sent = digitiser.sent; need(until(lambda: dish(c).get("acked", 0) > sent + 500), "the feed did not go on")
     lost = flagged_rounds(c, before["acked"]); print(f"{len(lost)} rounds are flags: {lost[:1]} to {lost[-1:]}")
     sys.exit(int(bool(lost)))
