@@ -2,7 +2,7 @@
 
 **Cause.** The watcher of 836 knew a process only by its group or its environment.
 
-**Fix.** A keeper has a session of its own, and the watcher kills that too. One that leaves both, while agent and keeper are killed together, can be found only through a cgroup, as under systemd.
+**Fix.** A keeper has a session of its own, and the watcher kills that too. For one that leaves both, see [841](bug-841-source-that-is-a-daemon-lives-on.md).
 
 **Test.** `tests/bugs/990_*.py`, which its finder saw fail without the fix.
 

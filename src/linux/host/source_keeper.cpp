@@ -9,6 +9,7 @@
 #include <csignal>
 #include <fstream>
 #include <map>
+#include <random>
 #include <sstream>
 
 #include "linux/os/process.hpp"
@@ -20,20 +21,33 @@ constexpr int kNewsFd = 3;
 constexpr Duration kLookPeriod = 500ms;
 
 // In case the keeper itself is killed, perhaps with its agent, the shell gets a process group and a watcher. When
-// descriptor 3 closes, that kills whatever has this source's environment or the keeper's session. Its own command line
-// does not name Tidelock, so that it is spared if all that do are killed.
+// descriptor 3 closes, that kills whatever has this source's environment, its brand or the keeper's session. Its own
+// command line does not name Tidelock, so that it is spared if all that do are killed.
 constexpr const char* kShellPreamble =
-    R"sh(( (export MARK="TIDELOCK_SOURCE=$TIDELOCK_SOURCE" SESSION=$PPID; unset TIDELOCK_SOURCE; )sh"
+    R"sh(( (export MARK="TIDELOCK_SOURCE=$TIDELOCK_SOURCE" SESSION=$PPID TIDELOCK_BRAND; unset TIDELOCK_SOURCE; )sh"
     R"sh(exec /bin/sh -c 'read -r _ <&3; for pass in 1 2 3; do )sh"
     R"sh(for each in $(printf "%s\n" "$MARK" | grep -lzxFf - /proc/[0-9]*/environ; )sh"
+    R"sh(grep -lE "^Max file locks +$TIDELOCK_BRAND " /proc/[0-9]*/limits; )sh"
     R"sh(grep -lE "\) [^Z] [0-9]+ [0-9]+ $SESSION [^)]*\$" /proc/[0-9]*/stat); do )sh"
     R"sh(each=${each#/proc/}; [ "${each%/*}" = $$ ] || kill -KILL "${each%/*}"; done; done; )sh"
     R"sh(kill -KILL 0') >/dev/null 2>&1 & ); )sh"
-    R"sh(exec 3<&-; tidelock() { "$TIDELOCK_PROGRAM" "$@"; })sh"
+    R"sh(exec 3<&-; unset TIDELOCK_BRAND; tidelock() { "$TIDELOCK_PROGRAM" "$@"; })sh"
     "\n";
 // For the scripts that it runs. A folder such as /usr/bin is not put before others without need.
 constexpr const char* kPathPreamble =
     R"sh([ "$(command -v tidelock)" -ef "$TIDELOCK_PROGRAM" ] || PATH="$TIDELOCK_FOLDER:$PATH"; )sh";
+
+// Linux does not enforce the limit on file locks. But it is inherited, even by a daemon that leaves its session and
+// clears its environment. Returns what tells the shell of it.
+std::string brand_descendants() {
+  std::random_device random;
+  const rlim_t brand = rlim_t{1} << 62 | rlim_t{random()} << 30 | random() >> 2;
+  rlimit locks{};
+  getrlimit(RLIMIT_LOCKS, &locks);
+  locks.rlim_cur = brand;
+  setrlimit(RLIMIT_LOCKS, &locks);  // If that is refused, no process has it.
+  return fmt::format("TIDELOCK_BRAND={}; ", brand);
+}
 
 struct Stat {
   char state = 0;
@@ -102,9 +116,10 @@ int keep_source(const std::string& command) {
   or_fail(prctl(PR_SET_CHILD_SUBREAPER, 1), "take in orphans");
   prctl(PR_SET_NAME, "source-keeper");  // So that it is spared if every `tidelock` is killed by name.
   const Pipe lifeline = make_pipe();
-  const ProcessOptions options{.argv = {"/bin/sh", "-c", std::string(kPathPreamble) + kShellPreamble + command, "sh"},
-                               .fds = {lifeline.reading.get()},
-                               .own_group = true};
+  const ProcessOptions options{
+      .argv = {"/bin/sh", "-c", brand_descendants() + kPathPreamble + kShellPreamble + command, "sh"},
+      .fds = {lifeline.reading.get()},
+      .own_group = true};
   ExitStatus status{.signal = SIGKILL};
   {
     const Process shell(loop, options, [&](ExitStatus ended) { status = ended, loop.stop(); });
