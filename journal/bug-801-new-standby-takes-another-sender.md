@@ -10,6 +10,6 @@ if its stream came by [two paths](bug-831-standby-sees-another-address.md), or c
 
 **Cost.** That wait. A barred address stays barred until the command is changed.
 
-**What cannot be fixed.** A sender that gives the feed's station, and is never heard while the feed's own is, looks exactly like that digitiser under a new address. Only `--sender` can say otherwise.
+**What cannot be fixed.** A sender that gives the feed's station, and is never heard while the feed's own is, looks exactly like that digitiser under a new address. Only `--sender` can say otherwise. That is [839](bug-839-unheard-sender-passes-for-the-antenna.md).
 
 **Found by** its author, while fixing 831.

@@ -2,7 +2,7 @@
 
 **Cause.** The fix of 986 took so short a beginning for a stray burst.
 
-**Fix.** A burst is at most eight packets. Nothing but `--station` tells so few from a true stream's beginning, or more of them from a stream.
+**Fix.** A burst is at most eight packets. Nothing but `--station` tells so few from a true stream's beginning, or more of them from a stream. That is [840](bug-840-nine-strays-first-take-the-feed.md).
 
 **Test.** `tests/bugs/930_*.py`, which its finder saw fail without the fix.
 
