@@ -71,7 +71,7 @@ void Intake::read_capture() {
     damage_ = error.what();
   }
   receiver_->sequencer().finish();
-  if (damage_.empty() && receiver_->tally().taken > 0) {
+  if (damage_.empty() && (receiver_->tally().taken > 0 || receiver_->sequencer().has_only_repeats())) {
     const Round until = flags_.vdif.options.until.value_or(radio::divide_up(backlog.end(), backlog.round_bytes()));
     backlog.flag_up_to(radio::position_of_round(until, backlog.round_bytes()));
   }
@@ -127,7 +127,7 @@ void Intake::report_end() {
   end();
   report_trouble();
   const radio::Tally& tally = receiver_->tally();
-  const bool all_logged = tally.before > 0 && receiver_->backlog().ready() > 0;
+  const bool all_logged = receiver_->sequencer().has_only_repeats();
   if (capture_ && !interrupted_ && tally.taken == 0 && !all_logged && !receiver_->sequencer().done()) {
     throw BadInput(
         fmt::format("{} has no samples for this feed. {}", flags_.pcap, damage_.empty() ? summary() : damage_));

@@ -101,6 +101,26 @@ void expect_stream(radio::Sequencer& sequencer, const ClusterView& view, LogId l
     expect(layout.sealed.back().rounds.first, seconds(layout.last_written->at));
 }
 
+// A capture of rounds that the feed has may have come too late, after they were flagged.
+void check_repeats(ClientSession& session, LogId log, std::array<radio::Position, 2> places, Round end,
+                   const std::string& capture) {
+  const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;
+  for (const radio::Position place : places) {
+    const Round round = place / frame_bytes;
+    std::optional<bool> is_flag;
+    LogReader reader(session.view().access(), log);
+    reader.note_committed(end);
+    reader.read({round, round + 1}, [&](const Frames& frames) {
+      is_flag = frames.end() == round + 1 && frames.at(round)[place % frame_bytes] == radio::kFlagByte;
+      session.loop().stop();
+    });
+    session.run_until([&] { return is_flag || session.view().plan().ended(); }, 30s);
+    if (is_flag == true)
+      throw Failure(fmt::format("{} has samples for round {}, but the feed has flags there, which cannot be changed",
+                                capture, round));
+  }
+}
+
 int receive(const Options& options) {
   if (SourceEnvironment::of_this_process() != nullptr) tell_agent(standby_word(Warmth::cold));
   ClientSession session(options.cluster.resolve());
@@ -166,6 +186,8 @@ int receive(const Options& options) {
   if (reads_capture && is_cut_short)
     throw Failure(fmt::format("it was stopped before all of {} was logged; round {} is the next", options.packets.pcap,
                               forwarder.acked()));
+  if (const auto places = receiver->sequencer().repeated(); places && reads_capture && receiver->tally().taken == 0)
+    check_repeats(session, log, *places, *from, options.packets.pcap);
   return 0;
 }
 

@@ -37,7 +37,7 @@ struct Signature {
   std::uint64_t station = 0;
   Position size = 0;
   std::uint64_t bytes_per_s = 0;  // If the packets have a say in that.
-  IpAddress destination;          // These two only if nothing else tells one digitiser's streams apart.
+  IpAddress destination;          // These two may be all that tells one digitiser's streams apart.
   std::uint16_t port = 0;
   auto operator<=>(const Signature&) const = default;
 };
@@ -48,6 +48,8 @@ struct Samples {
   Signature signature;
   Buffer values;      // Empty if the digitiser says that they are invalid.
   Position wrap = 0;  // If the stamps wrap, it may lie any number of these further on.
+  // Its station names one stream, which may be dealt out to several addresses. So any will do, unless seen to differ.
+  bool may_be_dealt = false;
 
   Position size() const { return signature.size; }
   Position end() const { return position + size(); }

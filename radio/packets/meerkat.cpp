@@ -83,9 +83,10 @@ std::optional<Samples> MeerkatDepacketiser::take(const Datagram& datagram, Tally
   const Position sample = near_ + (static_cast<Position>((*stamp - *options_.first_sample - near_) << 16) >> 16);
   if (sample % 2 != 0) return tally.leave_out(&Tally::malformed, "it is an odd number of samples from round 0");
   Buffer values = options_.wide ? widen(packed) : narrow(packed, tally);
-  const Signature signature{datagram.sender, *digitiser, static_cast<Position>(values.size())};
+  const Signature signature{datagram.sender,      *digitiser,   static_cast<Position>(values.size()), 0,
+                            datagram.destination, datagram.port};
   const Position sample_bytes = options_.wide ? 2 : 1;
-  return Samples{sample * sample_bytes, signature, std::move(values), sample_bytes << 48};
+  return Samples{sample * sample_bytes, signature, std::move(values), sample_bytes << 48, true};
 }
 
 Buffer make_meerkat_packet(const MeerkatOptions& options, Position position, ByteView values) {

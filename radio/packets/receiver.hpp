@@ -24,7 +24,7 @@ class Receiver {
         format_(std::move(format)),
         backlog_(options.round_bytes, options.from, options.live ? options.sequence.hold_bytes() : SIZE_MAX,
                  static_cast<Position>(options.sequence.bytes_per_s * to_seconds(kOutage))),
-        sequencer_(options.sequence, backlog_, tally_) {}
+        sequencer_(options.sequence, options.live, backlog_, tally_) {}
   Receiver(const Receiver&) = delete;
 
   void take(const Datagram& datagram) {

@@ -32,8 +32,8 @@ Signature anywhere(Signature signature) {
 
 }  // namespace
 
-Sequencer::Sequencer(const SequencerOptions& options, Backlog& backlog, Tally& tally)
-    : options_(options), backlog_(backlog), tally_(tally), first_(backlog.end()) {}
+Sequencer::Sequencer(const SequencerOptions& options, bool is_live, Backlog& backlog, Tally& tally)
+    : options_(options), is_live_(is_live), backlog_(backlog), tally_(tally), first_(backlog.end()) {}
 
 // How far a packet may be ahead merely by overtaking others.
 double Sequencer::reach(const Samples& samples) const {
@@ -74,7 +74,11 @@ bool Sequencer::has_jumped(const Samples& samples, Time arrival) {
                        std::abs(lead(samples, arrival, *refused_)) < kJitterSeconds / 2;
   // Arrivals say little of a stream that is outrunning the clock.
   const double allowed_s = gained_s_ > kJitterSeconds ? to_seconds(options_.hold) : kJitterSeconds;
-  if (!goes_on && seconds_ahead(samples, arrival) <= allowed_s) return false;
+  // A capture can be given again, so no flags may take the place of a beginning that was refused.
+  const bool began_early =
+      !is_live_ && !has_flowed_ && early_starts_ > kMostInABurst && samples.position > first_early_start_;
+  if (!goes_on && !began_early && seconds_ahead(samples, arrival) <= allowed_s) return false;
+  if (!has_flowed_) ++early_starts_, first_early_start_ = std::min(first_early_start_, samples.position);
   if (!goes_on) refused_since_ = arrival, doubted_.clear(), doubted_bytes_ = 0;
   if (has_flowed_) refused_ = {samples.position, arrival};
   doubt(samples, arrival);
@@ -101,6 +105,12 @@ bool Sequencer::is_witnessed() const {
   if (std::ssize(waiting_) < kWitnesses) return false;
   const Samples& first = waiting_.begin()->second.samples;
   return static_cast<double>(std::next(waiting_.begin(), kWitnesses - 1)->first - first.position) <= reach(first);
+}
+
+void Sequencer::note_repeat(const Samples& samples) {
+  has_repeats_ = true;
+  if (samples.position < 0 || samples.values.empty() || samples.values.view().front() == kFlagByte) return;
+  if (!is_foreign(samples)) repeated_ = {repeated_ ? repeated_->front() : samples.position, samples.position};
 }
 
 void Sequencer::take_rate(const Signature& signature) {
@@ -156,6 +166,7 @@ bool Sequencer::is_foreign(const Samples& samples) const {
   if (!barred_.empty() &&
       (barred_.contains(rival_by_sender(signature)) || barred_.contains(rival_by_destination(signature))))
     return true;
+  if (is_redirected(samples) && samples.may_be_dealt) return rivals_.proved().contains(rival_by_destination(signature));
   if (is_redirected(samples)) return rivals_.doubts(rival_by_destination(signature));
   return signature_ && signature != *signature_;
 }
@@ -190,8 +201,12 @@ void Sequencer::add(Samples samples, Time arrival) {
   take_rate(samples.signature);
   if (!has_flowed_ && samples.wrap > 0) unwrap(samples, arrival);
   const double from_next_s = static_cast<double>(samples.position - backlog_.end()) / options_.bytes_per_s;
+  if (samples.end() > first_ && !is_foreign(samples)) ++later_;
   if (samples.end() <= first_ && !signature_) {
     passed_ = samples.end();
+    passing_ = passing_.value_or(samples.signature);
+    passes_alone_ &= passing_ == samples.signature;
+    if (passed_ > 0) note_repeat(samples);
     tally_.leave_out(&Tally::before, fmt::format("it is {:.3f} s before round {}", -from_next_s, backlog_.ready()));
   } else if (is_foreign(samples)) {
     tally_.leave_out(&Tally::foreign, signature_ ? kOfAnotherStream : kNotTheFeeds);
@@ -244,6 +259,16 @@ void Sequencer::finish() {
   while (!waiting_.empty() && !done()) drop(waiting_.begin());
 }
 
+// One that comes in on streams that are under way first hears whether there are several, even if it has no gap to wait
+// at.
+bool Sequencer::awaits_other_streams(const Waiting& first, Time now) const {
+  if (signature_ || first.samples.values.empty() || (first_ == 0 && tally_.before == 0)) return false;
+  if (passes_alone_ && passing_ == first.samples.signature && tally_.before >= kWitnesses) return false;
+  const Duration waited = now - first.arrival;
+  return (waited < options_.patience || std::ssize(waiting_) < 2 * kWitnesses) &&
+         waited < std::min(kCandidateLifetime, options_.hold / 2) && waiting_bytes_ < options_.hold_bytes() / 2;
+}
+
 // False if it has to go on waiting.
 bool Sequencer::release_or_drop_first(Time now) {
   const auto& [samples, arrival] = waiting_.begin()->second;
@@ -257,8 +282,9 @@ bool Sequencer::release_or_drop_first(Time now) {
   if (arrival < latest_ && newest_ <= samples.position && now - latest_ < options_.patience) return false;
   // What was sent elsewhere stands in only for what does not come, and only if it has been seen to be the same.
   if (is_redirected(samples)) {
-    if (now - arrival < options_.patience) return false;
-    if (!rivals_.has_agreed(rival_by_destination(samples.signature)))
+    const bool is_full = samples.may_be_dealt && waiting_bytes_ > options_.hold_bytes() / 2;
+    if (now - arrival < options_.patience && !is_full) return false;
+    if (!samples.may_be_dealt && !rivals_.has_agreed(rival_by_destination(samples.signature)))
       return drop(waiting_.begin(), &Tally::foreign, "it is sent to another address than the stream so far"), true;
   }
   if (samples.position > backlog_.end()) {
@@ -272,6 +298,7 @@ bool Sequencer::release_or_drop_first(Time now) {
       return drop(waiting_.begin()), true;  // It stands in the way of those that may agree.
     }
   }
+  if (samples.position <= backlog_.end() && awaits_other_streams(waiting_.begin()->second, now)) return false;
   release_first();
   return true;
 }

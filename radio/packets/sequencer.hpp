@@ -29,7 +29,7 @@ struct SequencerOptions {
 
 class Sequencer {
  public:
-  Sequencer(const SequencerOptions& options, Backlog& backlog, Tally& tally);
+  Sequencer(const SequencerOptions& options, bool is_live, Backlog& backlog, Tally& tally);
 
   // The stream is likely to have been there at that time. So the first packets are believed if they agree with that to
   // within `max_gap`, however long the log has gone without.
@@ -57,6 +57,11 @@ class Sequencer {
   void finish();
   // How far the stream has got, even if that is before the first round that is wanted.
   Position reached() const { return signature_ ? backlog_.end() : passed_; }
+  // It has been given packets of rounds that the feed has, and has left out none of later rounds that may be the
+  // feed's.
+  bool has_only_repeats() const { return has_repeats_ && later_ == tally_.invalid; }
+  // The first and the last of the samples that it has been given for those rounds, as far as they are not flags.
+  std::optional<std::array<Position, 2>> repeated() const { return repeated_; }
   bool done() const { return backlog_.end() >= options_.end; }
 
  private:
@@ -79,6 +84,7 @@ class Sequencer {
     std::ptrdiff_t packets = 0;
   };
 
+  void note_repeat(const Samples& samples);
   void take_rate(const Signature& signature);
   void unwrap(Samples& samples, Time arrival) const;
   void note_candidate(const Signature& signature, Time arrival);
@@ -98,6 +104,7 @@ class Sequencer {
   double seconds_ahead(const Samples& samples, Time now) const;
   bool is_far(const Samples& samples) const;
   bool is_witnessed() const;
+  bool awaits_other_streams(const Waiting& first, Time now) const;
   bool release_or_drop_first(Time now);
   void release_first();
   void release(const Samples& samples, Time arrival);
@@ -108,10 +115,18 @@ class Sequencer {
   void drop_strays();
 
   SequencerOptions options_;
+  bool is_live_;
   Backlog& backlog_;
   Tally& tally_;
   Position first_;
   Position passed_ = 0;
+  std::optional<Signature> passing_;  // Of the first packet before `first_`,
+  bool passes_alone_ = true;          // and of all since.
+  bool has_repeats_ = false;
+  std::optional<std::array<Position, 2>> repeated_;
+  std::uint64_t later_ = 0;            // Packets that end after `first_`, and are not known to be foreign.
+  std::ptrdiff_t early_starts_ = 0;    // Packets that were refused as early before any had flowed,
+  Position first_early_start_ = kFar;  // and the first of them.
   Queue waiting_;
   std::size_t waiting_bytes_ = 0;
   std::optional<Fix> fix_;

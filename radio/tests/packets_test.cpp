@@ -139,6 +139,21 @@ TEST_F(Packets, RoundsThatAreLoggedAlreadyArePassedOver) {
   EXPECT_EQ(tally().before, 5);
 }
 
+TEST_F(Packets, OfTwoStationsNeitherIsChosenByBeingFirstInTheNextRound) {
+  for (const Position from : {0, 100}) {
+    start(100);
+    for (Position number = from; number < 3000; ++number) wait(1ms), send(number, 111, 7), send(number);
+    EXPECT_EQ(ready(), 100) << from;
+  }
+}
+
+TEST_F(Packets, AStationWhoseClockIsFarBehindDoesNotHoldUpAStartInTheNextRound) {
+  start(50'000);
+  for (Position number = 49'900; number < 51'000; ++number) wait(1ms), send(number - 40'000, 111, 7), send(number);
+  EXPECT_EQ(ready(), 51'000);
+  EXPECT_THAT(flagged(), ElementsAre());
+}
+
 TEST_F(Packets, AnotherStationIsNotMixedInEvenIfTheFirstIsSilent) {
   send(0), send(1, 111, 7), send(1), wait(1h), send(2, 111, 7), send(2);
   EXPECT_THAT(rounds(), ElementsAre(0, 1, 2));
