@@ -358,9 +358,16 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [775: once the disks had room again, ended runs were mended only one in six seconds](bug-775-unsound-runs-are-mended-slowly.md)
 - [776: the simulator took a fork that the documents promise for a false alarm](bug-776-simulator-forbids-a-promised-fork.md)
 - [777: A recovery took back the trim of an output](bug-777-recovery-takes-back-a-trim.md)
+- [778: a capture of two stations that was resumed went on with the other one](bug-778-resumed-capture-takes-another-station.md)
+- [779: `--until` flagged nothing if all of a capture had been logged already](bug-779-until-is-ignored-by-a-resumed-capture.md)
 - [780: One second of VDIF behind VTP's serial numbers was called malformed, and flagged](bug-780-vtp-loses-one-second.md)
+- [781: a capture that began just beyond `--max-gap` was partly flagged](bug-781-refused-start-grows-into-belief.md)
+- [782: two SPEAD streams with one digitiser's number were mixed](bug-782-spead-of-two-ports-is-mixed.md)
 - [783: A Python cluster that was named by a relative path became another after `chdir`](bug-783-python-cluster-follows-chdir.md)
+- [784: a change of command lost samples if the packets came in bursts](bug-784-command-change-between-bursts.md)
 - [785: Ctrl-C to `tidelock ms` left the whole Measurement Set unreadable](bug-785-interrupted-ms-is-unreadable.md)
+- [786: a capture was dropped after an outage, if its path had become shorter](bug-786-capture-is-dropped-after-an-outage.md)
+- [787: `receive` exited 0 for a capture of which the feed had no sample](bug-787-unlogged-capture-exits-0.md)
 - [788: No alert held while etcd was down and the last coordinator lived](bug-788-no-alert-while-etcd-is-down.md)
 - [789: A standby that was cut off from the head alone stayed warm, and dropped its newest samples](bug-789-cut-off-standby-stays-warm.md)
 - [790: after an upgrade a correlator's own graph was called another](bug-790-upgraded-correlator-is-another-graph.md)
@@ -385,6 +392,9 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [836: part of a source outlived its agent, if its keeper was killed at the same moment](bug-836-source-outlives-agent-and-keeper.md)
 - [837: two receivers that began together could follow different stations](bug-837-receivers-begin-together.md)
 - [838: a digitiser that came back under another address was refused for good](bug-838-new-address-is-refused.md)
+- [839: Another sender that gives the feed's station is logged, if it was never heard beside the feed's own](bug-839-unheard-sender-passes-for-the-antenna.md) **(open)**
+- [840: Nine or more packets of another station, before the antenna's first, take the feed](bug-840-nine-strays-first-take-the-feed.md) **(open)**
+- [841: a source that had left both its session and its environment outlived its agent and keeper](bug-841-source-that-is-a-daemon-lives-on.md)
 - [850: the status of a stopped folder had too few flagged rounds](bug-850-stopped-folder-forgets-flagged-rounds.md)
 - [851: a copy of etcd from before a recovery showed the original's status](bug-851-copy-of-a-recovered-cluster.md)
 - [852: with a full etcd and a dead coordinator nothing could be read](bug-852-no-reads-with-a-full-etcd.md)
@@ -403,6 +413,8 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [905: The room that was set aside for checkpoints stopped a run that would have fitted](bug-905-reserve-stops-a-run-that-fits.md)
 - [906: No room is set aside on a disk that another program fills while no log is written](bug-906-no-room-set-aside-on-a-disk-filled-at-once.md) **(open)**
 - [907: Agents that shared a disk each set room aside, until none could write a log](bug-907-agents-on-one-disk-starve-each-other.md)
+- [908: A deaf standby that was cut off from a sound head had that set aside, and samples were lost](bug-908-deaf-standby-puts-the-head-out.md)
+- [910: Several small snapshots took the last room, as one large one had](bug-910-small-checkpoints-take-the-logs-last-room.md)
 - [915: a feed to a copy of etcd went into the original, if that one's etcd was down](bug-915-copy-made-while-etcd-is-down.md)
 - [916: one stray packet before the digitiser began barred the true station at every receiver](bug-916-stray-at-both-receivers.md)
 - [917: a majority of receivers that were paused just after an invalid frame were flagged](bug-917-majority-paused-after-invalid-frames.md)
@@ -448,7 +460,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [982: a capture of two interfaces lost packets](bug-982-capture-of-two-interfaces.md)
 - [983: some streams that had been heard beside a feed's own were still logged after a restart](bug-983-rivals-that-were-not-barred.md)
 - [984: a command that was replaced before it had printed went on, and its frames were logged](bug-984-replaced-command-goes-on.md)
-- [985: A change from `receive` to a receiver that says nothing of its warmth may lose samples](bug-985-change-to-a-mute-receiver.md) **(open)**
+- [985: a change from `receive` to a receiver that says nothing of its warmth lost samples](bug-985-change-to-a-mute-receiver.md)
 - [986: a few stray packets before the digitiser began still barred the true station](bug-986-stray-burst-bars-the-station.md)
 - [987: one stream that was sent to two addresses, or turned to another, was flagged](bug-987-one-stream-at-two-addresses.md)
 - [988: a new attendant flagged a paused majority whose last second had been invalid](bug-988-new-attendant-after-invalid-frames.md)

@@ -5,7 +5,7 @@ The test of [907](bug-907-agents-on-one-disk-starve-each-other.md) failed now an
 **Cause.** A checkpoint of any size could take all the room, and borrow what [963](bug-963-no-checkpoint-on-full-disks.md) sets aside. The logs wait until that is whole again,
 which it never was if the checkpoint freed nothing.
 
-**Fix.** Only a file of checkpoints that fits what is set aside may borrow it. A larger one must leave the logs 8 MiB, or a sixteenth of a tiny disk. That is checked after each write too, since agents may share a disk.
+**Fix.** Only a checkpoint whose share on that machine fits what is set aside may borrow it. A larger one must leave the logs 8 MiB, or a sixteenth of a tiny disk. That is checked after each write too, since agents may share a disk.
 
 **Cost.** A large checkpoint needs 10 MiB more room. The parts of one that does not fit still keep theirs, so logs that need more than 8 MiB then find the disk full, and status says so.
 

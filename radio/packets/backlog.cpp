@@ -36,7 +36,7 @@ bool Backlog::append(Buffer values) {
   recent_loss_ = std::max(0.0, recent_loss_ - static_cast<double>(stretch.values.size()) / 100);
   heavy_loss_ = std::max(0.0, heavy_loss_ - static_cast<double>(stretch.values.size()) / 10);
   if (end_ <= begin_) return true;
-  if (bytes_ - std::min(bytes_, extra_bytes_) >= most_bytes_) return false;
+  if (bytes_ - std::min(bytes_, extra_bytes_) >= most_bytes_) return dropped_end_ = end_, false;
   bytes_ += stretch.values.size();
   stretches_.push_back(std::move(stretch));
   return true;

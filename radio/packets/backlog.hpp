@@ -32,6 +32,7 @@ class Backlog {
 
   // More than 10%, or 50 ms at once.
   bool is_very_lossy() const { return heavy_loss_ >= static_cast<double>(outage_bytes_) / 10; }
+  bool lacks_dropped_samples() const { return dropped_end_ > begin_; }  // For want of room, of rounds that it keeps.
   bool is_half_full() const { return bytes_ >= most_bytes_ / 2; }
 
   // For a burst. The room is taken back as that is logged.
@@ -66,6 +67,7 @@ class Backlog {
   Position first_;
   Position begin_;
   Position end_;
+  Position dropped_end_ = 0;
   std::optional<Round> last_sound_round_;
   double recent_loss_ = 0;
   double heavy_loss_ = 0;

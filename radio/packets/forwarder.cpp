@@ -69,6 +69,8 @@ void Forwarder::note_acked(Round end) {
 Warmth Forwarder::warmth() const {
   if (view_.loop().now() - heard_at_ > std::clamp(2 * heard_after_, kLeastSilence, kMostSilence)) return Warmth::deaf;
   if (client_->stands_by() && !mender_.has_compared_streams()) return Warmth::cold;
+  // Only the head tells it which rounds to forget, so its hold fills if it is cut off from that.
+  if (client_->stands_by() && backlog_.lacks_dropped_samples()) return Warmth::cold;
   if (!backlog_.is_unbroken() || backlog_.is_very_lossy()) return Warmth::cold;
   return backlog_.is_lossy() ? Warmth::lossy : Warmth::warm;
 }

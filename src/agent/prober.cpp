@@ -38,10 +38,6 @@ void add_peers(const Graph& graph, const Plan& plan, MachineId self, std::set<Ma
     const Tail& tail = plan.logs[log].tail;
     const std::vector<Holder> holders = tail.as_segment().holders;
     if (tail.state == TailState::open) join(plan.placement[graph.log(log).node], tail.head());
-    // Only the head tells a standby which samples it may drop, and so make room for new ones.
-    for (const MachineId standby : {plan.standby_of(log), plan.reserve_of(log)}) {
-      if (tail.state == TailState::open && standby != kNoMachine) join(tail.head(), standby);
-    }
     if (tail.state == TailState::open && tail.successor) {
       for (const Member& member : tail.successor->ensemble.members) join(tail.head(), member.machine);
     }

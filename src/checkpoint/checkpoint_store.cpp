@@ -138,27 +138,32 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
   // A name is never used twice, so a torn file can only be one that nobody had counted on.
   const std::string path = path_for(run_, cut, loop_.random());
   const Buffers bundle = make_bundle(run_, snapshots);
-  write(path, bundle, 0, [this, path, keys, bytes = Buffer::total_size(bundle)](DiskResult result) {
-    const bool full = result == DiskResult::full;
-    full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
-    mark(keys, full ? OnDisk::no : OnDisk::yes);
-    if (full) return disk_.remove(path);
-    files_[path] = {keys, bytes, keys.front().first};
-    on_change_();
-  });
+  // The logs wait until the kept room is whole again. It might never be, if it went towards more than it can hold.
+  std::size_t bytes_of_cut = 0;
+  for (auto kept = snapshots_.lower_bound({cut, 0}); kept != snapshots_.end() && kept->first.first == cut; ++kept)
+    bytes_of_cut += kept->second.on_disk != OnDisk::no ? kept->second.snapshot.bytes.size() : 0;
+  write(path, bundle, 0, bytes_of_cut <= kKeptRoomBytes,
+        [this, path, keys, bytes = Buffer::total_size(bundle)](DiskResult result) {
+          const bool full = result == DiskResult::full;
+          full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
+          mark(keys, full ? OnDisk::no : OnDisk::yes);
+          if (full) return disk_.remove(path);
+          files_[path] = {keys, bytes, keys.front().first};
+          on_change_();
+        });
 }
 
 // A large one goes in pieces, as background work. Synced all at once, it would hold up the logs' syncs.
-void CheckpointStore::write(const std::string& path, Buffers rest, std::uint64_t offset, const Disk::Done& done) {
+void CheckpointStore::write(const std::string& path, Buffers rest, std::uint64_t offset, bool is_small,
+                            const Disk::Done& done) {
   const Buffers piece = Buffer::slice_of(rest, 0, kPieceBytes);
   rest = Buffer::slice_of(rest, kPieceBytes);
   if (offset > 0) throttle_.spend(Buffer::total_size(piece));
   const Disk::Done next = life_.guard([=, this](DiskResult result) {
     if (result != DiskResult::ok || rest.empty()) return done(result);
-    throttle_.when_allowed(life_.guard([=, this] { write(path, rest, offset + kPieceBytes, done); }));
+    throttle_.when_allowed(life_.guard([=, this] { write(path, rest, offset + kPieceBytes, is_small, done); }));
   });
-  // The logs wait until the kept room is whole again. It might never be, if it went towards a larger file.
-  if (offset + Buffer::total_size(piece) <= kKeptRoomBytes) return disk_.write_in_kept_room(path, offset, piece, next);
+  if (is_small) return disk_.write_in_kept_room(path, offset, piece, next);
   disk_.write_leaving_room(path, offset, piece, next);
 }
 

@@ -64,7 +64,7 @@ class CheckpointStore {
     bool is_unread = false;  // In part, at the last try. A disk can fail a read and pass the next.
   };
 
-  void write(const std::string& path, Buffers rest, std::uint64_t offset, const Disk::Done& done);
+  void write(const std::string& path, Buffers rest, std::uint64_t offset, bool is_small, const Disk::Done& done);
   void take_in(File& file, const Buffer& bundle);
   void verify_from(Key key, std::size_t offset, std::uint32_t sum);
   void scrub_next();
