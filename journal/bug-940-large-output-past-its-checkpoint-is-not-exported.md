@@ -1,14 +1,13 @@
-# 940: A run whose large output was trimmed past its last checkpoint cannot be exported
+# 940: A run whose large output was trimmed past its last checkpoint could not be exported
 
-**Open.** A run with `--retain` ends on disks that have had no room for its next checkpoint while it saved over 64 MiB of one output, and its agents are then restarted: `export` finds no checkpoint to start from. Make room while status says that a disk is full, before the run ends or its agents are restarted.
+It had ended on disks with no room for its next checkpoint.
 
-Nothing is lost, and `read` works.
+**Cause.** [747](bug-747-output-takes-the-checkpoints-room.md) trims such an output without waiting for a checkpoint, and an archive needed every log from one checkpoint on.
 
-**Cause.** [747](bug-747-output-takes-the-checkpoints-room.md) trims such an output without waiting for a checkpoint, and an archive needs every log from one checkpoint on.
+**Fix.** If a run has ended and has no such checkpoint, the archive starts at its last, with the input from there on and what is left of the output. Its span begins where every output has hashes, and an audit claims no earlier round.
 
-**What was tried.** Since [963](bug-963-no-checkpoint-on-full-disks.md) room is set aside for a small checkpoint, and full machines go on
-holding cuts in memory. That leaves the case above. Not to trim there would stop the run instead. A full fix would compute a later checkpoint once there is room, after the run has ended. That has not been built.
+**Cost.** Earlier releases cannot audit such an archive. An import of it also has the output from the checkpoint up to the span, which there is nothing to compare with.
 
-**Test.** `tests/bugs/940_*.py`, which is expected to fail.
+**Test.** `tests/bugs/940_*.py`, which was seen to fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 817.

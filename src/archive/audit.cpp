@@ -48,6 +48,7 @@ class OutputCheck {
   }
 
   Found take(Round round, ByteView frame) {
+    if (round < frames_.series().first) return std::nullopt;  // It had been trimmed, and does not count as compared.
     if (digests_) digests_->at(round);  // Damage is reported, whether or not the digest is needed.
     if (checksum(frame) != sum_in(sums_.at(round), 0))
       return Difference{output_.node, {round, round + 1}, output_.name};
@@ -300,7 +301,8 @@ Verdict trace(Archive& archive, const Graph& graph, Rerun& rerun, unsigned check
       write_checkpoint(archive.files(), std::vector(parts, snapshot.cut), cuts.extract(snapshot.cut).mapped(), records);
     return Found();
   });
-  const Rounds span{first_round(graph, archive.manifest().checkpoints[0]), archive.manifest().rounds};
+  const Rounds span{first_round(archive.manifest(), graph, archive.manifest().checkpoints[0]),
+                    archive.manifest().rounds};
   Verdict verdict = judge(graph, claim_of(graph, rerun, span), compared, found);
   if (verdict.is_identical()) archive.add(records);
   return verdict;

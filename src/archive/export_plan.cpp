@@ -61,7 +61,9 @@ class Planner {
 
   Rounds rounds_of(LogId log, Round cut) const {
     const NodeId node = graph_.log(log).node;
-    return {shape_.round_at(node, cut), furthest_[node]};
+    const Round first = shape_.round_at(node, cut);
+    const bool is_late = !graph_.is_feed(log) && with_late_outputs_.contains(shape_.part[node]);
+    return {is_late ? std::max(first, observation_.plan().logs[log].trimmed) : first, furthest_[node]};
   }
 
   bool logs_allow(PartId part, Round cut) const {
@@ -72,15 +74,16 @@ class Planner {
       if (rounds.empty() && !graph_.is_feed(log)) return false;  // There would be nothing to compare.
       if (rounds.first > std::min(rounds.end, span_.from.value_or(kForever))) return false;
     }
-    return cut >= floor_ && cut <= span_.from.value_or(end_);
+    return (cut >= floor_ || with_late_outputs_.contains(part)) && cut <= span_.from.value_or(end_);
   }
 
-  // The last one from which every log has the span's first round, or with no span the first one of all.
-  Round find_start(PartId part) {
+  bool has_output(PartId part) const {
+    return std::ranges::any_of(graph_.outputs, [&](const LogSpec& each) { return shape_.part[each.node] == part; });
+  }
+
+  // The first of them that will do.
+  std::optional<Round> take_checkpoint(PartId part, const std::vector<Round>& cuts) {
     const std::vector<NodeId> nodes = shape_.nodes_of(part);
-    if (!span_.from && logs_allow(part, 0)) return 0;
-    std::vector<Round> cuts = observation_.cuts(part);
-    if (span_.from) std::ranges::reverse(cuts);
     for (const Round cut : cuts) {
       if (cut == 0 || !logs_allow(part, cut)) continue;
       const std::vector<Snapshot> snapshots = observation_.snapshots(cut, nodes);
@@ -88,11 +91,26 @@ class Planner {
       snapshots_.insert(snapshots_.end(), snapshots.begin(), snapshots.end());
       return cut;
     }
+    return std::nullopt;
+  }
+
+  // The last one from which every log has the span's first round, or with no span the first one of all.
+  Round find_start(PartId part) {
+    if (!span_.from && logs_allow(part, 0)) return 0;
+    const std::vector<Round> rising = observation_.cuts(part);
+    const std::vector<Round> falling(rising.rbegin(), rising.rend());
+    if (const auto cut = take_checkpoint(part, span_.from ? falling : rising)) return *cut;
     if (logs_allow(part, 0)) return 0;
+    // On full disks an output is trimmed past the last checkpoint. A run that has ended takes no other, and trims no
+    // more, so the archive has the input from there on, and what is left of the output.
+    if (observation_.plan().ended() && has_output(part)) {
+      with_late_outputs_.insert(part);
+      if (const auto cut = take_checkpoint(part, falling)) return *cut;
+    }
     throw Failure(
         fmt::format("the start of the observation has been trimmed, and no checkpoint of node {} is left "
                     "between there and round {}",
-                    graph_.nodes[nodes[0]].name, span_.from.value_or(end_)));
+                    graph_.nodes[shape_.nodes_of(part)[0]].name, span_.from.value_or(end_)));
   }
 
   // A part with no output should have the rounds that the archive is said to have, too.
@@ -116,6 +134,7 @@ class Planner {
   Round end_;
   std::vector<Round> furthest_;  // By node.
   std::vector<Snapshot> snapshots_;
+  std::set<PartId> with_late_outputs_;
 };
 
 }  // namespace

@@ -40,4 +40,13 @@ Round first_round(const Graph& graph, const Checkpoint& checkpoint) {
   return first_output_round(graph, shape, checkpoint.cuts);
 }
 
+Round first_round(const Manifest& manifest, const Graph& graph, const Checkpoint& checkpoint) {
+  Round first = first_round(graph, checkpoint);
+  for (const LogSpec& output : graph.outputs) {
+    const auto series = manifest.series.find(output_path(output.name));
+    if (series != manifest.series.end()) first = std::max(first, series->second.first);
+  }
+  return first;
+}
+
 }  // namespace tidelock::archive

@@ -17,5 +17,7 @@ const Checkpoint& checkpoint_before(const Manifest& manifest, const Graph& graph
 
 // The first round that every output runs, from that checkpoint on. They are ahead of its cuts by the links' delays.
 Round first_round(const Graph& graph, const Checkpoint& checkpoint);
+// The same, of those that the archive has hashes of. An output may have been trimmed past the checkpoint.
+Round first_round(const Manifest& manifest, const Graph& graph, const Checkpoint& checkpoint);
 
 }  // namespace tidelock::archive

@@ -5,7 +5,6 @@
 checkpoint, and the last rounds of output. Even when there is room again, none of it can be exported. With `roomy` it can. It needs `unshare`, and mounts file systems of its own.
 
 RunSteering::trim (coordinator/run_steering.cpp) trims such an output past the last checkpoint, and an export needs every log from one checkpoint on."""
-# Open: by timing
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *
@@ -24,14 +23,18 @@ with Lab() as c:
             feed(c, data[(EARLY - 500) * F:EARLY * F], EARLY - 500); need(until(lambda: c.saved() >= EARLY, 60), "not saved")
             if until(c.status)["inputs"][0]["first"] > 0: break
         N = EARLY + MORE; need(c("submit", c.graph, "--rounds", N, "--retain", 200).returncode == 0, "submit"); time.sleep(5); show()
-        for disk in disks * ("roomy" not in sys.argv):  # Those that have the checkpoint, of 128 MiB, have no room for a second, and the others none for a first.
-            used = shutil.disk_usage(disk).used; resize(disk, max(used + (1 << 20), (245 if used > 128 << 20 else 120) << 20))
-        feed(c, data[EARLY * F:N * F], EARLY); need(until(lambda: time.sleep(1) or until(c.status)["state"] == "done", 150), "not done"); time.sleep(5); show()
+        for disk in disks * ("roomy" not in sys.argv):  # Room for a file of the output, but not for a checkpoint of 128 MiB.
+            resize(disk, shutil.disk_usage(disk).used + (92 << 20))
+        def is_done(): time.sleep(1); return (c.status() or {}).get("state") == "done"
+        rest = c.root / "rest"; rest.write_bytes(data[EARLY * F:N * F]); c.start("feed", [T, "feed", *c.at, "dish", "--from", EARLY], stdin=rest.open("rb"))
+        until(is_done, 90); time.sleep(5); show()  # Whether a run gets on with so little room is for other tests.
         for disk in disks: resize(disk, "1g")
+        need(until(is_done, 120), "not done")
         power_off(c, c.machines); [c.start(m) for m in c.machines]  # A checkpoint may linger in memory.
         need(until(lambda: (x := c.status()) and not x["problems"], 60), "not clean"); show()
         r = c("export", c.root / "archive", "--quick", timeout=60); print("export", r.returncode, said(r))
-        sys.exit(int(r.returncode != 0))
+        audit = tl("audit", c.root / "archive", timeout=120); print("audit", audit.returncode, audit.stdout, said(audit))
+        sys.exit(int(r.returncode != 0 or audit.returncode != 0))
     finally:
         for name in list(c.procs): c.kill(name)
         for disk in disks: sp.run(["umount", "-l", disk])

@@ -198,7 +198,7 @@ OpenArchive::OpenArchive(const ArchiveOptions& options, Unvouched unvouched)
   const archive::Manifest& manifest = archive.manifest();
   const auto [from, to] = options.span.resolve(schedule_of(manifest), loaded.graph);
   start = from ? checkpoint_before(manifest, loaded.graph, *from) : manifest.checkpoints[0];
-  span = {from.value_or(first_round(loaded.graph, start)), to.value_or(manifest.rounds)};
+  span = {from.value_or(first_round(manifest, loaded.graph, start)), to.value_or(manifest.rounds)};
   if (span.end > manifest.rounds) throw BadInput(fmt::format("the archive goes only up to round {}", manifest.rounds));
   if (to && span.empty()) throw BadInput(fmt::format("there are no rounds from {} up to {}", span.first, span.end));
   const CutShape shape = cut_shape(loaded.graph);

@@ -229,7 +229,7 @@ class Export {
     if (verdict && !verdict->is_identical())
       throw Failure("the archive is written, but running it again " + verdict->headline());
     fmt::print(stderr, "{}: rounds {} up to {} are in {}\n", archive.manifest().name,
-               first_round(graph, plan().start()), plan().end, options_.folder);
+               first_round(archive.manifest(), graph, plan().start()), plan().end, options_.folder);
     fmt::print(stderr, "signed: {} pieces that were hashed as they were written, and {} that were read back\n{}",
                sound_.size() - kept, kept,
                verdict ? verdict->grounds() : "it has not been run again; `tidelock audit` does that\n");
@@ -253,7 +253,9 @@ class Export {
   // Whoever asks for a whole run may be about to delete it.
   std::string what_is_left_out() const {
     const Plan& run = observation_->plan();
-    const Round first = first_round(observation_->graph(), plan().start());
+    Round first = first_round(observation_->graph(), plan().start());
+    for (LogId log = observation_->graph().log_of_output(0); log < plan().logs.size(); ++log)
+      first = std::max(first, plan().logs[log].first);
     std::string text;
     for (const auto& [name, pin] : run.pins) {
       if (pin.leased || pin.span.first >= first) continue;
