@@ -18,6 +18,9 @@ class Hearing {
     }
   }
 
+  // A member that has run since the epoch opened shows that its head was of this wire version, and sought witnesses.
+  void take_one_sure_denial() { takes_one_sure_denial_ = true; }
+
   std::size_t absent() const { return code_.n - answers_.size(); }
   bool has_too_many_new_disks() const { return answers_.size() - count(&Answer::same_disk) + code_.k > code_.w; }
 
@@ -70,6 +73,7 @@ class Hearing {
       return sure + unsure - std::min<std::size_t>(unsure, std::max<std::ptrdiff_t>(old_disks, wiped));
     };
     if (denials(old) >= code_.veto()) return true;
+    if (takes_one_sure_denial_ && sure > 0 && absent() > 0 && needed_every_member(round)) return true;
     // One denial is enough for a round that needed every member. But the heads of wire version 8 sought no witnesses,
     // so a full veto is still asked for, with one old disk fewer. That leaves at least one denial that is true.
     return absent() > 0 && allowance() > 1 && needed_every_member(round) && denials(old - 1) >= code_.veto();
@@ -92,6 +96,7 @@ class Hearing {
 
   Code code_;
   bool is_recovered_;
+  bool takes_one_sure_denial_ = false;
   std::ptrdiff_t forgotten_ = 0;
   RoundSet kept_;
   std::vector<Answer> answers_;
@@ -119,7 +124,10 @@ std::optional<Rounds> choose_end(const LogLayout& log, std::span<const Testimony
   if (members[0].holding != nullptr && members[0].same_process) return Rounds{committed, committed};
   if (trust == Trust::operator_) return Rounds{committed, readable.reach(committed)};
 
-  if (const auto last = end_shown_by(Hearing(log.tail, members), log, readable, committed)) return last;
+  Hearing hearing(log.tail, members);
+  if (const auto last = end_shown_by(hearing, log, readable, committed)) return last;
+  hearing.take_one_sure_denial();  // Only now, since it may drop rounds that could have been taken in.
+  if (const auto last = end_shown_by(hearing, log, readable, committed)) return last;
   if (std::ranges::none_of(members, &Testimony::outlived_etcd)) return std::nullopt;
 
   std::vector<Testimony> remembering(members.begin(), members.end());

@@ -184,7 +184,15 @@ TEST_F(ChooseCodedEnd, TwoOldDisksAndALaggardDoNotShortenTheLog) {
 }
 
 TEST_F(ChooseCodedEnd, ARoundThatMayHaveBeenAcknowledgedAndCannotBeReadIsWaitedFor) {
-  EXPECT_EQ(choose_among({absent, absent, absent, running(150), running(140)}), "wait");
+  const Testimony ahead = running(150);
+  holdings.back().witnessed = 150;  // Or it would have needed every member.
+  EXPECT_EQ(choose_among({absent, absent, absent, ahead, running(140)}), "wait");
+}
+
+TEST_F(ChooseCodedEnd, OneThatNoMarkCoversIsDeniedByOneMemberThatHasKeptRunning) {
+  EXPECT_EQ(choose_among({absent, absent, absent, running(150), running(140)}), "100..140");
+  EXPECT_EQ(choose_among({absent, absent, absent, running(150), restarted({{100, 140}})}), "wait");
+  EXPECT_EQ(choose_among({absent, absent, absent, restarted({{100, 150}}), running(140)}), "wait");
 }
 
 TEST_F(ChooseCodedEnd, ThreeNewDisksDoNotShowThatRoundsWhichCannotBeReadWereAcknowledged) {
