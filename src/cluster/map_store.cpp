@@ -1,6 +1,7 @@
 #include "cluster/map_store.hpp"
 
 #include "cluster/invariants.hpp"
+#include "cluster/versions.hpp"
 #include "core/codec.hpp"
 
 namespace tidelock {
@@ -62,7 +63,7 @@ Difference stamp(const ClusterMap& base, Proposal& next) {
     if (unchanged) continue;
     plan.version = next.history.now();
     plan.numbering = Numbering::of(next.machines);
-    plan.seen.go_on_to(plan.stamp());
+    note_own_version(plan);
     next.is_established |= plan.has_started();
     // A recovery does not take it that etcd still has what it was given.
     const bool rewrite = before == nullptr || before->fenced_at != plan.fenced_at;

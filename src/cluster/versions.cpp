@@ -123,6 +123,22 @@ std::vector<Round> by_feed(const Plan& version, const Plan& plan, Round end_of(c
 
 }  // namespace
 
+void note_own_version(Plan& plan) {
+  std::vector<Position> named{plan.served, plan.submitted_in};
+  for (const LogLayout& log : plan.logs) {
+    named.push_back(log.tail.opened.in);
+    if (log.last_written) named.push_back(log.last_written->in);
+  }
+  for (const auto& [name, pin] : plan.pins) named.push_back(pin.made);
+  for (const Retention& retention : plan.retentions) named.push_back(retention.made);
+  Versions kept;
+  for (const Position position : named) {
+    if (const auto term = plan.seen.last.find(position.term); term != plan.seen.last.end()) kept.last.insert(*term);
+  }
+  plan.seen.go_on_to(plan.stamp());
+  plan.seen.last.merge(kept.last);
+}
+
 bool has_feed_beyond(const Plan& one, const Plan& other, LogId feed) {
   return tail_is_beyond(one, other, feed) ||
          (!other.seen.includes(one.last_served()) && segments_are_beyond(one, other, feed));

@@ -10,6 +10,9 @@
 
 namespace tidelock {
 
+// Adds the plan's version to those that it has seen. Old terms are forgotten, but none that the plan still names.
+void note_own_version(Plan& plan);
+
 // Whether `one` has input that `other` cannot give. A tail counts as far as its `seen_end`.
 bool has_input_beyond(const Plan& one, const Plan& other);
 // The same, of one feed.

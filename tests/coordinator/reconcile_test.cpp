@@ -188,6 +188,17 @@ TEST_F(ATrimmedRun, DoesNotStandInForRoundsBeyondWhereItEndedTheirEpoch) {
   EXPECT_FALSE(is_fork_redundant());
 }
 
+TEST(Reconcile, APlanStillCoversItselfAfterThousandsOfChangesOfCoordinator) {
+  Plan plan = version_with({.is_feed = true, .trimmed = 100, .tail = {.epoch = make_epoch(1)}}, 1);
+  for (std::uint64_t term = 2; term < 3000; ++term) {
+    plan.version = {10 + term, term};
+    note_own_version(plan);
+  }
+  EXPECT_FALSE(has_input_beyond(plan, plan));
+  EXPECT_TRUE(covers(plan, plan));
+  EXPECT_LT(plan.seen.last.size(), 1100);
+}
+
 TEST(Reconcile, AGuessCastsNoDoubtOnAnEpochThatEndedBeforeIt) {
   const Plan past = version_with({.is_feed = true, .tail = {.epoch = make_epoch(1)}}, 1);
   Plan plan = version_with({.is_feed = true,
