@@ -4,6 +4,6 @@
 
 **Fix.** It weighs only those that the detector has seen.
 
-**Test.** `Roll.MachinesThatADisksPlanHasJustBroughtAreNotHandedOverTo`, and the seed, which crashed without the fix.
+**Test.** `Roll.MachinesThatADisksPlanHasJustBroughtAreNotHandedOverTo`, and the seed. Both crashed without the fix.
 
 **Found by** the simulator, `--operators --seed 3300031`.

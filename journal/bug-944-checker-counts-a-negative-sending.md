@@ -6,6 +6,6 @@ On a starved host `lost_input` broke `output` and `acknowledged`. Its record sai
 
 **Fix.** It asks once. No check has changed, and the system was not at fault.
 
-**Test.** None: the race is between two threads of the checker, and showed once.
+**Test.** `Antenna` in tests/faults/judge_test.py, which was seen to fail without the fix.
 
 **Found by** a run of the fault tests.

@@ -6,6 +6,6 @@ A repair writes the oldest rounds first. If the disk was full just then, and tho
 
 **Fix.** The file can be deleted between two tries.
 
-**Test.** `Replica.IsTrimmedThoughAWriteToAnOldFileIsWaitingForRoom`.
+**Test.** `Replica.IsTrimmedThoughAWriteToAnOldFileIsWaitingForRoom`, which was seen to fail without the fix.
 
 **Found by** its author, by reading, while fixing 966.

@@ -4,11 +4,13 @@ import shutil
 import tempfile
 import unittest
 from pathlib import Path
+from unittest import mock
 
 from support import Scenario
 
 import judge
 from history import History, load_digests
+from record import Recorder
 
 
 class Judge(Scenario):
@@ -129,6 +131,17 @@ class Judge(Scenario):
     def test_a_second_copy_that_never_came_back(self):
         self.last("expect", promise="repair")["got"] = [["out0", [{"from": 0, "to": 9}], []]]
         self.breaks("repair")
+
+
+class Antenna(unittest.TestCase):
+    def test_it_is_not_sent_backwards_by_a_silence_that_begins_as_it_looks_at_the_time(self):
+        antenna = mock.Mock(sent=0)
+        recorder = mock.Mock(antennas={"feed0": antenna}, limit=1000, _held_until={"feed0": 0})
+        recorder._over.wait.side_effect = [False, True]
+        recorder.due.side_effect = [100, -400_000_000]
+        recorder.graph.up_to.return_value = 256
+        Recorder._transmit(recorder, "feed0")
+        antenna.send.assert_called_once_with(100)
 
 
 if __name__ == "__main__":
