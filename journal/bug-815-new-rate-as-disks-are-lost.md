@@ -1,13 +1,13 @@
-# 815: An output with no feed catches up for ever if its rate is changed just as its disks are lost
+# 815: An output with no feed caught up for ever if its rate was changed just as its disks were lost
 
-**Open.** Two of an output's disks are replaced, and within seconds the run is submitted with another rate, last round or pacing: status stays unclean, and a plain `read` exits 1. Change those only under a clean status, or use `seal --output --accept-loss`.
+Status stayed unclean, and a plain `read` exited 1. Under barrier pacing a fed output waited likewise, until more input came.
 
-Nothing is lost, and `read --follow` works. Under barrier pacing a fed output waits likewise, until more input comes.
+**Cause.** The ceiling of the abandoned tail rests on the schedule under which it was written, and the submission had replaced that. [744](bug-744-resubmitted-output-catches-up-for-ever.md) seals the tail then, which cannot be done without its disks.
 
-**Cause.** The ceiling of the abandoned tail rests on the schedule under which it was written, and the submission has replaced that. [744](bug-744-resubmitted-output-catches-up-for-ever.md) seals the tail then, which cannot be done without its disks.
+**Fix.** The seal comes first. A submission that begins a new schedule keeps such outputs closed, and is carried out once each tail has an end or a ceiling. Nothing is written meanwhile, so a new coordinator simply begins again.
 
-**Why it is open.** The submission would have to leave the old schedule's ceiling in the plan, which has no field for it. That has not been built.
+**Cost.** Such a submission waits for a seal, and at most 15 s. If the tail has no ceiling by then, as with one machine up, it has [no schedule to go by](bug-103-output-catches-up-for-ever.md).
 
-**Test.** `tests/bugs/815_*.py`, which is expected to fail.
+**Tests.** `tests/bugs/815_*.py` and the first of `NewSchedule` in tests/sim/catch_up_test.cpp, which were seen to fail without the fix.
 
 **Found by** an independent tester, who attacked the fix of 744.

@@ -14,8 +14,9 @@ struct MachineStatus {
   std::string needed_for;  // Why a drained machine cannot be switched off yet.
   std::string page;        // The URL of its web page and metrics.
   std::optional<Straggler> straggler;
-  bool is_released = false;  // It will take no work again, so an empty `needed_for` can be acted on.
-  TL_FIELDS(machine, pid, free_bytes, standing, needed_for, page, straggler, is_released)
+  bool is_released = false;           // It will take no work again, so an empty `needed_for` can be acted on.
+  bool may_have_lost_rounds = false;  // Of the log that it is needed for.
+  TL_FIELDS(machine, pid, free_bytes, standing, needed_for, page, straggler, is_released, may_have_lost_rounds)
 };
 
 struct NodeStatus {

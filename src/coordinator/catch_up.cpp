@@ -149,6 +149,25 @@ bool is_fed(const Graph& graph, LogId log) {
   return resting_rounds(graph, stops)[graph.log(log).node] != kForever;
 }
 
+bool rests_on_schedule(const Plan& plan, const Graph& graph, LogId log) {
+  if (graph.is_feed(log) || plan.unproven) return false;
+  const ClockSettings& clock = plan.options.clock;
+  return (clock.pacing == Pacing::barrier && !plan.ended() && !graph.feeds.empty()) ||
+         (clock.rate > 0 && !is_fed(graph, log));
+}
+
+bool needs_its_schedule(const Plan& plan, const Graph& graph, LogId log) {
+  const auto is_under_it = [&](Sequence opened) {
+    return opened >= plan.submitted_in.sequence && opened > plan.fenced_at;
+  };
+  const auto lacks_ceiling = [&](const Abandoned& old) {
+    return is_under_it(old.opened_in) && old.ceiling >= plan.most_rounds;
+  };
+  const LogLayout& layout = plan.logs[log];
+  const bool lacks_end = layout.tail.state != TailState::idle && is_under_it(layout.tail.opened.in.sequence);
+  return (lacks_end || std::ranges::any_of(layout.abandoned, lacks_ceiling)) && rests_on_schedule(plan, graph, log);
+}
+
 Round own_end(const Plan& plan, LogId log, const EpochCopy& copy) {
   const Segment* segment = plan.logs[log].find_segment(copy.epoch);
   const Round agreed = segment != nullptr ? segment->rounds.end : plan.logs[log].has_epoch(copy.epoch) ? kForever : 0;

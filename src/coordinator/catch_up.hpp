@@ -19,6 +19,11 @@ bool is_fed(const Graph& graph, LogId log);
 void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
                      std::optional<Duration> schedule_age);
 
+// Whether the run's present schedule or pacing may be all that could give a tail of this output a ceiling.
+bool rests_on_schedule(const Plan& plan, const Graph& graph, LogId log);
+// Whether such an output has a tail that began under them, and has neither an end nor a ceiling yet.
+bool needs_its_schedule(const Plan& plan, const Graph& graph, LogId log);
+
 // After a recovery, the operator has accepted that this epoch of an output ends there. That holds only until a disk
 // comes back with more of it.
 void note_given_up(LogLayout& log, Epoch epoch, Round end);

@@ -135,6 +135,7 @@ Status ClusterState::status(const ClusterMap& map, RunId run, bool all_runs) con
       status.machines[id].needed_for = "coordinating";
     } else if (const std::optional<Reliance> reliance = first_reliance_on(id, all)) {
       status.machines[id].needed_for = describe(*reliance, detector.is_alive(id));
+      status.machines[id].may_have_lost_rounds = reliance->need.may_have_lost_rounds.contains(id);
     } else if (detector.takes_work(id)) {
       status.machines[id].needed_for = "work, since fewer than two others are up";
     }

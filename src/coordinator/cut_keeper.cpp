@@ -104,7 +104,7 @@ void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progre
   for (PartId id = 0; id < parts_.size(); ++id) {
     Part& part = parts_[id];
     const bool has_feed = std::ranges::any_of(part.logs, [&](LogId log) { return graph_->is_feed(log); });
-    enough_ = has_feed ? with_input : without_input;
+    enough_ = part.enough = has_feed ? with_input : without_input;
     assess(part, plan, progress);
     // With no feed it could start from round 0, and might then end before the archive's checkpoint had arrived.
     const Round first = id < first_cuts.size() ? first_cuts[id] : 0;

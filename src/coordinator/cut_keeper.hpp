@@ -40,7 +40,8 @@ class CutKeeper {
   std::optional<Round> best_start(PartId part) const { return parts_[part].best_start; }
   // The latest that is on enough disks. Nothing before it will be needed again.
   Round safe(PartId part) const { return parts_[part].safe; }
-  // The same, or an earlier one that nodes are still going back to.
+  std::ptrdiff_t enough_disks(PartId part) const { return parts_[part].enough; }
+  // The safe cut, or an earlier one that nodes are still going back to.
   Round needed_from(PartId part) const { return parts_[part].directive.keep_from; }
   // By part: the checkpoint that the run began from. Nothing unless machines that are up have all of it.
   std::vector<Round> first(const Plan& plan) const;
@@ -79,6 +80,7 @@ class CutKeeper {
     std::optional<Round> best_start;
     Round held = 0;
     Round safe = 0;
+    std::ptrdiff_t enough = 2;  // Disks, for that.
     Time save_at{};
     CutDirective directive;
     std::pair<Round, Time> stalled;  // On full disks: the last cut that it has passed and saved, and since when.

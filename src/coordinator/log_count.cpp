@@ -30,7 +30,10 @@ bool count_copies(const Plan& plan, const RunReports& reports, LogId log, const 
   for (const Rounds run : none.runs()) one.remove(run);
   count.one_copy.add(one);
   if (!one.empty()) ++count.one_copy_segments;
-  return is_open && survey.coverage.with_copies(segment.code.n - segment.code.k + 1).covers(kept);
+  // A pair is short of a copy as soon as there is a third machine, though that is taken in only once it has settled.
+  const std::size_t full =
+      std::max<std::size_t>(segment.code.n - segment.code.k + 1, std::min(reports.workers(), Code::kMirrors));
+  return is_open && survey.coverage.with_copies(full).covers(kept);
 }
 
 }  // namespace

@@ -32,6 +32,15 @@ class Lister {
            reports_.has_saved(id, version);
   }
 
+  bool may_have_lost_rounds(MachineId id, const LogLayout& layout, const Holding* holding) const {
+    const auto keeps = [&](const Segment& segment) {
+      const bool has_copy =
+          holding != nullptr && std::ranges::count(holding->copies, segment.epoch, &EpochCopy::epoch) > 0;
+      return layout.lost.overlaps(segment.rounds) && (!plan_.machines[id].up || segment.is_held_by(id) || has_copy);
+    };
+    return std::ranges::any_of(layout.sealed, keeps) || keeps(layout.tail.as_segment());
+  }
+
   void need(Need::Kind kind, Whereabouts seen, std::string name = {}) {
     if (!seen.enough) seen.holders.add(unseen_);
     const Finding finding = seen.enough ? Finding::met : unseen_.empty() ? Finding::lacking : Finding::unknown;
@@ -63,14 +72,17 @@ void Lister::list_logs(const Progress& progress) {
       for (const Holder& holder : segment.holders) seen.holders.add(holder.machine);
     }
     // A former holder is listed again if its copy turns out to be needed, as it may until the others have been read.
+    MachineSet for_good;
     for (const MachineId id : leaving_) {
       const Holding* holding = reports_.lenient().holding(id, log);
       const auto is_of_use = [&](const EpochCopy& copy) {
         return layout.find_segment(copy.epoch) != nullptr && !copy.rounds.empty();
       };
       if (holding != nullptr && std::ranges::any_of(holding->copies, is_of_use)) seen.holders.add(id);
+      if (may_have_lost_rounds(id, layout, holding)) for_good.add(id);
     }
     need(Need::Kind::log, std::move(seen), layout.title());
+    list_.needs.back().may_have_lost_rounds = std::move(for_good);
   }
 }
 

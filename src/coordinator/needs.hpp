@@ -44,6 +44,7 @@ struct Need {
   std::string name;  // The log's title, or the pin's name.
   // Without it no data is lost, and there is only more to compute. A drain moves it, but does not wait for it.
   bool is_optional = false;
+  MachineSet may_have_lost_rounds;  // Of a log. No copying ever releases these.
 
   bool is_a_problem() const { return finding != Finding::met && !is_optional; }
 };

@@ -40,7 +40,7 @@ bool awaits_first_checkpoint(const Plan& plan, const OpenRun* run) {
   const CutKeeper& keeper = run->steering()->cuts();
   const std::vector<Round> cuts = keeper.first(plan);
   for (PartId part = 0; part < cuts.size(); ++part) {
-    if (cuts[part] > 0 && !keeper.whereabouts(part, cuts[part], 2).enough) return true;
+    if (cuts[part] > 0 && !keeper.whereabouts(part, cuts[part], keeper.enough_disks(part)).enough) return true;
   }
   return false;
 }
@@ -61,6 +61,8 @@ const Outcome kDamaged{Result::failed, "etcd has lost that run's records; `tidel
 
 // Once done it stays done, or two that contradict each other would take turns until their answers had gone out.
 Outcome RequestHandler::apply(const ClusterMap& map, Proposal& next) {
+  // The recovery may be over before that status goes out, and it must then be of the run.
+  if (request_.verb == Verb::status && map.phase != Phase::normal) return outcome_ = {}, try_once(map, next);
   if (outcome_.kind == Result::pending) outcome_ = try_once(map, next);
   if (request_.run != 0 && map.phase == Phase::normal) state_.working_set.want(request_.run, kLinger);
   return outcome_.kind == Result::done && has_closed(map) ? Outcome{} : outcome_;
@@ -181,6 +183,16 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   if (plan->submission == request_.submission || carried_out_) return await_disks(*plan, map);
   if (keeps_its_start(*plan) && request_.options.rerun) request_.options.rerun->cuts = plan->options.rerun->cuts;
   if (const auto held_up = vet_rerun(next)) return *held_up;
+  if (OpenRun* run = state_.find(named);
+      run != nullptr && plan->has_started() && begins_a_schedule(request_, next.runs.at(named))) {
+    const auto may_need_it = [](const LogLayout& log) {
+      return !log.is_feed && (log.tail.state != TailState::idle || log.catching_up());
+    };
+    const bool is_ready = run->steering() != nullptr ? run->steering()->wind_up_schedule(*plan, next.runs.at(named))
+                                                     : run->age() > RunSteering::kWindUpPatience ||
+                                                           std::ranges::none_of(plan->logs, may_need_it);
+    if (!is_ready) return {};
+  }
   return refused_if(submit(request_, named, next, loop_.unix_time()));
 }
 

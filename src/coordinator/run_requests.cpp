@@ -24,7 +24,17 @@ std::string why_not_resumed(const Request& request, const Plan& plan) {
                      plan.name, same_graph ? "this graph with other feeds" : "another graph");
 }
 
+bool keeps_its_schedule(const Request& request, const Plan& plan) {
+  return plan.options.rounds == request.options.rounds && plan.options.clock == request.options.clock &&
+         plan.state == RunState::running;
+}
+
 }  // namespace
+
+bool begins_a_schedule(const Request& request, const Plan& plan) {
+  return request.submission != plan.submission && request.submission != plan.run &&
+         !keeps_its_schedule(request, plan) && why_not_resumed(request, plan).empty();
+}
 
 bool keeps_its_start(const Plan& plan) {
   const std::optional<Rerun>& rerun = plan.options.rerun;
@@ -53,9 +63,9 @@ std::string submit(const Request& request, RunId named, ClusterMap& map, Duratio
     return refusal;
   }
   Plan& plan = map.runs.at(named);
-  const bool unchanged = plan.options.rounds == request.options.rounds && plan.options.clock == request.options.clock;
+  const bool unchanged = keeps_its_schedule(request, plan);
   if (!keeps_its_start(plan)) plan.options = request.options;
-  if (!unchanged || plan.state != RunState::running) {
+  if (!unchanged) {
     plan.halted = true;
     plan.origin_unix_ns = 0;
     plan.failure.clear();

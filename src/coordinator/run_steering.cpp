@@ -20,6 +20,7 @@ constexpr Duration kWriterGrace = 2s;  // For one that has asked for a feed to b
 constexpr Duration kTimeToCatchUp = 1s;
 constexpr Duration kLastNodesGrace = 300ms;  // For nodes on which the last saved round did not depend.
 constexpr Duration kStartPatience = 10s;
+constexpr Duration kWindUpMemory = 2s;  // Then the submission's client has gone.
 
 // Orphans should go where there is room to spare, and a machine's queues show how much it has.
 std::vector<Candidate> by_their_queues(std::vector<Candidate> machines, const RunReports& reports) {
@@ -191,8 +192,22 @@ void RunSteering::watch_pace(const Plan& plan, const RunReports& reports) {
       plan.state == RunState::running ? suspects_.update(plan, reports, pace_, loop_.now()) : std::vector<Accusation>{};
 }
 
+bool RunSteering::is_winding_up(const Plan& plan) const {
+  return wind_up_ && wind_up_->schedule == plan.submitted_in && loop_.now() - wind_up_->asked_at < kWindUpMemory;
+}
+
+bool RunSteering::wind_up_schedule(const Plan& plan, const Plan& next) {
+  if (!is_winding_up(next)) wind_up_ = {next.submitted_in, loop_.now()};
+  wind_up_->asked_at = loop_.now();
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    if (needs_its_schedule(plan, *graph_, log) || needs_its_schedule(next, *graph_, log))
+      return loop_.now() - wind_up_->since > kWindUpPatience;
+  }
+  return true;
+}
+
 bool RunSteering::is_wanted(const Plan& plan, const RunReports& reports, LogId log) const {
-  if (plan.logs[log].borrowed) return false;
+  if (plan.logs[log].borrowed || (is_winding_up(plan) && rests_on_schedule(plan, *graph_, log))) return false;
   if (!plan.ended() || !graph_->is_feed(log)) return !plan.ended() || plan.logs[log].owed_end > 0;
   if (asked_at_.contains(log) && loop_.now() - asked_at_.at(log) < kWriterGrace) return true;
   const Tail& tail = plan.logs[log].tail;

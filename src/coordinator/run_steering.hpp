@@ -31,6 +31,8 @@ struct Ties {
 
 class RunSteering {
  public:
+  static constexpr Duration kWindUpPatience = 15s;
+
   RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress, LinkCounts links);
 
   // Changes `plan`, which the failure detector has just updated.
@@ -39,6 +41,9 @@ class RunSteering {
   // Spreads the graph afresh over the machines that take work, of which there must be one. It may have to be asked
   // again.
   void rebalance(std::uint64_t request, Plan& plan, const RunReports& reports);
+  // A submission is about to replace the schedule. While this is asked, the outputs that rest on that are kept closed.
+  // Says whether none needs it any more, in etcd's plan or in the next, or that has taken too long.
+  bool wind_up_schedule(const Plan& plan, const Plan& next);
   // Somebody wants to append to it, which they may even if the run has ended.
   void open_feed(LogId log) { asked_at_[log] = loop_.now(); }
   void force_seal(LogId log, Epoch epoch) { forced_.emplace(log, epoch); }
@@ -58,6 +63,12 @@ class RunSteering {
   RoundSet stretches_within(const Pin& pin, const Plan& plan) const;
 
  private:
+  struct WindUp {
+    Position schedule;  // The plan's `submitted_in`.
+    Time since{};
+    Time asked_at{};
+  };
+
   void start(Plan& plan, const RunReports& reports);
   std::vector<Candidate> hosts(const Plan& plan, const RunReports& reports) const;
   void heed_reports(Plan& plan, const RunReports& reports) const;
@@ -69,6 +80,7 @@ class RunSteering {
   void watch_pace(const Plan& plan, const RunReports& reports);
   bool is_worth_going_home(const Plan& plan, NodeId node) const;
   bool trim(Plan& plan, const RunReports& reports, const RoundSet& held);
+  bool is_winding_up(const Plan& plan) const;
   bool is_wanted(const Plan& plan, const RunReports& reports, LogId log) const;
   void give_up_forced(LogLayout& layout, LogId log);
   Remedy remedy_for(const Plan& plan, const RunReports& reports, LogId log);
@@ -99,6 +111,7 @@ class RunSteering {
   Time note_flagged_at_ = -kNever;
   Time trim_turn_ends_ = -kNever;
   std::vector<Round> trimmed_before_turn_;  // By log.
+  std::optional<WindUp> wind_up_;
   std::optional<Time> saved_at_;
   std::optional<Time> startless_since_;
 };

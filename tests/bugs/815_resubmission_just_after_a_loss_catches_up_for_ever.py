@@ -5,7 +5,6 @@
 rate. The output is computed again far past anything that it can have saved, but status is never clean, and a plain `read` exits 1. With `same-rate` all is well.
 
 The submission drops the old schedule before the tail has been abandoned, so ceiling_from_schedule (coordinator/catch_up.cpp) never bounds it. Nor does ceiling_from_barrier."""
-# Open: by timing
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

@@ -1,4 +1,5 @@
 // Among five machines any two disks may be lost, however many other machines are merely away.
+#include "client/control_call.hpp"
 #include "histories.hpp"
 
 namespace tidelock::sim {
@@ -89,6 +90,30 @@ TEST_F(AbsentAndOld, ACodedFeedGoesOnAfterAPowerCutInWhichOneMemberWasAheadAndOn
   expect_to_go_on(frames({0, kCommon}, 'c'));
 }
 
+// One of the two that are left has a last batch, which cannot be decoded. Neither has a mark, so it needed them both.
+TEST_F(AbsentAndOld, ACodedFeedGoesOnWithTwoOfItsFiveMembersIfNoMarkCoversItsLastBatch) {
+  start(5, options);
+  const Group group = members();
+  ASSERT_TRUE(feed({0, kCommon}, frames({0, kCommon}, 'c')));
+  const auto [process, view] = client();
+  auto& feeder = process.emplace<FeedClient>(view, kFeed, kCommon, kMiB);
+  feeder.on_acked = [](const Acked&) {};
+  world.etcd().set_up(false);
+  cluster.machine(group[1]).computer().cut_power();
+  drive(group[2]).hang(Drive::Hang::writes);
+  feeder.push(Buffer(frames({kCommon, 600}, 'a')));
+  world.run_for(100ms);
+  process.kill();
+  for (const std::size_t i : {0, 4}) cluster.machine(group[i]).computer().cut_power();
+  world.etcd().set_up(true);
+  cluster.add_machines(1);
+  world.run_for(2s);
+  drive(group[2]).hang(Drive::Hang::nothing);
+  world.run_for(5s);
+  ASSERT_EQ(log(kFeed).tail.state, TailState::open);
+  expect_to_go_on(frames({0, kCommon}, 'c'));
+}
+
 // Only those three know that the run was resumed and fed.
 TEST_F(AbsentAndOld, HideNoEpochFromARecovery) {
   begin(5);
@@ -117,6 +142,24 @@ TEST_F(AbsentAndOld, HoldARecoveryUpOnlyUntilTheAbsentOneIsForgotten) {
   EXPECT_TRUE(status().unproven);
   set_standing({"m1"}, Standing::forgotten);
   expect_to_go_on(frames({0, kCommon}, 'c'));
+}
+
+TEST_F(AbsentAndOld, AStatusThatIsAskedForDuringARecoveryAndGivenAfterItHasTheCounts) {
+  start(5, options);
+  ASSERT_TRUE(feed({0, kCommon}, frames({0, kCommon}, 'c')));
+  lose_etcd();
+  Process& process = console.spawn("watcher");
+  auto& view = process.emplace<ClusterView>(process.loop(), process.network(), process.store());
+  std::vector<Round> counts;
+  const auto note = [&](const Answer& answer) {
+    if (!answer.failure.empty() || !answer.refusal.empty() || answer.status.phase != Phase::normal) return;
+    counts.push_back(answer.status.logs.empty() ? 0 : answer.status.logs[kFeed].committed);
+  };
+  process.emplace<ControlCall>(view, Request{.verb = Verb::recover, .options = {.machines = 5}}, [](const Answer&) {});
+  for (int call = 0; call < 300; ++call, world.run_for(5ms)) process.emplace<ControlCall>(view, Request{}, note);
+  world.run_for(5s);
+  process.kill();
+  EXPECT_THAT(counts, testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each(kCommon)));
 }
 
 TEST_F(AbsentAndOld, ARestartHoldsARecoveryUpOnlyUntilTheMachineHasCaughtUp) {

@@ -131,6 +131,45 @@ TEST_F(CatchUp, WithoutFeedsTheScheduleShowsWhenItHasCaughtUp) {
   EXPECT_TRUE(read_ends_at(1'000'000));
 }
 
+struct NewSchedule : CatchUp {
+  bool submit(const char* source, ClockSettings clock) {
+    const Graph graph = parse_graph(fmt::format(fmt::runtime(kGraph), source), "pair.toml", cluster.workload().catalog);
+    return static_cast<bool>(cluster.submit(graph, {.clock = clock}, 20s));
+  }
+};
+
+TEST_F(NewSchedule, LeavesTheOldOneToBoundATailWhoseMachinesHaveJustGone) {
+  start(kUnfed);
+  world.run_for(3s);
+  lose_all();
+  ASSERT_TRUE(submit(kUnfed, {.rate = 1500}));
+  world.run_for(30s);
+  EXPECT_TRUE(read_ends_at(1'000'000));
+}
+
+TEST_F(NewSchedule, DoesSoThoughTheRunWasStoppedInBetween) {
+  start(kUnfed);
+  world.run_for(3s);
+  lose_all();
+  ASSERT_TRUE(cluster.ask({Verb::stop, cluster.plan().run}, 10s));
+  ASSERT_TRUE(submit(kUnfed, {.rate = 1000}));
+  world.run_for(30s);
+  EXPECT_TRUE(read_ends_at(1'000'000));
+}
+
+TEST_F(NewSchedule, IsNotHeldUpForEverByATailThatGetsNoCeiling) {
+  start(kUnfed);
+  for (SimMachine& each : cluster.machines()) each.computer().cut_power();
+  for (SimMachine& each : cluster.machines()) {
+    if (&each != &holder(0) && &each != &holder(1)) each.start();
+  }
+  world.run_for(10s);
+  ASSERT_TRUE(submit(kUnfed, {.rate = 1500}));
+  const Round before = saved();
+  world.run_for(20s);
+  EXPECT_GT(saved(), before);
+}
+
 TEST_F(CatchUp, AScheduleThatNoAgentHasCarriedOnShowsNothing) {
   start(kUnfed);
   for (SimMachine& each : cluster.machines()) each.computer().cut_power();

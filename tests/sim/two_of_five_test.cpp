@@ -81,6 +81,20 @@ TEST_F(TwoOfFive, StopWhenTheClusterGrowsToFiveAroundThem) {
   expect_a_wait();
 }
 
+TEST_F(TwoOfFive, StopWhenTheClusterGrowsToFiveWithFullDisks) {
+  start_and_feed(5);
+  set_standing({"m0", "m3", "m4"}, Standing::drained);
+  ASSERT_EQ(log(kFeed).tail.ensemble.code.n, 2);
+  for (const char* name : {"m0", "m3", "m4"}) drive(name).set_capacity(0);
+  set_standing({"m0", "m3", "m4"}, Standing::in_service);
+  EXPECT_FALSE(feed(next, more));
+  EXPECT_EQ(status().logs[kFeed].committed, kCommon);
+  drive("m0").set_capacity(1024 * kMiB);
+  world.run_for(40s);
+  EXPECT_TRUE(feed(next, more));
+  EXPECT_EQ(log(kFeed).tail.ensemble.code.losses(), 2);
+}
+
 TEST_F(TwoOfFive, RunTheGraphOnWhatIsLoggedAndGiveItsOutput) {
   options.clock.rate = 50;
   start_and_feed(5);

@@ -44,7 +44,8 @@ void await_drained(ClientSession& session, const std::string& name, Status statu
     if (session.loop().now() >= tell_at && !machine->needed_for.empty()) {
       fmt::print(stderr, "{} is still needed for {}\n", name, machine->needed_for);
       tell_at = session.loop().now() + 10s;
-      if (session.loop().now() > began + kLossPatience) check_nothing_is_lost(session, *machine, status.runs);
+      if (machine->may_have_lost_rounds && session.loop().now() > began + kLossPatience)
+        check_nothing_is_lost(session, *machine, status.runs);
     }
     session.run_for(50ms);
   }
