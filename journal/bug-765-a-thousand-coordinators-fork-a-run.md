@@ -6,6 +6,6 @@
 
 **Cost.** None. A disk that has been away for over 1,024 terms may still bring one needless fork, as before.
 
-**Test.** `Reconcile.APlanStillCoversItselfAfterThousandsOfChangesOfCoordinator`. The script that found it takes ten minutes, and is not kept.
+**Test.** `Reconcile.APlanStillCoversItselfAfterThousandsOfChangesOfCoordinator`, which was seen to fail without the fix. The script that found it takes ten minutes, and is not kept.
 
 **Found by** an independent tester of recoveries.
