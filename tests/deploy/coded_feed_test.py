@@ -169,19 +169,21 @@ class CodedFeed(Nights):
         self.assert_exact(1000)
 
     def test_it_is_read_in_full_but_takes_no_input_once_two_machines_that_were_lost_with_etcd_are_forgotten(self):
-        gone = self.lose_etcd_and(destroyed=2)
+        gone = self.lose_etcd_and(destroyed=2,
+                                  first=lambda: (self.assert_exact(1000), self.await_redundancy(), self.feed(1000, 2000)))
         self.assertFalse(self.status()["inputs"][0]["open"])
         for machine in gone:
             self.call("forget", machine)
-        self.assertTrue(self.call("read", "--feed", "dish") == self.frames(1000))
+        self.assertTrue(self.call("read", "--feed", "dish") == self.frames(2000))
         self.assert_exact(1000, "--run", "done", seed=2)
         self.assert_refused(self.attempt("submit", self.graph), "takes no more input")
         self.assertFalse(self.status()["inputs"][0]["open"])
-        # The power may have gone before all of the output was computed. A replay gives the rest.
+        # The power may have gone before the second half of the output was computed. A replay gives the rest.
+        eventually(lambda: self.status()["outputs"][0]["saved"] >= 1000)
         saved = self.status()["outputs"][0]["saved"]
         self.assertTrue(self.call("read", "out", "--to", saved) == self.reference(saved))
-        self.call("replay", "--to", 1000, "--name", "again")
-        self.assertTrue(self.call("read", "out", "--run", "again") == self.reference(1000, 1))
+        self.call("replay", "--to", 2000, "--name", "again")
+        self.assertTrue(self.call("read", "out", "--run", "again") == self.reference(2000, 1))
 
 
 if __name__ == "__main__":

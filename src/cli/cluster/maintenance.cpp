@@ -78,7 +78,8 @@ Action define_drain(CLI::App& app) {
   const auto options = define_machine(app);
   app.add_flag("--undo", options->undo, "Put it back in service; its nodes return to it");
   app.footer(
-      "Returns once all that the machine had is on two others. Interrupting the wait does not stop the drain.\n"
+      "Returns once all that the machine had has its full redundancy on the others.\n"
+      "Interrupting the wait does not stop the drain.\n"
       "From then on it takes no work, whatever fails, until its agent restarts.\n"
       "For a machine that is away, it waits until all that any run needs has been seen on the others.\n"
       "The machine stays drained through restarts and later runs, until --undo.");
