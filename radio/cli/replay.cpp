@@ -5,7 +5,7 @@
 namespace tidelock::cli {
 namespace {
 
-const Handover kHandover(radio::takes_orders, radio::pass_on_orders);
+const Handover kHandover(radio::takes_orders, radio::pass_on_orders, "orders");
 
 }  // namespace
 }  // namespace tidelock::cli

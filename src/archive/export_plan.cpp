@@ -21,6 +21,7 @@ class Planner {
 
   ExportPlan plan(Files& files, std::size_t piece_bytes) {
     find_end();
+    due_ = first_cuts_due(observation_.plan(), graph_, floor_);
     ExportPlan plan{observation_.plan().run, span_, end_};
     std::vector<Round> cuts(shape_.parts);
     std::set<PartId> saving;
@@ -29,6 +30,12 @@ class Planner {
     const Round first = first_output_round(graph_, shape_, cuts);
     for (PartId part = 0; part < shape_.parts; ++part) {
       if (!saving.contains(part)) cuts[part] = find_start_by(part, first);
+    }
+    if (!away_.empty()) {
+      throw Failure(
+          fmt::format("run {} has rounds before {}, but their checkpoint may be on a machine that is away, such as {}; "
+                      "bring that back, or export with --from {}",
+                      observation_.plan().name, first, away_, first));
     }
     write_checkpoint(files, cuts, snapshots_, plan.first);
     for (LogId log = 0; log < graph_.log_count(); ++log) {
@@ -77,6 +84,24 @@ class Planner {
     return (cut >= floor_ || with_late_outputs_.contains(part)) && cut <= span_.from.value_or(end_);
   }
 
+  // The earliest checkpoints that there should be, if no first round was asked for.
+  std::set<Round> expected_cuts(PartId part) const {
+    if (span_.from) return {};
+    std::set<Round> cuts{due_[part]};
+    const auto& retained = observation_.plan().retained;
+    if (part >= retained.size()) return cuts;
+    std::ranges::copy_if(retained[part], std::inserter(cuts, cuts.end()), [&](Round cut) { return cut < due_[part]; });
+    return cuts;
+  }
+
+  std::vector<Snapshot> fetch(PartId part, Round cut, const std::vector<NodeId>& nodes) {
+    if (!expected_cuts(part).contains(cut)) return observation_.snapshots(cut, nodes);
+    SavedObservation::Search search = observation_.search(cut, nodes);
+    // A live run may have given it up meanwhile.
+    if (!search.away.empty() && expected_cuts(part).contains(cut) && logs_allow(part, cut)) away_ = search.away;
+    return std::move(search.found);
+  }
+
   bool has_output(PartId part) const {
     return std::ranges::any_of(graph_.outputs, [&](const LogSpec& each) { return shape_.part[each.node] == part; });
   }
@@ -86,7 +111,7 @@ class Planner {
     const std::vector<NodeId> nodes = shape_.nodes_of(part);
     for (const Round cut : cuts) {
       if (cut == 0 || !logs_allow(part, cut)) continue;
-      const std::vector<Snapshot> snapshots = observation_.snapshots(cut, nodes);
+      const std::vector<Snapshot> snapshots = fetch(part, cut, nodes);
       if (snapshots.size() < nodes.size()) continue;
       snapshots_.insert(snapshots_.end(), snapshots.begin(), snapshots.end());
       return cut;
@@ -97,7 +122,9 @@ class Planner {
   // The last one from which every log has the span's first round, or with no span the first one of all.
   Round find_start(PartId part) {
     if (!span_.from && logs_allow(part, 0)) return 0;
-    const std::vector<Round> rising = observation_.cuts(part);
+    std::set<Round> cuts = expected_cuts(part);  // The machines that are up may not have reported them.
+    for (const Round cut : observation_.cuts(part)) cuts.insert(cut);
+    const std::vector<Round> rising(cuts.begin(), cuts.end());
     const std::vector<Round> falling(rising.rbegin(), rising.rend());
     if (const auto cut = take_checkpoint(part, span_.from ? falling : rising)) return *cut;
     if (logs_allow(part, 0)) return 0;
@@ -133,11 +160,37 @@ class Planner {
   Round floor_;
   Round end_;
   std::vector<Round> furthest_;  // By node.
+  std::vector<Round> due_;       // By part.
+  std::string away_;             // A machine that may have an earlier checkpoint than was found.
   std::vector<Snapshot> snapshots_;
   std::set<PartId> with_late_outputs_;
 };
 
 }  // namespace
+
+std::vector<Round> first_cuts_due(const Plan& run, const Graph& graph, Round floor) {
+  const CutShape shape = cut_shape(graph);
+  std::vector<Round> cuts(shape.parts, floor);
+  for (LogId log = 0; log < graph.log_count(); ++log) {
+    const RoundSet gone = run.logs[log].kept({0, kForever}).missing({0, kForever});
+    if (gone.empty()) continue;
+    const NodeId node = graph.log(log).node;
+    Round& cut = cuts[shape.part[node]];
+    cut = std::max({cut, Round{1}, gone.end() - std::min(gone.end(), shape.offset[node])});
+  }
+  const std::vector<Round> began = run.first_cuts();
+  const RoundSet wanted = run.stretches_wanted();
+  for (PartId part = 0; part < shape.parts; ++part) {
+    Round& cut = cuts[part];
+    if (part < began.size() && cut <= began[part]) {
+      cut = began[part];
+    } else if (cut > 0) {
+      const StretchId id = wanted.next((cut + run.stride - 1) / run.stride);
+      cut = id < kForever / run.stride ? id * run.stride : kForever;
+    }
+  }
+  return cuts;
+}
 
 ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& span, Round floor,
                        std::size_t piece_bytes) {

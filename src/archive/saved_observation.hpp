@@ -28,6 +28,13 @@ class SavedObservation {
   virtual std::vector<Round> cuts(PartId part) = 0;
   virtual std::vector<Snapshot> snapshots(Round cut, const std::vector<NodeId>& nodes) = 0;
 
+  // For a checkpoint that there should be. If it is not whole, `away` names a machine that may have the rest.
+  struct Search {
+    std::vector<Snapshot> found;
+    std::string away;
+  };
+  virtual Search search(Round cut, const std::vector<NodeId>& nodes) { return {snapshots(cut, nodes), {}}; }
+
  protected:
   static void hand_over(const Frames& frames, const FrameSink& sink) {
     for (Round round = frames.first; round < frames.end(); ++round) sink(round, frames.at(round));

@@ -152,6 +152,18 @@ class Planner {
         .rounds = span.end, .clock = {.pacing = Pacing::greedy}, .stride = fits_ ? kept_.stride : 0, .rerun = rerun};
   }
 
+  std::optional<Round> late_start() const {
+    const Round input = first_input();
+    const std::optional<Round> cut = at_checkpoint_ ? kept_.from(input) : std::nullopt;
+    if (!cut || cut == kept_.blank) return std::nullopt;
+    const RunOptions& run = source_.options;
+    const Round began = run.rerun ? run.rerun->cut() : run.replay ? last_of(run.replay->cuts) : 0;
+    const Round due = began >= input ? began : kept_.after(input);
+    const Round outputs = audit_ || run.rerun ? trimmed(source_, false) : 0;
+    if (*cut <= due || kept_.first_round(*cut) <= outputs) return std::nullopt;
+    return earliest();
+  }
+
  private:
   static bool keeps(const Status& status, bool feeds, Rounds rounds) {
     return std::ranges::all_of(status.logs,
@@ -173,11 +185,16 @@ class Planner {
     return most;
   }
 
-  Round earliest() const {
-    // A pin may keep a replay's input after trimming has passed it.
+  // A pin may keep a replay's input after trimming has passed it.
+  Round first_input() const {
     const std::optional<Rerun>& rerun = source_.options.rerun;
     const bool is_kept = rerun && keeps(lender_, true, {rerun->cut(), rerun->span.end});
-    const Round input = is_kept ? rerun->cut() : trimmed(lender_, true);
+    return is_kept ? rerun->cut() : trimmed(lender_, true);
+  }
+
+  Round earliest() const {
+    const std::optional<Rerun>& rerun = source_.options.rerun;
+    const Round input = first_input();
     const std::optional<Round> cut = at_checkpoint_ ? kept_.from(input) : input;
     if (!cut) throw BadInput("run " + source_.name + " has been trimmed, and has no checkpoint in what is left");
     const bool outputs_matter = audit_ || rerun;
@@ -208,6 +225,18 @@ class Planner {
 
 bool checkpoints_fit(const Graph& original, const Graph& graph) {
   return meaning_but_for_code(graph) == meaning_but_for_code(original);
+}
+
+std::string missed_machine(const Status& status) {
+  for (const MachineStatus& each : status.machines) {
+    const bool is_let_go = each.standing == Standing::forgotten || (each.is_released && each.needed_for.empty());
+    if (!each.machine.up && each.machine.cores > 0 && !is_let_go) return each.machine.name;
+  }
+  return {};
+}
+
+std::optional<Round> late_start(const Original& original, const Graph& graph, const RerunWish& wish) {
+  return wish.from ? std::nullopt : Planner(original, graph, wish).late_start();
 }
 
 std::vector<RunOptions> plan_reruns(const Original& original, const Graph& graph, const RerunWish& wish) {

@@ -25,6 +25,11 @@ struct Original {
 // They do unless `graph` differs from the original in more than its plugins' code. Otherwise its stages start new.
 bool checkpoints_fit(const Graph& original, const Graph& graph);
 
+// The name of one that is down, and may have a checkpoint that no other has. Empty if there is none.
+std::string missed_machine(const Status& status);
+// Where a wish with no first round would begin, if that is later than the logs allow, for want of a checkpoint.
+std::optional<Round> late_start(const Original& original, const Graph& graph, const RerunWish& wish);
+
 // The options of the runs to submit, in the order of their rounds. A replay is always one. Throws BadInput.
 std::vector<RunOptions> plan_reruns(const Original& original, const Graph& graph, const RerunWish& wish);
 

@@ -375,7 +375,7 @@ void CutKeeper::choose_saving(Part& part) const {
 
 // A log that has been trimmed can be run again only from a checkpoint, and the latest leaves nothing to run. So a few
 // older ones stay, spread over what is retained. Those in the plan stay even while some of their snapshots are away.
-void CutKeeper::choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded) {
+void CutKeeper::choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded) const {
   std::vector<Round>& retained = part.directive.retained;
   if (!plan.options.is_original()) return void(retained = recorded);  // It trims nothing, and keeps its first.
   retained.clear();
@@ -394,6 +394,12 @@ void CutKeeper::choose_retained(Part& part, const Plan& plan, const std::vector<
   }
   // The oldest serves if the run stops now, and the newest few once trimming has caught up.
   if (retained.size() > kMostRetained) retained.erase(retained.begin() + 1, retained.end() - (kMostRetained - 1));
+  // A pin that has no record keeps one of these instead.
+  for (const auto& [name, pin] : plan.pins) {
+    const auto cut = candidates.lower_bound(pin.held.first);
+    if (pin.cut || cut == candidates.end() || *cut + shape_.depth() > pin.span.first) continue;
+    if (!std::ranges::binary_search(retained, *cut)) retained.insert(std::ranges::lower_bound(retained, *cut), *cut);
+  }
 }
 
 // False until every node of the part has been heard from in this generation.

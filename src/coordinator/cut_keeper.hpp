@@ -111,7 +111,7 @@ class CutKeeper {
   void go_back_for_a_cut(Part& part, const Start& start, const Plan& plan, const RunReports& reports,
                          const Progress& progress);
   void choose_saving(Part& part) const;
-  static void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded);
+  void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded) const;
   bool is_on_enough_disks(const Part& part, const Copies& copies) const;
   static std::vector<Round> kept_cuts(const Part& part);
   bool measure(Part& part, const Plan& plan, const Progress& progress) const;

@@ -20,7 +20,7 @@ std::optional<Round> start_for(Rounds span, const KeptCheckpoints& kept, const P
 
 }  // namespace
 
-std::string pin(const Request& request, const KeptCheckpoints& kept, Position position, Plan& plan) {
+std::string pin(const Request& request, const KeptCheckpoints& kept, Round fallback, Position position, Plan& plan) {
   Rounds span = request.span.within({0, kForever});
   // An export that wants all there is cannot know how far trimming will have got when its request arrives.
   if (request.leased && span.first == 0 && first_to_lack(plan, span, false) != nullptr)
@@ -36,7 +36,7 @@ std::string pin(const Request& request, const KeptCheckpoints& kept, Position po
 
   // Input without its checkpoint is still worth keeping.
   const std::optional<Round> cut = start_for(span, kept, plan);
-  const Round first = cut.value_or(span.first - std::min(span.first, kept.depth));
+  const Round first = cut.value_or(std::min(fallback, span.first - std::min(span.first, kept.depth)));
   plan.pins[request.name] = {span, kept.held(first, span.end), cut, request.leased, {}, plan.stamp_at(position)};
   return {};
 }

@@ -6,7 +6,8 @@
 namespace tidelock {
 
 // `position` is that of the map which will have the change. Returns why not, or nothing.
-std::string pin(const Request& request, const KeptCheckpoints& kept, Position position, Plan& plan);
+// If no record comes before the span, it holds the rounds from `fallback` on (RunSteering::fallback_for).
+std::string pin(const Request& request, const KeptCheckpoints& kept, Round fallback, Position position, Plan& plan);
 
 // A pin holds on to a checkpoint that there is, and not to one that should come. It moves up to a nearer one once that
 // is on enough disks, which matters for rounds that were still to come, and back if its own is on no disk at all.

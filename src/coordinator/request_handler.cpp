@@ -234,7 +234,9 @@ Outcome RequestHandler::apply_pin(const Plan& plan, OpenRun& run, const ClusterM
   }
   // Until then it is not known which checkpoints there are.
   if (!run.steering()->stretches().ready() || next.runs.at(plan.run).state == RunState::deleted) return {};
-  return refused_if(pin(request_, run.steering()->kept(plan), map.history.next(), next.runs.at(plan.run)));
+  const bool none_missing = RunReports(state_.detector, map, plan.run).none_missing();
+  const Round fallback = run.steering()->fallback_for(request_.span, plan, none_missing);
+  return refused_if(pin(request_, run.steering()->kept(plan), fallback, map.history.next(), next.runs.at(plan.run)));
 }
 
 // Since it was uploaded, the last run that had the same graph may have been deleted, or etcd restored. etcd would then

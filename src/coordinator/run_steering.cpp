@@ -170,6 +170,28 @@ KeptCheckpoints RunSteering::kept(const Plan& plan) const {
   return kept;
 }
 
+Round RunSteering::fallback_for(Rounds span, const Plan& plan, bool none_missing) const {
+  const CutShape& shape = cuts_.shape();
+  if (span.first <= shape.depth()) return kForever;
+  const Round latest = span.first - shape.depth();
+  const auto has_input = [&](PartId part, Round cut) {
+    for (LogId log = 0; graph_->is_feed(log); ++log) {
+      if (shape.part[graph_->log(log).node] == part && !plan.logs[log].keeps({cut, span.first})) return false;
+    }
+    return cut > 0;
+  };
+  const Round record = latest / plan.stride * plan.stride;
+  bool may_turn_up = !none_missing;
+  Round first = kForever;
+  const std::vector<std::vector<Round>> retained = cuts_.retained();
+  for (PartId part = 0; part < shape.parts; ++part) {
+    may_turn_up &= has_input(part, record);
+    const auto next = std::ranges::upper_bound(retained[part], latest);
+    if (next != retained[part].begin() && has_input(part, *std::prev(next))) first = std::min(first, *std::prev(next));
+  }
+  return may_turn_up ? std::min(first, record) : first;
+}
+
 RoundSet RunSteering::stretches_within(const Pin& pin, const Plan& plan) const {
   if (!pin.cut) return {};
   // Later records may still be on their way to a disk, and a rewind would make them again.

@@ -59,6 +59,9 @@ class RunSteering {
   const StretchKeeper& stretches() const { return stretches_; }
   const CopiesByMachine& pressing_repairs() const { return pressing_repairs_; }
   KeptCheckpoints kept(const Plan& plan) const;
+  // Where a pin begins for which no record is seen: at the retained checkpoints before it, or at the record that
+  // machines which are away may have. kForever if there are neither.
+  Round fallback_for(Rounds span, const Plan& plan, bool none_missing) const;
   // Those after its checkpoint, as far as their records are due.
   RoundSet stretches_within(const Pin& pin, const Plan& plan) const;
 

@@ -61,7 +61,7 @@ std::map<std::string, Value> read_params(const Section& section, const Section& 
 }
 
 // A stage that says what made its output has to know of all the settings, which may have been edited by hand. Only what
-// the file gives is counted, since a later stage may have more parameters.
+// the file gives is counted, and not who takes it, since a later stage may have more parameters.
 void fill_in_checksum(Graph& graph, const std::vector<Section>& sections, const Section& shared) {
   const auto wants_it = [&](NodeId id) {
     return graph.nodes[id].params.contains(kChecksumParameter) && sections[id].table("params").has(kChecksumParameter);
@@ -70,16 +70,19 @@ void fill_in_checksum(Graph& graph, const std::vector<Section>& sections, const 
   for (NodeId id = 0; id < graph.nodes.size(); ++id) {
     if (wants_it(id)) takers.push_back(id);
   }
+  if (takers.empty()) return;
   std::uint32_t sum = ~0U;
-  for (NodeId id = 0; id < graph.nodes.size() && !takers.empty(); ++id) {
+  const auto add = [&](const Section& params) {
+    for (const auto& param : params.values()) {
+      if (param.first != kChecksumParameter) sum = checksum(encode(param).view(), sum);
+    }
+  };
+  add(shared);
+  for (NodeId id = 0; id < graph.nodes.size(); ++id) {
     const NodeSpec& node = graph.nodes[id];
-    const Section own = sections[id].table("params");
     sum = checksum(encode(std::pair(node.name, node.stage)).view(), sum);
     for (const LinkId link : node.inputs) sum = checksum(encode(graph.links[link].from).view(), sum);
-    for (const auto& param : node.params) {
-      if (param.first != kChecksumParameter && (own.has(param.first) || shared.has(param.first)))
-        sum = checksum(encode(param).view(), sum);
-    }
+    add(sections[id].table("params"));
   }
   for (const NodeId id : takers) graph.nodes[id].params[kChecksumParameter] = std::int64_t{sum};
 }
@@ -295,6 +298,18 @@ Graph parse_graph(std::string_view text, const std::string& path, const Catalog&
   graph.plugins = std::move(plugins);
   graph.text = text;
   return graph;
+}
+
+void read_list_again(Graph& graph, const std::string& name) {
+  const Section file = Section::parse(graph.text, "the run's graph");
+  const Section shared = file.table("defaults").table("params");
+  const std::vector<Section> sections = file.tables("node");
+  for (NodeId id = 0; id < graph.nodes.size(); ++id) {
+    NodeSpec& node = graph.nodes[id];
+    if (node.from_plugin || !node.params.contains(name)) continue;
+    const Section own = sections.at(id).table("params");
+    node.params[name] = (own.has(name) ? own : shared).value({name, Kind::integers, std::vector<std::int64_t>{}});
+  }
 }
 
 void read_params_again(Graph& graph, const std::vector<StageType>& types, bool from_plugin) {

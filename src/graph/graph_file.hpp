@@ -21,5 +21,7 @@ Graph parse_graph(std::string_view text, const std::string& path, const Catalog&
 // For a graph that has been given other code for these stages. Their nodes' parameters are read from its text again,
 // since those that it leaves out may now have other fallbacks. Throws BadInput.
 void read_params_again(Graph& graph, const std::vector<StageType>& types, bool from_plugin);
+// Puts a list of integers back as the graph's text has it, or else empties it, in the built-in stages that have it.
+void read_list_again(Graph& graph, const std::string& name);
 
 }  // namespace tidelock

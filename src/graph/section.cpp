@@ -16,6 +16,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cmath>
 
 #include "core/error.hpp"
 #include "core/suggest.hpp"
@@ -59,6 +60,15 @@ std::optional<Value> convert(const toml::node& node, Kind kind) {
     case Kind::reals: return list<double>(node);
   }
   return std::nullopt;
+}
+
+Value whole_if_possible(const Value& value) {
+  const auto is_whole = [](double number) { return std::abs(number) < 0x1p63 && std::trunc(number) == number; };
+  if (const auto* one = std::get_if<double>(&value); one != nullptr && is_whole(*one))
+    return static_cast<std::int64_t>(*one);
+  const auto* many = std::get_if<std::vector<double>>(&value);
+  if (many == nullptr || !std::ranges::all_of(*many, is_whole)) return value;
+  return std::vector<std::int64_t>(many->begin(), many->end());
 }
 
 std::string_view describe(Kind kind) {
@@ -152,6 +162,17 @@ Value Section::value(const Parameter& parameter) const {
          fmt::format("use {} to {}", parameter.min, parameter.max));
   }
   return *value;
+}
+
+std::map<std::string, Value> Section::values() const {
+  std::map<std::string, Value> values;
+  for (const auto& [key, node] : *place_->table) {
+    for (const Kind kind : {Kind::integer, Kind::real, Kind::boolean, Kind::text, Kind::integers, Kind::reals}) {
+      if (const std::optional<Value> value = convert(node, kind)) values.try_emplace(std::string(key.str()), *value);
+    }
+  }
+  for (auto& [key, value] : values) value = whole_if_possible(value);
+  return values;
 }
 
 std::string Section::text(const std::string& key) const { return std::get<std::string>(value({key, Kind::text})); }

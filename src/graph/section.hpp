@@ -1,6 +1,7 @@
 // One table of a TOML file, read strictly. Every complaint is a BadInput: `file:line: problem; remedy`.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -24,6 +25,9 @@ class Section {
   Value value(const Parameter& parameter) const;
   std::string text(const std::string& key) const;
   std::string name(const std::string& key) const;  // Text that is safe in a path, a URL or a metric's label.
+
+  // Each key that has a Value, whoever asks for it. Whole numbers count as such, even if they are written as 2.0.
+  std::map<std::string, Value> values() const;
 
   // These are empty if the key is absent.
   std::vector<std::string> texts(std::string_view key) const;

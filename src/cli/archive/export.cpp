@@ -108,7 +108,7 @@ class Export {
   // Trimming is held off before the rounds are chosen, or it could overtake the choice.
   void make_plan(const Span& span) {
     if (may_order()) pin_ = LeasedPin::from(session_, span.from, span.end);
-    const bool trims = observation_->plan().options.retain != kForever;
+    const bool trims = observation_->plan().options.retain != kForever && !observation_->plan().ended();
     ExportPlan plan =
         plan_export(*observation_, folder_, span, pin_ && trims ? pin_->held().first : 0, options_.piece_mib * kMiB);
     if (!may_run_again() || is_large(plan.logs)) plan.stride = observation_->plan().stride;
@@ -257,6 +257,11 @@ class Export {
     for (LogId log = observation_->graph().log_of_output(0); log < plan().logs.size(); ++log)
       first = std::max(first, plan().logs[log].first);
     std::string text;
+    if (const std::vector<Round> due = first_cuts_due(run, observation_->graph(), 0);
+        last_of(due) < last_of(plan().start().cuts)) {
+      text += fmt::format("not in it: rounds {} up to {}, for want of their checkpoint; `tidelock read` gives them\n",
+                          first_output_round(observation_->graph(), cut_shape(observation_->graph()), due), first);
+    }
     for (const auto& [name, pin] : run.pins) {
       if (pin.leased || pin.span.first >= first) continue;
       text += fmt::format("not in it: pin {}; export that too, with --from {} --to {}\n", name, pin.span.first,

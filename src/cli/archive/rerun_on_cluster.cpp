@@ -20,6 +20,7 @@ namespace tidelock::cli {
 namespace {
 
 constexpr Duration kPatience = 300s;
+constexpr Duration kReportPatience = 3s;
 constexpr Duration kProgressPeriod = 500ms;
 
 bool is_under_way(const Status& status) { return status.state < RunState::done; }
@@ -43,7 +44,21 @@ void replace_plugin(Graph& graph, const std::string& file) {
   read_params_again(graph, stages_in(*plugin), true);  // It is the user's own. None of the cluster's code is loaded.
 }
 
-bool differs_only_in_plugins(Graph original, const LoadedGraph& loaded) {
+void use_own_code(Graph& graph, bool was_handed_over) {
+  const std::vector<NodeSpec> before = graph.nodes;
+  graph.built_in = own_code_for(graph);
+  for (const Plugin& family : graph.built_in) read_params_again(graph, built_in_family(family.name), false);
+  // What a handover has put into them is not in the file.
+  for (NodeId node = 0; was_handed_over && node < before.size(); ++node) {
+    for (const Handover* handover : Handover::all()) {
+      if (const auto old = before[node].params.find(handover->parameter); old != before[node].params.end())
+        graph.nodes[node].params[old->first] = old->second;
+    }
+  }
+}
+
+// The given graph has the fallbacks of its plugins, and of this release's built-in stages.
+bool differs_only_in_code(Graph original, bool was_handed_over, const LoadedGraph& loaded) {
   if (checkpoints_fit(original, loaded.graph)) return true;
   std::vector<StageType> types;
   for (const std::string& name : loaded.catalog.names()) {
@@ -51,21 +66,19 @@ bool differs_only_in_plugins(Graph original, const LoadedGraph& loaded) {
   }
   try {
     read_params_again(original, types, true);
+    if (checkpoints_fit(original, loaded.graph)) return true;
+    use_own_code(original, was_handed_over);
   } catch (const BadInput&) {
     return false;
   }
   return checkpoints_fit(original, loaded.graph);
 }
 
-void use_own_code(Graph& graph, bool was_handed_over) {
-  const std::vector<NodeSpec> before = graph.nodes;
-  graph.built_in = own_code_for(graph);
-  for (const Plugin& family : graph.built_in) read_params_again(graph, built_in_family(family.name), false);
-  // What a handover has put into them is text, and is not in the file.
-  for (NodeId node = 0; was_handed_over && node < before.size(); ++node) {
-    for (const auto& [name, value] : before[node].params) {
-      if (std::holds_alternative<std::string>(value)) graph.nodes[node].params[name] = value;
-    }
+// Another release's stages may not understand the run's checkpoints.
+void keep_built_in_code(const Graph& original, Graph& graph) {
+  graph.built_in = original.built_in;
+  for (NodeId node = 0; node < graph.nodes.size(); ++node) {
+    if (!graph.nodes[node].from_plugin) graph.nodes[node].params = original.nodes[node].params;
   }
 }
 
@@ -82,8 +95,9 @@ class Rerunner {
     bool fits = true;
     if (!options.graph.empty()) {
       LoadedGraph loaded = load_graph(options.graph);
-      fits = differs_only_in_plugins(original_.graph, loaded);
+      fits = differs_only_in_code(original_.graph, session.view().plan().options.rerun.has_value(), loaded);
       graph_ = std::move(loaded.graph);
+      if (fits && !options.other_code) keep_built_in_code(original_.graph, graph_);
     }
     if (options.other_code) use_own_code(graph_, options.graph.empty() && session.view().plan().options.rerun);
     other_built_ins_ = options.other_code && !is_own_code(original_.graph.built_in);
@@ -101,10 +115,7 @@ class Rerunner {
   void submit(const std::function<std::string(std::size_t piece)>& name_of, std::vector<Request>& requests) {
     // If no first round was given, trimming may overtake the one that is chosen.
     for (int tries = wish_.from ? 1 : 3; requests.empty(); --tries) {
-      original_.status = status_of(session_, source_);
-      // Asked afterwards, it counts all the input that those outputs were made from.
-      const std::optional<Rerun>& rerun = original_.status.options.rerun;
-      original_.feeds = status_of(session_, rerun ? rerun->feeds : source_);
+      look_at_source();
       std::vector<RunOptions> pieces = plan_reruns(original_, graph_, wish_);
       for (RunOptions& piece : pieces) piece.rerun->other_code = other_built_ins_;
       try {
@@ -135,6 +146,25 @@ class Rerunner {
   bool has_other_code() const { return meaning_of(graph_) != meaning_of(original_.graph); }
 
  private:
+  // Machines that have just started take a moment to say which checkpoints they have.
+  void look_at_source() {
+    for (const Time deadline = session_.loop().now() + kReportPatience;; session_.run_for(100ms)) {
+      original_.status = status_of(session_, source_);
+      // Asked afterwards, it counts all the input that those outputs were made from.
+      const std::optional<Rerun>& rerun = original_.status.options.rerun;
+      original_.feeds = status_of(session_, rerun ? rerun->feeds : source_);
+      const std::optional<Round> first = late_start(original_, graph_, wish_);
+      if (!first) return;
+      if (session_.loop().now() < deadline) continue;
+      const std::string away = missed_machine(original_.status);
+      if (away.empty()) return;
+      throw Failure(
+          fmt::format("run {} has rounds before {}, but their checkpoint may be on a machine that is away, such as {}; "
+                      "bring that back, or give --from {}",
+                      original_.status.name, *first, away, *first));
+    }
+  }
+
   Graph graph_from(Round cut) {
     Graph graph = graph_;
     const auto state_of = [&](NodeId node) { return source_state(node, cut); };

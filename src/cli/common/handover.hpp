@@ -15,7 +15,9 @@ struct Handover {
   using IsNeeded = bool (*)(const Graph& graph);
   using HandOver = void (*)(const Graph& source, Round cut, const StateOf& state_of, Graph& graph);  // Throws BadInput.
 
-  Handover(IsNeeded needed, HandOver hand) : is_needed(needed), hand_over(hand) { all().push_back(this); }
+  Handover(IsNeeded needed, HandOver hand, const char* into) : is_needed(needed), hand_over(hand), parameter(into) {
+    all().push_back(this);
+  }
   static std::vector<const Handover*>& all() {
     static std::vector<const Handover*> handovers;
     return handovers;
@@ -23,6 +25,7 @@ struct Handover {
 
   IsNeeded is_needed;
   HandOver hand_over;
+  const char* parameter;  // Of built-in stages: the list of integers that it fills in. The graph's text lacks that.
 };
 
 }  // namespace tidelock::cli

@@ -4,6 +4,7 @@
 #include "cli/common/any_cluster.hpp"
 #include "cli/common/cluster_options.hpp"
 #include "cli/common/span_options.hpp"
+#include "client/rerun_planner.hpp"
 
 namespace tidelock::cli {
 namespace {
@@ -13,6 +14,19 @@ struct Options {
   SpanOptions span;
   std::string name;
 };
+
+std::string describe_start(const Status& status, const Pin& pin) {
+  if (pin.cut) return fmt::format("with the checkpoint before them, for now that of round {}", *pin.cut);
+  const auto has_one = [&](const CutDirective& part) {
+    return std::ranges::any_of(
+        part.retained, [&](Round cut) { return cut >= pin.held.first && cut + status.kept.depth <= pin.span.first; });
+  };
+  if (!status.cuts.empty() && std::ranges::all_of(status.cuts, has_one))
+    return "with a checkpoint that an export can start from; an audit in place has none just now";
+  if (pin.held.first + status.kept.depth < pin.span.first && !missed_machine(status).empty())
+    return "but the checkpoint before them may be on machines that are away";
+  return "but the checkpoint before them is gone: they can be read and re-analysed, and not audited";
+}
 
 int pin(const Options& options) {
   AnyCluster cluster(options.cluster);
@@ -26,10 +40,8 @@ int pin(const Options& options) {
       name_of_run(options.name.empty() ? fmt::format("{}-{}", span.first, span.end) : options.name, {});
   const Status status = session.ask({.verb = Verb::pin, .name = name, .span = span});
   if (!status.pins.contains(name)) throw Failure("somebody has removed the pin already");
-  const std::optional<Round> cut = status.pins.at(name).cut;
   fmt::print(stderr, "{}: rounds {} up to {} stay, {}\n", status.name, span.first, span.end,
-             cut ? fmt::format("with the checkpoint before them, for now that of round {}", *cut)
-                 : "but the checkpoint before them is gone: they can be read and re-analysed, and not audited");
+             describe_start(status, status.pins.at(name)));
   fmt::print("{}\n", name);
   return 0;
 }

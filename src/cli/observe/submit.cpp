@@ -2,7 +2,9 @@
 
 #include "cli/command.hpp"
 #include "cli/common/cluster_options.hpp"
+#include "cli/common/handover.hpp"
 #include "cli/common/run_flags.hpp"
+#include "graph/graph_file.hpp"
 #include "linux/cluster/client_session.hpp"
 #include "linux/graph/known_code.hpp"
 #include "linux/graph/load_graph.hpp"
@@ -26,7 +28,10 @@ std::pair<Graph, RunOptions> copy_of_run(const Options& options) {
   RunOptions old = session.run_status().options;
   if (!session.run_until([&] { return session.view().plan().run != 0; }, ClientSession::kPatience))
     throw Failure("cannot fetch the plan of run " + options.like);
-  const Graph graph = session.graph();
+  Graph graph = session.graph();
+  for (const Handover* handover : Handover::all()) {
+    if (old.rerun) read_list_again(graph, handover->parameter);  // That was the state of the run that it repeats.
+  }
   if (start_time_of(graph)) {
     fmt::print(stderr,
                "the new run keeps the start time of run {}, which suits a recording; live input needs a graph with a "

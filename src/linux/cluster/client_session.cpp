@@ -120,7 +120,10 @@ void ClientSession::await_observation() {
     if (view_.cluster().phase == Phase::suspended) throw Failure(kNeedsRecovery);
     if (view_.plan().state == RunState::starting || !view_.is_current() || view_.cluster().phase != Phase::normal)
       continue;
-    await_choice(kPatience);
+    if (view_.choice().run == 0) {
+      await_choice(kPatience, view_.cluster().is_established);
+      if (view_.choice().run != 0 || view_.cluster().phase != Phase::normal) continue;
+    }
     if (view_.plan().run == 0 && view_.cluster().is_established) throw BadInput(kNoLatestRun);
     throw Failure(view_.plan().run == 0 ? kNoLatestRun : "run " + view_.plan().name + " ended before it had started");
   }
@@ -152,11 +155,20 @@ LogId ClientSession::await_feed(const std::string& node) {
   return feed;
 }
 
-// 0 if the cluster has no run, or cannot tell just now.
-RunId ClientSession::await_choice(Duration timeout) {
+// 0 if the cluster has no run, or cannot tell just now. An etcd that is empty or old lacks runs too, and looks normal
+// until an agent has seen it. So to be sure that there is none takes a coordinator's word.
+RunId ClientSession::await_choice(Duration timeout, bool make_sure) {
   const RunChoice& choice = view_.choice();
-  if (!run_until([&] { return choice.run != 0 || view_.is_current(); }, timeout))
-    throw Failure("cannot reach " + store_.last_error());
+  const auto look_up = [&] {
+    if (!run_until([&] { return choice.run != 0 || view_.is_current(); }, timeout))
+      throw Failure("cannot reach " + store_.last_error());
+  };
+  look_up();
+  if (choice.run == 0 && view_.cluster().phase == Phase::normal && (make_sure || !choice.name.empty())) {
+    call({Verb::list}, timeout);
+    refresh_view(timeout);
+    look_up();
+  }
   if (choice.run != 0 || choice.name.empty() || view_.cluster().phase != Phase::normal) return choice.run;
   throw BadInput(fmt::format("the cluster has no run named {}; `tidelock runs` lists them", choice.name));
 }
@@ -196,7 +208,7 @@ Status ClientSession::ask(Request request, Duration timeout) {
   const bool is_order = request.is_an_order_for_a_run();
   const Ticker folder_watch(loop_, kFolderCheckPeriod, [this] { check_folder_is_served(); });
   if (request.run != 0 || (!is_order && request.verb != Verb::status)) return call(request, timeout);
-  request.run = await_choice(timeout);
+  request.run = await_choice(timeout, is_order);
   if (request.run != 0 || (!is_order && view_.choice().name.empty())) return call(request, timeout);
 
   // No run can be looked up until a recovery has ended.
@@ -207,10 +219,11 @@ Status ClientSession::ask(Request request, Duration timeout) {
   }
   const auto is_recovered = [&] { return view_.hurry(), view_.is_current() && view_.cluster().phase == Phase::normal; };
   if (!run_until(is_recovered, timeout)) throw Failure("the cluster is still being recovered from its disks");
-  request.run = await_choice(timeout);
+  request.run = await_choice(timeout, false);
   if (request.run != 0) return call(request, timeout);
   if (request.verb != Verb::stop) throw BadInput(kNoLatestRun);
   Status status = call({}, timeout);  // With nothing to stop, all is as it was asked to be.
+  if (status.phase != Phase::normal) throw Failure(kNeedsRecovery);
   if (status.run == 0 && !status.others_under_way().empty()) throw BadInput(kNoLatestRun);
   return status;
 }

@@ -69,7 +69,7 @@ class ClientSession {
   void refresh_view(Duration timeout);
   void check_version();
   BlobName upload(const Graph& graph, Duration timeout);
-  RunId await_choice(Duration timeout);
+  RunId await_choice(Duration timeout, bool make_sure);
 
   std::optional<EventLoop> own_loop_;
   EventLoop& loop_;

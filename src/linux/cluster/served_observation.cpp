@@ -4,6 +4,7 @@
 
 #include "checkpoint/exchange.hpp"
 #include "client/read_client.hpp"
+#include "client/rerun_planner.hpp"
 #include "linux/cluster/saved_observation.hpp"
 
 namespace tidelock {
@@ -60,25 +61,44 @@ class ServedObservation final : public archive::SavedObservation {
   }
 
   std::vector<Snapshot> snapshots(Round cut, const std::vector<NodeId>& nodes) override {
-    std::vector<Snapshot> snapshots;
+    return ask_those_up(cut, nodes).found;
+  }
+
+  // A machine that has just started refuses until it has looked through its disk.
+  Search search(Round cut, const std::vector<NodeId>& nodes) override {
+    for (const Time deadline = session_.loop().now() + kHeadPatience;; session_.run_for(kRetry)) {
+      Search result = ask_those_up(cut, nodes);
+      if (result.found.size() == nodes.size()) return {std::move(result.found), {}};
+      if (!result.away.empty() && session_.loop().now() < deadline) {
+        session_.view().hurry();
+        continue;
+      }
+      if (result.away.empty()) result.away = missed_machine(session_.run_status());
+      return result;
+    }
+  }
+
+ private:
+  Search ask_those_up(Round cut, const std::vector<NodeId>& nodes) {
+    Search result;
     std::vector<NodeId> missing = nodes;
     for (const Machine& machine : std::vector(plan().machines)) {
       if (!machine.up || missing.empty()) continue;
       bool answered = false;
       const auto take = [&](const std::optional<std::vector<Snapshot>>& given) {
         answered = true;
+        if (!given && machine.cores > 0) result.away = machine.name;
         for (const Snapshot& snapshot : given.value_or(std::vector<Snapshot>())) {
-          if (std::erase(missing, snapshot.node) > 0) snapshots.push_back(snapshot);
+          if (std::erase(missing, snapshot.node) > 0) result.found.push_back(snapshot);
         }
       };
       const SnapshotRequest request(session_.loop(), session_.view().network(), machine, plan().run, cut, missing,
                                     take);
       session_.run_until([&] { return answered; });
     }
-    return snapshots;
+    return result;
   }
 
- private:
   const Status& status() { return status_ ? *status_ : status_.emplace(session_.run_status()); }
 
   std::optional<Round> ask_end(LogId log) {

@@ -65,6 +65,15 @@ class StoredObservation final : public archive::SavedObservation {
     return snapshots;
   }
 
+  Search search(Round cut, const std::vector<NodeId>& nodes) override {
+    Search result{snapshots(cut, nodes), {}};
+    for (const Machine& machine : plan_.machines) {
+      if (result.found.size() < nodes.size() && machine.cores > 0 && entries_of(dir_ / machine.name).empty())
+        result.away = machine.name;
+    }
+    return result;
+  }
+
  private:
   Graph load_graph() const {
     for (const Machine& machine : plan_.machines) {
