@@ -31,7 +31,9 @@ class Agent {
   const ClusterMap& map() const { return follower_.map(); }
   Incarnation incarnation() const { return self_.incarnation; }
   const CommitLatencies& latencies() const { return *context_.latencies; }
-  bool coordinator_lacks_store() const { return session_ && session_->coordinator_lacks_store(); }
+  bool coordinator_lacks_store() const {
+    return (session_ && session_->coordinator_lacks_store()) || (coordinator_ && coordinator_->cannot_write());
+  }
 
  private:
   void join(DiskId disk);

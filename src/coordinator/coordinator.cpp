@@ -371,6 +371,7 @@ void Coordinator::write_pulse(Task done) {
   store_.put(kPulseKey, Buffer(value + std::to_string(stamp)), kAnyRevision,
              life_.guard([this, stamp, done = std::move(done)](PutResult result, Revision) {
                if (result == PutResult::ok) last_pulse_ = stamp;
+               pulse_has_failed_ = result != PutResult::ok;
                done();
              }));
 }
@@ -385,6 +386,8 @@ void Coordinator::pulse() {
   if (!state_.detector.gives_way() || map().machines.size() < 2 || loop_.now() - began_at_ < 1s) {
     ++store_calls_;
     write_pulse([this] { --store_calls_; });
+  } else {
+    pulse_has_failed_ = false;
   }
   const Report* own = state_.detector.last_words(map().coordinator.name);
   const auto has_trunks = [](const auto& run) { return !run.second.trunks.empty(); };

@@ -17,6 +17,8 @@ class Coordinator {
   ~Coordinator();
 
   void on_new_map();
+  // As when etcd is full, and so still answers reads.
+  bool cannot_write() const { return pulse_has_failed_; }
 
  private:
   // Those who ask the same get one answer.
@@ -80,7 +82,8 @@ class Coordinator {
   Time rests_until_ = -kNever;
   bool has_recorded_roll_ = false;  // etcd shows as up only machines that it has heard. Its pulse is empty until then.
   std::int64_t last_pulse_ = 0;     // Its stamp.
-  bool store_has_failed_ = false;   // To answer its latest call.
+  bool pulse_has_failed_ = false;
+  bool store_has_failed_ = false;      // To answer its latest call.
   std::function<bool()> holds_trims_;  // Until it first says no.
   Ticker steps_;
   Ticker pulses_;

@@ -152,7 +152,7 @@ void add_logs(Exposition& out, const Labelled<Status>& runs, MachineId self) {
 std::string to_metrics(const MachineFigures& machine, std::span<const Status> statuses) {
   Exposition out;
   out.single("coordinator_reachable", "Whether this agent got the cluster's status.", int{!statuses.empty()});
-  out.single("coordinator_lacks_etcd", "Whether the coordinator says that etcd does not answer.",
+  out.single("coordinator_lacks_etcd", "Whether the coordinator says that etcd does not answer, or takes no writes.",
              int{machine.coordinator_lacks_etcd});
   out.single("needs_recovery", "Whether the cluster waits for `tidelock recover`.", int{machine.needs_recovery});
   out.single("disk_free_bytes", "Room left for logs and checkpoints on this machine.", machine.free_bytes);
