@@ -1,5 +1,7 @@
 #include "radio/packets/rivals.hpp"
 
+#include <cstring>
+
 #include "core/checksum.hpp"
 #include "radio/packets/backlog.hpp"
 
@@ -8,9 +10,13 @@ namespace {
 
 constexpr int kProof = 4;  // A packet or two may have been damaged, or wrongly stamped.
 
+// It is not one value, or one pattern, over and over.
 bool varies(const Samples& samples) {
   const ByteView values = samples.values.view();
-  return std::ranges::adjacent_find(values, std::ranges::not_equal_to()) != values.end();
+  for (std::size_t period = 1; 2 * period <= values.size(); ++period) {
+    if (std::memcmp(values.data(), values.data() + period, values.size() - period) == 0) return false;
+  }
+  return true;
 }
 
 }  // namespace
