@@ -2,10 +2,10 @@
 
 **Cause.** Between two bursts a receiver says that it gets no packets, and an outdated one that said so was ended at once, at the head and the standby together.
 
-**Fix.** It keeps its turn until it has had none for 10 s.
+**Fix.** The head's keeps its turn until it has had none for 10 s.
 
 **Test.** `tests/bugs/784_*.py`, which was seen to fail without the fix.
 
-**Cost.** A change that is made just after an antenna has fallen silent takes up to 10 s.
+**Cost.** A change that is made just after an antenna has fallen silent takes up to 10 s at the head. For the standby, see [950](bug-950-change-to-a-new-address-waits.md).
 
 **Found by** an independent tester of the clients and connectors.

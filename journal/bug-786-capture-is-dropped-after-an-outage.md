@@ -1,9 +1,12 @@
-# 786: a capture was dropped after an outage, if its path had become shorter
+# 786: A capture is left out after an outage, if its path has become shorter
 
-**Cause.** The stream seemed to have jumped ahead. A live receiver knows better by UTC, but a capture's times were not compared with that.
+**Open.** A captured stream comes back from an outage over a path that is more than 0.3 s shorter: the rest is counted as `early`, with exit 0, and with `--until` is flagged. Log a capture without `--until` first, and give it again if much was `early`.
 
-**Fix.** They are, if the time of round 0 is known. In a capture whose own clock is wrong the rest is still counted as `early`; give it again, without `--until` the first time.
+**Cause.** The stream seems to have jumped ahead. A live receiver knows better by UTC.
 
-**Test.** `tests/bugs/786_*.py`, which was seen to fail without the fix.
+**What was tried.** To compare the capture's times with UTC too. That logged samples in the wrong rounds if its clock was ahead ([952](bug-952-capture-believes-stamps-that-jump.md)), which is worse, and was undone.
+To believe UTC only just after a silence has not been tried.
+
+**Test.** `tests/bugs/786_*.py`, which is expected to fail.
 
 **Found by** an independent tester of the clients and connectors.

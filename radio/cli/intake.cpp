@@ -27,6 +27,7 @@ Intake::Intake(const PacketFlags& flags) : flags_(flags) {
 void Intake::start(EventLoop& loop, radio::Receiver& receiver) {
   loop_ = &loop;
   receiver_ = &receiver;
+  adds_nothing_ = receiver.sequencer().done();
   for (const int signal : {SIGINT, SIGTERM}) {
     loop.on_signal(signal, [this] {
       if (std::exchange(interrupted_, true)) throw Failure("interrupted twice; what was held is lost");
@@ -61,7 +62,8 @@ void Intake::read_socket() {
 void Intake::read_capture() {
   radio::Backlog& backlog = receiver_->backlog();
   try {
-    for (int packets = 0; !receiver_->sequencer().done(); ++packets) {
+    // One that can add nothing is read all the same, to see whether the feed has it.
+    for (int packets = 0; !receiver_->sequencer().done() || adds_nothing_; ++packets) {
       if ((backlog.bytes() >= kLogWindowBytes && backlog.has_round()) || packets == 4096) return;
       const auto datagram = capture_->next(receiver_->tally());
       if (!datagram) break;

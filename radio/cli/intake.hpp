@@ -41,6 +41,7 @@ class Intake {
   Watch watch_;
   std::optional<Ticker> ticker_;
   bool ended_ = false;
+  bool adds_nothing_ = false;  // The feed was at `--until` from the start.
   bool interrupted_ = false;
   std::string damage_;
   std::uint64_t troubles_ = 0;

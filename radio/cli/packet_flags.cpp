@@ -94,12 +94,8 @@ std::unique_ptr<radio::Receiver> PacketFlags::make_receiver(const Graph& graph, 
       .hold = from_seconds(hold_s),
       .max_gap = std::chrono::seconds(stream.max_gap_s)};
   const auto only = sender.empty() ? std::nullopt : std::optional(ip_address_of(sender));
-  auto receiver = std::make_unique<radio::Receiver>(
+  return std::make_unique<radio::Receiver>(
       radio::ReceiverOptions{round_bytes, from, sequence, pcap.empty(), only, port, station}, std::move(depacketiser));
-  // A capture has the UTC of each arrival, in seconds of 32 bits.
-  if (!pcap.empty() && stream.start && std::in_range<std::uint32_t>(*stream.start))
-    receiver->sequencer().set_origin(Time{std::chrono::seconds(*stream.start)});
-  return receiver;
 }
 
 }  // namespace tidelock::cli

@@ -9,6 +9,7 @@ namespace tidelock::radio {
 namespace {
 
 constexpr int kProof = 4;  // A packet or two may have been damaged, or wrongly stamped.
+constexpr int kMostMisses = 8;
 
 // It is not one value, or one pattern, over and over.
 bool varies(const Samples& samples) {
@@ -48,8 +49,13 @@ bool Rivals::Comparison::take(const Samples& samples, bool is_own) {
     if (samples.position < kept->position) kept = samples;  // The one that it kept may be a stray from far ahead.
     return false;
   }
-  if (!kept || samples.position >= kept->end()) return kept = samples, kept_is_own = is_own, false;
+  if (!kept || samples.position >= kept->end()) {
+    // Heaps that are dealt out overlap only by a wrong stamp, and those must not add up.
+    if (kept && samples.may_be_dealt && differences > 0 && ++misses > kMostMisses) differences = 0;
+    return kept = samples, kept_is_own = is_own, false;
+  }
   if (samples.end() <= kept->position) return false;
+  misses = 0;
   differences = agree(*kept, samples) ? 0 : differences + 1;
   // Any two streams agree while they are muted, or flagged.
   has_agreed = differences == 0 && (has_agreed || (varies(*kept) && varies(samples)));

@@ -34,6 +34,7 @@ class Rivals {
     std::optional<Samples> kept;  // Of whichever of the two streams is ahead.
     bool kept_is_own = false;
     int differences = 0;  // In a row.
+    int misses = 0;       // Times since then that one has passed the other with no overlap.
     bool has_agreed = false;
     bool take(const Samples& samples, bool is_own);
   };

@@ -107,6 +107,19 @@ bool Sequencer::is_witnessed() const {
   return static_cast<double>(std::next(waiting_.begin(), kWitnesses - 1)->first - first.position) <= reach(first);
 }
 
+bool Sequencer::has_only_repeats() const {
+  return has_repeats_ && later_ <= tally_.invalid + std::min<std::uint64_t>(tally_.early, kMostInABurst);
+}
+
+void Sequencer::note_passed_stream(const Samples& samples) {
+  const Signature signature = anywhere(samples.signature);
+  if (is_live_ || samples.values.empty() || is_foreign(samples)) return;
+  if (passed_streams_.size() == kMostCandidates && !passed_streams_.contains(signature)) return;
+  if (++passed_streams_[signature] != kMostInABurst + 1) return;
+  is_undecidable_ |=
+      std::ranges::count_if(passed_streams_, [](const auto& each) { return each.second > kMostInABurst; }) > 1;
+}
+
 void Sequencer::note_repeat(const Samples& samples) {
   has_repeats_ = true;
   if (samples.position < 0 || samples.values.empty() || samples.values.view().front() == kFlagByte) return;
@@ -189,6 +202,8 @@ void Sequencer::forget_a_mere_burst(const Samples& samples, Time arrival) {
 
 void Sequencer::add(Samples samples, Time arrival) {
   advance(arrival);
+  if (done() && !signature_ && samples.end() > 0 && samples.end() <= std::min(first_, options_.end))
+    note_repeat(samples);
   if (done()) return;
   forget_a_mere_burst(samples, arrival);
   if (samples.signature == signature_) rivals_.note_own(samples);
@@ -206,7 +221,7 @@ void Sequencer::add(Samples samples, Time arrival) {
     passed_ = samples.end();
     passing_ = passing_.value_or(samples.signature);
     passes_alone_ &= passing_ == samples.signature;
-    if (passed_ > 0) note_repeat(samples);
+    if (passed_ > 0) note_repeat(samples), note_passed_stream(samples);
     tally_.leave_out(&Tally::before, fmt::format("it is {:.3f} s before round {}", -from_next_s, backlog_.ready()));
   } else if (is_foreign(samples)) {
     tally_.leave_out(&Tally::foreign, signature_ ? kOfAnotherStream : kNotTheFeeds);
@@ -273,6 +288,8 @@ bool Sequencer::awaits_other_streams(const Waiting& first, Time now) const {
 bool Sequencer::release_or_drop_first(Time now) {
   const auto& [samples, arrival] = waiting_.begin()->second;
   if (is_foreign(samples)) return drop(waiting_.begin(), &Tally::foreign, kOfAnotherStream), true;
+  is_undecidable_ |= !is_live_ && (first_ > 0 || tally_.before > 0) && is_ambiguous();
+  if (is_undecidable_ && !signature_) return drop(waiting_.begin(), &Tally::foreign, kAmbiguous), true;
   if (is_stray(samples))
     return drop(waiting_.begin(), &Tally::foreign, is_ambiguous() ? kAmbiguous : kOfAnotherStream), true;
   // The stream has come up to it only now, and nothing has followed on from it.

@@ -59,7 +59,7 @@ class Sequencer {
   Position reached() const { return signature_ ? backlog_.end() : passed_; }
   // It has been given packets of rounds that the feed has, and has left out none of later rounds that may be the
   // feed's.
-  bool has_only_repeats() const { return has_repeats_ && later_ == tally_.invalid; }
+  bool has_only_repeats() const;
   // The first and the last of the samples that it has been given for those rounds, as far as they are not flags.
   std::optional<std::array<Position, 2>> repeated() const { return repeated_; }
   bool done() const { return backlog_.end() >= options_.end; }
@@ -84,6 +84,7 @@ class Sequencer {
     std::ptrdiff_t packets = 0;
   };
 
+  void note_passed_stream(const Samples& samples);
   void note_repeat(const Samples& samples);
   void take_rate(const Signature& signature);
   void unwrap(Samples& samples, Time arrival) const;
@@ -120,8 +121,10 @@ class Sequencer {
   Tally& tally_;
   Position first_;
   Position passed_ = 0;
-  std::optional<Signature> passing_;  // Of the first packet before `first_`,
-  bool passes_alone_ = true;          // and of all since.
+  std::optional<Signature> passing_;                    // Of the first packet before `first_`,
+  bool passes_alone_ = true;                            // and of all since.
+  std::map<Signature, std::ptrdiff_t> passed_streams_;  // Of a capture, with their counts of packets.
+  bool is_undecidable_ = false;  // A capture that is to follow on has several. It can be given again, with a choice.
   bool has_repeats_ = false;
   std::optional<std::array<Position, 2>> repeated_;
   std::uint64_t later_ = 0;            // Packets that end after `first_`, and are not known to be foreign.

@@ -65,14 +65,16 @@ bool Sources::may_linger(const Job& job, const State& state) const {
   const LogId feed = job.feeds.front();
   return plan_.state == RunState::running && !plan_.options.synthetic && plan_.options.sources.contains(feed) &&
          (is_head(feed) || plan_.stands_by(access_.self, feed)) && plan_.standbys.contains(feed) && state.process &&
-         (is_receiving(state) || is_mute(job, state)) &&
+         (is_receiving(job, state) || is_mute(job, state)) &&
          access_.loop.now() - *state.outdated_at < (is_head(feed) ? kLongestLinger + kHandOver : kLongestLinger / 2);
 }
 
-// Its packets may come in bursts, and it says that it is deaf between them.
-bool Sources::is_receiving(const State& state) const {
+// Its packets may come in bursts, and it says that it is deaf between them. Or they may have been turned to where
+// the new command listens, so a standby does not wait.
+bool Sources::is_receiving(const Job& job, const State& state) const {
   const Warmth warmth = state.process->warmth();
-  return warmth >= Warmth::cold || (warmth == Warmth::deaf && access_.loop.now() - state.warm_at < kLongestPause);
+  return warmth >= Warmth::cold ||
+         (warmth == Warmth::deaf && is_head(job.feeds.front()) && access_.loop.now() - state.warm_at < kLongestPause);
 }
 
 // A receiver that says nothing of its warmth. At the head it must have shown that it is one, by supplying the feed.
@@ -88,7 +90,7 @@ void Sources::make_way_for_standby(const Job& job, const State& state) {
   if (!state.process || !is_head(feed) || !plan_.standbys.contains(feed)) return;
   for (auto& [next, successor] : jobs_) {
     if (next.feeds != job.feeds || successor.outdated_at || successor.process) continue;
-    successor.follows_a_receiver = is_receiving(state);
+    successor.follows_a_receiver = is_receiving(job, state);
     if (!is_mute(job, state)) continue;
     successor.failure = "was ended for a change of its command";
     successor.restart_at = access_.loop.now() + kWarmUp;

@@ -69,7 +69,7 @@ class Sources {
 
  private:
   bool is_head(LogId feed) const { return plan_.logs[feed].tail.head() == access_.self; }
-  bool is_receiving(const State& state) const;
+  bool is_receiving(const Job& job, const State& state) const;
   bool is_mute(const Job& job, const State& state) const;
   void make_way_for_standby(const Job& job, const State& state);
   bool may_linger(const Job& job, const State& state) const;

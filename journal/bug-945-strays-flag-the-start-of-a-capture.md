@@ -1,0 +1,11 @@
+# 945: another station at the start of a second capture cost the antenna's samples
+
+**Cause.** Since 778 both streams were left out there, until one had fallen silent. What had been left out was then flagged.
+
+**Fix.** A capture that is to follow on, and begins with several streams, is refused whole: exit 2, and nothing is logged.
+
+**Test.** `tests/bugs/945_*.py`, which its finder saw fail without the fix.
+
+**Cost.** It must be given again, with `--station`, `--sender` or `--port`.
+
+**Found by** an independent tester, who attacked the fix of 778.
