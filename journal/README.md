@@ -353,8 +353,12 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [757: After a backup's late boot, the originals' output was ignored if they came back one by one](bug-757-late-boot-and-one-original.md)
 - [758: With no feed and no schedule, a stopped run's lost output was not computed again](bug-758-stopped-output-with-no-schedule.md)
 - [760: With only two of five or more machines up, input was acknowledged on two disks](bug-760-two-of-five-acknowledge-on-two-disks.md)
+- [761: If two agents that only coordinate were lost with etcd, no run ever took input again](bug-761-absent-coordinators-bar-every-run.md)
+- [762: Status was clean for three seconds after a third machine's return, though it had none of the open epoch](bug-762-clean-status-with-two-copies-of-three.md)
 - [763: `run` refused a folder that had lost its etcd and one machine's disk](bug-763-run-refuses-a-folder-with-a-new-disk.md)
 - [764: A late copy of an order undid the operator's next one](bug-764-late-copy-of-an-order-undoes-the-next.md)
+- [765: After 1,024 changes of coordinator within one epoch, a run forked without end](bug-765-a-thousand-coordinators-fork-a-run.md)
+- [766: A machine that cannot reach etcd does not learn of a new coordinator](bug-766-machine-cut-off-from-etcd-stays-down.md) **(open)**
 - [775: once the disks had room again, ended runs were mended only one in six seconds](bug-775-unsound-runs-are-mended-slowly.md)
 - [776: the simulator took a fork that the documents promise for a false alarm](bug-776-simulator-forbids-a-promised-fork.md)
 - [777: A recovery took back the trim of an output](bug-777-recovery-takes-back-a-trim.md)
@@ -372,6 +376,11 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [789: A standby that was cut off from the head alone stayed warm, and dropped its newest samples](bug-789-cut-off-standby-stays-warm.md)
 - [790: after an upgrade a correlator's own graph was called another](bug-790-upgraded-correlator-is-another-graph.md)
 - [791: commands waited for a cluster that the earlier release was still running](bug-791-earlier-release-still-runs.md)
+- [792: Machines that are cut off with a whole graph can save more than the rest know of](bug-792-cut-off-machines-save-beyond-the-ceiling.md) **(open)**
+- [793: After a power cut a feed may wait for machines that stay off](bug-793-feed-waits-after-a-power-cut.md) **(open)**
+- [794: A plain `read` that is cut off from a log's head cannot end](bug-794-read-cut-off-from-the-head.md) **(open)**
+- [795: While old output is computed again, no new output is](bug-795-old-output-holds-up-new.md) **(open)**
+- [796: `--other-code` forgot the orders that a correlator's replay had been handed](bug-796-other-code-forgets-a-replays-orders.md)
 - [800: an attendant that was started again never flagged the dead, if they were over half of the array](bug-800-attendant-forgets-the-dead.md)
 - [801: a receiver that started while its antenna was silent took another sender that gave the same station](bug-801-new-standby-takes-another-sender.md)
 - [810: A failed run's lost output was not computed again if it lay beyond the round of the crash](bug-810-lost-output-beyond-a-crash.md)
@@ -379,9 +388,17 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [812: A disk that was left out for a while can bring back input that was never acknowledged](bug-812-unmounted-disk-brings-a-fork.md) **(open)**
 - [813: A stage that lacked memory on every machine was tried for ever](bug-813-stage-short-everywhere.md)
 - [814: The repair of a stopped run took the room that it needed to resume](bug-814-repair-fills-a-stopped-runs-disks.md)
-- [815: An output with no feed catches up for ever if its rate is changed just as its disks are lost](bug-815-new-rate-as-disks-are-lost.md) **(open)**
+- [815: An output with no feed caught up for ever if its rate was changed just as its disks were lost](bug-815-new-rate-as-disks-are-lost.md)
 - [816: A stage that lacked memory everywhere was still tried for ever, if another part of the graph moved on](bug-816-stage-short-beside-another-part.md)
 - [817: A small output was trimmed past the last checkpoint, and the run could not be exported](bug-817-output-trimmed-past-its-checkpoint.md)
+- [818: An export of a whole run started late while the machines with its first checkpoints were away](bug-818-export-starts-late.md)
+- [819: After an upgrade, a replay through a correlator's own file started its stages new](bug-819-replay-after-an-upgrade-starts-new.md)
+- [820: A plugin that declared one more parameter changed the correlator's label](bug-820-plugin-changes-the-label.md)
+- [821: On an etcd that had just come back empty, `stop` exited 0 and stopped nothing](bug-821-stop-on-an-empty-etcd.md)
+- [822: With a large state, a pin did not keep the checkpoint before its span](bug-822-pin-keeps-no-checkpoint.md)
+- [823: `export --from` refused a span that had a checkpoint, because of its own pin](bug-823-export-refused-by-its-own-pin.md)
+- [824: A pin that was made while its checkpoint's holders were off gave that checkpoint up](bug-824-pin-made-while-holders-are-off.md)
+- [825: A run that was submitted `--like` a correlator's replay obeyed the old night's orders](bug-825-like-a-replay-keeps-old-orders.md)
 - [826: A span of a correlator's archive could not be audited with any other parameter](bug-826-correlators-archive-takes-no-other-parameters.md)
 - [830: another station's clipping had a feed's own samples flagged](bug-830-foreign-clipping.md)
 - [831: a standby that saw the stream come from another address was never warm](bug-831-standby-sees-another-address.md)
@@ -401,6 +418,12 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [853: `audit --other-code` called an upgraded correlator different](bug-853-other-code-differs-in-the-label.md)
 - [854: Python's `LocalCluster` trimmed a span before it could be pinned](bug-854-python-cluster-trims-before-the-pin.md)
 - [855: a feed to a copy of etcd from before a recovery went into the original](bug-855-feed-to-a-copy-of-a-recovered-cluster.md)
+- [856: A coded feed waited for absent members, over a last batch that could not have been acknowledged](bug-856-two-members-wait-over-an-unmarked-batch.md)
+- [857: Among five machines, `import` could end with its checkpoint on two disks](bug-857-import-among-five-ends-with-two-copies.md)
+- [858: `drain` exited 1 over lost rounds that the machine never had](bug-858-drain-gives-up-over-rounds-that-it-never-had.md)
+- [859: Just after `recover`, a status could be of no run, with no counts](bug-859-status-across-the-end-of-a-recovery.md)
+- [860: A damaged file of marks can hold a coded feed up after a power cut](bug-860-damaged-marks-hold-a-coded-feed-up.md) **(open)**
+- [861: Output that one original disk brings back counts as saved before it has a second copy](bug-861-returning-disk-counts-as-saved-at-once.md) **(open)**
 - [880: one stray packet at the head, before the digitiser began, barred the true station for good](bug-880-stray-at-the-head.md)
 - [881: a feed that waited on a copy of etcd went into the original, if that had had no coordinator for a moment](bug-881-feed-to-a-copy-believes-an-orphan.md)
 - [882: a new standby let its socket overflow while it waited to hear from a stalled head](bug-882-new-standby-drops-packets.md)
@@ -414,7 +437,9 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [906: No room is set aside on a disk that another program fills while no log is written](bug-906-no-room-set-aside-on-a-disk-filled-at-once.md) **(open)**
 - [907: Agents that shared a disk each set room aside, until none could write a log](bug-907-agents-on-one-disk-starve-each-other.md)
 - [908: A deaf standby that was cut off from a sound head had that set aside, and samples were lost](bug-908-deaf-standby-puts-the-head-out.md)
+- [909: No alert held while etcd was full](bug-909-no-alert-while-etcd-is-full.md)
 - [910: Several small snapshots took the last room, as one large one had](bug-910-small-checkpoints-take-the-logs-last-room.md)
+- [911: On small disks, a graph that races to catch up can leave no room for its next checkpoint](bug-911-kept-checkpoints-take-the-next-ones-room.md) **(open)**
 - [915: a feed to a copy of etcd went into the original, if that one's etcd was down](bug-915-copy-made-while-etcd-is-down.md)
 - [916: one stray packet before the digitiser began barred the true station at every receiver](bug-916-stray-at-both-receivers.md)
 - [917: a majority of receivers that were paused just after an invalid frame were flagged](bug-917-majority-paused-after-invalid-frames.md)
@@ -439,7 +464,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [937: `export` signed half of a run as the whole, after a recovery](bug-937-export-of-a-done-run-ends-too-early.md)
 - [938: A stage that lacked memory everywhere was tried again and again, while another part crept on behind it](bug-938-short-stage-ahead-of-a-slow-part.md)
 - [939: tens of thousands of scattered rounds, lost from every copy of a feed, held each coordinator up in turn](bug-939-scattered-loss-holds-the-coordinator.md)
-- [940: A run whose large output was trimmed past its last checkpoint cannot be exported](bug-940-large-output-past-its-checkpoint-is-not-exported.md) **(open)**
+- [940: A run whose large output was trimmed past its last checkpoint could not be exported](bug-940-large-output-past-its-checkpoint-is-not-exported.md)
 - [941: `export` wrote outside the archive, through a link](bug-941-export-writes-through-links.md)
 - [942: A cluster that was broken into got its plugin trusted, and run beside the signing key](bug-942-link-makes-a-plugin-trusted.md)
 - [943: a run with `--retain` stood when exactly two of five disks had room](bug-943-third-checkpoint-copy-is-never-asked-for.md)

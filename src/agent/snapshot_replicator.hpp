@@ -24,7 +24,7 @@ class SnapshotReplicator {
     for (const SnapshotOrder& order : directive.orders) {
       std::erase_if(missing.emplace_back(order).nodes,
                     [&](NodeId node) { return checkpoints_.find(order.cut, node) != nullptr; });
-      if (order.on_disk && may_write) checkpoints_.persist(order.cut, order.nodes);
+      if (order.on_disk && may_write) checkpoints_.persist(order.cut, order.nodes, frees_room(order.cut));
     }
     for (const SnapshotOrder& order : directive.record_orders) {
       std::erase_if(missing.emplace_back(order).nodes,
@@ -37,6 +37,12 @@ class SnapshotReplicator {
   }
 
  private:
+  // Whether a trim up to that cut may free more than a checkpoint would otherwise leave the logs.
+  bool frees_room(Round cut) const {
+    const auto is_large = [&](const LogLayout& log) { return cut > 4 * kKeptRoomBytes / log.frame_bytes; };
+    return plan_.options.retain != kForever && std::ranges::any_of(plan_.logs, is_large);
+  }
+
   bool holds_up_a_node(const SnapshotOrder& order) const {
     const auto is_here = [&](NodeId node) { return node < plan_.placement.size() && plan_.placement[node] == self_; };
     return plan_.computes() && !plan_.halted && std::ranges::count(plan_.cuts, order.cut) > 0 &&
@@ -48,7 +54,7 @@ class SnapshotReplicator {
     std::erase_if(*snapshots, [&](const Snapshot& snapshot) { return snapshot.cut != order.cut; });
     if (is_record_key(order.cut)) return stretches_.add(std::move(*snapshots));
     for (const Snapshot& snapshot : *snapshots) checkpoints_.add(snapshot);
-    if (order.on_disk) checkpoints_.persist(order.cut, order.nodes);
+    if (order.on_disk) checkpoints_.persist(order.cut, order.nodes, frees_room(order.cut));
     on_arrival_();
   }
 

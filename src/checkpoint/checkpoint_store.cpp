@@ -124,7 +124,7 @@ void CheckpointStore::mark(const std::vector<Key>& keys, OnDisk on_disk) {
   }
 }
 
-void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
+void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes, bool frees_room) {
   std::vector<Snapshot> snapshots;
   std::vector<Key> keys;
   for (const NodeId node : nodes) {
@@ -142,7 +142,7 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
   std::size_t bytes_of_cut = 0;
   for (auto kept = snapshots_.lower_bound({cut, 0}); kept != snapshots_.end() && kept->first.first == cut; ++kept)
     bytes_of_cut += kept->second.on_disk != OnDisk::no ? kept->second.snapshot.bytes.size() : 0;
-  write(path, bundle, 0, bytes_of_cut <= kKeptRoomBytes,
+  write(path, bundle, 0, frees_room || bytes_of_cut <= kKeptRoomBytes,
         [this, path, keys, bytes = Buffer::total_size(bundle)](DiskResult result) {
           const bool full = result == DiskResult::full;
           full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
@@ -154,16 +154,16 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
 }
 
 // A large one goes in pieces, as background work. Synced all at once, it would hold up the logs' syncs.
-void CheckpointStore::write(const std::string& path, Buffers rest, std::uint64_t offset, bool is_small,
+void CheckpointStore::write(const std::string& path, Buffers rest, std::uint64_t offset, bool comes_first,
                             const Disk::Done& done) {
   const Buffers piece = Buffer::slice_of(rest, 0, kPieceBytes);
   rest = Buffer::slice_of(rest, kPieceBytes);
   if (offset > 0) throttle_.spend(Buffer::total_size(piece));
   const Disk::Done next = life_.guard([=, this](DiskResult result) {
     if (result != DiskResult::ok || rest.empty()) return done(result);
-    throttle_.when_allowed(life_.guard([=, this] { write(path, rest, offset + kPieceBytes, is_small, done); }));
+    throttle_.when_allowed(life_.guard([=, this] { write(path, rest, offset + kPieceBytes, comes_first, done); }));
   });
-  if (is_small) return disk_.write_in_kept_room(path, offset, piece, next);
+  if (comes_first) return disk_.write_in_kept_room(path, offset, piece, next);
   disk_.write_leaving_room(path, offset, piece, next);
 }
 

@@ -43,7 +43,8 @@ class CheckpointStore {
   // Throws it away if it does not match its checksum. No other machine would take it, so its cut would never be safe.
   void verify(Round cut, NodeId node);
   // Writes those of them that are not on disk yet, as one file. If the disk is full, ask again later.
-  void persist(Round cut, const std::vector<NodeId>& nodes);
+  // Only a cut that is small, or that `frees_room` of the logs once it is safe, may take their last room.
+  void persist(Round cut, const std::vector<NodeId>& nodes, bool frees_room);
   // Drops the snapshots for which `obsolete` holds, and the files that had no others. One that cannot be read just
   // now stays for as long as its cut `is_wanted` of any node.
   void drop(const std::function<bool(const Snapshot&, bool on_disk)>& obsolete,
@@ -64,7 +65,7 @@ class CheckpointStore {
     bool is_unread = false;  // In part, at the last try. A disk can fail a read and pass the next.
   };
 
-  void write(const std::string& path, Buffers rest, std::uint64_t offset, bool is_small, const Disk::Done& done);
+  void write(const std::string& path, Buffers rest, std::uint64_t offset, bool comes_first, const Disk::Done& done);
   void take_in(File& file, const Buffer& bundle);
   void verify_from(Key key, std::size_t offset, std::uint32_t sum);
   void scrub_next();
