@@ -1,14 +1,12 @@
-# 761: If two agents that only coordinate were lost with etcd, no run ever took input again
+# 761: If two agents that only coordinate are lost with etcd, no run takes input again
 
-Not even after `forget` of both, though every disk with rounds had been heard.
+**Open.** Two agents with `--coordinate-only`, or one and a worker, lose their disks together with etcd: after `recover` the runs can be read, but take no more input, even after `forget`. Keep such agents off etcd's machines, bring one disk back, or go on as a new run.
 
-**Cause.** Two disks that are given up may hide acknowledged rounds, and theirs counted like any.
+**Cause.** Two disks that are given up may hide acknowledged rounds, and theirs count like any.
 
-**Fix.** A recovery notes which disks had no work in any record that it has seen. To give one of those up hides nothing.
-It still waits for two of them until they are forgotten, since they may know of an order, such as a pin, that no other does.
+**What was tried.** A recovery noted which disks had no work in any record that it had seen, and to give one of those up hid nothing. That was undone, since it led to a wrong answer ([802](bug-802-former-coordinator-is-given-up.md)).
+A sound fix would give such an agent no work until the other disks know that it may have some. That has not been built.
 
-**Cost.** The cluster's record lists such a disk as given up at 0 while it is unheard. No field has changed.
-
-**Test.** `tests/bugs/761_*.py`, which was seen to fail without the fix.
+**Test.** `tests/bugs/761_*.py`, which is expected to fail.
 
 **Found by** an independent tester of recoveries.

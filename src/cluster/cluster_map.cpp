@@ -48,16 +48,8 @@ std::size_t ClusterRecord::in_service() const {
   return count;
 }
 
-void ClusterRecord::await_disk(MachineId id, DiskId disk, bool had_work, bool replaces) {
-  if (had_work && had_no_work(disk)) given_up.erase(disk);
-  if (unheard.contains(id) && (unheard.at(id) == disk || !replaces)) return;
-  unheard[id] = disk;
-  if (!had_work) given_up.try_emplace(disk, 0);
-}
-
 void ClusterRecord::give_up_disk(MachineId id) {
   const auto disk = unheard.extract(id);
-  if (disk && had_no_work(disk.mapped())) return void(given_up.erase(disk.mapped()));
   // One that is missing alone hides nothing, and must not count towards the next recovery's.
   if (disk && !(unheard.empty() && given_up.empty())) given_up[disk.mapped()] = sequence() + 1;
 }

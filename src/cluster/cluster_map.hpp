@@ -40,7 +40,7 @@ struct ClusterRecord {
   std::map<MachineId, Standing> standings;     // Of those that are not in service.
   std::map<MachineId, Sequence> disturbed_at;  // When each last came, went or was drained. Its runs are then checked.
   std::map<MachineId, DiskId> unheard;         // Disks that the last recovery had to do without.
-  std::map<DiskId, Sequence> given_up;         // When the operator gave up each of those; or see await_disk().
+  std::map<DiskId, Sequence> given_up;         // When the operator gave up waiting for each of those.
   std::map<DiskId, ClusterId> owners;  // Of the disks that joined before it was established which cluster this is.
   // The latest plan file from which a recovery has learnt the machines' disks and standings.
   Sequence members_from = 0;
@@ -71,10 +71,6 @@ struct ClusterRecord {
   bool may_hide_epochs_since(Sequence then) const { return disks_missing_since(then) >= 2 || awaits_lone_disk(); }
   // The machines that would take work if they were up and well.
   std::size_t in_service() const;
-  // Makes it that machine's unheard disk, if it has none or this `replaces` it. While no record says that the disk had
-  // work, it is listed as given up at 0, before any run: it holds no rounds, so to give it up hides none.
-  void await_disk(MachineId id, DiskId disk, bool had_work, bool replaces);
-  bool had_no_work(DiskId disk) const { return given_up.contains(disk) && given_up.at(disk) == 0; }
   void give_up_disk(MachineId id);
   // Whether it is up, with another disk than the one that is unheard.
   bool has_new_disk(MachineId id) const {

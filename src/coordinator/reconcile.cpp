@@ -247,10 +247,8 @@ Plan renumbered(const PlanFile& file, ClusterRecord& cluster) {
       machine.address.clear();  // If the disks are copies, the original may be there.
       cluster.machines.push_back(machine);
       const bool is_gone = is_foreign || file.cluster.standing(ids.size()) == Standing::forgotten;
-      is_gone ? void(cluster.standings[id] = Standing::forgotten)
-              : cluster.await_disk(id, machine.disk, machine.cores > 0, true);
+      is_gone ? void(cluster.standings[id] = Standing::forgotten) : void(cluster.unheard[id] = machine.disk);
     }
-    if (machine.cores > 0 && cluster.had_no_work(machine.disk)) cluster.given_up.erase(machine.disk);
     ids.push_back(cluster.find_machine(machine.name));
   }
   const auto renumber = [&](std::vector<MachineId>& list) {

@@ -155,8 +155,7 @@ bool Recovery::apply(const Request& request, const ClusterMap& map, Proposal& ne
   next.phase = Phase::recovering;
   for (MachineId id = 0; id < next.machines.size(); ++id) {
     const DiskId disk = next.machines[id].disk;
-    next.is_foreign(disk) ? void(next.standings[id] = Standing::forgotten)
-                          : next.await_disk(id, disk, next.machines[id].cores > 0, false);
+    next.is_foreign(disk) ? void(next.standings[id] = Standing::forgotten) : void(next.unheard.try_emplace(id, disk));
   }
   return false;
 }
@@ -198,10 +197,6 @@ void Recovery::steer(const ClusterMap& map, Proposal& next, const OpenRuns& runs
   next.doubts_heard_disks |= may_have_heard_an_old_disk(next, detector_);
   next.latest = index_.submitted_last(map);
   std::erase_if(next.unheard, [&](const auto& disk) { return next.standing(disk.first) == Standing::forgotten; });
-  std::erase_if(next.given_up, [&](const auto& disk) {
-    const auto is_it = [&](const auto& unheard) { return unheard.second == disk.first; };
-    return next.had_no_work(disk.first) && std::ranges::none_of(next.unheard, is_it);
-  });
   working_set_.forget_damage();
 }
 
@@ -534,17 +529,13 @@ void Recovery::take_members(const ClusterRecord& then, Proposal& next) {
   next.owners.insert(then.owners.begin(), then.owners.end());
   if (is_latest) next.released = then.released;
   next.doubts_heard_disks |= is_latest && then.doubts_heard_disks && !then.unheard.empty();
-  for (const auto& [disk, when] : then.given_up) {
-    if (when > 0 && (!next.given_up.contains(disk) || next.had_no_work(disk))) next.given_up[disk] = when;
-  }
+  next.given_up.insert(then.given_up.begin(), then.given_up.end());
   if (!next.is_established && then.machines.size() >= 2) next.id = then.id;
   for (MachineId old = 0; old < then.machines.size(); ++old) {
     const MachineId id = next.find_machine(then.machines[old].name);
-    next.await_disk(id, then.machines[old].disk, then.machines[old].cores > 0,
-                    is_latest && !then.unheard.contains(old));
-    if (then.unheard.contains(old))
-      next.await_disk(id, then.unheard.at(old), !then.had_no_work(then.unheard.at(old)), is_latest);
+    next.unheard.try_emplace(id, then.machines[old].disk);
     if (!is_latest) continue;
+    next.unheard[id] = then.unheard.contains(old) ? then.unheard.at(old) : then.machines[old].disk;
     next.standings[id] = then.standing(old);
     if (then.standing(old) == Standing::in_service) next.standings.erase(id);
   }

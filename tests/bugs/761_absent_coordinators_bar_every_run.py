@@ -7,7 +7,7 @@ After `recover` the feed and the output stay closed, "since the disks of boss0 a
 With the argument `one`, only one of them is lost, and the run goes on. With `new-folders` both come back empty.
 
 Cause: ClusterRecord::disks_missing_since and give_up_disk (cluster/cluster_map.cpp) and RunReports::unheard count machines with no cores. awaits_lone_disk leaves them out."""
-# Cases: new-folders
+# Open: always
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *
@@ -23,5 +23,5 @@ with Lab() as c:
     for name in back: shutil.rmtree(c.root / name); c.start(name)
     need(c("recover", "--machines", 5 - len(gone) + len(back), timeout=90).returncode == 0, "recover")
     for name in gone: c("forget", name)  # Of two that are back with new disks, the second is given up by itself.
-    r = c("feed", "dish", "--from", 100, input=data[100 * F:], timeout=90); print("feed:", r.returncode, (c.status() or {}).get("problems"))
+    r = c("feed", "dish", "--from", 100, input=data[100 * F:], timeout=30); print("feed:", r.returncode, (c.status() or {}).get("problems"))
     sys.exit(int(r.returncode != 0 or c("read", "dish", "--feed").stdout != data))
