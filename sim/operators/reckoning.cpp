@@ -101,9 +101,11 @@ void Reckoning::delete_forks() {
         account != ledger_.accounts().end() && account->second.deleted && account->second.may_outlive_deletion();
     if (ledger_.knows(run.run) && !is_spared) continue;
     check(deleted_forks_.insert(run.run).second, "orders-last", "{} is back after its deletion", run.name);
-    const Status status = ask({.run = run.run});
-    if (status.state < RunState::done) ask({Verb::stop, run.run});
-    for (const auto& [name, pin] : status.pins) ask({.verb = Verb::unpin, .run = run.run, .name = name});
+    // The cluster drops a fork by itself once it has seen that the run has all of it, which may be since the list.
+    const std::optional<Status> status = is_spared ? ask({.run = run.run}) : status_unless_deleted(run.run);
+    if (!status) continue;
+    if (status->state < RunState::done) ask({Verb::stop, run.run});
+    for (const auto& [name, pin] : status->pins) ask({.verb = Verb::unpin, .run = run.run, .name = name});
     ask({Verb::remove, run.run});
     ++tally_["forks deleted"];
   }

@@ -141,7 +141,7 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes, bool 
   // The logs wait until the kept room is whole again. It might never be, if it went towards more than it can hold.
   std::size_t bytes_of_cut = 0;
   for (auto kept = snapshots_.lower_bound({cut, 0}); kept != snapshots_.end() && kept->first.first == cut; ++kept)
-    bytes_of_cut += kept->second.on_disk != OnDisk::no ? kept->second.snapshot.bytes.size() : 0;
+    bytes_of_cut += kept->second.snapshot.bytes.size();
   write(path, bundle, 0, frees_room || bytes_of_cut <= kKeptRoomBytes,
         [this, path, keys, bytes = Buffer::total_size(bundle)](DiskResult result) {
           const bool full = result == DiskResult::full;

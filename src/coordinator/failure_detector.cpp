@@ -241,8 +241,9 @@ void FailureDetector::hear_witnesses() {
     if (is_alive(id)) by_id_[id]->is_heard_by_peers = heard_by[id] > std::max(1, missed_by[id]);
   }
   most_are_late_ = 2 * late > alive_;
+  // If it is the coordinator that is deaf, all the others are soon late.
+  if (deaf.size() == 1 && (late == 0 || late + 1 == alive_)) stragglers_.accuse({deaf[0], Symptom::silence});
   if (2 * late >= alive_) return;
-  if (deaf.size() == 1 && late == 0) stragglers_.accuse({deaf[0], Symptom::silence});
   for (MachineId id = 0; id < by_id_.size(); ++id) {
     if (!is_alive(id) || missed_by[id] <= 3 * heard_by[id]) continue;
     if (is_late(id) || missed_by[id] >= kWitnessesAgainstReports) stragglers_.accuse({id, Symptom::silence});
