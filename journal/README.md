@@ -353,7 +353,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [757: After a backup's late boot, the originals' output was ignored if they came back one by one](bug-757-late-boot-and-one-original.md)
 - [758: With no feed and no schedule, a stopped run's lost output was not computed again](bug-758-stopped-output-with-no-schedule.md)
 - [760: With only two of five or more machines up, input was acknowledged on two disks](bug-760-two-of-five-acknowledge-on-two-disks.md)
-- [761: If two agents that only coordinate were lost with etcd, no run ever took input again](bug-761-absent-coordinators-bar-every-run.md)
+- [761: If two agents that only coordinate are lost with etcd, no run takes input again](bug-761-absent-coordinators-bar-every-run.md) **(open)**
 - [762: Status was clean for three seconds after a third machine's return, though it had none of the open epoch](bug-762-clean-status-with-two-copies-of-three.md)
 - [763: `run` refused a folder that had lost its etcd and one machine's disk](bug-763-run-refuses-a-folder-with-a-new-disk.md)
 - [764: A late copy of an order undid the operator's next one](bug-764-late-copy-of-an-order-undoes-the-next.md)
@@ -370,7 +370,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [783: A Python cluster that was named by a relative path became another after `chdir`](bug-783-python-cluster-follows-chdir.md)
 - [784: a change of command lost samples if the packets came in bursts](bug-784-command-change-between-bursts.md)
 - [785: Ctrl-C to `tidelock ms` left the whole Measurement Set unreadable](bug-785-interrupted-ms-is-unreadable.md)
-- [786: a capture was dropped after an outage, if its path had become shorter](bug-786-capture-is-dropped-after-an-outage.md)
+- [786: A capture is left out after an outage, if its path has become shorter](bug-786-capture-is-dropped-after-an-outage.md) **(open)**
 - [787: `receive` exited 0 for a capture of which the feed had no sample](bug-787-unlogged-capture-exits-0.md)
 - [788: No alert held while etcd was down and the last coordinator lived](bug-788-no-alert-while-etcd-is-down.md)
 - [789: A standby that was cut off from the head alone stayed warm, and dropped its newest samples](bug-789-cut-off-standby-stays-warm.md)
@@ -383,6 +383,7 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [796: `--other-code` forgot the orders that a correlator's replay had been handed](bug-796-other-code-forgets-a-replays-orders.md)
 - [800: an attendant that was started again never flagged the dead, if they were over half of the array](bug-800-attendant-forgets-the-dead.md)
 - [801: a receiver that started while its antenna was silent took another sender that gave the same station](bug-801-new-standby-takes-another-sender.md)
+- [802: After `forget` of a former coordinator's disk, other bytes were acknowledged for saved rounds](bug-802-former-coordinator-is-given-up.md)
 - [810: A failed run's lost output was not computed again if it lay beyond the round of the crash](bug-810-lost-output-beyond-a-crash.md)
 - [811: A run whose checkpoint did not fit its disks stood for good](bug-811-checkpoint-that-never-fits.md)
 - [812: A disk that was left out for a while can bring back input that was never acknowledged](bug-812-unmounted-disk-brings-a-fork.md) **(open)**
@@ -428,6 +429,8 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [881: a feed that waited on a copy of etcd went into the original, if that had had no coordinator for a moment](bug-881-feed-to-a-copy-believes-an-orphan.md)
 - [882: a new standby let its socket overflow while it waited to hear from a stalled head](bug-882-new-standby-drops-packets.md)
 - [883: A large checkpoint took the last room, and a run that would have fitted stood for good](bug-883-checkpoint-takes-the-logs-last-room.md)
+- [891: A coordinator that could send but not hear sometimes stopped the graph for 0.7 s](bug-891-deaf-coordinator-is-replaced-late.md)
+- [892: The simulator's referee failed on a fork that the cluster had just dropped](bug-892-referee-asks-for-a-dropped-fork.md)
 - [900: Among five machines, a checkpoint on two disks stood in for trimmed input](bug-900-checkpoint-on-two-disks-stands-in-for-input.md)
 - [901: A fork's feed stayed closed for ever, though every disk was there](bug-901-fork-stays-closed.md)
 - [902: The status of a stopped folder counted rounds that were never acknowledged](bug-902-stopped-folder-counts-unacknowledged-rounds.md)
@@ -440,6 +443,9 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [909: No alert held while etcd was full](bug-909-no-alert-while-etcd-is-full.md)
 - [910: Several small snapshots took the last room, as one large one had](bug-910-small-checkpoints-take-the-logs-last-room.md)
 - [911: On small disks, a graph that races to catch up can leave no room for its next checkpoint](bug-911-kept-checkpoints-take-the-next-ones-room.md) **(open)**
+- [912: a sender's other polarisation stood in for the feed's, after both had sent one idle pattern](bug-912-idle-pattern-makes-two-streams-one.md)
+- [913: A standby that was cut off from the head was called warm until its hold was full](bug-913-standby-with-a-nearly-full-hold-is-warm.md)
+- [914: The first snapshot of a large checkpoint passed for a small one, and took the logs' last room](bug-914-first-snapshot-passes-for-small.md)
 - [915: a feed to a copy of etcd went into the original, if that one's etcd was down](bug-915-copy-made-while-etcd-is-down.md)
 - [916: one stray packet before the digitiser began barred the true station at every receiver](bug-916-stray-at-both-receivers.md)
 - [917: a majority of receivers that were paused just after an invalid frame were flagged](bug-917-majority-paused-after-invalid-frames.md)
@@ -469,6 +475,14 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [942: A cluster that was broken into got its plugin trusted, and run beside the signing key](bug-942-link-makes-a-plugin-trusted.md)
 - [943: a run with `--retain` stood when exactly two of five disks had room](bug-943-third-checkpoint-copy-is-never-asked-for.md)
 - [944: the checker could report wrong bytes that were right](bug-944-checker-counts-a-negative-sending.md)
+- [945: another station at the start of a second capture cost the antenna's samples](bug-945-strays-flag-the-start-of-a-capture.md)
+- [946: a resumed capture went on with another station, if that was ahead or lasted longer](bug-946-resumed-capture-takes-the-station-ahead.md)
+- [947: four wrong stamps in a night barred one of a SPEAD stream's addresses](bug-947-dealt-heaps-are-barred-by-four-stamps.md)
+- [948: A second SPEAD stream with the same digitiser's number is logged for a moment, if it is ahead](bug-948-spead-ahead-is-mixed-in.md) **(open)**
+- [949: with the feed at `--until`, a capture that it lacked exited 0](bug-949-until-hides-an-unlogged-capture.md)
+- [950: a change of command to where the packets had been turned lost 10 s more](bug-950-change-to-a-new-address-waits.md)
+- [951: one stray from the future made a capture that was logged already exit 2](bug-951-one-stray-fails-a-logged-capture.md)
+- [952: a capture whose clock was ahead had stamps that jumped believed](bug-952-capture-believes-stamps-that-jump.md)
 - [955: The simulator took a rightful refusal for a wrong one](bug-955-referee-misses-a-wait-for-a-disk.md)
 - [956: A file of marks that could not be read counted as having none](bug-956-unreadable-marks-count-as-none.md)
 - [957: Kept checkpoints that could not be read when a run was opened stayed unknown](bug-957-records-unreadable-at-a-start.md)
