@@ -483,6 +483,8 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [950: a change of command to where the packets had been turned lost 10 s more](bug-950-change-to-a-new-address-waits.md)
 - [951: one stray from the future made a capture that was logged already exit 2](bug-951-one-stray-fails-a-logged-capture.md)
 - [952: a capture whose clock was ahead had stamps that jumped believed](bug-952-capture-believes-stamps-that-jump.md)
+- [953: A source under `su -` outlives its agent and keeper, if those are killed together](bug-953-source-under-su-lives-on.md) **(open)**
+- [954: A second change of command, just before the first one's 30 s were over, lost samples](bug-954-second-change-gets-no-time.md)
 - [955: The simulator took a rightful refusal for a wrong one](bug-955-referee-misses-a-wait-for-a-disk.md)
 - [956: A file of marks that could not be read counted as having none](bug-956-unreadable-marks-count-as-none.md)
 - [957: Kept checkpoints that could not be read when a run was opened stayed unknown](bug-957-records-unreadable-at-a-start.md)

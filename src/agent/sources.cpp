@@ -45,6 +45,9 @@ void Sources::follow(const Graph& graph) {
     wanted.back().feeds.push_back(feed);
   }
   for (auto& [job, state] : jobs_) {
+    // Each new command has the whole time to get ready.
+    const auto is_new = [&, &job = job](const Job& next) { return next.feeds == job.feeds && !jobs_.contains(next); };
+    if (std::ranges::any_of(wanted, is_new)) state.outdated_at.reset();
     const Time since = state.outdated_at.value_or(access_.loop.now());
     state.outdated_at = std::ranges::count(wanted, job) > 0 ? std::nullopt : std::optional(since);
   }

@@ -13,7 +13,7 @@ from limits_lab import *
 
 with Lab() as c:
     c.cluster(3); need(c("submit", c.graph, "--machines", 3, "--rate", "max").returncode == 0, "submit"); need(until(c.healthy, 60), "a clean status")
-    last = next(m for m in c.machines if "now coordinates the cluster" not in (c.root / f"{m}.log").read_text()); others = [m for m in c.machines if m != last]
+    last = min(c.machines, key=lambda m: (c.root / f"{m}.log").read_text().count("now coordinates the cluster")); others = [m for m in c.machines if m != last]
     c.kill(last); need(until(lambda: (x := c.status()) and all(l["open"] and last not in l["machines"] for l in x["inputs"] + x["outputs"]), 60), "the logs did not go on")
     data = os.urandom(5000 * F); feed(c, data, 0); need(until(lambda: c.saved() >= 5000, 60), "the output"); print("while it is down:", c.status()["problems"])
     c.agent(last); need(until(c.healthy, 60), "a clean status")

@@ -27,7 +27,7 @@ with Lab() as c:
         run = c.run(*options, wait=False); end = time.time() + 90
         while run.poll() is None and "watch it at" not in log.read_text():
             need(time.time() < end, "run neither started nor ended")
-            if "plain" not in sys.argv and (pid := agent_of(run, "m2")):
+            if "plain" not in sys.argv and time.time() < end - 70 and (pid := agent_of(run, "m2")):
                 with contextlib.suppress(ProcessLookupError): os.kill(pid, signal.SIGSTOP); time.sleep(.06); os.kill(pid, signal.SIGCONT)
             time.sleep(.004)
         if "watch it at" not in log.read_text():

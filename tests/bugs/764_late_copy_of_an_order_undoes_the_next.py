@@ -14,10 +14,10 @@ import select, sys
 sys.dont_write_bytecode = True
 from limits_lab import *
 
-victim, held, release = [], [], threading.Event()
+victim, held, release, starting = [], [], threading.Event(), threading.Lock()
 
 def is_victims(peer):
-    with contextlib.suppress(OSError, IndexError):
+    with starting, contextlib.suppress(OSError, IndexError):
         sockets = {os.readlink(fd) for fd in Path(f"/proc/{victim[0].pid}/fd").iterdir()}
         return any(int(row[1].split(":")[1], 16) == peer[1] and f"socket:[{row[9]}]" in sockets for row in map(str.split, Path("/proc/net/tcp").read_text().splitlines()[1:]))
 
@@ -49,7 +49,8 @@ with Lab() as c:
     submit = ["submit", c.graph, "--machines", 3, "--rate", "max"]
     need(c(*submit).returncode == 0 and until(c.healthy, 60), "submit"); data = os.urandom(5000 * F); feed(c, data[:100 * F], 0)
     first = ["stop"] if "stop" in sys.argv else [*submit, "--retain", 500]
-    victim.append(c.start("victim", [T, *first, *c.at])); need(victim[0].wait(60) == 0 and held, "the first order")
+    with starting: victim.append(c.start("victim", [T, *first, *c.at]))
+    need(victim[0].wait(60) == 0 and held, "the first order")
     need(c(*submit).returncode == 0, "the second order"); print("both orders have exited 0, and the run is", c.status()["state"])
     release.set(); time.sleep(1)
     for at in range(100, 5000, 700): feed(c, data[at * F:(at + 700) * F], at); time.sleep(.5)

@@ -22,15 +22,17 @@ with Lab() as c:
         for EARLY in range(500, 20000, 500):
             feed(c, data[(EARLY - 500) * F:EARLY * F], EARLY - 500); need(until(lambda: c.saved() >= EARLY, 60), "not saved")
             if until(c.status)["inputs"][0]["first"] > 0: break
-        N = EARLY + MORE; need(c("submit", c.graph, "--rounds", N, "--retain", 200).returncode == 0, "submit"); time.sleep(5); show()
+        N = EARLY + MORE; need(c("submit", c.graph, "--rounds", N, "--retain", 200).returncode == 0, "submit"); time.sleep(5)
+        until(lambda: all(shutil.disk_usage(disk).used < 175 << 20 for disk in disks)); show()  # An earlier checkpoint would leave its room to the next.
         for disk in disks * ("roomy" not in sys.argv):  # Room for a file of the output, but not for a checkpoint of 128 MiB.
-            resize(disk, shutil.disk_usage(disk).used + (92 << 20))
+            resize(disk, shutil.disk_usage(disk).used + (88 << 20))
         def is_done(): time.sleep(1); return (c.status() or {}).get("state") == "done"
         rest = c.root / "rest"; rest.write_bytes(data[EARLY * F:N * F]); c.start("feed", [T, "feed", *c.at, "dish", "--from", EARLY], stdin=rest.open("rb"))
-        until(is_done, 90); time.sleep(5); show()  # Whether a run gets on with so little room is for other tests.
+        has_ended = until(is_done, 90); time.sleep(5); show()  # Whether a run gets on with so little room is for other tests.
+        if has_ended: power_off(c, c.machines)  # A checkpoint may linger in memory.
         for disk in disks: resize(disk, "1g")
-        need(until(is_done, 120), "not done")
-        power_off(c, c.machines); [c.start(m) for m in c.machines]  # A checkpoint may linger in memory.
+        if not has_ended: need(until(is_done, 120), "not done"); power_off(c, c.machines)
+        for m in c.machines: c.start(m)
         need(until(lambda: (x := c.status()) and not x["problems"], 60), "not clean"); show()
         r = c("export", c.root / "archive", "--quick", timeout=60); print("export", r.returncode, said(r))
         audit = tl("audit", c.root / "archive", timeout=120); print("audit", audit.returncode, audit.stdout, said(audit))
