@@ -429,6 +429,10 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [881: a feed that waited on a copy of etcd went into the original, if that had had no coordinator for a moment](bug-881-feed-to-a-copy-believes-an-orphan.md)
 - [882: a new standby let its socket overflow while it waited to hear from a stalled head](bug-882-new-standby-drops-packets.md)
 - [883: A large checkpoint took the last room, and a run that would have fitted stood for good](bug-883-checkpoint-takes-the-logs-last-room.md)
+- [884: A capture that was given again logged a station that began after the feed's end](bug-884-resumed-capture-takes-a-later-station.md)
+- [885: Pinned output that lost every copy was not computed again, if the pin had no record](bug-885-pin-with-no-record-is-not-recomputed.md)
+- [886: An export of a run with no record in its retained rounds did not name those that it left out](bug-886-export-with-no-record-names-nothing.md)
+- [887: On an empty etcd with no agent up, a command with no `--run` says that there is no observation](bug-887-read-on-an-empty-etcd-says-no-observation.md) **(open)**
 - [891: A coordinator that could send but not hear sometimes stopped the graph for 0.7 s](bug-891-deaf-coordinator-is-replaced-late.md)
 - [892: The simulator's referee failed on a fork that the cluster had just dropped](bug-892-referee-asks-for-a-dropped-fork.md)
 - [900: Among five machines, a checkpoint on two disks stood in for trimmed input](bug-900-checkpoint-on-two-disks-stands-in-for-input.md)

@@ -8,6 +8,6 @@
 
 **Test.** `tests/bugs/820_*.py`, which was seen to fail before.
 
-**Cost.** A file with `graph_checksum` gets another label than it did from 722's fix until this one. 1923293 and earlier wrote no such file.
+**Cost.** A file with `graph_checksum` gets another label than it did from 722's fix until this one, so an archive of a commit between them audits as `different`; none of those was released. 1923293 and earlier wrote no such file.
 
 **Found by** an independent tester of the operator's tools.

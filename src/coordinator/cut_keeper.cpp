@@ -310,8 +310,13 @@ void CutKeeper::add_pinned_starts(Part& part, const Plan& plan) const {
   if (plan.options.rerun) return;
   std::set<Round> starts(part.starts.begin(), part.starts.end());
   for (const auto& [name, pin] : plan.pins) {
-    if (!pin.cut || pin.cut > part.usable) continue;
-    if (pin.cut == plan.blank_cut() || part.has_whole(*pin.cut)) starts.insert(*pin.cut);
+    std::optional<Round> cut = pin.cut;
+    // With no record it has a retained one: see choose_retained().
+    const auto retained = std::ranges::lower_bound(part.directive.retained, pin.held.first);
+    if (!cut && retained != part.directive.retained.end() && *retained + shape_.depth() <= pin.span.first)
+      cut = *retained;
+    if (!cut || cut > part.usable) continue;
+    if (cut == plan.blank_cut() || part.has_whole(*cut)) starts.insert(*cut);
   }
   part.starts.assign(starts.begin(), starts.end());
 }

@@ -4,7 +4,7 @@
 Three machines have a whole graph with no feed, and its output. They and their reader are cut off from etcd and the coordinator, and go on, as P6 promises.
 The others compute the output again, past the ceiling that the schedule gave, and there the run is stopped. A plain `read` there exits 0, though the first
 reader has been given later rounds."""
-# Open: always
+# Open: by timing
 import sys
 sys.dont_write_bytecode = True
 from island_lab import *

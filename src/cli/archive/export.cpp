@@ -257,10 +257,17 @@ class Export {
     for (LogId log = observation_->graph().log_of_output(0); log < plan().logs.size(); ++log)
       first = std::max(first, plan().logs[log].first);
     std::string text;
-    if (const std::vector<Round> due = first_cuts_due(run, observation_->graph(), 0);
-        last_of(due) < last_of(plan().start().cuts)) {
+    const std::vector<Round> due = first_cuts_due(run, observation_->graph(), 0);
+    Round from = first;
+    if (last_of(due) < last_of(plan().start().cuts)) {
+      from = first_output_round(observation_->graph(), cut_shape(observation_->graph()), due);
+    } else if (last_of(due) > last_of(plan().start().cuts)) {  // It starts before any record, at no round that was due.
+      from = 0;
+      for (const LogLayout& log : run.logs) from = std::max(from, log.trimmed);
+    }
+    if (from < first) {
       text += fmt::format("not in it: rounds {} up to {}, for want of their checkpoint; `tidelock read` gives them\n",
-                          first_output_round(observation_->graph(), cut_shape(observation_->graph()), due), first);
+                          from, first);
     }
     for (const auto& [name, pin] : run.pins) {
       if (pin.leased || pin.span.first >= first) continue;

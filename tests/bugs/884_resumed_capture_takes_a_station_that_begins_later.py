@@ -1,0 +1,35 @@
+#!/usr/bin/env python3
+"""A wrong answer and a loss, which the fixes of 778 and 946 missed. O9, and docs/digitisers.md: "A receiver keeps to the stream that it first took".
+
+A capture has two stations, and the first run rightly keeps to station 1. The same command is given again. It passes a thousand packets of station 1 alone among the
+rounds that are logged, then logs station 2, and exits 0.
+  (default) The first run ended at `--until 1000`. Station 2 begins there, over a path that is 0.1 s shorter. The rest of station 1 is left out as foreign.
+  again     The first run logged all of station 1, and station 2 begins after its end.
+With CONTROL=1 station 2 begins among the logged rounds, and the capture is refused.
+
+Cause: Sequencer::note_passed_stream refuses only if two streams have been passed. One that has been passed alone is no candidate, and `passing_` only shortens its own wait."""
+# Cases: again
+import sys
+sys.dont_write_bytecode = True
+from array_lab import *
+
+def capture(path, packets):
+    """Of (seconds, port, payload), all from one host."""
+    def record(seconds, port, payload):
+        udp = struct.pack(">4H", 5000, port, 8 + len(payload), 0) + payload
+        packet = bytes(12) + b"\x08\x00" + struct.pack(">BBHHHBBH8B", 0x45, 0, 20 + len(udp), 0, 0, 64, 17, 0, 10, 0, 0, 1, 239, 10, 0, 1) + udp
+        return struct.pack("<4I", *divmod(round(1e6 * (1000 + seconds)), 10**6), len(packet), len(packet)) + packet
+    path.write_bytes(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1) + b"".join(record(*each) for each in sorted(packets, key=lambda each: each[0]))); return path
+
+RATE, CONTROL = 500, "CONTROL" in os.environ
+OPTIONS = ["--start", START, "--sample-rate", RATE * F // 2]
+def packet(n, station=1, delay=0): return n / RATE + delay, 7148, vdif(n, RATE, bytes([station]) * (F - 1) + b"\x09", station=station)
+with Lab() as c:
+    if "again" in sys.argv: packets, first = [packet(n) for n in range(1000)] + [packet(n, 2, .001) for n in range(900 if CONTROL else 1100, 2000)], []
+    else: packets, first = [packet(n, 1, .1) for n in range(3000)] + [packet(n, 2, .001) for n in range(900 if CONTROL else 1000, 3000)], ["--until", 1000]
+    command = ["receive", "dish", "--pcap", capture(c.root / "night.pcap", packets), *OPTIONS]; c.run()
+    def logged(): return ok(c("read", "--feed", "dish"), "read")[::F]
+    ok(c(*command, *first), "receive"); need(logged() == b"\1" * 1000, "the first run")
+    done = c(*command); log = logged()
+    print(f"receive exits {done.returncode}; the feed has {log.count(1)} rounds of station 1 and {log.count(2)} of station 2")
+    sys.exit(int(2 in log))
