@@ -515,3 +515,5 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [992: a sender's other polarisation, first heard in a long silence, was logged as the feed's](bug-992-other-polarisation-in-a-long-silence.md)
 - [993: A VDIF stream that is turned to another address, with no overlap, is left out](bug-993-turned-stream-is-left-out.md) **(open)**
 - [994: a sender's other polarisation stood in for the feed's, after both had been muted](bug-994-muted-streams-agree.md)
+- [995: A capture that was given again logged another host with the feed's station](bug-995-resumed-capture-takes-another-sender.md)
+- [996: A fork took along a pin on rounds that were still to come, and the run trimmed them](bug-996-fork-takes-a-pin-on-rounds-to-come.md)

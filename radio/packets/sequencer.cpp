@@ -316,9 +316,9 @@ bool Sequencer::release_or_drop_first(Time now) {
     }
   }
   if (samples.position <= backlog_.end() && awaits_other_streams(waiting_.begin()->second, now)) return false;
-  // Another station came before it, among the rounds that are logged, and so may be the feed's.
-  const auto was_another = [station = samples.signature.station](const auto& passed) {
-    return passed.second > kMostInABurst && passed.first.station != station;
+  // Another stream came before it, among the rounds that are logged, and so may be the feed's.
+  const auto was_another = [own = anywhere(samples.signature)](const auto& passed) {
+    return passed.second > kMostInABurst && passed.first != own;
   };
   if (!signature_ && std::ranges::any_of(passed_streams_, was_another)) {
     is_undecidable_ = true;

@@ -390,6 +390,18 @@ void absorb_orders_of_fork(Plan& plan, Plan fork) {
     fork.failure.clear();
   }
   absorb_orders(plan, fork, false);
+  // A pin on rounds that were still to come is meant for whichever version gets them.
+  Round first = 0;
+  for (const LogLayout& log : plan.logs) first = std::max(first, log.trimmed);
+  std::erase_if(fork.pins, [&](const auto& entry) {
+    const Pin& pin = entry.second;
+    const auto has_reached = [&](const LogLayout& log) { return log.tail.first > pin.span.first; };
+    return pin.leased || pin.span.first < first || std::ranges::any_of(fork.logs, has_reached);
+  });
+  for (auto& [name, pin] : fork.pins) {
+    if (pin.held.first < first) pin.held.first = first, pin.cut.reset();
+  }
+  absorb_pins(plan, fork);
 }
 
 void absorb_redundant_fork(Plan& plan, const Plan& fork) {

@@ -1,0 +1,29 @@
+#!/usr/bin/env python3
+"""A wrong answer, which the fix of 884 missed. O9, and docs/digitisers.md: "A receiver keeps to the stream that it first took".
+
+A capture has two hosts that give one station number and different samples. The first run logs host 1 up to `--until 1000`. Host 2 begins there, over a path that is
+0.1 s shorter. The same command, with no end, passes a thousand packets of host 1, then logs host 2, leaves the rest of host 1 out as foreign, and exits 0.
+With CONTROL=whole there is one run, which keeps to host 1. With CONTROL=early host 2 begins among the logged rounds, and the capture is refused.
+
+Cause: `was_another` in Sequencer::release_or_drop_first compares only the station, though note_passed_stream tells streams apart by their sender too."""
+import sys
+sys.dont_write_bytecode = True
+from array_lab import *
+
+RATE, CONTROL = 500, os.environ.get("CONTROL")
+def record(n, host, delay):
+    payload = vdif(n, RATE, bytes([host]) * (F - 1) + b"\x09")
+    udp = struct.pack(">4H", 5000, 7148, 8 + len(payload), 0) + payload
+    packet = bytes(12) + b"\x08\x00" + struct.pack(">BBHHHBBH8B", 0x45, 0, 20 + len(udp), 0, 0, 64, 17, 0, 10, 0, 0, host, 239, 10, 0, 1) + udp
+    at = round(1e6 * (1000 + n / RATE + delay))
+    return at, struct.pack("<4I", *divmod(at, 10**6), len(packet), len(packet)) + packet
+
+with Lab() as c:
+    records = [record(n, 1, .1) for n in range(2000)] + [record(n, 2, .001) for n in range(900 if CONTROL == "early" else 1000, 2000)]
+    (path := c.root / "night.pcap").write_bytes(struct.pack("<IHH4I", 0xA1B2C3D4, 2, 4, 0, 0, 65535, 1) + b"".join(each for _, each in sorted(records)))
+    command = ["receive", "dish", "--pcap", path, "--start", START, "--sample-rate", RATE * F // 2]; c.run()
+    def logged(): return ok(c("read", "--feed", "dish"), "read")[::F]
+    if CONTROL != "whole": ok(c(*command, "--until", 1000), "receive"); need(logged() == b"\1" * 1000, "the first run")
+    done = c(*command); log = logged()
+    print(f"receive exits {done.returncode}; the feed has {log.count(1)} rounds of host 1 and {log.count(2)} of host 2")
+    sys.exit(int(2 in log))
