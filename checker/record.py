@@ -60,10 +60,6 @@ class Recorder:
                             *(f"--{flag}={value}" for flag, value in flags.items() if value)]
         subprocess.run(self._submission, check=True)
 
-    def submit_again(self):
-        """While it is under way. That begins a new schedule."""
-        subprocess.run(self._submission, check=True)
-
     def resume(self):
         """After a stop, which ends the followers."""
         self._await_clients(self.followers.values())
@@ -110,8 +106,8 @@ class Recorder:
                                              antenna.voice, "antenna")
             elif antenna.sent >= self.limit:
                 antenna.end_input()
-            elif antenna.sent < self.due() and time.time() > self._held_until[feed]:
-                antenna.send(min(self.due(), antenna.sent + self.graph.up_to(256)))
+            elif antenna.sent < (due := self.due()) and time.time() > self._held_until[feed]:
+                antenna.send(min(due, antenna.sent + self.graph.up_to(256)))
 
     def _watch(self):
         while not self._over.wait(0.1):

@@ -28,11 +28,11 @@ BUGS = {
     "let one laggard deny a round": (
         "coordinator/seal.cpp", "set_aside) >= code_.veto()", "set_aside) >= 1"),
     "trust an old disk": (
-        "coordinator/seal.cpp", "std::max<std::ptrdiff_t>(old, wiped)", "wiped"),
+        "coordinator/seal.cpp", "std::max<std::ptrdiff_t>(old_disks, wiped)", "std::max<std::ptrdiff_t>(0 * old_disks, wiped)"),
     "trust an empty disk": (
         "coordinator/log_steering.cpp", "now.incarnation == then.incarnation", "true"),
     "skip the copy step": (
-        "coordinator/log_steering.cpp", "if (!last->empty() && !spread(log, *last)) return;", ""),
+        "coordinator/log_steering.cpp", "if (!last->empty() && !spread(log, *last, remedy)) return;", ""),
     "report before fencing": (
         "log/held_log.cpp", "member && tail.state == TailState::open &&", "member &&"),
     "forget a holder too soon": (
@@ -40,8 +40,8 @@ BUGS = {
     "never restore the last shard": (
         "coordinator/survey.cpp", "Code::kMirrors : code.n;", "Code::kMirrors : code.n - 1;"),
     "mirror a feed that could be coded": (
-        "coordinator/ensembles.cpp", "ensemble{.code = code_for(log, roomy_ >= 2",
-        "ensemble{.code = Code::choose(false, roomy_ >= 2"),
+        "coordinator/ensembles.cpp", "ensemble{.code = code_for(log, has_roomy_enough(log)",
+        "ensemble{.code = Code::choose(false, has_roomy_enough(log)"),
     "code a feed no wider than seven": (
         "core/code.hpp", "machines >= kLeastCoded ? kWidest :", "machines >= kLeastCoded ? 7 :"),
     "decode with the wrong row": (
@@ -66,7 +66,7 @@ BUGS = {
     "trim too early": (
         "coordinator/run_steering.cpp", "std::min(unwanted, cuts_.needed_from(", "std::max(unwanted, cuts_.needed_from("),
     "rewind to a cut whose output is unsaved": (
-        "coordinator/cut_keeper.cpp", "progress.committed(log) >= round", "true"),
+        "coordinator/cut_keeper.cpp", "saved(log) >= round", "saved(log) + round >= round"),
     "call a cut safe with one copy": (
         "coordinator/cut_keeper.cpp", "&Copy::durable) >= enough_", "&Copy::durable) >= 1"),
     "restore a link's frames one slot late": (

@@ -16,6 +16,7 @@ class ClusterFeed : public radio::FeedWriter {
     client_.on_refused = [this](const Refused& refused) {
       if (refused.reason == Refusal::read_only || refused.reason == Refusal::fenced) throw BadInput(explain(refused));
       refused_at_ = refused.round;
+      met_trim_ = refused.reason == Refusal::trimmed;
     };
   }
 
@@ -23,11 +24,13 @@ class ClusterFeed : public radio::FeedWriter {
   Round acked() const override { return client_.acked(); }
   Round room() const override { return client_.room(); }
   std::optional<Round> refused_at() const override { return refused_at_; }
+  bool met_trim() const override { return met_trim_; }
   void push(Buffer frames) override { client_.push(std::move(frames)); }
 
  private:
   FeedClient client_;
   std::optional<Round> refused_at_;
+  bool met_trim_ = false;
 };
 
 }  // namespace
@@ -48,8 +51,9 @@ radio::OpenFeed ClusterFeeds::opener() {
 }
 
 void ClusterFeeds::ask() {
-  call_.emplace(session_.view(), Request{.links_of = kNoLinks}, [this](const Answer& answer) {
-    report(answer.status);
+  const RunId run = session_.view().plan().run;
+  call_.emplace(session_.view(), Request{.run = run, .links_of = kNoLinks}, [this, run](const Answer& answer) {
+    if (answer.status.run == run) report(answer.status);
     session_.loop().after(std::max(kStatusPeriod, session_.view().plan().report_period()),
                           life_.guard([this] { ask(); }));
     call_.reset();
@@ -59,8 +63,9 @@ void ClusterFeeds::ask() {
 void ClusterFeeds::report(const Status& status) {
   radio::Progress progress = {.now = session_.loop().now(), .filtered = kForever, .rounds = status.options.rounds};
   for (const LogStatus& log : status.logs) {
-    if (log.is_feed) progress.acked[log.name] = log.committed;
+    if (log.is_feed) progress.acked[log.name] = log.committed, progress.flagged[log.name] = log.flagged;
     if (log.source_catches_up) progress.catching_up.insert(log.name);
+    if (log.awaits_graph) progress.held_back.insert(log.name);
   }
   if (status.nodes.empty() || progress.acked.empty()) return;  // A coordinator that has only just taken over.
   for (const radio::Input& input : correlator_.inputs) {

@@ -27,6 +27,7 @@ Intake::Intake(const PacketFlags& flags) : flags_(flags) {
 void Intake::start(EventLoop& loop, radio::Receiver& receiver) {
   loop_ = &loop;
   receiver_ = &receiver;
+  adds_nothing_ = receiver.sequencer().done();
   for (const int signal : {SIGINT, SIGTERM}) {
     loop.on_signal(signal, [this] {
       if (std::exchange(interrupted_, true)) throw Failure("interrupted twice; what was held is lost");
@@ -61,7 +62,8 @@ void Intake::read_socket() {
 void Intake::read_capture() {
   radio::Backlog& backlog = receiver_->backlog();
   try {
-    for (int packets = 0; !receiver_->sequencer().done(); ++packets) {
+    // One that can add nothing is read all the same, to see whether the feed has it.
+    for (int packets = 0; !receiver_->sequencer().done() || adds_nothing_; ++packets) {
       if ((backlog.bytes() >= kLogWindowBytes && backlog.has_round()) || packets == 4096) return;
       const auto datagram = capture_->next(receiver_->tally());
       if (!datagram) break;
@@ -71,7 +73,7 @@ void Intake::read_capture() {
     damage_ = error.what();
   }
   receiver_->sequencer().finish();
-  if (damage_.empty() && receiver_->tally().taken > 0) {
+  if (damage_.empty() && (receiver_->tally().taken > 0 || receiver_->sequencer().has_only_repeats())) {
     const Round until = flags_.vdif.options.until.value_or(radio::divide_up(backlog.end(), backlog.round_bytes()));
     backlog.flag_up_to(radio::position_of_round(until, backlog.round_bytes()));
   }
@@ -127,7 +129,7 @@ void Intake::report_end() {
   end();
   report_trouble();
   const radio::Tally& tally = receiver_->tally();
-  const bool all_logged = tally.before > 0 && receiver_->backlog().ready() > 0;
+  const bool all_logged = receiver_->sequencer().has_only_repeats();
   if (capture_ && !interrupted_ && tally.taken == 0 && !all_logged && !receiver_->sequencer().done()) {
     throw BadInput(
         fmt::format("{} has no samples for this feed. {}", flags_.pcap, damage_.empty() ? summary() : damage_));

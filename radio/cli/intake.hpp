@@ -17,6 +17,7 @@ class Intake {
 
   // Until the capture ends, the last round that is wanted is settled, or a signal asks it to stop.
   void start(EventLoop& loop, radio::Receiver& receiver);
+  bool can_wait() const { return !socket_ || !socket_->is_filling(); }  // To be started.
   bool ended() const { return ended_; }
   bool interrupted() const { return interrupted_; }
 
@@ -40,6 +41,7 @@ class Intake {
   Watch watch_;
   std::optional<Ticker> ticker_;
   bool ended_ = false;
+  bool adds_nothing_ = false;  // The feed was at `--until` from the start.
   bool interrupted_ = false;
   std::string damage_;
   std::uint64_t troubles_ = 0;

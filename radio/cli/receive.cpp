@@ -8,6 +8,7 @@
 #include "linux/cluster/last_status.hpp"
 #include "linux/host/source_environment.hpp"
 #include "radio/cli/intake.hpp"
+#include "radio/correlator/correlator.hpp"
 #include "radio/packets/forwarder.hpp"
 
 namespace tidelock::cli {
@@ -45,9 +46,12 @@ class Progress {
 
   void tell_agent() {
     const Warmth was = std::exchange(warmth_, forwarder_.warmth());
-    if (was != warmth_) fmt::print(stderr, "{}\n", standby_word(warmth_));
+    if (was != warmth_) tidelock::tell_agent(standby_word(warmth_));
     const Rounds before = std::exchange(held_, forwarder_.held());
-    if (!before.empty() || !held_.empty()) fmt::print(stderr, "{}{} {}\n", kStandbyHolds, held_.first, held_.end);
+    if (!before.empty() || !held_.empty())
+      tidelock::tell_agent(fmt::format("{}{} {}", kStandbyHolds, held_.first, held_.end));
+    if (const std::string note = forwarder_.note(); std::exchange(note_, note) != note)
+      tidelock::tell_agent(std::string(kSourceNotes) + note);
   }
 
  private:
@@ -59,6 +63,7 @@ class Progress {
   Warmth warmth_ = Warmth::cold;
   Rounds held_;
   std::string notice_;
+  std::string note_;
 };
 
 // `run` takes its cluster away when the run ends, which may be before a receiver has heard of that.
@@ -85,18 +90,39 @@ void expect_stream(radio::Sequencer& sequencer, const ClusterView& view, LogId l
     sequencer.expect(radio::position_of_round(round, layout.frame_bytes), view.loop().now() - from_seconds(age_s));
   };
   const auto seconds = [](std::uint64_t order) { return static_cast<double>(order) / 1e6; };
+  const Plan& plan = view.plan();
+  const double submitted_s = seconds(plan.first_submitted_at != 0 ? plan.first_submitted_at : plan.submitted_at);
   // A start from long before the run was submitted is more likely a mistake.
-  if (stream.start &&
-      (from > 0 || static_cast<double>(*stream.start + stream.max_gap_s) > seconds(view.plan().submitted_at)))
+  if (stream.start && (from > 0 || static_cast<double>(*stream.start + stream.max_gap_s) > submitted_s))
     expect(0, static_cast<double>(*stream.start));
-  if (from > 0) expect(0, seconds(view.plan().submitted_at));
+  if (from > 0) expect(0, submitted_s), expect(0, seconds(plan.submitted_at));
   if (from > layout.tail.first) expect(layout.tail.first, seconds(layout.tail.opened.at));
   if (layout.last_written && !layout.sealed.empty())
     expect(layout.sealed.back().rounds.first, seconds(layout.last_written->at));
 }
 
+// A capture of rounds that the feed has may have come too late, after they were flagged.
+void check_repeats(ClientSession& session, LogId log, std::array<radio::Position, 2> places, Round end,
+                   const std::string& capture) {
+  const std::size_t frame_bytes = session.view().plan().logs[log].frame_bytes;
+  for (const radio::Position place : places) {
+    const Round round = place / frame_bytes;
+    std::optional<bool> is_flag;
+    LogReader reader(session.view().access(), log);
+    reader.note_committed(end);
+    reader.read({round, round + 1}, [&](const Frames& frames) {
+      is_flag = frames.end() == round + 1 && frames.at(round)[place % frame_bytes] == radio::kFlagByte;
+      session.loop().stop();
+    });
+    session.run_until([&] { return is_flag || session.view().plan().ended(); }, 30s);
+    if (is_flag == true)
+      throw Failure(fmt::format("{} has samples for round {}, but the feed has flags there, which cannot be changed",
+                                capture, round));
+  }
+}
+
 int receive(const Options& options) {
-  if (SourceEnvironment::of_this_process() != nullptr) fmt::print(stderr, "{}\n", standby_word(Warmth::cold));
+  if (SourceEnvironment::of_this_process() != nullptr) tell_agent(standby_word(Warmth::cold));
   ClientSession session(options.cluster.resolve());
   Intake intake(options.packets);
   const LogId log = session.await_feed(options.node);
@@ -132,17 +158,36 @@ int receive(const Options& options) {
     const double age_s = to_seconds(session.loop().unix_time()) - static_cast<double>(*stream.start);
     if (age_s > 0) receiver->sequencer().set_origin(session.loop().now() - from_seconds(age_s));
   });
-  radio::Forwarder forwarder(session.view(), log, receiver->backlog());
+  const bool is_attended = radio::Correlator::is_in(graph) && radio::Correlator::in(graph).flag_silent_s > 0;
+  radio::Forwarder forwarder(session.view(), log, *receiver, is_attended);
   Progress progress(options.json, intake, receiver->backlog(), forwarder);
   std::optional<Ticker> teller;
+  const bool reads_capture = !options.packets.pcap.empty();
+  // While a capture is behind the log's end, this is all that shows that its antenna is not silent.
+  Round told = 0;
+  const auto tell_place = [&] {
+    const Round round = std::max<radio::Position>(0, receiver->sequencer().reached()) / frame_bytes;
+    if (reads_capture && teller && std::exchange(told, round) != round)
+      tell_agent(fmt::format("{}{}", kSourceIsAt, round));
+  };
   if (SourceEnvironment::of_this_process() != nullptr)
-    teller.emplace(session.loop(), 50ms, [&] { progress.tell_agent(); });
+    teller.emplace(session.loop(), 50ms, [&] { progress.tell_agent(), tell_place(); });
+  run_until([&] { return forwarder.may_take_packets() || !intake.can_wait(); }, [] {});
   intake.start(session.loop(), *receiver);
-  run_until([&] { return intake.ended() && forwarder.acked() >= receiver->backlog().ready(); },
-            [&] { progress.print(); });
+  const auto is_all_logged = [&] { return intake.ended() && forwarder.acked() >= receiver->backlog().ready(); };
+  run_until(is_all_logged, [&] { progress.print(); });
   progress.print();
+  tell_place();
+  const Plan& plan = session.view().plan();
+  const bool is_cut_short = (!is_all_logged() || intake.interrupted()) && plan.state != RunState::done &&
+                            forwarder.acked() < plan.options.rounds;
   intake.report_end();
   if (session.view().plan().state == RunState::failed) throw Failure("the run has failed; see `tidelock status`");
+  if (reads_capture && is_cut_short)
+    throw Failure(fmt::format("it was stopped before all of {} was logged; round {} is the next", options.packets.pcap,
+                              forwarder.acked()));
+  if (const auto places = receiver->sequencer().repeated(); places && reads_capture && receiver->tally().taken == 0)
+    check_repeats(session, log, *places, *from, options.packets.pcap);
   return 0;
 }
 

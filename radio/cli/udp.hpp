@@ -1,6 +1,7 @@
 // UDP sockets, for one host or for a multicast group.
 #pragma once
 
+#include <netinet/in.h>
 #include <sys/socket.h>
 
 #include "linux/network/socket.hpp"
@@ -21,6 +22,7 @@ class UdpListener {
   int fd() const { return socket_.get(); }
   const Address& address() const { return address_; }
   std::size_t buffer_bytes() const;
+  bool is_filling() const;      // A quarter of that buffer is in use.
   std::uint64_t drops() const;  // By the kernel, because that buffer was full.
   // A batch, which is good until the next call. Fewer only if no more are waiting.
   std::span<const radio::Datagram> read(const Loop& loop);
@@ -30,7 +32,7 @@ class UdpListener {
     std::array<std::byte, 64 * kKiB> payload;
     sockaddr_storage sender;
     iovec vector;
-    alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec))> control;
+    alignas(cmsghdr) std::array<std::byte, CMSG_SPACE(sizeof(timespec)) + CMSG_SPACE(sizeof(in6_pktinfo))> control;
   };
 
   std::uint32_t memory_figure(std::size_t index) const;

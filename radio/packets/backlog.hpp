@@ -18,6 +18,9 @@ class Backlog {
   Round ready() const { return end_ / round_bytes_; }  // Rounds below this are whole.
   bool has_round() const { return end_ - begin_ >= static_cast<Position>(round_bytes_); }
 
+  // The latest round that is known to have had a sample that is not a flag, whether or not it was kept.
+  std::optional<Round> last_sound_round() const { return last_sound_round_; }
+
   // The first outage that ends after `round`: a gap of `outage_bytes` or more, or the one before the first packet.
   std::optional<Rounds> outage_after(Round round) const;
 
@@ -29,14 +32,22 @@ class Backlog {
 
   // More than 10%, or 50 ms at once.
   bool is_very_lossy() const { return heavy_loss_ >= static_cast<double>(outage_bytes_) / 10; }
+  bool lacks_dropped_samples() const { return dropped_end_ > begin_; }  // For want of room, of rounds that it keeps.
   bool is_half_full() const { return bytes_ >= most_bytes_ / 2; }
 
+  // For a burst. The room is taken back as that is logged.
+  void make_room(std::size_t bytes) { extra_bytes_ = bytes; }
   void set_outage_bytes(Position bytes) { outage_bytes_ = bytes; }
   void flag_up_to(Position position);
   // False if it is full, and has flagged them instead.
   [[nodiscard]] bool append(Buffer values);
   Buffer frames(Round first, Round count) const;
   RoundSet flagged(Rounds rounds) const;  // Those of them that lack any samples.
+  RoundSet lacking(Rounds rounds) const;  // The same by bytes, from the start of those rounds.
+  // Fills its gaps from another receiver's frames, but for the bytes that that one lacks. It takes nothing if the two
+  // differ where both have samples, since they then hear different streams.
+  void mend(Round first, const Buffer& frames, const RoundSet& lacking);
+  Round first_kept() const { return begin_ / round_bytes_; }
   void forget_before(Round round);
 
  private:
@@ -52,9 +63,12 @@ class Backlog {
   std::deque<Stretch> stretches_;
   std::deque<Rounds> outages_;
   std::size_t bytes_ = 0;
+  std::size_t extra_bytes_ = 0;
   Position first_;
   Position begin_;
   Position end_;
+  Position dropped_end_ = 0;
+  std::optional<Round> last_sound_round_;
   double recent_loss_ = 0;
   double heavy_loss_ = 0;
 };

@@ -8,19 +8,36 @@ namespace tidelock::radio {
 namespace {
 
 constexpr std::size_t kSerialBytes = 8;
+constexpr std::size_t kMostStreams = 1024;
 
-// Empty unless a header in one of the two places gives the right length.
-ByteView frame_in(ByteView payload) {
-  for (const std::size_t skipped : {std::size_t{0}, kSerialBytes}) {
-    if (payload.size() < skipped + VdifHeader::kLegacyBytes) break;
-    const ByteView frame = payload.subspan(skipped);
-    const VdifFormat format = VdifHeader::parse(frame).format;
-    if (format.frame_bytes == frame.size() && format.header_bytes < frame.size()) return frame;
-  }
-  return {};
+// Empty unless a header there gives the right length.
+ByteView frame_at(ByteView payload, std::size_t skipped) {
+  if (payload.size() < skipped + VdifHeader::kLegacyBytes) return {};
+  const ByteView frame = payload.subspan(skipped);
+  const VdifFormat format = VdifHeader::parse(frame).format;
+  return format.frame_bytes == frame.size() && format.header_bytes < frame.size() ? frame : ByteView{};
 }
 
 }  // namespace
+
+// Both places may give the right length: after a serial number, the first takes the header's seconds for that.
+ByteView VdifDepacketiser::frame_in(ByteView payload) {
+  const ByteView bare = frame_at(payload, 0);
+  const ByteView numbered = frame_at(payload, kSerialBytes);
+  const auto is_sound = [&](ByteView frame) {
+    if (frame.empty()) return false;
+    const VdifHeader header = VdifHeader::parse(frame);
+    return header.format.flaw().empty() && decoder_.misfit(header.format).empty() &&
+           header.misfit(options_.sample_rate).empty();
+  };
+  if (bare.empty() && numbered.empty()) return {};
+  if (bare.empty() || numbered.empty()) {
+    has_serials_ = bare.empty();
+  } else if (is_sound(bare) != is_sound(numbered)) {
+    has_serials_ = is_sound(numbered);
+  }
+  return has_serials_ ? numbered : bare;
+}
 
 std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& tally) {
   const ByteView frame = frame_in(datagram.payload);
@@ -37,12 +54,15 @@ std::optional<Samples> VdifDepacketiser::take(const Datagram& datagram, Tally& t
   if (!options_.start && header.invalid) return tally.leave_out(&Tally::before, "it is marked invalid");
   if (!options_.start) options_.start = start_by_default(options_, header);
 
-  Samples samples{
-      header.position(*options_.start, options_.sample_rate),
-      {datagram.sender, format.station, static_cast<Position>(format.values()), options_.sample_rate * format.parts}};
+  Samples samples{header.position(*options_.start, options_.sample_rate),
+                  {datagram.sender, format.station, static_cast<Position>(format.values()),
+                   options_.sample_rate * format.parts, datagram.destination, datagram.port}};
   if (header.invalid) return samples;
+  if (clipping_.size() > kMostStreams) clipping_.clear();
+  Clipping& clipping = clipping_[samples.signature];
   samples.values = Buffer::build(format.values(), [&](std::span<std::byte> values) {
-    if (!decoder_.decode(format, frame.subspan(format.header_bytes), values)) tally.saturated += values.size();
+    if (!decoder_.decode(format, frame.subspan(format.header_bytes), values, clipping))
+      tally.saturated += values.size();
   });
   return samples;
 }

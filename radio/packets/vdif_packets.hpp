@@ -1,6 +1,8 @@
 // VDIF over UDP: a frame in each packet, perhaps after the eight bytes of serial number that VTP adds.
 #pragma once
 
+#include <map>
+
 #include "radio/packets/datagram.hpp"
 #include "radio/vdif/vdif_converter.hpp"
 
@@ -13,8 +15,12 @@ class VdifDepacketiser final : public Depacketiser {
   std::string advice() const override { return decoder_.advice(); }
 
  private:
+  ByteView frame_in(ByteView payload);
+
   VdifOptions options_;
   VdifDecoder decoder_;
+  std::map<Signature, Clipping> clipping_;
+  bool has_serials_ = false;  // As of the last packet that showed it.
 };
 
 // What a digitiser of 8 bits would send for these bytes of a feed. `first` is the header of its first frame.

@@ -2,7 +2,8 @@
 //
 //   inputs  each engine's slice, in order of frequency; then, with `control`, the control feed: a ControlFrame
 //   ports   a Label and all the slices, the same on each
-//   params  those of a Schedule; `lag`; `design`, for the Label; `control`; `orders`: see orders.hpp; `settling`, the
+//   params  those of a Schedule; `lag`; `design` and `graph_checksum`, for the Label; `control`; `orders`: see
+//   orders.hpp; `settling`, the
 //           rounds that it takes to fill a new filter bank's ring; and, only for those
 //           who read the graph, `polarisations`, `mount`, `telescope`, `dish`, in metres, and the attendant's
 //           `lead` and `flag_silent`, in seconds
@@ -28,7 +29,7 @@ class Labeller : public Stage {
         integration_(setup.get("integration")),
         settling_(setup.params.contains("settling") ? setup.get("settling") : 0),
         engines_(count_engines(setup)),
-        label_{.design = static_cast<std::uint32_t>(setup.get("design"))},
+        label_{.design = design_of(setup)},
         schedule_(setup),
         history_(orders_of(setup)) {
     catch_up(schedule_, history_.orders());
@@ -46,7 +47,14 @@ class Labeller : public Stage {
 
   void state(State& state) override {
     history_.state(state);  // First, where a replay looks for it.
-    state(label_, summing_, settled_at_);
+    if (settling_ > 1) {
+      state(label_, summing_, settled_at_);
+    } else {
+      // A graph from before `settling` has checkpoints with no room for it, but the label's round is spare.
+      if (settled_at_ != 0 && settled_at_ != kUnknown) label_.round = settled_at_ | kMark;
+      state(label_, summing_);
+      settled_at_ = label_.round < lag_ ? kUnknown : (label_.round & kMark) != 0 ? label_.round & ~kMark : 0;
+    }
     schedule_.state(state);
   }
 
@@ -65,6 +73,7 @@ class Labeller : public Stage {
   }
 
   static constexpr Round kUnknown = UINT64_MAX;
+  static constexpr Round kMark = Round{1} << 63;
 
   const Round lag_;
   const Round integration_;
@@ -102,6 +111,7 @@ StageType label_type() {
           .params = Schedule::parameters({lag_parameter(),
                                           orders_parameter(),
                                           {"design", Kind::integer, std::nullopt, 0, UINT32_MAX},
+                                          {"graph_checksum", Kind::integer, 0, 0, UINT32_MAX},
                                           {"settling", Kind::integer, 1, 0, 1 << 30},
                                           {"control", Kind::boolean, false},
                                           {"polarisations", Kind::integer, 1, 1, 2},

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <deque>
 #include <optional>
 
 #include "radio/vdif/vdif_header.hpp"
@@ -20,6 +21,13 @@ struct VdifChoice {
   std::optional<bool> real;      // What the samples must be.
 };
 
+// Of one stream's last frames.
+struct Clipping {
+  std::deque<std::pair<std::size_t, std::size_t>> frames;  // The values of each, and the outermost of them.
+  std::size_t values = 0;
+  std::size_t outermost = 0;
+};
+
 class VdifDecoder {
  public:
   explicit VdifDecoder(const VdifChoice& choice) : choice_(choice) {}
@@ -27,13 +35,13 @@ class VdifDecoder {
   // Why a format that has no flaw is not what was chosen, or nothing.
   std::string misfit(const VdifFormat& format) const;
   // False if the digitiser has clipped so many that all are flagged instead.
-  [[nodiscard]] bool decode(const VdifFormat& format, ByteView payload, std::span<std::byte> values);
+  [[nodiscard]] bool decode(const VdifFormat& format, ByteView payload, std::span<std::byte> values, Clipping& recent);
   // What to change, if the samples so far say that `symmetric` is wrong.
   std::string advice() const;
 
  private:
   void tabulate(std::uint32_t bits);
-  bool is_overloaded(std::span<const std::byte> values) const;
+  bool is_overloaded(std::span<const std::byte> values, Clipping& recent) const;
   template <std::size_t kPerByte>
   void expand(ByteView payload, std::byte* values) const;
 

@@ -101,9 +101,11 @@ void Reckoning::delete_forks() {
         account != ledger_.accounts().end() && account->second.deleted && account->second.may_outlive_deletion();
     if (ledger_.knows(run.run) && !is_spared) continue;
     check(deleted_forks_.insert(run.run).second, "orders-last", "{} is back after its deletion", run.name);
-    const Status status = ask({.run = run.run});
-    if (status.state < RunState::done) ask({Verb::stop, run.run});
-    for (const auto& [name, pin] : status.pins) ask({.verb = Verb::unpin, .run = run.run, .name = name});
+    // The cluster drops a fork by itself once it has seen that the run has all of it, which may be since the list.
+    const std::optional<Status> status = is_spared ? ask({.run = run.run}) : status_unless_deleted(run.run);
+    if (!status) continue;
+    if (status->state < RunState::done) ask({Verb::stop, run.run});
+    for (const auto& [name, pin] : status->pins) ask({.verb = Verb::unpin, .run = run.run, .name = name});
     ask({Verb::remove, run.run});
     ++tally_["forks deleted"];
   }
@@ -116,6 +118,8 @@ bool Reckoning::may_have_rounds_of_its_own(const Status& fork, const Account& or
   // The run could compute those rounds, but until it has, the fork has the only saved copies.
   for (LogId log = origin.graph()->feeds.size(); log < std::min(fork.logs.size(), run.logs.size()); ++log) {
     if (fork.logs[log].committed > run.logs[log].committed) return true;
+    const bool has_earlier = fork.logs[log].trimmed < std::min(fork.logs[log].committed, run.logs[log].trimmed);
+    if (has_earlier && ledger_.was_forked_over_a_trim(fork.run)) return true;
   }
   // Nothing that is pinned is deleted, and the operator may have pinned it in the other history.
   const Plan* plan = cluster_.map().find(origin.run());

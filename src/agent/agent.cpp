@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 #include "agent/folder_label.hpp"
+#include "cluster/pulse.hpp"
+#include "core/wire.hpp"
 
 namespace tidelock {
 namespace {
@@ -33,11 +35,18 @@ Agent::Agent(Loop& loop, Network& network, Disk& disk, Store& store, Host& host,
                 }),
       checkpoint_lane_(network, Lane::checkpoint, self_.incarnation,
                        [this](RunId run, ConnectionPtr connection, const Message& first) {
+                         if (first.type == AskOrphan::kType) {
+                           const bool is_in_term = expect<AskOrphan>(first).term == map().history.now().term;
+                           if (is_in_term && session_ && session_->is_orphaned())
+                             prober_.say_yes(std::move(connection));
+                           return;
+                         }
                          SnapshotServer* server = share_of(run) != nullptr ? share_of(run)->snapshots() : nullptr;
                          if (server != nullptr) server->adopt(std::move(connection), first);
                        }),
       scrubs_(loop, config_.log_tuning.scrub_pause, [this] { scrub(); }),
       adjustments_(loop, Throttle::kPeriod, [this] { adjust_throttle(); }) {
+  disk.keep_room();
   host.on_agent_bell = life_.guard([this] {
     for (auto& [run, share] : shares_) share.pump();
   });
@@ -57,8 +66,7 @@ void Agent::join(DiskId disk) {
   };
   follower_.disk_knows_more = [this](const ClusterRecord& cluster) { return plans_->knows_more_than(cluster); };
   follower_.on_change = [this](bool afresh) { on_new_map(afresh); };
-  session_ = std::make_unique<CoordinatorSession>(context_.loop, context_.network, store_, follower_, self_,
-                                                  config_.store_may_be_a_copy);
+  session_ = std::make_unique<CoordinatorSession>(context_.loop, context_.network, store_, follower_, self_);
   // Without the graph it can run nothing, and the others would wait for it. Another cluster's plans are not offered.
   session_->make_report = [this] {
     return graphs_.stuck() || plans_->is_stranger_to(map()) ? std::nullopt : std::optional(make_report());
@@ -93,8 +101,8 @@ void Agent::on_new_map(bool afresh) {
   if (map().coordinator.incarnation != self_.incarnation) {
     coordinator_.reset();
   } else if (!coordinator_) {
-    coordinator_ =
-        std::make_unique<Coordinator>(context_.loop, context_.network, store_, follower_, graphs_, session_->deposed());
+    coordinator_ = std::make_unique<Coordinator>(context_.loop, context_.network, store_, follower_, graphs_,
+                                                 session_->deposed(), config_.holds_trims);
   }
   graphs_.follow(map());
   follow_runs();
@@ -115,6 +123,7 @@ void Agent::follow_runs() {
 }
 
 void Agent::obey(const Directive& directive) {
+  has_caught_up_ |= directive.has_caught_up;
   for (const auto& [run, part] : directive.runs) {
     // Until its folder fits the plan, a checkpoint that it took could be counted on, and then be dropped.
     if (RunShare* share = share_of(run); share != nullptr && plans_->may_obey(map().runs.at(run)))
@@ -171,7 +180,8 @@ Report Agent::make_report() {
   report.page = config_.page;
   report.unreachable = prober_.unreachable();
   report.newest_seen = follower_.served_until();
-  report.outlived_etcd = follower_.served_until() > 0;
+  report.has_caught_up = has_caught_up_;
+  report.outlived_etcd = has_caught_up_ && follower_.served_until() > 0;
   report.lacking_files = closed_.lacking_files();
   plans_->report(report);
   for (auto& [run, share] : shares_) {
@@ -181,6 +191,7 @@ Report Agent::make_report() {
     of_run->is_behind = map().find(run) == nullptr || share.plan().version != map().find(run)->version;
     report.runs[run] = std::move(*of_run);
   }
+  disk.keep_room();
   return report;
 }
 

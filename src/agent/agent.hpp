@@ -21,7 +21,7 @@ struct AgentConfig {
   std::uint64_t core_set = 0;  // See Machine.
   Bandwidth bandwidth;
   HostId host = 0;
-  bool store_may_be_a_copy = true;  // Only the simulator, which has one etcd, knows better.
+  std::function<bool()> holds_trims;  // While this says so, it trims nothing as coordinator.
 };
 
 class Agent {
@@ -31,6 +31,9 @@ class Agent {
   const ClusterMap& map() const { return follower_.map(); }
   Incarnation incarnation() const { return self_.incarnation; }
   const CommitLatencies& latencies() const { return *context_.latencies; }
+  bool coordinator_lacks_store() const {
+    return (session_ && session_->coordinator_lacks_store()) || (coordinator_ && coordinator_->cannot_write());
+  }
 
  private:
   void join(DiskId disk);
@@ -59,6 +62,7 @@ class Agent {
   RunRouter log_lane_;
   RunRouter checkpoint_lane_;
   RunId scrubbed_last_ = 0;
+  bool has_caught_up_ = false;
   std::optional<PlanFileName> offered_;
   Time offer_again_at_{};
   std::uint64_t scrub_turns_ = 0;

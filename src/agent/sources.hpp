@@ -37,9 +37,12 @@ class Sources {
     bool has_stood_by = false;
     bool prints = false;  // So it cannot stand by, whatever it says.
     Round first = 0;
-    Round fell_short_at = 0;  // Just beyond what the last one printed, if it added nothing to the log.
+    bool follows_a_receiver = false;  // See SourceReport.
+    Round fed = 0;                    // The last that it has said of how far it has got.
+    Round fell_short_at = 0;          // Just beyond what the last one printed, if it added nothing to the log.
     Time started_at{};
-    Time heard_at{};  // When it last did not say that it lacks packets.
+    Time heard_at{};         // When it last did not say that it lacks packets.
+    Time warm_at = -kNever;  // When it last said that it has them.
     Time restart_at = -kNever;
     std::optional<Time> outdated_at;  // When its command was changed.
     Duration pause{};
@@ -56,6 +59,7 @@ class Sources {
       : access_(access), host_(host), plan_(plan), logs_(logs), schedule_age_(std::move(schedule_age)) {}
 
   void follow(const Graph& graph);
+  void restart_outdated(LogId feed);
   std::vector<SourceReport> report() const;
 
   // A recovery ends all else that a machine does for a run, but receivers hold samples that nobody else has. So they
@@ -65,6 +69,9 @@ class Sources {
 
  private:
   bool is_head(LogId feed) const { return plan_.logs[feed].tail.head() == access_.self; }
+  bool is_receiving(const Job& job, const State& state) const;
+  bool is_mute(const Job& job, const State& state) const;
+  void make_way_for_standby(const Job& job, const State& state);
   bool may_linger(const Job& job, const State& state) const;
   bool awaits_predecessor(const Job& job) const;
   void drop_outdated();

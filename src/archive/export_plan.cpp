@@ -21,6 +21,7 @@ class Planner {
 
   ExportPlan plan(Files& files, std::size_t piece_bytes) {
     find_end();
+    due_ = first_cuts_due(observation_.plan(), graph_, floor_);
     ExportPlan plan{observation_.plan().run, span_, end_};
     std::vector<Round> cuts(shape_.parts);
     std::set<PartId> saving;
@@ -29,6 +30,12 @@ class Planner {
     const Round first = first_output_round(graph_, shape_, cuts);
     for (PartId part = 0; part < shape_.parts; ++part) {
       if (!saving.contains(part)) cuts[part] = find_start_by(part, first);
+    }
+    if (!away_.empty()) {
+      throw Failure(
+          fmt::format("run {} has rounds before {}, but their checkpoint may be on a machine that is away, such as {}; "
+                      "bring that back, or export with --from {}",
+                      observation_.plan().name, first, away_, first));
     }
     write_checkpoint(files, cuts, snapshots_, plan.first);
     for (LogId log = 0; log < graph_.log_count(); ++log) {
@@ -61,7 +68,9 @@ class Planner {
 
   Rounds rounds_of(LogId log, Round cut) const {
     const NodeId node = graph_.log(log).node;
-    return {shape_.round_at(node, cut), furthest_[node]};
+    const Round first = shape_.round_at(node, cut);
+    const bool is_late = !graph_.is_feed(log) && with_late_outputs_.contains(shape_.part[node]);
+    return {is_late ? std::max(first, observation_.plan().logs[log].trimmed) : first, furthest_[node]};
   }
 
   bool logs_allow(PartId part, Round cut) const {
@@ -72,27 +81,63 @@ class Planner {
       if (rounds.empty() && !graph_.is_feed(log)) return false;  // There would be nothing to compare.
       if (rounds.first > std::min(rounds.end, span_.from.value_or(kForever))) return false;
     }
-    return cut >= floor_ && cut <= span_.from.value_or(end_);
+    return (cut >= floor_ || with_late_outputs_.contains(part)) && cut <= span_.from.value_or(end_);
   }
 
-  // The last one from which every log has the span's first round, or with no span the first one of all.
-  Round find_start(PartId part) {
+  // The earliest checkpoints that there should be, if no first round was asked for.
+  std::set<Round> expected_cuts(PartId part) const {
+    if (span_.from) return {};
+    std::set<Round> cuts{due_[part]};
+    const auto& retained = observation_.plan().retained;
+    if (part >= retained.size()) return cuts;
+    std::ranges::copy_if(retained[part], std::inserter(cuts, cuts.end()), [&](Round cut) { return cut < due_[part]; });
+    return cuts;
+  }
+
+  std::vector<Snapshot> fetch(PartId part, Round cut, const std::vector<NodeId>& nodes) {
+    if (!expected_cuts(part).contains(cut)) return observation_.snapshots(cut, nodes);
+    SavedObservation::Search search = observation_.search(cut, nodes);
+    // A live run may have given it up meanwhile.
+    if (!search.away.empty() && expected_cuts(part).contains(cut) && logs_allow(part, cut)) away_ = search.away;
+    return std::move(search.found);
+  }
+
+  bool has_output(PartId part) const {
+    return std::ranges::any_of(graph_.outputs, [&](const LogSpec& each) { return shape_.part[each.node] == part; });
+  }
+
+  // The first of them that will do.
+  std::optional<Round> take_checkpoint(PartId part, const std::vector<Round>& cuts) {
     const std::vector<NodeId> nodes = shape_.nodes_of(part);
-    if (!span_.from && logs_allow(part, 0)) return 0;
-    std::vector<Round> cuts = observation_.cuts(part);
-    if (span_.from) std::ranges::reverse(cuts);
     for (const Round cut : cuts) {
       if (cut == 0 || !logs_allow(part, cut)) continue;
-      const std::vector<Snapshot> snapshots = observation_.snapshots(cut, nodes);
+      const std::vector<Snapshot> snapshots = fetch(part, cut, nodes);
       if (snapshots.size() < nodes.size()) continue;
       snapshots_.insert(snapshots_.end(), snapshots.begin(), snapshots.end());
       return cut;
     }
+    return std::nullopt;
+  }
+
+  // The last one from which every log has the span's first round, or with no span the first one of all.
+  Round find_start(PartId part) {
+    if (!span_.from && logs_allow(part, 0)) return 0;
+    std::set<Round> cuts = expected_cuts(part);  // The machines that are up may not have reported them.
+    for (const Round cut : observation_.cuts(part)) cuts.insert(cut);
+    const std::vector<Round> rising(cuts.begin(), cuts.end());
+    const std::vector<Round> falling(rising.rbegin(), rising.rend());
+    if (const auto cut = take_checkpoint(part, span_.from ? falling : rising)) return *cut;
     if (logs_allow(part, 0)) return 0;
+    // On full disks an output is trimmed past the last checkpoint. A run that has ended takes no other, and trims no
+    // more, so the archive has the input from there on, and what is left of the output.
+    if (observation_.plan().ended() && has_output(part)) {
+      with_late_outputs_.insert(part);
+      if (const auto cut = take_checkpoint(part, falling)) return *cut;
+    }
     throw Failure(
         fmt::format("the start of the observation has been trimmed, and no checkpoint of node {} is left "
                     "between there and round {}",
-                    graph_.nodes[nodes[0]].name, span_.from.value_or(end_)));
+                    graph_.nodes[shape_.nodes_of(part)[0]].name, span_.from.value_or(end_)));
   }
 
   // A part with no output should have the rounds that the archive is said to have, too.
@@ -115,10 +160,37 @@ class Planner {
   Round floor_;
   Round end_;
   std::vector<Round> furthest_;  // By node.
+  std::vector<Round> due_;       // By part.
+  std::string away_;             // A machine that may have an earlier checkpoint than was found.
   std::vector<Snapshot> snapshots_;
+  std::set<PartId> with_late_outputs_;
 };
 
 }  // namespace
+
+std::vector<Round> first_cuts_due(const Plan& run, const Graph& graph, Round floor) {
+  const CutShape shape = cut_shape(graph);
+  std::vector<Round> cuts(shape.parts, floor);
+  for (LogId log = 0; log < graph.log_count(); ++log) {
+    const RoundSet gone = run.logs[log].kept({0, kForever}).missing({0, kForever});
+    if (gone.empty()) continue;
+    const NodeId node = graph.log(log).node;
+    Round& cut = cuts[shape.part[node]];
+    cut = std::max({cut, Round{1}, gone.end() - std::min(gone.end(), shape.offset[node])});
+  }
+  const std::vector<Round> began = run.first_cuts();
+  const RoundSet wanted = run.stretches_wanted();
+  for (PartId part = 0; part < shape.parts; ++part) {
+    Round& cut = cuts[part];
+    if (part < began.size() && cut <= began[part]) {
+      cut = began[part];
+    } else if (cut > 0) {
+      const StretchId id = wanted.next((cut + run.stride - 1) / run.stride);
+      cut = id < kForever / run.stride ? id * run.stride : kForever;
+    }
+  }
+  return cuts;
+}
 
 ExportPlan plan_export(SavedObservation& observation, Files& files, const Span& span, Round floor,
                        std::size_t piece_bytes) {

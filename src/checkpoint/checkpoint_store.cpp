@@ -17,14 +17,9 @@ CheckpointStore::CheckpointStore(Loop& loop, Disk& disk, Throttle& throttle, Run
   for (const FileInfo& file : disk.list(folder_)) {
     ++unread_files_;
     const std::string path = folder_ + "/" + file.name;
-    disk.read(path, 0, file.size, life_.guard([this, path](const Buffer& bundle) {
-      files_[path].bytes = bundle.size();
-      std::vector<Key>& keys = files_[path].keys;
-      for (const Snapshot& snapshot : open_bundle(run_, bundle)) {
-        add(snapshot);
-        keys.emplace_back(snapshot.cut, snapshot.node);
-      }
-      mark(keys, OnDisk::yes);
+    const File unread{{}, file.size, std::strtoull(file.name.c_str(), nullptr, 10), true};
+    disk.read(path, 0, file.size, life_.guard([this, path, unread](const Buffer& bundle) {
+      take_in(files_[path] = unread, bundle);
       if (--unread_files_ == 0) on_change_();
     }));
   }
@@ -33,6 +28,16 @@ CheckpointStore::CheckpointStore(Loop& loop, Disk& disk, Throttle& throttle, Run
 
 std::string CheckpointStore::path_for(RunId run, Round cut, std::uint64_t random) {
   return fmt::format("{}/{}-{:016x}.cut", folder(run), cut, random);
+}
+
+void CheckpointStore::take_in(File& file, const Buffer& bundle) {
+  file.is_unread = bundle.size() < file.bytes;
+  mark(std::exchange(file.keys, {}), OnDisk::no);
+  for (const Snapshot& snapshot : open_bundle(run_, bundle)) {
+    add(snapshot);
+    file.keys.emplace_back(snapshot.cut, snapshot.node);
+  }
+  mark(file.keys, OnDisk::yes);
 }
 
 // What a file has lost counts as not on disk, and so is written again from memory.
@@ -45,6 +50,8 @@ void CheckpointStore::scrub_next() {
     const Duration pause = kScrubPause + from_seconds(static_cast<double>(bundle.size()) / kScrubBytesPerS);
     loop_.after(pause, life_.guard([this] { scrub_next(); }));
     if (!files_.contains(path)) return;
+    const bool is_whole = bundle.size() >= files_.at(path).bytes;
+    if (std::exchange(files_.at(path).is_unread, !is_whole) && is_whole) take_in(files_.at(path), bundle);
     std::vector<Key> damaged = std::exchange(files_.at(path).keys, {});
     for (const Snapshot& snapshot : open_bundle(run_, bundle)) {
       if (std::erase(damaged, Key{snapshot.cut, snapshot.node}) > 0)
@@ -117,7 +124,7 @@ void CheckpointStore::mark(const std::vector<Key>& keys, OnDisk on_disk) {
   }
 }
 
-void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
+void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes, bool frees_room) {
   std::vector<Snapshot> snapshots;
   std::vector<Key> keys;
   for (const NodeId node : nodes) {
@@ -131,33 +138,43 @@ void CheckpointStore::persist(Round cut, const std::vector<NodeId>& nodes) {
   // A name is never used twice, so a torn file can only be one that nobody had counted on.
   const std::string path = path_for(run_, cut, loop_.random());
   const Buffers bundle = make_bundle(run_, snapshots);
-  write(path, bundle, 0, [this, path, keys, bytes = Buffer::total_size(bundle)](DiskResult result) {
-    const bool full = result == DiskResult::full;
-    full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
-    mark(keys, full ? OnDisk::no : OnDisk::yes);
-    if (full) return disk_.remove(path);
-    files_[path] = {keys, bytes};
-    on_change_();
-  });
+  // The logs wait until the kept room is whole again. It might never be, if it went towards more than it can hold.
+  std::size_t bytes_of_cut = 0;
+  for (auto kept = snapshots_.lower_bound({cut, 0}); kept != snapshots_.end() && kept->first.first == cut; ++kept)
+    bytes_of_cut += kept->second.snapshot.bytes.size();
+  write(path, bundle, 0, frees_room || bytes_of_cut <= kKeptRoomBytes,
+        [this, path, keys, bytes = Buffer::total_size(bundle)](DiskResult result) {
+          const bool full = result == DiskResult::full;
+          full_until_ = full ? loop_.now() + kFullDiskMemory : Time{};
+          mark(keys, full ? OnDisk::no : OnDisk::yes);
+          if (full) return disk_.remove(path);
+          files_[path] = {keys, bytes, keys.front().first};
+          on_change_();
+        });
 }
 
 // A large one goes in pieces, as background work. Synced all at once, it would hold up the logs' syncs.
-void CheckpointStore::write(const std::string& path, Buffers rest, std::uint64_t offset, const Disk::Done& done) {
+void CheckpointStore::write(const std::string& path, Buffers rest, std::uint64_t offset, bool comes_first,
+                            const Disk::Done& done) {
   const Buffers piece = Buffer::slice_of(rest, 0, kPieceBytes);
   rest = Buffer::slice_of(rest, kPieceBytes);
   if (offset > 0) throttle_.spend(Buffer::total_size(piece));
-  disk_.write(path, offset, piece, life_.guard([=, this](DiskResult result) {
+  const Disk::Done next = life_.guard([=, this](DiskResult result) {
     if (result != DiskResult::ok || rest.empty()) return done(result);
-    throttle_.when_allowed(life_.guard([=, this] { write(path, rest, offset + kPieceBytes, done); }));
-  }));
+    throttle_.when_allowed(life_.guard([=, this] { write(path, rest, offset + kPieceBytes, comes_first, done); }));
+  });
+  if (comes_first) return disk_.write_in_kept_room(path, offset, piece, next);
+  disk_.write_leaving_room(path, offset, piece, next);
 }
 
-void CheckpointStore::drop(const std::function<bool(const Snapshot&, bool on_disk)>& obsolete) {
+void CheckpointStore::drop(const std::function<bool(const Snapshot&, bool on_disk)>& obsolete,
+                           const std::function<bool(Round cut)>& is_wanted) {
   std::erase_if(snapshots_,
                 [&](const auto& entry) { return obsolete(entry.second.snapshot, entry.second.on_disk != OnDisk::no); });
   std::erase_if(spoiled_, [&](const auto& entry) { return obsolete({entry.second, entry.first}, true); });
   std::erase_if(files_, [&](const auto& file) {
     if (std::ranges::any_of(file.second.keys, [&](const Key& key) { return snapshots_.contains(key); })) return false;
+    if (file.second.is_unread && is_wanted(file.second.cut)) return false;
     disk_.remove(file.first);
     return true;
   });

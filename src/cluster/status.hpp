@@ -14,8 +14,9 @@ struct MachineStatus {
   std::string needed_for;  // Why a drained machine cannot be switched off yet.
   std::string page;        // The URL of its web page and metrics.
   std::optional<Straggler> straggler;
-  bool is_released = false;  // It will take no work again, so an empty `needed_for` can be acted on.
-  TL_FIELDS(machine, pid, free_bytes, standing, needed_for, page, straggler, is_released)
+  bool is_released = false;           // It will take no work again, so an empty `needed_for` can be acted on.
+  bool may_have_lost_rounds = false;  // Of the log that it is needed for.
+  TL_FIELDS(machine, pid, free_bytes, standing, needed_for, page, straggler, is_released, may_have_lost_rounds)
 };
 
 struct NodeStatus {
@@ -51,8 +52,9 @@ struct LogStatus {
   int source_pid = 0;              // On the head's machine.
   MachineId standby = kNoMachine;  // Once it is warm.
   bool source_catches_up = false;  // So its antenna is not silent, though nothing reaches the log.
+  bool awaits_graph = false;       // Likewise: its disks take no more until the graph has read it.
   TL_FIELDS(name, is_feed, node, committed, trimmed, open, machines, one_copy, no_copy, one_copy_segments, epoch,
-            pinned, flagged, source_pid, standby, source_catches_up)
+            pinned, flagged, source_pid, standby, source_catches_up, awaits_graph)
 
   bool keeps(Rounds rounds) const { return pinned.covers(rounds.within({0, trimmed})); }
 };

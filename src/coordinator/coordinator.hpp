@@ -13,10 +13,12 @@ namespace tidelock {
 class Coordinator {
  public:
   Coordinator(Loop& loop, Network& network, Store& store, MapHolder& holder, const RunGraphs& graphs,
-              Incarnation presumed_dead);
+              Incarnation presumed_dead, std::function<bool()> holds_trims = {});
   ~Coordinator();
 
   void on_new_map();
+  // As when etcd is full, and so still answers reads.
+  bool cannot_write() const { return pulse_has_failed_; }
 
  private:
   // Those who ask the same get one answer.
@@ -37,6 +39,7 @@ class Coordinator {
 
   const StoredMap& map() const { return holder_.map(); }
   void receive(Session& session, const Message& message);
+  bool is_overtaken(const Request& request);
   Answer plan_for(const Request& request) const;
   void hear(Session& session, Report report);
   void send_map(Session& session);
@@ -54,6 +57,9 @@ class Coordinator {
   void propose(Proposal next);
   bool has_store() const;
   void pulse();
+  void write_pulse(Task done);
+  std::int64_t pulse_to_name() const;
+  bool has_heard(const Machine& machine) const;
 
   Loop& loop_;
   Network& network_;
@@ -63,6 +69,7 @@ class Coordinator {
   Incarnation self_;
   ClusterState state_;
   Sessions<Session> sessions_;
+  std::map<std::uint64_t, std::uint32_t> resends_;  // By call, of the orders that had to be sent again.
   MapPatches patches_;
   Position expected_;  // The map that the index is known to go with.
   bool proposing_ = false;
@@ -72,7 +79,12 @@ class Coordinator {
   Time store_heard_at_;
   Time began_at_;
   Time refresh_at_{};
+  Time rests_until_ = -kNever;
   bool has_recorded_roll_ = false;  // etcd shows as up only machines that it has heard. Its pulse is empty until then.
+  std::int64_t last_pulse_ = 0;     // Its stamp.
+  bool pulse_has_failed_ = false;
+  bool store_has_failed_ = false;      // To answer its latest call.
+  std::function<bool()> holds_trims_;  // Until it first says no.
   Ticker steps_;
   Ticker pulses_;
   Lifetime life_;

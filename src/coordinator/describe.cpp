@@ -40,13 +40,31 @@ std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, c
                      names_of(plan, tail.ensemble.machines()), reason);
 }
 
+bool awaits_third_machine(const LogLayout& log, const RunReports& reports) {
+  const std::size_t least = Code::least_machines(log.is_feed, reports.in_service());
+  return least > 2 && reports.workers() < least && !log.borrowed && log.tail.state != TailState::open &&
+         !reports.calling_roll();
+}
+
+std::string why_feeds_wait(const Plan& plan, const RunReports& reports) {
+  constexpr std::size_t kMostNamed = 8;
+  std::vector<MachineId> away;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (plan.machines[id].cores > 0 && !reports.takes_work(id) && !reports.is_retired(id)) away.push_back(id);
+  }
+  return fmt::format(
+      "the feeds wait for a third machine, since among five or more input must survive the loss of any two; bring back "
+      "one of {}, or `tidelock forget` those that are gone for good",
+      away.size() > kMostNamed ? fmt::format("the {} that are down", away.size()) : names_of(plan, away));
+}
+
 LogStatus describe_log(const Plan& plan, const RunSteering& run, LogId log, const LogCount& count) {
   const LogLayout& layout = plan.logs[log];
   const Tail& tail = layout.tail;
   LogStatus entry{.name = layout.name,
                   .is_feed = layout.is_feed,
                   .node = run.graph().log(log).node,
-                  .committed = count.end,
+                  .committed = run.progress().shown_end(layout, log),
                   .trimmed = layout.trimmed,
                   .open = tail.state == TailState::open || tail.is_final(),
                   .machines = tail.ensemble.machines()};
@@ -191,11 +209,14 @@ std::string why_it_cannot_go_on(const Plan& plan, const Graph& graph, const Clus
   std::string cause = "disks that were given up may have later rounds";
   if (unheard.size() >= 2 || cluster.awaits_lone_disk())
     cause = "the disks of " + names_of(plan, unheard) + " may have later rounds";
+  const std::string way_out = cluster.awaits_lone_disk() ? "start it, or `tidelock forget " + names_of(plan, unheard) +
+                                                               "` if it is gone for good"
+                                                         : "bring them back";
   const bool is_dated = start_time_of(graph).has_value();
   return fmt::format(
-      "run {} can be read, but takes no more input, since {}; bring them back, or go on as a new run with "
+      "run {} can be read, but takes no more input, since {}; {}, or go on as a new run with "
       "`tidelock submit {} --name {}`{}",
-      plan.name, cause, is_dated ? "GRAPH.toml" : "--like " + plan.name, next_name,
+      plan.name, cause, way_out, is_dated ? "GRAPH.toml" : "--like " + plan.name, next_name,
       is_dated ? ", once the graph has been written again with a new start time" : "");
 }
 
@@ -256,11 +277,16 @@ void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& ru
       status.problems.push_back(plan.logs[log].title() +
                                 " has two copies of its three, since only two machines are up");
     }
-    if (run.limits().contains(log) && needs.logs[log].end >= run.limits().at(log))
+    status.logs.back().awaits_graph =
+        plan.logs[log].is_feed && run.limits().contains(log) && needs.logs[log].end >= run.limits().at(log);
+    if (status.logs.back().awaits_graph)
       status.problems.push_back(plan.logs[log].title() +
                                 " waits for the graph to read it, since its disks are nearly full");
     status.logs.back().trimmed = run.trimmed(plan, log);
+    if (!plan.ended() && awaits_third_machine(plan.logs[log], reports)) status.logs.back().open &= plan.unproven;
   }
+  if (std::ranges::any_of(plan.logs, [&](const LogLayout& log) { return awaits_third_machine(log, reports); }))
+    status.problems.push_back(why_feeds_wait(plan, reports));
   describe_sources(plan, reports, status);
   std::tie(status.kept, status.pins, status.findings) = std::tuple(steering.kept(plan), plan.pins, plan.findings);
   status.audited = kForever;

@@ -31,7 +31,8 @@ class FailureDetector {
 
   // These tell how things stood at the last update.
   std::size_t alive() const { return alive_; }
-  bool calling_roll() const { return calling_roll_; }  // Some machine has yet to find this coordinator.
+  bool calling_roll() const { return calling_roll_; }   // Some machine has yet to find this coordinator.
+  std::size_t listed() const { return by_id_.size(); }  // The machines as of the last update. It knows no others.
   bool is_alive(MachineId id) const { return by_id_[id] != nullptr; }
   // Alive, and not drained. A drain gives way when fewer than two machines would be left, unless it is complete.
   bool takes_work(MachineId id) const { return takes_work_[id]; }
@@ -89,6 +90,8 @@ class FailureDetector {
   Duration moment() const;
   bool lives(const Member& member) const;
   void allow_for_own_pause();
+  bool is_returning(MachineId id, const ClusterRecord& cluster) const;
+  void watch_predecessor(const ClusterRecord& cluster);
   void weigh_lateness(const ClusterRecord& cluster);
   void hear_witnesses();
   void count_heads(const ClusterRecord& cluster);
@@ -101,6 +104,7 @@ class FailureDetector {
   Loop& loop_;
   Incarnation presumed_dead_;
   Duration report_period_;
+  Duration grace_{};
   Duration least_patience_;
   Duration patience_;
   Time patience_changed_at_;
@@ -120,6 +124,7 @@ class FailureDetector {
   std::size_t alive_ = 0;
   bool calling_roll_ = true;
   bool most_are_late_ = false;
+  bool has_watched_predecessor_ = false;
   Sequence sequence_ = 0;
 };
 

@@ -20,7 +20,8 @@ void note_disks_heard(EpochEnd& end, const Tail& tail, std::span<const Testimony
     const Testimony& member = members[i];
     if (member.holding == nullptr) continue;
     end.heard_end = std::max(end.heard_end, member.holding->files_end);
-    if (member.same_disk && !member.same_process && !member.outlived_etcd) end.heard |= 1U << i;
+    // Also if it has a new disk: the old one may return, and have more than all that were heard.
+    if (!member.same_process && !member.outlived_etcd) end.heard |= 1U << i;
   }
 }
 
@@ -134,6 +135,7 @@ void LogSteering::wake(LogId log, bool wanted, Remedy remedy) {
     begin_next_epoch(log, layout.tail.first, hidden && remedy == Remedy::catch_up);
   }
   if (!wanted || reports_.calling_roll()) return;  // Until all have called, the cluster seems smaller than it is.
+  if (!ensembles_.can_open(layout)) return;
   const MachineId place = beside(log);
   layout.tail.ensemble = ensembles_.choose(layout, place, is_needed(place, log));
   layout.tail.epoch = epoch_numbered(number_of(layout.tail.epoch));
@@ -155,8 +157,8 @@ std::optional<std::vector<Testimony>> LogSteering::hear_members(LogId log) const
     if (!has_fenced && plan_.machines[then.machine].up && is_needed) return std::nullopt;
     const bool outlived_etcd = has_fenced && !holding->has_gone_on && members.size() < tail.writers.size() &&
                                tail.writers[members.size()] == now.incarnation;
-    members.push_back(
-        {has_fenced ? holding : nullptr, now.incarnation == then.incarnation, now.disk == then.disk, outlived_etcd});
+    members.push_back({has_fenced ? holding : nullptr, now.incarnation == then.incarnation, now.disk == then.disk,
+                       outlived_etcd, reports_.cluster().standing(then.machine) == Standing::forgotten});
   }
   return members;
 }
@@ -191,14 +193,16 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   const bool doubts_disks =
       !layout.is_feed && remedy != Remedy::spare && has_an_old_disk(log, *members) && is_fed(graph_, log);
   const bool proven = last && reports_.may_hide_end_of(tail).empty() && !doubts_disks;
-  if (!proven && !gives_up_waiting(remedy)) {
+  // The rounds that a seal takes in count as acknowledged from then on.
+  const bool lacks_machines = last && !last->empty() && !ensembles_.can_open(layout);
+  if ((!proven || lacks_machines) && !gives_up_waiting(remedy)) {
     tail.state = TailState::sealing;
     if (remedy == Remedy::spare) keep_spare(log);
     return;
   }
   const bool is_guessed = !last;
   if (is_guessed) last = choose_end(layout, *members, readable, progress_.committed(log), Trust::operator_);
-  if (!last->empty() && !spread(log, *last)) return;
+  if (!last->empty() && !spread(log, *last, remedy)) return;
 
   end_tail(layout, last->end);
   // Only processes that kept running know the end for certain. Disks may be old.
@@ -207,10 +211,10 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
   if (layout.is_feed && !is_guessed && !plan_.can_vouch(tail.ensemble))
     note_disks_heard(layout.epoch_ends.at(tail.epoch), tail, *members);
   if (!layout.is_feed && proven) {
-    // If all spoke only for their disks, and one ever has more, those were copies; see take_back_given_up.
     EpochEnd end{last->end};
     note_disks_heard(end, tail, *members);
-    if (end.heard + 1 == 1U << members->size()) layout.epoch_ends.try_emplace(tail.epoch, EpochEnd{end.heard_end});
+    if (std::ranges::none_of(*members, [](const Testimony& each) { return each.same_process || each.outlived_etcd; }))
+      note_word_of_disks(layout, tail.epoch, tail.ensemble.code, end);
   }
   if (!layout.is_feed && !proven && remedy == Remedy::accept_loss && tail.recovered) {
     note_given_up(layout, tail.epoch, last->end);
@@ -227,12 +231,17 @@ void LogSteering::seal(LogId log, bool wanted, Remedy remedy) {
 }
 
 // Says whether these rounds of the tail are on enough machines to be acknowledged, and otherwise has them fetched.
-bool LogSteering::spread(LogId log, Rounds rounds) {
+bool LogSteering::spread(LogId log, Rounds rounds, Remedy remedy) {
   Tail& tail = plan_.logs[log].tail;
   const Code code = tail.ensemble.code;
-  const Survey survey(plan_, reports_, log, tail.as_segment(), rounds);
-  const std::size_t enough = survey.wants_wholes ? std::clamp<std::size_t>(ensembles_.roomy(), 2, code.losses() + 1)
-                                                 : std::clamp<std::size_t>(ensembles_.roomy(), code.k + 1, code.w);
+  const std::size_t least = remedy == Remedy::accept_loss ? 2 : ensembles_.least_machines(plan_.logs[log]);
+  const std::size_t roomy = ensembles_.roomy();
+  Survey survey(plan_, reports_, log, tail.as_segment(), rounds);
+  // Whole copies do where too few disks have room for enough shards.
+  if (!survey.wants_wholes && survey.complete.size() < code.w && least > 2 && least <= roomy && roomy < code.w)
+    survey = Survey(plan_, reports_, log, tail.as_segment(), rounds, true);
+  const std::size_t k = survey.wants_wholes ? 1 : code.k;
+  const std::size_t enough = std::max(k + least - 1, std::min(roomy, k + code.losses()));
   // A recovery must be able to find them, so a helper counts once its own disk says that it is one. So does a
   // member of a former successor, which may have synced them before its disk said that this is the tail.
   const std::size_t complete = std::ranges::count_if(survey.complete, [&](const Holder& holder) {

@@ -1,7 +1,9 @@
 // All that the coordinator keeps in mind about one run that is open and in force. None of it has to last.
 #pragma once
 
+#include "coordinator/count_keepers.hpp"
 #include "coordinator/feed_lags.hpp"
+#include "coordinator/feed_limits.hpp"
 #include "coordinator/rerun_pace.hpp"
 #include "coordinator/run_steering.hpp"
 #include "coordinator/schedule.hpp"
@@ -18,8 +20,9 @@ class OpenRun {
   // Throws Malformed. Steering indexes by the numbers in a report, so one that cannot be checked yet is dropped.
   void hear(Report& report, const Graph* graph);
   // Changes `next`, in which the failure detector has just updated `plan`. `graph` is null until it has been loaded.
+  // `claims` are those of all open runs.
   void steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> graph, const RunReports& reports,
-             bool calling_roll, const Ties& ties);
+             bool calling_roll, const Ties& ties, RoomClaims claims);
   // For a re-run. `excess` is the worst lateness among the live runs, if there are any.
   void set_pace(const Plan& plan, std::optional<Duration> excess);
   Duration excess_lateness() const { return lateness_.excess(); }
@@ -27,8 +30,10 @@ class OpenRun {
   // Gives the pins whose leases have run out.
   std::vector<std::string> lapsed_pins(const Plan& plan);
   RunDirective directive_for(MachineId machine, const Plan& plan, const RunReports& reports, const Ties& ties) const;
-  // `done` runs once etcd has the counts that status gives now. They are `outdated` if it had more.
-  void save_progress(const Plan& plan, bool with_peaks, const std::function<void(bool outdated)>& done);
+  // `done` runs once the keepers have the counts that status gives now, and etcd if it is there. They are `outdated` if
+  // that had more.
+  void save_progress(const Plan& plan, bool with_peaks, bool has_store, const std::function<void(bool outdated)>& done);
+  CountKeepers& keepers() { return keepers_; }
 
   // Null until the graph and the last coordinator's counts have been loaded.
   RunSteering* steering() const { return steering_.get(); }
@@ -43,6 +48,7 @@ class OpenRun {
   }
 
   const std::map<LogId, Round>& limits() const { return feed_limits_; }
+  const RoomClaims& claims() const { return claims_; }
 
  private:
   bool has_counts() const { return steering_ && steering_->progress().run != 0; }
@@ -53,6 +59,7 @@ class OpenRun {
   Time opened_at_;
   StoredCounts<Progress> note_;
   StoredCounts<LinkCounts> peaks_note_;
+  CountKeepers keepers_;
   LinkCounts::Heard links_heard_;  // Since the last step. The machine's next report may be without them.
   Schedule schedule_;
   FeedLags feed_lags_;
@@ -63,6 +70,7 @@ class OpenRun {
   std::vector<Round> trimmed_;  // By log.
   CopiesByMachine read_backs_;
   std::map<LogId, Round> feed_limits_;
+  RoomClaims claims_;
 };
 
 using OpenRuns = std::map<RunId, OpenRun>;

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "coordinator/catch_up.hpp"
 #include "coordinator/describe.hpp"
 #include "coordinator/pins.hpp"
 #include "coordinator/proof.hpp"
@@ -17,6 +18,38 @@ constexpr Duration kLinger = 5s;  // A run stays open for so long after a questi
 constexpr Duration kForkPatience = 2s;  // Less than a client waits before it asks anew.
 constexpr Duration kRoomPatience = 10s;
 
+// A tombstone keeps the ends that rest on the word of disks. A tail that could not be sealed has had none chosen.
+// False if some member that is up has yet to give its word.
+bool note_unsealed_ends(Plan& plan, const RunReports& reports) {
+  bool all_heard = true;
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const Tail& tail = plan.logs[log].tail;
+    if (tail.state == TailState::idle) continue;
+    for (const Holder& holder : tail.ensemble.holders())
+      all_heard &= !plan.machines[holder.machine].up || reports.copy_on(holder, log, tail.epoch) != nullptr;
+    const EpochEnd word = word_of_disks(plan, reports, log, tail.epoch, tail.ensemble);
+    const EpochEnd end{.round = word.heard_end, .heard = word.heard, .heard_end = word.heard_end};
+    if (word.heard != 0) plan.logs[log].epoch_ends.try_emplace(tail.epoch, end);
+  }
+  return all_heard;
+}
+
+// An import's stands in for all the input before it, and its cluster may be ended as soon as it has been confirmed.
+bool awaits_first_checkpoint(const Plan& plan, const OpenRun* run) {
+  if (run == nullptr || run->steering() == nullptr) return true;
+  const CutKeeper& keeper = run->steering()->cuts();
+  const std::vector<Round> cuts = keeper.first(plan);
+  for (PartId part = 0; part < cuts.size(); ++part) {
+    if (cuts[part] > 0 && !keeper.whereabouts(part, cuts[part], keeper.enough_disks(part)).enough) return true;
+  }
+  return false;
+}
+
+// A machine is up with another disk than the only one that is missing. That one is given up at its next report.
+bool is_about_to_give_up_a_disk(const ClusterMap& map) {
+  return map.phase == Phase::normal && map.unheard.size() == 1 && map.has_new_disk(map.unheard.begin()->first);
+}
+
 Outcome done_if(bool done) { return {done ? Result::done : Result::pending}; }
 Outcome refused_if(std::string refusal) {
   return {refusal.empty() ? Result::pending : Result::refused, std::move(refusal)};
@@ -28,6 +61,8 @@ const Outcome kDamaged{Result::failed, "etcd has lost that run's records; `tidel
 
 // Once done it stays done, or two that contradict each other would take turns until their answers had gone out.
 Outcome RequestHandler::apply(const ClusterMap& map, Proposal& next) {
+  // The recovery may be over before that status goes out, and it must then be of the run.
+  if (request_.verb == Verb::status && map.phase != Phase::normal) return outcome_ = {}, try_once(map, next);
   if (outcome_.kind == Result::pending) outcome_ = try_once(map, next);
   if (request_.run != 0 && map.phase == Phase::normal) state_.working_set.want(request_.run, kLinger);
   return outcome_.kind == Result::done && has_closed(map) ? Outcome{} : outcome_;
@@ -45,7 +80,8 @@ Outcome RequestHandler::try_once(const ClusterMap& map, Proposal& next) {
   if (verb == Verb::recover) {
     has_recovered_ |= map.phase == Phase::recovering;
     try {
-      return done_if((has_recovered_ && map.phase == Phase::normal) || state_.recovery.apply(request_, map, next));
+      const bool is_over = (has_recovered_ && map.phase == Phase::normal) || state_.recovery.apply(request_, map, next);
+      return done_if(is_over && !is_about_to_give_up_a_disk(map));
     } catch (const BadInput& refusal) {
       return refused_if(refusal.what());
     }
@@ -73,7 +109,12 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
   if (request_.verb == Verb::remove) {
     if (plan.state == RunState::deleted) return await_disks(plan, map);
     if (const auto held_up = vet_deletion(plan, map)) return *held_up;
-    Outcome outcome = refused_if(remove(next.runs.at(plan.run), next, loop_.unix_time()));
+    Plan& doomed = next.runs.at(plan.run);
+    Plan heard = doomed;
+    const bool all_heard = note_unsealed_ends(heard, RunReports(state_.detector, map, plan.run));
+    if (!all_heard && plan.ended() && age() < kForkPatience) return {};
+    Outcome outcome = refused_if(remove(doomed, next, loop_.unix_time()));
+    if (outcome.kind == Result::pending) doomed.erased.ends = heard.tombstone(0).erased.ends;
     if (outcome.kind == Result::pending && next.latest == plan.run) next.latest = state_.index.submitted_last(next);
     return outcome;
   }
@@ -85,6 +126,7 @@ Outcome RequestHandler::apply_to_run(const Plan& plan, const ClusterMap& map, Pr
     return {};
   }
   if (request_.verb == Verb::confirm) {
+    if (!plan.is_confirmed && awaits_first_checkpoint(plan, state_.find(plan.run))) return {};
     next.runs.at(plan.run).is_confirmed = true;
     return plan.is_confirmed ? await_disks(plan, map) : Outcome{};
   }
@@ -129,6 +171,7 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   const Plan* plan = map.find(named);
   if (plan == nullptr || !map.is_in_force(*plan)) return {};
   if (plan->unproven && plan->meaning == request_.meaning) {
+    if (is_about_to_give_up_a_disk(map)) return {};
     const OpenRun* run = state_.find(named);
     if (run == nullptr || run->steering() == nullptr) return {};
     if (awaits_disks(*plan, run->steering()->graph(), map))
@@ -140,6 +183,16 @@ Outcome RequestHandler::apply_submit(const ClusterMap& map, Proposal& next) {
   if (plan->submission == request_.submission || carried_out_) return await_disks(*plan, map);
   if (keeps_its_start(*plan) && request_.options.rerun) request_.options.rerun->cuts = plan->options.rerun->cuts;
   if (const auto held_up = vet_rerun(next)) return *held_up;
+  if (OpenRun* run = state_.find(named);
+      run != nullptr && plan->has_started() && begins_a_schedule(request_, next.runs.at(named))) {
+    const auto may_need_it = [](const LogLayout& log) {
+      return !log.is_feed && (log.tail.state != TailState::idle || log.catching_up());
+    };
+    const bool is_ready = run->steering() != nullptr ? run->steering()->wind_up_schedule(*plan, next.runs.at(named))
+                                                     : run->age() > RunSteering::kWindUpPatience ||
+                                                           std::ranges::none_of(plan->logs, may_need_it);
+    if (!is_ready) return {};
+  }
   return refused_if(submit(request_, named, next, loop_.unix_time()));
 }
 
@@ -176,11 +229,14 @@ Outcome RequestHandler::apply_pin(const Plan& plan, OpenRun& run, const ClusterM
   if (is_there || carried_out_) return await_disks(plan, map);
   if (!plan.has_started()) {
     if (plan.ended()) return refused_if("that run ended before it had started");
+    if (is_about_to_give_up_a_disk(map)) return {};
     return refused_if(awaits_disks(plan, run.steering()->graph(), map) ? kCannotStart : "");
   }
   // Until then it is not known which checkpoints there are.
   if (!run.steering()->stretches().ready() || next.runs.at(plan.run).state == RunState::deleted) return {};
-  return refused_if(pin(request_, run.steering()->kept(plan), map.history.next(), next.runs.at(plan.run)));
+  const bool none_missing = RunReports(state_.detector, map, plan.run).none_missing();
+  const Round fallback = run.steering()->fallback_for(request_.span, plan, none_missing);
+  return refused_if(pin(request_, run.steering()->kept(plan), fallback, map.history.next(), next.runs.at(plan.run)));
 }
 
 // Since it was uploaded, the last run that had the same graph may have been deleted, or etcd restored. etcd would then

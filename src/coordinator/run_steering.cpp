@@ -20,6 +20,7 @@ constexpr Duration kWriterGrace = 2s;  // For one that has asked for a feed to b
 constexpr Duration kTimeToCatchUp = 1s;
 constexpr Duration kLastNodesGrace = 300ms;  // For nodes on which the last saved round did not depend.
 constexpr Duration kStartPatience = 10s;
+constexpr Duration kWindUpMemory = 2s;  // Then the submission's client has gone.
 
 // Orphans should go where there is room to spare, and a machine's queues show how much it has.
 std::vector<Candidate> by_their_queues(std::vector<Candidate> machines, const RunReports& reports) {
@@ -93,7 +94,14 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
 
   follow_catch_up(plan, *graph_, reports, progress_, schedule_age);
   shortages_.update(plan, reports, loop_.now());
+  if (plan.computes() && !shortages_.hopeless().empty()) {
+    if (plan.state == RunState::failed) recomputation_.note_failed_replay();
+    plan.enter(RunState::failed);
+    plan.failure = shortages_.hopeless();
+  }
+  const std::pair before(plan.state, plan.orders);
   if (plan.computes()) heed_reports(plan, reports);
+  if (before.first == RunState::failed && before.second != plan.orders) recomputation_.note_failed_replay();
   if (plan.computes() && progress_.difference) plan.findings.add(*progress_.difference);
   if (plan.state == RunState::running && !plan.unproven && finished(plan)) {
     plan.enter(RunState::done);
@@ -105,7 +113,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
   if (!plan.unproven || may_be_mended(plan, *graph_, reports)) recomputation_.steer(plan, reports, progress_, cuts_);
   if (plan.options.rerun) fail_without_a_start(plan, reports, ties);
   // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
-  if (plan.ended() || plan.unproven ? reports.all_in() : trim(plan, reports, ties.held))
+  if (plan.ended() || plan.unproven ? reports.all_in() : ties.may_trim && trim(plan, reports, ties.held))
     plan.retained = cuts_.retained();
   for (LogLayout& log : plan.logs) log.pinned = log.pinned.within(ties.held);
   if (stretches_.ready() && !plan.pins.empty()) steer_pins(plan, kept(plan), stretches_.safe(), reports.none_missing());
@@ -124,7 +132,7 @@ void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts:
     give_up_forced(plan.logs[log], log);
     const bool is_closed =
         (plan.unproven && plan.logs[log].owed_end == 0) || (ties.closes_feeds && graph_->is_feed(log));
-    logs.steer(log, !is_closed && is_wanted(plan, reports, log), remedy_for(plan, log));
+    logs.steer(log, !is_closed && is_wanted(plan, reports, log), remedy_for(plan, reports, log));
   }
   pressing_repairs_ = logs.pressing_repairs();
   steer_standbys(plan, *graph_, reports);
@@ -162,6 +170,28 @@ KeptCheckpoints RunSteering::kept(const Plan& plan) const {
   return kept;
 }
 
+Round RunSteering::fallback_for(Rounds span, const Plan& plan, bool none_missing) const {
+  const CutShape& shape = cuts_.shape();
+  if (span.first <= shape.depth()) return kForever;
+  const Round latest = span.first - shape.depth();
+  const auto has_input = [&](PartId part, Round cut) {
+    for (LogId log = 0; graph_->is_feed(log); ++log) {
+      if (shape.part[graph_->log(log).node] == part && !plan.logs[log].keeps({cut, span.first})) return false;
+    }
+    return cut > 0;
+  };
+  const Round record = latest / plan.stride * plan.stride;
+  bool may_turn_up = !none_missing;
+  Round first = kForever;
+  const std::vector<std::vector<Round>> retained = cuts_.retained();
+  for (PartId part = 0; part < shape.parts; ++part) {
+    may_turn_up &= has_input(part, record);
+    const auto next = std::ranges::upper_bound(retained[part], latest);
+    if (next != retained[part].begin() && has_input(part, *std::prev(next))) first = std::min(first, *std::prev(next));
+  }
+  return may_turn_up ? std::min(first, record) : first;
+}
+
 RoundSet RunSteering::stretches_within(const Pin& pin, const Plan& plan) const {
   if (!pin.cut) return {};
   // Later records may still be on their way to a disk, and a rewind would make them again.
@@ -184,8 +214,22 @@ void RunSteering::watch_pace(const Plan& plan, const RunReports& reports) {
       plan.state == RunState::running ? suspects_.update(plan, reports, pace_, loop_.now()) : std::vector<Accusation>{};
 }
 
+bool RunSteering::is_winding_up(const Plan& plan) const {
+  return wind_up_ && wind_up_->schedule == plan.submitted_in && loop_.now() - wind_up_->asked_at < kWindUpMemory;
+}
+
+bool RunSteering::wind_up_schedule(const Plan& plan, const Plan& next) {
+  if (!is_winding_up(next)) wind_up_ = {next.submitted_in, loop_.now()};
+  wind_up_->asked_at = loop_.now();
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    if (needs_its_schedule(plan, *graph_, log) || needs_its_schedule(next, *graph_, log))
+      return loop_.now() - wind_up_->since > kWindUpPatience;
+  }
+  return true;
+}
+
 bool RunSteering::is_wanted(const Plan& plan, const RunReports& reports, LogId log) const {
-  if (plan.logs[log].borrowed) return false;
+  if (plan.logs[log].borrowed || (is_winding_up(plan) && rests_on_schedule(plan, *graph_, log))) return false;
   if (!plan.ended() || !graph_->is_feed(log)) return !plan.ended() || plan.logs[log].owed_end > 0;
   if (asked_at_.contains(log) && loop_.now() - asked_at_.at(log) < kWriterGrace) return true;
   const Tail& tail = plan.logs[log].tail;
@@ -206,7 +250,7 @@ void RunSteering::give_up_forced(LogLayout& layout, LogId log) {
   std::erase_if(layout.abandoned, is_forced);
 }
 
-Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
+Remedy RunSteering::remedy_for(const Plan& plan, const RunReports& reports, LogId log) {
   const Tail& tail = plan.logs[log].tail;
   if (forced_.contains({log, tail.epoch})) return Remedy::accept_loss;
   if (tail.state == TailState::open || tail.is_final()) return closed_since_.erase(log), Remedy::wait;
@@ -214,9 +258,20 @@ Remedy RunSteering::remedy_for(const Plan& plan, LogId log) {
   if (loop_.now() - closed_since < kHolderGrace) return Remedy::wait;
   if (graph_->is_feed(log) || plan.unproven) return Remedy::spare;
   // After a recovery, the outputs of every run that has ended may be in doubt, and only those disks can settle it.
-  const bool has_ceiling = is_fed(*graph_, log) || plan.options.clock.rate > 0;
-  const bool would_run = !plan.ended() || (!tail.recovered && plan.state != RunState::failed && has_ceiling);
-  const bool can_replay = would_run && cuts_.usable(cuts_.shape().part[graph_->log(log).node]);
+  // With no ceiling the disks are worth waiting for, unless every machine is back and still cannot show the end.
+  const auto is_up = [&](MachineId id) { return plan.machines[id].up; };
+  const bool need_not_wait =
+      is_fed(*graph_, log) || plan.options.clock.rate > 0 || std::ranges::all_of(tail.ensemble.machines(), is_up);
+  const bool would_run = !plan.ended() || (!tail.recovered && recomputation_.may_replay(plan) && need_not_wait);
+  // A tail that is abandoned ends with what can be read of it, which may be more than is known to have been saved.
+  const auto end_of = [&](LogId output) {
+    const Tail& other = plan.logs[output].tail;
+    const Round known = progress_.committed(output);
+    if (!other.is_being_sealed()) return known;
+    return Survey(plan, reports, output, other.as_segment(), {}).coverage.readable().reach(known);
+  };
+  const PartId part = cuts_.shape().part[graph_->log(log).node];
+  const bool can_replay = would_run && (cuts_.usable(part) || cuts_.would_be_usable(part, plan, end_of));
   const bool complete = progress_.committed(log) >= plan.most_rounds;
   return can_replay || complete ? Remedy::catch_up : Remedy::spare;
 }
@@ -277,7 +332,8 @@ void RunSteering::draw_feeds(Plan& plan, const RunReports& reports) const {
 void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
   for (MachineId id = 0; id < plan.machines.size(); ++id) {
     const RunReport* report = reports.latest(id);
-    if (report == nullptr) continue;
+    // Until it has seen that the run has failed, it tells of that same failure.
+    if (report == nullptr || (plan.state == RunState::failed && reports.current(id) == nullptr)) continue;
     // Nothing waits for a machine that has no node, so it does not matter what that one lacks.
     const bool is_idle = !report->shortage.empty() && std::ranges::count(plan.placement, id) == 0;
     plan.halted |= report->broken == plan.generation && !is_idle;
@@ -419,7 +475,14 @@ bool RunSteering::trim(Plan& plan, const RunReports& reports, const RoundSet& he
       unwanted = std::min(unwanted, head == nullptr ? 0 : head->heard);
       unwanted = std::min(unwanted, round_now(plan, graph_->log(log).node));
     }
-    unwanted = std::min(unwanted, cuts_.needed_from(part));
+    // An output keeps in step with the checkpoints, unless it has filled the disks that the next one needs.
+    const Ensemble& ensemble = plan.logs[log].tail.ensemble;
+    const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
+    const bool frees_a_file = unwanted > cuts_.needed_from(part) + LogTuning{}.file_bytes / plan.logs[log].frame_bytes;
+    const bool is_in_the_way =
+        !graph_->is_feed(log) && cuts_.safe(part) > 0 && frees_a_file &&
+        std::cmp_greater_equal(std::ranges::count_if(ensemble.members, is_full), ensemble.code.veto());
+    if (!is_in_the_way) unwanted = std::min(unwanted, cuts_.needed_from(part));
     any |= unwanted > plan.logs[log].trimmed;
     plan.logs[log].trim(unwanted, held);
   }
@@ -430,8 +493,9 @@ bool RunSteering::trim(Plan& plan, const RunReports& reports, const RoundSet& he
 bool RunSteering::finished(const Plan& plan) {
   if (plan.is_audit()) return has_verdict(plan, progress_);
   const Round end = plan.options.rounds;
-  if (recomputes(plan)) return false;
   for (LogId log = 0; log < plan.logs.size(); ++log) {
+    // Its nodes stop at `end`. Later rounds, of an earlier submission, are computed again once it has ended.
+    if (plan.logs[log].recompute.overlaps({0, end})) return false;
     if (!plan.logs[log].is_feed && progress_.committed(log) < end) return saved_at_.reset(), false;
   }
   if (std::ranges::min(progress_.furthest) >= end) return true;

@@ -1,4 +1,5 @@
 """On five machines or more, no disk has a feed's frames, and any two may be lost at once."""
+import re
 import signal
 import subprocess
 import unittest
@@ -38,7 +39,8 @@ class CodedFeed(Nights):
             if len(status["machines"]) - len(machines) == 2:
                 expected += [f"{log} has two copies of its three, since only two machines are up"
                              for log in ("feed dish", "output out")]
-            return sorted(status["problems"]) == sorted(expected)
+                expected.append("the feeds wait for a third machine")
+            return sorted(re.sub(r", since among five .*", "", each) for each in status["problems"]) == sorted(expected)
         eventually(lambda: is_rebuilt(self.status()))
 
     def outlive_every_disk(self, machines):
@@ -154,7 +156,11 @@ class CodedFeed(Nights):
         self.await_redundancy()
 
     def test_it_is_recovered_when_etcd_and_its_head_are_lost(self):
-        self.lose_etcd_and(destroyed=1)
+        [head] = self.lose_etcd_and(destroyed=1)
+        # The others have restarted, so their disks may be old, and the head's may be the only one that knows better.
+        self.assertFalse(self.status()["end_is_proven"])
+        self.assertIn(head, " ".join(self.status()["problems"]))
+        self.call("forget", head)
         self.assert_recovered()
 
     def test_output_that_was_saved_is_read_in_place_after_etcd_and_two_machines_are_lost(self):
@@ -163,19 +169,21 @@ class CodedFeed(Nights):
         self.assert_exact(1000)
 
     def test_it_is_read_in_full_but_takes_no_input_once_two_machines_that_were_lost_with_etcd_are_forgotten(self):
-        gone = self.lose_etcd_and(destroyed=2)
+        gone = self.lose_etcd_and(destroyed=2,
+                                  first=lambda: (self.assert_exact(1000), self.await_redundancy(), self.feed(1000, 2000)))
         self.assertFalse(self.status()["inputs"][0]["open"])
         for machine in gone:
             self.call("forget", machine)
-        self.assertTrue(self.call("read", "--feed", "dish") == self.frames(1000))
+        self.assertTrue(self.call("read", "--feed", "dish") == self.frames(2000))
         self.assert_exact(1000, "--run", "done", seed=2)
         self.assert_refused(self.attempt("submit", self.graph), "takes no more input")
         self.assertFalse(self.status()["inputs"][0]["open"])
-        # The power may have gone before all of the output was computed. A replay gives the rest.
+        # The power may have gone before the second half of the output was computed. A replay gives the rest.
+        eventually(lambda: self.status()["outputs"][0]["saved"] >= 1000)
         saved = self.status()["outputs"][0]["saved"]
         self.assertTrue(self.call("read", "out", "--to", saved) == self.reference(saved))
-        self.call("replay", "--to", 1000, "--name", "again")
-        self.assertTrue(self.call("read", "out", "--run", "again") == self.reference(1000, 1))
+        self.call("replay", "--to", 2000, "--name", "again")
+        self.assertTrue(self.call("read", "out", "--run", "again") == self.reference(2000, 1))
 
 
 if __name__ == "__main__":

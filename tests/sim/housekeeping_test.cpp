@@ -34,6 +34,8 @@ struct Housekeeping : testing::Test {
   ClusterView& view_for(Process& process) {
     auto& view = process.emplace<ClusterView>(process.loop(), process.network(), process.store());
     world.run_for(100ms);
+    // As every command does, since a run that is still waiting for its machines has no logs.
+    EXPECT_TRUE(world.run_until([&] { return view.plan().has_started(); }, world.now() + 1s));
     return view;
   }
   void start(AgentConfig config, Round retain = kForever) {
@@ -97,6 +99,7 @@ TEST_F(Housekeeping, RoundsThatAreDamagedOnAllDisksAreMendedFromTheHeadsMemory) 
 TEST_F(Housekeeping, AMachineThatWasReplacedComesBackWithTheLastSoundCopy) {
   start({.cores = 4});
   ASSERT_TRUE(feed(100));
+  world.run_for(100ms);  // The head's own disk may be the last of the three.
   SimMachine& away = holder(0);
   const std::string path = LogFileName{kFeed, layout().tail.epoch, 0}.path(cluster.plan().run);
   const std::string sound(away.computer().drive().durable(path).value());

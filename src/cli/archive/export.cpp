@@ -13,6 +13,7 @@
 #include "linux/archive/worker_process.hpp"
 #include "linux/cluster/saved_observation.hpp"
 #include "linux/disk/stored_plans.hpp"
+#include "linux/graph/known_code.hpp"
 #include "linux/graph/stage_code.hpp"
 #include "linux/os/cores.hpp"
 
@@ -107,7 +108,7 @@ class Export {
   // Trimming is held off before the rounds are chosen, or it could overtake the choice.
   void make_plan(const Span& span) {
     if (may_order()) pin_ = LeasedPin::from(session_, span.from, span.end);
-    const bool trims = observation_->plan().options.retain != kForever;
+    const bool trims = observation_->plan().options.retain != kForever && !observation_->plan().ended();
     ExportPlan plan =
         plan_export(*observation_, folder_, span, pin_ && trims ? pin_->held().first : 0, options_.piece_mib * kMiB);
     if (!may_run_again() || is_large(plan.logs)) plan.stride = observation_->plan().stride;
@@ -212,6 +213,8 @@ class Export {
     if (!has_records(folder_, plan().first)) rewrite_start(*observation_, folder_, plan());
     check_history(present_plan());
     Archive archive = assemble(*observation_, folder_, plan(), sound_);
+    const Graph& graph = observation_->graph();
+    archive.vouch_for(code_to_vouch_for(graph, options_.trust_code));
     check_for_strays(archive.manifest());
     archive.commit(key_.signer());
     const std::optional<Verdict> verdict =
@@ -226,12 +229,15 @@ class Export {
     if (verdict && !verdict->is_identical())
       throw Failure("the archive is written, but running it again " + verdict->headline());
     fmt::print(stderr, "{}: rounds {} up to {} are in {}\n", archive.manifest().name,
-               first_round(observation_->graph(), plan().start()), plan().end, options_.folder);
+               first_round(archive.manifest(), graph, plan().start()), plan().end, options_.folder);
     fmt::print(stderr, "signed: {} pieces that were hashed as they were written, and {} that were read back\n{}",
                sound_.size() - kept, kept,
                verdict ? verdict->grounds() : "it has not been run again; `tidelock audit` does that\n");
-    if (has_foreign_code() && !options_.trust_code)
-      fmt::print(stderr, "it has code from the cluster, which an audit runs; if in doubt, audit it as another user\n");
+    if (archive.manifest().vouched->size() < graph.built_in.size() + graph.plugins.size()) {
+      fmt::print(stderr,
+                 "it has code that you did not submit, and says that you do not vouch for that: `audit` confines it, "
+                 "and all else needs --trust-code\n");
+    }
     fmt::print(stderr, "{}", left_out_);
     fmt::print("{}\n", archive.sha256());
     return 0;
@@ -247,8 +253,22 @@ class Export {
   // Whoever asks for a whole run may be about to delete it.
   std::string what_is_left_out() const {
     const Plan& run = observation_->plan();
-    const Round first = first_round(observation_->graph(), plan().start());
+    Round first = first_round(observation_->graph(), plan().start());
+    for (LogId log = observation_->graph().log_of_output(0); log < plan().logs.size(); ++log)
+      first = std::max(first, plan().logs[log].first);
     std::string text;
+    const std::vector<Round> due = first_cuts_due(run, observation_->graph(), 0);
+    Round from = first;
+    if (last_of(due) < last_of(plan().start().cuts)) {
+      from = first_output_round(observation_->graph(), cut_shape(observation_->graph()), due);
+    } else if (last_of(due) > last_of(plan().start().cuts)) {  // It starts before any record, at no round that was due.
+      from = 0;
+      for (const LogLayout& log : run.logs) from = std::max(from, log.trimmed);
+    }
+    if (from < first) {
+      text += fmt::format("not in it: rounds {} up to {}, for want of their checkpoint; `tidelock read` gives them\n",
+                          from, first);
+    }
     for (const auto& [name, pin] : run.pins) {
       if (pin.leased || pin.span.first >= first) continue;
       text += fmt::format("not in it: pin {}; export that too, with --from {} --to {}\n", name, pin.span.first,
@@ -312,8 +332,7 @@ Action define(CLI::App& app) {
   // not measured. Off, since that code could read the signing key. Turn it on if you trust all who could submit to the
   // cluster. See journal/bug-213-export-runs-the-clusters-code.md.
   app.add_flag("--trust-code", options->trust_code,
-               "Run a small one again even if that takes code from the cluster, which can then read your signing key")
-      ->excludes(quick);
+               "Vouch for the cluster's code, and run a small one again with it; it can then read your signing key");
   app.add_option("--checkpoints", options->checkpoints, "How many places to start at that run adds")
       ->capture_default_str()
       ->check(CLI::Range(0, 10'000))

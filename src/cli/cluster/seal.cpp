@@ -29,9 +29,12 @@ int seal(const Options& options) {
   const Time deadline = session.loop().now() + ClientSession::kPatience;
   while (session.loop().now() < deadline) {
     const Status status = session.ask(request);
-    if (!status.logs.at(log).open) continue;
+    // A feed that has been sealed may still wait for a third machine.
+    const bool is_sealed = layout.is_feed && session.view().plan().logs.at(log).tail.is_final();
+    if (!status.logs.at(log).open && !is_sealed) continue;
     if (!status.cannot_go_on.empty()) fmt::print(stderr, "{}\n", status.cannot_go_on);
-    fmt::print("{} {} round {}\n", title, status.unproven ? "ends at" : "goes on from", status.logs[log].committed);
+    const Round end = status.logs[log].open ? status.logs[log].committed : session.view().plan().logs[log].tail.first;
+    fmt::print("{} {} round {}\n", title, status.unproven ? "ends at" : "goes on from", end);
     return 0;
   }
   throw Failure(title + " is still closed; it needs two machines that are up");
@@ -51,6 +54,7 @@ Action define(CLI::App& app) {
       "missing machine or disk back if you can. If you cannot, this ends the segment at the last round that\n"
       "anything shows, and opens a new one. After `recover` it only ends the feed, so that it can be read and\n"
       "exported; the run takes no more input.\n\n"
+      "On five machines or more, first try `tidelock forget` for a machine that is gone: that may be enough.\n\n"
       "An output reopens by itself and catches up, unless the input for that has been trimmed. But if it depends on\n"
       "no feed and the run has no last round, nothing shows when it has caught up, and `read` keeps failing at its\n"
       "end. This declares that it has.");

@@ -8,6 +8,7 @@
 #include "linux/cluster/last_status.hpp"
 #include "linux/cluster/local_cluster.hpp"
 #include "linux/disk/stored_plans.hpp"
+#include "linux/graph/known_code.hpp"
 #include "linux/graph/load_graph.hpp"
 
 namespace tidelock::cli {
@@ -39,13 +40,16 @@ int run(const Options& options) {
   const Graph graph = load_graph(options.graph).graph;
   const RunOptions run = options.run.resolve(graph);
   require_room(graph, run.machines);
+  remember_code(graph);
 
   EventLoop loop;
   for (const int signal : {SIGINT, SIGTERM}) loop.on_signal(signal, [signal] { throw Interrupted{signal}; });
   Status status;
   bool interrupted = false;
   // It keeps the folder locked until the last status is saved, since whoever finds the lock free reads that next.
-  LocalCluster cluster(loop, {.dir = options.dir, .machines = run.machines, .http = options.http, .hold_agents = true});
+  LocalCluster cluster(
+      loop,
+      {.dir = options.dir, .machines = run.machines, .http = options.http, .hold_agents = true, .hold_trims = true});
   std::optional<ClientSession> session;
   try {
     cluster.on_ready = [&] { loop.stop(); };
@@ -56,6 +60,7 @@ int run(const Options& options) {
     if (session->recover(run.machines, 300s))
       fmt::print(stderr, "etcd's records have been rebuilt from the machines' folders\n");
     status = session->submit(graph, request, 300s);
+    cluster.let_trim();  // After a recovery, the run has gone on under its old retention until now.
     fmt::print(stderr, "watch it at {}\n", cluster.page_url());
     watch_run(*session, status);
   } catch (const Interrupted& by) {

@@ -4,6 +4,7 @@
 
 #include "checkpoint/exchange.hpp"
 #include "client/read_client.hpp"
+#include "client/rerun_planner.hpp"
 #include "linux/cluster/saved_observation.hpp"
 
 namespace tidelock {
@@ -60,29 +61,47 @@ class ServedObservation final : public archive::SavedObservation {
   }
 
   std::vector<Snapshot> snapshots(Round cut, const std::vector<NodeId>& nodes) override {
-    std::vector<Snapshot> snapshots;
+    return ask_those_up(cut, nodes).found;
+  }
+
+  // A machine that has just started refuses until it has looked through its disk.
+  Search search(Round cut, const std::vector<NodeId>& nodes) override {
+    for (const Time deadline = session_.loop().now() + kHeadPatience;; session_.run_for(kRetry)) {
+      Search result = ask_those_up(cut, nodes);
+      if (result.found.size() == nodes.size()) return {std::move(result.found), {}};
+      if (!result.away.empty() && session_.loop().now() < deadline) {
+        session_.view().hurry();
+        continue;
+      }
+      if (result.away.empty()) result.away = missed_machine(session_.run_status());
+      return result;
+    }
+  }
+
+ private:
+  Search ask_those_up(Round cut, const std::vector<NodeId>& nodes) {
+    Search result;
     std::vector<NodeId> missing = nodes;
     for (const Machine& machine : std::vector(plan().machines)) {
       if (!machine.up || missing.empty()) continue;
       bool answered = false;
       const auto take = [&](const std::optional<std::vector<Snapshot>>& given) {
         answered = true;
+        if (!given && machine.cores > 0) result.away = machine.name;
         for (const Snapshot& snapshot : given.value_or(std::vector<Snapshot>())) {
-          if (std::erase(missing, snapshot.node) > 0) snapshots.push_back(snapshot);
+          if (std::erase(missing, snapshot.node) > 0) result.found.push_back(snapshot);
         }
       };
       const SnapshotRequest request(session_.loop(), session_.view().network(), machine, plan().run, cut, missing,
                                     take);
       session_.run_until([&] { return answered; });
     }
-    return snapshots;
+    return result;
   }
 
- private:
   const Status& status() { return status_ ? *status_ : status_.emplace(session_.run_status()); }
 
   std::optional<Round> ask_end(LogId log) {
-    if (plan().state == RunState::done && !plan().logs[log].is_feed) return plan().options.rounds;
     std::optional<Round> end;
     bool answered = false;
     LogReader reader(session_.view().access(), log);
@@ -91,7 +110,12 @@ class ServedObservation final : public archive::SavedObservation {
       if (answer) end = answer->committed;
     });
     session_.run_until([&] { return answered; });
-    return end;
+    const LogLayout& layout = plan().logs[log];
+    if (plan().state != RunState::done || layout.is_feed) return end;
+    // A run that is done has its last round. But it may have been resumed since, on machines that are away.
+    const Round last = plan().options.rounds;
+    const bool is_whole = plan().most_rounds == last && !layout.tail.recovered && layout.least_sure_end() <= last;
+    return end || is_whole ? std::optional(std::max(end.value_or(0), last)) : std::nullopt;
   }
 
   ClientSession& session_;
