@@ -517,3 +517,5 @@ How each showed, what caused it, how it was fixed, and which test shows it.
 - [994: a sender's other polarisation stood in for the feed's, after both had been muted](bug-994-muted-streams-agree.md)
 - [995: A capture that was given again logged another host with the feed's station](bug-995-resumed-capture-takes-another-sender.md)
 - [996: A fork took along a pin on rounds that were still to come, and the run trimmed them](bug-996-fork-takes-a-pin-on-rounds-to-come.md)
+- [997: A fork takes a pin along if the run has trimmed the start of its span](bug-997-pin-whose-start-was-trimmed-is-dropped.md) **(open)**
+- [998: A capture that is given again may log its sender's other stream](bug-998-resumed-capture-takes-another-address.md) **(open)**

@@ -27,6 +27,6 @@ with Lab() as c:
     if done.returncode != 0: sys.exit(0)  # It has promised nothing.
     for m in rest: c.start(m)
     need(until(lambda: dish()["first"] > first + 8000, 180), ("the run did not go on", c.status()))
-    reads = {name: c("read", "--feed", "dish", *span[2:], "--run", name, timeout=20) for name in runs(c)}
-    for name, done in reads.items(): print(f"run {name}: pins {status(c, name)['pins']}; read exits {done.returncode} with {len(done.stdout) // F} rounds {said(done)}")
+    reads = {name: c("read", "--feed", "dish", *span[2:], "--run", name, timeout=20) for name in until(lambda: runs(c))}
+    for name, done in reads.items(): print(f"run {name}: pins {(status(c, name) or {}).get('pins')}; read exits {done.returncode} with {len(done.stdout) // F} rounds {said(done)}")
     sys.exit(int(all(len(done.stdout) != 500 * F for done in reads.values())))
