@@ -48,7 +48,7 @@ target_include_directories(tidelock_stages PUBLIC include stages)
 target_compile_options(tidelock_stages PRIVATE -O3)
 
 # The protocols are handed time, network and disk, so they run unchanged on Linux and in the simulator.
-file(GLOB protocol_sources CONFIGURE_DEPENDS src/core/*.cpp src/graph/*.cpp src/clock/*.cpp src/link/*.cpp
+file(GLOB_RECURSE protocol_sources CONFIGURE_DEPENDS src/core/*.cpp src/graph/*.cpp src/clock/*.cpp src/link/*.cpp
      src/log/*.cpp src/node/*.cpp src/checkpoint/*.cpp src/cluster/*.cpp src/coordinator/*.cpp src/agent/*.cpp
      src/client/*.cpp src/watch/*.cpp src/archive/*.cpp)
 add_library(tidelock_protocols STATIC ${protocol_sources})

@@ -6,7 +6,7 @@ A file was deleted under its agent, and nobody noticed until the scrub came to i
 
 **Fix.** Each second an agent looks at the sizes of up to 4,096 files of each open run (`log/file_watch.hpp`), and forgets the rounds of any that is missing or short.
 A write makes a deleted file again at its full size, so it also reads a few bytes of each file that has been written to.
-It goes on watching a run that has been closed, and has it opened again if a file goes (`agent/closed_runs.hpp`).
+It goes on watching a run that has been closed, and has it opened again if a file goes (`agent/folder/closed_runs.hpp`).
 
 **Tests.** `tests/bugs/126_*.py`, and `tests/sim/vanished_files_test.cpp`.
 

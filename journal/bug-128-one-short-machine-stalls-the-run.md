@@ -4,7 +4,7 @@
 
 **Cause.** A shortage only broke the generation, and the next one put the node in the same place.
 
-**Fix.** After twelve tries, a good ten seconds, the run's nodes keep off that machine, for 30 s, and then for twice as long each time (`coordinator/shortages`). If that leaves none, all are tried again.
+**Fix.** After twelve tries, a good ten seconds, the run's nodes keep off that machine, for 30 s, and then for twice as long each time (`coordinator/nodes/shortages`). If that leaves none, all are tried again.
 What a machine with no node lacks no longer breaks a generation.
 
 **Test.** `tests/bugs/128_one_short_machine_stalls_the_run.py`, and `Failover.NodesLeaveAMachineThatStaysShortOfMemory` in the simulator.

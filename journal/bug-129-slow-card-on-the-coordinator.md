@@ -4,7 +4,7 @@
 
 **Cause.** Every report reached the coordinator late, and nothing told it how old a report was.
 
-**Fix.** A report echoes the time of the last directive. A coordinator that gets most reports over a second late, for three seconds, hands its role on (`coordinator/failure_detector`).
+**Fix.** A report echoes the time of the last directive. A coordinator that gets most reports over a second late, for three seconds, hands its role on (`coordinator/health/failure_detector`).
 
 **Test.** `tests/sim/slow_card_test.cpp`.
 

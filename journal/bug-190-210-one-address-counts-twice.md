@@ -13,7 +13,7 @@ for each start, so it also tells a cluster from a copy of it, which has the same
 | replication, appends, reads, repairs, snapshots and records | `core/run_router.hpp` |
 | a writer's detour | the member, which then names the head |
 | trunks | `link/relay.cpp` |
-| pings | `agent/prober.cpp`, so a machine whose address leads elsewhere is set aside |
+| pings | `agent/session/prober.cpp`, so a machine whose address leads elsewhere is set aside |
 | requests | the coordinator |
 | archive workers | the agent that would start one |
 

@@ -4,7 +4,7 @@
 
 **Cause.** Only the last hang was remembered, so each wiped out the longer patience that the other had earned.
 
-**Fix.** Every hang since the checkpoint is remembered, and its patience holds for all rounds up to its own (`agent/supervisor`). The plan carries them too, since the node may be moved or its agent restarted (`cluster/hangs.hpp`).
+**Fix.** Every hang since the checkpoint is remembered, and its patience holds for all rounds up to its own (`agent/cell/supervisor`). The plan carries them too, since the node may be moved or its agent restarted (`cluster/hangs.hpp`).
 So patience never shrinks while the run is stuck.
 
 **Test.** `tests/bugs/192_two_slow_rounds_rewind_for_ever.py`, with its case `moved`.

@@ -5,7 +5,7 @@ With no room for outputs and checkpoints the graph could not read its input, so 
 **Cause.** A head took frames until a write failed.
 
 **Fix.** With `--retain`, the coordinator tells each feed's head how far it may go: as far as leaves room on every member for the outputs and checkpoints, and
-always a little beyond the graph (`coordinator/feed_limits.hpp`). Status and `feed` say when that holds a feed back.
+always a little beyond the graph (`coordinator/runs/feed_limits.hpp`). Status and `feed` say when that holds a feed back.
 
 **Test.** `tests/bugs/197_*.py`.
 

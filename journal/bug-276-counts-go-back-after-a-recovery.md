@@ -4,7 +4,7 @@
 
 **Cause.** While a run was live, a link's peak was only in etcd and on its writer's disk. How far a log had got was only in etcd and in the log itself.
 
-**Fix.** Three machines keep on their disks what status has shown: peaks, restarts, and each log's end and flagged rounds (`coordinator/count_keepers`, `agent/counter_file`).
+**Fix.** Three machines keep on their disks what status has shown: peaks, restarts, and each log's end and flagged rounds (`coordinator/facts/count_keepers`, `agent/folder/counter_file`).
 A status goes out once two of them have its counts. The plan does not change for this, and peaks are sent only when one has risen.
 A kept end is only ever shown, and only while the end of its own epoch is in doubt, so it decides nothing, and another history's is ignored.
 

@@ -4,7 +4,7 @@
 
 **Cause.** A run whose repair makes no progress for 10 s is closed, and only a change of machines made it due again.
 
-**Fix.** Every 30 s the unsound run that has waited longest is opened again, and the next at once if that one could be mended (`coordinator/working_set`).
+**Fix.** Every 30 s the unsound run that has waited longest is opened again, and the next at once if that one could be mended (`coordinator/runs/working_set`).
 
 **Test.** `SecondTries.AnEndedRunThatFullDisksKeptUnsoundIsMendedOnceThereIsRoom`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** It asked status how far trimming had got, and then for a pin from there. If each try took longer than a turn of trimming, all five were refused.
 
-**Fix.** It asks for a pin from round 0, and the coordinator begins an export's pin wherever trimming has got to (`coordinator/pins`).
+**Fix.** It asks for a pin from round 0, and the coordinator begins an export's pin wherever trimming has got to (`coordinator/checkpoints/pins`).
 
 **Test.** `tests/sim/leased_pin_test.cpp`.
 

@@ -4,7 +4,7 @@
 
 **Cause.** The next unsound run was tried when the last had been closed as sound. But a run that has been mended has just been read, and so stays open for five seconds.
 
-**Fix.** The next is tried as soon as the last is seen to be sound (`coordinator/working_set`).
+**Fix.** The next is tried as soon as the last is seen to be sound (`coordinator/runs/working_set`).
 
 **Test.** That one, unchanged. It was seen to fail before, and then passed on 30 draws.
 

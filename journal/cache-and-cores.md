@@ -38,7 +38,7 @@ the two. It gave 9,700 to 10,200 for the trees alone, and 10,000 to 10,900 with 
 
 As long as each ring has its own memory, that memory is cold once in each pass. It can be shared only if most links hold
 nothing, and greedy sources fill every link. So a small tree, a *branch*, runs on demand: its sources look at the ring
-where the tree's frames leave, and write only what will fit there (src/agent/crowding.hpp). A station's 13 nodes then
+where the tree's frames leave, and write only what will fit there (src/agent/cell/crowding.hpp). A station's 13 nodes then
 run one after another on one core, and their 12 links need six buffers, which the core's next station uses again
 (src/link/loans.hpp). 768 of the 915 links are inside branches.
 

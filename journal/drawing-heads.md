@@ -4,7 +4,7 @@
 nearly every feed entered at the wrong machine, at half the rate.
 
 **Moving the head alone** needs only a seal, but gains nothing: the frames then cross the network from the head to the input node. So the nodes move, and that
-costs a rewind. The head reports its writers' hosts, and `coordinator/senders` gives the input nodes new homes.
+costs a rewind. The head reports its writers' hosts, and `coordinator/feeds/senders` gives the input nodes new homes.
 
 **When.** One rewind for each sender would be 512. But in lockstep the graph cannot go on until every feed has its sender, so waiting for the last one is free.
 All move a second after that, or after five seconds in which no new sender came. Six simulated senders that come two seconds apart cost one rewind; with a fixed wait of half a second, that test fails.

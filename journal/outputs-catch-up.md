@@ -7,7 +7,7 @@ other has restarted. A feed must then wait. An output can be computed again, and
    plain `read` exit 0 at round 3,000 after a follower had been given 3,020.
 2. **Wait, as for a feed.** Correct, but one dead machine and one restarted agent stopped the whole graph until an
    operator came. The checker's `absent_output` showed that every time.
-3. **Reopen, and write down that the end is in doubt.** This is what is built: `src/coordinator/catch_up.hpp`.
+3. **Reopen, and write down that the end is in doubt.** This is what is built: `src/coordinator/logs/catch_up.hpp`.
 
 The plan lists the abandoned tail with a ceiling on what it can have saved. Until the replay has passed the ceiling, a
 head's answer is not an end, so a plain `read` waits and then exits 1. Followers are not held up.

@@ -4,7 +4,7 @@
 halved the rate: 8,900 rounds/s against 17,500. So a receiver belongs on the machine of its feed's head. But heads move, and nobody can follow 512 of them by hand.
 Agents did start two kinds of client already, for `--synthetic` and for the attendant, beside the *node*, and with no word in `status` when they failed.
 
-Now all three are sources, and `agent/sources` keeps them beside the *head*. The two old kinds are the commands `tidelock synthesize` and `tidelock attend`.
+Now all three are sources, and `agent/sources/sources` keeps them beside the *head*. The two old kinds are the commands `tidelock synthesize` and `tidelock attend`.
 
 ## Where the command is kept
 

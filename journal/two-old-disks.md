@@ -23,7 +23,7 @@ back and nothing is lost. Before, the seal had already happened by the time that
 ## When the count is old too
 
 A healthy graph runs on without etcd, so the note can be any age. But no node runs a round before its input is committed,
-so the graph is a witness (`coordinator/evidence`): a node's round, a checkpoint's piece and an output's record each show
+so the graph is a witness (`coordinator/logs/evidence`): a node's round, a checkpoint's piece and an output's record each show
 how far a node got, and each link's delay carries that back to the feeds. It comes from the reports that agents send anyway,
 and is worked out only for feeds that have lost both their processes. The seal of such a feed waits until every machine that
 is up has read its disk. One field was added to the report: what an agent has fetched for an input node and the node has

@@ -12,9 +12,9 @@ Three cases were reproduced, with real processes or in `tests/sim/redundancy_tes
 
 ## What we chose
 
-`coordinator/needs` lists what a run needs. Each need is met, lacking or unknown, and names the machines that it relies on. A need that is not met relies on
+`coordinator/runs/needs` lists what a run needs. Each need is met, lacking or unknown, and names the machines that it relies on. A need that is not met relies on
 every machine that has not been heard. Status is clean if all are met, a machine may go if none relies on it, and a run that is closed leaves the same two facts in the index.
-`coordinator/describe` only finds the words.
+`coordinator/status/describe` only finds the words.
 
 The index also says for how many machines the run was found sound. It is checked again if there are more, up to the ten that the widest code uses.
 

@@ -42,7 +42,7 @@ the cut a whole path's delay after the sources do, and at first only one cut was
 specified that is about 1,200 rounds, or 60 ms. On 64 real machines with delays of 128 at 2,000 rounds/s it was over 2 s,
 and a killed node cost 1.0 s where we had expected 0.3 s. At that commit, 11d9740, a machine cut off for 5 s cost 1.66 s.
 
-Now up to eight are under way, evenly spaced (`coordinator/cut_schedule`). What matters to the reader is how far the
+Now up to eight are under way, evenly spaced (`coordinator/checkpoints/cut_schedule`). What matters to the reader is how far the
 *last* node goes back, since the sources' longer replay overlaps with it. In the simulator, on 40 hops of delay 128 at
 2,000 rounds/s, with twelve kills (`tests/sim/cuts_test.cpp`):
 

@@ -26,21 +26,21 @@ BUGS = {
     "acknowledge what the successor lacks": (
         "log/head.cpp", "if (successor_) synced = std::min(synced, successor_->quorum_end(false));", ""),
     "let one laggard deny a round": (
-        "coordinator/seal.cpp", "set_aside) >= code_.veto()", "set_aside) >= 1"),
+        "coordinator/logs/seal.cpp", "set_aside) >= code_.veto()", "set_aside) >= 1"),
     "trust an old disk": (
-        "coordinator/seal.cpp", "std::max<std::ptrdiff_t>(old_disks, wiped)", "std::max<std::ptrdiff_t>(0 * old_disks, wiped)"),
+        "coordinator/logs/seal.cpp", "std::max<std::ptrdiff_t>(old_disks, wiped)", "std::max<std::ptrdiff_t>(0 * old_disks, wiped)"),
     "trust an empty disk": (
-        "coordinator/log_steering.cpp", "now.incarnation == then.incarnation", "true"),
+        "coordinator/logs/log_steering.cpp", "now.incarnation == then.incarnation", "true"),
     "skip the copy step": (
-        "coordinator/log_steering.cpp", "if (!last->empty() && !spread(log, *last, remedy)) return;", ""),
+        "coordinator/logs/log_steering.cpp", "if (!last->empty() && !spread(log, *last, remedy)) return;", ""),
     "report before fencing": (
         "log/held_log.cpp", "member && tail.state == TailState::open &&", "member &&"),
     "forget a holder too soon": (
-        "coordinator/survey.cpp", "copy != nullptr && copy->covers(kept)", "copy != nullptr"),
+        "coordinator/facts/survey.cpp", "copy != nullptr && copy->covers(kept)", "copy != nullptr"),
     "never restore the last shard": (
-        "coordinator/survey.cpp", "Code::kMirrors : code.n;", "Code::kMirrors : code.n - 1;"),
+        "coordinator/facts/survey.cpp", "Code::kMirrors : code.n;", "Code::kMirrors : code.n - 1;"),
     "mirror a feed that could be coded": (
-        "coordinator/ensembles.cpp", "ensemble{.code = code_for(log, has_roomy_enough(log)",
+        "coordinator/logs/ensembles.cpp", "ensemble{.code = code_for(log, has_roomy_enough(log)",
         "ensemble{.code = Code::choose(false, has_roomy_enough(log)"),
     "code a feed no wider than seven": (
         "core/code.hpp", "machines >= kLeastCoded ? kWidest :", "machines >= kLeastCoded ? 7 :"),
@@ -58,17 +58,17 @@ BUGS = {
     "end a read while its output is catching up": (
         "log/reader.cpp", "answer.committed >= sure", "true"),
     "forget that nodes run ahead of their input": (
-        "coordinator/catch_up.cpp", "from_input[graph.log(log).node]", "std::ranges::min(from_input)"),
+        "coordinator/logs/catch_up.cpp", "from_input[graph.log(log).node]", "std::ranges::min(from_input)"),
     "credit off by one": (
         "link/ring.hpp", "return read() + place_.slots;", "return read() + place_.slots + 1;"),
     "credit on arrival, not on reading": (
         "link/trunk.cpp", "read = end.ring.read();", "read = end.ring.written();"),
     "trim too early": (
-        "coordinator/run_steering.cpp", "std::min(unwanted, cuts_.needed_from(", "std::max(unwanted, cuts_.needed_from("),
+        "coordinator/runs/run_steering.cpp", "std::min(unwanted, cuts_.needed_from(", "std::max(unwanted, cuts_.needed_from("),
     "rewind to a cut whose output is unsaved": (
-        "coordinator/cut_keeper.cpp", "saved(log) >= round", "saved(log) + round >= round"),
+        "coordinator/checkpoints/cut_keeper.cpp", "saved(log) >= round", "saved(log) + round >= round"),
     "call a cut safe with one copy": (
-        "coordinator/cut_keeper.cpp", "&Copy::durable) >= enough_", "&Copy::durable) >= 1"),
+        "coordinator/checkpoints/cut_keeper.cpp", "&Copy::durable) >= enough_", "&Copy::durable) >= 1"),
     "restore a link's frames one slot late": (
         "node/node.cpp", "std::memcpy(ports_[port].slot(frame), snapshot", "std::memcpy(ports_[port].slot(frame + 1), snapshot"),
     "take frames from an old generation": (
@@ -88,15 +88,15 @@ CROWDED_BUGS = {
     "give a buffer back to the wrong core": (
         "link/loans.cpp", "ledger(index / kBuffersPerCore)", "ledger(0)"),
     "size the buffers for the last link, not the largest": (
-        "agent/wiring.cpp", "std::max(loans.buffer_bytes, bytes)", "bytes"),
+        "agent/cell/wiring.cpp", "std::max(loans.buffer_bytes, bytes)", "bytes"),
     "borrow for a link that holds frames at a cut": (
-        "agent/wiring.cpp", "frames_held == 0 && ", ""),
+        "agent/cell/wiring.cpp", "frames_held == 0 && ", ""),
     "forget a branch's sources when its outlet has room": (
         "link/ring.hpp", "place_.writer - place_.branch_bells;", "place_.writer;"),
     "hold a branch's sources too far back": (
-        "agent/crowding.cpp", "branch.lags[node] = lag;", "branch.lags[node] = 2 * lag;"),
+        "agent/cell/crowding.cpp", "branch.lags[node] = lag;", "branch.lags[node] = 2 * lag;"),
     "let a node with two ports into a branch": (
-        "agent/crowding.cpp", "spec.outputs.size() != 1", "spec.outputs.size() < 1"),
+        "agent/cell/crowding.cpp", "spec.outputs.size() != 1", "spec.outputs.size() < 1"),
     "lose the nodes that an idle core takes over": (
         "link/scheduler.cpp", "*node)) make_ready(*node, to);", "*node) && *node == spare.node) make_ready(*node, to);"),
     "leave a core busy with nobody on it": (
@@ -116,41 +116,41 @@ OPERATORS_BUGS = {
     "a drain forgets the runs that are closed": (
         "coordinator/cluster_state.cpp", "if (!map.runs.contains(run)) all.push_back(", "if (false) all.push_back("),
     "a drain forgets an ended run's checkpoints": (
-        "coordinator/needs.cpp", "lister.list_checkpoints(*steering);", ""),
+        "coordinator/runs/needs.cpp", "lister.list_checkpoints(*steering);", ""),
     "take a disk that has not been heard to be empty": (
-        "coordinator/needs.cpp", "if (!seen.enough) seen.holders.add(unseen_);", ""),
+        "coordinator/runs/needs.cpp", "if (!seen.enough) seen.holders.add(unseen_);", ""),
     "believe what was found before a machine came or went": (
-        "coordinator/needs.cpp", "cluster) : is_out_of_date)", "cluster) : false)"),
+        "coordinator/runs/needs.cpp", "cluster) : is_out_of_date)", "cluster) : false)"),
     "leave a closed run on the few machines that there were": (
-        "coordinator/working_set.cpp", "entry.workers < machines_to_spread_over(cluster)", "false"),
+        "coordinator/runs/working_set.cpp", "entry.workers < machines_to_spread_over(cluster)", "false"),
     "obey an etcd that is older than the disk": (
-        "agent/plan_files.cpp", "return cluster.history.has_lost(file.version);", "return false;"),
+        "agent/folder/plan_files.cpp", "return cluster.history.has_lost(file.version);", "return false;"),
     "a follower ends at a stop's last frames": (
         "client/read_client.cpp", "(answer->last || !must_be_last)", "true"),
     "a reader ends at the rounds last asked for": (
         "client/read_client.cpp", "(end || is_whole)", "true"),
     "never mend a run that is closed": (
-        "coordinator/working_set.cpp", "machine.second > entry.checked_at &&", "false &&"),
+        "coordinator/runs/working_set.cpp", "machine.second > entry.checked_at &&", "false &&"),
     "confirm an order before the disks have it": (
         "coordinator/request_handler.cpp", "return done_if(saves.enough());", "return done_if(true);"),
     "a machine that was away keeps a deleted run": (
-        "coordinator/recovery.cpp", "!map.runs.contains(held)) working_set_.need(held);", "false) {}"),
+        "coordinator/recovery/recovery.cpp", "!map.runs.contains(held)) working_set_.need(held);", "false) {}"),
     "a recovery ignores tombstones": (
-        "coordinator/recovery.cpp", "    plan = plan.tombstone(version.submitted_at);\n", "    return;\n"),
+        "coordinator/recovery/recovery.cpp", "    plan = plan.tombstone(version.submitted_at);\n", "    return;\n"),
     "a recovery keeps etcd's state": (
-        "coordinator/reconcile.cpp", "if (other.orders > plan.orders) {", "if (false) {"),
+        "cluster/reconcile.cpp", "if (other.orders > plan.orders) {", "if (false) {"),
     "a recovery keeps etcd's epochs": (
-        "coordinator/recovery.cpp", "= relation_of(version, present);",
+        "coordinator/recovery/recovery.cpp", "= relation_of(version, present);",
         "= relation_of(version, present) == Relation::forked ? Relation::forked : Relation::behind;"),
     "a recovery forgets a trim": (
-        "coordinator/reconcile.cpp", "    fence(older, at);\n",
+        "cluster/reconcile.cpp", "    fence(older, at);\n",
         "    fence(older, at);\n"
         "    for (LogLayout& log : merged.logs) log.trimmed = 0, log.pinned = {};\n"),
     "recover a current etcd": (
-        "coordinator/recovery.cpp", "map.phase == Phase::normal && working_set_.damaged().empty() && unlisted_.empty()",
+        "coordinator/recovery/recovery.cpp", "map.phase == Phase::normal && working_set_.damaged().empty() && unlisted_.empty()",
         "false"),
     "take up old roles from a snapshot": (
-        "agent/map_follower.cpp", "return has_old_roles ||", "return"),
+        "agent/session/map_follower.cpp", "return has_old_roles ||", "return"),
     "one run's failure halts them all": (
         "coordinator/coordinator.cpp", "std::ranges::any_of(lost, runs_nodes);",
         "(std::ranges::any_of(lost, runs_nodes) || std::ranges::any_of(map().runs, [&](const auto& other) {"
@@ -163,7 +163,7 @@ OPERATORS_BUGS = {
 # These need a recovery that hears only disks that are behind.
 SHIFTS_BUGS = {
     "reopen a feed whose end absent machines may hide": (
-        "coordinator/proof.cpp", "cluster.may_hide_epochs_since(plan.served.sequence)", "false"),
+        "coordinator/logs/proof.cpp", "cluster.may_hide_epochs_since(plan.served.sequence)", "false"),
 }
 
 ANALYSTS_BUGS = {
@@ -175,7 +175,7 @@ SOURCES_BUGS = {
     "take frames from a source that was given up": (
         "log/append_session.cpp", "sender_.token != 0 && sender_.token != token", "false"),
     "take what a command prints from round 0 for the log's next rounds": (
-        "agent/sources.cpp", "? state.first : 0;", "? state.first : state.first;"),
+        "agent/sources/sources.cpp", "? state.first : 0;", "? state.first : state.first;"),
 }
 
 # By the simulator's option for the trials that can show them.

@@ -8,9 +8,12 @@ import sys
 from pathlib import Path
 
 LAYERS = "core graph clock link log checkpoint node cluster coordinator agent client watch archive linux cli".split()
-# The same rule holds among the folders inside these two.
-SUBLAYERS = {"linux": "os keys disk network etcd graph host cluster archive".split(),
+# The same rule holds among the folders inside these.
+SUBLAYERS = {"coordinator": "health facts feeds logs checkpoints nodes runs recovery status".split(),
+             "agent": "session folder snapshots sources cell".split(),
+             "linux": "os keys disk network etcd graph host cluster archive".split(),
              "cli": "common graph cluster archive observe".split()}
+JOINED_UP_LAST = {"coordinator", "agent"}  # The files beside their folders put those together.
 MAY_USE_THE_SYSTEM = {"linux", "cli"}
 # The folders of radio/ keep to an order too. Its stages are like any others, and the rest stand on the runtime.
 RADIO_LAYERS = "stages correlator vdif packets cli ms".split()
@@ -28,9 +31,10 @@ def is_system(header, libraries):
 
 
 def place(parts):
-    """Where a file of src/ stands in the order. One that is beside a layer's folders comes before them."""
+    """Where a file of src/ stands in the order. One that is beside a layer's folders comes before or after them all."""
     inner = SUBLAYERS.get(parts[0], [])
-    return LAYERS.index(parts[0]), inner.index(parts[1]) if parts[1] in inner else -1
+    beside = len(inner) if parts[0] in JOINED_UP_LAST else -1
+    return LAYERS.index(parts[0]), inner.index(parts[1]) if parts[1] in inner else beside
 
 
 def objection_in_radio(path, header, quoted):

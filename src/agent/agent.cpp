@@ -1,7 +1,7 @@
 #include "agent/agent.hpp"
 
 #include <fmt/format.h>
-#include "agent/folder_label.hpp"
+#include "agent/folder/folder_label.hpp"
 #include "cluster/pulse.hpp"
 #include "core/wire.hpp"
 

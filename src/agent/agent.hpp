@@ -1,11 +1,11 @@
 // One machine of a cluster. It has no will of its own: it makes the machine match the map, and reports how it stands.
 #pragma once
 
-#include "agent/closed_runs.hpp"
-#include "agent/coordinator_session.hpp"
-#include "agent/plan_files.hpp"
-#include "agent/prober.hpp"
+#include "agent/folder/closed_runs.hpp"
+#include "agent/folder/plan_files.hpp"
 #include "agent/run_share.hpp"
+#include "agent/session/coordinator_session.hpp"
+#include "agent/session/prober.hpp"
 #include "coordinator/coordinator.hpp"
 #include "core/run_router.hpp"
 

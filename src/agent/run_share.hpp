@@ -1,10 +1,10 @@
 // What one machine holds and runs of one open run.
 #pragma once
 
-#include "agent/counter_file.hpp"
-#include "agent/runner.hpp"
-#include "agent/snapshot_replicator.hpp"
-#include "agent/sources.hpp"
+#include "agent/cell/runner.hpp"
+#include "agent/folder/counter_file.hpp"
+#include "agent/snapshots/snapshot_replicator.hpp"
+#include "agent/sources/sources.hpp"
 #include "checkpoint/exchange.hpp"
 #include "log/service.hpp"
 

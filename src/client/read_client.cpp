@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include "coordinator/progress.hpp"
+#include "coordinator/facts/progress.hpp"
 #include "core/codec.hpp"
 
 namespace tidelock {

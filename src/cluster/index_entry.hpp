@@ -21,7 +21,7 @@ struct IndexEntry {
   // As they were when it was last closed.
   RecordHash digest;
   std::uint64_t bytes = 0;
-  MachineSet holders;         // The machines that it relies on; see coordinator/needs.hpp.
+  MachineSet holders;         // The machines that it relies on; see coordinator/runs/needs.hpp.
   bool sound = false;         // It had its full redundancy,
   std::uint32_t workers = 0;  // for a cluster of so many machines.
   Sequence checked_at = 0;

@@ -95,7 +95,7 @@ struct ShownEnd {
   }
 };
 
-// For a machine to keep on its disk, with all that it has been given before; see coordinator/count_keepers.hpp.
+// For a machine to keep on its disk, with all that it has been given before; see coordinator/facts/count_keepers.hpp.
 struct ShownCounts {
   std::uint64_t serial = 0;
   Peaks peaks;
@@ -270,7 +270,7 @@ struct RunDirective {
   std::vector<std::int64_t> feed_lags_ns;     // By part, if there are any; see FeedLag.
   std::vector<CopyName> read_backs;           // Another machine's release waits for these.
   std::vector<CopyName> pressing_repairs;     // Some of their rounds have only one copy within reach.
-  std::map<LogId, Round> feed_limits;         // For their heads; see coordinator/feed_limits.hpp.
+  std::map<LogId, Round> feed_limits;         // For their heads; see coordinator/runs/feed_limits.hpp.
   std::optional<ShownCounts> keep;
   std::vector<LogId> restarts;  // Its outdated sources of these feeds can be spared now.
   TL_FIELDS(schedule_age_ns, cuts, orders, releases, record_orders, ceiling, shelves, feed_lags_ns, read_backs,

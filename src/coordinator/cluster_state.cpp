@@ -1,8 +1,8 @@
 #include "coordinator/cluster_state.hpp"
 
 #include <fmt/format.h>
-#include "coordinator/describe.hpp"
-#include "coordinator/reruns.hpp"
+#include "coordinator/runs/reruns.hpp"
+#include "coordinator/status/describe.hpp"
 
 namespace tidelock {
 namespace {

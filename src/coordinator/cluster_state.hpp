@@ -1,10 +1,10 @@
 // All that the coordinator knows beyond the map. Any of it can be learnt again from etcd and the next reports.
 #pragma once
 
-#include "coordinator/event_history.hpp"
-#include "coordinator/maintenance.hpp"
-#include "coordinator/needs.hpp"
-#include "coordinator/recovery.hpp"
+#include "coordinator/recovery/recovery.hpp"
+#include "coordinator/runs/maintenance.hpp"
+#include "coordinator/runs/needs.hpp"
+#include "coordinator/status/event_history.hpp"
 
 namespace tidelock {
 

@@ -3,8 +3,8 @@
 #include <spdlog/spdlog.h>
 #include "cluster/grace.hpp"
 #include "cluster/pulse.hpp"
-#include "coordinator/describe.hpp"
-#include "coordinator/pins.hpp"
+#include "coordinator/checkpoints/pins.hpp"
+#include "coordinator/status/describe.hpp"
 #include "core/wire.hpp"
 
 namespace tidelock {

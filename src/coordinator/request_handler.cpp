@@ -2,12 +2,12 @@
 
 #include <fmt/format.h>
 
-#include "coordinator/catch_up.hpp"
-#include "coordinator/describe.hpp"
-#include "coordinator/pins.hpp"
-#include "coordinator/proof.hpp"
-#include "coordinator/reruns.hpp"
-#include "coordinator/run_requests.hpp"
+#include "coordinator/checkpoints/pins.hpp"
+#include "coordinator/logs/catch_up.hpp"
+#include "coordinator/logs/proof.hpp"
+#include "coordinator/runs/reruns.hpp"
+#include "coordinator/runs/run_requests.hpp"
+#include "coordinator/status/describe.hpp"
 
 namespace tidelock {
 namespace {

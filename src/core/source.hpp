@@ -9,7 +9,7 @@
 
 namespace tidelock {
 
-// What the cluster starts beside a feed's head, to supply it. See agent/sources.hpp.
+// What the cluster starts beside a feed's head, to supply it. See agent/sources/sources.hpp.
 struct Source {
   std::string command;
   bool standby = false;  // A second one is kept running where the head would go next.

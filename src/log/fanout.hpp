@@ -31,7 +31,7 @@ class Fanout {
   // might not hear of it.
   Round quorum_end(bool is_tail) const;
   // How far a coded epoch's rounds are on all n members, or w have witnessed that they need not be. Nothing later may
-  // be acknowledged; see coordinator/seal.hpp.
+  // be acknowledged; see coordinator/logs/seal.hpp.
   Round witnessed_end() const;
   // Rounds up to there are on w members. It has that witnessed, unless the others soon have them too.
   void seek_witnesses(Round end);

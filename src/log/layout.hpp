@@ -120,7 +120,7 @@ struct Tail {
   Segment as_segment() const;
 };
 
-// An output's former tail, which was ended without knowing how far it had got; see coordinator/catch_up.hpp.
+// An output's former tail, which was ended without knowing how far it had got; see coordinator/logs/catch_up.hpp.
 struct Abandoned {
   Epoch epoch = 0;
   Ensemble ensemble;
@@ -207,7 +207,7 @@ struct Directory {
   std::vector<Machine> machines;
   std::vector<LogLayout> logs;
   Sequence fenced_at = 0;  // By a recovery. Nobody obeys it until it has been through the last.
-  bool unproven = false;   // Since a recovery. It can be read, but takes no input; see coordinator/proof.hpp.
+  bool unproven = false;   // Since a recovery. It can be read, but takes no input; see coordinator/logs/proof.hpp.
   bool operator==(const Directory&) const = default;
 
   bool ended() const { return state >= RunState::done; }

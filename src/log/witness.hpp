@@ -1,5 +1,5 @@
 // What a machine has witnessed of one run's coded feeds: for each, the round below which its head may have
-// acknowledged without waiting for every member. coordinator/seal.hpp says what that is for.
+// acknowledged without waiting for every member. coordinator/logs/seal.hpp says what that is for.
 //
 // A mark only ever makes a seal more careful. So it only rises, and one that is left from an earlier epoch is harmless.
 // A file that cannot be read may have had any, until the log has an epoch in which this process has a role.

@@ -37,7 +37,7 @@ struct RingEnd {
   TL_FIELDS(ring, is_link, delay, held)
 };
 
-// For a node in a branch (agent/crowding.hpp): the ring by which frames leave the branch.
+// For a node in a branch (agent/cell/crowding.hpp): the ring by which frames leave the branch.
 struct Outlet {
   RingPlace ring;
   bool holds_back = false;  // The node is a source, and may write only what will find room there,

@@ -1,4 +1,4 @@
-#include "agent/carry_over.hpp"
+#include "agent/folder/carry_over.hpp"
 
 #include <gtest/gtest.h>
 

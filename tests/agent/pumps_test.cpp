@@ -1,4 +1,4 @@
-#include "agent/pumps.hpp"
+#include "agent/cell/pumps.hpp"
 
 #include <gtest/gtest.h>
 

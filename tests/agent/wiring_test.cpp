@@ -1,4 +1,4 @@
-#include "agent/wiring.hpp"
+#include "agent/cell/wiring.hpp"
 
 #include <fmt/format.h>
 #include <gmock/gmock.h>

@@ -7,7 +7,7 @@ with old disks (`empty`: one old and one empty, with etcd intact), and the third
 and the power failed within a second of the acknowledgement. The two old disks are believed: the feed reopens short, `read` exits 0 with half of it, and other bytes are
 acknowledged for acknowledged rounds. With `all-boot` the third machine starts with the others, and nothing is lost.
 
-The seal allows for w - k - absent() old disks (coordinator/seal.cpp), so a machine that is only away uses up one of the two losses."""
+The seal allows for w - k - absent() old disks (coordinator/logs/seal.cpp), so a machine that is only away uses up one of the two losses."""
 # Cases: etcd-kept, empty, all-boot
 import sys
 sys.dont_write_bytecode = True

@@ -4,7 +4,7 @@
 A run of 5,000 rounds has two feeds of 20 MB each, and a `--retain` that is far longer than the run. They are fed one after the other. The first stops
 at 8 MiB, for ever, with "the disks are nearly full", although they are all but empty and the whole run needs 60 MB. With `no-retain` it is taken at once.
 
-coordinator/feed_limits.cpp reserves room for the whole retention of every output, however few rounds are to come and however small the disk is."""
+coordinator/runs/feed_limits.cpp reserves room for the whole retention of every output, however few rounds are to come and however small the disk is."""
 # Cases: no-retain
 import sys
 sys.dont_write_bytecode = True

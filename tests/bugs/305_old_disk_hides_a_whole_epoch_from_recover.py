@@ -6,7 +6,7 @@ The faults of 123, but the run was stopped when the snapshot was taken. Three ma
 one of those stays off, the other is back from the snapshot, and etcd is lost. `recover` calls the end proven, `read` exits 0 with half of the feed, and other
 bytes are acknowledged for the rest. With `etcd-kept` the same disks make the feed wait.
 
-"It takes two to hide an epoch" (coordinator/run_reports.cpp, proof.cpp) counts only absent disks, and one of the two may be old."""
+"It takes two to hide an epoch" (coordinator/facts/run_reports.cpp, proof.cpp) counts only absent disks, and one of the two may be old."""
 # Cases: etcd-kept
 import sys
 sys.dont_write_bytecode = True

@@ -2,7 +2,7 @@
 """A drain may cost time and no more; a log gets a new segment for a failure, and not all the time.
 
 A feed's head and its standby are drained, and the other machines' receivers take a while to get warm (here they get no packets for 20 s). The head rightly waits.
-But meanwhile its log opens epoch after epoch, each with a segment in the plan for good, and a file on each member: coordinator/ensembles.cpp wants a successor
+But meanwhile its log opens epoch after epoch, each with a segment in the plan for good, and a file on each member: coordinator/logs/ensembles.cpp wants a successor
 while any member is leaving, and the successor has the same head. With `no-drain` there is none."""
 # Cases: no-drain
 import sys

@@ -7,7 +7,7 @@ disks. The scrub goes through the run's logs, checkpoints and records many times
 stays clean. Then the third machine is lost with etcd. `recover` exits 0, and the acknowledged input cannot be read, though two
 disks have it whole. With the argument `restart`, the two agents are restarted after the damage, which mends it.
 
-Cause: agent/plan_files.cpp (has_read) and cluster/run_graphs.cpp (load) read these files once, when the run is opened, and
+Cause: agent/folder/plan_files.cpp (has_read) and cluster/run_graphs.cpp (load) read these files once, when the run is opened, and
 report them as saved from then on. The latest run is never closed, nor is a run that is under way."""
 # Cases: graph
 from recovery_lab import *

@@ -5,7 +5,7 @@ As in 197, a recording that is larger than the disks is fed to a run with `--ret
 make whole copies of the coded input that is waiting, which takes all the room that was kept for outputs and checkpoints. Nothing is saved or trimmed any more, and
 the copies are never finished. With `one` a single machine fails, and the run finishes. It needs `unshare`, and mounts small file systems of its own.
 
-coordinator/feed_limits.cpp counts only the tail's shards, and repair (coordinator/segment_steering.cpp) obeys no limit."""
+coordinator/runs/feed_limits.cpp counts only the tail's shards, and repair (coordinator/logs/segment_steering.cpp) obeys no limit."""
 # Cases: one
 import sys
 sys.dont_write_bytecode = True

@@ -5,7 +5,7 @@ As in 197, but the run begins without `--retain`, so its feed has no limit and f
 alert says. `submit` hangs, nothing is trimmed, and the run never moves again. With `from-the-start` the run has `--retain` all along, and finishes.
 It needs `unshare`, and mounts small file systems of its own.
 
-coordinator/feed_limits.cpp keeps room for outputs and checkpoints only in a run that already has `--retain`."""
+coordinator/runs/feed_limits.cpp keeps room for outputs and checkpoints only in a run that already has `--retain`."""
 # Cases: from-the-start
 import sys
 sys.dont_write_bytecode = True

@@ -5,7 +5,7 @@
 another feed. The power fails. One disk comes back old and one empty (`two-old`: both old), and a third machine is slow to boot. The feed reopens short, `read` exits 0
 with half, and other bytes are acknowledged for acknowledged rounds. With `all-boot` the slow machine starts with the others, and nothing is lost.
 
-Hearing::is_vetoed (coordinator/seal.cpp) lets the absent member use up one of the two losses unless the veto is 1."""
+Hearing::is_vetoed (coordinator/logs/seal.cpp) lets the absent member use up one of the two losses unless the veto is 1."""
 # Cases: two-old, all-boot
 import sys
 sys.dont_write_bytecode = True

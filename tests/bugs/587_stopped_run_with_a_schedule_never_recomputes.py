@@ -5,7 +5,7 @@ bound for a run that is stopped meanwhile.
 103, in a run with a schedule and no feed. The output's three disks are replaced, and the run is stopped at once. The output stays closed and is never computed again,
 and `read` gives nothing. With `no-stop` it comes back.
 
-RunSteering::remedy_for (coordinator/run_steering.cpp) lets a run that has ended catch up only if the output is fed."""
+RunSteering::remedy_for (coordinator/runs/run_steering.cpp) lets a run that has ended catch up only if the output is fed."""
 # Cases: no-stop
 import sys
 sys.dont_write_bytecode = True

@@ -4,7 +4,7 @@
 302, with three runs at once that each have `--retain`. While nobody coordinates, each feed may use half of the same free room, so together they fill the disks, and
 no run moves again when etcd is back. With `no-fault` all go on. It needs `unshare`, and mounts small file systems of its own.
 
-coordinator/feed_limits.cpp works out each run's limit as if it were alone."""
+coordinator/runs/feed_limits.cpp works out each run's limit as if it were alone."""
 # Cases: no-fault
 import sys
 sys.dont_write_bytecode = True

@@ -3,7 +3,7 @@
 
 170, when the machine that was tried out alone is there while etcd is empty. `recover` takes its run in, and starts the stranger's graph. With `etcd-kept` it is refused.
 
-PlanFiles::is_stranger_to (agent/plan_files.cpp) refuses it only once the cluster is established, and by then the recovery knows its disk."""
+PlanFiles::is_stranger_to (agent/folder/plan_files.cpp) refuses it only once the cluster is established, and by then the recovery knows its disk."""
 # Cases: etcd-kept
 from limits_lab import *
 

@@ -5,7 +5,7 @@ Four machines, no `--retain`. One of the feed's three has 120 MiB free, and all 
 stops for good at a quarter, although three disks are nearly empty: "feed dish waits for the graph to read it". With `roomy`, all disks have 2 GiB.
 It needs `unshare`, and mounts small file systems of its own.
 
-Since the fix of 585, coordinator/feed_limits.cpp holds every run's feed short of its fullest member's disk. But a member is replaced only once its disk has been
+Since the fix of 585, coordinator/runs/feed_limits.cpp holds every run's feed short of its fullest member's disk. But a member is replaced only once its disk has been
 full (FailureDetector::short_of_disk), which the limit prevents."""
 # Cases: roomy
 import sys

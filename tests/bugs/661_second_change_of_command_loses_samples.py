@@ -2,7 +2,7 @@
 """The brief: never lose data that can't be replaced. Nothing fails: a receiver's command is changed, and changed again (or back) a second later.
 The time in which the standby starts is logged as flags, though the head's receiver is running and has those samples. With `once` nothing is lost.
 
-agent/sources.cpp, drop_outdated: the job in between, which never had a process at the head, calls admit_source(feed, 0) as it is dropped. That fences the
+agent/sources/sources.cpp, drop_outdated: the job in between, which never had a process at the head, calls admit_source(feed, 0) as it is dropped. That fences the
 receiver which the fix of 367 keeps running, just as the standby is started again."""
 # Cases: back
 import sys

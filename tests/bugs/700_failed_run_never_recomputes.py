@@ -4,7 +4,7 @@
 A stage crashes in round 3000, so the run fails, with nearly 3000 rounds saved. One of those, round 100, is then damaged in every copy. Its input is there, and the stage computes it
 without fault. Yet it is never computed again: status calls it lost, and `read` stops there. With `stopped` the run is stopped before the crash, and the round comes back.
 
-Recomputation::steer (coordinator/recomputation.cpp) sets can_rewind to false for any run that has failed, wherever and why ever it failed."""
+Recomputation::steer (coordinator/nodes/recomputation.cpp) sets can_rewind to false for any run that has failed, wherever and why ever it failed."""
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

@@ -5,7 +5,7 @@ can lower them" (docs/promises.md).
 As 312, but for the links' peaks. `run` is interrupted, started again and fed. It is killed, and one machine's folder is lost. The stopped folder's status has an old peak
 for the links that its nodes write. With `whole`, no folder is lost, and it holds.
 
-The plan takes peaks only when a writer moves or the run ends (coordinator/run_steering.cpp), so the others are only in that machine's counters, and in etcd."""
+The plan takes peaks only when a writer moves or the run ends (coordinator/runs/run_steering.cpp), so the others are only in that machine's counters, and in etcd."""
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

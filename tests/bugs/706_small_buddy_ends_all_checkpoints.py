@@ -5,7 +5,7 @@ A node has a state of 128 MiB. The machine after its own runs no node, and has t
 asked of the small machine for ever, so no checkpoint is ever held. --retain trims nothing, until the disks are full, a failure replays the whole run, and status is clean.
 With `enough` the limit is larger, and the run is trimmed.
 
-buddies_of (coordinator/cut_keeper.cpp) always names the next machine, and BundleReceiver's "a bundle too large for this machine" is no shortage: the request is just made again."""
+buddies_of (coordinator/checkpoints/cut_keeper.cpp) always names the next machine, and BundleReceiver's "a bundle too large for this machine" is no shortage: the request is just made again."""
 # Cores: 4
 import sys
 sys.dont_write_bytecode = True

@@ -5,7 +5,7 @@
 The feed goes on, while the graph waits for another feed. The power fails. One disk comes back old and one empty (`two-old`: both old), and the third that had the rounds is slow to boot.
 The feed reopens short, `read` exits 0 with half, and other bytes are acknowledged for acknowledged rounds. With `all-boot` the slow machine starts with the others, and nothing is lost.
 
-Hearing::is_vetoed (coordinator/seal.cpp) keeps the whole allowance only where the veto is 1, and here it is 2."""
+Hearing::is_vetoed (coordinator/logs/seal.cpp) keeps the whole allowance only where the veto is 1, and here it is 2."""
 # Cases: two-old
 import sys
 sys.dont_write_bytecode = True

@@ -4,7 +4,7 @@
 Five machines, and barrier pacing. The feed has sent all that it has, and all output is saved. Two of the output's disks are replaced. All that was saved is there again within a second,
 but the output is "catching up" until more input comes, so status is never clean and `read` exits 1. With `elastic` it ends at once.
 
-ceilings_from_input (coordinator/catch_up.cpp) puts the ceiling where the graph would rest if nodes could run ahead by their delays. Under a barrier they cannot."""
+ceilings_from_input (coordinator/logs/catch_up.cpp) puts the ceiling where the graph would rest if nodes could run ahead by their delays. Under a barrier they cannot."""
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

@@ -6,7 +6,7 @@ The standby, which alone has those samples, is killed at once, and they are logg
 receiver is killed 0.4 s later, before the new standby listens. With `once` nothing is lost.
 With `frozen` there is one change, made just after the head's receiver has been stopped by a signal. The standby, which alone has the samples since, is killed.
 
-Cause (src/agent/sources.cpp): may_linger counts 5 s from the first change, whatever the standby is doing by then, and a standby never lingers, whatever it holds."""
+Cause (src/agent/sources/sources.cpp): may_linger counts 5 s from the first change, whatever the standby is doing by then, and a standby never lingers, whatever it holds."""
 # Cases: early, frozen, just-frozen
 import sys
 sys.dont_write_bytecode = True

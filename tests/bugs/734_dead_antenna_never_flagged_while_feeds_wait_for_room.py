@@ -5,7 +5,7 @@ Three recordings are given to `feed`, with --retain, on disks that are smaller t
 The graph stalls there, the other two feeds wait for it, and the attendant, which then hears nobody, never flags the third. With DISK=3000m all fits, and the run ends.
 It needs `unshare`, and mounts small file systems of its own.
 
-Cause: ClusterFeeds::report (radio/cli/cluster_feeds.cpp) counts a feed as held back only at a source's cap, and not at the limit of coordinator/feed_limits.cpp."""
+Cause: ClusterFeeds::report (radio/cli/cluster_feeds.cpp) counts a feed as held back only at a source's cap, and not at the limit of coordinator/runs/feed_limits.cpp."""
 # Cores: 4
 import sys
 sys.dont_write_bytecode = True

@@ -5,7 +5,7 @@ A feed has a standby, and both receivers follow station 1. Station 9 begins to r
 standby's machine is lost. The new standby hears only station 9, and takes that. The head is starved and the standby "has the next rounds", so the head goes there, and
 station 9's samples are logged as the feed's, although the head's receiver is running and knows better. With KILL=0 nothing wrong is logged.
 
-Cause: the stream's signature is in each receiver alone (radio/packets/sequencer.hpp), and Receivers::rescuer (coordinator/standbys.cpp) never compares two."""
+Cause: the stream's signature is in each receiver alone (radio/packets/sequencer.hpp), and Receivers::rescuer (coordinator/feeds/standbys.cpp) never compares two."""
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *

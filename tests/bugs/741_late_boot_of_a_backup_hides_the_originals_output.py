@@ -6,8 +6,8 @@
 started, becomes healthy, and is stopped. The original disks are put back. Status is clean, and `read` exits 0 with a part of what all three disks hold.
 So it does with `blank`, in which the backup lacks that machine's disk, and it starts with an empty one. With `together` the three boot at once, and it gives all.
 
-LogSteering::seal (coordinator/log_steering.cpp) notes an output's end only if the seal was proven and heard every member. Here the tail is abandoned, the late disk
-then gives its ceiling (ceiling_from_members, coordinator/catch_up.cpp), and it is forgotten with no entry in epoch_ends."""
+LogSteering::seal (coordinator/logs/log_steering.cpp) notes an output's end only if the seal was proven and heard every member. Here the tail is abandoned, the late disk
+then gives its ceiling (ceiling_from_members, coordinator/logs/catch_up.cpp), and it is forgotten with no entry in epoch_ends."""
 # Cases: blank, together
 # Cores: 6
 import sys

@@ -5,7 +5,7 @@
 are replaced. The output is computed again far past anything that it can have saved, but for the rest of the run every plain `read` and `export` exits 1, and status
 is never clean. With `once` it is not submitted again, and all is well.
 
-ceiling_from_schedule (coordinator/catch_up.cpp) gives no ceiling for a tail that was opened before the latest submission, though that left the schedule as it was."""
+ceiling_from_schedule (coordinator/logs/catch_up.cpp) gives no ceiling for a tail that was opened before the latest submission, though that left the schedule as it was."""
 # Cases: once, other-rate
 import sys
 sys.dont_write_bytecode = True

@@ -5,7 +5,7 @@ that a round is saved on".
 Two machines and one such agent. `drain m1` should be refused, with "add one first", as it is without that agent (`plain`). Instead it is accepted and waits for ever,
 and m1 stays marked as drained.
 
-set_standing (coordinator/maintenance.cpp) counts the others without looking at their cores."""
+set_standing (coordinator/runs/maintenance.cpp) counts the others without looking at their cores."""
 # Cases: plain
 import sys
 sys.dont_write_bytecode = True

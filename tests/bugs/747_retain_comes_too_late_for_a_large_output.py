@@ -5,7 +5,7 @@
 The operator does as the alert says. One trim frees a little, the graph races to catch up and fills that, and the run never moves again, with `--retain 1000` and tens of
 thousands of old rounds on its disks. With `from-the-start` it has `--retain` all along, and finishes. It needs `unshare`, and mounts small file systems of its own.
 
-The checkpoint stays where it was before the race, and nothing is trimmed beyond it. Only feeds are held to a limit (coordinator/feed_limits.cpp), so the output takes the
+The checkpoint stays where it was before the race, and nothing is trimmed beyond it. Only feeds are held to a limit (coordinator/runs/feed_limits.cpp), so the output takes the
 room that the next checkpoint needs."""
 # Cases: from-the-start
 import sys

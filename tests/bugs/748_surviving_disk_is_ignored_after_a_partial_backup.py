@@ -6,7 +6,7 @@ A backup is taken at round 3,000, and 3,000 more are acknowledged. Then the site
 disk. The feed reopens at 3,000. Later m2's original disk turns up, with all 6,000 rounds, and is put back. It is ignored: status is clean, `recover` finds nothing,
 `read` exits 0 with 3,000, and other bytes for round 3,000 are acknowledged. With `whole`, m2 had been restored like the others, and that same disk brings all back.
 
-note_disks_heard (coordinator/log_steering.cpp) notes only the members that answered with their own disk, and belies (cluster/versions.cpp) listens only to those. So the
+note_disks_heard (coordinator/logs/log_steering.cpp) notes only the members that answered with their own disk, and belies (cluster/versions.cpp) listens only to those. So the
 one disk that was never asked is the one that is not believed."""
 # Cases: whole
 import sys

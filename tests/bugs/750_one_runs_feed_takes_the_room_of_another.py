@@ -5,7 +5,7 @@ Two runs with `--retain` share three disks, and there is no fault. `a` plays a r
 later, and has a large output. a's feed has taken the room that b's output needs, so the disks fill, and neither run ever moves again. With `paced`, a's recording
 is sent no faster than its rate, and both finish, so they do fit. It needs `unshare`, and mounts small file systems of its own.
 
-coordinator/feed_limits.cpp keeps room only for the outputs and checkpoints of the feed's own run. The share of 589 only slows the approach to that limit."""
+coordinator/runs/feed_limits.cpp keeps room only for the outputs and checkpoints of the feed's own run. The share of 589 only slows the approach to that limit."""
 # Cases: paced
 import sys
 sys.dont_write_bytecode = True

@@ -5,7 +5,7 @@ has failed, "what was saved can still be read".
 A stage crashes in round 5,000, so the run fails, with some 4,990 rounds saved. Later every copy of output round 100 decays. The input is whole, and the stage is
 sound up to 5,000, but the round is never made again: `read` and `export` exit 1 for good. With `done` the run ended at round 4,000 instead, and the round comes back.
 
-Recomputation::steer (coordinator/recomputation.cpp) makes nothing again for a run that has failed, however early the rounds are."""
+Recomputation::steer (coordinator/nodes/recomputation.cpp) makes nothing again for a run that has failed, however early the rounds are."""
 # Cases: done
 import sys
 sys.dont_write_bytecode = True

@@ -4,7 +4,7 @@
 One round of an ended run's feed has decayed on all three disks, and status says so. Some time later a fourth machine is added, and m0 is drained. All that m0 can still give
 is copied, yet `drain` says "still needed" for ever. The only way out is to delete the run, with its 5,999 sound rounds. With `sound` nothing decays, and it ends at once.
 
-A segment with a lost round is never Survey::is_full, so is_needless (coordinator/segment_steering.cpp) never strikes the drained holder off, and the run relies on it."""
+A segment with a lost round is never Survey::is_full, so is_needless (coordinator/logs/segment_steering.cpp) never strikes the drained holder off, and the run relies on it."""
 # Cases: sound
 import sys
 sys.dont_write_bytecode = True

@@ -10,7 +10,7 @@ Original disks are put back. Status is clean, and `read` exits 0 with a part of 
     no-etcd        three machines, all originals at once; etcd had no backup, and was recovered
     together       with any of these, the control: no machine is late
 
-take_back_given_up (coordinator/catch_up.cpp) wants two disks at once if the first note lacked a member, and try_emplace never completes that note. follow_catch_up
+take_back_given_up (coordinator/logs/catch_up.cpp) wants two disks at once if the first note lacked a member, and try_emplace never completes that note. follow_catch_up
 makes no note at all for a tail that was recovered."""
 # Cases: survivor, no-etcd, together
 # Cores: 6

@@ -4,7 +4,7 @@
 587, in a run with no feed and no schedule, but with a last round, which bounds what the lost disks can have had. The output's three disks are replaced, and the run is
 stopped at once. The output stays closed, not even the rounds that are known to have been saved are computed again, and `read` hangs. With `no-stop` all comes back.
 
-RunSteering::remedy_for (coordinator/run_steering.cpp) takes only a feed or a rate for a ceiling, and not `--rounds`."""
+RunSteering::remedy_for (coordinator/runs/run_steering.cpp) takes only a feed or a rate for a ceiling, and not `--rounds`."""
 # Cases: no-stop
 # Cores: 6
 import sys

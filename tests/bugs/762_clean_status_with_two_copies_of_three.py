@@ -5,7 +5,7 @@ Three machines. One is down while 5,000 rounds are fed, and status says that eac
 as an operator does before the next step of a rolling replacement. It is clean at once, though that machine has none of those rounds, and will be sent none for three seconds.
 So when the other two disks are then replaced, all 5,000 acknowledged rounds are lost. With the argument `patient` the status must stay clean for five seconds, and nothing is lost.
 
-Cause: count_copies and count_log (coordinator/log_count.cpp) call an open tail full once its own `n` members have it, and compare only code.losses(), which is 1 for n = 2 as for n = 3.
+Cause: count_copies and count_log (coordinator/logs/log_count.cpp) call an open tail full once its own `n` members have it, and compare only code.losses(), which is 1 for n = 2 as for n = 3.
 The warning in describe_run is given only while exactly two machines take work, and Ensembles::wants_successor waits until the third has settled."""
 import sys
 sys.dont_write_bytecode = True

@@ -7,7 +7,7 @@ With the argument `stop`, `stop` is followed by `submit`, and the run is then st
 
 The agents are reached through a proxy. It delays what the command sends on one connection, and lets the FIN follow a round trip later, as TCP does when it retransmits.
 
-Cause: the coordinator cannot tell an order that has been carried out and overtaken from a new one. RequestHandler::apply_submit and submit() (coordinator/run_requests.cpp) know only the id of
+Cause: the coordinator cannot tell an order that has been carried out and overtaken from a new one. RequestHandler::apply_submit and submit() (coordinator/runs/run_requests.cpp) know only the id of
 the first submission and of the last; a stop, an unpin and a change of standing have no id at all."""
 # Cases: stop
 import select, sys

@@ -5,7 +5,7 @@ Three machines. The coordinator loses its way to etcd, and nothing else. Another
 When one more machine then fails, the feed and the graph stand still, though two sound machines reach each other, and one of them coordinates through a sound etcd.
 With the argument `other`, the machine that is cut off from etcd is not the coordinator, and all goes on: an agent needs no etcd while it hears the coordinator.
 
-Cause: an agent learns of a new coordinator only from etcd or from the coordinator that it follows (agent/coordinator_session.cpp), and the new one dials nobody."""
+Cause: an agent learns of a new coordinator only from etcd or from the coordinator that it follows (agent/session/coordinator_session.cpp), and the new one dials nobody."""
 # Open: by timing
 import sys
 sys.dont_write_bytecode = True

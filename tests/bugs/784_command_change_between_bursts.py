@@ -6,7 +6,7 @@ start. Both old receivers are ended in the first pause between two bursts, and t
 at once, the part of a round that they held is. With CONTROL=1 the same packets are sent evenly, and nothing is lost.
 
 Cause: Forwarder::warmth (radio/packets/forwarder.cpp) says deaf after 0.4 s of silence, since it goes by the last interval alone, which lies within a burst; and
-Sources::may_linger (src/agent/sources.cpp) ends an outdated receiver for good at the first look that finds it deaf."""
+Sources::may_linger (src/agent/sources/sources.cpp) ends an outdated receiver for good at the first look that finds it deaf."""
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *

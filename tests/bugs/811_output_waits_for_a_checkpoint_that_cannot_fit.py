@@ -4,7 +4,7 @@
 A run with `--retain` has a state of 32 MiB, and its disks have 22 MiB free: no checkpoint fits, but all of its output (1.5 MiB) does. It stands for good at its first
 checkpoint, with that room unused. Without `--retain` (`no-retain`), or with larger disks (`roomy`), it finishes. It needs `unshare`, and mounts small file systems of its own.
 
-feed_limits (coordinator/feed_limits.cpp) holds an output at each checkpoint until that is on disk, for as long as its members are short_of_disk. Each failed try to write the
+feed_limits (coordinator/runs/feed_limits.cpp) holds an output at each checkpoint until that is on disk, for as long as its members are short_of_disk. Each failed try to write the
 checkpoint makes them so again, and nothing can be trimmed to make room."""
 # Cases: no-retain
 import sys

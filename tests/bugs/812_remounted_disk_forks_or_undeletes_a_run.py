@@ -5,7 +5,7 @@ The power fails while a last batch has reached only the feed's head, and so is n
 two end the feed rightly, and it goes on. Later the disk is mounted again. The run is forked, and status is never clean until an operator deletes a version. With `delete` the
 run had been deleted meanwhile, and comes back under its name, with input that was never acknowledged in place of what was. With `mounted` the promises hold.
 
-note_disks_heard (coordinator/log_steering.cpp) now notes a member that answered with another disk. Its own disk was never heard, so that it has more than the others shows
+note_disks_heard (coordinator/logs/log_steering.cpp) now notes a member that answered with another disk. Its own disk was never heard, so that it has more than the others shows
 nothing, yet belies (cluster/versions.cpp) takes it for proof that those were a backup."""
 # Open: by timing
 import sys

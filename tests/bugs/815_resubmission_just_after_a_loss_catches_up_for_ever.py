@@ -4,7 +4,7 @@
 744 with its steps the other way round. Two machines that hold an output with no feed, its head among them, are replaced, and at that moment the run is submitted with another
 rate. The output is computed again far past anything that it can have saved, but status is never clean, and a plain `read` exits 1. With `same-rate` all is well.
 
-The submission drops the old schedule before the tail has been abandoned, so ceiling_from_schedule (coordinator/catch_up.cpp) never bounds it. Nor does ceiling_from_barrier."""
+The submission drops the old schedule before the tail has been abandoned, so ceiling_from_schedule (coordinator/logs/catch_up.cpp) never bounds it. Nor does ceiling_from_barrier."""
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

@@ -4,7 +4,7 @@
 813, in a graph with a second part that goes on by itself. The stage throws std::bad_alloc in round 3,000 on every machine, and the run is rewound once a second for ever.
 With `one-part` it fails.
 
-Shortages::update (coordinator/shortages.cpp) forgets the machines whenever plan.cuts changes, and the other part's cut does so at almost every rewind."""
+Shortages::update (coordinator/nodes/shortages.cpp) forgets the machines whenever plan.cuts changes, and the other part's cut does so at almost every rewind."""
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

@@ -4,7 +4,7 @@
 A run with `--retain` ends on disks that have no room for its checkpoint. All of its input is there, and the last 1,000 rounds of output and more. None of it can ever
 be exported. With `roomy` it can. It needs `unshare`, and mounts small file systems of its own.
 
-RunSteering::trim (coordinator/run_steering.cpp) trims an output past the last checkpoint while its disks are full, and an export needs every log from one checkpoint on."""
+RunSteering::trim (coordinator/runs/run_steering.cpp) trims an output past the last checkpoint while its disks are full, and an export needs every log from one checkpoint on."""
 import sys
 from limits_lab import *
 if not os.environ.get("OWN_MOUNTS"): os.execvpe("unshare", ["unshare", "-rm", sys.executable, *sys.argv], os.environ | {"OWN_MOUNTS": "1"})

@@ -7,7 +7,7 @@ off, and a span from their time is pinned, well within what is retained. `pin` e
 and trimming passes the span. The two machines return with their disks, but the span can never be exported or audited.
 With the argument `up` it is pinned just before they are switched off, and all is well.
 
-Cause: coordinator/pins.cpp, pin, counts only the records of machines that are up. Without one it holds no input before the span, so the
+Cause: coordinator/checkpoints/pins.cpp, pin, counts only the records of machines that are up. Without one it holds no input before the span, so the
 checkpoint is of no use, and is deleted, when its holders return."""
 import re
 from lab import *

@@ -5,7 +5,7 @@ The audits' checkpoints are further apart than --retain reaches, so a pin keeps 
 exported. Then the output's files are lost. The retained rounds are computed again, but never the pinned ones: `read` and `export` exit 1, though their checkpoint
 and input are on the disks. With CONTROL=1 the pin has a record, and they are.
 
-Cause: CutKeeper::add_pinned_starts (coordinator/cut_keeper.cpp) passes over a pin that has no `cut`, so the checkpoint that choose_retained keeps for it is never a start."""
+Cause: CutKeeper::add_pinned_starts (coordinator/checkpoints/cut_keeper.cpp) passes over a pin that has no `cut`, so the checkpoint that choose_retained keeps for it is never a start."""
 import re
 from limits_lab import *
 

@@ -6,7 +6,7 @@ on their two disks, and trim the input before it. Both disks are then lost. The 
 so the run never computes again, and the acknowledged input that it had not yet used never gives any output. With `three-up` one more machine stays on, and the run goes on.
 With `full` the three stay up, and other files have filled their disks; with `two-full` only two are full. It needs `unshare`, and mounts small file systems of its own.
 
-Nothing is fed while only two are up, so this is not bug 760. copies_wanted and CutKeeper::update (coordinator/cut_keeper.cpp) take two disks for enough whenever only two machines take work, or have room."""
+Nothing is fed while only two are up, so this is not bug 760. copies_wanted and CutKeeper::update (coordinator/checkpoints/cut_keeper.cpp) take two disks for enough whenever only two machines take work, or have room."""
 # Cases: three-up, full, two-full
 import sys
 sys.dont_write_bytecode = True

@@ -6,7 +6,7 @@ They are fed nothing, but the second part goes on and is trimmed past the pin, s
 The fork's feed then stays closed for good, "as they have come back with old or empty disks". It claims rounds that it never had, `read` of it does not end, and status is never clean.
 With `member` one of the two holds the output, whose epoch then ends when they go, and the fork is mended and goes.
 
-The output's first epoch is in both histories, and went on in the run's, from input that the fork lacks. The fork gets its files, and rounds_seen (coordinator/evidence.cpp)
+The output's first epoch is in both histories, and went on in the run's, from input that the fork lacks. The fork gets its files, and rounds_seen (coordinator/logs/evidence.cpp)
 takes them as proof that the fork's own feed had been acknowledged that far. No seal can then show its end."""
 # Cases: member
 import sys

@@ -4,7 +4,7 @@
 Three of six machines are off, so a feed is acknowledged on three whole copies. One of those three is drained, which leaves five in service. It deletes its copy at once, though there is nowhere to make
 another, and `drain` says that it can be switched off. The other two disks are then lost, and the input with them, though the drained machine is still up. With `undrained` it is kept.
 
-Survey (coordinator/survey.cpp) calls a segment full with as many copies as there are machines that take work, down to two, and that is all that a release and a drain wait for."""
+Survey (coordinator/facts/survey.cpp) calls a segment full with as many copies as there are machines that take work, down to two, and that is all that a release and a drain wait for."""
 # Cases: undrained
 import sys
 sys.dont_write_bytecode = True

@@ -5,8 +5,8 @@ The standby's machine stops getting the digitiser's packets, and is cut off from
 But the standby's machine has more nodes, so it is the head that is set aside. Its receiver is killed with no warm standby, and samples are flagged. Before 789 none was.
 No other machine gets the packets either, so all are lost for as long as the cut lasts. With CONTROL=1 nothing is cut, and nothing is lost.
 
-Cause: Partitions::update (coordinator/partitions.cpp) chooses which of the two to set aside by their nodes and their order, and does not ask whose receiver has the samples.
-With that fix (agent/prober.cpp) a standby or a reserve that has nothing else to do with the head, and is of no use, could so put the head out of service.
+Cause: Partitions::update (coordinator/health/partitions.cpp) chooses which of the two to set aside by their nodes and their order, and does not ask whose receiver has the samples.
+With that fix (agent/session/prober.cpp) a standby or a reserve that has nothing else to do with the head, and is of no use, could so put the head out of service.
 
 It needs `nft` and root, since a machine's sockets are known by their group."""
 # Cores: 6

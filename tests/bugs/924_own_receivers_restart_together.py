@@ -5,7 +5,7 @@ and "a receiver of your own counts as warm after two seconds, unless it has writ
 Nothing fails. A receiver of one's own, which says nothing of its warmth, has a warm standby, and its command is changed. Both are killed at once, and the time between is flagged.
 With `speaks` it writes those lines, and with `kill` the head's machine is killed instead: in neither is a sample lost.
 
-Cause: Sources::may_linger (src/agent/sources.cpp) wants a warmth of cold or more, and `unsaid` is less. Nor does sources_to_restart (src/coordinator/standbys.cpp) count it as warm."""
+Cause: Sources::may_linger (src/agent/sources/sources.cpp) wants a warmth of cold or more, and `unsaid` is less. Nor does sources_to_restart (src/coordinator/feeds/standbys.cpp) count it as warm."""
 # Cases: speaks, kill
 import sys
 sys.dont_write_bytecode = True

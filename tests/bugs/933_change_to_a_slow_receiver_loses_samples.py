@@ -4,7 +4,7 @@
 Nothing fails. A feed's command is `tidelock receive` behind a step that takes 5 s, such as setting up a network card, and a remark in it is changed. The new standby passes for warm after 2 s,
 before it listens, and the head's receiver is ended. The time between is flagged. With SETUP=0 no sample is lost.
 
-Cause: sources_to_restart (src/coordinator/standbys.cpp) takes a standby that has yet to speak for a mute one, though the head's receiver speaks."""
+Cause: sources_to_restart (src/coordinator/feeds/standbys.cpp) takes a standby that has yet to speak for a mute one, though the head's receiver speaks."""
 # Cases: SETUP=0
 import sys
 sys.dont_write_bytecode = True

@@ -7,7 +7,7 @@ is slow to boot. m2 goes on, and knows that etcd is old. `recover` does not wait
 bytes are acknowledged for acknowledged rounds. With `five` there are five machines, of which two are paused and two are old. With `empty-etcd`, `recover` waits and all is well.
 
 Agent::report (agent/agent.cpp) sets outlived_etcd if the process has ever served under any map. m1 has, for a moment, under the old etcd. So may_have_heard_an_old_disk
-(coordinator/recovery.cpp) takes it for a machine that has kept running."""
+(coordinator/recovery/recovery.cpp) takes it for a machine that has kept running."""
 # Cases: five, empty-etcd
 import sys
 sys.dont_write_bytecode = True

@@ -4,7 +4,7 @@
 816, but the graph's other part is behind, and is fed slowly. The stage throws std::bad_alloc in round 3,000 on every machine, and the whole run is rewound once a second
 until the other part has got that far too, which here would take ten minutes. With `quiet` the other part is not fed, and the run fails.
 
-Shortages::update (coordinator/shortages.cpp) forgets the machines whenever the hindmost cut changes, but that need not be the cut of the node that is short."""
+Shortages::update (coordinator/nodes/shortages.cpp) forgets the machines whenever the hindmost cut changes, but that need not be the cut of the node that is short."""
 # Cases: quiet
 import sys
 sys.dont_write_bytecode = True

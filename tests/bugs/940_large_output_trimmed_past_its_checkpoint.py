@@ -4,7 +4,7 @@
 817, with an output of more than a file's worth. Something else takes room on the disks, so that the next checkpoint does not fit. The run is done, with all input since its last
 checkpoint, and the last rounds of output. Even when there is room again, none of it can be exported. With `roomy` it can. It needs `unshare`, and mounts file systems of its own.
 
-RunSteering::trim (coordinator/run_steering.cpp) trims such an output past the last checkpoint, and an export needs every log from one checkpoint on."""
+RunSteering::trim (coordinator/runs/run_steering.cpp) trims such an output past the last checkpoint, and an export needs every log from one checkpoint on."""
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

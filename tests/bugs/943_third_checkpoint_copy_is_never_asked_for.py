@@ -5,7 +5,7 @@
 for the checkpoint that would let it go. Since 900 that needs a third disk, but none is ever asked, so nothing is trimmed, and since 760 the feed cannot leave them. The run stands for good.
 With `all-full` all five disks fill, and it goes on. It needs `unshare`, and mounts small file systems of its own.
 
-CutKeeper::order (coordinator/cut_keeper.cpp) follows the chain of buddies. The two machines with room are each other's, so it goes round those two."""
+CutKeeper::order (coordinator/checkpoints/cut_keeper.cpp) follows the chain of buddies. The two machines with room are each other's, so it goes round those two."""
 # Cases: all-full
 import sys
 sys.dont_write_bytecode = True

@@ -4,7 +4,7 @@
 A digitiser is turned to another port, and a second later the feed's command is changed to listen there. Both old receivers are deaf, and each keeps its place for 10 s, so neither new one is started.
 All that time is flagged, though the standby could have been replaced at once. With CONTROL=1 the feed has no standby, and the new command starts at once.
 
-Cause: Sources::is_receiving (src/agent/sources.cpp) lets both linger, and sources_to_restart (src/coordinator/standbys.cpp) lets a standby go only beside a head that is warm."""
+Cause: Sources::is_receiving (src/agent/sources/sources.cpp) lets both linger, and sources_to_restart (src/coordinator/feeds/standbys.cpp) lets a standby go only beside a head that is warm."""
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *

@@ -4,7 +4,7 @@
 Nothing fails. The command is changed from `tidelock receive` to such a receiver, which takes 7 s to listen. 26 s later it is changed again, to another of that kind.
 The head goes to that one when it is 4 s old, and the old receiver is ended. With CONTROL=1 the second change comes after 5 s, and nothing is lost.
 
-Cause: the 30 s ran from the first change (outdated_at, src/agent/sources.cpp), and rescuer() (src/coordinator/standbys.cpp) then asks only is_steady, not has_run_long."""
+Cause: the 30 s ran from the first change (outdated_at, src/agent/sources/sources.cpp), and rescuer() (src/coordinator/feeds/standbys.cpp) then asks only is_steady, not has_run_long."""
 import sys
 sys.dont_write_bytecode = True
 from sources_lab import *

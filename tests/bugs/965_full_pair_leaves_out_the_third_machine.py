@@ -4,7 +4,7 @@
 One of three is away for a moment, so the feed goes on with two. Their disks fill before it is back. It has room, but stays out of the log for as long as they are full,
 and what was acknowledged meanwhile has only two copies. It needs `unshare`, and mounts small file systems of its own.
 
-A machine was taken in only by a successor, which full disks cannot write, or by a seal if two machines had room (coordinator/ensembles.cpp)."""
+A machine was taken in only by a successor, which full disks cannot write, or by a seal if two machines had room (coordinator/logs/ensembles.cpp)."""
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

@@ -5,7 +5,7 @@ Each source is `recording | tidelock vdif --thread N`, or with `pcap` it is `cap
 fell silent early in that file. Its source reads on to the file's end, which takes a few seconds, and is started again and again. Each time it passes for one that is catching up,
 so the antenna is never flagged, and the run stands for good. With TAIL=0 that source's file ends with its antenna's last packet, and the run is done.
 
-Cause: Sources::note_failure (src/agent/sources.cpp) learns where a source fell short from is_at(), which is forgotten a second after the source has last moved on."""
+Cause: Sources::note_failure (src/agent/sources/sources.cpp) learns where a source fell short from is_at(), which is forgotten a second after the source has last moved on."""
 # Cases: pcap
 import sys
 sys.dont_write_bytecode = True

@@ -4,7 +4,7 @@
 A feed with `standby = true` is given the wrong recording, by a command that takes a while to begin. Before it has printed anything, the operator submits the right one, and that exits 0.
 The old command is left running, and what it prints 4 s later is logged for good. The right one is then refused for printing other bytes. With `alone` there is no standby, and all is right.
 
-Cause: Sources::is_mute (src/agent/sources.cpp) takes a command that has yet to print for a receiver, so may_linger keeps it, and its pump."""
+Cause: Sources::is_mute (src/agent/sources/sources.cpp) takes a command that has yet to print for a receiver, so may_linger keeps it, and its pump."""
 # Cases: alone
 import sys
 sys.dont_write_bytecode = True

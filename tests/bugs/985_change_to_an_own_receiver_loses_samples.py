@@ -5,7 +5,7 @@ and "a receiver of your own counts as warm after two seconds".
 Nothing fails. The command is changed from `tidelock receive` to a receiver of one's own, which says nothing of its warmth. After 30 s the head goes to the new standby, and then back
 beside its node, before the receiver there listens or the standby has logged the time between. That is flagged. With `slow` the new one takes 3 s to listen, as on a busy host.
 
-Cause: place_for_head (src/coordinator/standbys.cpp) moved the head, with no need, to a mute receiver that had run for 2 s."""
+Cause: place_for_head (src/coordinator/feeds/standbys.cpp) moved the head, with no need, to a mute receiver that had run for 2 s."""
 # Cases: slow
 import sys
 sys.dont_write_bytecode = True

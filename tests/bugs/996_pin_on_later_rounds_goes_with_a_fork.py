@@ -6,7 +6,7 @@ come exits 0. The rest come back. The rack's version becomes a fork, and takes t
 Most times the fork is then deleted by itself, pin and all, and status shows no problem. With CONTROL=1 the rest have trimmed nothing, so there is no fork, and the pin holds.
 
 Cause: the pin holds the input from its checkpoint "for now" on, which the rest have trimmed, so the version is kept as a fork (cluster/versions.cpp), and
-absorb_orders_of_fork (coordinator/reconcile.cpp) left the run none of a fork's pins, even one that lies wholly beyond the fork's end."""
+absorb_orders_of_fork (cluster/reconcile.cpp) left the run none of a fork's pins, even one that lies wholly beyond the fork's end."""
 import sys
 sys.dont_write_bytecode = True
 from limits_lab import *

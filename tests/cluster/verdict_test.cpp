@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "coordinator/progress.hpp"
+#include "coordinator/facts/progress.hpp"
 #include "graph/cut.hpp"
 
 namespace tidelock {

@@ -1,4 +1,4 @@
-#include "coordinator/cut_keeper.hpp"
+#include "coordinator/checkpoints/cut_keeper.hpp"
 
 #include <gtest/gtest.h>
 

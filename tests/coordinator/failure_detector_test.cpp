@@ -1,13 +1,13 @@
-#include "coordinator/failure_detector.hpp"
+#include "coordinator/health/failure_detector.hpp"
 
 #include <gmock/gmock.h>
 
 #include <ctime>
 #include <numeric>
 
-#include "coordinator/maintenance.hpp"
-#include "coordinator/run_reports.hpp"
-#include "coordinator/segment_steering.hpp"
+#include "coordinator/facts/run_reports.hpp"
+#include "coordinator/logs/segment_steering.hpp"
+#include "coordinator/runs/maintenance.hpp"
 #include "world/world.hpp"
 
 namespace tidelock::sim {

@@ -1,4 +1,4 @@
-#include "coordinator/partitions.hpp"
+#include "coordinator/health/partitions.hpp"
 
 #include <gtest/gtest.h>
 

@@ -1,9 +1,9 @@
-#include "coordinator/reconcile.hpp"
+#include "cluster/reconcile.hpp"
 
 #include <gtest/gtest.h>
 
 #include "cluster/versions.hpp"
-#include "coordinator/fork_check.hpp"
+#include "coordinator/recovery/fork_check.hpp"
 #include "world/world.hpp"
 
 namespace tidelock {

@@ -1,4 +1,4 @@
-#include "coordinator/run_requests.hpp"
+#include "coordinator/runs/run_requests.hpp"
 
 #include <gmock/gmock.h>
 

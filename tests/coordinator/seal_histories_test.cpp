@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <gtest/gtest.h>
 
-#include "coordinator/seal.hpp"
+#include "coordinator/logs/seal.hpp"
 
 namespace tidelock {
 namespace {

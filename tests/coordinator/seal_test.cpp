@@ -1,4 +1,4 @@
-#include "coordinator/seal.hpp"
+#include "coordinator/logs/seal.hpp"
 
 #include <gtest/gtest.h>
 

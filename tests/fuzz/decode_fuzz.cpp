@@ -2,8 +2,8 @@
 // snapshots that their users can take.
 #include "checkpoint/bundle.hpp"
 #include "cluster/patch.hpp"
+#include "cluster/reconcile.hpp"
 #include "cluster/versions.hpp"
-#include "coordinator/reconcile.hpp"
 #include "core/checksum.hpp"
 #include "draw.hpp"
 #include "log/erasure_coder.hpp"

@@ -7,7 +7,7 @@
 #include <list>
 #include <thread>
 
-#include "agent/wiring.hpp"
+#include "agent/cell/wiring.hpp"
 #include "cluster/sim_memory.hpp"
 #include "graph/graph_file.hpp"
 #include "graph/reference_run.hpp"

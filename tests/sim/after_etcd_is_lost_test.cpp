@@ -1,6 +1,6 @@
 // What clients are told when etcd has lost some or all of what it had.
+#include "cluster/reconcile.hpp"
 #include "cluster/records.hpp"
-#include "coordinator/reconcile.hpp"
 #include "small_run.hpp"
 
 namespace tidelock::sim {

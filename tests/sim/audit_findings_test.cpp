@@ -1,6 +1,6 @@
 // What an audit has found must last as long as the word that it has got that far.
 #include "client/rerun_planner.hpp"
-#include "coordinator/progress.hpp"
+#include "coordinator/facts/progress.hpp"
 #include "histories.hpp"
 
 namespace tidelock::sim {

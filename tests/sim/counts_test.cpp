@@ -1,5 +1,5 @@
 // What status has shown once, it never takes back.
-#include "coordinator/progress.hpp"
+#include "coordinator/facts/progress.hpp"
 #include "small_run.hpp"
 
 namespace tidelock::sim {

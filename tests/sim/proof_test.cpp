@@ -1,5 +1,5 @@
 // When a run may go on after a recovery, and what a disk that comes back late may change.
-#include "coordinator/describe.hpp"
+#include "coordinator/status/describe.hpp"
 #include "histories.hpp"
 
 namespace tidelock::sim {

@@ -1,6 +1,6 @@
 // What could not be done, or not be reported, at the first try.
 #include "client/control_call.hpp"
-#include "coordinator/rerun_pace.hpp"
+#include "coordinator/runs/rerun_pace.hpp"
 #include "histories.hpp"
 
 namespace tidelock::sim {

@@ -4,7 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "cluster/pulse.hpp"
-#include "coordinator/run_requests.hpp"
+#include "coordinator/runs/run_requests.hpp"
 #include "core/codec.hpp"
 #include "graph/catalog.hpp"
 #include "linux/host/source_environment.hpp"

@@ -4,9 +4,9 @@
 
 #include <numeric>
 
-#include "agent/counter_file.hpp"
+#include "agent/folder/counter_file.hpp"
 #include "checkpoint/bundle.hpp"
-#include "coordinator/describe.hpp"
+#include "coordinator/status/describe.hpp"
 #include "core/checked_file.hpp"
 #include "linux/disk/file_io.hpp"
 #include "linux/disk/folder.hpp"

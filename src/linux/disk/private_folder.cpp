@@ -3,7 +3,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
-#include "agent/folder_label.hpp"
+#include "agent/folder/folder_label.hpp"
 #include "linux/disk/folder.hpp"
 
 namespace tidelock {

@@ -155,7 +155,7 @@ Round StoredLog::first_of_later_epochs() const {
 }
 
 // Some have a record for it, and too few lack one to rule it out. A torn one counts only beside a sound one.
-// As in a seal, so many denials are set aside as there may be old disks; see coordinator/seal.hpp.
+// As in a seal, so many denials are set aside as there may be old disks; see coordinator/logs/seal.hpp.
 bool StoredLog::may_have_been_saved(Round round, const std::vector<Holder>& known) const {
   std::size_t sound = 0;
   std::size_t torn = 0;

@@ -4,7 +4,7 @@
 
 #include <set>
 
-#include "agent/folder_label.hpp"
+#include "agent/folder/folder_label.hpp"
 #include "cluster/plan_file.hpp"
 #include "core/checked_file.hpp"
 #include "linux/disk/file_io.hpp"

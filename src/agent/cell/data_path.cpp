@@ -1,0 +1,113 @@
+#include "agent/cell/data_path.hpp"
+
+namespace tidelock {
+namespace {
+constexpr std::size_t kOutputMemoryBytes = 256 * kMiB;  // Not yet saved, for all of a machine's outputs together.
+constexpr Duration kTendPeriod = 20ms;
+}  // namespace
+
+DataPath::DataPath(LogAccess access, Host& host, const Graph& graph, const Plan& plan, const Lenders& lenders,
+                   Wiring wiring, const Listener& listener)
+    : host_(host),
+      wiring_(std::move(wiring)),
+      region_(host.make_region(wiring_.region_bytes, wiring_.scheduler.cores > 0)) {
+  wiring_.prepare(*region_);
+  if (wiring_.scheduler.cores > 0) tender_.emplace(access.loop, kTendPeriod, [this] { region_->tend(); });
+  const auto outputs = std::ranges::count_if(wiring_.logs, [&](const auto& log) { return !graph.is_feed(log.first); });
+  for (const auto& [log, placed] : wiring_.logs) {
+    const Ring ring(*region_, placed.ring);
+    if (plan.logs[log].borrowed) {
+      borrow(access, graph, plan, lenders, log, listener);
+    } else if (graph.is_feed(log)) {
+      feeds_.try_emplace(log, access, log, ring, region_->bell(kAgentBell), plan.last_round());
+    } else {
+      outputs_.emplace_back(access, log, ring, kOutputMemoryBytes / outputs, std::bind_front(listener.on_refused, log));
+    }
+  }
+  wiring_.relay.region = region_;
+  auto& gauges = *(wiring_.relay.gauges = std::make_shared<std::map<MachineId, TrunkGauge>>());
+  for (const auto& [peer, machine] : wiring_.relay.peers) gauges.try_emplace(peer);
+  for (const Crossing& crossing : wiring_.relay.crossings) {
+    gauges.at(crossing.peer).least_bound = std::min(gauges.at(crossing.peer).least_bound, crossing.ring.slots);
+  }
+  host.start_relay(wiring_.relay);
+  pump();
+}
+
+void DataPath::borrow(LogAccess access, const Graph& graph, const Plan& plan, const Lenders& lenders, LogId log,
+                      const Listener& listener) {
+  const Rerun& rerun = plan.options.rerun.value();
+  const Plan& lender = lenders.at(graph.is_feed(log) ? rerun.feeds : rerun.source);
+  const LogAccess lent{access.loop, access.network, lender, access.self};
+  const LogId theirs = lender.find_same_log(plan.logs[log]).value();
+  const Ring ring(*region_, wiring_.logs.at(log).ring);
+  const Round end = plan.end_of(graph.log(log).node);
+  if (graph.is_feed(log)) return void(feeds_.try_emplace(log, lent, theirs, ring, region_->bell(kAgentBell), end, end));
+  // The rounds between the checkpoint and the span are compared too, if they are still there.
+  const Round first = lender.logs[theirs].keeps({ring.read(), rerun.span.first}) ? 0 : rerun.span.first;
+  comparisons_.try_emplace(log, lent, theirs, ring, Rounds{first, end}, std::bind_front(listener.on_difference, log));
+}
+
+DataPath::~DataPath() {
+  host_.start_relay({wiring_.relay.run});
+  region_->supersede(wiring_.scheduler.bells);
+}
+
+void DataPath::pump() {
+  region_->bell(kAgentBell).waiting_for = kOnlyOutput;
+  for (auto& [log, feed] : feeds_) feed.pump();
+  for (OutputPump& output : outputs_) output.pump();
+  for (auto& [log, comparison] : comparisons_) comparison.pump();
+}
+
+void DataPath::set_schedule_origin(Time origin) {
+  const Time before(region_->header().schedule_origin_ns.exchange(origin.count()));
+  if (before - origin < 10ms) return;
+  for (const auto& [node, assignment] : wiring_.nodes) region_->notify(assignment.bell, kClock);
+}
+
+void DataPath::set_ceiling(Round cut) {
+  if (region_->header().ceiling.exchange(cut) >= cut) return;
+  for (const auto& [node, assignment] : wiring_.nodes) region_->notify(assignment.bell, kGate);
+}
+
+void DataPath::count_links(LinkReport& report) const {
+  for (const auto& [node, assignment] : wiring_.nodes) {
+    ByPort occupancies;
+    ByPort peaks;
+    for (const RingEnd& port : assignment.ports) {
+      if (!port.is_link) break;
+      const Ring ring(*region_, port.ring);
+      occupancies.push_back(ring.occupancy());
+      peaks.push_back(ring.peak());
+    }
+    if (peaks.empty()) continue;
+    report.occupancies[node] = std::move(occupancies);
+    report.peaks.raise(node, peaks);
+  }
+}
+
+std::vector<TrunkLag> DataPath::trunk_lags(double rounds_per_s, Time now) const {
+  std::vector<TrunkLag> lags;
+  for (const auto& [peer, gauge] : *wiring_.relay.gauges) lags.push_back(gauge.read(peer, rounds_per_s, now));
+  return lags;
+}
+
+std::uint32_t DataPath::ready_nodes() const {
+  const auto is_ready = [&](const auto& node) { return region_->bell(node.second.bell).waiting_for == kAwake; };
+  return static_cast<std::uint32_t>(std::ranges::count_if(wiring_.nodes, is_ready));
+}
+
+std::map<LogId, Round> DataPath::fetched() const {
+  std::map<LogId, Round> ends;
+  for (const auto& [log, feed] : feeds_) ends[log] = feed.fetched_end();
+  return ends;
+}
+
+std::map<LogId, Rounds> DataPath::compared() const {
+  std::map<LogId, Rounds> rounds;
+  for (const auto& [log, comparison] : comparisons_) rounds[log] = comparison.compared();
+  return rounds;
+}
+
+}  // namespace tidelock

@@ -1,0 +1,53 @@
+// One generation on one machine: its region, the relay's job and the pumps. Destroying it tells the nodes to let go.
+#pragma once
+
+#include <list>
+
+#include "agent/cell/pumps.hpp"
+#include "agent/cell/wiring.hpp"
+#include "cluster/report.hpp"
+#include "node/host.hpp"
+
+namespace tidelock {
+
+// The plans of the runs that a re-run reads from, by run. They are updated in place.
+using Lenders = std::map<RunId, Plan>;
+
+class DataPath {
+ public:
+  struct Listener {
+    std::function<void(LogId, const Refused&)> on_refused;
+    std::function<void(LogId, Round)> on_difference;
+  };
+  DataPath(LogAccess access, Host& host, const Graph& graph, const Plan& plan, const Lenders& lenders, Wiring wiring,
+           const Listener& listener);
+  ~DataPath();
+
+  Generation generation() const { return wiring_.relay.generation; }
+  const RegionPtr& region() const { return region_; }
+  const std::map<NodeId, Assignment>& assignments() const { return wiring_.nodes; }
+  // Moves frames between the rings and the logs. Call it when the agent's bell rings.
+  void pump();
+  void set_schedule_origin(Time origin);
+  void set_ceiling(Round cut);
+  void count_links(LinkReport& report) const;  // Renews its occupancies, and raises its peaks.
+  std::map<LogId, Round> fetched() const;
+  std::vector<TrunkLag> trunk_lags(double rounds_per_s, Time now) const;
+  // Those that have frames and room, whether or not they have a core.
+  std::uint32_t ready_nodes() const;
+  std::map<LogId, Rounds> compared() const;
+
+ private:
+  void borrow(LogAccess access, const Graph& graph, const Plan& plan, const Lenders& lenders, LogId log,
+              const Listener& listener);
+
+  Host& host_;
+  Wiring wiring_;
+  RegionPtr region_;
+  std::map<LogId, FeedPump> feeds_;
+  std::list<OutputPump> outputs_;
+  std::map<LogId, ComparingPump> comparisons_;
+  std::optional<Ticker> tender_;
+};
+
+}  // namespace tidelock

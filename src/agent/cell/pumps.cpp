@@ -1,0 +1,99 @@
+#include "agent/cell/pumps.hpp"
+
+#include <cstring>
+
+namespace tidelock {
+
+ReadAhead::ReadAhead(LogAccess access, LogId log, Rounds rounds, Round committed, Task on_frames)
+    : loop_(access.loop), reader_(access, log), unread_(rounds), next_(rounds.first), on_frames_(std::move(on_frames)) {
+  reader_.note_committed(committed);
+}
+
+void ReadAhead::pop() {
+  if (++next_ == fetched_.front().end()) fetched_.pop_front();
+}
+
+void ReadAhead::top_up() {
+  // What was committed long ago comes from disks, in larger batches and later.
+  const std::size_t enough_bytes = (reader_.is_behind(unread_.first) ? 4 : 1) * kLogBatchBytes;
+  if (reader_.busy() || unread_.empty() || (!empty() && (end() - next_) * front().size() >= enough_bytes)) return;
+  reader_.read(unread_, [this](const Frames& frames) {
+    // The round is lost. The graph waits here, and status says why: it must never go on with other bytes.
+    if (frames.records.empty()) {
+      retry_.renew();
+      return loop_.after(1s, retry_.guard([this] { top_up(); }));
+    }
+    unread_.first = fetched_.emplace_back(frames).end();
+    on_frames_();
+  });
+}
+
+FeedPump::FeedPump(LogAccess access, LogId log, Ring ring, Bell& bell, Round end, Round committed)
+    : ring_(ring), bell_(bell), frames_(access, log, {ring.written(), end}, committed, [this] { pump(); }) {}
+
+void FeedPump::fill_ring() {
+  Round next = ring_.written();
+  for (const Round room_end = ring_.room_end(); next < room_end && !frames_.empty(); frames_.pop())
+    std::memcpy(ring_.slot(next++), frames_.front().data(), frames_.front().size());
+  if (next > ring_.written()) {
+    ring_.publish_written(next);
+    ring_.notify_reader();
+  }
+}
+
+void FeedPump::pump() {
+  fill_ring();
+  if (!frames_.empty()) {  // Otherwise there is no need to hear of every frame that the node takes.
+    bell_.waiting_for = kRoomForInput;
+    fill_ring();
+  }
+  frames_.top_up();
+}
+
+OutputPump::OutputPump(LogAccess access, LogId log, Ring ring, std::size_t window_bytes,
+                       std::function<void(const Refused&)> on_refused)
+    : ring_(ring),
+      end_(access.directory.ended() ? access.directory.logs[log].owed_end : kForever),
+      writer_(access, log, ring.read(), window_bytes) {
+  writer_.on_acked = [this](const Acked&) { pump(); };
+  writer_.on_refused = std::move(on_refused);
+}
+
+void OutputPump::pump() {
+  const std::size_t frame_bytes = ring_.place().frame_bytes;
+  while (writer_.end() < end_) {
+    const Round count = std::min(std::min(ring_.written(), end_) - writer_.end(), writer_.room());
+    if (count == 0) return;
+    writer_.push(Buffer::build(count * frame_bytes, [&](std::span<std::byte> frames) {
+      for (Round i = 0; i < count; ++i)
+        std::memcpy(&frames[i * frame_bytes], ring_.slot(writer_.end() + i), frame_bytes);
+    }));
+    ring_.publish_read(writer_.end());
+    ring_.notify_writer();
+  }
+  ring_.publish_read(ring_.written());
+  ring_.notify_writer();
+}
+
+ComparingPump::ComparingPump(LogAccess access, LogId log, Ring ring, Rounds rounds,
+                             std::function<void(Round)> on_difference)
+    : ring_(ring),
+      rounds_(rounds.within({ring.read(), kForever})),
+      on_difference_(std::move(on_difference)),
+      saved_(access, log, rounds_, rounds.end, [this] { pump(); }) {}
+
+void ComparingPump::pump() {
+  const Round written = ring_.written();
+  Round next = std::max(ring_.read(), std::min(written, rounds_.first));
+  for (; next < written && !saved_.empty(); ++next, saved_.pop()) {
+    const bool differs = std::memcmp(ring_.slot(next), saved_.front().data(), saved_.front().size()) != 0;
+    if (differs && on_difference_) std::exchange(on_difference_, nullptr)(next);
+  }
+  if (next > ring_.read()) {
+    ring_.publish_read(next);
+    ring_.notify_writer();
+  }
+  saved_.top_up();
+}
+
+}  // namespace tidelock

@@ -1,0 +1,197 @@
+#include "agent/cell/wiring.hpp"
+
+#include "agent/cell/crowding.hpp"
+#include "link/loans.hpp"
+#include "link/scheduler.hpp"
+
+namespace tidelock {
+namespace {
+
+// When a run that has failed makes lost output again, the node that crashed stops short of that round. The plan has
+// only the words of the failure, as agent/cell/supervisor.cpp put it.
+Round end_of(const Plan& plan, const Graph& graph, NodeId node) {
+  constexpr std::string_view kBefore = " times in round ";
+  const std::size_t at = plan.state == RunState::failed ? plan.failure.find(kBefore) : std::string::npos;
+  if (at == std::string::npos || !plan.failure.starts_with("node " + graph.nodes[node].name + " crashed "))
+    return plan.end_of(node);
+  return std::min<Round>(plan.end_of(node), std::strtoull(plan.failure.c_str() + at + kBefore.size(), nullptr, 10));
+}
+
+constexpr std::size_t kPageBytes = 4 * kKiB;
+
+std::size_t page_aligned(std::size_t offset) { return (offset + kPageBytes - 1) / kPageBytes * kPageBytes; }
+std::size_t lines_of(const RingPlace& ring) { return (ring.bytes() + kCacheLine - 1) / kCacheLine; }
+
+// The agent's loop does other work too, so the rings that it serves are deep enough to ride that out. A node has only
+// the slack of its shortest ring, so they are also as deep as its links, as far as the memory of one link goes.
+std::uint32_t log_slots(const Graph& graph, LogId id) {
+  const LogSpec& log = graph.log(id);
+  const NodeSpec& node = graph.nodes[log.node];
+  const std::size_t frames = graph.is_feed(id) ? 256 : 1024;
+  std::size_t slots = std::clamp<std::size_t>(frames * kPageBytes / log.frame_bytes, 2, frames);
+  for (const LinkId link_id : graph.is_feed(id) ? node.links : node.inputs) {
+    const LinkSpec& link = graph.links[link_id];
+    slots = std::max(slots, std::size_t{link.bound} * std::min(link.frame_bytes, log.frame_bytes) / log.frame_bytes);
+  }
+  return static_cast<std::uint32_t>(slots);
+}
+
+// A link starts empty. Its writer puts back the frames that it held at the cut, which at cut 0 are zeros.
+void add_rings(const Graph& graph, const CutShape& shape, const Plan& plan, Wiring& wiring) {
+  const auto is_here = [&](NodeId node) { return plan.placement[node] == wiring.relay.self; };
+  const auto bell = [&](NodeId node) { return is_here(node) ? wiring.nodes[node].bell : kRelayBell; };
+  const auto start = [&](NodeId node) { return shape.round_at(node, plan.cuts[shape.part[node]]); };
+  for (LinkId id = 0; id < graph.links.size(); ++id) {
+    const LinkSpec& link = graph.links[id];
+    if (!is_here(link.from) && !is_here(link.to)) continue;
+    wiring.links[id] = {{0, 0, link.bound, link.frame_bytes, bell(link.from), bell(link.to)}, start(link.to)};
+  }
+  for (LogId id = 0; id < graph.log_count(); ++id) {
+    const LogSpec& log = graph.log(id);
+    if (!is_here(log.node)) continue;
+    RingPlace ring{0, 0, log_slots(graph, id), log.frame_bytes, kAgentBell, kAgentBell};
+    (graph.is_feed(id) ? ring.reader : ring.writer) = bell(log.node);
+    if (graph.is_feed(id)) ring.frames_reason = reason_for_ring(0);
+    if (graph.is_feed(id)) ring.room_reason = kRoomForInput;
+    wiring.logs[id] = {ring, start(log.node)};
+  }
+}
+
+// After the bells come the scheduler's state, the loans' ledger, all the rings' counters, their slots, and the loans'
+// buffers.
+void lay_out_region(const Crowding& crowding, Wiring& wiring) {
+  const BellId bells = kFirstNodeBell + wiring.relay.node_count;
+  wiring.scheduler = {Region::offset_of(bells), crowding.first_core, crowding.cores, bells};
+  wiring.loans.ledger_offset = wiring.scheduler.offset + Scheduler::bytes(wiring.scheduler);
+  std::size_t offset = wiring.loans.ledger_offset + Loans::ledger_bytes(crowding.cores);
+
+  std::vector<RingPlace*> rings;
+  for (auto& [id, placed] : wiring.links) rings.push_back(&placed.ring);
+  for (auto& [id, placed] : wiring.logs) rings.push_back(&placed.ring);
+  for (RingPlace* ring : rings) ring->counters_offset = std::exchange(offset, offset + sizeof(RingCounters));
+  for (RingPlace* ring : rings) {
+    if (ring->frame_bytes >= kPageBytes) offset = page_aligned(offset);
+    ring->slots_offset = offset;
+    // An odd number of cache lines, or one round's frames in many thin rings would all fall in one set of the cache.
+    offset += (lines_of(*ring) | (ring->frame_bytes < kPageBytes ? 1 : 0)) * kCacheLine;
+  }
+  wiring.loans.buffers_offset = page_aligned(offset);
+}
+
+void name_reasons(const Graph& graph, NodeId node, Wiring& wiring) {
+  const NodeSpec& spec = graph.nodes[node];
+  std::size_t next = 1;  // The first is for a feed.
+  for (const LinkId id : spec.inputs) wiring.links[id].ring.frames_reason = reason_for_ring(next++);
+  for (const LinkId id : spec.links) wiring.links[id].ring.room_reason = reason_for_ring(next++);
+  for (const std::uint32_t output : spec.outputs)
+    wiring.logs[graph.log_of_output(output)].ring.room_reason = reason_for_ring(next++);
+}
+
+// A link that holds frames at a cut does not borrow: its writer may have to save them after they have been read.
+void let_borrow(RingPlace& ring, std::uint32_t frames_held, LoanPlace& loans) {
+  const std::size_t bytes = lines_of(ring) * kCacheLine;
+  ring.borrows = frames_held == 0 && bytes <= kMostLoanBytes;
+  if (ring.borrows) loans.buffer_bytes = std::max(loans.buffer_bytes, bytes);
+}
+
+// Makes the branch run on demand, and lets the links inside it borrow.
+void wire_branch(const Graph& graph, const CutShape& shape, const Plan& plan, const Branch& branch, Wiring& wiring) {
+  const NodeSpec& root = graph.nodes[branch.root];
+  RingPlace& outlet =
+      (root.links.empty() ? wiring.logs[graph.log_of_output(root.outputs[0])] : wiring.links[root.links[0]]).ring;
+  BellId first = outlet.writer;
+  for (const auto& [node, lag] : branch.lags) first = std::min(first, wiring.nodes[node].bell);
+  outlet.branch_bells = outlet.writer - first;
+
+  for (const auto& [node, lag] : branch.lags) {
+    // In a re-run the outlet's reader may end first, and would then hold a source back for good.
+    const bool is_let_through =
+        root.links.empty() || end_of(plan, graph, node) <= end_of(plan, graph, graph.links[root.links[0]].to);
+    wiring.nodes[node].outlet = {outlet, graph.nodes[node].inputs.empty() && is_let_through, lag};
+    wiring.nodes[node].clock.pacing = Pacing::greedy;  // The clock of the outlet's reader paces the whole branch.
+    for (const LinkId id : graph.nodes[node].inputs) {
+      let_borrow(wiring.links[id].ring, shape.frames_held(graph.links[id]), wiring.loans);
+    }
+  }
+}
+
+// In the order in which a stage sees them: a feed before the links in, and outputs after the links out.
+void give_rings_to_nodes(const Graph& graph, const CutShape& shape, Wiring& wiring) {
+  for (const auto& [id, placed] : wiring.logs) {
+    if (graph.is_feed(id)) wiring.nodes[graph.log(id).node].inputs.push_back({placed.ring});
+  }
+  for (auto& [node, assignment] : wiring.nodes) {
+    const NodeSpec& spec = graph.nodes[node];
+    for (const LinkId id : spec.inputs) {
+      assignment.inputs.push_back({wiring.links[id].ring, true, graph.links[id].delay});
+    }
+    for (const LinkId id : spec.links) {
+      const LinkSpec& link = graph.links[id];
+      assignment.ports.push_back({wiring.links[id].ring, true, link.delay, shape.frames_held(link)});
+    }
+    for (const std::uint32_t output : spec.outputs) {
+      assignment.ports.push_back({wiring.logs[graph.log_of_output(output)].ring});
+    }
+  }
+}
+
+void give_rings_to_relay(const Graph& graph, const Plan& plan, Wiring& wiring) {
+  for (const auto& [id, placed] : wiring.links) {
+    const LinkSpec& link = graph.links[id];
+    const MachineId peer = plan.placement[wiring.nodes.contains(link.from) ? link.to : link.from];
+    if (peer == wiring.relay.self) continue;
+    const std::uint32_t lead = wiring.nodes.contains(link.from) ? link.delay : link.bound - link.delay;
+    wiring.relay.crossings.push_back({id, peer, placed.ring, plan.clock().pacing == Pacing::barrier ? 0 : lead});
+    wiring.relay.peers[peer] = plan.machines[peer];
+  }
+}
+
+void add_barrier_peers(const Plan& plan, RelayJob& relay) {
+  relay.barrier_root = std::ranges::min(plan.placement);
+  for (const MachineId machine : plan.placement) {
+    if (machine != relay.self && (machine == relay.barrier_root || relay.self == relay.barrier_root)) {
+      relay.peers[machine] = plan.machines[machine];
+    }
+  }
+}
+
+}  // namespace
+
+Wiring::Wiring(const Graph& graph, const CutShape& shape, const Plan& plan, MachineId self)
+    : relay{.run = plan.run,
+            .era = plan.fenced_at,
+            .generation = plan.generation,
+            .self = self,
+            .incarnation = plan.machines[self].incarnation} {
+  if (plan.options.rerun) ceiling = 0;  // Until the coordinator says how far it may go.
+  const Crowding crowding(graph, plan, self);
+  for (const NodeId node : depth_first_order(graph)) {  // The order in which the scheduler wants the bells.
+    if (plan.placement[node] != self) continue;
+    nodes[node] = {plan.generation, plan.cuts[shape.part[node]], end_of(plan, graph, node), plan.clock(),
+                   kFirstNodeBell + relay.node_count++};
+    nodes[node].nodes_per_core = crowding.nodes_per_core;
+    nodes[node].blank = nodes[node].cut == plan.blank_cut();
+  }
+  add_rings(graph, shape, plan, *this);
+  for (const auto& [node, assignment] : nodes) name_reasons(graph, node, *this);
+  lay_out_region(crowding, *this);
+  for (const Branch& branch : crowding.branches) wire_branch(graph, shape, plan, branch, *this);
+  region_bytes = loans.buffers_offset + loans.buffer_bytes * Loans::kBuffersPerCore * scheduler.cores;
+
+  // The rings are final, and can be copied to those who use them.
+  give_rings_to_nodes(graph, shape, *this);
+  give_rings_to_relay(graph, plan, *this);
+  if (plan.clock().pacing == Pacing::barrier && !nodes.empty()) add_barrier_peers(plan, relay);
+}
+
+void Wiring::prepare(Region& region) const {
+  region.header().scheduler = scheduler;
+  region.header().loans = loans;
+  region.header().schedule_origin_ns = kNever.count();
+  region.header().ceiling = ceiling;
+  for (const auto* rings : {&links, &logs}) {
+    for (const auto& [id, placed] : *rings) Ring(region, placed.ring).start_at(placed.read);
+  }
+}
+
+}  // namespace tidelock

@@ -1,0 +1,76 @@
+#include "agent/folder/folder_label.hpp"
+
+#include <fmt/format.h>
+
+#include "core/checked_file.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr const char* kPath = FolderLabel::kPath;
+constexpr std::size_t kMostBytes = 64 * kKiB;
+
+// A new label says that the disk is not the one that it was, and that cannot be taken back.
+void check_was_read_whole(Disk& disk, const Buffer& label) {
+  for (const FileInfo& file : disk.list("")) {
+    if (file.name != kPath || label.size() >= std::min<std::uint64_t>(file.size, kMostBytes)) continue;
+    throw Failure("cannot read the file `label` in this machine's folder; if the disk is otherwise sound, delete it");
+  }
+}
+
+void check_is_for(const std::string& machine, const FolderLabel& label) {
+  if (label.format != FolderLabel::kFormat && label.format != FolderLabel::kEarlierFormat) {
+    throw Failure(
+        fmt::format("this folder has format {}, and this tidelock reads {}", label.format, FolderLabel::kFormat));
+  }
+  // The plans say which machine holds which rounds, by name.
+  if (label.machine != machine) {
+    throw Failure(fmt::format("this folder belongs to machine {0}, not {1}; use --name {0}, or give {1} its own folder",
+                              label.machine, machine));
+  }
+}
+
+// The file has the label twice. A disk that counts as new cannot deny having had a round, and a few such disks make a
+// write that was never acknowledged look like a loss, so one flipped bit must not be enough for that.
+Buffer encode_label(const FolderLabel& label) {
+  const Buffer copy = Buffer::join(encode_file(label));
+  return Buffer::join(Buffers{copy, copy});
+}
+
+// Runs `tried` after the first try, and goes on trying for as long as the disk is full.
+void write_label(Loop& loop, Disk& disk, Lifetime& life, const FolderLabel& label, const Task& tried) {
+  const Task again = life.guard([&loop, &disk, &life, label] { write_label(loop, disk, life, label, [] {}); });
+  disk.replace(kPath, {encode_label(label)}, life.guard([&loop, again, tried](DiskResult result) {
+    if (result == DiskResult::full) loop.after(kFullDiskRetry, again);
+    tried();
+  }));
+}
+
+}  // namespace
+
+// Other formats may have it only once.
+std::optional<FolderLabel> decode_label(const Buffer& file) {
+  for (const Buffer& copy : {file.slice(0, file.size() / 2), file.slice(file.size() / 2), file}) {
+    if (auto label = decode_file<FolderLabel>(copy)) return label;
+  }
+  return std::nullopt;
+}
+
+void claim_folder(Loop& loop, Disk& disk, const FolderLabel& fresh, Lifetime& life, std::function<void(DiskId)> done) {
+  disk.read(kPath, 0, kMostBytes, life.guard([&loop, &disk, &life, fresh, done = std::move(done)](const Buffer& file) {
+    const std::optional<FolderLabel> found = decode_label(file);
+    found ? check_is_for(fresh.machine, *found) : check_was_read_whole(disk, file);
+    FolderLabel label = found.value_or(fresh);
+    if (std::exchange(label.format, FolderLabel::kFormat) != FolderLabel::kFormat) {
+      // Nothing of this format is written until the earlier program would refuse the folder.
+      return disk.replace(kPath, {encode_label(label)}, life.guard([done, id = label.disk](DiskResult result) {
+        if (result != DiskResult::ok) throw Failure("cannot label this folder with its new format; make some room");
+        done(id);
+      }));
+    }
+    if (std::ranges::equal(file.view(), encode_label(label).view())) return done(label.disk);
+    write_label(loop, disk, life, label, [done, id = label.disk] { done(id); });
+  }));
+}
+
+}  // namespace tidelock

@@ -1,0 +1,227 @@
+#include "agent/session/coordinator_session.hpp"
+
+#include <spdlog/spdlog.h>
+
+#include "cluster/grace.hpp"
+#include "cluster/patch.hpp"
+#include "core/wire.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kStoreStall = 1s;
+constexpr Duration kPulsePatience = 350ms;
+constexpr Duration kPulsePatienceIfGone = 70ms;  // One that runs nodes has a quicker pulse.
+constexpr Duration kUnaskedPatience = 1500ms;
+constexpr Duration kTurnLength = 150ms;
+constexpr int kFirstTurns = 8;            // The rest follow each other closely.
+constexpr std::size_t kFewMachines = 20;  // That can all ask etcd at every tick.
+constexpr Duration kRedial = 2s;
+constexpr std::size_t kMostQueuedBytes = 16 * kKiB;  // Room for a few that are made in one turn of the loop.
+constexpr int kLongestRestPeriods = 12;              // Less than a new coordinator waits for the next machine to call.
+}  // namespace
+
+CoordinatorSession::CoordinatorSession(Loop& loop, Network& network, Store& store, MapFollower& follower,
+                                       const Machine& self)
+    : loop_(loop),
+      network_(network),
+      store_(store),
+      follower_(follower),
+      self_(self),
+      ticked_at_(loop.now()),
+      heard_at_(loop.now()),
+      ticker_(loop, 25ms, [this] { tick(); }) {
+  poll_map();
+}
+
+void CoordinatorSession::on_new_map() {
+  ticker_.set_period(follower_.map().report_period());
+  is_store_live_ |= followed_ != 0 || follower_.map().coordinator.incarnation == self_.incarnation;
+  if (std::exchange(followed_, follower_.map().coordinator.incarnation) != followed_) {
+    heard_at_ = loop_.now();
+    coordinator_has_store_ = true;
+    hung_up_ = false;
+    trunk_.reset();
+    clock_lead_.reset();
+    if (followed_ != self_.incarnation) deposed_ = 0;  // The role may yet be handed to this agent, with nobody dead.
+    pulse_.reset();
+    connect();
+  } else if (follower_.map().phase == Phase::suspended && follower_.map().history.now().term != term_) {
+    connect();  // It has suspended the cluster itself, and patches to the maps that etcd lost may be on their way.
+  }
+  term_ = follower_.map().history.now().term;
+  report_now();
+}
+
+void CoordinatorSession::connect() {
+  dialled_at_ = loop_.now();
+  connection_ = network_.dial(follower_.map().coordinator.address, Lane::control);
+  connection_->on_message = [this](const Message& message) { receive(message); };
+  connection_->on_close = [this](const std::string& reason) {
+    const bool is_news = std::exchange(close_reason_, reason) != reason;
+    if (heard_at_ > dialled_at_ || is_news) spdlog::warn("lost the coordinator: {}", reason);
+    hung_up_ = true;
+    connection_.reset();
+  };
+}
+
+void CoordinatorSession::tick() {
+  const Time now = loop_.now();
+  const Duration period = follower_.map().report_period();
+  stall_s_.add(to_seconds(std::min<Duration>(now - ticked_at_ - period, 1s)), now);
+  // If this process stood still, the silence was its own.
+  if (const Duration gap = now - std::exchange(ticked_at_, now); gap > 4 * period)
+    heard_at_ = std::min(now, heard_at_ + gap);
+  if (followed_ != 0 && (!connection_ || now - std::max(heard_at_, dialled_at_) > kRedial + grace())) {
+    poll_at_ = std::min(poll_at_, now + 2 * period);
+    connect();
+  }
+  report(false);
+  const bool in_touch = followed_ != 0 && coordinator_has_store_ &&
+                        now - heard_at_ < (patience() < kPulsePatience ? period : 4 * period + grace() / 4);
+  if (in_touch) pulse_.reset();
+  if (!in_touch && !polling_ && now >= std::max(poll_at_, rest_until_) && followed_ != self_.incarnation) poll_map();
+}
+
+void CoordinatorSession::report_now() {
+  if (std::exchange(report_due_, true)) return;
+  loop_.post(life_.guard([this] {
+    report_due_ = false;
+    report(true);
+  }));
+}
+
+void CoordinatorSession::report(bool urgent) {
+  if (loop_.now() < reports_rest_until_) return;
+  std::optional<Report> report = is_store_live_ ? make_report() : std::nullopt;
+  if (!report) return;
+  reports_rest_until_ = loop_.now() + rest_for_logs(follower_.map());
+  const MachineId coordinator = follower_.map().find_machine(follower_.map().coordinator.name);
+  trunk_.reset();
+  for (const auto& [run, share] : report->runs) {
+    const auto trunk = std::ranges::find(share.trunks, coordinator, &TrunkLag::peer);
+    if (trunk != share.trunks.end()) trunk_ = *trunk;
+  }
+  // Each report is whole, so on a slow path a queue of them would only make all that arrive out of date.
+  if (!connection_ || connection_->queued_bytes() > kMostQueuedBytes) return;
+  report->urgent = urgent;
+  if (clock_lead_) report->echo_ms = static_cast<std::uint32_t>((loop_.now() + *clock_lead_) / 1ms);
+  // A new coordinator counts as heard at once, so that it is given time. But only a directive shows its clock.
+  report->hears_coordinator = clock_lead_ && loop_.now() - heard_at_ < 4 * follower_.map().report_period() + grace();
+  report->stall_ms = static_cast<std::uint32_t>(1000 * stall_s_.at(loop_.now()));
+  if (loop_.now() - heard_at_ > kRedial + grace())
+    report->unreachable.push_back(followed_);  // Reports may get through one way.
+  send(*connection_, *report);
+}
+
+void CoordinatorSession::receive(const Message& message) {
+  if (message.type == MapUpdate::kType) return update_map(expect<MapUpdate>(message), message.body);
+  const auto directive = expect<Directive>(message);
+  heard_at_ = loop_.now();
+  hung_up_ = false;
+  coordinator_has_store_ = directive.has_store;
+  clock_lead_ = directive.sent_ms * 1ms - loop_.now();
+  tolerance_ = directive.tolerance_ms * 1ms;
+  if (directive.position == follower_.map().history.now()) on_directive(directive);
+}
+
+void CoordinatorSession::update_map(const MapUpdate& update, const Buffer& patch) {
+  const Position known = follower_.map().history.now();
+  if (update.sequence <= known.sequence) return;
+  // etcd has given it a map in between, which a new session will tell the coordinator. If etcd has been restored since,
+  // that map may even have the same number.
+  const bool is_whole = update.base.sequence == 0;
+  if (!is_whole && update.base != known) return connect(), report_now();
+  const Buffer base = is_whole ? Buffer() : follower_.encoded();
+  follower_.hear(apply_patch(base, patch, kMaxMessageBytes), update.revision);
+}
+
+void CoordinatorSession::send_offer(const PlanOffer& offer) {
+  if (connection_ && connection_->queued_bytes() <= kMiB) send(*connection_, offer);
+}
+
+Duration CoordinatorSession::grace() const { return grace_for_logs(follower_.map()); }
+
+// Machines take turns to step in, so that they do not all write to etcd at once.
+Duration CoordinatorSession::turn() const {
+  const ClusterMap& map = follower_.map();
+  int rank = 0;
+  for (const Machine& machine : map.machines) {
+    if (machine.name == self_.name) break;
+    rank += machine.up && machine.name != map.coordinator.name ? 1 : 0;
+  }
+  return std::min(rank, kFirstTurns) * kTurnLength + std::max(rank - kFirstTurns, 0) * 5ms;
+}
+
+// If hundreds ask a slow etcd without a pause, the few whose turn it is to take over cannot get through.
+Duration CoordinatorSession::rest_after(Duration poll) const {
+  if (turn() <= kFirstTurns * kTurnLength) return {};
+  return std::min(4 * poll, kLongestRestPeriods * follower_.map().report_period());
+}
+
+// Without etcd nobody can take over, and a client that does reach an etcd has a copy of it.
+bool CoordinatorSession::is_orphaned() const {
+  const Time now = loop_.now();
+  return now - std::max(heard_at_, store_stalled_at_) > 2s && !(polling_ && now - polled_at_ > kStoreStall);
+}
+
+void CoordinatorSession::poll_map() {
+  polling_ = true;
+  polled_at_ = loop_.now();
+  follower_.refresh(life_.guard([this, known = follower_.map().history.now()](bool answered) {
+    polling_ = false;
+    if (!answered || loop_.now() - polled_at_ > kStoreStall) store_stalled_at_ = loop_.now();
+    rest_until_ = loop_.now() + rest_after(loop_.now() - polled_at_);
+    poll_at_ = loop_.now() + (follower_.map().machines.size() <= kFewMachines ? 0ms
+                              : turn() < 3 * kTurnLength                      ? 25ms
+                                                                              : follower_.map().report_period() * 2);
+    if (std::exchange(store_was_silent_, !answered) != !answered)
+      spdlog::warn(answered ? "etcd answers again" : "etcd does not answer");
+    if (!answered) return pulse_.reset();
+    if (follower_.map().history.now() != known) return is_store_live_ || followed_ == 0 ? void() : poll_pulse();
+    is_store_live_ |= followed_ == 0;  // Whoever it names later has written to it.
+    if (followed_ == 0) return take_over();
+    if (!is_store_live_ || !coordinator_has_store_ || loop_.now() - heard_at_ >= turn()) poll_pulse();
+  }));
+}
+
+// A graph that waits for the coordinator's machine cannot wait long for a successor, and gives a second sign of its
+// death.
+Duration CoordinatorSession::patience() const {
+  if (trunk_ && hung_up_) return kPulsePatienceIfGone;
+  const Duration most = kPulsePatience + (hung_up_ ? 0ms : grace());
+  return trunk_ && trunk_->silent ? std::min(tolerance_, most) : most;
+}
+
+void CoordinatorSession::poll_pulse() {
+  polling_ = true;
+  store_.get(kPulseKey, kAbsent, life_.guard([this, asked_at = loop_.now()](const std::optional<Stored>& stored) {
+    polling_ = false;
+    if (!stored) return pulse_.reset();
+    if (!is_store_live_ && pulse_ && pulse_->first != stored->revision) return connect_afresh();
+    if (!pulse_ || pulse_->first != stored->revision) pulse_ = {stored->revision, loop_.now()};
+    // One that has not been asked cannot answer, and unless it has hung up, it may only be that etcd is slow.
+    const Duration more = is_store_live_ ? 0ms : turn() + (hung_up_ ? 0ms : kUnaskedPatience);
+    if (asked_at - pulse_->second >= patience() + more) take_over();
+  }));
+}
+
+// The pulse may be of a coordinator that has only just taken over.
+void CoordinatorSession::connect_afresh() {
+  polling_ = true;
+  follower_.refresh(life_.guard([this](bool answered) {
+    polling_ = false;
+    if (!answered || std::exchange(is_store_live_, true)) return;
+    pulse_.reset();
+    connect();
+    report_now();
+  }));
+}
+
+void CoordinatorSession::take_over() {
+  deposed_ = loop_.now() - heard_at_ >= patience() ? followed_ : 0;
+  polling_ = true;
+  pulse_.reset();
+  follower_.take_over(life_.guard([this] { polling_ = false; }));
+}
+
+}  // namespace tidelock

@@ -1,0 +1,128 @@
+#include "agent/session/prober.hpp"
+
+#include <set>
+
+#include "cluster/grace.hpp"
+#include "core/wire.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kPingPeriod = 400ms;
+constexpr int kPingsPerConnection = 2;  // Then it dials again, instead of waiting out TCP's growing timeouts.
+constexpr int kPingsPerCheck = 10;  // Then it dials again in any case, since a firewall may spare only old connections.
+constexpr int kSentries = 3;
+
+// Only that agent answers, so one whose address leads to another counts as out of reach.
+struct Ping {
+  static constexpr std::uint8_t kType = 0;
+  Incarnation to = 0;
+  TL_FIELDS(to)
+};
+
+// A coordinator may share nothing with anybody, so the first few machines watch it, and any that would take its place.
+void add_sentry_duty(const ClusterMap& map, MachineId self, std::set<MachineId>& peers) {
+  const auto works = [](const Machine& machine) { return machine.up && machine.cores > 0; };
+  if (std::count_if(map.machines.begin(), map.machines.begin() + self, works) >= kSentries) return;
+  for (MachineId id = 0; id < map.machines.size(); ++id) {
+    const Machine& machine = map.machines[id];
+    if (id != self && (machine.cores == 0 || machine.name == map.coordinator.name)) peers.insert(id);
+  }
+}
+
+void add_peers(const Graph& graph, const Plan& plan, MachineId self, std::set<MachineId>& peers) {
+  const auto join = [&](MachineId one, MachineId other) {
+    if (one != other && (one == self || other == self)) peers.insert(one == self ? other : one);
+  };
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const Tail& tail = plan.logs[log].tail;
+    const std::vector<Holder> holders = tail.as_segment().holders;
+    if (tail.state == TailState::open) join(plan.placement[graph.log(log).node], tail.head());
+    if (tail.state == TailState::open && tail.successor) {
+      for (const Member& member : tail.successor->ensemble.members) join(tail.head(), member.machine);
+    }
+    for (const Holder& holder : holders) {
+      if (tail.state == TailState::open) join(tail.head(), holder.machine);
+      if (tail.state != TailState::copying) continue;
+      for (const Holder& other : holders) join(holder.machine, other.machine);
+    }
+  }
+  if (!plan.computes()) return;
+  for (const LinkSpec& link : graph.links) join(plan.placement[link.from], plan.placement[link.to]);
+  if (plan.options.clock.pacing == Pacing::barrier && std::ranges::count(plan.placement, self) > 0) {
+    join(self, std::ranges::min(plan.placement));
+  }
+}
+
+}  // namespace
+
+bool Prober::Peer::unreachable() const { return unanswered > kPingsPerConnection; }
+
+Prober::Prober(Loop& loop, Network& network, const ClusterMap& map, Incarnation self)
+    : network_(network), map_(map), ticker_(loop, kPingPeriod, [this] { ping_all(); }) {
+  network.serve(Lane::echo, [this, self](ConnectionPtr accepted) {
+    auto& caller = callers_.add(std::move(accepted));
+    caller.connection->on_message = [this, &caller, self](const Message& ping) {
+      if (expect<Ping>(ping).to != self) return callers_.close(caller);
+      if (caller.connection->queued_bytes() == 0) caller.connection->send(0, {}, {});
+    };
+  });
+}
+
+void Prober::say_yes(ConnectionPtr connection) {
+  auto& caller = callers_.add(std::move(connection));
+  caller.connection->on_message = [this, &caller](const Message&) { callers_.close(caller); };
+  caller.connection->send(0, {}, {});
+}
+
+Prober::~Prober() { network_.serve(Lane::echo, nullptr); }
+
+// A peer that has been set aside because of this machine stays watched, or it would be taken back at once.
+void Prober::follow_map(const RunGraphs& graphs, MachineId self) {
+  if (self == kNoMachine || map_.phase != Phase::normal) return peers_.clear();
+  ticker_.set_period(kPingPeriod + grace_for_logs(map_) / kPingsPerConnection);
+  std::set<MachineId> wanted;
+  add_sentry_duty(map_, self, wanted);
+  for (const auto& [run, plan] : map_.runs) {
+    if (const auto graph = graphs.find(run); graph && plan.has_started()) add_peers(*graph, plan, self, wanted);
+  }
+  std::erase_if(peers_, [&](const auto& entry) {
+    const auto& [id, peer] = entry;
+    if (id >= map_.machines.size()) return true;
+    const Machine& machine = map_.machines[id];
+    return peer.incarnation != machine.incarnation || !(peer.unreachable() || (machine.up && wanted.contains(id)));
+  });
+  for (const MachineId id : wanted) also_watch(id);
+}
+
+void Prober::also_watch(MachineId peer) {
+  if (peer >= map_.machines.size() || !map_.machines[peer].up) return;
+  peers_.try_emplace(peer, Peer{map_.machines[peer].incarnation});
+}
+
+void Prober::ping_all() {
+  const bool check = ++pings_ % kPingsPerCheck == 0;
+  for (auto& [id, peer] : peers_) {
+    if (peer.unanswered == 0) peer.previous.reset();
+    if (!peer.connection || (peer.unanswered == 0 ? check : peer.unanswered % kPingsPerConnection == 0)) dial(id, peer);
+    send(*peer.connection, Ping{peer.incarnation});
+    ++peer.unanswered;
+  }
+}
+
+void Prober::dial(MachineId id, Peer& peer) {
+  peer.previous = std::exchange(peer.connection, network_.dial(map_.machines[id].address, Lane::echo));
+  if (peer.previous) peer.previous->on_close = [](const std::string&) {};
+  peer.connection->on_message = [&peer](const Message&) { peer.unanswered = 0; };
+  peer.connection->on_close = [&peer](const std::string&) { peer.connection.reset(); };
+}
+
+std::vector<Incarnation> Prober::unreachable() const {
+  std::vector<Incarnation> silent;
+  for (const auto& [id, peer] : peers_) {
+    if (peer.unreachable()) silent.push_back(peer.incarnation);
+  }
+  return silent;
+}
+
+}  // namespace tidelock

@@ -1,0 +1,311 @@
+#include "agent/sources/sources.hpp"
+
+#include <fmt/format.h>
+#include <spdlog/spdlog.h>
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kLookPeriod = 25ms;
+constexpr Duration kLeastPause = 100ms;
+constexpr Duration kLongestPause = 10s;  // One that has run for so long has worked.
+constexpr Duration kLongestFreeze = 6s;  // As for a node.
+constexpr Duration kWarmUp = 2s;         // Also how long the coordinator is given to turn to a standby.
+constexpr Duration kStarvation = 500ms;  // Of a head, after which a standby that has the next rounds takes over.
+constexpr Duration kLately = 3s;
+constexpr Duration kLongestLinger = 30s;  // For a standby to get warm with the new command.
+constexpr Duration kHandOver = 5s;        // After that, for the head to go to one that says nothing.
+
+// Says whether the command has that placeholder.
+bool fill_in(std::string& command, std::string_view placeholder, const std::string& value) {
+  bool found = false;
+  for (std::size_t at = 0; (at = command.find(placeholder, at)) != std::string::npos; at += value.size(), found = true)
+    command.replace(at, placeholder.size(), value);
+  return found;
+}
+
+// How far it has got, if it has just moved on. `feed` holds nothing, and uses those words for this.
+Round fed_up_to(const SourceProcess& process) {
+  return std::max(process.is_at(), process.warmth() == Warmth::unable ? process.held().end : 0);
+}
+
+}  // namespace
+
+void Sources::follow(const Graph& graph) {
+  std::vector<Job> wanted;
+  for (LogId feed = 0; plan_.state == RunState::running && graph.is_feed(feed) && feed < plan_.logs.size(); ++feed) {
+    const Source* source =
+        is_head(feed) || plan_.stands_by(access_.self, feed) ? plan_.source_of(graph, feed) : nullptr;
+    if (source == nullptr) continue;
+    if (!plan_.options.synthetic) {
+      wanted.push_back({source->command, {}, 0, !plan_.options.sources.contains(feed)});
+    } else if (wanted.empty()) {
+      wanted.push_back({source->command, {}, plan_.submission});
+    }
+    wanted.back().feeds.push_back(feed);
+  }
+  for (auto& [job, state] : jobs_) {
+    // Each new command has the whole time to get ready.
+    const auto is_new = [&, &job = job](const Job& next) { return next.feeds == job.feeds && !jobs_.contains(next); };
+    if (std::ranges::any_of(wanted, is_new)) state.outdated_at.reset();
+    const Time since = state.outdated_at.value_or(access_.loop.now());
+    state.outdated_at = std::ranges::count(wanted, job) > 0 ? std::nullopt : std::optional(since);
+  }
+  drop_outdated();
+  const bool is_resubmitted = std::exchange(submission_, plan_.submission) != plan_.submission;
+  for (const Job& job : wanted) {
+    State& state = jobs_[job];
+    if (is_resubmitted) std::tie(state.restart_at, state.pause) = std::pair(-kNever, 0s);
+  }
+  if (jobs_.empty()) return ticker_.reset();
+  if (!ticker_) ticker_.emplace(access_.loop, kLookPeriod, [this] { look(); });
+  look();
+}
+
+// If the head's receiver and its standby were started again together, nobody would have the samples between. The
+// coordinator says when each can go. Without its word, the standby goes in time to be warm before the head does.
+bool Sources::may_linger(const Job& job, const State& state) const {
+  const LogId feed = job.feeds.front();
+  return plan_.state == RunState::running && !plan_.options.synthetic && plan_.options.sources.contains(feed) &&
+         (is_head(feed) || plan_.stands_by(access_.self, feed)) && plan_.standbys.contains(feed) && state.process &&
+         (is_receiving(job, state) || is_mute(job, state)) &&
+         access_.loop.now() - *state.outdated_at < (is_head(feed) ? kLongestLinger + kHandOver : kLongestLinger / 2);
+}
+
+// Its packets may come in bursts, and it says that it is deaf between them. Or they may have been turned to where
+// the new command listens, so a standby does not wait.
+bool Sources::is_receiving(const Job& job, const State& state) const {
+  const Warmth warmth = state.process->warmth();
+  return warmth >= Warmth::cold ||
+         (warmth == Warmth::deaf && is_head(job.feeds.front()) && access_.loop.now() - state.warm_at < kLongestPause);
+}
+
+// A receiver that says nothing of its warmth. At the head it must have shown that it is one, by supplying the feed.
+bool Sources::is_mute(const Job& job, const State& state) const {
+  return state.process && state.process->warmth() == Warmth::unsaid && !state.prints &&
+         (!is_head(job.feeds.front()) || state.supply.last_at > state.started_at);
+}
+
+// The successor of a mute receiver will not say that it is cold, so it is held back as after a failure, and the head
+// goes to the standby.
+void Sources::make_way_for_standby(const Job& job, const State& state) {
+  const LogId feed = job.feeds.front();
+  if (!state.process || !is_head(feed) || !plan_.standbys.contains(feed)) return;
+  for (auto& [next, successor] : jobs_) {
+    if (next.feeds != job.feeds || successor.outdated_at || successor.process) continue;
+    successor.follows_a_receiver = is_receiving(job, state);
+    if (!is_mute(job, state)) continue;
+    successor.failure = "was ended for a change of its command";
+    successor.restart_at = access_.loop.now() + kWarmUp;
+  }
+}
+
+void Sources::restart_outdated(LogId feed) {
+  for (auto& [job, state] : jobs_) {
+    if (state.outdated_at && job.feeds.front() == feed)
+      state.outdated_at = access_.loop.now() - kLongestLinger - kHandOver;
+  }
+  drop_outdated();
+}
+
+bool Sources::awaits_predecessor(const Job& job) const {
+  return std::ranges::any_of(jobs_, [&](const auto& other) {
+    return other.second.outdated_at && other.first != job && other.first.feeds == job.feeds;
+  });
+}
+
+void Sources::drop_outdated() {
+  std::erase_if(jobs_, [&](const auto& entry) {
+    if (!entry.second.outdated_at || may_linger(entry.first, entry.second)) return false;
+    if (entry.second.token == 0) return true;  // It never ran, and its predecessor may still.
+    make_way_for_standby(entry.first, entry.second);
+    for (const LogId feed : entry.first.feeds) logs_.admit_source(feed, 0);
+    return true;
+  });
+}
+
+Sources::Jobs Sources::release_receivers() {
+  Jobs receivers = std::exchange(jobs_, {});
+  for (auto& [job, state] : receivers) {
+    const bool prints = state.pump && state.pump->has_taken_any();
+    state.pump.reset();
+    if (prints || job.attends || plan_.options.synthetic) state.process.reset();
+  }
+  std::erase_if(receivers, [](const auto& entry) { return !entry.second.process; });
+  return receivers;
+}
+
+void Sources::adopt(Jobs receivers) {
+  TL_ASSERT(jobs_.empty());
+  jobs_ = std::move(receivers);
+  std::erase_if(jobs_, [&](const auto& entry) { return entry.first.feeds.front() >= plan_.logs.size(); });
+  for (auto& [job, state] : jobs_) {
+    logs_.admit_source(job.feeds.front(), state.token);
+    state.supply = {.began_at = access_.loop.now()};
+  }
+}
+
+void Sources::look() {
+  drop_outdated();
+  for (auto& [job, state] : jobs_) {
+    watch_supply(job.feeds.front(), state.supply);
+    if (state.process) watch(job, state);
+    const auto takes_more = [&, attends = job.attends](LogId feed) {
+      const Head* head = logs_.head(feed);
+      return !is_head(feed) || (head != nullptr && (attends || head->end() < plan_.options.rounds));
+    };
+    // What failed beside the last head's source may work in its place.
+    if (!state.process && is_head(job.feeds.front()) && std::exchange(state.has_stood_by, false))
+      std::tie(state.restart_at, state.pause) = std::pair(-kNever, 0s);
+    if (state.process || plan_.unproven || access_.loop.now() < state.restart_at) continue;
+    if (state.outdated_at || awaits_predecessor(job)) continue;
+    if (std::ranges::any_of(job.feeds, takes_more)) start(job, state);
+  }
+}
+
+void Sources::start(const Job& job, State& state) {
+  SourceJob order{job.command, plan_.run, {}, plan_.machines[access_.self].name, access_.loop.random() | 1};
+  for (const LogId feed : job.feeds) {
+    logs_.admit_source(feed, order.token);
+    order.feeds.push_back(plan_.logs[feed].name);
+  }
+  const LogId feed = job.feeds.front();
+  state.first = logs_.head(feed) != nullptr ? logs_.head(feed)->end() : plan_.logs[feed].tail.first;
+  state.token = order.token;
+  state.started_at = state.heard_at = access_.loop.now();
+  state.has_stood_by = !is_head(feed);
+  state.frozen_looks = 0;
+  state.fed = 0;
+  fill_in(order.command, "{node}", order.feeds.front());
+  fill_in(order.command, "{run}", plan_.name);
+  // One that is not told where to begin can only begin at round 0.
+  const Round printed_from = fill_in(order.command, "{from}", std::to_string(state.first)) ? state.first : 0;
+  try {
+    state.process = host_.start_source(order);
+  } catch (const Failure& failure) {
+    return note_failure(job, state, fmt::format("could not be started: {}", failure.what()));
+  }
+  if (!is_head(feed)) return;
+  state.pump.emplace(access_, plan_, schedule_age_, feed, *state.process, order.token,
+                     Rounds{printed_from, state.first},
+                     [this, feed] { return logs_.head(feed) != nullptr ? logs_.head(feed)->committed() : 0; });
+}
+
+void Sources::watch(const Job& job, State& state) {
+  const LogId feed = job.feeds.front();
+  const Head* head = logs_.head(feed);
+  const Duration age = access_.loop.now() - state.started_at;
+  if (age > kLongestPause) state.pause = 0s;
+  if (const Round fed = fed_up_to(*state.process); fed > 0) state.fed = fed;
+  const bool works = is_head(feed) ? head != nullptr && head->committed() > state.first : age > kWarmUp;
+  if (age > kLongestPause || (works && !state.process->ending())) state.failure.clear();
+
+  // What a standby prints, or a source that has been one, does not follow on from the log. So it starts again.
+  state.prints |= state.has_printed || (state.pump && state.pump->has_taken_any());
+  if (!is_head(feed) || state.outdated_at) state.pump.reset();
+  state.has_stood_by |= !is_head(feed);
+  const Warmth warmth = state.process->warmth();
+  if (warmth < Warmth::deaf || warmth == Warmth::warm) state.heard_at = access_.loop.now();
+  if (warmth >= Warmth::lossy) state.warm_at = access_.loop.now();
+  if (!state.pump) {
+    state.process->want(is_head(feed) ? 1 : 0);
+    state.process->on_printed = [&state](const Buffer&) { state.has_printed = true, state.process->want(0); };
+  }
+  if (std::exchange(state.has_printed, false) || (is_head(feed) && state.has_stood_by && warmth == Warmth::unable)) {
+    state.pump.reset();
+    return state.process.reset();
+  }
+
+  // Counted in looks, since the whole machine may have been frozen.
+  state.frozen_looks = state.process->frozen() ? state.frozen_looks + 1 : 0;
+  if (state.frozen_looks * kLookPeriod > kLongestFreeze) return note_failure(job, state, "was frozen for too long");
+  if (state.pump && !state.pump->failure().empty()) return note_failure(job, state, state.pump->failure());
+  if (state.pump && !state.pump->is_settled()) return;
+  std::optional<std::string> ending = state.process->ending();
+  if (!ending) return;
+  if (const std::string said = state.process->last_message(); !said.empty()) *ending += ", and last said: " + said;
+  const auto is_complete = [&](LogId each) {
+    return !job.attends && logs_.head(each) != nullptr && logs_.head(each)->end() >= plan_.options.rounds;
+  };
+  note_failure(job, state, std::ranges::all_of(job.feeds, is_complete) ? "" : std::move(*ending));
+}
+
+// Flags are no supply, whoever logs them. During a seal all stays as it was, since that may be the reason for it.
+void Sources::watch_supply(LogId feed, Supply& supply) {
+  const Time now = access_.loop.now();
+  const Head* head = logs_.head(feed);
+  if (!is_head(feed)) supply = {.began_at = now};
+  if (head == nullptr) return void(supply.awaited_since = now);
+  const Round samples = head->committed() - plan_.logs[feed].tail.first - head->flagged();
+  if (std::exchange(supply.epoch, head->epoch()) != head->epoch()) supply.samples = 0, supply.awaited_since = now;
+  if (std::exchange(supply.samples, samples) < samples) supply.last_at = supply.awaited_since = now;
+  if (head->commit_wait() > kStarvation / 2) supply.awaited_since = now;
+  supply.committed = head->committed();
+  supply.is_starved = now - supply.awaited_since > kStarvation;
+}
+
+void Sources::note_failure(const Job& job, State& state, std::string failure) {
+  if (!failure.empty()) spdlog::warn("the source of {} {}", plan_.logs[job.feeds.front()].title(), failure);
+  if (const Round fed = std::exchange(state.fed, 0); fed > 0) state.fell_short_at = fed > state.first ? 0 : fed + 1;
+  if (state.pump && state.pump->has_taken_any())
+    state.fell_short_at = state.pump->has_added_any() ? 0 : state.pump->next() + 1;
+  state.pump.reset();
+  state.process.reset();
+  state.failure = std::move(failure);
+  // A new receiver would flag the time between, for which a standby has the samples.
+  const bool is_head_standby = plan_.standby_of(job.feeds.front()) == access_.self;  // The head has only just come.
+  const bool has_standby = is_head(job.feeds.front()) && plan_.standbys.contains(job.feeds.front()) && !is_head_standby;
+  state.pause = std::clamp(2 * state.pause, has_standby ? kWarmUp : kLeastPause, kLongestPause);
+  state.restart_at = access_.loop.now() + state.pause;
+}
+
+// Its antenna may be silent. But one that has never supplied anything, or goes on speaking, may know better.
+std::string Sources::complaint(const Job& job, const State& state, LogId feed) const {
+  const Time now = access_.loop.now();
+  const Head* head = logs_.head(feed);
+  if (head == nullptr || head->end() >= plan_.options.rounds) return {};
+  const Time began_at = std::max(state.started_at, state.supply.began_at);
+  const bool is_idle = now - began_at > kLongestPause && state.supply.last_at < began_at;
+  const bool may_be_held_back = job.attends || (state.pump && state.pump->has_taken_any());
+  const bool speaks = now - state.supply.awaited_since > kLately && now - state.process->last_spoke_at() < kLately;
+  return is_idle || (speaks && !may_be_held_back) ? state.process->last_message() : "";
+}
+
+std::vector<SourceReport> Sources::report() const {
+  const Time now = access_.loop.now();
+  std::vector<SourceReport> reports;
+  for (const auto& [job, state] : jobs_) {
+    if (!state.process && awaits_predecessor(job)) continue;
+    for (const LogId feed : job.feeds) {
+      SourceReport& report = reports.emplace_back(SourceReport{.feed = feed, .failure = state.failure});
+      report.is_outdated = state.outdated_at.has_value();
+      report.committed = state.supply.committed;
+      report.is_supplied = now - state.supply.last_at < kLately;
+      report.is_starved = state.supply.is_starved;
+      if (state.prints) report.warmth = Warmth::unable;
+      if (!state.process) continue;
+      report.pid = state.process->pid();
+      if (!state.prints) report.warmth = state.process->warmth();
+      const bool has_begun = report.warmth != Warmth::unsaid || now - state.started_at > kWarmUp;
+      report.is_steady = has_begun && state.failure.empty() && state.frozen_looks == 0;
+      // Its standby will go on the word of this, and a receiver that has just been stopped still looks warm.
+      if (state.outdated_at && is_head(feed))
+        report.is_steady &= state.supply.last_at > *state.outdated_at + kStarvation;
+      report.has_run_long = now - state.started_at > kLongestPause;
+      report.is_overdue = state.outdated_at && is_head(feed) && now - *state.outdated_at >= kLongestLinger;
+      report.stays_deaf = now - state.heard_at > kLongestPause;
+      // A recording that is too short is played again and again, and must not pass for a live antenna.
+      const bool moves_on = fed_up_to(*state.process) > 0 || (state.pump && state.pump->is_catching_up());
+      const bool is_printing = state.prints && state.pump && state.process->is_at() == 0;
+      const Round reached = is_printing ? state.pump->next() : fed_up_to(*state.process);
+      report.is_catching_up = moves_on && reached >= state.fell_short_at;
+      if (report.warmth != Warmth::unable) report.held = state.process->held();
+      if (is_head(feed)) report.note = state.process->note();
+      report.follows_a_receiver = state.follows_a_receiver && now - state.started_at < kWarmUp;
+      report.complaint = complaint(job, state, feed);
+    }
+  }
+  return reports;
+}
+
+}  // namespace tidelock

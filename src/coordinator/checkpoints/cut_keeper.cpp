@@ -1,0 +1,543 @@
+#include "coordinator/checkpoints/cut_keeper.hpp"
+
+#include <set>
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kShortestPeriod = 150ms;  // A rewind goes back about this far.
+constexpr double kSavedBytesPerS = 50e6;     // What one node's checkpoints may cost a disk.
+constexpr std::ptrdiff_t kCopiesInMemory = 2;
+// The frames that circulate in a loop are in every checkpoint, and placement keeps a loop on one machine.
+constexpr double kHeldBytesPerS = 40e6;
+constexpr Duration kLongestPeriodForFrames = 4s;
+constexpr Duration kCopyPatience = 5s;  // And more for a large state.
+constexpr Duration kLateMemory = 60s;
+constexpr Round kRetainedPerWindow = 3;
+constexpr std::size_t kMostRetained = 5;  // Trimming may lag far behind a short retention.
+constexpr Duration kStallPatience = 2s;
+
+// Gives a buddy to those that have none.
+std::vector<MachineId> add_buddies(std::vector<MachineId> buddies, const RunReports& reports, bool may_be_full) {
+  const auto count = static_cast<MachineId>(buddies.size());
+  for (MachineId id = 0; id < count; ++id) {
+    for (MachineId step = 1; step < count && buddies[id] == kNoMachine; ++step) {
+      const MachineId other = (id + step) % count;
+      if (reports.latest(other) != nullptr && reports.takes_work(other) &&
+          (may_be_full || !reports.short_of_disk(other)))
+        buddies[id] = other;
+    }
+  }
+  return buddies;
+}
+
+bool trims(const Plan& plan) {
+  return plan.options.retain != kForever ||
+         std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.trimmed > 0; });
+}
+
+std::ptrdiff_t usual_copies(const Plan& plan, const RunReports& reports) {
+  const Code code = Code::choose(trims(plan), reports.workers(), reports.in_service());
+  return plan.is_audit() ? 1 : code.w - code.k + 1;
+}
+
+// However few machines are up, or have room.
+std::ptrdiff_t fewest_copies(const Plan& plan, const RunReports& reports) {
+  if (plan.is_audit()) return 1;
+  const bool has_input =
+      std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.is_feed && !log.borrowed; });
+  return static_cast<std::ptrdiff_t>(Code::least_machines(has_input && trims(plan), reports.in_service()));
+}
+
+}  // namespace
+
+std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports) {
+  return add_buddies(std::vector(plan.machines.size(), kNoMachine), reports, false);
+}
+
+// A checkpoint that stands in for trimmed input must survive what the input would have.
+std::ptrdiff_t copies_wanted(const Plan& plan, const RunReports& reports) {
+  return std::max(usual_copies(plan, reports), fewest_copies(plan, reports));
+}
+
+CutKeeper::CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph)
+    : loop_(loop), graph_(std::move(graph)), shape_(cut_shape(*graph_)) {
+  std::vector<std::vector<NodeId>> members(shape_.parts);
+  for (NodeId node = 0; node < graph_->nodes.size(); ++node) members[shape_.part[node]].push_back(node);
+  for (std::vector<NodeId>& nodes : members) {
+    Round depth = 0;
+    std::size_t state_bytes = 0;
+    double held_bytes = 0;
+    for (const NodeId node : nodes) {
+      depth = std::max(depth, shape_.offset[node]);
+      state_bytes = std::max<std::size_t>(state_bytes, graph_->nodes[node].state_bytes);
+      for (const LinkId id : graph_->nodes[node].links) {
+        held_bytes += static_cast<double>(shape_.frames_held(graph_->links[id])) * graph_->links[id].frame_bytes;
+      }
+    }
+    const Duration period = std::max(kShortestPeriod * (1 + shape_.parts / 8),
+                                     std::min(from_seconds(held_bytes / kHeldBytesPerS), kLongestPeriodForFrames));
+    parts_.push_back({std::move(nodes), CutSchedule(depth, state_bytes, period),
+                      from_seconds(static_cast<double>(state_bytes) / kSavedBytesPerS)});
+  }
+  for (LogId log = 0; log < graph_->log_count(); ++log) parts_[shape_.part[graph_->log(log).node]].logs.push_back(log);
+}
+
+void CutKeeper::update(const Plan& plan, const RunReports& reports, const Progress& progress,
+                       const std::vector<Shelf>& records, const CutKeeper* lender) {
+  gather(plan, reports);
+  borrow(plan, progress, records);
+  if (plan.options.rerun && has_input_ && lender != nullptr) borrow_retained(plan, *lender);
+  // Trimming is what frees room, so it waits for more copies than there is room for only if input is at stake.
+  std::ptrdiff_t roomy = 0;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) roomy += reports.takes_work(id) && !reports.short_of_disk(id);
+  const std::ptrdiff_t without_input = std::min(usual_copies(plan, reports), std::max<std::ptrdiff_t>(roomy, 2));
+  const std::ptrdiff_t with_input = std::max(without_input, fewest_copies(plan, reports));
+  // It never waits for a disk that is not full. One that is still has memory, and the room that it keeps for
+  // checkpoints.
+  std::vector<MachineId> buddies = buddies_of(plan, reports);
+  if (plan.state == RunState::running) buddies = add_buddies(std::move(buddies), reports, true);
+  note_late_keepers();
+  orders_.clear();
+  wants_rewind_ = false;
+  const std::vector<Round> first_cuts = plan.first_cuts();
+  for (PartId id = 0; id < parts_.size(); ++id) {
+    Part& part = parts_[id];
+    const bool has_feed = std::ranges::any_of(part.logs, [&](LogId log) { return graph_->is_feed(log); });
+    enough_ = part.enough = has_feed ? with_input : without_input;
+    assess(part, plan, progress);
+    // With no feed it could start from round 0, and might then end before the archive's checkpoint had arrived.
+    const Round first = id < first_cuts.size() ? first_cuts[id] : 0;
+    if (first > 0 && plan.generation == 0 && !plan.ended() && part.usable == 0) {
+      part.starts.clear();
+      part.best_start = part.usable = std::nullopt;
+    }
+    // A recovery lists those of every plan that it has found, some of which were let go long ago.
+    std::vector<Round> recorded = plan.retained.empty() ? std::vector<Round>{} : plan.retained[id];
+    const auto is_gone = [&](Round cut) { return !part.has_whole(cut); };
+    if (!recorded.empty() && reports.none_missing()) std::erase_if(recorded, is_gone);
+    if (first > 0 && !plan.is_audit() && part.has_whole(first)) recorded = {first};  // Even if it came late.
+    choose_retained(part, plan, recorded);
+    const bool measured = measure(part, plan, progress);
+    const Start start = start_of(id, plan, reports);
+    wants_rewind_ |= start.lacks_snapshots || is_stranded(id, plan, progress);
+    part.directive.keep_from = start.restoring && plan.computes() ? std::min(part.safe, start.cut) : part.safe;
+    part.directive.keep_from = std::min(part.directive.keep_from, part.best_start.value_or(kForever));
+    part.directive.held = start.restoring && plan.computes() ? std::min(part.held, start.cut) : part.held;
+    if (plan.is_audit()) {  // It takes no checkpoints, since its source has one for every stretch.
+      if (plan.ended()) part.directive.keep_from = kForever;
+      if (start.restoring && !plan.ended()) order(part, start.cut, Medium::memory, plan, reports, buddies);
+      continue;
+    }
+    if (plan.state != RunState::running) {
+      part.directive.take.clear();
+      part.passed_cut = 0;
+      for (const Round cut : kept_cuts(part)) order(part, cut, Medium::disk, plan, reports, buddies);
+      order(part, part.usable.value_or(0), Medium::disk, plan, reports, buddies);
+      if (plan.computes() && start.restoring) order(part, start.cut, Medium::disk, plan, reports, buddies);
+      continue;
+    }
+    choose_saving(part);
+    CutSchedule& schedule = part.schedule;
+    if (measured && !start.restoring && !plan.halted) {
+      // No node will reach a cut before its start. The start's own snapshots may still need their second copies.
+      schedule.finish_before(loop_.now(), std::max(part.held + 1, start.cut));
+      schedule.abandon(start.missed);
+      schedule.name_next(loop_.now(), 3 * plan.report_period(), part.held);
+      part.directive.take = schedule.under_way();
+    }
+    go_back_for_a_cut(part, start, plan, reports, progress);
+    // A machine has come back with a checkpoint that saves replaying all the way from an old one. Until the rate
+    // is known, the last generation's last cut would pass for one, and each rewind would lead to the next.
+    const Round worth_a_rewind = std::max(start.cut, schedule.front() + schedule.rounds_in(4 * schedule.period()));
+    wants_rewind_ |= schedule.on_track() && !start.restoring && part.best_start > worth_a_rewind;
+    std::map<Round, Medium> wanted;
+    for (const Round cut : {start.restoring ? start.cut : 0, part.usable.value_or(0)}) wanted[cut] = Medium::memory;
+    for (const Round cut : part.directive.take) wanted[cut] = Medium::memory;
+    for (const Round cut : part.directive.retained) wanted[cut] = Medium::disk;
+    for (const Round cut : {part.safe, part.directive.saving}) wanted[cut] = Medium::disk;
+    for (const auto& [cut, medium] : wanted) order(part, cut, medium, plan, reports, buddies);
+  }
+  enough_ = with_input;
+}
+
+CutKeeper::Start CutKeeper::start_of(PartId id, const Plan& plan, const RunReports& reports) const {
+  const Part& part = parts_[id];
+  Start start{.cut = plan.halted ? kForever : plan.cuts[id]};
+  const auto snapshots = part.cuts.find(start.cut);
+  for (const NodeId node : part.nodes) {
+    const RunReport* report = reports.latest(plan.placement[node]);
+    if (report == nullptr || report->started != plan.generation) {
+      start.restoring = true;
+      const bool has_snapshot =
+          start.cut == plan.blank_cut() || (snapshots != part.cuts.end() && snapshots->second.contains(node));
+      start.lacks_snapshots |= report != nullptr && !has_snapshot;
+    } else if (const auto miss = report->missed_cuts.find(id); miss != report->missed_cuts.end()) {
+      start.missed.insert(start.missed.end(), miss->second.begin(), miss->second.end());
+    }
+  }
+  return start;
+}
+
+void CutKeeper::gather(const Plan& plan, const RunReports& reports) {
+  for (Part& part : parts_) part.cuts.clear();
+  for (MachineId machine = 0; machine < plan.machines.size(); ++machine) {
+    const RunReport* report = reports.latest(machine);
+    if (report == nullptr) continue;
+    for (const StoredCut& stored : report->checkpoints) {
+      for (const NodeId node : stored.nodes) {
+        parts_[shape_.part.at(node)].cuts[stored.cut][node].push_back(
+            {machine, stored.durable, reports.is_leaving(machine)});
+      }
+    }
+  }
+}
+
+// A replay needs only its first. An audit goes back to the last checkpoint that it is known to have reached. From any
+// other it would go on with the recorded states, and lose the difference that its own may have had. Any other run has
+// checkpoints for the rounds that it retains, and goes back to a pin's record for output before those.
+std::set<Round> CutKeeper::recorded_starts(PartId id, const Plan& plan, const Progress& progress) const {
+  std::set<Round> cuts;
+  if (!plan.options.rerun) {
+    for (const auto& [name, pin] : plan.pins) {
+      const auto has_passed = [&, &pin = pin](LogId log) { return plan.logs[log].trimmed > pin.cut; };
+      if (pin.cut && std::ranges::any_of(parts_[id].logs, has_passed)) cuts.insert(*pin.cut);
+    }
+  } else if (has_input_) {
+    const Round first = plan.options.rerun->cuts[id];
+    cuts = {first, plan.is_audit() ? std::max(first, progress.audited_cut(shape_, plan.stride)) : first};
+    if (plan.is_audit() && !plan.cuts.empty()) cuts.insert(plan.cuts[id]);
+  }
+  std::erase_if(cuts, [&](Round cut) { return cut == plan.blank_cut() || cut % plan.stride != 0; });
+  return cuts;
+}
+
+void CutKeeper::borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& records) {
+  for (PartId id = 0; id < parts_.size(); ++id) {
+    for (const Round cut : recorded_starts(id, plan, progress)) {
+      for (const Shelf& shelf : records) {
+        if (!shelf.stretches.covers({cut / plan.stride, cut / plan.stride + 1})) continue;
+        for (const NodeId node : shelf.nodes) {
+          if (node < shape_.part.size() && shape_.part[node] == id)
+            parts_[id].cuts[cut][node].push_back({.machine = shelf.machine, .lent = true});
+        }
+      }
+    }
+  }
+}
+
+void CutKeeper::borrow_retained(const Plan& plan, const CutKeeper& lender) {
+  const std::vector<Round> cuts = plan.first_cuts();
+  if (cuts.size() != parts_.size() || lender.shape_.part != shape_.part) return;
+  for (PartId id = 0; id < parts_.size(); ++id) {
+    const Part& theirs = lender.parts_[id];
+    if (!theirs.has_whole(cuts[id]) || std::ranges::count(theirs.directive.retained, cuts[id]) == 0) continue;
+    for (const auto& [node, copies] : theirs.cuts.at(cuts[id])) {
+      for (const Copy& copy : copies) {
+        if (!copy.lent) parts_[id].cuts[cuts[id]][node].push_back({.machine = copy.machine, .lent = true});
+      }
+    }
+  }
+}
+
+std::vector<Round> CutKeeper::first(const Plan& plan) const {
+  const std::vector<Round> cuts = plan.first_cuts();
+  bool is_whole = cuts.size() == parts_.size();
+  for (PartId id = 0; is_whole && id < parts_.size(); ++id) is_whole = cuts[id] == 0 || parts_[id].has_whole(cuts[id]);
+  return is_whole ? cuts : std::vector<Round>{};
+}
+
+// From the cut on, every feed must still be there. Up to it, every output must be saved, for it is not made again.
+bool CutKeeper::logs_allow(const Part& part, const Plan& plan, Round cut,
+                           const std::function<Round(LogId)>& saved) const {
+  return std::ranges::all_of(part.logs, [&](LogId log) {
+    const Round round = shape_.round_at(graph_->log(log).node, cut);
+    return graph_->is_feed(log) ? plan.logs[log].trimmed <= round : saved(log) >= round;
+  });
+}
+
+bool CutKeeper::would_be_usable(PartId id, const Plan& plan, const std::function<Round(LogId)>& saved) const {
+  const Part& part = parts_[id];
+  return has_input_ && std::ranges::any_of(part.cuts, [&](const auto& cut) {
+           return part.has_whole(cut.first) && logs_allow(part, plan, cut.first, saved);
+         });
+}
+
+// Such a keeper is still asked, since it may only be slow. But the next is asked as well.
+void CutKeeper::note_late_keepers() {
+  const Time now = loop_.now();
+  std::erase_if(late_until_, [&](const auto& keeper) { return now >= keeper.second; });
+  const auto before = std::exchange(ordered_at_, {});
+  for (const auto& [key, nodes] : orders_) {
+    const auto [keeper, cut, source, lent, medium] = key;
+    if (keeper == source || medium == Medium::disk) continue;
+    const auto found = before.find({keeper, cut});
+    const Time since = ordered_at_[{keeper, cut}] = found == before.end() ? now : found->second;
+    if (now - since > kCopyPatience + 4 * parts_[shape_.part[nodes.front()]].save_period)
+      late_until_[keeper] = now + kLateMemory;
+  }
+}
+
+void CutKeeper::assess(Part& part, const Plan& plan, const Progress& progress) const {
+  const auto is_allowed = [&](Round cut) {
+    return logs_allow(part, plan, cut, [&](LogId log) { return progress.committed(log); });
+  };
+  part.starts.clear();
+  if (const std::optional<Round> blank = plan.blank_cut(); blank && is_allowed(*blank)) part.starts.push_back(*blank);
+  part.held = part.safe = 0;
+  const auto has_spare = [](const auto& node) {
+    return std::ranges::count(node.second, false, &Copy::lent) >= kCopiesInMemory;
+  };
+  for (const auto& [cut, copies] : part.cuts) {
+    if (copies.size() < part.nodes.size() || !is_allowed(cut)) continue;
+    part.starts.push_back(cut);
+    if (std::ranges::all_of(copies, has_spare)) part.held = cut;
+    if (is_on_enough_disks(part, copies)) part.safe = cut;
+  }
+  if (!has_input_) part.starts.clear();
+  part.best_start = part.usable = part.starts.empty() ? std::nullopt : std::optional(part.starts.back());
+  if (part.usable) add_pinned_starts(part, plan);
+  for (const Round cut : part.starts) {
+    const auto is_ahead = [&](LogId log) {
+      return shape_.round_at(graph_->log(log).node, cut) <= plan.logs[log].recompute.next(0);
+    };
+    if (std::ranges::all_of(part.logs, is_ahead)) part.best_start = cut;
+  }
+}
+
+// From these the part can run only as far as the pin's input goes.
+void CutKeeper::add_pinned_starts(Part& part, const Plan& plan) const {
+  if (plan.options.rerun) return;
+  std::set<Round> starts(part.starts.begin(), part.starts.end());
+  for (const auto& [name, pin] : plan.pins) {
+    std::optional<Round> cut = pin.cut;
+    // With no record it has a retained one: see choose_retained().
+    const auto retained = std::ranges::lower_bound(part.directive.retained, pin.held.first);
+    if (!cut && retained != part.directive.retained.end() && *retained + shape_.depth() <= pin.span.first)
+      cut = *retained;
+    if (!cut || cut > part.usable) continue;
+    if (cut == plan.blank_cut() || part.has_whole(*cut)) starts.insert(*cut);
+  }
+  part.starts.assign(starts.begin(), starts.end());
+}
+
+// It went back to a pin, has nothing left to compute there, and would wait for ever at the input that was trimmed.
+bool CutKeeper::is_stranded(PartId id, const Plan& plan, const Progress& progress) const {
+  const auto is_mended = [&](LogId log) { return plan.logs[log].recompute.empty(); };
+  const auto is_before_a_gap = [&](LogId log) {
+    const NodeReport& node = progress.nodes[graph_->log(log).node];
+    if (!graph_->is_feed(log) || node.generation != plan.generation) return false;
+    return !plan.logs[log].keeps({std::max(node.round, shape_.round_at(node.node, plan.cuts[id])), kForever});
+  };
+  const std::vector<LogId>& logs = parts_[id].logs;
+  return !plan.halted && std::ranges::all_of(logs, is_mended) && std::ranges::any_of(logs, is_before_a_gap);
+}
+
+// A part that full disks have stopped reaches no cut ahead of it, and its last may be far behind. Nothing could ever be
+// trimmed then. But rounds whose output is saved can be run again with no room at all, and a cut taken on the way.
+void CutKeeper::go_back_for_a_cut(Part& part, const Start& start, const Plan& plan, const RunReports& reports,
+                                  const Progress& progress) {
+  const Round usable = part.usable.value_or(kForever);
+  const bool has_missed = plan.generation > part.passed_in && std::ranges::count(start.missed, part.passed_cut) > 0;
+  if (usable >= part.passed_cut || has_missed) {
+    std::erase(part.directive.take, std::exchange(part.passed_cut, 0));
+  }
+
+  Round passed = kForever;
+  const auto note = [&](NodeId node, Round end) {
+    passed = std::min(passed, end - std::min(end, shape_.offset[node]));
+  };
+  for (const NodeId node : part.nodes)
+    note(node, progress.nodes[node].generation == plan.generation ? progress.nodes[node].round : 0);
+  const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
+  bool lacks_room = false;
+  bool would_trim = false;
+  for (const LogId log : part.logs) {
+    const Round end = progress.committed(log);
+    const Ensemble& ensemble = plan.logs[log].tail.ensemble;
+    if (!graph_->is_feed(log)) note(graph_->log(log).node, end);
+    lacks_room |= std::cmp_greater_equal(std::ranges::count_if(ensemble.members, is_full), ensemble.code.veto());
+    would_trim |= end - std::min(end, plan.options.retain) > usable;
+  }
+  const bool is_stalled = lacks_room && would_trim && passed > usable && part.best_start == part.usable &&
+                          plan.options.is_original() && !start.restoring && !plan.halted && part.passed_cut == 0;
+  if (!is_stalled || passed != part.stalled.first) part.stalled = {is_stalled ? passed : 0, loop_.now()};
+  if (loop_.now() - part.stalled.second >= kStallPatience)
+    std::tie(part.passed_cut, part.passed_in) = std::pair(passed, plan.generation);
+  if (part.passed_cut == 0) return;
+  part.directive.take = {part.passed_cut};
+  wants_rewind_ |= plan.generation == part.passed_in;
+}
+
+void CutKeeper::choose_saving(Part& part) const {
+  Round& saving = part.directive.saving;
+  if (part.has_whole(saving) && saving > part.safe && saving <= part.usable) return;
+  saving = 0;
+  if (part.held <= part.safe || loop_.now() < part.save_at) return;
+  saving = part.held;
+  part.save_at = loop_.now() + part.save_period;
+}
+
+// A log that has been trimmed can be run again only from a checkpoint, and the latest leaves nothing to run. So a few
+// older ones stay, spread over what is retained. Those in the plan stay even while some of their snapshots are away.
+void CutKeeper::choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded) const {
+  std::vector<Round>& retained = part.directive.retained;
+  if (!plan.options.is_original()) return void(retained = recorded);  // It trims nothing, and keeps its first.
+  retained.clear();
+  Round next = 0;
+  for (const LogId log : part.logs) next = std::max(next, plan.logs[log].trimmed);
+  if (plan.options.retain == kForever && next == 0) return;
+  const Round spacing = plan.options.retain / kRetainedPerWindow + 1;
+  std::set<Round> candidates(recorded.begin(), recorded.end());
+  for (const auto& [cut, copies] : part.cuts) {
+    if (cut <= part.safe && copies.size() == part.nodes.size()) candidates.insert(cut);
+  }
+  for (const Round cut : candidates) {
+    if (cut < next) continue;
+    retained.push_back(cut);
+    next = cut + spacing;
+  }
+  // The oldest serves if the run stops now, and the newest few once trimming has caught up.
+  if (retained.size() > kMostRetained) retained.erase(retained.begin() + 1, retained.end() - (kMostRetained - 1));
+  // A pin that has no record keeps one of these instead.
+  for (const auto& [name, pin] : plan.pins) {
+    const auto cut = candidates.lower_bound(pin.held.first);
+    if (pin.cut || cut == candidates.end() || *cut + shape_.depth() > pin.span.first) continue;
+    if (!std::ranges::binary_search(retained, *cut)) retained.insert(std::ranges::lower_bound(retained, *cut), *cut);
+  }
+}
+
+// False until every node of the part has been heard from in this generation.
+bool CutKeeper::measure(Part& part, const Plan& plan, const Progress& progress) const {
+  Round front = 0;
+  for (const NodeId node : part.nodes) {
+    const NodeReport& report = progress.nodes[node];
+    if (report.generation != plan.generation) return part.schedule.lose_track(), false;
+    front = std::max(front, report.round - std::min(report.round, shape_.offset[node]));
+  }
+  part.schedule.note_front(loop_.now(), front);
+  return true;
+}
+
+// A snapshot belongs on its node's machine, while there is one, and on its buddies in turn. If its own disk is full,
+// the next one stands in. A large one whose node is away from home goes there, so as to be there before the node.
+void CutKeeper::order(const Part& part, Round cut, Medium medium, const Plan& plan, const RunReports& reports,
+                      const std::vector<MachineId>& buddies) {
+  const auto found = part.cuts.find(cut);
+  if (found == part.cuts.end()) return;
+  const bool complete = found->second.size() == part.nodes.size();
+  const bool on_disk = medium == Medium::disk;
+  const std::ptrdiff_t enough = on_disk ? enough_ : kCopiesInMemory;
+  for (const auto& [node, copies] : found->second) {
+    const auto durable = std::ranges::count(copies, true, &Copy::durable);
+    if (durable == 0 && !complete) continue;  // So that a machine's snapshots travel together.
+    const bool has_enough = std::ranges::count_if(copies, on_disk ? &Copy::lasts : &Copy::stays) >= enough;
+    MachineId machine = plan.placement[node];
+    if (!plan.computes() && !reports.takes_work(machine)) machine = buddies[machine];
+    if (machine == kNoMachine || (!plan.computes() && has_enough)) continue;
+    const auto ask = [&, node = node, &copies = copies](MachineId keeper) {
+      const auto own =
+          std::ranges::find_if(copies, [&](const Copy& copy) { return copy.machine == keeper && !copy.lent; });
+      if (own != copies.end() && (own->durable || !on_disk)) return;
+      std::vector<NodeId>& nodes = orders_[{keeper, cut, copies[0].machine, copies[0].lent, medium}];
+      if (std::ranges::count(nodes, node) == 0) nodes.push_back(node);
+    };
+    const MachineId home = plan.home[node];
+    if (!on_disk && graph_->nodes[node].has_large_state() && home != machine && reports.takes_work(home)) {
+      for (const MachineId keeper : {machine, home}) ask(keeper);
+      continue;
+    }
+    std::ptrdiff_t keepers = has_enough ? 1 : enough + (on_disk && reports.short_of_disk(machine) ? 1 : 0);
+    MachineId keeper = machine;
+    std::vector<MachineId> asked;
+    for (std::ptrdiff_t i = 0; i < keepers && keeper != kNoMachine; ++i, keeper = buddies[keeper]) {
+      // The chain goes round those that have room. If they are too few, a full one has to use what it has set aside.
+      const bool has_come_round = std::ranges::count(asked, keeper) > 0;
+      if (has_come_round && on_disk && plan.state == RunState::running && std::ssize(asked) < enough) {
+        for (MachineId id = 0; id < buddies.size(); ++id) {
+          if (std::ranges::count(asked, id) == 0 && reports.latest(id) != nullptr && reports.takes_work(id))
+            keeper = id;
+        }
+      }
+      if (std::ranges::count(asked, keeper) == 0) asked.push_back(keeper);
+      ask(keeper);
+      if (i > 0 && late_until_.contains(keeper) && keepers < std::ssize(buddies)) ++keepers;
+    }
+  }
+}
+
+std::vector<MachineId> CutKeeper::sources(NodeId node) const {
+  const Part& part = parts_[shape_.part[node]];
+  std::vector<MachineId> machines;
+  const auto cut = part.cuts.find(part.usable.value_or(0));
+  if (cut == part.cuts.end() || !cut->second.contains(node)) return machines;
+  for (const Copy& copy : cut->second.at(node)) machines.push_back(copy.machine);
+  return machines;
+}
+
+std::vector<Round> CutKeeper::kept_cuts(const Part& part) {
+  std::vector<Round> cuts = part.directive.retained;
+  if (std::ranges::count(cuts, part.safe) == 0) cuts.push_back(part.safe);
+  std::erase_if(cuts, [&](Round cut) { return !part.cuts.contains(cut); });
+  return cuts;
+}
+
+std::vector<Round> CutKeeper::cuts_to_resume_from(PartId id) const {
+  const Part& part = parts_[id];
+  std::vector<Round> cuts = part.directive.retained;
+  const Round latest = part.safe > 0 ? part.safe : part.usable.value_or(0);
+  if (latest > 0 && std::ranges::count(cuts, latest) == 0) cuts.push_back(latest);
+  return cuts;
+}
+
+Whereabouts CutKeeper::whereabouts(PartId id, Round cut, std::ptrdiff_t enough) const {
+  const Part& part = parts_[id];
+  if (!part.cuts.contains(cut)) return {.enough = false};
+  Whereabouts seen{.enough = part.has_whole(cut)};
+  for (const auto& [node, copies] : part.cuts.at(cut)) {
+    const bool suffice = std::ranges::count_if(copies, &Copy::lasts) >= enough;
+    seen.enough &= suffice;
+    for (const Copy& copy : copies) {
+      if (!copy.lent && !(copy.leaving && suffice)) seen.holders.add(copy.machine);
+    }
+  }
+  return seen;
+}
+
+MachineSet CutKeeper::holders(PartId id) const {
+  MachineSet machines;
+  for (const auto& [cut, copies] : parts_[id].cuts) machines.add(whereabouts(id, cut, enough_).holders);
+  return machines;
+}
+
+bool CutKeeper::is_on_enough_disks(const Part& part, const Copies& copies) const {
+  const auto suffice = [&](const auto& node) {
+    return std::ranges::count(node.second, true, &Copy::durable) >= enough_;
+  };
+  return copies.size() == part.nodes.size() && std::ranges::all_of(copies, suffice);
+}
+
+std::vector<std::vector<Round>> CutKeeper::retained() const {
+  std::vector<std::vector<Round>> cuts;
+  for (const Part& part : parts_) cuts.push_back(part.directive.retained);
+  return cuts;
+}
+
+std::vector<CutDirective> CutKeeper::directives() const {
+  std::vector<CutDirective> directives;
+  directives.reserve(parts_.size());
+  for (const Part& part : parts_) directives.push_back(part.directive);
+  return directives;
+}
+
+std::vector<SnapshotOrder> CutKeeper::orders(MachineId machine) const {
+  std::vector<SnapshotOrder> orders;
+  for (auto order = orders_.lower_bound({machine, 0, 0, false, Medium::memory}); order != orders_.end(); ++order) {
+    const auto [keeper, cut, source, lent, medium] = order->first;
+    if (keeper != machine) break;
+    orders.push_back({cut, source, order->second, lent, medium == Medium::disk});
+  }
+  return orders;
+}
+
+}  // namespace tidelock

@@ -1,0 +1,134 @@
+// Asks for checkpoints, gets each snapshot onto enough machines, and knows which cut a rewind can start from.
+//
+// A cut is held once two machines have each snapshot in memory, which is all that a rewind after one failure needs.
+// One at a time of those is then saved, and is safe once it is on enough disks. So a slow disk delays trimming, but
+// does not lengthen a replay. See journal/large-states.md.
+//
+// What the machines report having is the truth. The plan only lists the old checkpoints that are to be kept.
+#pragma once
+
+#include <set>
+#include "coordinator/checkpoints/cut_schedule.hpp"
+#include "coordinator/facts/progress.hpp"
+#include "core/machine_set.hpp"
+
+namespace tidelock {
+
+// For each machine, the next one that can keep a second copy of a snapshot; and how many copies one is to have.
+std::vector<MachineId> buddies_of(const Plan& plan, const RunReports& reports);
+std::ptrdiff_t copies_wanted(const Plan& plan, const RunReports& reports);
+
+class CutKeeper {
+ public:
+  CutKeeper(Loop& loop, std::shared_ptr<const Graph> graph);
+  const CutShape& shape() const { return shape_; }
+
+  // That of a re-run is no longer held for it once it has ended.
+  void set_has_input(bool has_input) { has_input_ = has_input; }
+  // It can also start from some of the `records` of stretches: its own, or if it is a re-run its source's. A re-run can
+  // start from the `lender`'s retained cuts too.
+  void update(const Plan& plan, const RunReports& reports, const Progress& progress,
+              const std::vector<Shelf>& records = {}, const CutKeeper* lender = nullptr);
+
+  // The latest cut that the part could start from now. Nothing if even its start has been trimmed away.
+  std::optional<Round> usable(PartId part) const { return parts_[part].usable; }
+  // Whether there would be one, if its outputs were saved that far.
+  bool would_be_usable(PartId part, const Plan& plan, const std::function<Round(LogId)>& saved) const;
+  // All of them in order, and those of its pins.
+  const std::vector<Round>& starts(PartId part) const { return parts_[part].starts; }
+  // The one that a rewind goes to: the latest from which it passes all output that is to be computed again.
+  std::optional<Round> best_start(PartId part) const { return parts_[part].best_start; }
+  // The latest that is on enough disks. Nothing before it will be needed again.
+  Round safe(PartId part) const { return parts_[part].safe; }
+  std::ptrdiff_t enough_disks(PartId part) const { return parts_[part].enough; }
+  // The safe cut, or an earlier one that nodes are still going back to.
+  Round needed_from(PartId part) const { return parts_[part].directive.keep_from; }
+  // By part: the checkpoint that the run began from. Nothing unless machines that are up have all of it.
+  std::vector<Round> first(const Plan& plan) const;
+  // The machines that have the node's snapshot at the usable cut.
+  std::vector<MachineId> sources(NodeId node) const;
+  // Whether some part should start afresh: it waits for snapshots that nobody has, or is behind a usable cut.
+  bool wants_rewind() const { return wants_rewind_; }
+  // The old ones that are kept, whether or not they have been seen, and the latest.
+  std::vector<Round> cuts_to_resume_from(PartId part) const;
+  Whereabouts whereabouts(PartId part, Round cut, std::ptrdiff_t enough) const;
+  MachineSet holders(PartId part) const;             // Of any of its snapshots, even of cuts that cannot be used.
+  std::vector<std::vector<Round>> retained() const;  // By part.
+
+  std::vector<CutDirective> directives() const;
+  std::vector<SnapshotOrder> orders(MachineId machine) const;
+
+ private:
+  enum class Medium : std::uint8_t { memory, disk };
+  struct Copy {
+    MachineId machine = 0;
+    bool durable = false;
+    bool leaving = false;
+    bool lent = false;  // It is within a record.
+    bool stays() const { return !leaving && !lent; }
+    bool lasts() const { return durable && !leaving; }
+  };
+  using Copies = std::map<NodeId, std::vector<Copy>>;
+  struct Part {
+    std::vector<NodeId> nodes;
+    CutSchedule schedule;
+    Duration save_period{};
+    std::vector<LogId> logs;
+    std::map<Round, Copies> cuts;  // As reported.
+    std::optional<Round> usable;
+    std::vector<Round> starts;
+    std::optional<Round> best_start;
+    Round held = 0;
+    Round safe = 0;
+    std::ptrdiff_t enough = 2;  // Disks, for that.
+    Time save_at{};
+    CutDirective directive;
+    std::pair<Round, Time> stalled;  // On full disks: the last cut that it has passed and saved, and since when.
+    Round passed_cut = 0;            // One that it goes back to take,
+    Generation passed_in = 0;        // and the generation that had passed it.
+
+    bool has_whole(Round cut) const { return cuts.contains(cut) && cuts.at(cut).size() == nodes.size(); }
+  };
+
+  // How the present generation is getting on in one part.
+  struct Start {
+    Round cut = 0;                 // Where it began; kForever while it is halted.
+    bool restoring = false;        // Some machine has yet to start its nodes there.
+    bool lacks_snapshots = false;  // And never will.
+    std::vector<Round> missed;     // Later cuts, of which some node heard too late.
+  };
+
+  Start start_of(PartId id, const Plan& plan, const RunReports& reports) const;
+  void gather(const Plan& plan, const RunReports& reports);
+  std::set<Round> recorded_starts(PartId id, const Plan& plan, const Progress& progress) const;
+  void borrow(const Plan& plan, const Progress& progress, const std::vector<Shelf>& records);
+  void borrow_retained(const Plan& plan, const CutKeeper& lender);
+  bool logs_allow(const Part& part, const Plan& plan, Round cut, const std::function<Round(LogId)>& saved) const;
+  void note_late_keepers();
+  void assess(Part& part, const Plan& plan, const Progress& progress) const;
+  void add_pinned_starts(Part& part, const Plan& plan) const;
+  bool is_stranded(PartId id, const Plan& plan, const Progress& progress) const;
+  void go_back_for_a_cut(Part& part, const Start& start, const Plan& plan, const RunReports& reports,
+                         const Progress& progress);
+  void choose_saving(Part& part) const;
+  void choose_retained(Part& part, const Plan& plan, const std::vector<Round>& recorded) const;
+  bool is_on_enough_disks(const Part& part, const Copies& copies) const;
+  static std::vector<Round> kept_cuts(const Part& part);
+  bool measure(Part& part, const Plan& plan, const Progress& progress) const;
+  void order(const Part& part, Round cut, Medium medium, const Plan& plan, const RunReports& reports,
+             const std::vector<MachineId>& buddies);
+
+  Loop& loop_;
+  std::shared_ptr<const Graph> graph_;
+  CutShape shape_;
+  std::vector<Part> parts_;
+  std::ptrdiff_t enough_ = 2;  // Copies of a snapshot.
+  bool has_input_ = true;
+  bool wants_rewind_ = false;
+  // By keeper, cut, source, whether that lends them, and medium.
+  std::map<std::tuple<MachineId, Round, MachineId, bool, Medium>, std::vector<NodeId>> orders_;
+  std::map<std::pair<MachineId, Round>, Time> ordered_at_;  // By keeper and cut.
+  std::map<MachineId, Time> late_until_;  // Of those that took too long over a copy, as for lack of memory.
+};
+
+}  // namespace tidelock

@@ -1,0 +1,60 @@
+#include "coordinator/checkpoints/pins.hpp"
+
+#include <fmt/format.h>
+
+namespace tidelock {
+namespace {
+
+constexpr std::size_t kMostPins = 1000;
+
+const LogLayout* first_to_lack(const Plan& plan, Rounds rounds, bool only_feeds) {
+  const auto lacks = [&](const LogLayout& log) { return (log.is_feed || !only_feeds) && !log.keeps(rounds); };
+  const auto found = std::ranges::find_if(plan.logs, lacks);
+  return found == plan.logs.end() ? nullptr : &*found;
+}
+
+std::optional<Round> start_for(Rounds span, const KeptCheckpoints& kept, const Plan& plan) {
+  const std::optional<Round> cut = kept.before(span.first);
+  return cut && first_to_lack(plan, {*cut, span.end}, true) == nullptr ? cut : std::nullopt;
+}
+
+}  // namespace
+
+std::string pin(const Request& request, const KeptCheckpoints& kept, Round fallback, Position position, Plan& plan) {
+  Rounds span = request.span.within({0, kForever});
+  // An export that wants all there is cannot know how far trimming will have got when its request arrives.
+  if (request.leased && span.first == 0 && first_to_lack(plan, span, false) != nullptr)
+    span = span.within({std::ranges::max(plan.logs, {}, &LogLayout::trimmed).trimmed, kForever});
+  if (request.name.empty() || span.empty()) return "a pin needs a name, and at least one round";
+  if (plan.pins.contains(request.name)) {
+    if (plan.pins.at(request.name).span == span) return {};
+    return fmt::format("run {} already has a pin named {}, on other rounds", plan.name, request.name);
+  }
+  if (plan.pins.size() >= kMostPins) return fmt::format("a run has at most {} pins", kMostPins);
+  if (const LogLayout* log = first_to_lack(plan, span, false))
+    return fmt::format("{} starts at round {}: earlier rounds were trimmed", log->title(), log->trimmed);
+
+  // Input without its checkpoint is still worth keeping.
+  const std::optional<Round> cut = start_for(span, kept, plan);
+  const Round first = cut.value_or(std::min(fallback, span.first - std::min(span.first, kept.depth)));
+  plan.pins[request.name] = {span, kept.held(first, span.end), cut, request.leased, {}, plan.stamp_at(position)};
+  return {};
+}
+
+void steer_pins(Plan& plan, const KeptCheckpoints& kept, const RoundSet& safe_stretches, bool none_missing) {
+  KeptCheckpoints safe = kept;
+  safe.stretches = safe_stretches;
+  for (auto& [name, pin] : plan.pins) {
+    std::optional<Round> cut = pin.cut;
+    const StretchId id = cut.value_or(0) / kept.stride;
+    if (none_missing && cut != kept.blank && !kept.stretches.covers({id, id + 1}))
+      cut = start_for(pin.span, kept, plan);
+    // Until trimming has reached it, the earlier one costs nothing.
+    const auto has_passed = [first = pin.held.first](const LogLayout& log) { return log.trimmed > first; };
+    if (std::ranges::any_of(plan.logs, has_passed)) cut = std::max(cut, start_for(pin.span, safe, plan));
+    if (std::exchange(pin.cut, cut) == cut) continue;
+    pin.held.first = cut.value_or(pin.held.first);
+  }
+}
+
+}  // namespace tidelock

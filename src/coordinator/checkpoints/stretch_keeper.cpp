@@ -1,0 +1,97 @@
+#include "coordinator/checkpoints/stretch_keeper.hpp"
+
+#include "coordinator/checkpoints/cut_keeper.hpp"
+#include "log/coverage.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr std::size_t kMendedAtOnce = 8;  // Of one node's records.
+
+}  // namespace
+
+void StretchKeeper::update(const Plan& plan, const RunReports& reports) {
+  Stock stock{.buddies = buddies_of(plan, reports),
+              .wanted = plan.stretches_wanted(),
+              .enough = static_cast<std::size_t>(copies_wanted(plan, reports)),
+              .all_in = reports.all_in() && !reports.calling_roll()};
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (reports.latest(id) == nullptr) continue;
+    for (const StoredStretches& stored : reports.latest(id)->stretches) stock.shelves.push_back({stored, id});
+    if (reports.is_leaving(id)) stock.leaving.insert(id);
+  }
+  if (stock == stock_) return;
+  stock_ = std::move(stock);
+
+  std::vector<std::vector<const Shelf*>> by_node(plan.placement.size());
+  for (const Shelf& shelf : stock_.shelves) {
+    for (const NodeId node : shelf.nodes) by_node.at(node).push_back(&shelf);
+  }
+  complete_ = safe_ = stock_.wanted.within(Rounds{1, kUnfinished});
+  exposed_.resize(by_node.size());
+  orders_.clear();
+  for (NodeId node = 0; node < by_node.size(); ++node) assess(node, by_node[node]);
+}
+
+void StretchKeeper::assess(NodeId node, const std::vector<const Shelf*>& shelves) {
+  RoundSet anywhere;
+  Coverage lasting{Code{}};
+  for (const Shelf* shelf : shelves) {
+    anywhere.add(shelf->stretches);
+    if (!stock_.leaving.contains(shelf->machine)) lasting.add(kWhole, shelf->stretches);
+  }
+  const RoundSet enough = lasting.with_copies(stock_.enough);
+  complete_ = complete_.within(anywhere);
+  safe_ = safe_.within(enough);
+  const RoundSet& exposed = exposed_[node] = enough.missing(anywhere.within(stock_.wanted));
+  if (!stock_.all_in) return;
+  // The oldest first: if the run is being trimmed, those are the ones that are pinned.
+  StretchId id = exposed.next(0);
+  for (std::size_t i = 0; i < kMendedAtOnce && id != kForever; ++i, id = exposed.next(id + 1)) order(id, node, shelves);
+}
+
+// The next of a holder's buddies that lacks it is to fetch it.
+void StretchKeeper::order(StretchId id, NodeId node, const std::vector<const Shelf*>& shelves) {
+  std::set<MachineId> holders;
+  for (const Shelf* shelf : shelves) {
+    if (shelf->stretches.covers({id, id + 1})) holders.insert(shelf->machine);
+  }
+  // Not the same one for all, or one holder would serve every repair.
+  const MachineId source = *std::next(holders.begin(), std::ptrdiff_t(id % holders.size()));
+  MachineId keeper = stock_.buddies[*holders.begin()];
+  for (std::size_t i = 0; i < holders.size() && holders.contains(keeper); ++i) keeper = stock_.buddies[keeper];
+  if (keeper != kNoMachine && !holders.contains(keeper)) orders_[{keeper, id, source}].push_back(node);
+}
+
+std::vector<Shelf> StretchKeeper::shelves_of(const std::vector<NodeId>& nodes) const {
+  std::vector<Shelf> found;
+  for (const Shelf& shelf : stock_.shelves) {
+    Shelf part{{{}, shelf.stretches.within(stock_.wanted)}, shelf.machine};
+    std::ranges::set_intersection(shelf.nodes, nodes, std::back_inserter(part.nodes));
+    if (!part.nodes.empty() && !part.stretches.empty()) found.push_back(std::move(part));
+  }
+  return found;
+}
+
+Whereabouts StretchKeeper::whereabouts(const RoundSet& stretches) const {
+  Whereabouts seen{.enough = safe_.covers(stretches)};
+  for (const Shelf& shelf : stock_.shelves) {
+    const RoundSet held = shelf.stretches.within(stretches);
+    const auto is_exposed = [&](NodeId node) { return !held.within(exposed_[node]).empty(); };
+    if (stock_.leaving.contains(shelf.machine) ? std::ranges::any_of(shelf.nodes, is_exposed) : !held.empty())
+      seen.holders.add(shelf.machine);
+  }
+  return seen;
+}
+
+std::vector<SnapshotOrder> StretchKeeper::orders(MachineId machine) const {
+  std::vector<SnapshotOrder> orders;
+  for (auto order = orders_.lower_bound({machine, 0, 0}); order != orders_.end(); ++order) {
+    const auto [keeper, id, source] = order->first;
+    if (keeper != machine) break;
+    orders.push_back({record_key(id), source, order->second});
+  }
+  return orders;
+}
+
+}  // namespace tidelock

@@ -1,0 +1,91 @@
+// What the machines say of one run, and how they stand, as of the failure detector's last update.
+#pragma once
+
+#include "coordinator/health/failure_detector.hpp"
+
+namespace tidelock {
+
+class RunReports {
+ public:
+  RunReports(const FailureDetector& detector, const ClusterRecord& cluster, RunId run)
+      : detector_(detector), cluster_(cluster), run_(run) {}
+
+  const ClusterRecord& cluster() const { return cluster_; }
+  std::size_t alive() const { return detector_.alive(); }
+  std::size_t workers() const { return detector_.workers(); }
+  bool takes_work(MachineId id) const { return detector_.takes_work(id); }
+  bool is_leaving(MachineId id) const { return detector_.is_leaving(id); }
+  // Drained or forgotten, and so not expected to hold anything, whether or not it is up.
+  bool is_retired(MachineId id) const {
+    return is_leaving(id) || (!takes_work(id) && cluster_.standing(id) != Standing::in_service);
+  }
+  bool calling_roll() const { return detector_.calling_roll(); }
+  bool short_of_disk(MachineId id) const { return detector_.short_of_disk(id); }
+  bool can_write(MachineId id) const;  // It is up, and its disk has room and answers.
+  std::optional<std::uint64_t> free_bytes(MachineId id) const {
+    return detector_.latest(id) != nullptr ? std::optional(detector_.latest(id)->free_bytes) : std::nullopt;
+  }
+  std::size_t in_service() const { return cluster_.in_service(); }
+  int percent_kept(MachineId id) const { return cluster_.percent_kept(id); }
+  bool is_calm() const { return detector_.is_calm(); }
+  bool settled(MachineId id) const { return detector_.settled(id); }
+
+  // Null unless the machine is up and has looked at its share of the run.
+  const RunReport* latest(MachineId id) const { return share_in(detector_.latest(id)); }
+  // Also null if it has not yet seen the present plan, and so may be about to act on it.
+  const RunReport* current(MachineId id) const {
+    if (lenient_) return latest(id);
+    const RunReport* report = share_in(detector_.current(id));
+    return report != nullptr && report->is_behind ? nullptr : report;
+  }
+  // Whether every machine that is up has given such a report.
+  bool all_in() const { return all(&RunReports::latest); }
+  bool all_current() const { return all(&RunReports::current); }
+
+  bool all_plans_taken_in() const;  // From the disks of all the machines that are up.
+  // Whether no disk that could have something of the run is away.
+  bool none_missing() const;
+
+  // Both from its current report, and null if that has none.
+  const Holding* holding(MachineId id, LogId log) const {
+    return current(id) == nullptr ? nullptr : current(id)->holding(log);
+  }
+  const RoundSet* copy_on(const Holder& holder, LogId log, Epoch epoch) const {
+    const Holding* held = holding(holder.machine, log);
+    return held == nullptr ? nullptr : held->copy_of(epoch, holder.shard);
+  }
+  const SourceReport* source(MachineId id, LogId feed) const {
+    return latest(id) == nullptr ? nullptr : latest(id)->source(feed);
+  }
+  // The same reports, but all count as current. That is good enough for status, which then does not flicker.
+  RunReports lenient() const {
+    RunReports reports = *this;
+    reports.lenient_ = true;
+    return reports;
+  }
+
+  // How many disks have this version of the plan or a later one, and how many more may soon.
+  struct Saves {
+    std::size_t done = 0;
+    std::size_t awaited = 0;
+    bool enough() const { return done > 0 && awaited == 0; }
+  };
+  Saves saves(Sequence version) const;
+  bool has_saved(MachineId id, Sequence version) const;
+
+  std::vector<MachineId> unheard() const;  // By the last recovery, and not forgotten.
+  bool may_hide_epochs() const;
+  // Those, if they could have gone on from this tail without the others' knowledge.
+  std::vector<MachineId> may_hide_end_of(const Tail& tail) const;
+
+ private:
+  const RunReport* share_in(const Report* report) const { return report == nullptr ? nullptr : report->share_of(run_); }
+  bool all(const RunReport* (RunReports::*report)(MachineId) const) const;
+
+  const FailureDetector& detector_;
+  const ClusterRecord& cluster_;
+  RunId run_;
+  bool lenient_ = false;
+};
+
+}  // namespace tidelock

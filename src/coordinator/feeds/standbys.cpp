@@ -1,0 +1,244 @@
+#include "coordinator/feeds/standbys.hpp"
+
+namespace tidelock {
+namespace {
+
+// What is known of one feed's sources.
+class Receivers {
+ public:
+  Receivers(const Plan& plan, const RunReports& reports, LogId feed)
+      : plan_(plan), reports_(reports), feed_(feed), head_(plan.logs[feed].tail.head()) {}
+
+  const SourceReport& on(MachineId id) const {
+    static const SourceReport kNone;
+    const SourceReport* source = id == kNoMachine ? nullptr : reports_.source(id, feed_);
+    return source != nullptr ? *source : kNone;
+  }
+  bool is_sound(MachineId id) const {
+    return id != kNoMachine && reports_.takes_work(id) && !reports_.short_of_disk(id);
+  }
+  // One that says nothing is trusted, unless the same command at the head shows that it has only not got that far.
+  bool is_warm(MachineId id) const {
+    const bool is_mute = on(id).warmth == Warmth::unsaid && on(head_).warmth == Warmth::unsaid;
+    return may_lead(id) && on(id).is_steady && (on(id).warmth == Warmth::warm || is_mute || both_are_lossy(id));
+  }
+  bool both_are_lossy(MachineId id) const {
+    // One that loses very many says that it is cold, and goes on saying so.
+    const bool head_loses_many = on(head_).warmth == Warmth::cold && on(head_).stays_deaf && on(head_).is_supplied;
+    if (head_loses_many && on(id).warmth >= Warmth::cold && on(id).stays_deaf) return true;
+    return on(id).warmth == Warmth::lossy && on(head_).warmth == Warmth::lossy;
+  }
+  bool is_ready(MachineId id) const { return is_sound(id) && is_warm(id); }
+  // One that says nothing may not be listening yet, or lack rounds that the head is still to log.
+  bool is_worth_a_move(MachineId id) const {
+    return is_ready(id) && !both_are_lossy(id) && (on(id).warmth != Warmth::unsaid || on(id).has_run_long);
+  }
+  bool is_running_mute(MachineId id) const {
+    return id != head_ && is_sound(id) && may_lead(id) && on(id).pid != 0 && on(id).warmth == Warmth::unsaid;
+  }
+  // The first round that it has and the log lacks, or kForever.
+  Round next_held(MachineId id) const {
+    const Rounds held = on(id).held.within({std::max(on(head_).committed, plan_.logs[feed_].tail.first), kForever});
+    return held.empty() || !may_lead(id) ? kForever : held.first;
+  }
+  bool has_samples(MachineId id) const {
+    if (!may_lead(id) || on(id).pid == 0 || on(id).warmth == Warmth::unable) return false;
+    if (id == head_ && reports_.short_of_disk(id)) return on(id).is_supplied;  // Or else its disk may be full.
+    return on(id).is_supplied || on(id).warmth >= Warmth::lossy || next_held(id) != kForever;
+  }
+  bool is_of_use(MachineId id) const { return is_ready(id) || has_samples(id); }
+
+  bool has_standby() const { return plan_.standbys.contains(feed_) || plan_.reserves.contains(feed_); }
+  // A receiver that has no standby gets one for as long as its head is to move.
+  bool is_guarded() const { return has_standby() || on(head_).warmth >= Warmth::cold; }
+  bool is_to_move(MachineId node) const { return !is_sound(head_) || (node != head_ && is_sound(node)); }
+
+  // Of these, the one with which least would be lost.
+  MachineId best_of(std::initializer_list<MachineId> ids) const {
+    return *std::ranges::min_element(ids, {}, [&](MachineId id) {
+      return std::tuple(!is_of_use(id), !is_warm(id), is_warm(id) ? 0 : next_held(id), !is_sound(id));
+    });
+  }
+  MachineId best_standby() const { return best_of({plan_.standby_of(feed_), plan_.reserve_of(feed_)}); }
+
+  // Who has to take over at once, or kNoMachine.
+  MachineId rescuer() const {
+    if (!on(head_).failure.empty() && is_of_use(best_standby()) && best_standby() != head_) return best_standby();
+    const MachineId best = best_standby();
+    if (on(head_).warmth == Warmth::cold && best != head_ && is_sound(best) && on(best).is_steady &&
+        on(best).warmth >= Warmth::lossy && may_lead(best))
+      return best;
+    // One that has said nothing for so long never will. It takes over before the old receiver is ended.
+    const SourceReport& head = on(head_);
+    if (head.is_overdue && is_running_mute(best) && on(best).is_steady) return best;
+    // A mute one that has just been started cannot say that it is cold.
+    if (head.pid != 0 && head.warmth == Warmth::unsaid && head.follows_a_receiver && !head.is_steady && best != head_ &&
+        is_ready(best))
+      return best;
+    const std::array ids = {head_, plan_.standby_of(feed_), plan_.reserve_of(feed_)};
+    const MachineId fullest = *std::ranges::min_element(ids, {}, [&](MachineId id) { return next_held(id); });
+    return on(head_).is_starved && fullest != head_ ? fullest : kNoMachine;
+  }
+
+  // Each source takes in a whole stream, so they are spread evenly. One that is running already is warm at once.
+  // The search begins after `last`, so that all machines are tried in turn while standbys stay deaf.
+  MachineId choose(std::span<const std::size_t> streams, MachineId last, MachineId taken = kNoMachine) const {
+    const auto cost = [&](MachineId id) {
+      const bool weighs_load = last == head_;
+      return std::tuple(!is_warm(id), !has_samples(id),
+                        weighs_load && plan_.machines[id].host == plan_.machines[head_].host, !reports_.settled(id),
+                        weighs_load ? streams[id] : 0);
+    };
+    MachineId best = kNoMachine;
+    for (MachineId step = 1; step <= plan_.machines.size(); ++step) {
+      const auto id = static_cast<MachineId>((last + step) % plan_.machines.size());
+      if (id != head_ && id != taken && is_sound(id) && (best == kNoMachine || cost(id) < cost(best))) best = id;
+    }
+    return best;
+  }
+
+ private:
+  // An operator may have been told to switch off a machine that is released.
+  bool may_lead(MachineId id) const {
+    return id != kNoMachine && reports_.latest(id) != nullptr && !reports_.cluster().is_released(id);
+  }
+
+  const Plan& plan_;
+  const RunReports& reports_;
+  LogId feed_;
+  MachineId head_;
+};
+
+bool has_had_a_source(const Plan& plan, LogId log) {
+  return plan.options.sources.contains(log) && !plan.logs[log].tail.ensemble.members.empty();
+}
+
+void set_place(std::map<LogId, MachineId>& places, LogId feed, MachineId id) {
+  id == kNoMachine ? void(places.erase(feed)) : void(places[feed] = id);
+}
+
+// Any source that is still running will do, such as that of the last head.
+MachineId choose_reserve(const Plan& plan, const Receivers& receivers, LogId feed, MachineId standby,
+                         std::span<const std::size_t> streams) {
+  const MachineId head = plan.logs[feed].tail.head();
+  if (receivers.is_warm(standby)) return kNoMachine;
+  MachineId best = kNoMachine;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (id != head && id != standby && receivers.is_of_use(id) &&
+        (receivers.is_warm(id) || !receivers.on(id).stays_deaf || !receivers.on(head).is_supplied))
+      best = receivers.best_of({best, id});
+  }
+  if (best != kNoMachine || standby == kNoMachine || !receivers.on(standby).stays_deaf) return best;
+  const MachineId last = plan.reserve_of(feed);
+  const bool is_in_place = last != head && last != standby && receivers.is_sound(last);
+  if (!receivers.on(head).is_supplied || (is_in_place && !receivers.on(last).stays_deaf))
+    return is_in_place ? last : kNoMachine;
+  return receivers.choose(streams, is_in_place ? last : head, standby);
+}
+
+}  // namespace
+
+void steer_standbys(Plan& plan, const Graph& graph, const RunReports& reports) {
+  const auto wants_one = [&](LogId feed) {
+    const Source* source = plan.ended() || !graph.is_feed(feed) ? nullptr : plan.source_of(graph, feed);
+    if (source == nullptr || source->standby) return source != nullptr;
+    const Receivers receivers(plan, reports, feed);
+    if (plan.logs[feed].tail.state != TailState::open) return receivers.has_standby();
+    return receivers.is_guarded() && receivers.is_to_move(plan.placement[graph.log(feed).node]);
+  };
+  for (auto* places : {&plan.standbys, &plan.reserves})
+    std::erase_if(*places, [&](const auto& place) { return !wants_one(place.first); });
+  for (LogId feed = 0; !plan.ended() && graph.is_feed(feed); ++feed) {
+    const Tail& tail = plan.logs[feed].tail;
+    const SourceReport* source = tail.state == TailState::open ? reports.source(tail.head(), feed) : nullptr;
+    if (source != nullptr && !source->note.empty()) plan.source_notes[feed] = source->note;
+  }
+  if (plan.options.sources.empty() || reports.calling_roll()) return;
+
+  std::vector<std::size_t> streams(plan.machines.size());
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) ++streams[plan.logs[feed].tail.head()];
+  for (const auto& [feed, machine] : plan.standbys) ++streams[machine];
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) {
+    const Tail& tail = plan.logs[feed].tail;
+    if (!wants_one(feed) || tail.state != TailState::open) continue;  // During a seal it is about to be needed.
+    const Receivers receivers(plan, reports, feed);
+    const MachineId node = plan.placement[graph.log(feed).node];
+    MachineId standby = plan.standby_of(feed);
+    const MachineId reserve = plan.reserve_of(feed);
+    if (node != tail.head() && receivers.is_sound(node) && reports.settled(node)) {
+      standby = node;
+    } else if (!receivers.is_warm(standby) && reserve != tail.head() && receivers.is_ready(reserve)) {
+      standby = reserve;
+    } else if (standby == tail.head() || !receivers.is_sound(standby)) {
+      standby = receivers.choose(streams, tail.head());
+      if (standby != kNoMachine) ++streams[standby];
+    }
+    set_place(plan.reserves, feed, choose_reserve(plan, receivers, feed, standby, streams));
+    set_place(plan.standbys, feed, standby);
+  }
+}
+
+MachineId warm_standby(const Plan& plan, const RunReports& reports, LogId feed) {
+  const Receivers receivers(plan, reports, feed);
+  const MachineId best = receivers.best_standby();
+  return receivers.is_warm(best) && receivers.is_of_use(best) ? best : kNoMachine;
+}
+
+MachineId place_for_head(const Plan& plan, const Graph& graph, const RunReports& reports, LogId log) {
+  const MachineId node = plan.placement[graph.log(log).node];
+  if (!has_had_a_source(plan, log)) return node;
+  const Receivers receivers(plan, reports, log);
+  if (!receivers.is_guarded()) return node;
+  // Nobody has promised that such a command can run twice at once.
+  if (!plan.options.sources.at(log).standby && !receivers.on(plan.standby_of(log)).failure.empty()) return node;
+  const Member& member = plan.logs[log].tail.ensemble.head();
+  const MachineId head = member.machine;
+  const MachineId best = receivers.best_standby();
+  if (const MachineId rescuer = receivers.rescuer(); rescuer != kNoMachine) return rescuer;
+  if (plan.is_present(member) && receivers.is_sound(head))
+    return plan.stands_by(node, log) && receivers.is_worth_a_move(node) ? node : head;
+  if (receivers.is_ready(best)) return best;
+  // A head that is only leaving waits for its standby.
+  if (plan.is_present(member) && receivers.has_samples(head)) return head;
+  if (const MachineId left = receivers.best_of({best, head}); receivers.is_of_use(left)) return left;
+  const MachineId standby = plan.standby_of(log);
+  return receivers.is_sound(standby) && receivers.on(standby).failure.empty() ? standby : node;
+}
+
+bool has_samples(const Plan& plan, const RunReports& reports, MachineId id, LogId log) {
+  if (!has_had_a_source(plan, log)) return false;
+  const Receivers receivers(plan, reports, log);
+  return receivers.is_guarded() && receivers.has_samples(id);
+}
+
+bool must_hand_over(const Plan& plan, const RunReports& reports, LogId log) {
+  return (plan.standbys.contains(log) || plan.reserves.contains(log)) &&
+         Receivers(plan, reports, log).rescuer() != kNoMachine;
+}
+
+// A standby goes first, while the head has all that it does. Only reports of the present plan count, since a source
+// may have been told to go under an earlier one.
+std::vector<LogId> sources_to_restart(const Plan& plan, const RunReports& reports, MachineId id) {
+  std::vector<LogId> feeds;
+  if (reports.current(id) == nullptr) return feeds;
+  for (const SourceReport& own : reports.current(id)->sources) {
+    if (!own.is_outdated || own.feed >= plan.logs.size()) continue;
+    const MachineId head = plan.logs[own.feed].tail.head();
+    const auto stands_in = [&](MachineId other) {
+      const RunReport* report = other == kNoMachine || other == id ? nullptr : reports.current(other);
+      const SourceReport* source = report != nullptr ? report->source(own.feed) : nullptr;
+      if (source == nullptr || (source->is_outdated && other != head) || source->is_overdue) return false;
+      const bool are_mute =
+          source->warmth == Warmth::unsaid && own.warmth == Warmth::unsaid && (other == head || source->has_run_long);
+      return source->warmth == Warmth::unable || (source->is_steady && (source->warmth >= Warmth::lossy || are_mute));
+    };
+    const Receivers receivers(plan, reports, own.feed);
+    if (id != head ? stands_in(head)
+                   : stands_in(plan.standby_of(own.feed)) || stands_in(plan.reserve_of(own.feed)) ||
+                         (own.is_overdue && !receivers.is_running_mute(receivers.best_standby())))
+      feeds.push_back(own.feed);
+  }
+  return feeds;
+}
+
+}  // namespace tidelock

@@ -1,0 +1,92 @@
+#include "coordinator/health/partitions.hpp"
+
+namespace tidelock {
+namespace {
+
+// When a partition heals, complaints outlive it until the next ping.
+constexpr Duration kStaleComplaint = 1s;
+
+bool is_awaited_by_a_seal(const Plan& plan, MachineId machine) {
+  return std::ranges::any_of(plan.logs, [&](const LogLayout& log) {
+    return log.tail.is_being_sealed() && log.tail.ensemble.includes(machine);
+  });
+}
+
+// Whether it has yet to fetch rounds that the plan gives it, perhaps from the far side of the partition.
+bool is_mending(const Plan& plan, MachineId machine, const Report& report) {
+  const RunReport* share = report.share_of(plan.run);
+  for (LogId id = 0; id < plan.logs.size(); ++id) {
+    const LogLayout& log = plan.logs[id];
+    const Holding* holding = share == nullptr ? nullptr : share->holding(id);
+    const auto lacks = [&](const Segment& segment, const RoundSet& rounds) {
+      return std::ranges::any_of(segment.holders, [&](const Holder& holder) {
+        if (holder.machine != machine || rounds.empty()) return false;
+        const RoundSet* copy = holding == nullptr ? nullptr : holding->copy_of(segment.epoch, holder.shard);
+        return copy == nullptr || !copy->covers(rounds);
+      });
+    };
+    for (const Segment& segment : log.sealed) {
+      if (lacks(segment, log.kept(segment.rounds))) return true;
+    }
+    if (log.tail.state == TailState::copying && lacks(log.tail.as_segment(), log.kept(log.tail.copy))) return true;
+  }
+  return false;
+}
+
+}  // namespace
+
+void Partitions::gather(const ClusterRecord& cluster, const std::vector<const Report*>& reports, Time now) {
+  const std::map<Partition, Time> before = std::exchange(since_, {});
+  deaf_.clear();
+  for (MachineId id = 0; id < reports.size(); ++id) {
+    if (reports[id] == nullptr || reports[id]->unreachable.empty()) continue;
+    for (MachineId peer = 0; peer < reports.size(); ++peer) {
+      if (reports[peer] == nullptr ||
+          std::ranges::count(reports[id]->unreachable, reports[peer]->machine.incarnation) == 0)
+        continue;
+      const Partition partition = std::minmax(id, peer);
+      since_[partition] = before.contains(partition) ? before.at(partition) : now;
+      // Its peers have stopped watching it, and so do not complain too.
+      if (cluster.stragglers.contains(id) || (!cluster.machines[id].up && !reports[id]->hears_coordinator)) continue;
+      if (now - since_[partition] >= kStaleComplaint && reports[peer]->unreachable.empty()) deaf_.insert(peer);
+    }
+  }
+}
+
+void Partitions::update(const ClusterMap& map, const std::vector<const Report*>& reports, Time now) {
+  gather(map, reports, now);
+  std::map<MachineId, int> partitions_of;
+  for (const auto& [partition, since] : since_) {
+    if (now - since >= kStaleComplaint) ++partitions_of[partition.first], ++partitions_of[partition.second];
+  }
+  // One that is in several partitions is their likely cause. One that is down already costs nothing to keep down, and
+  // one that a seal waits for costs the most. The peer of one that is mending may have the only copy.
+  const auto worth = [&](MachineId id) {
+    const Machine& machine = map.machines[id];
+    bool awaited = false;
+    bool mending = false;
+    std::size_t nodes = 0;
+    for (const auto& [run, plan] : map.runs) {
+      awaited |= is_awaited_by_a_seal(plan, id);
+      mending |= is_mending(plan, id, *reports[id]);
+      if (plan.computes()) nodes += std::ranges::count(plan.placement, id);
+    }
+    return std::tuple(-std::max(partitions_of[id], 1), machine.up, !seems_deaf(id),
+                      machine.name == map.coordinator.name, awaited, !mending, nodes);
+  };
+
+  set_aside_.clear();
+  const std::size_t heard = reports.size() - std::ranges::count(reports, nullptr);
+  for (const auto& [partition, since] : since_) {
+    auto [aside, kept] = partition;
+    if (set_aside_.contains(aside) || set_aside_.contains(kept) || heard - set_aside_.size() <= 2) continue;
+    if (worth(kept) < worth(aside)) std::swap(aside, kept);
+    if (!map.machines[aside].up || now - since >= kStaleComplaint) set_aside_[aside] = kept;
+  }
+  // So many complaints are more likely to mean overload, which fewer machines would only make worse.
+  if (set_aside_.size() > std::max<std::size_t>(2, heard / 3)) {
+    std::erase_if(set_aside_, [&](const auto& entry) { return map.machines[entry.first].up; });
+  }
+}
+
+}  // namespace tidelock

@@ -1,0 +1,147 @@
+#include "coordinator/health/stragglers.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kRestAfterSilence = 1s;
+// If it had not stood still, it may be losing packets, and few of its reports are hit in a second.
+constexpr Duration kRestAfterSilentNetwork = 4s;
+constexpr Duration kRest = 30s;  // The other symptoms show only under load, so each try may cost a rewind.
+constexpr int kMostDoublings = 6;
+constexpr Duration kOffenceMemory = 1h;
+constexpr Duration kTimeToTell = 1s;  // Whether a smaller share is enough.
+constexpr int kRoomyDisksNeeded = 3;  // Two to save on, and the one that may be set aside next.
+constexpr Duration kLongestFailover = 2s;
+constexpr std::size_t kMachinesPerStraggler = 50;
+constexpr std::uint32_t kLongStallMs = 40;
+constexpr Duration kLongestBusySpell = 5s;  // Every agent is busy for a moment at a rewind.
+
+// Machines that share a starved host are late in turn, each for long enough to stand out.
+bool most_are_starved(const std::vector<const Report*>& reports) {
+  const auto starved = std::ranges::count_if(
+      reports, [](const Report* each) { return each != nullptr && each->stall_ms >= kLongStallMs; });
+  return starved >= 2 && 2 * starved >= std::ssize(reports) - std::ranges::count(reports, nullptr);
+}
+
+// The machines that must be left, or the feeds of some run would wait.
+std::size_t least_to_leave(const ClusterMap& map) {
+  const auto takes_input = [](const auto& run) {
+    const auto is_fed = [](const LogLayout& log) { return log.is_feed && !log.borrowed; };
+    return !run.second.ended() && std::ranges::any_of(run.second.logs, is_fed);
+  };
+  return Code::least_machines(std::ranges::any_of(map.runs, takes_input), map.in_service());
+}
+
+}  // namespace
+
+Stragglers::Stragglers(Loop& loop, const ClusterRecord& cluster) : loop_(loop) {
+  for (const auto& [id, sentence] : cluster.stragglers) {
+    const Duration rested = std::clamp<Duration>(loop.unix_time() - sentence.unix_s * 1s, 0s, kOffenceMemory);
+    records_[id] = {sentence, loop.now() - (sentence.symptom == Symptom::silence ? 0s : rested), sentence.offences};
+  }
+}
+
+Duration Stragglers::Record::rest() const {
+  const int times = 1 << std::min(offences - 1, kMostDoublings);
+  if (sentence->symptom != Symptom::silence) return kRest * times;
+  return std::max(kRestAfterSilence * times, stood_still ? 0s : kRestAfterSilentNetwork);
+}
+
+bool Stragglers::is_silenced(MachineId id) const {
+  const auto record = records_.find(id);
+  return record != records_.end() && record->second.sentence && record->second.sentence->symptom == Symptom::silence;
+}
+
+void Stragglers::note_late(MachineId id) {
+  if (is_silenced(id)) records_.at(id).rests_since = loop_.now();
+}
+
+void Stragglers::note_dead(MachineId id) {
+  if (is_silenced(id)) records_.at(id).sentence.reset();
+}
+
+bool Stragglers::are_needed(const ClusterMap& map, const std::vector<const Report*>& reports) {
+  const Time now = loop_.now();
+  const auto is_failing_over = [](const auto& run) {
+    const auto is_closed = [](const LogLayout& log) { return log.tail.is_being_sealed(); };
+    return (run.second.halted && !run.second.ended()) || std::ranges::any_of(run.second.logs, is_closed);
+  };
+  if (std::ranges::none_of(map.runs, is_failing_over)) unstuck_at_ = now;
+  if (!most_are_starved(reports)) fed_at_ = now;
+  const auto has_room = [](const Report* report) { return report != nullptr && !report->disk_full; };
+  const auto full =
+      std::ranges::count_if(reports, [](const Report* report) { return report != nullptr && report->disk_full; });
+  const auto [workers, aside] = count(map, reports);
+  const bool holds_feeds_up = aside > 0 && workers >= 3 && workers - aside < 3 && least_to_leave(map) > 2;
+  return holds_feeds_up || map.phase != Phase::normal || now - unstuck_at_ > kLongestFailover ||
+         now - fed_at_ > kLongestBusySpell ||
+         (full > 0 && std::ranges::count_if(reports, has_room) < std::ssize(map.stragglers) + kRoomyDisksNeeded);
+}
+
+Stragglers::Count Stragglers::count(const ClusterRecord& cluster, const std::vector<const Report*>& reports) const {
+  std::size_t workers = 0;
+  std::size_t aside = 0;
+  for (MachineId id = 0; id < reports.size(); ++id) {
+    if (reports[id] == nullptr || reports[id]->machine.cores == 0 || cluster.standing(id) != Standing::in_service)
+      continue;
+    ++workers;
+    const auto record = records_.find(id);
+    aside += record != records_.end() && record->second.is_set_aside() ? 1 : 0;
+  }
+  return {workers, aside};
+}
+
+// Input survives two losses where it is coded, and otherwise one. A large cluster has mended those before the next.
+std::size_t Stragglers::room_to_set_aside(const ClusterMap& map, const std::vector<const Report*>& reports) const {
+  const auto [workers, aside] = count(map, reports);
+  const std::size_t most = workers <= least_to_leave(map)            ? 0
+                           : Code::choose(true, workers).is_mirror() ? 1
+                                                                     : 2 + workers / kMachinesPerStraggler;
+  return most - std::min(most, aside);
+}
+
+// One that was set aside a while ago may be well by now, and this one is certainly not.
+bool Stragglers::make_room(Time now) {
+  const auto since = [](const auto& entry) { return entry.second.is_set_aside() ? entry.second.rests_since : kNever; };
+  Record& oldest = std::ranges::min_element(records_, {}, since)->second;
+  if (!oldest.is_set_aside() || now - oldest.rests_since < oldest.rest() / 3) return false;
+  oldest.sentence.reset();
+  return true;
+}
+
+void Stragglers::update(ClusterMap& map, const std::vector<const Report*>& reports) {
+  const Time now = loop_.now();
+  const bool needed = are_needed(map, reports);
+  for (auto& [id, record] : records_) {
+    if (!record.sentence) continue;
+    const bool is_gone = id >= reports.size() || reports[id] == nullptr;
+    const bool restarted = !is_gone && reports[id]->machine.incarnation != record.sentence->incarnation;
+    record.stood_still |= !is_gone && reports[id]->stall_ms >= kLongStallMs;
+    const bool has_rested =
+        now - record.rests_since >= record.rest() && (is_gone ? !is_silenced(id) : reports[id]->hears_coordinator);
+    if (restarted) record.offences = 0;
+    if (restarted || needed || has_rested) record.sentence.reset();
+  }
+  std::erase_if(records_, [&](const auto& entry) {
+    return !entry.second.sentence && now - entry.second.rests_since > kOffenceMemory;
+  });
+
+  for (auto [id, symptom, percent_kept] : std::exchange(accusations_, {})) {
+    if (needed || id >= reports.size() || reports[id] == nullptr || (fed_at_ < now && symptom != Symptom::silence))
+      continue;
+    Record& record = records_[id];
+    if (record.is_set_aside() || (record.sentence && percent_kept > 0 && now - record.rests_since < kTimeToTell))
+      continue;
+    if (record.sentence) percent_kept = 0;  // Even its share was too much.
+    if (room_to_set_aside(map, reports) == 0 && !make_room(now)) continue;
+    const auto offences = static_cast<std::uint8_t>(std::min(record.offences + 1, 1 + kMostDoublings));
+    const auto unix_s = static_cast<std::uint32_t>(loop_.unix_time() / 1s);
+    record = {Straggler{reports[id]->machine.incarnation, symptom, percent_kept, offences, unix_s}, now, offences};
+  }
+
+  map.stragglers.clear();
+  for (const auto& [id, record] : records_) {
+    if (record.sentence && id < map.machines.size()) map.stragglers[id] = *record.sentence;
+  }
+}
+
+}  // namespace tidelock

@@ -1,0 +1,229 @@
+#include "coordinator/logs/catch_up.hpp"
+
+#include <bit>
+
+namespace tidelock {
+namespace {
+
+// By node. Only a feed's head knows that no more has been acknowledged.
+std::vector<Round> ceilings_from_input(const Plan& plan, const Graph& graph, const RunReports& reports) {
+  std::vector<Round> stops(graph.nodes.size(), kForever);
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) {
+    const Tail& tail = plan.logs[feed].tail;
+    if (tail.is_final())
+      stops[graph.log(feed).node] = plan.logs[feed].borrowed ? plan.end_of(graph.log(feed).node) : tail.first;
+    const Holding* head = reports.holding(tail.head(), feed);
+    if (tail.state != TailState::open || head == nullptr || !plan.is_present(tail.ensemble.head())) continue;
+    stops[graph.log(feed).node] = std::max(tail.first, head->committed);
+  }
+  return resting_rounds(graph, stops);
+}
+
+// It takes all of them, and no more new disks among them than the code allows for.
+Round ceiling_from_members(const Plan& plan, const RunReports& reports, LogId log, const Abandoned& tail) {
+  const Ensemble& ensemble = tail.ensemble;
+  Round ceiling = 0;
+  std::size_t wiped = 0;
+  for (std::size_t i = 0; i < ensemble.members.size(); ++i) {
+    const RoundSet* copy = reports.copy_on(ensemble.holder(i), log, tail.epoch);
+    if (copy == nullptr) return kForever;
+    wiped += plan.machines[ensemble.members[i].machine].disk == ensemble.members[i].disk ? 0 : 1;
+    ceiling = std::max(ceiling, copy->end());
+  }
+  return wiped < ensemble.code.w ? ceiling : kForever;
+}
+
+// No node runs a round that is not due. That says something of a tail only if it has had no other schedule, and some
+// agent has run ever since it was opened, and so has carried the schedule on without a wall clock.
+Round ceiling_from_schedule(const Plan& plan, const ClusterRecord& cluster, const Abandoned& tail,
+                            std::optional<Duration> age) {
+  constexpr double kSlackS = 1;
+  constexpr double kDrift = 1.001;  // Of one machine's clock against another's.
+  const auto is_witness = [&](const auto& machine) {
+    return machine.second <= tail.opened_in && machine.first < plan.machines.size() && plan.machines[machine.first].up;
+  };
+  if (!age || plan.options.clock.rate == 0 || tail.opened_in < plan.submitted_in.sequence ||
+      tail.opened_in <= plan.fenced_at || std::ranges::none_of(cluster.disturbed_at, is_witness))
+    return kForever;
+  const double due = (std::max(0.0, to_seconds(*age)) * kDrift + kSlackS) * plan.options.clock.rate;
+  return static_cast<Round>(std::min(due + 1, static_cast<double>(kForever)));
+}
+
+// Behind a barrier no node gets more than one round beyond the slowest. The tail must have had no other pacing.
+Round ceiling_from_barrier(const Plan& plan, const Abandoned& tail, const std::vector<Round>& from_input) {
+  if (plan.options.clock.pacing != Pacing::barrier || plan.ended() || tail.opened_in < plan.submitted_in.sequence ||
+      tail.opened_in <= plan.fenced_at)
+    return kForever;
+  return std::min(std::ranges::min(from_input) + 1, kForever);
+}
+
+// An output of an epoch that two histories share may, further on, have been computed from the other's input.
+bool has_met_other_input(const Plan& plan) {
+  return std::ranges::any_of(plan.logs, [](const LogLayout& log) {
+    return std::ranges::any_of(log.epoch_ends, [](const auto& end) { return end.second.is_foreign; });
+  });
+}
+
+void extend(LogLayout& log, Segment found) {
+  if (log.sealed.empty() || log.sealed.back().epoch != found.epoch)
+    log.sealed.push_back({found.epoch, found.rounds, {}, found.code});
+  Segment& last = log.sealed.back();
+  log.tail.first = last.rounds.end = found.rounds.end;
+  for (const Holder& holder : found.holders) {
+    if (!last.is_held_by(holder.machine)) last.holders.push_back(holder);
+  }
+  for (const Holder& holder : log.tail.ensemble.holders()) {
+    if (last.holders.size() < 2 && !last.is_held_by(holder.machine)) last.holders.push_back(holder);
+  }
+}
+
+}  // namespace
+
+void note_given_up(LogLayout& log, Epoch epoch, Round end) {
+  log.epoch_ends.try_emplace(epoch, EpochEnd{end, true, false, true});
+}
+
+void note_word_of_disks(LogLayout& log, Epoch epoch, Code code, const EpochEnd& end) {
+  if (end.heard == 0) return;
+  const auto [entry, is_new] = log.epoch_ends.try_emplace(epoch);
+  EpochEnd& noted = entry->second;
+  // Only a member that is heard for the first time can move it. The bits are kept until all have been.
+  if (!is_new && (noted.heard == 0 || (end.heard & ~noted.heard) == 0)) return;
+  noted.round = noted.heard_end = std::max(noted.round, end.heard_end);
+  noted.heard |= end.heard;
+  if (std::popcount(noted.heard) == code.n) noted = {noted.round};
+}
+
+EpochEnd word_of_disks(const Plan& plan, const RunReports& reports, LogId log, Epoch epoch, const Ensemble& ensemble) {
+  const Tail& tail = plan.logs[log].tail;
+  const Segment* segment = plan.logs[log].find_segment(epoch);
+  const bool is_tail = tail.epoch == epoch;
+  EpochEnd end{segment != nullptr ? segment->rounds.end : is_tail ? tail.first : 0};
+  end.heard_end = is_tail ? std::max({end.round, tail.copy.end, tail.spared_end, tail.seen_end}) : end.round;
+  for (std::size_t i = 0; i < ensemble.members.size(); ++i) {
+    const Member& then = ensemble.members[i];
+    const RoundSet* copy = reports.copy_on(ensemble.holder(i), log, epoch);
+    if (copy == nullptr) continue;
+    const Holding& holding = *reports.holding(then.machine, log);
+    end.heard_end = std::max({end.heard_end, copy->end(), is_tail ? holding.files_end : 0});
+    const Member now = plan.member(then.machine);
+    const Incarnation writer = is_tail && i < tail.writers.size() ? tail.writers[i] : then.incarnation;
+    if (then.disk != 0 && now.incarnation != writer && (holding.fenced || !is_tail)) end.heard |= 1U << i;
+  }
+  return end;
+}
+
+void take_back_given_up(Plan& plan, const RunReports& reports, const Progress& progress, LogId log) {
+  LogLayout& layout = plan.logs[log];
+  Tail& tail = layout.tail;
+  if (layout.epoch_ends.empty() || tail.recovered || tail.is_being_sealed() || !reports.all_plans_taken_in()) return;
+  for (auto& [epoch, given_up] : layout.epoch_ends) {
+    Segment found{epoch, {}, {}, tail.ensemble.code};
+    RoundSet rounds;
+    for (MachineId id = 0; id < plan.machines.size(); ++id) {
+      const RoundSet* copy = reports.copy_on({id}, log, epoch);
+      if (copy == nullptr || copy->end() <= given_up.round) continue;
+      found.holders.push_back({id});
+      rounds.add(*copy);
+    }
+    const Round committed = std::max(progress.committed(log), tail.first);
+    const Round end = std::min(rounds.end(), plan.most_rounds);
+    if (end <= committed || epoch >= tail.epoch) continue;
+    const bool is_last = committed == tail.first && (layout.sealed.empty() || layout.sealed.back().epoch <= epoch);
+    if (!is_last || has_met_other_input(plan)) {
+      Abandoned& old = layout.abandoned.emplace_back(Abandoned{epoch, tail.ensemble, end});
+      for (Member& member : old.ensemble.members) member.disk = 0;  // They cannot speak for that epoch.
+    } else if (tail.state == TailState::open) {
+      return void(tail.state = TailState::sealing);
+    } else {
+      found.rounds = {tail.first, end};
+      extend(layout, std::move(found));
+    }
+    given_up.round = end;
+  }
+}
+
+bool is_fed(const Graph& graph, LogId log) {
+  std::vector<Round> stops(graph.nodes.size(), kForever);
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) stops[graph.log(feed).node] = 0;
+  return resting_rounds(graph, stops)[graph.log(log).node] != kForever;
+}
+
+bool rests_on_schedule(const Plan& plan, const Graph& graph, LogId log) {
+  if (graph.is_feed(log) || plan.unproven) return false;
+  const ClockSettings& clock = plan.options.clock;
+  return (clock.pacing == Pacing::barrier && !plan.ended() && !graph.feeds.empty()) ||
+         (clock.rate > 0 && !is_fed(graph, log));
+}
+
+bool needs_its_schedule(const Plan& plan, const Graph& graph, LogId log) {
+  const auto is_under_it = [&](Sequence opened) {
+    return opened >= plan.submitted_in.sequence && opened > plan.fenced_at;
+  };
+  const auto lacks_ceiling = [&](const Abandoned& old) {
+    return is_under_it(old.opened_in) && old.ceiling >= plan.most_rounds;
+  };
+  const LogLayout& layout = plan.logs[log];
+  const bool lacks_end = layout.tail.state != TailState::idle && is_under_it(layout.tail.opened.in.sequence);
+  return (lacks_end || std::ranges::any_of(layout.abandoned, lacks_ceiling)) && rests_on_schedule(plan, graph, log);
+}
+
+Round own_end(const Plan& plan, LogId log, const EpochCopy& copy) {
+  const Segment* segment = plan.logs[log].find_segment(copy.epoch);
+  const Round agreed = segment != nullptr ? segment->rounds.end : plan.logs[log].has_epoch(copy.epoch) ? kForever : 0;
+  if (copy.rounds.end() <= agreed) return copy.rounds.end();
+  const auto has_overruled = [](const LogLayout& each) {
+    return std::ranges::any_of(each.epoch_ends,
+                               [](const auto& end) { return end.second.is_foreign && !end.second.is_provisional; });
+  };
+  return plan.forked_from != 0 || std::ranges::any_of(plan.logs, has_overruled) ? agreed : copy.rounds.end();
+}
+
+void recall_saved(const Plan& plan, const RunReports& reports, Progress& progress) {
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    if (plan.fenced_at == 0 || !plan.logs[log].catching_up()) continue;
+    Progress::Mark& mark = progress.logs[log];
+    std::map<Epoch, Round> furthest;
+    for (MachineId id = 0; id < plan.machines.size(); ++id) {
+      if (reports.holding(id, log) == nullptr) continue;
+      for (const EpochCopy& copy : reports.holding(id, log)->copies) {
+        if (number_of(copy.epoch) >= plan.least_epoch_number || copy.shard != kWhole) continue;
+        const Round on_two = std::min(furthest[copy.epoch], own_end(plan, log, copy));
+        mark.most_before = std::max(mark.most_before, std::min(on_two, plan.logs[log].least_sure_end()));
+        furthest[copy.epoch] = std::max(furthest[copy.epoch], copy.rounds.end());
+      }
+    }
+  }
+}
+
+void follow_catch_up(Plan& plan, const Graph& graph, const RunReports& reports, const Progress& progress,
+                     std::optional<Duration> schedule_age) {
+  if (std::ranges::none_of(plan.logs, &LogLayout::catching_up)) return;
+  const std::vector<Round> from_input = ceilings_from_input(plan, graph, reports);
+  // Two disks that have not been heard may know of a submission that asked for more.
+  const Round from_orders = !reports.may_hide_epochs() && reports.all_plans_taken_in() ? plan.most_rounds : kForever;
+  // Their plans have then brought whatever tails they knew of.
+  const bool all_heard = reports.cluster().disks_missing_since(0) == 0 && reports.all_plans_taken_in() &&
+                         reports.all_current() && reports.none_missing();
+  const bool no_epoch_is_hidden =
+      !reports.cluster().may_hide_epochs_since(plan.served.sequence) && reports.all_plans_taken_in();
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    std::vector<Abandoned>& abandoned = plan.logs[log].abandoned;
+    for (Abandoned& tail : abandoned) {
+      if (all_heard && tail.was_idle) tail.ceiling = 0;
+      tail.ceiling = std::min(
+          {tail.ceiling, from_orders, from_input[graph.log(log).node], ceiling_from_barrier(plan, tail, from_input)});
+      if (!tail.was_hidden || no_epoch_is_hidden)
+        tail.ceiling = std::min(tail.ceiling, ceiling_from_members(plan, reports, log, tail));
+      if (!is_fed(graph, log)) {
+        tail.ceiling = std::min(tail.ceiling, ceiling_from_schedule(plan, reports.cluster(), tail, schedule_age));
+        const EpochEnd word = word_of_disks(plan, reports, log, tail.epoch, tail.ensemble);
+        note_word_of_disks(plan.logs[log], tail.epoch, tail.ensemble.code, word);
+      }
+      tail.ceiling = std::max(tail.ceiling, progress.logs[log].most());  // Status has shown that much.
+    }
+    std::erase_if(abandoned, [&](const Abandoned& tail) { return tail.ceiling <= progress.committed(log); });
+  }
+}
+
+}  // namespace tidelock

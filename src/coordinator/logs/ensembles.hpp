@@ -1,0 +1,54 @@
+// Chooses the machines for a log's next epoch, and for shards that need a new home, by the run's account of load.
+#pragma once
+
+#include "coordinator/facts/run_reports.hpp"
+#include "graph/account.hpp"
+
+namespace tidelock {
+
+// The plan's machines, as the account of load takes them.
+std::vector<Candidate> candidates(const Plan& plan, const RunReports& reports);
+
+class Ensembles {
+ public:
+  Ensembles(const Plan& plan, const Graph& graph, const RunReports& reports);
+
+  // It keeps what it can of the log's last. A head beside its node saves the frames a trip across the network.
+  // With `is_needed` the head is on that machine, even if it is leaving or short of disk.
+  Ensemble choose(const LogLayout& log, MachineId beside, bool is_needed = false);
+  // Whether the tail has to stop, because a member cannot go on or the head should move.
+  bool needs_seal(const LogLayout& log, MachineId beside, bool is_needed) const;
+  // Whether a member is being drained, or there are machines for an ensemble that is wide enough to be worth a new
+  // epoch.
+  bool wants_successor(const LogLayout& log) const;
+  // The least loaded machine that has room and is none of those, or kNoMachine.
+  MachineId pick_helper(const std::vector<MachineId>& taken, std::uint32_t bytes);
+  std::size_t roomy() const { return roomy_; }
+  std::size_t least_machines(const LogLayout& log) const { return Code::least_machines(log.is_feed, in_service_); }
+  // Whether enough machines take work for an epoch to be opened.
+  bool can_open(const LogLayout& log) const { return reports_.workers() >= least_machines(log); }
+
+ private:
+  bool has_roomy_enough(const LogLayout& log) const { return roomy_ >= least_machines(log); }
+  bool is_bad(const LogLayout& log, MachineId id) const {
+    return reports_.is_leaving(id) || (has_roomy_enough(log) && reports_.short_of_disk(id));
+  }
+  // It was opened when the cluster was smaller.
+  bool is_too_weak(const LogLayout& log) const { return log.tail.ensemble.code.losses() + 1 < least_machines(log); }
+  Code code_for(const LogLayout& log, std::size_t machines) const {
+    return Code::choose(log.is_feed, machines, in_service_);
+  }
+  bool is_fit(const LogLayout& log, MachineId id) const { return reports_.takes_work(id) && !is_bad(log, id); }
+  // It is drawn up only in a step that has something to choose, since that takes a pass over all links.
+  Account& account();
+
+  const Plan& plan_;
+  const Graph& graph_;
+  const RunReports& reports_;
+  std::optional<Account> account_;
+  std::size_t in_service_;
+  std::size_t roomy_ = 0;    // Machines that take work and have disk to spare,
+  std::size_t settled_ = 0;  // and have been up for a while.
+};
+
+}  // namespace tidelock

@@ -1,0 +1,75 @@
+#include "coordinator/logs/evidence.hpp"
+
+#include <queue>
+
+#include "coordinator/logs/catch_up.hpp"
+
+namespace tidelock {
+namespace {
+
+// By node: how many rounds it has surely run, or for an input node been given.
+std::vector<Round> rounds_seen(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports,
+                               const Progress& progress) {
+  std::vector<Round> seen = progress.furthest;
+  const auto note = [&](NodeId node, Round rounds) { seen[node] = std::max(seen[node], rounds); };
+  for (LogId log = graph.feeds.size(); log < plan.logs.size(); ++log) {
+    note(graph.log(log).node, progress.logs[log].most());
+  }
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const RunReport* report = reports.latest(id);
+    if (report == nullptr) continue;
+    for (const auto& [feed, end] : report->fetched) note(graph.log(feed).node, end);
+    for (const StoredCut& stored : report->checkpoints) {
+      for (const NodeId node : stored.nodes) note(node, shape.round_at(node, stored.cut));
+    }
+    for (const Holding& holding : report->holdings) {
+      if (graph.is_feed(holding.log)) continue;
+      for (const EpochCopy& copy : holding.copies) note(graph.log(holding.log).node, own_end(plan, holding.log, copy));
+    }
+  }
+  return seen;
+}
+
+// A link's writer is never more than its delay behind its reader.
+void spread_upstream(const Graph& graph, std::vector<Round>& rounds) {
+  std::priority_queue<std::pair<Round, NodeId>> furthest;
+  for (NodeId node = 0; node < rounds.size(); ++node) furthest.emplace(rounds[node], node);
+  while (!furthest.empty()) {
+    const auto [round, node] = furthest.top();
+    furthest.pop();
+    if (round < rounds[node]) continue;
+    for (const LinkId id : graph.nodes[node].inputs) {
+      const LinkSpec& link = graph.links[id];
+      if (round <= rounds[link.from] + link.delay) continue;
+      rounds[link.from] = round - link.delay;
+      furthest.emplace(rounds[link.from], link.from);
+    }
+  }
+}
+
+}  // namespace
+
+void weigh_evidence(const Plan& plan, const Graph& graph, const CutShape& shape, const RunReports& reports,
+                    Progress& progress) {
+  std::vector<Round> rounds;
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) {
+    if (plan.logs[feed].tail.is_final() || plan.can_vouch(plan.logs[feed].tail.ensemble)) continue;
+    if (rounds.empty()) spread_upstream(graph, rounds = rounds_seen(plan, graph, shape, reports, progress));
+    progress.logs[feed].committed = std::max(progress.committed(feed), rounds[graph.log(feed).node]);
+  }
+}
+
+bool all_evidence_is_in(const Plan& plan, const RunReports& reports) {
+  if (!reports.all_current()) return false;
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const Tail& tail = plan.logs[log].tail;
+    const auto still_reading = [&](const Holder& holder) {
+      return plan.machines[holder.machine].up && reports.copy_on(holder, log, tail.epoch) == nullptr;
+    };
+    if (plan.logs[log].is_feed || tail.state == TailState::idle) continue;
+    if (std::ranges::any_of(tail.ensemble.holders(), still_reading)) return false;
+  }
+  return true;
+}
+
+}  // namespace tidelock

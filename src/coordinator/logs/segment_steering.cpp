@@ -1,0 +1,128 @@
+#include "coordinator/logs/segment_steering.hpp"
+
+namespace tidelock {
+
+bool SegmentSteering::awaited(const std::vector<Holder>& holders) const {
+  return std::ranges::any_of(holders, [&](const Holder& holder) {
+    return plan_.machines[holder.machine].up && !reports_.current(holder.machine);
+  });
+}
+
+void SegmentSteering::steer(LogId log, Segment& segment) {
+  if (awaited(segment.holders) || reports_.calling_roll()) return;
+  const Survey survey(plan_, reports_, log, segment, segment.rounds);
+  const RoundSet kept = plan_.logs[log].kept(segment.rounds);
+  if (!survey.is_full()) {
+    // A former holder is listed again if it has kept some of what cannot be read without it.
+    const RoundSet missing = survey.coverage.readable().missing(kept);
+    for (const Holder& stray : missing.empty() ? std::vector<Holder>{} : strays(log, segment)) {
+      if (is_needless(stray, survey)) continue;  // It would be struck off again at once, and so on for ever.
+      const auto helps = [&](Rounds run) { return reports_.copy_on(stray, log, segment.epoch)->overlaps(run); };
+      if (std::ranges::any_of(missing.runs(), helps)) return segment.holders.push_back(stray);
+    }
+    const auto is_loading = [&](const Holder& holder) {
+      return plan_.machines[holder.machine].up && reports_.copy_on(holder, log, segment.epoch) == nullptr;
+    };
+    if (std::ranges::none_of(segment.holders, is_loading) &&
+        !survey.coverage.with_copies(2).covers(survey.coverage.readable().within(kept))) {
+      for (const Holder& holder : std::span(survey.able).subspan(survey.complete.size()))
+        pressing_repairs[holder.machine].push_back({log, segment.epoch, holder.shard});
+    }
+  }
+  note_losses(log, segment.rounds, survey);
+  // Rounds that are computed again come to the head first.
+  const Tail& tail = plan_.logs[log].tail;
+  if (plan_.logs[log].recompute.overlaps(segment.rounds) && tail.state == TailState::open &&
+      !segment.is_held_by(tail.head()))
+    return segment.holders.push_back({tail.head(), kWhole});
+  if (replace_cramped(log, segment, survey)) return;
+  const std::vector<Holder> recruits = recruit(log, segment, survey);
+  std::erase_if(segment.holders, [&](const Holder& holder) { return is_needless(holder, survey); });
+  segment.holders.insert(segment.holders.end(), recruits.begin(), recruits.end());
+}
+
+// While a log is being trimmed, its repair leaves a file's worth of a disk free. So such a holder would never finish,
+// nor ever be found short of room.
+bool SegmentSteering::replace_cramped(LogId log, Segment& segment, const Survey& survey) {
+  if (plan_.logs[log].trimmed == 0 || survey.is_full()) return false;
+  if (survey.complete.size() < (survey.wants_wholes ? 1 : segment.code.k)) return false;  // What it has may be needed.
+  const auto is_cramped = [&](MachineId id) {
+    return reports_.free_bytes(id).value_or(kForever) < LogTuning{}.file_bytes;
+  };
+  const auto fetching = std::span(survey.able).subspan(survey.complete.size());
+  const auto holder = std::ranges::find_if(fetching, is_cramped, &Holder::machine);
+  if (holder == fetching.end()) return false;
+  std::vector<MachineId> taken;
+  for (MachineId id = 0; id < plan_.machines.size(); ++id) {
+    if (is_cramped(id) || segment.is_held_by(id)) taken.push_back(id);
+  }
+  const MachineId other =
+      ensembles_.pick_helper(taken, segment.code.shard_bytes(holder->shard, plan_.logs[log].frame_bytes));
+  if (other == kNoMachine) return false;
+  std::ranges::replace(segment.holders, *holder, Holder{other, holder->shard});
+  return true;
+}
+
+// One that is down stays listed until others have all that it had, since it may have the last sound copy of some round.
+bool SegmentSteering::is_needless(const Holder& holder, const Survey& survey) const {
+  if (std::ranges::count(survey.complete, holder) > 0) return false;
+  if (holder.shard != kWhole && std::ranges::count(survey.complete, holder.shard, &Holder::shard) > 0) return true;
+  if (!survey.is_full()) return false;
+  const bool replaced = holder.shard == kWhole && (!survey.wants_wholes || survey.complete.size() == survey.most);
+  return replaced || reports_.is_retired(holder.machine);
+}
+
+// Copies that some machine has, and is not listed for.
+std::vector<Holder> SegmentSteering::strays(LogId log, const Segment& segment) const {
+  std::vector<Holder> found;
+  for (MachineId id = 0; id < plan_.machines.size(); ++id) {
+    for (Shard shard = 0;
+         reports_.holding(id, log) != nullptr && shard <= (segment.code.is_mirror() ? kWhole : segment.code.n);
+         ++shard) {
+      const Holder holder{id, shard};
+      if (reports_.copy_on(holder, log, segment.epoch) != nullptr && std::ranges::count(segment.holders, holder) == 0)
+        found.push_back(holder);
+    }
+  }
+  return found;
+}
+
+std::vector<Holder> SegmentSteering::recruit(LogId log, const Segment& segment, const Survey& survey) {
+  if (survey.able.size() >= survey.wanted || !plan_.any_up(segment.holders)) return {};
+  std::vector<Holder> able = survey.able;
+  for (const Holder& stray : strays(log, segment)) {
+    const bool fits =
+        survey.is_wanted_kind(stray) && reports_.takes_work(stray.machine) && !reports_.short_of_disk(stray.machine);
+    if (fits && able.size() < survey.wanted && !Survey::repeats(stray, able)) able.push_back(stray);
+  }
+  while (able.size() < survey.wanted) {
+    Shard shard = survey.wants_wholes ? kWhole : 1;
+    while (shard != kWhole && std::ranges::count(able, shard, &Holder::shard) > 0) ++shard;
+    std::vector<MachineId> taken;
+    for (const Holder& holder : able) taken.push_back(holder.machine);
+    const MachineId machine =
+        ensembles_.pick_helper(taken, segment.code.shard_bytes(shard, plan_.logs[log].frame_bytes));
+    if (machine == kNoMachine) break;
+    able.push_back({machine, shard});
+  }
+  std::erase_if(able, [&](const Holder& holder) { return std::ranges::count(segment.holders, holder) > 0; });
+  return able;
+}
+
+void SegmentSteering::note_losses(LogId log, Rounds rounds, const Survey& survey) {
+  LogLayout& layout = plan_.logs[log];
+  if (survey.is_full() && layout.lost.empty() && layout.suspect.empty()) return;
+  const RoundSet kept = layout.kept(rounds);
+  const RoundSet readable = survey.coverage.readable();
+  // Reports are from different moments: one holder may have been mended just before another was damaged.
+  RoundSet missing = survey.all_answered ? readable.missing(kept) : RoundSet{};
+  missing.remove(layout.recompute);
+  if (!layout.is_feed && !reports_.all_in()) return;  // Some machine may have a checkpoint to compute them from.
+  layout.lost.add(missing.within(layout.suspect));
+  if (!layout.suspect.empty()) layout.suspect.remove(kept);
+  layout.suspect.add(layout.lost.missing(missing));
+  if (layout.lost.empty()) return;
+  layout.lost.remove(readable.within(kept));
+}
+
+}  // namespace tidelock

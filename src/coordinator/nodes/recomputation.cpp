@@ -1,0 +1,158 @@
+#include "coordinator/nodes/recomputation.hpp"
+
+#include "coordinator/facts/survey.hpp"
+#include "coordinator/logs/catch_up.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kLeastPatience = 3s;
+constexpr Duration kRestartPause =
+    1s;  // The scrub finds damage a little at a time, and each find would begin the replay anew.
+
+// The rounds up to `end` that the machines which are up cannot give. Nothing while one of those has yet to say.
+std::optional<RoundSet> unreadable(const Plan& plan, const RunReports& reports, LogId log, const Segment& segment,
+                                   Round end = kForever) {
+  const auto is_silent = [&](const Holder& holder) {
+    return plan.machines[holder.machine].up && reports.copy_on(holder, log, segment.epoch) == nullptr;
+  };
+  if (std::ranges::any_of(segment.holders, is_silent)) return std::nullopt;
+  const Rounds rounds = segment.rounds.within({0, end});
+  return Survey(plan, reports, log, segment, rounds).coverage.readable().missing(plan.logs[log].kept(rounds));
+}
+
+// Where a holder has yet to answer, the plan's word stands.
+RoundSet missing_output(const Plan& plan, const RunReports& reports, LogId log) {
+  RoundSet missing;
+  for (const Segment& segment : plan.logs[log].sealed) {
+    const RoundSet kept = plan.logs[log].kept(segment.rounds);
+    missing.add(unreadable(plan, reports, log, segment).value_or(kept.within(plan.logs[log].recompute)));
+  }
+  return missing;
+}
+
+// By feed: the rounds at which a replay would come to a stand.
+std::vector<RoundSet> missing_input(const Plan& plan, const Graph& graph, const RunReports& reports,
+                                    const Progress& progress) {
+  std::vector<RoundSet> gaps;
+  for (LogId feed = 0; graph.is_feed(feed); ++feed) {
+    const LogLayout& layout = plan.logs[feed];
+    RoundSet& missing = gaps.emplace_back(layout.lost);
+    missing.add(layout.pinned.missing({0, layout.trimmed}));
+    const auto add = [&](const Segment& segment) {
+      missing.add(unreadable(plan, reports, feed, segment, progress.committed(feed)).value_or(RoundSet{}));
+    };
+    std::ranges::for_each(layout.sealed, add);
+    if (layout.tail.is_being_sealed()) add(layout.tail.as_segment());
+  }
+  return gaps;
+}
+
+// The rounds that a node would run in a replay from that cut. The other parts of the graph start from their own.
+Rounds reach_of(const Plan& plan, const Graph& graph, const CutKeeper& cuts, const std::vector<RoundSet>& gaps,
+                NodeId node, Round cut) {
+  const CutShape& shape = cuts.shape();
+  std::vector<Round> stops(graph.nodes.size(), kForever);
+  for (LogId feed = 0; feed < gaps.size(); ++feed) {
+    const NodeId input = graph.log(feed).node;
+    const Round start = shape.part[input] == shape.part[node] ? cut : cuts.usable(shape.part[input]).value_or(cut);
+    stops[input] = gaps[feed].next(shape.round_at(input, start));
+  }
+  const bool in_step = plan.clock().pacing == Pacing::barrier;
+  return {shape.round_at(node, cut), in_step ? std::ranges::min(stops) : resting_rounds(graph, stops)[node]};
+}
+
+bool feeds_are_known(const Plan& plan) {
+  return std::ranges::all_of(plan.logs, [](const LogLayout& log) {
+    return !log.is_feed || log.tail.is_final() || log.tail.state == TailState::open;
+  });
+}
+
+}  // namespace
+
+void Recomputation::steer(Plan& plan, const RunReports& reports, const Progress& progress, const CutKeeper& cuts) {
+  if (!reports.all_in() || reports.calling_roll()) return;
+  if (!generation_ && recomputes(plan)) outdated_ = plan.generation;  // The last coordinator may have thought so.
+  if (std::exchange(generation_, plan.generation) != plan.generation) restart_at_ = loop_.now() + kRestartPause;
+  has_failed_ &= plan.state == RunState::failed;
+  bool can_rewind = may_replay(plan);
+  for (PartId part = 0; part < cuts.shape().parts; ++part) can_rewind &= cuts.usable(part).has_value();
+  std::vector<RoundSet> gaps;
+  for (LogId log = graph_->feeds.size(); log < plan.logs.size(); ++log) {
+    LogLayout& layout = plan.logs[log];
+    const RoundSet missing = can_rewind ? missing_output(plan, reports, log) : RoundSet{};
+    if (missing.empty()) missing_since_.erase(log);
+    if (missing.empty() && layout.recompute.empty() && layout.owed_end == 0 && !layout.catching_up()) continue;
+
+    const NodeId node = graph_->log(log).node;
+    const PartId part = cuts.shape().part[node];
+    if (gaps.empty()) gaps = missing_input(plan, *graph_, reports.lenient(), progress);
+    const auto reach_from = [&](Round cut) { return reach_of(plan, *graph_, cuts, gaps, node, cut); };
+    RoundSet within_reach;
+    Round from = 0;
+    for (const Round cut : cuts.starts(part)) {
+      within_reach.add(reach_from(cut));
+      if (cuts.shape().round_at(node, cut) <= missing.next(0)) from = cut;
+    }
+    const RoundSet wanted = overdue(plan, log, missing, reports, from).within(within_reach);
+    if (wanted != layout.recompute) {
+      const bool has_grown = !layout.recompute.covers(wanted);
+      const bool is_astray = wanted.empty()
+                                 ? cuts.usable(part) > progress.nodes[node].round
+                                 : plan.cuts.empty() || !reach_from(plan.cuts[part]).contains(wanted.next(0));
+      if (has_grown) outdated_ = plan.generation;
+      plan.halted |= (layout.recompute.empty() && has_grown) || is_astray;
+    }
+    layout.recompute = wanted;
+    for (const Rounds run : wanted.runs()) layout.lost.remove(run), layout.suspect.remove(run);
+    if (!plan.ended()) continue;
+
+    const Round ceiling = layout.least_sure_end();
+    const bool is_bounded = feeds_are_known(plan) && (ceiling < plan.most_rounds || is_fed(*graph_, log));
+    const bool catches_up = can_rewind && is_bounded && reach_from(*cuts.usable(part)).end >= ceiling;
+    const Round owed_end = std::max(wanted.end(), catches_up && ceiling < kForever ? ceiling : 0);
+    plan.halted |= owed_end > std::exchange(layout.owed_end, owed_end);
+  }
+  // At every step until the generation is over, since this plan may never be written.
+  plan.halted |= outdated_ == plan.generation && recomputes(plan) && loop_.now() >= restart_at_;
+}
+
+// The plan has only the words of a failure, as agent/cell/supervisor.cpp and RunSteering::heed_reports put it.
+bool Recomputation::may_replay(const Plan& plan) const {
+  if (plan.state != RunState::failed) return true;
+  if (has_failed_ || !plan.options.is_original()) return false;
+  const std::string_view text = plan.failure;
+  const std::string_view what = text.substr(std::min(text.size(), text.find(' ', std::string_view("node ").size())));
+  return text.starts_with("machine ") ||
+         (text.starts_with("node ") && (what.starts_with(" crashed ") || what.starts_with(" was stuck ")));
+}
+
+bool recomputes(const Plan& plan) {
+  return std::ranges::any_of(plan.logs, [](const LogLayout& log) { return !log.recompute.empty(); });
+}
+
+// Holders that are merely away may come back, and a replay holds up new output. They are given as long as it would
+// take, so the wait and the replay together cost at most twice what the better of them would have.
+RoundSet Recomputation::overdue(const Plan& plan, LogId log, const RoundSet& missing, const RunReports& reports,
+                                Round from) {
+  if (missing.empty()) return {};
+  const LogLayout& layout = plan.logs[log];
+  if (layout.catching_up() && layout.least_sure_end() < kForever && !plan.ended())
+    missing_since_.erase(log);  // New output comes first.
+  const Time since = missing_since_.try_emplace(log, loop_.now()).first->second;
+  const double rate = plan.ended() ? 0 : plan.options.clock.rate;
+  const double replay_s = rate > 0 ? static_cast<double>(missing.end() - from) / rate : 0;
+  if (to_seconds(loop_.now() - since) > std::max(to_seconds(kLeastPatience), replay_s)) return missing;
+
+  RoundSet certain = layout.recompute;
+  certain.add(layout.lost);
+  certain.add(layout.suspect);
+  const auto may_return = [&](const Holder& holder) {
+    return !plan.machines[holder.machine].up && !reports.is_retired(holder.machine);
+  };
+  for (const Segment& segment : layout.sealed) {
+    if (!plan.any_up(segment.holders) && std::ranges::none_of(segment.holders, may_return)) certain.add(segment.rounds);
+  }
+  return missing.within(certain);
+}
+
+}  // namespace tidelock

@@ -1,0 +1,37 @@
+// Saved output that no machine can give any more is not lost while its input and an earlier checkpoint are left. The
+// plan lists those rounds, the graph goes back to that checkpoint, and the log's head puts the frames that come out
+// into their old segment. Then the graph leaps forward to its latest checkpoint.
+//
+// A run that has ended is mended in the same way, with nodes that run only as far as it takes.
+// journal/computing-output-again.md has the reasons.
+#pragma once
+
+#include "coordinator/checkpoints/cut_keeper.hpp"
+
+namespace tidelock {
+
+bool recomputes(const Plan& plan);
+
+class Recomputation {
+ public:
+  Recomputation(Loop& loop, std::shared_ptr<const Graph> graph) : loop_(loop), graph_(std::move(graph)) {}
+
+  // Says in `plan` what is to be computed again, and halts the generation if that will not get there.
+  void steer(Plan& plan, const RunReports& reports, const Progress& progress, const CutKeeper& cuts);
+  // Not for a run whose stage may give other bytes the second time, nor for one that has failed at this too.
+  bool may_replay(const Plan& plan) const;
+  void note_failed_replay() { has_failed_ = true; }
+
+ private:
+  RoundSet overdue(const Plan& plan, LogId log, const RoundSet& missing, const RunReports& reports, Round from);
+
+  Loop& loop_;
+  std::shared_ptr<const Graph> graph_;
+  std::map<LogId, Time> missing_since_;
+  std::optional<Generation> generation_;  // At the last step.
+  std::optional<Generation> outdated_;    // Rounds were found missing during its replay, which may have passed them.
+  Time restart_at_{};
+  bool has_failed_ = false;
+};
+
+}  // namespace tidelock

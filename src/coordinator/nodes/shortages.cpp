@@ -1,0 +1,55 @@
+#include "coordinator/nodes/shortages.hpp"
+
+#include <spdlog/spdlog.h>
+
+namespace tidelock {
+namespace {
+constexpr int kFirstTries = 12;  // About one a second.
+constexpr int kLaterTries = 2;
+constexpr Generation kLongestGap = 3;
+constexpr Duration kRest = 30s;
+constexpr int kMostDoublings = 6;
+
+// That a node's shortage names.
+Round round_of(const std::string& shortage) {
+  constexpr std::string_view kWords = " in round ";
+  const std::size_t at = shortage.find(kWords);
+  return at == std::string::npos ? 0 : std::strtoull(shortage.c_str() + at + kWords.size(), nullptr, 10);
+}
+
+}  // namespace
+
+void Shortages::update(const Plan& plan, const RunReports& reports, Time now) {
+  std::erase_if(shunned_until_, [&](const auto& entry) { return now >= entry.second; });
+  hopeless_.clear();
+  const auto before = std::exchange(since_, {plan.orders, plan.cuts});
+  if (before.first != plan.orders || plan.cuts.empty()) lacked_on_.clear();
+  // Other parts may move on, ahead of that node or behind it.
+  const auto is_passed = [&](const auto& entry) { return round_of(entry.first) < std::ranges::min(plan.cuts); };
+  if (before.second != plan.cuts) std::erase_if(lacked_on_, is_passed);
+  bool any_left = false;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const RunReport* report = reports.latest(id);
+    const bool is_short = report != nullptr && !report->shortage.empty() && report->broken == plan.generation;
+    if (is_short && report->shortage.starts_with("node ")) {
+      std::set<MachineId>& machines = lacked_on_[report->shortage];
+      machines.insert(id);
+      if (machines.size() >= std::clamp<std::size_t>(reports.workers(), 2, 3))
+        hopeless_ = "machine " + plan.machines[id].name + ", like others before it: " + report->shortage;
+    }
+    if (is_short && records_[id].last != plan.generation && std::ranges::count(plan.placement, id) > 0) {
+      Record& record = records_[id];
+      // Another machine's failure may end a generation before this one has said anything.
+      record.in_a_row = plan.generation - record.last <= kLongestGap ? record.in_a_row + 1 : 1;
+      record.last = plan.generation;
+      if (record.in_a_row >= (record.times_shunned == 0 ? kFirstTries : kLaterTries)) {
+        shunned_until_[id] = now + kRest * (1 << std::min(record.times_shunned++, kMostDoublings));
+        spdlog::warn("{}: its nodes leave machine {}: {}", plan.name, plan.machines[id].name, report->shortage);
+      }
+    }
+    any_left |= reports.takes_work(id) && !is_shunned(id);
+  }
+  if (!any_left) shunned_until_.clear();
+}
+
+}  // namespace tidelock

@@ -1,0 +1,32 @@
+// Machines that cannot get what a run's nodes need, such as memory, processes or descriptors. A shortage may pass, so
+// such a machine gets a few tries. Then the run's nodes keep off it for a while, which doubles each time.
+// It keeps its logs, and the nodes of other runs.
+#pragma once
+
+#include <set>
+#include "coordinator/facts/run_reports.hpp"
+
+namespace tidelock {
+
+class Shortages {
+ public:
+  void update(const Plan& plan, const RunReports& reports, Time now);
+  bool is_shunned(MachineId id) const { return shunned_until_.contains(id); }
+  // As of that update: what a node has lacked in the same round on three machines, or on all. Then it is the stage.
+  const std::string& hopeless() const { return hopeless_; }
+
+ private:
+  std::string hopeless_;
+  std::map<std::string, std::set<MachineId>> lacked_on_;
+  std::pair<std::uint64_t, std::vector<Round>> since_;  // The plan's orders and cuts.
+  struct Record {
+    Generation last = 0;  // That it could not begin,
+    int in_a_row = 0;     // and how many before it.
+    int times_shunned = 0;
+  };
+
+  std::map<MachineId, Record> records_;
+  std::map<MachineId, Time> shunned_until_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,209 @@
+#include "coordinator/nodes/suspects.hpp"
+
+#include "core/median.hpp"
+
+namespace tidelock {
+namespace {
+
+// journal/stragglers.md has the measurements behind these.
+constexpr Duration kPatience = 400ms;
+constexpr Duration kPatienceIfOnSchedule = 1s;
+constexpr Duration kPatienceIfNeverFaster = 3s;
+constexpr Duration kForgiveness = 1s;
+constexpr int kTellingPercent = 25;  // Of a buffer.
+// A link's share is reckoned from its nodes' rate just now, which is nothing while they wait for a lost packet.
+constexpr Duration kFullLinkMemory = 250ms;
+constexpr double kFarSlowerToReach = 5;
+constexpr double kLeastRoundTripUs = 4000;
+constexpr double kLongCommitWaitMs = 50;  // On average, so the longest are several times that.
+constexpr Duration kCommitWaitMemory = 500ms;
+constexpr double kFarSlowerToRun = 1.5;
+constexpr double kAllSlower = 2;
+constexpr double kNeverIdle = 0.8;
+constexpr double kFewestReady = 0.05;  // Fewer are lost in the noise of sampling.
+constexpr double kHeadroom = 0.8;
+constexpr double kLeastShare = 0.3;
+constexpr std::size_t kMostAtOnce = 2;
+
+struct Path {
+  MachineId from = 0;
+  TrunkLag lag;
+
+  bool touches(MachineId id) const { return from == id || lag.peer == id; }
+};
+
+std::vector<Path> paths_of(const Plan& plan, const RunReports& reports) {
+  std::vector<Path> paths;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const RunReport* report = reports.latest(id);
+    if (report == nullptr || report->started != plan.generation) continue;
+    for (const TrunkLag& lag : report->trunks) {
+      if (reports.latest(lag.peer) != nullptr) paths.push_back({id, lag});
+    }
+  }
+  return paths;
+}
+
+// One machine's paths, beside the rest.
+struct Comparison {
+  Comparison(MachineId id, const std::vector<Path>& paths) {
+    std::vector<double> others;
+    for (const Path& path : paths) {
+      path.touches(id) ? void(mean_us += path.lag.round_trip_us) : others.push_back(path.lag.round_trip_us);
+      fills_a_link |= path.touches(id) && path.lag.percent >= kTellingPercent;
+    }
+    mean_us /= static_cast<double>(std::max<std::size_t>(1, paths.size() - others.size()));
+    if (!others.empty()) others_us = median(std::move(others));
+  }
+
+  double mean_us = 0;
+  bool fills_a_link = false;
+  std::optional<double> others_us;
+};
+
+// Those for which heads keep much backlog, with the most that any keeps. None if many are not far short of that.
+std::map<MachineId, int> backlogs_of(const Plan& plan, const RunReports& reports) {
+  std::map<MachineId, int> backlogs;
+  int worst = 0;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (reports.latest(id) == nullptr) continue;
+    for (const auto [member, percent] : reports.latest(id)->members) {
+      if (reports.latest(member) != nullptr)
+        worst = std::max(worst, backlogs[member] = std::max<int>(backlogs[member], percent));
+    }
+  }
+  std::erase_if(backlogs, [&](const auto& entry) { return 3 * entry.second < worst; });
+  if (backlogs.size() > kMostAtOnce + plan.machines.size() / 32) return {};
+  std::erase_if(backlogs, [](const auto& entry) { return entry.second < kTellingPercent; });
+  return backlogs;
+}
+
+// What it was seen to carry, less some headroom. One node cannot be divided.
+std::uint8_t percent_to_keep(MachineId id, const Plan& plan, const Pace& pace) {
+  const double share = kHeadroom * std::min(1.0, pace.rate() / pace.usual_rate());
+  return share >= kLeastShare && std::ranges::count(plan.placement, id) > 1 ? static_cast<std::uint8_t>(100 * share)
+                                                                            : 0;
+}
+
+}  // namespace
+
+std::vector<Accusation> Suspects::update(const Plan& plan, const RunReports& reports, const Pace& pace, Time now) {
+  const Duration elapsed = std::min(now - std::exchange(updated_at_, now).value_or(now), 2 * plan.report_period());
+  if (std::exchange(generation_, plan.generation) != plan.generation) {
+    readiness_.clear();
+    usual_rate_ = MovingAverage(kUsualMemory);
+  }
+
+  using enum Pace::State;
+  std::map<std::pair<MachineId, Symptom>, Duration> signs;  // With how long each may last.
+  const std::vector<MachineId> short_of_cores = slow_to_run(plan, reports, pace, elapsed);
+  const std::vector<MachineId> far_away = slow_to_reach(plan, reports, now);
+  const bool is_urgent = pace.is_newly_troubled();
+  const Duration patience = is_urgent ? kPatience : kPatienceIfNeverFaster;
+  if (pace.state() == slowed || pace.state() == too_slow) {
+    for (const MachineId id : far_away) signs[{id, Symptom::network}] = patience;
+    for (const MachineId id : short_of_cores) signs[{id, Symptom::cores}] = patience;
+  }
+  // A log does not wait for its slowest member until the backlog is full, and by then it is late to act.
+  const std::map<MachineId, int> backlogs = backlogs_of(plan, reports);
+  for (const auto& [id, percent] : backlogs) {
+    if (is_urgent || percent == 100) signs[{id, Symptom::disk}] = patience;
+  }
+  // Deep buffers can hide a lossy head from the graph, but not from its antenna.
+  for (const MachineId id : slow_to_commit(plan, reports, elapsed)) {
+    if (is_urgent && backlogs.empty()) signs.try_emplace({id, Symptom::network}, kPatienceIfOnSchedule);
+  }
+
+  // A failover empties the buffers, which proves nobody innocent.
+  for (auto& [suspect, guilt] : guilt_)
+    guilt -= signs.contains(suspect) || pace.state() == unknown ? 0 : to_seconds(elapsed) / to_seconds(kForgiveness);
+  std::erase_if(guilt_,
+                [&](const auto& entry) { return entry.second <= 0 || reports.latest(entry.first.first) == nullptr; });
+  std::vector<Accusation> accusations;
+  for (const auto& [suspect, allowed] : signs) {
+    double& guilt = guilt_[suspect];
+    guilt = std::min(1.0, guilt + to_seconds(elapsed) / to_seconds(allowed));
+    const auto [id, symptom] = suspect;
+    if (guilt < 1) continue;
+    // A slow network makes its disk look slow too.
+    const bool unreachable = is_suspect(id, Symptom::network);
+    accusations.push_back(
+        {id, unreachable ? Symptom::network : symptom,
+         symptom == Symptom::cores && !unreachable ? percent_to_keep(id, plan, pace) : std::uint8_t{0}});
+  }
+  return accusations;
+}
+
+// A slow path has two ends. The machine with the most waiting on all its paths is the likelier cause.
+std::vector<MachineId> Suspects::slow_to_reach(const Plan& plan, const RunReports& reports, Time now) {
+  std::vector<Path> paths = paths_of(plan, reports);
+  std::vector<MachineId> found;
+  while (found.size() < kMostAtOnce) {
+    std::vector<double> waits(plan.machines.size());
+    for (const auto& [from, lag] : paths) {
+      // So that the blame for one bad path does not go back and forth.
+      for (const MachineId id : {from, lag.peer})
+        waits[id] += lag.round_trip_us * (is_suspect(id, Symptom::network) ? 1.2 : 1);
+    }
+    const auto worst = static_cast<MachineId>(std::ranges::max_element(waits) - waits.begin());
+    const auto [mean_us, fills_a_link, others_us] = Comparison(worst, paths);
+    if (!others_us) break;
+    if (found.empty()) others_round_trip_us_.add(*others_us, now);
+    if (mean_us < std::max(kLeastRoundTripUs, kFarSlowerToReach * others_round_trip_us_.at(now))) break;
+    if (fills_a_link) filled_at_[worst] = now;
+    if (!filled_at_.contains(worst) || now - filled_at_.at(worst) > kFullLinkMemory) break;
+    found.push_back(worst);
+    std::erase_if(paths, [&](const Path& path) { return path.touches(worst); });
+  }
+  return found;
+}
+
+std::vector<MachineId> Suspects::slow_to_commit(const Plan& plan, const RunReports& reports, Duration elapsed) {
+  std::vector<double> all;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const RunReport* report = reports.latest(id);
+    if (report == nullptr || !report->commit_wait_ms) {
+      commit_waits_ms_.erase(id);
+      continue;
+    }
+    MovingAverage& wait_ms = commit_waits_ms_.try_emplace(id, kCommitWaitMemory).first->second;
+    wait_ms.add(*report->commit_wait_ms, elapsed);
+    all.push_back(wait_ms.value());
+  }
+  const double limit_ms = std::max(kLongCommitWaitMs, kFarSlowerToReach * median(std::move(all)));
+  std::vector<MachineId> found;
+  for (const auto& [id, wait_ms] : commit_waits_ms_) {
+    if (wait_ms.value() >= limit_ms) found.push_back(id);
+  }
+  return found.size() <= kMostAtOnce ? found : std::vector<MachineId>{};
+}
+
+// A heavy node is the limit on any machine. Only one whose rounds have grown longer is better off elsewhere.
+std::vector<MachineId> Suspects::slow_to_run(const Plan& plan, const RunReports& reports, const Pace& pace,
+                                             Duration elapsed) {
+  if (pace.state() == Pace::State::unknown || pace.rate() == 0) return {};
+  const bool is_usual = pace.state() != Pace::State::slowed;
+  if (is_usual) usual_rate_.add(pace.rate(), elapsed);
+  std::map<MachineId, double> growth;
+  for (const MachineId id : std::set(plan.placement.begin(), plan.placement.end())) {
+    const RunReport* report = reports.latest(id);
+    if (report == nullptr) continue;
+    Readiness& ready = readiness_[id];
+    ready.nodes.add(report->ready_nodes, elapsed);
+    ready.any.add(report->ready_nodes > 0 ? 1 : 0, elapsed);
+    if (is_usual) ready.usual_nodes.add(report->ready_nodes, elapsed);
+    growth[id] =
+        ready.nodes.value() / std::max(kFewestReady, ready.usual_nodes.value()) * usual_rate_.value() / pace.rate();
+  }
+  std::vector<double> all{1};
+  for (const auto& [id, factor] : growth) all.push_back(factor);
+  const double common = std::max(1.0, median(std::move(all)));
+  if (common >= kAllSlower) return {};
+  std::vector<MachineId> found;
+  for (const auto& [id, factor] : growth) {
+    if (readiness_.at(id).any.value() >= kNeverIdle && factor >= kFarSlowerToRun * common) found.push_back(id);
+  }
+  return found.size() <= kMostAtOnce ? found : std::vector<MachineId>{};
+}
+
+}  // namespace tidelock

@@ -1,0 +1,48 @@
+// Finds the machine that holds a run back, by where the run's frames pile up.
+//
+// Whatever the fault, work waits in front of it: on the wire to a machine, in a head's backlog for one, or in the rings
+// of nodes that could run and do not. Some machine is always the worst, so it takes three things together: that one is
+// far worse than the rest, that the run suffers, and that this lasts. When all are slow, none stands out.
+#pragma once
+
+#include <map>
+
+#include "cluster/plan.hpp"
+#include "coordinator/facts/run_reports.hpp"
+#include "coordinator/nodes/pace.hpp"
+#include "core/fading_peak.hpp"
+#include "core/moving_average.hpp"
+
+namespace tidelock {
+
+class Suspects {
+ public:
+  // Gives those that should lose their work, or some of it, again and again until they have.
+  std::vector<Accusation> update(const Plan& plan, const RunReports& reports, const Pace& pace, Time now);
+
+ private:
+  static constexpr Duration kUsualMemory = 5s;
+
+  // How many of a machine's nodes are ready to run. Over the run's rate, that is the time that they take for a round.
+  struct Readiness {
+    MovingAverage nodes{300ms};
+    MovingAverage any{300ms};
+    MovingAverage usual_nodes{kUsualMemory};
+  };
+
+  std::vector<MachineId> slow_to_reach(const Plan& plan, const RunReports& reports, Time now);
+  std::vector<MachineId> slow_to_run(const Plan& plan, const RunReports& reports, const Pace& pace, Duration elapsed);
+  std::vector<MachineId> slow_to_commit(const Plan& plan, const RunReports& reports, Duration elapsed);
+  bool is_suspect(MachineId id, Symptom symptom) const { return guilt_.contains({id, symptom}); }
+
+  std::map<std::pair<MachineId, Symptom>, double> guilt_;  // Grows while the sign lasts, and is enough at 1.
+  std::map<MachineId, Time> filled_at_;                    // When a slow path to it last filled a link.
+  std::map<MachineId, MovingAverage> commit_waits_ms_;
+  std::map<MachineId, Readiness> readiness_;  // In the present generation, as is the next.
+  MovingAverage usual_rate_{kUsualMemory};
+  Generation generation_ = 0;
+  FadingPeak others_round_trip_us_{1s};  // On a noisy network the quiet moments are no measure.
+  std::optional<Time> updated_at_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,35 @@
+// Compares the input of a fork with that of the run that it has left.
+//
+// Two histories often have the same bytes under different epochs, since an antenna sends again whatever it has had no
+// word on. Plans cannot show that. A fork that turns out to have nothing of its own is deleted, and raises no alarm.
+#pragma once
+
+#include "cluster/plan.hpp"
+#include "coordinator/facts/progress.hpp"
+#include "log/reader.hpp"
+
+namespace tidelock {
+
+class ForkCheck {
+ public:
+  ForkCheck(Loop& loop, Network& network) : loop_(loop), network_(network) {}
+
+  // Call it in every step. True once the run has every round that the fork has, with the same bytes.
+  bool is_redundant(const Plan& fork, const Plan& run, const Progress& of_run);
+
+ private:
+  void compare_next();
+
+  Loop& loop_;
+  Network& network_;
+  Directory fork_;  // The readers refer to these.
+  Directory run_;
+  std::vector<Rounds> left_;  // By feed, once both have it all.
+  LogId feed_ = 0;
+  std::optional<LogReader> fork_reader_;
+  std::optional<LogReader> run_reader_;
+  bool is_same_ = false;
+  Lifetime life_;
+};
+
+}  // namespace tidelock

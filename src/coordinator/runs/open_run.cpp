@@ -1,0 +1,172 @@
+#include "coordinator/runs/open_run.hpp"
+
+#include "cluster/records.hpp"
+#include "coordinator/facts/survey.hpp"
+#include "coordinator/feeds/standbys.hpp"
+#include "coordinator/runs/reruns.hpp"
+
+namespace tidelock {
+namespace {
+constexpr Duration kProgressPeriod = 1s;
+constexpr Duration kLease = 60s;
+
+void keep_to_graph(RunReport& report, const Graph& graph) {
+  for (const NodeReport& node : report.nodes) well_formed(node.node < graph.nodes.size(), "an unknown node");
+  if (report.links) {
+    const std::map<NodeId, ByPort>& occupancies = report.links->occupancies;
+    well_formed(report.links->peaks.fit(graph), "an unknown link");
+    well_formed(occupancies.empty() || occupancies.rbegin()->first < graph.nodes.size(), "an unknown link");
+  }
+  for (const Holding& holding : report.holdings) well_formed(holding.log < graph.log_count(), "an unknown log");
+  for (const auto& [feed, end] : report.fetched) well_formed(graph.is_feed(feed) && end < kForever, "an unknown feed");
+  for (const SourceReport& source : report.sources) well_formed(graph.is_feed(source.feed), "a source of no feed");
+  well_formed(!report.difference || report.difference->node < graph.nodes.size(), "a difference in no node");
+  std::erase_if(report.former_processes, [&](const auto& count) { return count.first >= graph.nodes.size(); });
+  std::erase_if(report.spoiled, [&](NodeId id) { return id >= graph.nodes.size(); });
+  // A stray snapshot is not the agent's doing, and it will drop it when it gets the answer to this.
+  std::erase_if(report.checkpoints, [](const StoredCut& stored) { return stored.cut >= kForever; });
+  for (StoredCut& cut : report.checkpoints)
+    std::erase_if(cut.nodes, [&](NodeId id) { return id >= graph.nodes.size(); });
+  for (StoredStretches& stored : report.stretches) {
+    std::erase_if(stored.nodes, [&](NodeId id) { return id >= graph.nodes.size(); });
+    well_formed(std::ranges::is_sorted(stored.nodes), "nodes out of order");
+  }
+}
+
+}  // namespace
+
+OpenRun::OpenRun(Loop& loop, Store& store, const Plan& plan)
+    : loop_(loop),
+      run_(plan.run),
+      fenced_at_(plan.fenced_at),
+      opened_at_(loop.now()),
+      note_(loop, store, progress_key(plan.run)),
+      peaks_note_(loop, store, peaks_key(plan.run)),
+      keepers_(loop),
+      schedule_(loop, plan) {}
+
+void OpenRun::hear(Report& report, const Graph* graph) {
+  if (graph == nullptr) report.runs.erase(run_);
+  if (report.runs.contains(run_)) {
+    RunReport& share = report.runs.at(run_);
+    keep_to_graph(share, *graph);
+    if (share.links) links_heard_[report.machine.name] = *std::exchange(share.links, std::nullopt);
+  }
+  schedule_.hear(report, report.runs.contains(run_) ? report.runs.at(run_).schedule : ScheduleReport{});
+}
+
+void OpenRun::steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> graph, const RunReports& reports,
+                    bool calling_roll, const Ties& ties, RoomClaims claims) {
+  if (!steering_ && graph && note_.inherited() && peaks_note_.inherited()) {
+    steering_ = std::make_unique<RunSteering>(loop_, std::move(graph), *note_.inherited(), *peaks_note_.inherited());
+  }
+  if (steering_) steering_->steer(next, reports, std::exchange(links_heard_, {}), ties, schedule_.settled_age());
+  if (has_counts() && plan.has_started()) {
+    add_claims(claims, claims_, -1);
+    feed_limits_ = feed_limits(plan, *steering_, reports, std::move(claims));
+    claims_ = claims_of(plan, *steering_);
+  }
+  keepers_.update(plan, reports);
+  read_backs_ = copies_to_read_back(plan, reports);
+  schedule_.update(plan, calling_roll, steering_ ? steering_->progress().front() : 0);
+  if (const auto age = schedule_.age(); age && has_counts() && plan.has_started() && !plan.options.rerun) {
+    feed_lags_.update(plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(), *age, loop_.now());
+  }
+  if (steering_ && plan.state == RunState::running && !plan.options.rerun)
+    lateness_.update(loop_.now(), plan, steering_->graph(), steering_->cuts().shape(), steering_->progress(),
+                     schedule_age(), feed_lag());
+  if (has_counts() && loop_.now() - note_.saved_at() >= kProgressPeriod) note_.save(steering_->progress());
+  if (has_counts() &&
+      loop_.now() - peaks_note_.saved_at() >= kProgressPeriod + link_report_period(steering_->graph())) {
+    peaks_note_.save(steering_->links());
+    keepers_.note_peaks(plan, steering_->links().peaks);
+    keepers_.note_processes(plan, steering_->progress());
+  }
+  if (!reports.saves(plan.version.sequence).enough()) return;
+  trimmed_.clear();
+  for (const LogLayout& log : plan.logs) trimmed_.push_back(log.trimmed);
+}
+
+void OpenRun::set_pace(const Plan& plan, std::optional<Duration> excess) {
+  if (!steering_ || (plan.state != RunState::running && !plan.computes()) || plan.halted) return;
+  Round front = std::ranges::min(plan.cuts);
+  for (const NodeReport& node : steering_->progress().nodes) {
+    const Round offset = steering_->cuts().shape().offset[node.node];
+    if (node.generation == plan.generation) front = std::max(front, node.round - std::min(node.round, offset));
+  }
+  pace_.update(loop_.now(), front, plan.stride, excess);
+}
+
+std::vector<std::string> OpenRun::lapsed_pins(const Plan& plan) {
+  std::erase_if(leased_at_, [&](const auto& lease) {
+    return loop_.now() - lease.second > kLease && !plan.pins.contains(lease.first);
+  });
+  std::vector<std::string> lapsed;
+  for (const auto& [name, pin] : plan.pins) {
+    if (pin.leased && loop_.now() - leased_at_.try_emplace(name, loop_.now()).first->second > kLease)
+      lapsed.push_back(name);
+  }
+  return lapsed;
+}
+
+void OpenRun::save_progress(const Plan& plan, bool with_peaks, bool has_store,
+                            const std::function<void(bool outdated)>& done) {
+  if (!has_counts()) return done(false);
+  const auto saved = [done,
+                      left = std::make_shared<int>(!has_store   ? 1
+                                                   : with_peaks ? 3
+                                                                : 2),
+                      any = std::make_shared<bool>()](bool outdated) {
+    *any |= outdated;
+    if (--*left == 0) done(*any);
+  };
+  keepers_.note_processes(plan, steering_->progress());
+  keepers_.note_ends(plan, steering_->progress());
+  if (with_peaks) keepers_.note_peaks(plan, steering_->links().peaks);
+  keepers_.await([saved] { saved(false); });
+  if (!has_store) return;
+  const bool is_recovering = std::ranges::any_of(plan.logs, [](const LogLayout& log) { return log.tail.recovered; });
+  note_.save(steering_->progress(), [this, is_recovering, given = steering_->progress(), saved]() mutable {
+    steering_->learn(note_.stored());
+    // A later epoch shows that this coordinator has been deposed, unless it is one that a recovery has not heard of.
+    saved(given.learn(note_.stored()) || (!is_recovering && given.lacks_epochs_of(note_.stored())));
+  });
+  if (!with_peaks) return;
+  peaks_note_.save(steering_->links(), [this, given = steering_->links(), saved]() mutable {
+    steering_->learn(peaks_note_.stored());
+    saved(given.raise_to(peaks_note_.stored()));
+  });
+}
+
+RunDirective OpenRun::directive_for(MachineId machine, const Plan& plan, const RunReports& reports,
+                                    const Ties& ties) const {
+  RunDirective directive;
+  if (const auto age = schedule_.age()) directive.schedule_age_ns = age->count();
+  if (plan.options.rerun) directive.ceiling = pace_.ceiling();
+  if (!steering_ || !plan.has_started()) return directive;
+  directive.feed_lags_ns = feed_lags_.lags_ns();
+  directive.cuts = steering_->cuts().directives();
+  directive.orders = steering_->cuts().orders(machine);
+  for (const auto& [feed, end] : feed_limits_) {
+    if (plan.logs[feed].tail.head() == machine) directive.feed_limits[feed] = end;
+  }
+  directive.restarts = sources_to_restart(plan, reports, machine);
+  if (read_backs_.contains(machine)) directive.read_backs = read_backs_.at(machine);
+  if (const CopiesByMachine& repairs = steering_->pressing_repairs(); repairs.contains(machine))
+    directive.pressing_repairs = repairs.at(machine);
+  for (const SpareCopy& spare : spare_copies(machine, plan, reports)) {
+    if (spare.may_go) directive.releases.push_back(spare.name);
+  }
+  directive.record_orders = steering_->stretches().orders(machine);
+  if (!plan.is_audit() || plan.ended()) return directive;
+  const Round most = audit_ceiling(plan, steering_->graph(), steering_->cuts().shape(), steering_->progress());
+  directive.ceiling = std::min(directive.ceiling, most);
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < plan.placement.size(); ++node) {
+    if (plan.placement[node] == machine) nodes.push_back(node);
+  }
+  if (ties.stretches != nullptr && ties.stretches->ready()) directive.shelves = ties.stretches->shelves_of(nodes);
+  return directive;
+}
+
+}  // namespace tidelock

@@ -1,0 +1,78 @@
+// All that the coordinator keeps in mind about one run that is open and in force. None of it has to last.
+#pragma once
+
+#include "coordinator/facts/count_keepers.hpp"
+#include "coordinator/facts/stored_counts.hpp"
+#include "coordinator/feeds/feed_lags.hpp"
+#include "coordinator/runs/feed_limits.hpp"
+#include "coordinator/runs/rerun_pace.hpp"
+#include "coordinator/runs/run_steering.hpp"
+#include "coordinator/runs/schedule.hpp"
+
+namespace tidelock {
+
+class OpenRun {
+ public:
+  static constexpr Duration kWarmUp = 3s;  // By then, a machine that has not read its disk is news.
+
+  OpenRun(Loop& loop, Store& store, const Plan& plan);
+
+  // Throws Malformed. Steering indexes by the numbers in a report, so one that cannot be checked yet is dropped.
+  void hear(Report& report, const Graph* graph);
+  // Changes `next`, in which the failure detector has just updated `plan`. `graph` is null until it has been loaded.
+  // `claims` are those of all open runs.
+  void steer(const Plan& plan, Plan& next, std::shared_ptr<const Graph> graph, const RunReports& reports,
+             bool calling_roll, const Ties& ties, RoomClaims claims);
+  // For a re-run. `excess` is the worst lateness among the live runs, if there are any.
+  void set_pace(const Plan& plan, std::optional<Duration> excess);
+  Duration excess_lateness() const { return lateness_.excess(); }
+  void renew_lease(const std::string& pin) { leased_at_[pin] = loop_.now(); }
+  // Gives the pins whose leases have run out.
+  std::vector<std::string> lapsed_pins(const Plan& plan);
+  RunDirective directive_for(MachineId machine, const Plan& plan, const RunReports& reports, const Ties& ties) const;
+  // `done` runs once the keepers have the counts that status gives now, and etcd if it is there. They are `outdated` if
+  // that had more.
+  void save_progress(const Plan& plan, bool with_peaks, bool has_store, const std::function<void(bool outdated)>& done);
+  CountKeepers& keepers() { return keepers_; }
+
+  // Null until the graph and the last coordinator's counts have been loaded.
+  RunSteering* steering() const { return steering_.get(); }
+  Sequence fenced_at() const { return fenced_at_; }
+  Duration age() const { return loop_.now() - opened_at_; }
+  Duration schedule_age() const { return schedule_.age().value_or(0ns); }
+  Duration feed_lag() const { return feed_lags_.longest(); }
+  bool disks_have_followed() const { return !trimmed_.empty(); }
+  // How far the disks know the log to be trimmed.
+  Round trimmed(const Plan& plan, LogId log) const {
+    return log < trimmed_.size() ? trimmed_[log] : plan.logs[log].trimmed;
+  }
+
+  const std::map<LogId, Round>& limits() const { return feed_limits_; }
+  const RoomClaims& claims() const { return claims_; }
+
+ private:
+  bool has_counts() const { return steering_ && steering_->progress().run != 0; }
+
+  Loop& loop_;
+  RunId run_;
+  Sequence fenced_at_;
+  Time opened_at_;
+  StoredCounts<Progress> note_;
+  StoredCounts<LinkCounts> peaks_note_;
+  CountKeepers keepers_;
+  LinkCounts::Heard links_heard_;  // Since the last step. The machine's next report may be without them.
+  Schedule schedule_;
+  FeedLags feed_lags_;
+  Lateness lateness_;
+  RerunPace pace_;
+  std::map<std::string, Time> leased_at_;  // By pin.
+  std::unique_ptr<RunSteering> steering_;
+  std::vector<Round> trimmed_;  // By log.
+  CopiesByMachine read_backs_;
+  std::map<LogId, Round> feed_limits_;
+  RoomClaims claims_;
+};
+
+using OpenRuns = std::map<RunId, OpenRun>;
+
+}  // namespace tidelock

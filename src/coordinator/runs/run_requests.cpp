@@ -1,0 +1,117 @@
+#include "coordinator/runs/run_requests.hpp"
+
+#include <fmt/format.h>
+#include "cluster/reconcile.hpp"
+#include "coordinator/runs/reruns.hpp"
+#include "coordinator/runs/schedule.hpp"
+
+namespace tidelock {
+namespace {
+
+std::string why_not_resumed(const Request& request, const Plan& plan) {
+  const auto purpose = [](const RunOptions& options) {
+    const Rerun rerun = options.rerun.value_or(Rerun{});
+    return std::tuple(options.synthetic, options.replay, rerun.source, rerun.audit, rerun.span);
+  };
+  const bool same_feeds = purpose(plan.options) == purpose(request.options);
+  const auto has_other_code = [](const RunOptions& options) { return options.rerun && options.rerun->other_code; };
+  const bool same_graph =
+      plan.meaning == request.meaning && has_other_code(plan.options) == has_other_code(request.options);
+  Round reached = 0;
+  for (const LogLayout& log : plan.logs) reached = std::max(reached, log.is_feed ? 0 : log.tail.first);
+  if (same_graph && same_feeds) return why_rate_is_too_low(request.options.clock.rate, reached);
+  return fmt::format("there is already a run named {}, of {}; choose another with --name, or delete that one",
+                     plan.name, same_graph ? "this graph with other feeds" : "another graph");
+}
+
+bool keeps_its_schedule(const Request& request, const Plan& plan) {
+  return plan.options.rounds == request.options.rounds && plan.options.clock == request.options.clock &&
+         plan.state == RunState::running;
+}
+
+}  // namespace
+
+bool begins_a_schedule(const Request& request, const Plan& plan) {
+  return request.submission != plan.submission && request.submission != plan.run &&
+         !keeps_its_schedule(request, plan) && why_not_resumed(request, plan).empty();
+}
+
+bool keeps_its_start(const Plan& plan) {
+  const std::optional<Rerun>& rerun = plan.options.rerun;
+  return rerun && (plan.state != RunState::failed || rerun->blank || rerun->audit);
+}
+
+std::string submit(const Request& request, RunId named, ClusterMap& map, Duration unix_time) {
+  if (request.submission == 0 || request.name.empty()) return "a submission needs an id and a name";
+  if (named == 0) {
+    if (map.runs.contains(request.submission)) return "that run has been deleted since it was submitted";
+    Plan& fresh = map.runs[request.submission];
+    fresh = {{request.submission, RunState::idle, map.machines}, request.name, {}, request.graph, request.meaning};
+    fresh.fenced_at = map.history.recovered_at;
+    fresh.first_term = request.term;
+    if (request.options.rerun && map.runs.contains(request.options.rerun->feeds))
+      fresh.lender_stamp = map.runs.at(request.options.rerun->feeds).last_served();
+    // It may have been carried out before the recovery, on disks that have not been heard.
+    fresh.unproven = map.history.has_lost_term(request.term);
+    fresh.served.sequence = map.history.recovered_at;
+    named = fresh.run;
+  } else if (map.runs.at(named).submission == request.submission) {
+    return {};
+  } else if (named == request.submission) {
+    return "a later submission has overtaken this one";
+  } else if (std::string refusal = why_not_resumed(request, map.runs.at(named)); !refusal.empty()) {
+    return refusal;
+  }
+  Plan& plan = map.runs.at(named);
+  const bool unchanged = keeps_its_schedule(request, plan);
+  if (!keeps_its_start(plan)) plan.options = request.options;
+  if (!unchanged) {
+    plan.halted = true;
+    plan.origin_unix_ns = 0;
+    plan.failure.clear();
+    plan.hangs.clear();
+    plan.submitted_in = plan.stamp_at(map.history.next());
+    // A schedule bounds only those epochs of an output that began under it; see coordinator/logs/catch_up.hpp.
+    for (LogLayout& log : plan.logs) {
+      if (!log.is_feed && log.tail.state == TailState::open) log.tail.state = TailState::sealing;
+    }
+  } else if (plan.has_had_one_schedule()) {
+    plan.kept_schedule = request.submission;
+  }
+  plan.enter(plan.has_started() ? RunState::running : RunState::starting);
+  plan.submission = request.submission;
+  if (plan.first_submitted_at == 0) plan.first_submitted_at = plan.submitted_at;
+  plan.submitted_at = plan.orders = map.next_order(plan, unix_time);
+  plan.retentions = {{plan.stamp_at(map.history.next()), plan.options.retain}};
+  plan.most_rounds = std::max(plan.most_rounds, request.options.rounds);
+  if (plan.options.is_original()) map.latest = plan.run;  // Or the clients of a live run would turn to it.
+  return {};
+}
+
+// One that has ended is given the order too, since a disk that is away may know of a resumption.
+void stop(Plan& plan, ClusterRecord& cluster, Duration unix_time) {
+  if (!plan.ended()) plan.enter(RunState::stopped);
+  plan.orders = cluster.next_order(plan, unix_time);
+}
+
+std::string remove(Plan& plan, ClusterMap& map, Duration unix_time) {
+  if (!plan.ended() && !plan.is_audit())  // That has nothing to lose.
+    return fmt::format("run {0} is under way; end it with `tidelock stop --run {0}` first", plan.name);
+  if (const Plan* other = borrower_of(plan.run, map))
+    return fmt::format("run {} is in use by run {}; wait for that, or stop it", plan.name, other->name);
+  if (!plan.pins.empty()) {
+    return fmt::format("run {0} is pinned; `tidelock unpin --run {0} {1}` lets it go", plan.name,
+                       plan.pins.begin()->first);
+  }
+  bool leaves_a_fork = false;
+  for (auto& [run, other] : map.runs) {
+    if (run == plan.run || family_of(run) != family_of(plan.run) || !other.has_started()) continue;
+    overrule(other, plan);
+    leaves_a_fork |= other.forked_from == plan.run;
+  }
+  plan = plan.tombstone(map.next_order(plan, unix_time));
+  plan.leaves_a_fork = leaves_a_fork;
+  return {};
+}
+
+}  // namespace tidelock

@@ -1,0 +1,506 @@
+#include "coordinator/runs/run_steering.hpp"
+
+#include <fmt/format.h>
+#include "coordinator/checkpoints/pins.hpp"
+#include "coordinator/logs/catch_up.hpp"
+#include "coordinator/logs/evidence.hpp"
+#include "coordinator/logs/proof.hpp"
+#include "coordinator/runs/reruns.hpp"
+#include "coordinator/runs/schedule.hpp"
+#include "core/median.hpp"
+#include "graph/drawing.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kTrimPeriod = 2s;
+constexpr Duration kFlagCountPeriod = 2s;
+constexpr Duration kHolderGrace = 1s;  // Holders that are merely restarting are back by then.
+constexpr Duration kWriterGrace = 2s;  // For one that has asked for a feed to be opened, to connect.
+constexpr Duration kTimeToCatchUp = 1s;
+constexpr Duration kLastNodesGrace = 300ms;  // For nodes on which the last saved round did not depend.
+constexpr Duration kStartPatience = 10s;
+constexpr Duration kWindUpMemory = 2s;  // Then the submission's client has gone.
+
+// Orphans should go where there is room to spare, and a machine's queues show how much it has.
+std::vector<Candidate> by_their_queues(std::vector<Candidate> machines, const RunReports& reports) {
+  constexpr double kQuickUs = 1000;  // Shorter round trips say nothing of the load.
+  std::map<MachineId, double> waits_us;
+  std::vector<double> all;
+  for (MachineId id = 0; id < machines.size(); ++id) {
+    if (reports.latest(id) == nullptr || reports.latest(id)->trunks.empty()) continue;
+    std::vector<double> own;
+    for (const TrunkLag& trunk : reports.latest(id)->trunks) own.push_back(trunk.round_trip_us);
+    all.push_back(waits_us[id] = std::max(kQuickUs, median(std::move(own))));
+  }
+  const double usual_us = median(std::move(all));
+  for (const auto& [id, wait_us] : waits_us) machines[id].share *= std::clamp(usual_us / wait_us, 0.7, 1.3);
+  return machines;
+}
+
+void note_hangs(Plan& plan, const CutShape& shape, const Progress& progress) {
+  for (NodeId node = 0; node < progress.nodes.size(); ++node) {
+    const NodeReport& report = progress.nodes[node];
+    if (!report.hangs && !plan.hangs.contains(node)) continue;
+    Hangs& hangs = plan.hangs[node];
+    if (report.hangs) hangs.raise_to(*report.hangs);
+    hangs.start_from(plan.cuts[shape.part[node]]);
+    if (hangs.empty()) plan.hangs.erase(node);
+  }
+}
+
+}  // namespace
+
+RunSteering::RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress, LinkCounts links)
+    : loop_(loop),
+      graph_(std::move(graph)),
+      progress_(std::move(progress)),
+      links_(std::move(links)),
+      placer_(loop, graph_),
+      cuts_(loop, graph_),
+      recomputation_(loop, graph_),
+      senders_(loop, *graph_) {}
+
+void RunSteering::steer(Plan& plan, const RunReports& reports, const LinkCounts::Heard& links, const Ties& ties,
+                        std::optional<Duration> schedule_age) {
+  if (plan.options.rerun && !plan.ended()) {
+    if (std::string reason = why_rerun_fails(plan, *graph_, cuts_.shape(), ties); !reason.empty()) {
+      plan.enter(RunState::failed);
+      plan.failure = std::move(reason);
+    }
+  }
+  if (plan.unproven) confirm_guesses(plan, reports);
+  if (plan.unproven && !ties.closes_feeds && is_end_proven(plan, *graph_, reports)) plan.unproven = false;
+  if (plan.state == RunState::starting && !plan.unproven && reports.alive() >= plan.options.machines &&
+      reports.workers() >= 2)
+    start(plan, reports);
+  if (!plan.has_started()) return;
+  if (plan.options.rerun && !plan.ended()) borrow_earlier_input(plan, *graph_, cuts_.shape());
+  progress_.update(plan, *graph_, cuts_.shape(), reports);
+  if (std::string reason = why_rate_is_too_low(plan.options.clock.rate, progress_.front());
+      !reason.empty() && !plan.ended()) {
+    plan.enter(RunState::failed);
+    plan.failure = std::move(reason);
+  }
+  links_.update(plan, reports, links);
+  weigh_evidence(plan, *graph_, cuts_.shape(), reports, progress_);
+  recall_saved(plan, reports, progress_);
+  stretches_.update(plan, reports);
+  const StretchKeeper* records = plan.options.rerun ? ties.stretches : &stretches_;
+  cuts_.set_has_input(!plan.options.rerun || can_borrow(plan, *graph_, cuts_.shape(), ties));
+  cuts_.update(plan, reports, progress_, records != nullptr ? records->shelves() : std::vector<Shelf>{}, ties.cuts);
+  if (!plan.options.rerun) watch_pace(plan, reports);  // A re-run is held back on purpose.
+  if (reports.workers() < 2) return;                   // Nothing can be saved on one machine.
+
+  follow_catch_up(plan, *graph_, reports, progress_, schedule_age);
+  shortages_.update(plan, reports, loop_.now());
+  if (plan.computes() && !shortages_.hopeless().empty()) {
+    if (plan.state == RunState::failed) recomputation_.note_failed_replay();
+    plan.enter(RunState::failed);
+    plan.failure = shortages_.hopeless();
+  }
+  const std::pair before(plan.state, plan.orders);
+  if (plan.computes()) heed_reports(plan, reports);
+  if (before.first == RunState::failed && before.second != plan.orders) recomputation_.note_failed_replay();
+  if (plan.computes() && progress_.difference) plan.findings.add(*progress_.difference);
+  if (plan.state == RunState::running && !plan.unproven && finished(plan)) {
+    plan.enter(RunState::done);
+    note_compared(plan, progress_);
+  }
+  if (plan.state == RunState::running && plan.computes() && senders_.is_time_to_draw(plan, reports))
+    draw_feeds(plan, reports);
+  if (plan.computes()) rewind_if_needed(plan, reports);
+  if (!plan.unproven || may_be_mended(plan, *graph_, reports)) recomputation_.steer(plan, reports, progress_, cuts_);
+  if (plan.options.rerun) fail_without_a_start(plan, reports, ties);
+  // What is left when it has ended stays put, to be exported. The plan is spared a change for the checkpoints alone.
+  if (plan.ended() || plan.unproven ? reports.all_in() : ties.may_trim && trim(plan, reports, ties.held))
+    plan.retained = cuts_.retained();
+  for (LogLayout& log : plan.logs) log.pinned = log.pinned.within(ties.held);
+  if (stretches_.ready() && !plan.pins.empty()) steer_pins(plan, kept(plan), stretches_.safe(), reports.none_missing());
+  for (auto& [name, pin] : plan.pins) {
+    if (stretches_.ready() && reports.none_missing())
+      pin.unrecorded = stretches_.complete().missing(stretches_within(pin, plan));
+  }
+  if (!plan.computes() && plan.generation > 0 && reports.all_current()) {
+    plan.peaks.raise_to(links_.peaks);
+    plan.processes = progress_.processes;
+    plan.note_furthest(progress_.furthest);
+  }
+  note_flagged(plan);
+  LogSteering logs(plan, *graph_, reports, progress_, loop_.unix_time());
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    give_up_forced(plan.logs[log], log);
+    const bool is_closed =
+        (plan.unproven && plan.logs[log].owed_end == 0) || (ties.closes_feeds && graph_->is_feed(log));
+    logs.steer(log, !is_closed && is_wanted(plan, reports, log), remedy_for(plan, reports, log));
+  }
+  pressing_repairs_ = logs.pressing_repairs();
+  steer_standbys(plan, *graph_, reports);
+}
+
+// The plan is on the disks, so these counts outlast etcd. A dead antenna adds to them in every round, hence the pause.
+void RunSteering::note_flagged(Plan& plan) {
+  if (plan.flagged != flagged_in_plan_) {
+    flagged_in_plan_ = plan.flagged;
+    note_flagged_at_ = loop_.now() + kFlagCountPeriod;
+  }
+  for (LogId log = 0; log < progress_.logs.size() && (plan.ended() || loop_.now() >= note_flagged_at_); ++log) {
+    const Progress::Mark& mark = progress_.logs[log];
+    plan.note_flagged(log, {mark.flagged, mark.epoch, mark.flagged_before});
+  }
+}
+
+// A re-run waits for machines that are away, but not for a checkpoint that no disk has.
+void RunSteering::fail_without_a_start(Plan& plan, const RunReports& reports, const Ties& ties) {
+  bool has_start = true;
+  for (PartId part = 0; part < cuts_.shape().parts; ++part) has_start &= cuts_.usable(part).has_value();
+  const bool may_turn_up = ties.stretches == nullptr || !ties.stretches->ready() || !reports.none_missing();
+  if (has_start || may_turn_up || plan.ended() || !(plan.halted || cuts_.wants_rewind()))
+    return void(startless_since_.reset());
+  if (!startless_since_) startless_since_ = loop_.now();
+  if (loop_.now() - *startless_since_ < kStartPatience) return;
+  plan.enter(RunState::failed);
+  plan.failure = fmt::format("no disk has the checkpoint at round {} any more; try again from an earlier one",
+                             plan.options.rerun->cut());
+}
+
+KeptCheckpoints RunSteering::kept(const Plan& plan) const {
+  KeptCheckpoints kept{plan.stride, cuts_.shape().depth(), stretches_.complete(), plan.blank_cut(), cuts_.first(plan)};
+  if (!kept.first.empty()) kept.first_outputs = first_output_round(*graph_, cuts_.shape(), kept.first);
+  return kept;
+}
+
+Round RunSteering::fallback_for(Rounds span, const Plan& plan, bool none_missing) const {
+  const CutShape& shape = cuts_.shape();
+  if (span.first <= shape.depth()) return kForever;
+  const Round latest = span.first - shape.depth();
+  const auto has_input = [&](PartId part, Round cut) {
+    for (LogId log = 0; graph_->is_feed(log); ++log) {
+      if (shape.part[graph_->log(log).node] == part && !plan.logs[log].keeps({cut, span.first})) return false;
+    }
+    return cut > 0;
+  };
+  const Round record = latest / plan.stride * plan.stride;
+  bool may_turn_up = !none_missing;
+  Round first = kForever;
+  const std::vector<std::vector<Round>> retained = cuts_.retained();
+  for (PartId part = 0; part < shape.parts; ++part) {
+    may_turn_up &= has_input(part, record);
+    const auto next = std::ranges::upper_bound(retained[part], latest);
+    if (next != retained[part].begin() && has_input(part, *std::prev(next))) first = std::min(first, *std::prev(next));
+  }
+  return may_turn_up ? std::min(first, record) : first;
+}
+
+RoundSet RunSteering::stretches_within(const Pin& pin, const Plan& plan) const {
+  if (!pin.cut) return {};
+  // Later records may still be on their way to a disk, and a rewind would make them again.
+  Round end = kept(plan).after(pin.span.end);
+  for (PartId part = 0; part < cuts_.shape().parts; ++part) end = std::min(end, cuts_.safe(part));
+  return plan.stretches_wanted().within(Rounds{*pin.cut / plan.stride + 1, end / plan.stride + 1});
+}
+
+void RunSteering::watch_pace(const Plan& plan, const RunReports& reports) {
+  if (pace_.scheduled_rate() != plan.options.clock.rate) pace_ = Pace(plan.options.clock.rate);
+  bool started = plan.state == RunState::running && !plan.halted;
+  Round last = kForever;
+  for (const NodeReport& node : progress_.nodes) {
+    started &= node.generation == plan.generation;
+    last = std::min(last, node.round);
+  }
+  pace_.note(loop_.now(), started && last < plan.options.rounds ? std::optional(last) : std::nullopt,
+             plan.report_period());
+  accusations_ =
+      plan.state == RunState::running ? suspects_.update(plan, reports, pace_, loop_.now()) : std::vector<Accusation>{};
+}
+
+bool RunSteering::is_winding_up(const Plan& plan) const {
+  return wind_up_ && wind_up_->schedule == plan.submitted_in && loop_.now() - wind_up_->asked_at < kWindUpMemory;
+}
+
+bool RunSteering::wind_up_schedule(const Plan& plan, const Plan& next) {
+  if (!is_winding_up(next)) wind_up_ = {next.submitted_in, loop_.now()};
+  wind_up_->asked_at = loop_.now();
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    if (needs_its_schedule(plan, *graph_, log) || needs_its_schedule(next, *graph_, log))
+      return loop_.now() - wind_up_->since > kWindUpPatience;
+  }
+  return true;
+}
+
+bool RunSteering::is_wanted(const Plan& plan, const RunReports& reports, LogId log) const {
+  if (plan.logs[log].borrowed || (is_winding_up(plan) && rests_on_schedule(plan, *graph_, log))) return false;
+  if (!plan.ended() || !graph_->is_feed(log)) return !plan.ended() || plan.logs[log].owed_end > 0;
+  if (asked_at_.contains(log) && loop_.now() - asked_at_.at(log) < kWriterGrace) return true;
+  const Tail& tail = plan.logs[log].tail;
+  const Holding* head = reports.holding(tail.head(), log);
+  return tail.state == TailState::open && (head == nullptr || head->has_writers);
+}
+
+void RunSteering::give_up_forced(LogLayout& layout, LogId log) {
+  // An order that has been carried out must not also cover the rounds that a disk may yet bring back.
+  for (const auto& [epoch, end] : layout.epoch_ends) {
+    if (!layout.is_feed && std::ranges::count(layout.abandoned, epoch, &Abandoned::epoch) == 0)
+      forced_.erase({log, epoch});
+  }
+  const auto is_forced = [&](const Abandoned& tail) { return forced_.contains({log, tail.epoch}); };
+  for (const Abandoned& tail : layout.abandoned) {
+    if (is_forced(tail) && tail.is_recovered) note_given_up(layout, tail.epoch, progress_.committed(log));
+  }
+  std::erase_if(layout.abandoned, is_forced);
+}
+
+Remedy RunSteering::remedy_for(const Plan& plan, const RunReports& reports, LogId log) {
+  const Tail& tail = plan.logs[log].tail;
+  if (forced_.contains({log, tail.epoch})) return Remedy::accept_loss;
+  if (tail.state == TailState::open || tail.is_final()) return closed_since_.erase(log), Remedy::wait;
+  const Time closed_since = closed_since_.try_emplace(log, loop_.now()).first->second;
+  if (loop_.now() - closed_since < kHolderGrace) return Remedy::wait;
+  if (graph_->is_feed(log) || plan.unproven) return Remedy::spare;
+  // After a recovery, the outputs of every run that has ended may be in doubt, and only those disks can settle it.
+  // With no ceiling the disks are worth waiting for, unless every machine is back and still cannot show the end.
+  const auto is_up = [&](MachineId id) { return plan.machines[id].up; };
+  const bool need_not_wait =
+      is_fed(*graph_, log) || plan.options.clock.rate > 0 || std::ranges::all_of(tail.ensemble.machines(), is_up);
+  const bool would_run = !plan.ended() || (!tail.recovered && recomputation_.may_replay(plan) && need_not_wait);
+  // A tail that is abandoned ends with what can be read of it, which may be more than is known to have been saved.
+  const auto end_of = [&](LogId output) {
+    const Tail& other = plan.logs[output].tail;
+    const Round known = progress_.committed(output);
+    if (!other.is_being_sealed()) return known;
+    return Survey(plan, reports, output, other.as_segment(), {}).coverage.readable().reach(known);
+  };
+  const PartId part = cuts_.shape().part[graph_->log(log).node];
+  const bool can_replay = would_run && (cuts_.usable(part) || cuts_.would_be_usable(part, plan, end_of));
+  const bool complete = progress_.committed(log) >= plan.most_rounds;
+  return can_replay || complete ? Remedy::catch_up : Remedy::spare;
+}
+
+std::vector<Candidate> RunSteering::hosts(const Plan& plan, const RunReports& reports) const {
+  const std::vector<Candidate> all = candidates(plan, reports);
+  std::vector<Candidate> machines = all;
+  for (MachineId id = 0; id < machines.size(); ++id) machines[id].usable &= !shortages_.is_shunned(id);
+  return std::ranges::any_of(machines, &Candidate::usable) ? machines : all;
+}
+
+void RunSteering::start(Plan& plan, const RunReports& reports) {
+  const auto placement = placer_.ask({.seat = plan.options.rerun ? plan.options.rerun->seat : 0}, hosts(plan, reports));
+  if (!placement) return;
+  plan.placement = plan.home = *placement;
+  plan.stride = std::min(plan.options.stride, kLongestStride);
+  if (plan.stride == 0) plan.stride = choose_stride(*graph_, plan.options.clock.rate, plan.options.retain);
+  LogSteering(plan, *graph_, reports, progress_, loop_.unix_time()).create_all();
+  plan.enter(RunState::running);
+  retain_first_checkpoint(plan, cuts_.shape());
+  if (plan.options.rerun) borrow_logs(plan, *graph_, cuts_.shape());
+  if (!plan.options.replay) return;
+
+  // As far as the logs are concerned, the rounds before a replay's checkpoint have been trimmed.
+  const CutShape& shape = cuts_.shape();
+  std::vector<Round> cuts = plan.options.replay->cuts;
+  cuts.resize(shape.parts);
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    const NodeId node = graph_->log(log).node;
+    plan.logs[log].trimmed = plan.logs[log].tail.first = shape.round_at(node, cuts[shape.part[node]]);
+  }
+}
+
+// Nodes go to their new homes as they would after a repair, and the heads of their logs follow them.
+void RunSteering::rebalance(std::uint64_t request, Plan& plan, const RunReports& reports) {
+  const auto homes = placer_.ask({request}, hosts(plan, reports));
+  if (!homes) return;
+  failed_homes_.clear();
+  plan.home = place_inputs(*graph_, hosts(plan, reports), *homes, senders_.inputs(plan, reports, *homes));
+  plan.rebalance = request;
+}
+
+// Nodes and heads move at once, so that the feeds and the graph stop at the same time.
+void RunSteering::draw_feeds(Plan& plan, const RunReports& reports) const {
+  const Senders::Inputs inputs = senders_.inputs(plan, reports, plan.placement);
+  const std::vector<MachineId> drawn = place_inputs(*graph_, hosts(plan, reports), plan.placement, inputs);
+  for (NodeId node = 0; node < drawn.size(); ++node) {
+    if (drawn[node] != plan.placement[node] || inputs.contains(node)) plan.home[node] = drawn[node];
+  }
+  plan.halted = true;
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    Tail& tail = plan.logs[log].tail;
+    const NodeId node = graph_->log(log).node;
+    if (tail.state == TailState::open && drawn[node] != plan.placement[node]) tail.state = TailState::sealing;
+  }
+}
+
+void RunSteering::heed_reports(Plan& plan, const RunReports& reports) const {
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const RunReport* report = reports.latest(id);
+    // Until it has seen that the run has failed, it tells of that same failure.
+    if (report == nullptr || (plan.state == RunState::failed && reports.current(id) == nullptr)) continue;
+    // Nothing waits for a machine that has no node, so it does not matter what that one lacks.
+    const bool is_idle = !report->shortage.empty() && std::ranges::count(plan.placement, id) == 0;
+    plan.halted |= report->broken == plan.generation && !is_idle;
+    if (!report->failure.empty() && report->submission == plan.submission) {
+      plan.enter(RunState::failed);
+      plan.failure = report->failure;
+    } else if (!report->shortage.empty() && !is_idle && plan.generation == 1 && !plan.halted) {
+      // A graph that cannot even start does not fit. A shortage that comes later may pass, or be got round.
+      plan.enter(RunState::failed);
+      plan.failure = "machine " + plan.machines[id].name + ": " + report->shortage;
+    }
+  }
+}
+
+// To move costs a rewind. So a run that keeps up leaves a machine that has come back idle, until it has to rewind
+// anyway.
+bool RunSteering::is_worth_going_home(const Plan& plan, NodeId node) const {
+  return !failed_homes_.contains(plan.home[node]) || !graph_->nodes[node].machine.empty() ||
+         pace_.behind_for() > kTimeToCatchUp;
+}
+
+// Nodes stay where they are, or go home once home has been up for a while. The rest have lost their machine.
+// A large state goes home ahead of its node, and the others wait for that, or there would be two rewinds.
+std::vector<MachineId> RunSteering::placement_now(Plan& plan, const RunReports& reports) const {
+  std::vector<MachineId> keep = plan.placement;
+  std::vector<NodeId> homeward;
+  for (NodeId node = 0; node < keep.size(); ++node) {
+    const std::string& pin = graph_->nodes[node].machine;
+    if (!pin.empty() && plan.machines[plan.home[node]].name != pin && plan.find_machine(pin) != kNoMachine) {
+      plan.home[node] = plan.find_machine(pin);
+    }
+    const MachineId home = plan.home[node];
+    const bool is_time = plan.halted || (reports.settled(home) && is_worth_going_home(plan, node));
+    const MachineId now = keep[node];
+    const bool is_overloaded = reports.percent_kept(now) < 100 && !relieved_.contains(now);
+    if (is_overloaded || !plan.machines[now].up || reports.is_leaving(now) || shortages_.is_shunned(now))
+      keep[node] = kNoMachine;
+    if (keep[node] != home && is_time && reports.takes_work(home) && reports.percent_kept(home) == 100 &&
+        !shortages_.is_shunned(home))
+      homeward.push_back(node);
+  }
+  const auto awaits_state = [&](NodeId node) {
+    if (keep[node] == kNoMachine || !graph_->nodes[node].has_large_state()) return false;
+    const std::vector<MachineId> sources = cuts_.sources(node);
+    return !sources.empty() && std::ranges::count(sources, plan.home[node]) == 0;
+  };
+  const bool rewinds_anyway = plan.halted || keep != plan.placement;
+  if (std::erase_if(homeward, awaits_state) > 0 && !rewinds_anyway) return keep;
+  for (const NodeId node : homeward) keep[node] = plan.home[node];
+  return keep;
+}
+
+// A node with a large state that has lost its machine goes where its snapshot is, if there is a core for it.
+void RunSteering::seat_by_snapshots(std::vector<MachineId>& placement, const Plan& plan,
+                                    const RunReports& reports) const {
+  for (NodeId node = 0; node < placement.size(); ++node) {
+    if (placement[node] != kNoMachine || !graph_->nodes[node].has_large_state()) continue;
+    for (const MachineId id : cuts_.sources(node)) {
+      if (reports.takes_work(id) && reports.percent_kept(id) == 100 && !shortages_.is_shunned(id) &&
+          std::ranges::count(placement, id) < plan.machines[id].cores)
+        placement[node] = id;
+    }
+  }
+}
+
+void RunSteering::rewind_if_needed(Plan& plan, const RunReports& reports) {
+  std::erase_if(relieved_, [&](MachineId id) { return reports.percent_kept(id) == 100; });
+  for (const MachineId home : plan.home) {
+    if (!plan.machines[home].up || reports.percent_kept(home) < 100 || shortages_.is_shunned(home))
+      failed_homes_.insert(home);
+  }
+  std::vector<MachineId> placement = placement_now(plan, reports);
+  if (!plan.halted && !cuts_.wants_rewind() && placement == plan.placement) return;
+  // A machine that has not spoken yet may have the best cut, or may be dead too.
+  if (!reports.all_in()) return;
+  if (recomputes(plan) && !reports.all_current()) return;  // A head that has not heard would let the frames go by.
+  std::vector<Round> cuts;
+  for (PartId part = 0; part < cuts_.shape().parts; ++part) {
+    if (!cuts_.best_start(part)) return;
+    cuts.push_back(*cuts_.best_start(part));
+  }
+  seat_by_snapshots(placement, plan, reports);
+  if (std::ranges::count(placement, kNoMachine) > 0) {
+    const auto placed = placer_.ask({plan.generation, placement}, by_their_queues(hosts(plan, reports), reports));
+    if (!placed) return;
+    placement = *placed;
+  }
+
+  for (const MachineId id : plan.placement) {
+    if (reports.percent_kept(id) < 100) relieved_.insert(id);
+  }
+  if (!plan.halted && !cuts_.wants_rewind() && placement == plan.placement) return;
+  for (const auto& [writer, peaks] : links_.peaks.by_writer) {
+    const MachineId before = plan.placement.at(writer);
+    if (before != placement[writer] || !reports.settled(before)) plan.peaks.raise(writer, peaks);
+  }
+  plan.note_furthest(progress_.furthest);
+  plan.processes = progress_.processes;
+  for (std::uint32_t& count : plan.processes) count = std::max(count, std::min(plan.generation, 1U));
+  plan.placement = std::move(placement);
+  plan.cuts = std::move(cuts);
+  note_hangs(plan, cuts_.shape(), progress_);
+  plan.halted = false;
+  ++plan.generation;
+  note_compared(plan, progress_);
+  if (plan.origin_unix_ns == 0) {
+    const double rate = plan.options.clock.rate;
+    const auto first = static_cast<double>(std::ranges::min(plan.cuts));
+    plan.origin_unix_ns = (loop_.unix_time() - (rate > 0 ? from_seconds(first / rate) : 0ns)).count();
+  }
+}
+
+// The present generation may have started before the safe cut, if that became usable only after the rewind.
+Round RunSteering::round_now(const Plan& plan, NodeId node) const {
+  const NodeReport& report = progress_.nodes[node];
+  if (report.generation == plan.generation) return report.round;
+  return plan.cuts.empty() ? 0 : plan.cuts[cuts_.shape().part[node]];
+}
+
+// Input from the safe cut on is what a rewind replays, so it stays whatever the retention setting says.
+// So does input that its node has yet to read, or that its writer may yet resend, to be compared.
+// Says whether it has trimmed anything.
+bool RunSteering::trim(Plan& plan, const RunReports& reports, const RoundSet& held) {
+  if (plan.options.retain == kForever) return false;
+  bool any = false;
+  if (loop_.now() >= trim_turn_ends_) {
+    trim_turn_ends_ = loop_.now() + kTrimPeriod;
+    trimmed_before_turn_.clear();
+    for (const LogLayout& log : plan.logs) trimmed_before_turn_.push_back(log.trimmed);
+  }
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    // Once in each turn, which spares etcd. A log that is recovering as the turn begins does not miss it.
+    if (plan.logs[log].trimmed > trimmed_before_turn_.at(log)) continue;
+    const PartId part = cuts_.shape().part[graph_->log(log).node];
+    const Round committed = progress_.committed(log);
+    Round unwanted = committed - std::min(committed, plan.options.retain);
+    if (graph_->is_feed(log)) {
+      const Holding* head = reports.holding(plan.logs[log].tail.head(), log);
+      unwanted = std::min(unwanted, head == nullptr ? 0 : head->heard);
+      unwanted = std::min(unwanted, round_now(plan, graph_->log(log).node));
+    }
+    // An output keeps in step with the checkpoints, unless it has filled the disks that the next one needs.
+    const Ensemble& ensemble = plan.logs[log].tail.ensemble;
+    const auto is_full = [&](const Member& member) { return reports.short_of_disk(member.machine); };
+    const bool frees_a_file = unwanted > cuts_.needed_from(part) + LogTuning{}.file_bytes / plan.logs[log].frame_bytes;
+    const bool is_in_the_way =
+        !graph_->is_feed(log) && cuts_.safe(part) > 0 && frees_a_file &&
+        std::cmp_greater_equal(std::ranges::count_if(ensemble.members, is_full), ensemble.code.veto());
+    if (!is_in_the_way) unwanted = std::min(unwanted, cuts_.needed_from(part));
+    any |= unwanted > plan.logs[log].trimmed;
+    plan.logs[log].trim(unwanted, held);
+  }
+  if (any) plan.trimmed_under = std::min(plan.trimmed_under, plan.options.retain);
+  return any;
+}
+
+bool RunSteering::finished(const Plan& plan) {
+  if (plan.is_audit()) return has_verdict(plan, progress_);
+  const Round end = plan.options.rounds;
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    // Its nodes stop at `end`. Later rounds, of an earlier submission, are computed again once it has ended.
+    if (plan.logs[log].recompute.overlaps({0, end})) return false;
+    if (!plan.logs[log].is_feed && progress_.committed(log) < end) return saved_at_.reset(), false;
+  }
+  if (std::ranges::min(progress_.furthest) >= end) return true;
+  if (!saved_at_) saved_at_ = loop_.now();
+  return !graph_->outputs.empty() && loop_.now() - *saved_at_ > kLastNodesGrace;
+}
+
+}  // namespace tidelock

@@ -1,0 +1,122 @@
+// Takes a run from its submission to its end. Every failure that touches a node has the same remedy: a new
+// generation, in which every node starts again from the latest cut. In lockstep the others would have to wait for the
+// failed node's replay anyway, so they may as well join it, and no link needs to keep a history.
+#pragma once
+
+#include <set>
+
+#include "coordinator/checkpoints/cut_keeper.hpp"
+#include "coordinator/checkpoints/stretch_keeper.hpp"
+#include "coordinator/facts/link_counts.hpp"
+#include "coordinator/feeds/senders.hpp"
+#include "coordinator/logs/log_steering.hpp"
+#include "coordinator/nodes/placer.hpp"
+#include "coordinator/nodes/recomputation.hpp"
+#include "coordinator/nodes/shortages.hpp"
+#include "coordinator/nodes/suspects.hpp"
+
+namespace tidelock {
+
+// How other runs bear on one.
+struct Ties {
+  RoundSet held;              // Its rounds that pins and re-runs need.
+  bool closes_feeds = false;  // A disk has come back with more of them.
+  bool may_trim = true;
+  // For a re-run, once its lenders are being steered.
+  const Plan* feeds = nullptr;
+  const StretchKeeper* stretches = nullptr;
+  const Plan* source = nullptr;
+  const CutKeeper* cuts = nullptr;
+};
+
+class RunSteering {
+ public:
+  static constexpr Duration kWindUpPatience = 15s;
+
+  RunSteering(Loop& loop, std::shared_ptr<const Graph> graph, Progress progress, LinkCounts links);
+
+  // Changes `plan`, which the failure detector has just updated.
+  void steer(Plan& plan, const RunReports& reports, const LinkCounts::Heard& links, const Ties& ties,
+             std::optional<Duration> schedule_age);
+  // Spreads the graph afresh over the machines that take work, of which there must be one. It may have to be asked
+  // again.
+  void rebalance(std::uint64_t request, Plan& plan, const RunReports& reports);
+  // A submission is about to replace the schedule. While this is asked, the outputs that rest on that are kept closed.
+  // Says whether none needs it any more, in etcd's plan or in the next, or that has taken too long.
+  bool wind_up_schedule(const Plan& plan, const Plan& next);
+  // Somebody wants to append to it, which they may even if the run has ended.
+  void open_feed(LogId log) { asked_at_[log] = loop_.now(); }
+  void force_seal(LogId log, Epoch epoch) { forced_.emplace(log, epoch); }
+  void learn(const Progress& shown) { progress_.learn(shown); }
+  void learn(const LinkCounts& shown) { links_.raise_to(shown); }
+
+  const Graph& graph() const { return *graph_; }
+  const Progress& progress() const { return progress_; }
+  const LinkCounts& links() const { return links_; }
+  const CutKeeper& cuts() const { return cuts_; }
+  const Pace& pace() const { return pace_; }
+  const std::vector<Accusation>& accusations() const { return accusations_; }
+  const StretchKeeper& stretches() const { return stretches_; }
+  const CopiesByMachine& pressing_repairs() const { return pressing_repairs_; }
+  KeptCheckpoints kept(const Plan& plan) const;
+  // Where a pin begins for which no record is seen: at the retained checkpoints before it, or at the record that
+  // machines which are away may have. kForever if there are neither.
+  Round fallback_for(Rounds span, const Plan& plan, bool none_missing) const;
+  // Those after its checkpoint, as far as their records are due.
+  RoundSet stretches_within(const Pin& pin, const Plan& plan) const;
+
+ private:
+  struct WindUp {
+    Position schedule;  // The plan's `submitted_in`.
+    Time since{};
+    Time asked_at{};
+  };
+
+  void start(Plan& plan, const RunReports& reports);
+  std::vector<Candidate> hosts(const Plan& plan, const RunReports& reports) const;
+  void heed_reports(Plan& plan, const RunReports& reports) const;
+  void draw_feeds(Plan& plan, const RunReports& reports) const;
+  std::vector<MachineId> placement_now(Plan& plan, const RunReports& reports) const;
+  void seat_by_snapshots(std::vector<MachineId>& placement, const Plan& plan, const RunReports& reports) const;
+  void rewind_if_needed(Plan& plan, const RunReports& reports);
+  Round round_now(const Plan& plan, NodeId node) const;
+  void watch_pace(const Plan& plan, const RunReports& reports);
+  bool is_worth_going_home(const Plan& plan, NodeId node) const;
+  bool trim(Plan& plan, const RunReports& reports, const RoundSet& held);
+  bool is_winding_up(const Plan& plan) const;
+  bool is_wanted(const Plan& plan, const RunReports& reports, LogId log) const;
+  void give_up_forced(LogLayout& layout, LogId log);
+  Remedy remedy_for(const Plan& plan, const RunReports& reports, LogId log);
+  bool finished(const Plan& plan);
+  void note_flagged(Plan& plan);
+  void fail_without_a_start(Plan& plan, const RunReports& reports, const Ties& ties);
+
+  Loop& loop_;
+  std::shared_ptr<const Graph> graph_;
+  Progress progress_;
+  LinkCounts links_;
+  Placer placer_;
+  CutKeeper cuts_;
+  StretchKeeper stretches_;
+  Recomputation recomputation_;
+  Senders senders_;
+  Shortages shortages_;
+  std::set<std::pair<LogId, Epoch>> forced_;
+  CopiesByMachine pressing_repairs_;
+  std::map<LogId, Time> closed_since_;
+  std::map<LogId, Time> asked_at_;
+  Pace pace_{0};
+  Suspects suspects_;
+  std::vector<Accusation> accusations_;
+  std::set<MachineId> failed_homes_;  // Since the homes were chosen.
+  std::set<MachineId> relieved_;      // Stragglers whose nodes have been placed afresh.
+  std::map<LogId, FlagCount> flagged_in_plan_;
+  Time note_flagged_at_ = -kNever;
+  Time trim_turn_ends_ = -kNever;
+  std::vector<Round> trimmed_before_turn_;  // By log.
+  std::optional<WindUp> wind_up_;
+  std::optional<Time> saved_at_;
+  std::optional<Time> startless_since_;
+};
+
+}  // namespace tidelock

@@ -1,0 +1,377 @@
+#include "coordinator/status/describe.hpp"
+#include "coordinator/feeds/standbys.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+#include "cluster/request.hpp"
+#include "coordinator/logs/proof.hpp"
+#include "coordinator/status/holdback.hpp"
+
+namespace tidelock {
+namespace {
+
+constexpr Duration kOverloadAfter = 2s;  // A straggler would have been found by then.
+
+std::string names_of(const Plan& plan, const std::vector<MachineId>& ids) {
+  std::vector<std::string> names;
+  for (const MachineId id : ids) names.push_back(plan.machines[id].name);
+  if (names.size() < 2) return fmt::format("{}", fmt::join(names, ""));
+  return fmt::format("{} and {}", fmt::join(std::span(names).first(names.size() - 1), ", "), names.back());
+}
+
+std::string why_closed(const Plan& plan, const RunReports& reports, LogId log, const LogCount& count) {
+  const Tail& tail = plan.logs[log].tail;
+  const std::vector<MachineId> absent = reports.may_hide_end_of(tail);
+  const bool is_member = absent.size() == 1 && tail.is_being_sealed() && tail.ensemble.includes(absent[0]);
+  if (!absent.empty() && !is_member) {
+    return fmt::format(
+        "is closed, since the disks of {} may have later rounds, and the recovery has not heard them; bring "
+        "them back, or see `tidelock recover --help`",
+        names_of(plan, absent));
+  }
+  const auto is_up = [&](const Holder& holder) { return reports.copy_on(holder, log, tail.epoch) != nullptr; };
+  const bool old = std::ranges::all_of(tail.ensemble.holders(), is_up) && !plan.can_vouch(tail.ensemble) &&
+                   count.no_copy.end() == count.end && count.end > 0;
+  std::vector<MachineId> away = tail.ensemble.machines();
+  std::erase_if(away, [&](MachineId id) { return plan.machines[id].up; });
+  std::string reason = old ? ", as they have come back with old or empty disks" : "";
+  if (!away.empty()) reason = ", and waits for " + names_of(plan, away);
+  return fmt::format("is closed until {} can show where it ends{}; if they never will, see `tidelock seal --help`",
+                     names_of(plan, tail.ensemble.machines()), reason);
+}
+
+bool awaits_third_machine(const LogLayout& log, const RunReports& reports) {
+  const std::size_t least = Code::least_machines(log.is_feed, reports.in_service());
+  return least > 2 && reports.workers() < least && !log.borrowed && log.tail.state != TailState::open &&
+         !reports.calling_roll();
+}
+
+std::string why_feeds_wait(const Plan& plan, const RunReports& reports) {
+  constexpr std::size_t kMostNamed = 8;
+  std::vector<MachineId> away;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (plan.machines[id].cores > 0 && !reports.takes_work(id) && !reports.is_retired(id)) away.push_back(id);
+  }
+  return fmt::format(
+      "the feeds wait for a third machine, since among five or more input must survive the loss of any two; bring back "
+      "one of {}, or `tidelock forget` those that are gone for good",
+      away.size() > kMostNamed ? fmt::format("the {} that are down", away.size()) : names_of(plan, away));
+}
+
+LogStatus describe_log(const Plan& plan, const RunSteering& run, LogId log, const LogCount& count) {
+  const LogLayout& layout = plan.logs[log];
+  const Tail& tail = layout.tail;
+  LogStatus entry{.name = layout.name,
+                  .is_feed = layout.is_feed,
+                  .node = run.graph().log(log).node,
+                  .committed = run.progress().shown_end(layout, log),
+                  .trimmed = layout.trimmed,
+                  .open = tail.state == TailState::open || tail.is_final(),
+                  .machines = tail.ensemble.machines()};
+  if (tail.state == TailState::idle && !layout.sealed.empty()) {
+    entry.machines.clear();
+    for (const Holder& holder : layout.sealed.back().holders) entry.machines.push_back(holder.machine);
+  }
+  entry.epoch = run.progress().logs[log].epoch;
+  entry.pinned = layout.pinned;
+  entry.flagged = run.progress().logs[log].flagged;
+  if (layout.borrowed && layout.is_feed) entry.committed = plan.end_of(entry.node);
+  std::tie(entry.no_copy, entry.one_copy, entry.one_copy_segments) =
+      std::tie(count.no_copy, count.one_copy, count.one_copy_segments);
+  return entry;
+}
+
+void list_log_problems(const Plan& plan, const RunReports& reports, LogId log, const LogCount& count,
+                       std::vector<std::string>& problems) {
+  const LogLayout& layout = plan.logs[log];
+  const auto problem = [&](const std::string& text) { problems.push_back(layout.title() + " " + text); };
+  if (!layout.lost.empty()) {
+    problem("has lost every copy of rounds " + layout.lost.to_string());
+  } else if (!layout.recompute.empty()) {
+    problem("has no copy of rounds " + layout.recompute.to_string() + ", and they are being computed again");
+  } else if (!count.no_copy.empty()) {
+    problem("has no copy of rounds " + count.no_copy.to_string() + " on any machine that is up");
+  } else if (!count.one_copy.empty()) {
+    problem("has only one copy of rounds " + count.one_copy.to_string());
+  } else if (!count.is_full && !count.behind.empty()) {
+    problem("lacks its full redundancy, since what is sent to " + names_of(plan, count.behind) +
+            " is slow to be stored");
+  } else if (!count.is_full) {
+    problem("is being brought up to its full redundancy");
+  }
+  for (const Abandoned& old : layout.abandoned) {
+    problem(fmt::format("is catching up with what {} may have saved, {}", names_of(plan, old.ensemble.machines()),
+                        old.ceiling == kForever ? "which only they can tell; see `tidelock seal --help`"
+                                                : fmt::format("at most {} rounds", old.ceiling)));
+  }
+  if (count.may_have_more)
+    problem("may have more rounds than are counted, as the recovery has not heard " +
+            names_of(plan, reports.unheard()));
+  if (count.is_closed) problem(why_closed(plan, reports, log, count));
+}
+
+// Hundreds of feeds may fail alike, and then one line says so.
+void describe_sources(const Plan& plan, const RunReports& reports, Status& status) {
+  std::vector<std::string> failures;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    if (reports.latest(id) == nullptr) continue;
+    for (const SourceReport& source : reports.latest(id)->sources) {
+      const MachineId head = plan.logs[source.feed].tail.head();
+      const bool is_standby = head != id && plan.stands_by(id, source.feed);
+      if (is_standby) status.logs[source.feed].standby = warm_standby(plan, reports, source.feed);
+      if (head == id) status.logs[source.feed].source_pid = source.pid;
+      if (head == id) status.logs[source.feed].source_catches_up = source.is_catching_up;
+      const SourceReport* at_head = reports.source(head, source.feed);
+      std::string trouble;
+      if (!source.failure.empty()) {
+        trouble = "is being started again; it " + source.failure;
+      } else if (!source.complaint.empty()) {
+        trouble = "has supplied nothing, and last said: " + source.complaint;
+      } else if (is_standby && source.stays_deaf && at_head != nullptr && at_head->is_supplied &&
+                 (source.warmth == Warmth::deaf || status.logs[source.feed].standby == kNoMachine)) {
+        trouble = source.warmth == Warmth::deaf ? "is getting no packets" : "is missing packets";
+      } else {
+        continue;
+      }
+      failures.push_back(fmt::format("the {} of {} on {} {}", is_standby ? "standby source" : "source",
+                                     plan.logs[source.feed].title(), plan.machines[id].name, trouble));
+    }
+  }
+  constexpr std::size_t kMostNamed = 4;
+  if (failures.size() > kMostNamed) {
+    failures[kMostNamed - 1] = fmt::format("{} more sources are in trouble", failures.size() - kMostNamed + 1);
+    failures.resize(kMostNamed);
+  }
+  std::ranges::move(failures, std::back_inserter(status.problems));
+}
+
+std::string subject_of(const Need& need) {
+  switch (need.kind) {
+    case Need::Kind::log: return need.name;
+    case Need::Kind::start: return "the checkpoint that it starts from";
+    case Need::Kind::checkpoint: return "a checkpoint";
+    case Need::Kind::pin_checkpoint: return "the checkpoint of pin " + need.name;
+    case Need::Kind::pin_records: return "a record of pin " + need.name;
+    case Need::Kind::records: return "a kept checkpoint";
+    case Need::Kind::plan: return "the graph and plan";
+    case Need::Kind::nodes: return "nodes";
+    case Need::Kind::tombstone: return "the deletion";
+    case Need::Kind::whole_run: return "the files";
+    case Need::Kind::recovery: return "the recovery";
+    case Need::Kind::lost_records: return "runs whose records etcd has lost";
+    case Need::Kind::unheard: return "whatever the recovery has yet to hear from its disk";
+    case Need::Kind::index: return "runs that are still being counted";
+  }
+  return {};
+}
+
+// Of the run that a status is about.
+std::string problem_with(const Need& need, const Plan& plan) {
+  if (need.kind == Need::Kind::start) {
+    return plan.options.rerun ? "no machine that is up has the checkpoint that it starts from"
+                              : "no machine that is up has a checkpoint, and the input before it has been trimmed";
+  }
+  if (need.kind == Need::Kind::plan) return "the run's graph and plan are not on two disks";
+  if (need.kind == Need::Kind::whole_run) return "the run's files are still being counted";
+  const bool stands_in = need.kind == Need::Kind::checkpoint;
+  return fmt::format("{}{} {} on enough disks", subject_of(need), stands_in ? " that stands in for trimmed input" : "",
+                     need.finding == Finding::unknown ? "has not been seen" : "is not");
+}
+
+void describe_nodes(const Plan& plan, const RunReports& reports, const RunSteering& run, Status& status) {
+  const Graph& graph = run.graph();
+  const Progress& progress = run.progress();
+  status.started = !plan.halted;
+  for (NodeId node = 0; node < graph.nodes.size(); ++node) {
+    const std::string& name = graph.nodes[node].name;
+    NodeReport report = progress.nodes[node];
+    status.started &= report.generation == plan.generation;
+    report.round = std::max(progress.furthest[node], node < plan.furthest.size() ? plan.furthest[node] : 0);
+    report.processes = progress.processes[node];
+    if (reports.latest(plan.placement[node]) == nullptr) report.pid = 0;
+    if (report.frozen && !plan.ended()) status.problems.push_back(fmt::format("node {} is frozen", name));
+    if (report.deaths > 0 && !plan.ended()) {
+      status.problems.push_back(
+          fmt::format("node {} has died {} times without getting further, and its restarts are backing "
+                      "off; its machine may be short of memory",
+                      name, report.deaths));
+    }
+    status.nodes.push_back({name, plan.placement[node], report, progress.redone[node].count});
+  }
+}
+
+}  // namespace
+
+std::string why_it_cannot_go_on(const Plan& plan, const Graph& graph, const ClusterRecord& cluster,
+                                const std::string& next_name) {
+  std::vector<MachineId> unheard;
+  for (const auto& [id, disk] : cluster.unheard) unheard.push_back(id);
+  std::string cause = "disks that were given up may have later rounds";
+  if (unheard.size() >= 2 || cluster.awaits_lone_disk())
+    cause = "the disks of " + names_of(plan, unheard) + " may have later rounds";
+  const std::string way_out = cluster.awaits_lone_disk() ? "start it, or `tidelock forget " + names_of(plan, unheard) +
+                                                               "` if it is gone for good"
+                                                         : "bring them back";
+  const bool is_dated = start_time_of(graph).has_value();
+  return fmt::format(
+      "run {} can be read, but takes no more input, since {}; {}, or go on as a new run with "
+      "`tidelock submit {} --name {}`{}",
+      plan.name, cause, way_out, is_dated ? "GRAPH.toml" : "--like " + plan.name, next_name,
+      is_dated ? ", once the graph has been written again with a new start time" : "");
+}
+
+void describe_forks(const std::vector<IndexEntry>& runs, Status& status) {
+  std::map<RunId, std::set<std::string>> families;
+  for (const IndexEntry& entry : runs) {
+    // Two histories may also each have begun a run of one name.
+    const auto is_namesake = [&](const IndexEntry& other) { return entry.name == name_beside(other.name, entry.run); };
+    const auto namesake =
+        entry.name.ends_with(name_beside("", entry.run)) ? std::ranges::find_if(runs, is_namesake) : runs.end();
+    families[family_of(namesake != runs.end() ? namesake->run : entry.run)].insert(entry.name);
+  }
+  for (const auto& [family, names] : families) {
+    if (names.size() < 2) continue;
+    status.problems.push_back(
+        fmt::format("the disks disagree on the input of run {}, and its versions are kept as the runs {}; read them, "
+                    "export what must last, and delete all but one",
+                    *names.begin(), fmt::join(names, " and ")));
+  }
+}
+
+void describe_run(const Plan& plan, const RunReports& reports, const OpenRun& run, const RunNeeds& needs,
+                  Status& status) {
+  const double due = std::max(0.0, to_seconds(run.schedule_age()) * plan.options.clock.rate);
+  status.scheduled = static_cast<Round>(std::min(due, static_cast<double>(plan.options.rounds)));
+  status.feed_lag_s = to_seconds(run.feed_lag());
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const RunReport* report = reports.latest(id);
+    if (report == nullptr || report->shortage.empty() || std::ranges::count(plan.placement, id) == 0) continue;
+    status.problems.push_back(
+        fmt::format("machine {} keeps trying to run its nodes: {}", plan.machines[id].name, report->shortage));
+  }
+  const std::size_t wanted = plan.state == RunState::starting ? std::max(plan.options.machines, 2U) : 2;
+  if (reports.alive() < wanted)
+    status.problems.push_back(fmt::format("waiting for {} machines; {} up", wanted, reports.alive()));
+  for (const Need& need : needs.needs) {
+    if (need.is_a_problem() && need.kind != Need::Kind::log) status.problems.push_back(problem_with(need, plan));
+  }
+  status.has_start_time = run.steering() != nullptr && start_time_of(run.steering()->graph());
+  if (run.steering() != nullptr && awaits_disks(plan, run.steering()->graph(), reports.cluster()))
+    status.cannot_go_on = why_it_cannot_go_on(plan, run.steering()->graph(), reports.cluster(), status.next_name);
+  if (plan.unproven && !plan.ended())
+    status.problems.push_back(status.cannot_go_on.empty() ? "the run waits until its feeds are sealed"
+                                                          : status.cannot_go_on);
+  if (!needs.is_counted) return;
+
+  const RunSteering& steering = *run.steering();
+  const CutKeeper& cuts = steering.cuts();
+  describe_nodes(plan, reports, steering, status);
+  const std::size_t in_service = std::ranges::count_if(status.machines, [](const MachineStatus& each) {
+    return each.machine.cores > 0 && each.standing == Standing::in_service;
+  });
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    status.logs.push_back(describe_log(plan, steering, log, needs.logs[log]));
+    if (!is_complete(plan.logs[log], needs.logs[log])) {
+      list_log_problems(plan, reports, log, needs.logs[log], status.problems);
+    } else if (reports.workers() == 2 && in_service > 2) {
+      status.problems.push_back(plan.logs[log].title() +
+                                " has two copies of its three, since only two machines are up");
+    }
+    status.logs.back().awaits_graph =
+        plan.logs[log].is_feed && run.limits().contains(log) && needs.logs[log].end >= run.limits().at(log);
+    if (status.logs.back().awaits_graph)
+      status.problems.push_back(plan.logs[log].title() +
+                                " waits for the graph to read it, since its disks are nearly full");
+    status.logs.back().trimmed = run.trimmed(plan, log);
+    if (!plan.ended() && awaits_third_machine(plan.logs[log], reports)) status.logs.back().open &= plan.unproven;
+  }
+  if (std::ranges::any_of(plan.logs, [&](const LogLayout& log) { return awaits_third_machine(log, reports); }))
+    status.problems.push_back(why_feeds_wait(plan, reports));
+  describe_sources(plan, reports, status);
+  std::tie(status.kept, status.pins, status.findings) = std::tuple(steering.kept(plan), plan.pins, plan.findings);
+  status.audited = kForever;
+  for (NodeId node = 0; node < steering.progress().audited.size(); ++node) {
+    const Round round = std::max(steering.progress().audited[node], plan.options.rerun->cut());
+    if (round < plan.end_of(node)) status.audited = std::min(status.audited, round);
+  }
+  for (MachineId id = 0; id < plan.machines.size() && !plan.ended(); ++id) {
+    if (reports.latest(id) == nullptr || reports.latest(id)->spoiled.empty()) continue;
+    status.problems.push_back(
+        fmt::format("the last snapshot of node {} was damaged in the memory of machine {}; checkpoints and trimming "
+                    "wait for a sound one",
+                    steering.graph().nodes[reports.latest(id)->spoiled.front()].name, plan.machines[id].name));
+  }
+  status.held_back_by = find_holdback(steering.graph(), cuts.shape(), status, steering.links(), plan.report_period());
+  status.overloaded = steering.pace().is_scheduled() && steering.pace().behind_for() > kOverloadAfter &&
+                      steering.pace().rate() > 0 && status.held_back_by && status.held_back_by->kind != "feed";
+  status.cuts = cuts.directives();
+  status.checkpoint = kForever;
+  for (PartId part = 0; part < cuts.shape().parts; ++part)
+    status.checkpoint = std::min(status.checkpoint, cuts.safe(part));
+}
+
+// An operator who waits for an empty list before replacing the next disk must be waiting for these too.
+void describe_other_runs(const std::vector<RunNeeds>& runs, Status& status) {
+  std::vector<std::string> names;
+  std::vector<std::string> deleted;
+  for (const RunNeeds& run : runs) {
+    const auto problem = std::ranges::find_if(run.needs, &Need::is_a_problem);
+    if (problem == run.needs.end()) continue;
+    if (problem->kind == Need::Kind::recovery) return void(status.problems.emplace_back(kNeedsRecovery));
+    if (problem->kind == Need::Kind::lost_records) {
+      return void(status.problems.emplace_back(
+          "etcd has lost the records of a run that is on the disks; `tidelock recover` rebuilds them"));
+    }
+    if (problem->kind == Need::Kind::unheard) {
+      status.problems.emplace_back("the plans on some disks are still being taken in");
+    } else if (problem->kind == Need::Kind::index) {
+      status.problems.emplace_back("the runs that have ended are still being counted");
+    } else if (problem->kind == Need::Kind::tombstone) {
+      deleted.push_back(run.name);
+    } else if (run.run != status.run) {
+      names.push_back(run.name);
+    }
+  }
+  const auto first_of = [](const std::vector<std::string>& some) {
+    return some.size() > 1 ? fmt::format("{} and {} more", some[0], some.size() - 1) : some[0];
+  };
+  if (!deleted.empty())
+    status.problems.push_back(fmt::format("the deletion of run {} may not be on two disks", first_of(deleted)));
+  status.others_in_doubt = names.size();
+  if (names.empty()) return;
+  status.problems.push_back(
+      fmt::format("run {} may lack redundancy; see `tidelock status --run {}`", first_of(names), names[0]));
+}
+
+std::string describe(const Reliance& reliance, bool is_up) {
+  const auto& [run, need] = reliance;
+  if (run.run == 0) return subject_of(need);
+  const bool is_whole = need.kind == Need::Kind::whole_run;
+  const std::string what = is_whole ? "run " + run.name : fmt::format("{} of run {}", subject_of(need), run.name);
+  if (need.finding != Finding::unknown) return what;
+  return what + (is_whole ? ", which has yet to be checked" : is_up ? "" : ", which may be on its disk");
+}
+
+bool has_read_disks(const Plan& plan, const RunReports& reports) {
+  for (LogId log = 0; log < plan.logs.size(); ++log) {
+    for (const Segment& segment : plan.logs[log].sealed) {
+      const auto is_reading = [&](const Holder& holder) {
+        return plan.machines[holder.machine].up && reports.copy_on(holder, log, segment.epoch) == nullptr;
+      };
+      if (std::ranges::any_of(segment.holders, is_reading)) return false;
+    }
+  }
+  return reports.all_in() && reports.saves(1).awaited == 0;
+}
+
+bool awaits_a_count(const Plan& plan, const RunReports& reports) {
+  const auto is_in_doubt = [](const LogLayout& log) { return log.catching_up() || log.tail.recovered; };
+  if (plan.fenced_at == 0 || std::ranges::none_of(plan.logs, is_in_doubt)) return false;
+  for (MachineId id = 0; id < plan.machines.size(); ++id) {
+    const RunReport* report = reports.current(id);
+    if (plan.machines[id].up && !reports.settled(id) && (report == nullptr || report->loading)) return true;
+  }
+  return false;
+}
+
+}  // namespace tidelock
